@@ -1,0 +1,26 @@
+# Builds the .cc files of the current directory, except main.cc, as library twinstore_<name>.
+# The remaining arguments are its dependencies.
+function(add_twinstore_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  if(sources)
+    add_library(twinstore_${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(twinstore_${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(twinstore_${name} ${scope}
+    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}>)
+  target_link_libraries(twinstore_${name} ${scope} ${ARGN})
+endfunction()
+
+# Builds the .cc files of the current directory as GoogleTest program <name>_test.
+# The remaining arguments are its dependencies.
+include(GoogleTest)
+function(add_twinstore_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
+endfunction()

@@ -1,0 +1,1 @@
+add_twinstore_library(sim twinstore_node twinstore_controller twinstore_client)

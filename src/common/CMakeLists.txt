@@ -1,0 +1,1 @@
+add_twinstore_library(common twinstore_proto fmt::fmt spdlog::spdlog absl::flat_hash_map absl::inlined_vector absl::strings PkgConfig::xxhash)

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/result.h"
+#include "common/runtime.h"
+
+namespace twinstore {
+
+// Names are lower case.
+using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
+
+inline std::optional<std::string_view> find_header(const HttpHeaders& headers, std::string_view name) {
+  for (const auto& [header_name, value] : headers) {
+    if (header_name == name) return value;
+  }
+  return std::nullopt;
+}
+
+struct HttpRequest {
+  std::string method = "POST";
+  std::string target;
+  HttpHeaders headers;
+  std::string body;
+};
+
+struct HttpResponse {
+  int status = 200;
+  HttpHeaders headers;
+  std::string body;
+};
+
+using HttpResponder = std::function<void(HttpResponse)>;
+
+class HttpHandler {
+ public:
+  // Receives the body of an accepted request, and calls the responder once, possibly inline.
+  using BodyHandler = std::function<void(std::string body, HttpResponder)>;
+
+  virtual ~HttpHandler() = default;
+
+  // Decides from the headers alone, before the body is buffered: `head.body` is empty. The error value
+  // is the response to a refused request.
+  virtual tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) = 0;
+};
+
+// HTTP/1.1 with pooled connections. Call from the event loop.
+class HttpClient {
+ public:
+  virtual ~HttpClient() = default;
+
+  // `origin` is such as "https://127.0.0.1:7001". `done` never runs inline. It fails with kUnavailable
+  // only if no byte of the request was sent, else with kDeadlineExceeded or kUnknown.
+  virtual void send(const std::string& origin, HttpRequest request, Duration timeout,
+                    Completion<HttpResponse> done) = 0;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+namespace twinstore {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::nanoseconds;
+// Time since an arbitrary origin that differs between machines.
+using Time = std::chrono::nanoseconds;
+using Task = std::function<void()>;
+
+// The clock, timers and randomness of one single-threaded event loop. Protocol logic uses no other
+// source of time or randomness, and never iterates over a hash table, so that a simulation replays.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  // Reads CLOCK_BOOTTIME; never cached, because leases depend on it.
+  [[nodiscard]] virtual Time now() const = 0;
+  // Microseconds since 1970. May be skewed and may jump.
+  [[nodiscard]] virtual uint64_t get_wall_micros() const = 0;
+  virtual uint64_t generate_random() = 0;
+
+  // Runs `task` on the loop after the events that are ready now, which lets callers batch their work.
+  // This is the only method that other threads may call.
+  virtual void post(Task task) = 0;
+  virtual void schedule(Duration delay, Task task) = 0;
+};
+
+// A member that turns its owner's pending callbacks into no-ops when the owner is destroyed.
+class Lifetime {
+ public:
+  Lifetime() = default;
+  Lifetime(const Lifetime&) = delete;
+  Lifetime& operator=(const Lifetime&) = delete;
+
+  template <typename Callback>
+  auto bind(Callback callback) const {
+    return [token = std::weak_ptr(token_), callback = std::move(callback)](auto&&... args) mutable {
+      if (!token.expired()) callback(std::forward<decltype(args)>(args)...);
+    };
+  }
+
+  // Cancels every callback bound so far.
+  void reset() { token_ = std::make_shared<bool>(); }
+
+ private:
+  std::shared_ptr<bool> token_ = std::make_shared<bool>();
+};
+
+}  // namespace twinstore

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "common/ids.h"
+#include "twinstore/wire/peer.pb.h"
+
+namespace twinstore {
+
+// Each lane has its own connection, so that bulk data delays neither heartbeats nor live writes.
+enum class Lane : uint8_t { kControl, kData, kBulk };
+inline constexpr int kLaneCount = 3;
+
+// Authenticated messages between nodes and controllers. Call from the event loop.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Sets the host:port at which `peer` listens. Repeating the same address has no effect.
+  virtual void set_peer_address(PeerId peer, const std::string& address) = 0;
+
+  // Queues `message` and never calls a handler inline; `peer` may be this process. Messages of one lane
+  // normally arrive in order, but any may be lost (broken connection, full queue, unknown peer).
+  virtual void send(PeerId peer, Lane lane, wire::PeerMessage message) = 0;
+
+  // Bytes accepted by send() and not yet written to the network.
+  [[nodiscard]] virtual size_t get_queued_bytes(PeerId peer, Lane lane) const = 0;
+};
+
+class PeerHandler {
+ public:
+  virtual ~PeerHandler() = default;
+  // The handler may move fields out of `message`.
+  virtual void handle_message(PeerId sender, wire::PeerMessage& message) = 0;
+};
+
+}  // namespace twinstore

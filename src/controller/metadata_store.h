@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "twinstore/wire/cluster.pb.h"
+
+namespace twinstore {
+
+// The linearizable store of the cluster map: etcd in the server. Call from the event loop. Completions
+// run on the loop, never inline, and always within a bounded time.
+class MetadataStore {
+ public:
+  virtual ~MetadataStore() = default;
+
+  // Whether the member beside this controller believes that it leads. Only a hint: commit() is safe
+  // with any number of callers.
+  [[nodiscard]] virtual bool is_leader() const = 0;
+  // Asks this member, if it leads, to hand leadership to the member beside `controller`.
+  virtual void transfer_leadership(PeerId controller) = 0;
+
+  // Returns, in order, the updates that bring revision `known` to the latest one. The first may be
+  // complete. It returns none if the store holds no later revision.
+  virtual void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) = 0;
+
+  // Stores `update` if the latest revision is update.revision() - 1 with hash update.previous_hash().
+  // Fails with kAborted if it is not; after any other error the outcome is unknown.
+  virtual void commit(wire::MapUpdate update, Completion<> done) = 0;
+  // Replaces the updates up to `complete.revision()`, which is committed, with `complete`.
+  virtual void compact(wire::MapUpdate complete, Completion<> done) = 0;
+};
+
+}  // namespace twinstore

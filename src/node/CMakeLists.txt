@@ -1,0 +1,1 @@
+add_twinstore_library(node twinstore_transaction twinstore_admission)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "cluster/cluster_map.h"
+#include "common/request_context.h"
+#include "common/result.h"
+#include "twinstore/v1/record.pb.h"
+
+namespace twinstore {
+
+// Executes requests that are authenticated, admitted and valid: keys name existing keyspaces, sizes are
+// within the limits, no key has two mutations. Each completion runs by the deadline, possibly inline.
+class RecordBackend {
+ public:
+  virtual ~RecordBackend() = default;
+
+  // Revision 0 until the node has received a map.
+  [[nodiscard]] virtual const ClusterMap& get_map() const = 0;
+
+  virtual void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) = 0;
+  virtual void commit(RequestContext context, v1::CommitRequest request,
+                      Completion<v1::CommitResponse> done) = 0;
+  virtual void get_transaction(RequestContext context, v1::GetTransactionRequest request,
+                               Completion<v1::CommitResponse> done) = 0;
+};
+
+}  // namespace twinstore

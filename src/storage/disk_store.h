@@ -1,0 +1,164 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "common/runtime.h"
+
+namespace twinstore {
+
+using Payload = std::shared_ptr<const std::string>;
+
+// (volume, epoch, index) identifies an entry: appending it twice stores the same payload twice. Entries
+// of different epochs may share an index, and indexes may arrive in any order.
+struct LogEntry {
+  Epoch epoch = 0;
+  LogIndex index = 0;
+  Payload payload;
+};
+
+// Entries [first, last] of one epoch.
+struct LogRun {
+  Epoch epoch = 0;
+  LogIndex first = 0;
+  LogIndex last = 0;
+};
+
+// A volume's cells live in a generation, so that a snapshot can be installed beside the old copy.
+struct CellSpace {
+  VolumeId volume = 0;
+  uint32_t generation = 0;
+};
+
+// A key with this first byte has a value that starts with a big-endian 64-bit wall time in microseconds.
+// The store may drop the cell after that time.
+inline constexpr char kExpiringKeyPrefix = '\x01';
+
+// A missing value is an absent cell in a read, and a deletion in a write.
+using CellValue = std::optional<std::string>;
+using CellMap = std::map<std::string, CellValue, std::less<>>;
+
+// Applied atomically, in field order.
+struct StoreBatch {
+  CellSpace space;
+  // Deletes every cell of this generation of the volume.
+  std::optional<uint32_t> dropped_generation;
+  // May be null.
+  std::shared_ptr<const CellMap> cells;
+  // Replaces the volume's header.
+  std::string header;
+  // Once this batch is durable, the volume's log entries up to this index may be trimmed.
+  LogIndex applied_index = 0;
+};
+
+// A point-in-time view of all cells of the disk. It may outlive its DiskStore.
+class StoreSnapshot {
+ public:
+  virtual ~StoreSnapshot() = default;
+};
+
+struct CellScan {
+  CellSpace space;
+  std::string start_key;
+  // Exclusive; empty means unbounded.
+  std::string end_key;
+  // The scan stops after the cell that reaches either limit.
+  size_t max_bytes = SIZE_MAX;
+  size_t max_count = SIZE_MAX;
+  // Null reads the latest state.
+  std::shared_ptr<const StoreSnapshot> snapshot;
+};
+
+struct CellPage {
+  std::vector<std::pair<std::string, std::string>> cells;
+  // No cell of the range follows.
+  bool is_last = false;
+};
+
+struct DiskHealth {
+  // Set for good after an I/O error or a checksum mismatch.
+  std::optional<std::string> error;
+  // Durable, and increased by every log sync. A lower value after reopening reveals a rollback.
+  uint64_t write_counter = 0;
+  // Age of the oldest unfinished log write or idle probe.
+  Duration stall{};
+  Duration sync_latency{};
+  // How long work currently waits in the disk's queues.
+  Duration queue_delay{};
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;
+};
+
+// One open disk: a log shared by its volumes, and their cells.
+//
+// Call from the event loop. No method blocks on I/O, the destructor included. Callbacks run on the loop
+// and never inline. Once the disk has failed or the store is destroyed no callback runs, so a callback
+// always reports success.
+class DiskStore {
+ public:
+  virtual ~DiskStore() = default;
+
+  [[nodiscard]] virtual DiskHealth get_health() const = 0;
+
+  // Callbacks run in call order, each after its entries and all earlier appends and metadata are synced.
+  // With no entries, it only waits for those.
+  virtual void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) = 0;
+  // Replaces the volume's log metadata. It is durable before any later append is.
+  virtual void write_metadata(VolumeId volume, std::string metadata) = 0;
+  // The entries whose append has completed and that are not trimmed: maximal runs, by (epoch, first).
+  [[nodiscard]] virtual std::vector<LogRun> get_runs(VolumeId volume) const = 0;
+  // Reads consecutive entries from `run.first`, stopping after the one that reaches `max_bytes`. It may
+  // stop earlier, and returns none only if the first is not stored.
+  virtual void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
+                        std::function<void(std::vector<LogEntry>)> done) = 0;
+
+  // Batches are applied in call order, and a crash keeps a prefix of them. `on_visible` runs when reads
+  // see the batch; it is durable only after a later flush().
+  virtual void write(StoreBatch batch, Task on_visible) = 0;
+  // Makes all earlier writes durable.
+  virtual void flush(Task on_durable) = 0;
+  // Captures the state after all earlier writes and before all later ones.
+  virtual void create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done) = 0;
+
+  // Returns false, leaving `value` unspecified, if the answer needs I/O.
+  virtual bool try_read(CellSpace space, std::string_view key, CellValue& value) = 0;
+  virtual void read(CellSpace space, std::string key, WorkClass work_class,
+                    std::function<void(CellValue)> done) = 0;
+  virtual void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) = 0;
+
+  // Deletes the volume's cells, header, metadata and log entries, in order with other calls. After a
+  // crash the cells and header, or the metadata and entries, may be back.
+  virtual void remove_volume(VolumeId volume) = 0;
+};
+
+// What a disk holds for one volume when it is opened. Either string is empty if it was never written.
+struct StoredVolume {
+  VolumeId id = 0;
+  std::string metadata;
+  std::string header;
+};
+
+// Everything that an opened disk reports, log runs included, is durable.
+struct OpenedDisk {
+  std::unique_ptr<DiskStore> store;
+  // Created when an empty directory is formatted. It is renewed, durably and before anything else is
+  // changed, when synced data is found damaged, so that the disk is no longer recovery evidence.
+  std::string uuid;
+  std::vector<StoredVolume> volumes;
+};
+
+class DiskOpener {
+ public:
+  virtual ~DiskOpener() = default;
+  // Opens or formats the disk in the background; `done` runs on the loop. If an earlier store of this
+  // disk is still closing, the open waits for it.
+  virtual void open_disk(DiskId disk, Completion<OpenedDisk> done) = 0;
+};
+
+}  // namespace twinstore
