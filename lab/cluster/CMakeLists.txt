@@ -1,0 +1,1 @@
+add_twinstore_library(lab_cluster twinstore_lab_link twinstore_client)

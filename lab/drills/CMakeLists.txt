@@ -1,0 +1,1 @@
+add_twinstore_library(lab_drills twinstore_lab_cluster)
