@@ -1,6 +1,6 @@
 add_twinstore_library(lab twinstore_common)
 # Each directory depends only on those before it.
-foreach(directory link cluster drills)
+foreach(directory check workload link cluster drills)
   add_subdirectory(${directory})
 endforeach()
 

@@ -1,0 +1,1 @@
+add_twinstore_library(check twinstore_common Boost::json)

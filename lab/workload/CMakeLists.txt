@@ -1,0 +1,1 @@
+add_twinstore_library(workload twinstore_check twinstore_client twinstore_net)
