@@ -1,1 +1,10 @@
-add_twinstore_library(cli twinstore_client)
+# The commands register themselves from static initializers, so they are not put in a library.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(twinstore ${sources})
+target_compile_definitions(twinstore PRIVATE TWINSTORE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(twinstore PRIVATE
+  twinstore_client twinstore_controller twinstore_net twinstore_node twinstore_storage)
+if(NOT TWINSTORE_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(twinstore PRIVATE PkgConfig::jemalloc)
+endif()

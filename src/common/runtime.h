@@ -14,6 +14,14 @@ using Duration = std::chrono::nanoseconds;
 using Time = std::chrono::nanoseconds;
 using Task = std::function<void()>;
 
+// Recent load of an event loop, averaged over about 100 ms.
+struct LoopLoad {
+  // How long a ready event waits before its handler runs.
+  Duration queueing_delay{};
+  // CPU time of the loop's thread divided by elapsed time, from 0 to 1.
+  double busy_fraction = 0;
+};
+
 // The clock, timers and randomness of one single-threaded event loop. Protocol logic uses no other
 // source of time or randomness, and never iterates over a hash table, so that a simulation replays.
 class Runtime {
@@ -30,6 +38,8 @@ class Runtime {
   // This is the only method that other threads may call.
   virtual void post(Task task) = 0;
   virtual void schedule(Duration delay, Task task) = 0;
+
+  [[nodiscard]] virtual LoopLoad get_load() const { return {}; }
 };
 
 // A member that turns its owner's pending callbacks into no-ops when the owner is destroyed.

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "common/timing.h"
+
+namespace twinstore {
+
+inline constexpr std::string_view kWitnessSiteName = "witness";
+
+struct DiskSpec {
+  DiskId id = 0;
+  // Such as "north-03-d07".
+  std::string name;
+  // Such as "north-g3".
+  std::string group;
+  // A relative path is relative to the directory of the node's config.toml.
+  std::filesystem::path directory;
+};
+
+// All addresses are host:port, with an IPv6 host in brackets.
+struct ProcessSpec {
+  PeerId id = 0;
+  std::string name;
+  SiteId site = 0;
+  std::string peer_address;
+};
+
+struct NodeSpec : ProcessSpec {
+  std::string client_address;
+  std::vector<DiskSpec> disks;
+};
+
+struct ControllerSpec : ProcessSpec {
+  std::string etcd_client_address;
+  std::string etcd_peer_address;
+  // Holds etcd's data. A relative path is relative to the directory of the controller's config.toml.
+  std::filesystem::path data_directory;
+};
+
+struct KeyspaceSpec {
+  std::string name;
+  // Absent: ownership is spread over both sites.
+  std::optional<SiteId> home_site;
+  uint32_t volume_count = 0;
+};
+
+enum class DiskMode : uint8_t { kReal, kModelledSsd, kModelledHdd };
+
+struct StorageSpec {
+  // Per node, shared by its disks.
+  uint64_t cache_bytes = uint64_t{256} << 20;
+  uint64_t write_buffer_bytes = uint64_t{256} << 20;
+  DiskMode disk_mode = DiskMode::kReal;
+};
+
+// A validated topology file with its defaults filled in. docs/deployment.md describes the format.
+// Node, disk and controller ids follow the order of the file.
+struct Topology {
+  std::vector<std::string> site_names;
+  uint32_t copies_per_site = 2;
+  SiteId preferred_site = 0;
+  std::vector<NodeSpec> nodes;
+  std::vector<ControllerSpec> controllers;
+  std::vector<KeyspaceSpec> keyspaces;
+  Timing timing;
+  StorageSpec storage;
+
+  // These return null if there is none.
+  [[nodiscard]] const NodeSpec* find_node(std::string_view name) const;
+  [[nodiscard]] const ControllerSpec* find_controller(std::string_view name) const;
+  // The nodes, then the controllers.
+  [[nodiscard]] std::vector<const ProcessSpec*> list_processes() const;
+};
+
+// Errors name `file_name`, the line and the field.
+Result<Topology> parse_topology(std::string_view text, std::string_view file_name);
+
+}  // namespace twinstore

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/process_config.h"
+#include "common/state_file.h"
+#include "net/event_loop.h"
+#include "net/peer_transport.h"
+
+namespace twinstore {
+
+// What every server process has: an event loop, a listening peer transport that knows all addresses in
+// the topology, a state file, certificate reload on SIGHUP, and exit on SIGTERM or SIGINT.
+class ProcessHost {
+ public:
+  // Also names the process in the log, and raises the limit on open files.
+  static Result<std::unique_ptr<ProcessHost>> start(const ProcessConfig& config);
+
+  EventLoop& get_loop() { return loop_; }
+  PeerTransport& get_transport() { return *transport_; }
+  StateFile& get_state_file() { return *state_file_; }
+  // Loads the process's credentials for `role`, and reloads them on SIGHUP.
+  Result<std::shared_ptr<TlsContext>> load_tls_context(TlsRole role);
+
+  // Delivers peer messages to `handler` until SIGTERM, SIGINT or EventLoop::stop(). If the process has
+  // not exited `shutdown_timeout` later, as when a disk hangs, it exits with code 0 without further cleanup.
+  void run(PeerHandler& handler, Duration shutdown_timeout = 3s);
+
+ private:
+  explicit ProcessHost(TlsFiles tls_files) : tls_files_(std::move(tls_files)) {}
+  void reload_certificates();
+
+  TlsFiles tls_files_;
+  EventLoop loop_;
+  std::vector<std::shared_ptr<TlsContext>> tls_contexts_;
+  std::unique_ptr<PeerTransport> transport_;
+  std::unique_ptr<StateFile> state_file_;
+};
+
+// Raises the soft RLIMIT_NOFILE to the hard limit.
+void raise_open_file_limit();
+
+}  // namespace twinstore

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+
+#include "common/result.h"
+#include "common/tls_files.h"
+
+struct ssl_ctx_st;
+
+namespace twinstore {
+
+enum class TlsRole : uint8_t {
+  // TLS 1.3 in both directions; both ends present a certificate.
+  kPeer,
+  // TLS 1.2 or 1.3 with session resumption; clients present no certificate.
+  kHttpServer,
+  // TLS 1.2 or 1.3; presents a certificate if TlsFiles::certificate_file is set.
+  kHttpClient,
+};
+
+// The credentials and settings from which connections are made. Use from one thread at a time.
+class TlsContext {
+ public:
+  static Result<std::shared_ptr<TlsContext>> load(TlsRole role, TlsFiles files);
+
+  // Reads the files again for later connections; established ones continue. On error nothing changes.
+  Result<> reload();
+  [[nodiscard]] ssl_ctx_st* get_native_handle() const { return context_.get(); }
+
+ private:
+  TlsContext(TlsRole role, TlsFiles files) : role_(role), files_(std::move(files)) {}
+
+  TlsRole role_;
+  TlsFiles files_;
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+}  // namespace twinstore
