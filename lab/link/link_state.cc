@@ -1,0 +1,80 @@
+#include "lab/link/link_state.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "lab/posix.h"
+
+namespace twinstore {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+// A TCP segment with timestamps in a 1,500-byte MTU, and its headers and framing.
+constexpr size_t kSegmentPayloadBytes = 1448;
+constexpr size_t kSegmentOverheadBytes = 90;
+// A burst arrives as a whole, which delays its first byte by up to this much.
+constexpr double kBurstMicros = 100;
+
+Duration convert_millis(double millis) { return Duration(static_cast<int64_t>(millis * 1e6)); }
+
+}  // namespace
+
+Result<std::shared_ptr<LinkState>> LinkState::open(const std::filesystem::path& path) {
+  const Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open() || ftruncate(file.get(), sizeof(LinkState)) != 0) {
+    return make_errno_error("open " + path.string());
+  }
+  void* mapping = mmap(nullptr, sizeof(LinkState), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (mapping == MAP_FAILED) return make_errno_error("map " + path.string());
+  std::shared_ptr<LinkState> state(static_cast<LinkState*>(mapping),
+                                   [](LinkState* mapped) { munmap(mapped, sizeof(LinkState)); });
+  uint32_t version = 0;
+  if (!state->format_version_.compare_exchange_strong(version, kFormatVersion) && version != kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} has format version {}; expected {}", path.string(),
+                      version, kFormatVersion);
+  }
+  return state;
+}
+
+void LinkState::set_shape(const LinkShape& shape) {
+  mbit_ = shape.mbit;
+  rtt_ms_ = shape.rtt_ms;
+  buffer_ms_ = shape.buffer_ms;
+}
+
+Duration LinkState::get_queue_delay(SiteId source) const {
+  return std::max(directions_.at(source).idle_at.load() - get_time(), Duration::zero());
+}
+
+size_t LinkState::get_burst_limit(SiteId source, size_t max_bytes) const {
+  const double mbit = mbit_;
+  if (mbit <= 0) return max_bytes;
+  // Connections that compete for a full buffer take turns by segment, as TCP flows share a bottleneck.
+  if (get_queue_delay(source) >= convert_millis(buffer_ms_)) return kSegmentPayloadBytes;
+  const auto segment_count = static_cast<size_t>(mbit * kBurstMicros / 8) / kSegmentPayloadBytes + 1;
+  return std::min(segment_count * kSegmentPayloadBytes, max_bytes);
+}
+
+LinkState::Transmission LinkState::transmit(SiteId source, size_t payload_bytes) {
+  Direction& direction = directions_.at(source);
+  const size_t segment_count =
+      std::max<size_t>(1, (payload_bytes + kSegmentPayloadBytes - 1) / kSegmentPayloadBytes);
+  const size_t wire_bytes = payload_bytes + segment_count * kSegmentOverheadBytes;
+  direction.byte_count += wire_bytes;
+
+  const LinkShape shape = get_shape();
+  const Duration send_time =
+      shape.mbit > 0 ? convert_millis(static_cast<double>(wire_bytes) * 8e-3 / shape.mbit) : Duration::zero();
+  const Time now = get_time();
+  Time idle_at = direction.idle_at;
+  Time departure{};
+  do {
+    departure = std::max(idle_at, now) + send_time;
+  } while (!direction.idle_at.compare_exchange_weak(idle_at, departure));
+  return {.arrival = departure + convert_millis(shape.rtt_ms / 2),
+          .buffered_at = departure - convert_millis(shape.buffer_ms)};
+}
+
+}  // namespace twinstore
