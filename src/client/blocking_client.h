@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <memory>
+
+#include "client/client.h"
+#include "client/transaction.h"
+
+namespace twinstore {
+
+// A Client on its own event loop thread, with HTTPS connections. Thread-safe; each method blocks until its
+// call ends. See Client for retries and errors.
+class BlockingClient {
+ public:
+  static Result<std::unique_ptr<BlockingClient>> create(ClientConfig config, ClientOptions options = {});
+  ~BlockingClient();
+
+  Result<v1::GetResponse> get(const v1::GetRequest& request, CallOptions options = {});
+  Result<v1::CommitResponse> commit(const v1::CommitRequest& request, CallOptions options = {});
+  Result<v1::CommitResponse> get_transaction(const v1::GetTransactionRequest& request,
+                                             CallOptions options = {});
+  // Passes each page to `handle_page` in key order, until the last page or the first error.
+  // `options.timeout` applies to each page.
+  Result<> scan(v1::ScanRequest request, const std::function<Result<>(const v1::ScanResponse&)>& handle_page,
+                CallOptions options = {});
+  // `transaction.build_mutations` runs on the event loop thread, and must not call this client.
+  Result<v1::CommitResponse> run_transaction(Transaction transaction, CallOptions options = {});
+
+  template <typename Response>
+  Result<Response> call_admin(std::string_view method, const google::protobuf::Message& request,
+                              CallOptions options = {}) {
+    return wait_for_call<Response>([&](Client& client, Completion<Response> done) {
+      client.call_admin<Response>(method, request, options, std::move(done));
+    });
+  }
+
+  std::string generate_transaction_id();
+
+ private:
+  struct State;
+  explicit BlockingClient(std::unique_ptr<State> state);
+
+  void post(std::function<void(Client&)> task);
+
+  template <typename Response, typename Start>
+  Result<Response> wait_for_call(const Start& start) {
+    auto promise = std::make_shared<std::promise<Result<Response>>>();
+    auto future = promise->get_future();
+    post([&start, promise](Client& client) {
+      start(client, [promise](Result<Response> result) { promise->set_value(std::move(result)); });
+    });
+    return future.get();
+  }
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/client_config.h"
+#include "common/connect_protocol.h"
+#include "common/http.h"
+#include "common/ids.h"
+#include "common/result.h"
+#include "common/runtime.h"
+#include "twinstore/v1/record.pb.h"
+
+namespace twinstore {
+
+struct ClientOptions {
+  // Sends each request to the owner of its first key, which saves a forwarding hop. A process that makes
+  // only a few calls can turn it off to avoid fetching the routes.
+  bool route_to_owners = true;
+  // The retry budget: each call adds `retry_ratio` tokens, up to `max_retry_tokens`. A retry after a busy
+  // reply costs one, as does a repeated resend to a live node. Failover costs nothing.
+  double retry_ratio = 0.1;
+  double max_retry_tokens = 20;
+};
+
+struct CallOptions {
+  // Absent: the token's highest priority.
+  std::optional<WorkClass> priority;
+  // Covers all attempts.
+  Duration timeout = 3s;
+};
+
+struct ClientStatistics {
+  uint64_t call_count = 0;
+  // Requests sent, the first of each call included.
+  uint64_t attempt_count = 0;
+  // Requests sent while an earlier attempt of the same call was in flight.
+  uint64_t hedge_count = 0;
+  uint64_t busy_reply_count = 0;
+  uint64_t denied_retry_count = 0;
+};
+
+class CallDispatcher;
+
+// The asynchronous client. It does no I/O of its own; call it from the event loop of `runtime`. Each
+// completion runs once, never inline, unless the client is destroyed first.
+//
+// A call retries and fails over by itself until its timeout. If it fails, is_outcome_unknown(error) is
+// true when any attempt may have been applied; otherwise this call applied nothing.
+class Client {
+ public:
+  // `config.sites` must hold at least one URL.
+  Client(Runtime& runtime, HttpClient& http_client, ClientConfig config, ClientOptions options = {});
+  ~Client();
+
+  void get(const v1::GetRequest& request, CallOptions options, Completion<v1::GetResponse> done);
+  // Every attempt carries the same transaction id. After an unknown outcome, call again with `request`.
+  void commit(const v1::CommitRequest& request, CallOptions options, Completion<v1::CommitResponse> done);
+  void get_transaction(const v1::GetTransactionRequest& request, CallOptions options,
+                       Completion<v1::CommitResponse> done);
+  // Reads one page. Pass its next_page_token as the next request's page_token.
+  void scan(const v1::ScanRequest& request, CallOptions options, Completion<v1::ScanResponse> done);
+
+  // Calls an AdminService method, such as "GetStatus". One that is not read-only is never sent again after
+  // an attempt with an unknown outcome.
+  template <typename Response>
+  void call_admin(std::string_view method, const google::protobuf::Message& request, CallOptions options,
+                  Completion<Response> done) {
+    send_admin_call(method, request, options, decode_response(std::move(done)));
+  }
+
+  // 128 random bits as hexadecimal text.
+  std::string generate_transaction_id();
+
+  [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
+  [[nodiscard]] const ClientStatistics& get_statistics() const;
+
+ private:
+  template <typename Response>
+  static Completion<std::string> decode_response(Completion<Response> done) {
+    return [done = std::move(done)](Result<std::string> body) {
+      if (!body) return done(tl::unexpected(std::move(body.error())));
+      Response response;
+      if (!response.ParseFromString(*body)) {
+        return done(make_error(ErrorCode::kUnknown, "the reply is not a valid {}", response.GetTypeName()));
+      }
+      done(std::move(response));
+    };
+  }
+
+  void send_admin_call(std::string_view method, const google::protobuf::Message& request, CallOptions options,
+                       Completion<std::string> done);
+
+  Runtime& runtime_;
+  std::unique_ptr<CallDispatcher> dispatcher_;
+};
+
+}  // namespace twinstore

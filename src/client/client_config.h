@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace twinstore {
+
+// The contents of client.json.
+struct ClientConfig {
+  // Node URLs by site name. The client contacts no node of a site that is absent here.
+  std::map<std::string, std::vector<std::string>> sites;
+  std::string ca_file;
+  std::string token;
+  // The site to prefer when a request has no reachable owner. Empty: any.
+  std::string home_site;
+};
+
+// A relative `ca_file` is resolved against the directory of `path`.
+Result<ClientConfig> read_client_config(const std::filesystem::path& path);
+
+}  // namespace twinstore

@@ -1,0 +1,47 @@
+#pragma once
+
+// The unary Connect protocol (https://connectrpc.com/docs/protocol), for servers and clients.
+
+#include <google/protobuf/message.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/http.h"
+#include "common/ids.h"
+#include "common/result.h"
+
+namespace twinstore {
+
+inline constexpr std::string_view kRecordServicePath = "/twinstore.v1.RecordService/";
+inline constexpr std::string_view kAdminServicePath = "/twinstore.v1.AdminService/";
+
+enum class Codec : uint8_t { kProtobuf, kJson };
+
+std::string_view get_content_type(Codec codec);
+// Accepts a Content-Type value with no charset parameter or with charset=utf-8.
+std::optional<Codec> parse_content_type(std::string_view content_type);
+
+std::string encode_message(const google::protobuf::Message& message, Codec codec);
+// Fails with kInvalidArgument. Unknown JSON fields are errors.
+Result<> decode_message(std::string_view body, Codec codec, google::protobuf::Message& message);
+
+// Such as "resource_exhausted".
+std::string_view get_error_code_name(ErrorCode code);
+HttpResponse make_error_response(const Error& error);
+// Decodes a response whose status is not 200. A response with no Connect error in its body may come from
+// a proxy that forwarded the request, so its code is kUnknown unless the status proves a refusal.
+Error parse_error_response(const HttpResponse& response);
+
+// False if a request that failed with `error` certainly applied nothing.
+bool is_outcome_unknown(const Error& error);
+
+// True for the AdminService methods that change nothing: those named Get* or List*.
+bool is_read_only_admin_method(std::string_view method);
+
+// The values of the Twinstore-Priority header: "counter", "batch" and "report".
+std::string_view get_priority_name(WorkClass priority);
+Result<WorkClass> parse_priority(std::string_view name);
+
+}  // namespace twinstore

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace twinstore {
+
+bool is_valid_utf8(std::string_view text);
+
+// Quotes user input for an error message: escapes control characters and invalid UTF-8, and truncates it
+// to 100 bytes.
+std::string quote_text(std::string_view text);
+
+}  // namespace twinstore

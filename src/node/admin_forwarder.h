@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "common/result.h"
+#include "common/runtime.h"
+#include "common/transport.h"
+
+namespace twinstore {
+
+// Relays authenticated AdminService calls from a node to the controllers. A read-only call goes to further
+// controllers while none answers. Any other call is sent once, to a controller that has just answered.
+class AdminForwarder {
+ public:
+  // `map` is the node's current map, and `controllers` is used until that map lists any.
+  AdminForwarder(Runtime& runtime, Transport& transport, const ClusterMap& map,
+                 std::vector<PeerId> controllers);
+
+  // Assigns `call.call_id`. `done` receives the serialized response by `deadline`, possibly inline. If no
+  // controller answers GetStatus, the response describes this node's map, with HEALTH_UNKNOWN.
+  void forward_call(wire::AdminCall call, Time deadline, Completion<std::string> done);
+
+  void handle_reply(PeerId sender, wire::AdminReply& reply);
+
+ private:
+  struct PendingCall {
+    wire::AdminCall call;
+    Time deadline{};
+    Completion<std::string> done;
+    size_t send_count = 0;
+  };
+
+  uint64_t add_call(wire::AdminCall call, Time deadline, Completion<std::string> done);
+  void send_to_next_controller(uint64_t call_id);
+  void send_call(PeerId controller, const wire::AdminCall& call);
+  void finish_call(uint64_t call_id, Result<std::string> result);
+
+  Runtime& runtime_;
+  Transport& transport_;
+  const ClusterMap& map_;
+  std::vector<PeerId> initial_controllers_;
+  // The controller that answered last.
+  PeerId preferred_controller_ = 0;
+  std::map<uint64_t, PendingCall> calls_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore
