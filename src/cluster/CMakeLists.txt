@@ -1,1 +1,1 @@
-add_twinstore_library(cluster twinstore_common)
+add_twinstore_library(cluster twinstore_common PkgConfig::zstd)

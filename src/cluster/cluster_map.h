@@ -1,50 +1,78 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <optional>
 #include <string_view>
 
+#include "cluster/row_table.h"
 #include "common/ids.h"
 #include "common/result.h"
 #include "twinstore/wire/cluster.pb.h"
 
 namespace twinstore {
 
+inline constexpr uint32_t kMaxVolumeId = 65536;
+// The map retains this many decisions, and as many administrative actions.
+inline constexpr size_t kMaxEventCount = 1000;
+
 // One revision of the cluster map. Revision 0 is the empty map. Pointers and references into it are
-// valid until the next apply().
+// valid until the next apply(). Lookups by id take constant time.
 class ClusterMap {
  public:
   // Applies a complete update, or the delta that follows this revision. On error nothing changes.
   Result<> apply(const wire::MapUpdate& update);
   [[nodiscard]] wire::MapUpdate make_complete_update() const;
+  // Sets the revision and the hashes that make `update` the successor of this revision.
+  void stamp_update(wire::MapUpdate& update) const;
 
   [[nodiscard]] Revision get_revision() const { return revision_; }
   [[nodiscard]] uint64_t get_hash() const { return hash_; }
   [[nodiscard]] const wire::ClusterSettings& get_settings() const { return settings_; }
-  [[nodiscard]] const std::map<NodeId, wire::NodeInfo>& get_nodes() const { return nodes_; }
-  [[nodiscard]] const std::map<DiskId, wire::DiskInfo>& get_disks() const { return disks_; }
-  [[nodiscard]] const std::map<VolumeId, wire::VolumeInfo>& get_volumes() const { return volumes_; }
+  [[nodiscard]] const std::map<NodeId, wire::NodeInfo>& get_nodes() const { return nodes_.get_rows(); }
+  [[nodiscard]] const std::map<DiskId, wire::DiskInfo>& get_disks() const { return disks_.get_rows(); }
+  [[nodiscard]] const std::map<VolumeId, wire::VolumeInfo>& get_volumes() const {
+    return volumes_.get_rows();
+  }
+  // Oldest first.
+  [[nodiscard]] const std::deque<wire::Event>& get_events() const { return events_; }
 
   // Rows are never erased, so an id taken from this map is always valid.
-  [[nodiscard]] const wire::NodeInfo& get_node(NodeId id) const { return nodes_.at(id); }
-  [[nodiscard]] const wire::DiskInfo& get_disk(DiskId id) const { return disks_.at(id); }
-  [[nodiscard]] const wire::VolumeInfo& get_volume(VolumeId id) const { return volumes_.at(id); }
+  [[nodiscard]] const wire::NodeInfo& get_node(NodeId id) const { return nodes_.get(id); }
+  [[nodiscard]] const wire::DiskInfo& get_disk(DiskId id) const { return disks_.get(id); }
+  [[nodiscard]] const wire::VolumeInfo& get_volume(VolumeId id) const { return volumes_.get(id); }
   [[nodiscard]] SiteId get_disk_site(DiskId id) const { return get_node(get_disk(id).node()).site(); }
 
   // These return null or 0 if there is none.
+  [[nodiscard]] const wire::NodeInfo* find_node(NodeId id) const { return nodes_.find(id); }
+  [[nodiscard]] const wire::DiskInfo* find_disk(DiskId id) const { return disks_.find(id); }
+  [[nodiscard]] const wire::VolumeInfo* find_volume(VolumeId id) const { return volumes_.find(id); }
   [[nodiscard]] const wire::KeyspaceInfo* find_keyspace(std::string_view name) const;
+  [[nodiscard]] const wire::KeyspaceInfo* find_volume_keyspace(VolumeId volume) const;
+  // Also 0 while the keyspace's volumes are not created yet.
   [[nodiscard]] VolumeId find_key_volume(std::string_view key) const;
   [[nodiscard]] NodeId find_owner_node(VolumeId volume) const;
 
+  // The site that owns `volume` while both are healthy.
+  [[nodiscard]] SiteId get_home_site(VolumeId volume) const;
+
  private:
+  void put_rows(const wire::MapUpdate& update);
+
   Revision revision_ = 0;
   uint64_t hash_ = 0;
+  std::deque<uint64_t> ancestor_hashes_;
   wire::ClusterSettings settings_;
-  std::map<NodeId, wire::NodeInfo> nodes_;
-  std::map<DiskId, wire::DiskInfo> disks_;
-  std::map<VolumeId, wire::VolumeInfo> volumes_;
+  RowTable<wire::NodeInfo> nodes_;
+  RowTable<wire::DiskInfo> disks_;
+  RowTable<wire::VolumeInfo> volumes_;
+  std::deque<wire::Event> events_;
 };
 
 // Returns null if `disk` is not in the write set.
 const wire::Member* find_member(const wire::VolumeConfig& config, DiskId disk);
+
+// The hash that `update` gives for `revision`, if it names one.
+std::optional<uint64_t> find_revision_hash(const wire::MapUpdate& update, Revision revision);
 
 }  // namespace twinstore

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <optional>
 
 #include "cluster/cluster_map.h"
 #include "common/runtime.h"
@@ -20,15 +22,51 @@ class MapFollower {
   MapFollower(Runtime& runtime, Transport& transport, StateFile& state_file, Listener listener);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  // The highest revision that this process has applied, in this run or an earlier one.
+  [[nodiscard]] Revision get_persisted_revision() const { return persisted_revision_; }
+  // A forked map was offered recently, or only maps older than the persisted one are on offer.
   [[nodiscard]] bool has_conflict() const;
 
   // `peer` is known to have `revision`. Requests the missing updates, at a bounded rate.
   void observe_revision(PeerId peer, Revision revision);
+  // `sender` is 0 for an update that comes from the metadata store.
   void handle_update(PeerId sender, const wire::MapUpdate& update);
   void handle_request(PeerId sender, const wire::MapRequest& request);
 
+  // Sends `peer` the updates after `revision`, unless its queue is long.
+  void send_updates(PeerId peer, Revision revision);
+
  private:
+  // `packed` is the form in which `update` travels.
+  void apply_update(PeerId sender, const wire::MapUpdate& update, const wire::MapUpdate* packed);
+  void retain_delta(wire::MapUpdate packed);
+  void send_request();
+
+  Runtime& runtime_;
+  Transport& transport_;
+  StateFile& state_file_;
+  Listener listener_;
   ClusterMap map_;
+
+  Revision persisted_revision_ = 0;
+  uint64_t persisted_hash_ = 0;
+  std::optional<Time> fork_time_;
+  std::optional<Time> first_older_offer_time_;
+
+  // Consecutive deltas up to the current revision, and a cached complete update, as they travel.
+  std::deque<wire::MapUpdate> deltas_;
+  size_t delta_bytes_ = 0;
+  wire::MapUpdate complete_;
+
+  // A uniform sample of the peers that were seen ahead since the last request.
+  PeerId source_ = 0;
+  Revision source_revision_ = 0;
+  uint64_t observation_count_ = 0;
+  Time next_request_time_ = Time::min();
+  Lifetime lifetime_;
 };
+
+// Tells `transport` the addresses of the nodes and controllers in `update`.
+void set_peer_addresses(Transport& transport, const wire::MapUpdate& update);
 
 }  // namespace twinstore

@@ -1,0 +1,170 @@
+#include "cluster/cluster_map.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/keys.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kMaxAncestorCount = 1024;
+constexpr uint32_t kMaxDiskId = 1 << 20;
+
+// Checks that every id in `update` is in range and names a row of `update` or of `base`.
+Result<> validate_rows(const wire::MapUpdate& update, const ClusterMap& base) {
+  const auto refuse = [&](std::string_view kind, uint32_t id) {
+    return make_error(ErrorCode::kInvalidArgument, "map revision {} has an invalid row for {} {}",
+                      update.revision(), kind, id);
+  };
+  std::set<NodeId> nodes;
+  for (const auto& node : update.nodes()) {
+    if (node.id() == 0 || is_controller(node.id()) || node.site() > 1) return refuse("node", node.id());
+    nodes.insert(node.id());
+  }
+  std::set<DiskId> disks;
+  for (const auto& disk : update.disks()) {
+    const bool has_node = base.find_node(disk.node()) != nullptr || nodes.contains(disk.node());
+    if (disk.id() == 0 || disk.id() > kMaxDiskId || !has_node) return refuse("disk", disk.id());
+    disks.insert(disk.id());
+  }
+  const auto has_disk = [&](const auto& copy) {
+    return base.find_disk(copy.disk()) != nullptr || disks.contains(copy.disk());
+  };
+  const auto is_valid_config = [&](const wire::VolumeConfig& config) {
+    return std::ranges::all_of(config.members(), has_disk) &&
+           (config.owner() == 0 || find_member(config, config.owner()) != nullptr);
+  };
+  for (const auto& volume : update.volumes()) {
+    if (volume.id() == 0 || volume.id() > kMaxVolumeId || !is_valid_config(volume.config()) ||
+        !std::ranges::all_of(volume.history(), is_valid_config) ||
+        !std::ranges::all_of(volume.stale(), has_disk)) {
+      return refuse("volume", volume.id());
+    }
+  }
+  return {};
+}
+
+// Decisions and administrative actions are bounded separately, so that neither displaces the other.
+void trim_events(std::deque<wire::Event>& events, bool is_audit) {
+  const auto is_selected = [&](const wire::Event& event) { return event.token_name().empty() != is_audit; };
+  for (size_t count = std::ranges::count_if(events, is_selected); count > kMaxEventCount; --count) {
+    events.erase(std::ranges::find_if(events, is_selected));
+  }
+}
+
+}  // namespace
+
+Result<> ClusterMap::apply(const wire::MapUpdate& update) {
+  if (update.is_complete()) {
+    ClusterMap replacement;
+    if (auto valid = validate_rows(update, replacement); !valid) return valid;
+    replacement.ancestor_hashes_.assign(update.ancestor_hashes().begin(), update.ancestor_hashes().end());
+    replacement.put_rows(update);
+    *this = std::move(replacement);
+    return {};
+  }
+  if (update.revision() != revision_ + 1) {
+    return make_error(ErrorCode::kFailedPrecondition, "map revision {} does not follow revision {}",
+                      update.revision(), revision_);
+  }
+  if (update.previous_hash() != hash_) {
+    return make_error(ErrorCode::kDataLoss, "map revision {} follows hash {:x}, expected {:x}",
+                      update.revision(), update.previous_hash(), hash_);
+  }
+  if (auto valid = validate_rows(update, *this); !valid) return valid;
+  ancestor_hashes_.push_back(hash_);
+  if (ancestor_hashes_.size() > kMaxAncestorCount) ancestor_hashes_.pop_front();
+  put_rows(update);
+  return {};
+}
+
+void ClusterMap::put_rows(const wire::MapUpdate& update) {
+  revision_ = update.revision();
+  hash_ = update.hash();
+  if (update.has_settings()) settings_ = update.settings();
+  for (const auto& node : update.nodes()) nodes_.put(node);
+  for (const auto& disk : update.disks()) disks_.put(disk);
+  for (const auto& volume : update.volumes()) volumes_.put(volume);
+  if (update.events().empty()) return;
+  events_.insert(events_.end(), update.events().begin(), update.events().end());
+  trim_events(events_, false);
+  trim_events(events_, true);
+}
+
+wire::MapUpdate ClusterMap::make_complete_update() const {
+  wire::MapUpdate update;
+  update.set_revision(revision_);
+  update.set_is_complete(true);
+  update.set_hash(hash_);
+  if (!ancestor_hashes_.empty()) update.set_previous_hash(ancestor_hashes_.back());
+  update.mutable_ancestor_hashes()->Add(ancestor_hashes_.begin(), ancestor_hashes_.end());
+  *update.mutable_settings() = settings_;
+  for (const auto& [id, node] : get_nodes()) *update.add_nodes() = node;
+  for (const auto& [id, disk] : get_disks()) *update.add_disks() = disk;
+  for (const auto& [id, volume] : get_volumes()) *update.add_volumes() = volume;
+  for (const auto& event : events_) *update.add_events() = event;
+  return update;
+}
+
+void ClusterMap::stamp_update(wire::MapUpdate& update) const {
+  update.set_revision(revision_ + 1);
+  update.set_previous_hash(hash_);
+  update.clear_hash();
+  const std::string bytes = update.SerializeAsString();
+  update.set_hash(XXH64(bytes.data(), bytes.size(), 0));
+}
+
+const wire::KeyspaceInfo* ClusterMap::find_keyspace(std::string_view name) const {
+  for (const auto& keyspace : settings_.keyspaces()) {
+    if (keyspace.name() == name) return &keyspace;
+  }
+  return nullptr;
+}
+
+const wire::KeyspaceInfo* ClusterMap::find_volume_keyspace(VolumeId volume) const {
+  for (const auto& keyspace : settings_.keyspaces()) {
+    if (volume >= keyspace.first_volume() && volume - keyspace.first_volume() < keyspace.volume_count()) {
+      return &keyspace;
+    }
+  }
+  return nullptr;
+}
+
+VolumeId ClusterMap::find_key_volume(std::string_view key) const {
+  const auto* keyspace = find_keyspace(get_keyspace_name(key));
+  if (keyspace == nullptr || keyspace->volume_count() == 0) return 0;
+  const VolumeId volume = keyspace->first_volume() + get_volume_index(key, keyspace->volume_count());
+  return find_volume(volume) != nullptr ? volume : 0;
+}
+
+NodeId ClusterMap::find_owner_node(VolumeId volume) const {
+  const auto* row = find_volume(volume);
+  return row == nullptr || row->config().owner() == 0 ? 0 : get_disk(row->config().owner()).node();
+}
+
+SiteId ClusterMap::get_home_site(VolumeId volume) const {
+  const auto* keyspace = find_volume_keyspace(volume);
+  return keyspace != nullptr && keyspace->has_home_site() ? keyspace->home_site() : volume % 2;
+}
+
+const wire::Member* find_member(const wire::VolumeConfig& config, DiskId disk) {
+  for (const auto& member : config.members()) {
+    if (member.disk() == disk) return &member;
+  }
+  return nullptr;
+}
+
+std::optional<uint64_t> find_revision_hash(const wire::MapUpdate& update, Revision revision) {
+  if (revision > update.revision()) return std::nullopt;
+  const uint64_t distance = update.revision() - revision;
+  if (distance == 0) return update.hash();
+  if (distance == 1) return update.previous_hash();
+  const auto& ancestors = update.ancestor_hashes();
+  if (distance > static_cast<uint64_t>(ancestors.size())) return std::nullopt;
+  return ancestors[static_cast<int>(ancestors.size() - distance)];
+}
+
+}  // namespace twinstore

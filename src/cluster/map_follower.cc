@@ -1,0 +1,181 @@
+#include "cluster/map_follower.h"
+
+#include <spdlog/spdlog.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <sstream>
+#include <utility>
+
+namespace twinstore {
+namespace {
+
+constexpr int kStateVersion = 1;
+constexpr size_t kMinCompressedBytes = 2048;
+constexpr size_t kMaxUpdateBytes = size_t{256} << 20;
+constexpr size_t kMaxDeltaCount = 256;
+constexpr size_t kMaxDeltaBytes = size_t{1} << 20;
+constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
+// A controller's push is usually in flight when a peer is first seen ahead.
+constexpr Duration kRequestDelay = 15ms;
+constexpr Duration kRequestInterval = 100ms;
+constexpr Duration kConflictPeriod = 5s;
+
+wire::MapUpdate pack_update(const wire::MapUpdate& update) {
+  if (update.ByteSizeLong() < kMinCompressedBytes) return update;
+  const std::string bytes = update.SerializeAsString();
+  wire::MapUpdate packed;
+  packed.set_revision(update.revision());
+  std::string& frame = *packed.mutable_compressed();
+  frame.resize(ZSTD_compressBound(bytes.size()));
+  const size_t size = ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), 3);
+  TWINSTORE_CHECK(ZSTD_isError(size) == 0);
+  frame.resize(size);
+  frame.shrink_to_fit();
+  return packed;
+}
+
+std::optional<wire::MapUpdate> unpack_update(const std::string& frame) {
+  // The error values of this function exceed any size.
+  const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size > kMaxUpdateBytes) return std::nullopt;
+  std::string bytes(size, '\0');
+  wire::MapUpdate update;
+  if (ZSTD_decompress(bytes.data(), size, frame.data(), frame.size()) != size ||
+      !update.ParseFromString(bytes)) {
+    return std::nullopt;
+  }
+  return update;
+}
+
+}  // namespace
+
+void set_peer_addresses(Transport& transport, const wire::MapUpdate& update) {
+  for (const auto& node : update.nodes()) transport.set_peer_address(node.id(), node.peer_address());
+  for (const auto& controller : update.settings().controllers()) {
+    transport.set_peer_address(controller.id(), controller.peer_address());
+  }
+}
+
+MapFollower::MapFollower(Runtime& runtime, Transport& transport, StateFile& state_file, Listener listener)
+    : runtime_(runtime), transport_(transport), state_file_(state_file), listener_(std::move(listener)) {
+  const std::string state = state_file_.load();
+  if (state.empty()) return;
+  std::istringstream stream(state);
+  int version = 0;
+  if (!(stream >> version >> persisted_revision_ >> persisted_hash_) || version != kStateVersion) {
+    spdlog::error("the map state file is not in format version {}; any map revision is accepted",
+                  kStateVersion);
+    persisted_revision_ = 0;
+  }
+}
+
+bool MapFollower::has_conflict() const {
+  const Time now = runtime_.now();
+  return (fork_time_ && now - *fork_time_ < kConflictPeriod) ||
+         (first_older_offer_time_ && now - *first_older_offer_time_ >= kConflictPeriod);
+}
+
+void MapFollower::observe_revision(PeerId peer, Revision revision) {
+  if (peer == 0 || revision <= map_.get_revision() || revision < persisted_revision_) return;
+  // Random choice keeps one peer that cannot receive requests from blocking this follower.
+  if (runtime_.generate_random() % ++observation_count_ == 0) source_ = peer;
+  source_revision_ = std::max(source_revision_, revision);
+  if (observation_count_ > 1) return;
+  const Time now = runtime_.now();
+  runtime_.schedule(std::max(now + kRequestDelay, next_request_time_) - now,
+                    lifetime_.bind([this] { send_request(); }));
+}
+
+void MapFollower::send_request() {
+  observation_count_ = 0;
+  if (std::exchange(source_revision_, 0) <= map_.get_revision()) return;
+  next_request_time_ = runtime_.now() + kRequestInterval;
+  wire::PeerMessage message;
+  message.mutable_map_request()->set_revision(map_.get_revision());
+  transport_.send(source_, Lane::kControl, std::move(message));
+}
+
+void MapFollower::handle_update(PeerId sender, const wire::MapUpdate& update) {
+  if (update.revision() <= map_.get_revision()) return;
+  if (update.compressed().empty()) {
+    apply_update(sender, update, nullptr);
+  } else if (const auto unpacked = unpack_update(update.compressed())) {
+    apply_update(sender, *unpacked, &update);
+  } else {
+    spdlog::error("map revision {} from peer {} cannot be decompressed", update.revision(), sender);
+  }
+}
+
+void MapFollower::apply_update(PeerId sender, const wire::MapUpdate& update, const wire::MapUpdate* packed) {
+  if (update.revision() < persisted_revision_) {
+    TWINSTORE_PROBE("map.older_refused");
+    if (!first_older_offer_time_) first_older_offer_time_ = runtime_.now();
+    return;
+  }
+  if (const auto hash = find_revision_hash(update, persisted_revision_);
+      persisted_revision_ > 0 && hash && *hash != persisted_hash_) {
+    TWINSTORE_PROBE("map.fork_refused");
+    if (!has_conflict()) {
+      spdlog::critical("map revision {} from peer {} is forked from the applied revision {}",
+                       update.revision(), sender, persisted_revision_);
+    }
+    fork_time_ = runtime_.now();
+    return;
+  }
+  if (!update.is_complete() && update.revision() != map_.get_revision() + 1) {
+    observe_revision(sender, update.revision());
+    return;
+  }
+  if (const auto applied = map_.apply(update); !applied) {
+    spdlog::error("refused an update from peer {}: {}", sender, applied.error().message);
+    return;
+  }
+  first_older_offer_time_.reset();
+  persisted_revision_ = map_.get_revision();
+  persisted_hash_ = map_.get_hash();
+  state_file_.store(fmt::format("{} {} {}\n", kStateVersion, persisted_revision_, persisted_hash_));
+  if (update.is_complete()) {
+    deltas_.clear();
+    delta_bytes_ = 0;
+  } else {
+    retain_delta(packed != nullptr ? *packed : pack_update(update));
+  }
+  set_peer_addresses(transport_, update);
+  listener_(update);
+}
+
+void MapFollower::retain_delta(wire::MapUpdate packed) {
+  delta_bytes_ += packed.ByteSizeLong();
+  deltas_.push_back(std::move(packed));
+  while (deltas_.size() > kMaxDeltaCount || (deltas_.size() > 1 && delta_bytes_ > kMaxDeltaBytes)) {
+    delta_bytes_ -= deltas_.front().ByteSizeLong();
+    deltas_.pop_front();
+  }
+}
+
+void MapFollower::handle_request(PeerId sender, const wire::MapRequest& request) {
+  send_updates(sender, request.revision());
+}
+
+void MapFollower::send_updates(PeerId peer, Revision revision) {
+  if (revision >= map_.get_revision() ||
+      transport_.get_queued_bytes(peer, Lane::kControl) > kMaxQueuedBytes) {
+    return;
+  }
+  const auto send_update = [&](const wire::MapUpdate& update) {
+    wire::PeerMessage message;
+    *message.mutable_map_update() = update;
+    transport_.send(peer, Lane::kControl, std::move(message));
+  };
+  const uint64_t missing_count = map_.get_revision() - revision;
+  // A restarted peer reports revision 0, and refuses deltas below its persisted revision.
+  if (revision > 0 && missing_count <= deltas_.size()) {
+    std::for_each(deltas_.end() - static_cast<ptrdiff_t>(missing_count), deltas_.end(), send_update);
+    return;
+  }
+  if (complete_.revision() != map_.get_revision()) complete_ = pack_update(map_.make_complete_update());
+  send_update(complete_);
+}
+
+}  // namespace twinstore
