@@ -20,7 +20,8 @@ include(cmake/targets.cmake)
 enable_testing()
 
 add_subdirectory(proto)
-add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers)
+# libstdc++ 12 calls its own deprecated functions in std::stable_sort.
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers -Wno-deprecated-declarations)
 # Each directory depends only on those before it.
 foreach(directory common disk storage cluster replication transaction admission net node controller client cli)
   add_subdirectory(src/${directory})

@@ -1,1 +1,1 @@
-add_twinstore_library(admission twinstore_common)
+add_twinstore_library(admission twinstore_replication)

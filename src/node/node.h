@@ -2,12 +2,12 @@
 
 #include <vector>
 
-#include "common/http.h"
-#include "common/runtime.h"
-#include "common/state_file.h"
+#include "admission/concurrency_pacer.h"
+#include "cluster/map_follower.h"
 #include "common/timing.h"
-#include "common/transport.h"
-#include "storage/disk_store.h"
+#include "node/api_service.h"
+#include "node/volume_host.h"
+#include "transaction/commit_coordinator.h"
 
 namespace twinstore {
 
@@ -21,13 +21,50 @@ struct NodeOptions {
 
 // A storage node: holds replicas, serves clients and coordinates transactions. It does no I/O of its
 // own, and starts when constructed.
-class Node : public PeerHandler {
+class Node final : public PeerHandler, private RecordBackend {
  public:
   Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpener& disk_opener,
        StateFile& state_file);
 
   void handle_message(PeerId sender, wire::PeerMessage& message) override;
-  HttpHandler& get_http_handler();
+  HttpHandler& get_http_handler() { return api_service_; }
+
+  [[nodiscard]] const ClusterMap& get_map() const override { return map_follower_.get_map(); }
+  [[nodiscard]] VolumeHost& get_volume_host() { return volumes_; }
+
+ private:
+  void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) override;
+  void commit(RequestContext context, v1::CommitRequest request,
+              Completion<v1::CommitResponse> done) override;
+  void get_transaction(RequestContext context, v1::GetTransactionRequest request,
+                       Completion<v1::CommitResponse> done) override;
+
+  void handle_map_update(const wire::MapUpdate& update);
+  void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
+  void repeat(Duration interval, void (Node::*method)());
+  void tick();
+  void send_heartbeats();
+  void send_report();
+
+  const NodeOptions options_;
+  Runtime& runtime_;
+  Transport& transport_;
+  MapFollower map_follower_;
+  HybridClock clock_;
+  LeaseTable leases_;
+  ConcurrencyPacer pacer_;
+  const NodeContext context_;
+  // Before volumes_, whose replicas use its stores.
+  DiskSet disks_;
+  VolumeHost volumes_;
+  ReadCoordinator reads_;
+  CommitCoordinator commits_;
+  AdminForwarder admin_forwarder_;
+  ApiService api_service_;
+  // Messages that need a later map revision.
+  MessageQueue early_messages_;
+  uint64_t report_sequence_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinstore

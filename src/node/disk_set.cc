@@ -1,0 +1,109 @@
+#include "node/disk_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kFirstReopenDelay = 1s;
+// A disk that opens and then fails again waits twice as long each time.
+constexpr Duration kMaxReopenDelay = 60s;
+
+uint32_t to_saturated_micros(Duration duration) { return std::min<int64_t>(duration / 1us, UINT32_MAX); }
+
+}  // namespace
+
+DiskSet::DiskSet(const std::vector<DiskId>& disks, Runtime& runtime, const ClusterMap& map,
+                 DiskOpener& opener)
+    : runtime_(runtime), map_(map), opener_(opener) {
+  for (const DiskId id : disks) open_disk(id, slots_[id]);
+}
+
+void DiskSet::open_disk(DiskId id, Slot& slot) {
+  slot.is_opening = true;
+  opener_.open_disk(id, lifetime_.bind([this, id, &slot](Result<OpenedDisk> opened) {
+    slot.is_opening = false;
+    if (!opened) return fail_disk(id, slot, opened.error().message);
+    slot.opened = std::move(*opened);
+    slot.incarnation = runtime_.generate_random() | 1;
+    slot.write_counter_at_open = slot.opened.store->get_health().write_counter;
+    slot.open_time = runtime_.now();
+    slot.error.clear();
+  }));
+}
+
+void DiskSet::fail_disk(DiskId id, Slot& slot, std::string error) {
+  if (error != slot.error) spdlog::error("disk {} failed: {}", id, error);
+  const Time now = runtime_.now();
+  if (slot.opened.store) {
+    const bool was_stable = now - slot.open_time > kMaxReopenDelay;
+    slot.reopen_delay =
+        std::clamp(was_stable ? 0ns : 2 * slot.reopen_delay, kFirstReopenDelay, kMaxReopenDelay);
+  }
+  slot.reopen_time = now + (slot.opened.store ? slot.reopen_delay : kFirstReopenDelay);
+  slot.opened = {};
+  slot.incarnation = 0;
+  slot.error = std::move(error);
+}
+
+std::optional<std::string> DiskSet::find_error(DiskId id, const Slot& slot) const {
+  if (!slot.is_attached) {
+    // Registering it here would delete its replicas, which the map expects elsewhere.
+    for (const auto& [other_id, other] : map_.get_disks()) {
+      if (other_id != id && other.uuid() == slot.opened.uuid) {
+        return fmt::format("the directory holds the data of disk {}; check the mount points", other.name());
+      }
+    }
+  }
+  return slot.opened.store->get_health().error;
+}
+
+void DiskSet::attach_registered_disks(Listener& listener) {
+  for (auto& [id, slot] : slots_) {
+    if (!slot.opened.store || slot.is_attached || !map_.get_disks().contains(id) ||
+        map_.get_disk(id).incarnation() != slot.incarnation) {
+      continue;
+    }
+    slot.is_attached = true;
+    listener.attach_disk({id, slot.incarnation, *slot.opened.store}, std::move(slot.opened.volumes));
+  }
+}
+
+bool DiskSet::tick(Listener& listener) {
+  bool has_new_failure = false;
+  for (auto& [id, slot] : slots_) {
+    if (!slot.opened.store) {
+      if (!slot.is_opening && runtime_.now() >= slot.reopen_time) open_disk(id, slot);
+    } else if (auto error = find_error(id, slot)) {
+      if (std::exchange(slot.is_attached, false)) listener.detach_disk(id);
+      fail_disk(id, slot, std::move(*error));
+      has_new_failure = true;
+    }
+  }
+  return has_new_failure;
+}
+
+void DiskSet::fill_report(wire::NodeReport& report) const {
+  for (const auto& [id, slot] : slots_) {
+    wire::DiskReport& disk = *report.add_disks();
+    disk.set_id(id);
+    disk.set_is_failed(!slot.error.empty());
+    disk.set_error(slot.error);
+    if (!slot.opened.store) continue;
+    // Registration waits until find_error() has had a map to check the disk against.
+    if (!slot.is_attached && (map_.get_revision() == 0 || find_error(id, slot))) continue;
+    const DiskHealth health = slot.opened.store->get_health();
+    disk.set_uuid(slot.opened.uuid);
+    disk.set_incarnation(slot.incarnation);
+    disk.set_write_counter_at_open(slot.write_counter_at_open);
+    disk.set_write_counter(health.write_counter);
+    disk.set_stall_us(to_saturated_micros(health.stall));
+    disk.set_sync_latency_us(to_saturated_micros(health.sync_latency));
+    disk.set_used_bytes(health.used_bytes);
+    disk.set_capacity_bytes(health.capacity_bytes);
+  }
+}
+
+}  // namespace twinstore

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "replication/context.h"
+
+namespace twinstore {
+
+// A node's disks: opens them, closes those that fail, and retries. A disk is handed to the listener only
+// once the map names its incarnation, since only then is the map known to be recent enough to act on it.
+class DiskSet {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) = 0;
+    // The disk's store is destroyed next.
+    virtual void detach_disk(DiskId disk) = 0;
+  };
+
+  DiskSet(const std::vector<DiskId>& disks, Runtime& runtime, const ClusterMap& map, DiskOpener& opener);
+
+  // Call after each map change.
+  void attach_registered_disks(Listener& listener);
+  // Returns true if a disk has failed since the last call.
+  bool tick(Listener& listener);
+  void fill_report(wire::NodeReport& report) const;
+
+ private:
+  struct Slot {
+    OpenedDisk opened;
+    Incarnation incarnation = 0;
+    uint64_t write_counter_at_open = 0;
+    bool is_opening = false;
+    bool is_attached = false;
+    std::string error;
+    Time reopen_time{};
+    Duration reopen_delay{};
+    Time open_time{};
+  };
+
+  void open_disk(DiskId id, Slot& slot);
+  void fail_disk(DiskId id, Slot& slot, std::string error);
+  [[nodiscard]] std::optional<std::string> find_error(DiskId id, const Slot& slot) const;
+
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  DiskOpener& opener_;
+  std::map<DiskId, Slot> slots_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "node/message_queue.h"
+#include "replication/replicated_volume.h"
+#include "transaction/volume_owner.h"
+
+namespace twinstore {
+
+// One copy of a volume on this node: its replication role, its transaction state and, while it is the
+// serving owner, its reads and transactions.
+class HostedVolume {
+ public:
+  HostedVolume(const NodeContext& context, HybridClock& clock, const WatermarkTable& watermarks,
+               LocalDisk disk, const StoredVolume& stored);
+
+  [[nodiscard]] ReplicatedVolume& get_replication() { return replication_; }
+  [[nodiscard]] DiskId get_disk() const { return disk_; }
+  [[nodiscard]] bool is_serving() const { return owner_ != nullptr; }
+  [[nodiscard]] const VolumeState& get_state() const { return state_; }
+
+  // Holds the message until this owner serves.
+  void handle_owner_message(NodeId sender, wire::PeerMessage& message);
+  void tick();
+
+ private:
+  void handle_ownership(Mirror* mirror);
+
+  const NodeContext& context_;
+  HybridClock& clock_;
+  const WatermarkTable& watermarks_;
+  const DiskId disk_;
+  VolumeState state_;
+  ReplicatedVolume replication_;
+  std::unique_ptr<VolumeOwner> owner_;
+  MessageQueue waiting_messages_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,122 @@
+#include "node/node.h"
+
+#include "common/check.h"
+
+namespace twinstore {
+
+Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpener& disk_opener,
+           StateFile& state_file)
+    : options_(std::move(options)),
+      runtime_(runtime),
+      transport_(transport),
+      map_follower_(runtime, transport, state_file,
+                    [this](const wire::MapUpdate& update) { handle_map_update(update); }),
+      clock_(runtime),
+      leases_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
+      pacer_(runtime),
+      context_{options_.id, runtime, transport, map_follower_.get_map(), leases_, pacer_},
+      disks_(options_.disks, runtime, context_.map, disk_opener),
+      volumes_(context_, clock_),
+      reads_(context_),
+      commits_(context_, clock_, reads_),
+      admin_forwarder_(runtime, transport, context_.map, options_.controllers),
+      api_service_(runtime, *this, admin_forwarder_) {
+  repeat(kTickInterval, &Node::tick);
+  repeat(options_.timing.heartbeat_interval, &Node::send_heartbeats);
+  repeat(options_.timing.heartbeat_interval, &Node::send_report);
+}
+
+void Node::repeat(Duration interval, void (Node::*method)()) {
+  runtime_.schedule(interval, lifetime_.bind([this, interval, method] {
+    repeat(interval, method);
+    (this->*method)();
+  }));
+}
+
+void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) {
+  reads_.get(context, std::move(request), std::move(done));
+}
+
+void Node::commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done) {
+  commits_.commit(context, std::move(request), std::move(done));
+}
+
+void Node::get_transaction(RequestContext context, v1::GetTransactionRequest request,
+                           Completion<v1::CommitResponse> done) {
+  reads_.get_transaction(context, request, std::move(done));
+}
+
+void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
+  if (message.required_revision() > get_map().get_revision()) {
+    TWINSTORE_PROBE("node.defer_message");
+    const Revision revision = message.required_revision();
+    early_messages_.push(sender, message, runtime_.now());
+    return map_follower_.observe_revision(sender, revision);
+  }
+  switch (message.kind_case()) {
+    case wire::PeerMessage::kHeartbeat:
+      return handle_heartbeat(sender, message.heartbeat());
+    case wire::PeerMessage::kMapUpdate:
+      return map_follower_.handle_update(sender, message.map_update());
+    case wire::PeerMessage::kMapRequest:
+      return map_follower_.handle_request(sender, message.map_request());
+    case wire::PeerMessage::kAdminReply:
+      return admin_forwarder_.handle_reply(sender, *message.mutable_admin_reply());
+    case wire::PeerMessage::kReadReply:
+      return reads_.handle_reply(*message.mutable_read_reply());
+    case wire::PeerMessage::kWound:
+      return commits_.handle_wound(message.wound());
+    case wire::PeerMessage::kVote:
+      if (message.vote().asking_volume() == 0) return commits_.handle_vote(*message.mutable_vote());
+      [[fallthrough]];
+    default:
+      return volumes_.handle_message(sender, message);
+  }
+}
+
+void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
+  clock_.observe(heartbeat.timestamp());
+  if (leases_.handle_heartbeat(sender, heartbeat)) volumes_.advance_new_owners();
+  map_follower_.observe_revision(sender, heartbeat.map_revision());
+}
+
+void Node::handle_map_update(const wire::MapUpdate& update) {
+  disks_.attach_registered_disks(volumes_);
+  const bool has_lost_ownership = volumes_.apply_map(update);
+  for (MessageQueue::Entry& entry : early_messages_.take_all()) {
+    if (entry.message.required_revision() > get_map().get_revision()) {
+      early_messages_.push(entry.sender, entry.message, entry.arrival_time);
+    } else {
+      handle_message(entry.sender, entry.message);
+    }
+  }
+  reads_.tick();
+  commits_.tick();
+  // The new revision in a heartbeat releases this node's leases, which the new owners wait for.
+  if (has_lost_ownership) send_heartbeats();
+}
+
+void Node::tick() {
+  if (disks_.tick(volumes_)) send_report();
+  volumes_.tick();
+  reads_.tick();
+  commits_.tick();
+}
+
+void Node::send_heartbeats() { leases_.send_heartbeats(clock_.generate_timestamp()); }
+
+void Node::send_report() {
+  wire::PeerMessage message;
+  wire::NodeReport& report = *message.mutable_node_report();
+  report.set_node(options_.id);
+  report.set_process_id(leases_.get_process_id());
+  report.set_sequence(++report_sequence_);
+  report.set_map_revision(get_map().get_revision());
+  report.set_has_map_conflict(map_follower_.has_conflict());
+  for (const NodeId node : leases_.get_unreachable_nodes()) report.add_unreachable_nodes(node);
+  disks_.fill_report(report);
+  volumes_.fill_report(report);
+  for (const PeerId controller : options_.controllers) transport_.send(controller, Lane::kControl, message);
+}
+
+}  // namespace twinstore

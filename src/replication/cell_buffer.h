@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/disk_store.h"
+
+namespace twinstore {
+
+// A replica's cells: recent writes in memory, over one generation in the disk's store. Buffering
+// coalesces writes to hot keys and hands the store few, large batches.
+class CellBuffer {
+ public:
+  CellBuffer(DiskStore& store, CellSpace space) : store_(store), space_(space) {}
+
+  void put(std::string key, CellValue value);
+
+  // Calls `done` with the latest value: inline unless the store needs I/O.
+  template <typename Callback>
+  void read(std::string_view key, WorkClass work_class, Callback done) {
+    CellValue value;
+    if (try_read(key, value)) {
+      done(std::move(value));
+    } else {
+      store_.read(space_, std::string(key), work_class, std::move(done));
+    }
+  }
+
+  // Hands the buffered writes to the store, atomically with `header`.
+  void write_to_store(std::string header, LogIndex applied_index, Task on_visible);
+  // Discards the buffered writes and switches to another generation.
+  void reset(uint32_t generation);
+
+  [[nodiscard]] CellSpace get_space() const { return space_; }
+  [[nodiscard]] size_t get_buffered_bytes() const { return buffered_bytes_; }
+  [[nodiscard]] size_t get_unfinished_write_count() const { return writing_.size(); }
+
+ private:
+  bool try_read(std::string_view key, CellValue& value);
+
+  DiskStore& store_;
+  CellSpace space_;
+  CellMap buffered_;
+  size_t buffered_bytes_ = 0;
+  // Batches that the store has not made visible yet, oldest first.
+  std::deque<std::shared_ptr<const CellMap>> writing_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "cluster/cluster_map.h"
+#include "common/runtime.h"
+#include "common/transport.h"
+#include "replication/lease_table.h"
+#include "replication/resync_pacer.h"
+#include "storage/disk_store.h"
+
+namespace twinstore {
+
+// The period at which a node calls tick() on its parts.
+inline constexpr Duration kTickInterval = 20ms;
+
+// The services of one node that all its volumes share. They outlive the volumes.
+struct NodeContext {
+  NodeId node;
+  Runtime& runtime;
+  Transport& transport;
+  const ClusterMap& map;
+  LeaseTable& leases;
+  ResyncPacer& pacer;
+
+  void send_to_disk(DiskId disk, Lane lane, wire::PeerMessage message) const {
+    transport.send(map.get_disk(disk).node(), lane, std::move(message));
+  }
+
+  // Sends to the owner in this node's map, which handles the message once its own map is as recent.
+  // Returns the owner's node, or 0 if there is none.
+  NodeId send_to_owner(VolumeId volume, wire::PeerMessage message) const {
+    const wire::VolumeConfig& config = map.get_volume(volume).config();
+    if (config.owner() == 0) return 0;
+    const NodeId owner = map.get_disk(config.owner()).node();
+    message.set_required_revision(config.revision());
+    transport.send(owner, Lane::kData, std::move(message));
+    return owner;
+  }
+};
+
+// An open disk of this node. The store outlives the disk's replicas.
+struct LocalDisk {
+  DiskId id;
+  Incarnation incarnation;
+  DiskStore& store;
+};
+
+}  // namespace twinstore

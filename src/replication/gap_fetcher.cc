@@ -1,0 +1,189 @@
+#include "replication/gap_fetcher.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kUrgentFetchBytes = 1 << 20;
+constexpr Duration kFetchTimeout = 5s;
+constexpr Duration kStallBackoff = 100ms;
+
+}  // namespace
+
+std::vector<DiskId> choose_resync_sources(const ClusterMap& map, const wire::VolumeConfig& config,
+                                          DiskId target) {
+  const wire::Member& self = *find_member(config, target);
+  if (self.is_in_sync() || self.is_log_only()) return {};
+  std::vector<DiskId> local;
+  std::vector<DiskId> remote;
+  const wire::Member* link_user = nullptr;
+  for (const wire::Member& member : config.members()) {
+    const bool is_local = map.get_disk_site(member.disk()) == map.get_disk_site(target);
+    if (member.is_in_sync()) {
+      (is_local ? local : remote).push_back(member.disk());
+    } else if (is_local && !member.is_log_only() &&
+               (link_user == nullptr || member.last_full_epoch() > link_user->last_full_epoch())) {
+      link_user = &member;
+    }
+  }
+  if (local.empty() && link_user != &self) return {};
+  std::vector<DiskId> sources = local.empty() ? remote : local;
+  // The owner's disk serves the reads, so it is the last choice.
+  std::ranges::stable_partition(sources, [&](DiskId disk) { return disk != config.owner(); });
+  return sources;
+}
+
+void GapFetcher::set_goal(std::vector<DiskId> sources, LogIndex last_index, bool is_urgent) {
+  last_index_ = last_index;
+  if (sources == sources_ && is_urgent == is_urgent_) return;
+  sources_ = std::move(sources);
+  is_urgent_ = is_urgent;
+  lifetime_.reset();
+  cursor_ = {};
+  is_busy_ = false;
+  outstanding_.reset();
+  permit_.reset();
+}
+
+void GapFetcher::tick() {
+  if (sources_.empty()) return;
+  const Time now = context_.runtime.now();
+  if (outstanding_ && (now >= timeout_time_ || context_.leases.get_unreachable_duration(
+                                                   context_.map.get_disk(get_source()).node()) > 0ns)) {
+    TWINSTORE_PROBE("resync.fetch_timeout");
+    handle_failure();
+  }
+  if (now >= resume_time_) request_next();
+}
+
+bool GapFetcher::is_snapshot_step() const {
+  return (cursor_.step < sources_.size()) == cursor_.prefers_snapshot;
+}
+
+void GapFetcher::request_next() {
+  if (is_busy_ || (replica_.is_base_usable() && !replica_.find_gap(last_index_))) return;
+  if (cursor_.step == 0) {
+    cursor_.prefers_snapshot = replica_.find_staging() != nullptr || replica_.get_contiguous_index() == 0 ||
+                               !replica_.is_base_usable();
+  }
+  is_busy_ = true;
+  if (is_urgent_) {
+    send_fetch();
+    return;
+  }
+  context_.pacer.request_permit(make_demand(), lifetime_.bind([this](std::unique_ptr<ResyncPermit> permit) {
+    permit_ = std::move(permit);
+    send_fetch();
+  }));
+}
+
+ResyncDemand GapFetcher::make_demand() const {
+  const ClusterMap& map = context_.map;
+  ResyncDemand demand{
+      .volume = replica_.get_volume(), .source = get_source(), .target = replica_.get_disk().id};
+  demand.crosses_link = map.get_disk_site(demand.source) != map.get_disk_site(demand.target);
+  std::set<SiteId> sites;
+  for (const wire::Member& member : map.get_volume(demand.volume).config().members()) {
+    if (!member.is_in_sync()) continue;
+    ++demand.full_copy_count;
+    sites.insert(map.get_disk_site(member.disk()));
+  }
+  demand.full_site_count = static_cast<int>(sites.size());
+  return demand;
+}
+
+void GapFetcher::send_fetch() {
+  wire::PeerMessage message;
+  wire::Fetch& fetch = *message.mutable_fetch();
+  fetch.set_volume(replica_.get_volume());
+  fetch.set_source_disk(get_source());
+  fetch.set_target_disk(replica_.get_disk().id);
+  fetch.set_fetch_id(context_.runtime.generate_random());
+  fetch.set_max_bytes(permit_ ? permit_->get_max_bytes() : kUrgentFetchBytes);
+  fetch.set_is_urgent(is_urgent_);
+
+  const std::optional<LogRun> gap = replica_.is_base_usable() ? replica_.find_gap(last_index_) : std::nullopt;
+  if (!is_snapshot_step()) {
+    if (!gap) return handle_failure();
+    fetch.mutable_entries()->set_epoch(gap->epoch);
+    fetch.mutable_entries()->set_first(gap->first);
+    fetch.mutable_entries()->set_last(gap->last);
+  } else if (const auto* staging = replica_.find_staging()) {
+    fetch.mutable_snapshot()->set_minimum_index(staging->checkpoint().index());
+    fetch.mutable_snapshot()->set_start_key(staging->next_key());
+  } else if (cursor_.prefers_snapshot || cursor_.is_log_trimmed) {
+    fetch.mutable_snapshot()->set_minimum_index(gap ? gap->first : 1);
+    fetch.mutable_snapshot()->set_needs_state(true);
+  } else {
+    // A source that is merely slow or busy is no reason for a full copy.
+    return handle_failure();
+  }
+  outstanding_ = fetch;
+  timeout_time_ = context_.runtime.now() + kFetchTimeout;
+  context_.send_to_disk(get_source(), Lane::kBulk, std::move(message));
+}
+
+void GapFetcher::handle_reply(wire::FetchReply& reply) {
+  if (!outstanding_ || reply.fetch_id() != outstanding_->fetch_id()) return;
+  if (permit_) permit_->record_reply(reply.ByteSizeLong());
+  cursor_.is_log_trimmed |= reply.status() == wire::FetchReply::STATUS_TRIMMED;
+  if (reply.status() == wire::FetchReply::STATUS_OK &&
+      (outstanding_->has_entries() ? store_entries(reply) : store_chunk(reply))) {
+    outstanding_.reset();
+  } else {
+    handle_failure();
+  }
+}
+
+bool GapFetcher::store_entries(wire::FetchReply& reply) {
+  const wire::EntryRun& requested = outstanding_->entries();
+  std::vector<LogEntry> entries;
+  for (std::string& payload : *reply.mutable_entries()) {
+    const LogIndex index = requested.first() + entries.size();
+    if (get_epoch_at(replica_.get_lineage(), index) != requested.epoch()) break;
+    entries.push_back({requested.epoch(), index, std::make_shared<const std::string>(std::move(payload))});
+  }
+  if (entries.empty()) return false;
+  TWINSTORE_PROBE("resync.store_entries");
+  replica_.append_fetched(std::move(entries), lifetime_.bind([this] { handle_success(); }));
+  return true;
+}
+
+bool GapFetcher::store_chunk(wire::FetchReply& reply) {
+  const wire::Checkpoint& source = reply.checkpoint();
+  const bool is_first = outstanding_->snapshot().needs_state();
+  // The source may already be in a later epoch than this replica has adopted.
+  if (get_epoch_at(replica_.get_lineage(), source.index()) != source.epoch()) return false;
+  if (is_first ? replica_.is_base_usable() && source.index() <= replica_.get_contiguous_index()
+               : replica_.find_staging() == nullptr ||
+                     replica_.find_staging()->next_key() != outstanding_->snapshot().start_key()) {
+    return false;
+  }
+  TWINSTORE_PROBE("resync.store_chunk");
+  if (reply.is_last_chunk()) cursor_ = {};
+  replica_.install_chunk(reply, is_first, lifetime_.bind([this] { handle_success(); }));
+  return true;
+}
+
+void GapFetcher::handle_success() {
+  permit_.reset();
+  is_busy_ = false;
+  is_stalled_ = false;
+  request_next();
+}
+
+void GapFetcher::handle_failure() {
+  outstanding_.reset();
+  permit_.reset();
+  is_busy_ = false;
+  if (++cursor_.step < 2 * sources_.size()) return;
+  cursor_ = {};
+  is_stalled_ = true;
+  resume_time_ = context_.runtime.now() + kStallBackoff;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/replica.h"
+
+namespace twinstore {
+
+// Closes a replica's gap from other copies, one request at a time: from their logs, or from a snapshot
+// when the replica is empty or the logs are trimmed. Its progress is stored in the replica, so it resumes
+// after a change of source or epoch and after a restart.
+class GapFetcher {
+ public:
+  GapFetcher(const NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
+
+  // Fetches from `sources`, tried in order, until the replica is complete through `last_index` and its
+  // own last entry. An urgent fetcher is not paced. No sources pauses it.
+  void set_goal(std::vector<DiskId> sources, LogIndex last_index, bool is_urgent);
+  void handle_reply(wire::FetchReply& reply);
+  void tick();
+
+  // Whether the latest pass over all sources made no progress.
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+
+ private:
+  // One pass tries each source's log and then each source's snapshot, or the reverse.
+  struct Cursor {
+    size_t step = 0;
+    bool prefers_snapshot = false;
+    bool is_log_trimmed = false;
+  };
+
+  void request_next();
+  void send_fetch();
+  void handle_failure();
+  void handle_success();
+  bool store_entries(wire::FetchReply& reply);
+  bool store_chunk(wire::FetchReply& reply);
+  [[nodiscard]] bool is_snapshot_step() const;
+  [[nodiscard]] DiskId get_source() const { return sources_[cursor_.step % sources_.size()]; }
+  [[nodiscard]] ResyncDemand make_demand() const;
+
+  const NodeContext& context_;
+  Replica& replica_;
+  std::vector<DiskId> sources_;
+  LogIndex last_index_ = 0;
+  bool is_urgent_ = false;
+
+  Cursor cursor_;
+  // Set from the request for a permit until the reply is stored.
+  bool is_busy_ = false;
+  bool is_stalled_ = false;
+  std::unique_ptr<ResyncPermit> permit_;
+  std::optional<wire::Fetch> outstanding_;
+  Time timeout_time_{};
+  Time resume_time_{};
+  Lifetime lifetime_;
+};
+
+// The in-sync members that `target`, a syncing member, should fetch from now. It uses its own site's if
+// there are any. Otherwise one member per site crosses the link, and the others wait for it.
+std::vector<DiskId> choose_resync_sources(const ClusterMap& map, const wire::VolumeConfig& config,
+                                          DiskId target);
+
+}  // namespace twinstore

@@ -1,0 +1,145 @@
+#include "replication/lease_table.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+// Time for the first connection and TLS handshake with a peer.
+constexpr Duration kConnectGracePeriod = 1s;
+
+}  // namespace
+
+LeaseTable::LeaseTable(NodeId node, Timing timing, Runtime& runtime, Transport& transport,
+                       const ClusterMap& map)
+    : node_(node),
+      timing_(timing),
+      runtime_(runtime),
+      transport_(transport),
+      map_(map),
+      process_id_(runtime.generate_random()),
+      inherited_grant_expiry_(runtime.now() + timing.lease_duration),
+      last_send_time_(runtime.now()) {}
+
+void LeaseTable::send_heartbeats(Timestamp timestamp) {
+  const Time now = runtime_.now();
+  // Time in which this node sent nothing, because it was paused or overloaded, is not held against peers.
+  const Duration own_delay = now - last_send_time_ - 2 * timing_.heartbeat_interval;
+  for (const auto& [id, info] : map_.get_nodes()) {
+    if (id == node_) continue;
+    auto [entry, is_new] = peers_.try_emplace(id);
+    Peer& peer = entry->second;
+    if (is_new) {
+      peer.reachable_until = now + kConnectGracePeriod;
+    } else if (own_delay > 0ns && peer.reachable_until > last_send_time_) {
+      peer.reachable_until += own_delay;
+    }
+
+    wire::PeerMessage message;
+    wire::Heartbeat& heartbeat = *message.mutable_heartbeat();
+    heartbeat.set_send_time(now.count());
+    heartbeat.set_process_id(process_id_);
+    heartbeat.set_map_revision(map_.get_revision());
+    heartbeat.set_timestamp(timestamp);
+    if (peer.process_id != 0 && now - peer.receive_time < timing_.lease_duration) {
+      heartbeat.set_echoed_process_id(peer.process_id);
+      heartbeat.set_echoed_send_time(peer.send_time);
+      heartbeat.set_echo_delay_us((now - peer.receive_time) / 1us);
+      heartbeat.set_is_grant(is_granting_);
+      if (is_granting_) record_issued_grant(peer, now);
+    }
+    transport_.send(id, Lane::kControl, std::move(message));
+  }
+  last_send_time_ = now;
+}
+
+void LeaseTable::record_issued_grant(Peer& peer, Time now) {
+  std::erase_if(peer.issued_grants, [&](const Grant& grant) {
+    return grant.expiry <= now || grant.revision == map_.get_revision();
+  });
+  peer.issued_grants.push_back({map_.get_revision(), peer.receive_time + timing_.lease_duration});
+}
+
+bool LeaseTable::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
+  const auto found = peers_.find(sender);
+  if (found == peers_.end()) return false;
+  Peer& peer = found->second;
+  const Time now = runtime_.now();
+  peer.process_id = heartbeat.process_id();
+  peer.send_time = heartbeat.send_time();
+  peer.receive_time = now;
+  if (heartbeat.echoed_process_id() == process_id_) handle_echo(peer, heartbeat, now);
+  if (heartbeat.map_revision() <= peer.applied_revision) return false;
+  peer.applied_revision = heartbeat.map_revision();
+  return true;
+}
+
+void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time now) {
+  const Time request_time(static_cast<int64_t>(heartbeat.echoed_send_time()));
+  peer.reachable_until = std::max(peer.reachable_until, request_time + timing_.suspicion_timeout);
+  peer.round_trip_time = std::max(0ns, now - request_time - heartbeat.echo_delay_us() * 1us);
+  if (!heartbeat.is_grant()) return;
+  accept_pending_grant(peer);
+  peer.pending_grant = {heartbeat.map_revision(), request_time + timing_.lease_duration * 9 / 10};
+}
+
+void LeaseTable::accept_pending_grant(Peer& peer) const {
+  if (peer.pending_grant.revision <= map_.get_revision()) {
+    peer.lease_expiry = std::max(peer.lease_expiry, peer.pending_grant.expiry);
+  }
+}
+
+bool LeaseTable::has_leases(const wire::VolumeConfig& config) {
+  const Time now = runtime_.now();
+  return std::ranges::all_of(config.members(), [&](const wire::Member& member) {
+    const NodeId grantor = map_.get_disk(member.disk()).node();
+    if (grantor == node_) return true;
+    const auto found = peers_.find(grantor);
+    if (found == peers_.end()) return false;
+    accept_pending_grant(found->second);
+    return now < found->second.lease_expiry;
+  });
+}
+
+bool LeaseTable::are_former_leases_released(const wire::VolumeInfo& volume) const {
+  const Time now = runtime_.now();
+  const Revision revision = volume.config().revision();
+  return std::ranges::all_of(volume.history(), [&](const wire::VolumeConfig& former) {
+    if (former.owner() == 0) return true;
+    const NodeId holder = map_.get_disk(former.owner()).node();
+    if (holder == node_) return true;
+    const auto found = peers_.find(holder);
+    if (found != peers_.end() && found->second.applied_revision >= revision) return true;
+    if (now < inherited_grant_expiry_) {
+      TWINSTORE_PROBE("lease.wait_for_inherited_grant");
+      return false;
+    }
+    return found == peers_.end() ||
+           std::ranges::none_of(found->second.issued_grants, [&](const Grant& grant) {
+             return grant.revision < revision && now < grant.expiry;
+           });
+  });
+}
+
+Duration LeaseTable::get_unreachable_duration(NodeId node) const {
+  const auto found = peers_.find(node);
+  // Measured at the last send, so that a pause of this node does not make its peers look unreachable.
+  return found == peers_.end() ? 0ns : std::max(0ns, last_send_time_ - found->second.reachable_until);
+}
+
+std::vector<NodeId> LeaseTable::get_unreachable_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, peer] : peers_) {
+    if (last_send_time_ > peer.reachable_until) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+Duration LeaseTable::get_round_trip_time(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found == peers_.end() ? 0ns : found->second.round_trip_time;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "common/timing.h"
+#include "common/transport.h"
+
+namespace twinstore {
+
+// Heartbeats with every other node: who is reachable, and the read leases held and granted.
+//
+// A grant at map revision R promises that, until it expires or the holder has applied a later revision,
+// the grantor lets no owner named after R take over a volume from the holder. It is valid only once the
+// holder has applied R, so it never covers a volume that the grantor knows to have moved (C3).
+class LeaseTable {
+ public:
+  LeaseTable(NodeId node, Timing timing, Runtime& runtime, Transport& transport, const ClusterMap& map);
+
+  // Call once the map is known to be as recent as any that an earlier process of this node applied.
+  void enable_grants() { is_granting_ = true; }
+
+  void send_heartbeats(Timestamp timestamp);
+  // Returns true if the sender has applied a later revision, which may release its leases.
+  bool handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
+
+  // Whether this node holds a lease from every member of `config`.
+  [[nodiscard]] bool has_leases(const wire::VolumeConfig& config);
+  // Whether no former owner of `volume` can still read under a grant from this node.
+  [[nodiscard]] bool are_former_leases_released(const wire::VolumeInfo& volume) const;
+
+  // How long `node` has been unreachable; zero while it is reachable.
+  [[nodiscard]] Duration get_unreachable_duration(NodeId node) const;
+  [[nodiscard]] std::vector<NodeId> get_unreachable_nodes() const;
+  // The latest heartbeat round trip, without the time that the echo waited at the peer.
+  [[nodiscard]] Duration get_round_trip_time(NodeId node) const;
+  [[nodiscard]] uint64_t get_process_id() const { return process_id_; }
+
+ private:
+  struct Grant {
+    Revision revision = 0;
+    Time expiry{};
+  };
+
+  struct Peer {
+    // The latest heartbeat received, to be echoed.
+    uint64_t process_id = 0;
+    uint64_t send_time = 0;
+    Time receive_time{};
+
+    Revision applied_revision = 0;
+    Time reachable_until{};
+    Duration round_trip_time{};
+    Time lease_expiry{};
+    // Received, and not valid before this node applies its revision.
+    Grant pending_grant;
+    // Unexpired grants to the peer, one per revision, oldest first.
+    std::deque<Grant> issued_grants;
+  };
+
+  void handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time now);
+  void record_issued_grant(Peer& peer, Time now);
+  void accept_pending_grant(Peer& peer) const;
+
+  const NodeId node_;
+  const Timing timing_;
+  Runtime& runtime_;
+  Transport& transport_;
+  const ClusterMap& map_;
+  const uint64_t process_id_;
+  // An earlier process may have granted a full lease just before this one started.
+  const Time inherited_grant_expiry_;
+  Time last_send_time_;
+  bool is_granting_ = false;
+  std::map<NodeId, Peer> peers_;
+};
+
+}  // namespace twinstore

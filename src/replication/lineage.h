@@ -1,0 +1,35 @@
+#pragma once
+
+#include <compare>
+#include <optional>
+
+#include "common/ids.h"
+#include "storage/disk_store.h"
+#include "twinstore/wire/replication.pb.h"
+
+// A lineage names the epoch of every index in one history of a volume. An (epoch, index) pair identifies
+// an entry and all entries before it, so a stored entry belongs to a history exactly if the lineage has
+// its epoch at its index (C2). Other entries are ignored, never overwritten.
+namespace twinstore {
+
+struct LogPosition {
+  Epoch epoch = 0;
+  LogIndex index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// Returns 0 for an index before the lineage's first row.
+Epoch get_epoch_at(const wire::Lineage& lineage, LogIndex index);
+
+// The part of `run` that belongs to the history.
+std::optional<LogRun> clip_run(const wire::Lineage& lineage, LogRun run);
+
+// The history that keeps the entries through `last_index` and continues in `epoch`.
+wire::Lineage extend_lineage(wire::Lineage lineage, LogIndex last_index, Epoch epoch);
+
+// Bounds the lineage's size by dropping rows that lie many committed epochs in the past. A copy that
+// is still within those rows needs a snapshot.
+void prune_lineage(wire::Lineage& lineage, LogIndex commit_index);
+
+}  // namespace twinstore

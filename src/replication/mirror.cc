@@ -1,0 +1,173 @@
+#include "replication/mirror.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kMaxUncommittedBytes = 32 << 20;
+constexpr size_t kMaxUncommittedEntries = 8192;
+constexpr size_t kAppendBytes = 1 << 20;
+constexpr Duration kFirstRestartTimeout = 200ms;
+constexpr Duration kMaxRestartTimeout = 1s;
+// A slow link is not a lost message: the restart timeout grows with the bytes outstanding.
+constexpr Duration kRestartTimeoutPerByte = 100ns;
+// An idle volume sends its commit index after this long, so that members can apply the last entries.
+constexpr Duration kIdleCommitDelay = 500ms;
+
+}  // namespace
+
+Mirror::Mirror(const NodeContext& context, Replica& replica)
+    : context_(context),
+      replica_(replica),
+      first_epoch_(context.map.get_volume(replica.get_volume()).config().epoch()) {
+  start_epoch();
+}
+
+void Mirror::start_epoch() {
+  config_ = context_.map.get_volume(replica_.get_volume()).config();
+  durability_ = get_write_durability(context_.map, config_);
+  wire::Lineage lineage =
+      extend_lineage(replica_.get_lineage(), replica_.get_contiguous_index(), config_.epoch());
+  if (std::ranges::all_of(config_.members(), &wire::Member::is_in_sync))
+    prune_lineage(lineage, get_commit_index());
+  replica_.adopt_lineage(std::move(lineage));
+  epoch_start_index_ = append_locally({}).index;
+
+  followers_.clear();
+  for (const wire::Member& member : config_.members()) {
+    if (member.disk() == config_.owner()) continue;
+    restart_stream(followers_.emplace_back(Follower{.disk = member.disk(),
+                                                    .node = context_.map.get_disk(member.disk()).node(),
+                                                    .incarnation = member.incarnation(),
+                                                    .restart_timeout = kFirstRestartTimeout}));
+  }
+}
+
+LogEntry Mirror::append_locally(std::string command) {
+  wire::EntryBody body;
+  body.set_commit_index(get_commit_index());
+  body.set_command(std::move(command));
+  LogEntry entry{config_.epoch(), replica_.get_contiguous_index() + 1,
+                 std::make_shared<const std::string>(body.SerializeAsString())};
+  replica_.append({entry}, lifetime_.bind([this, index = entry.index] {
+    local_synced_index_ = index;
+    advance_commit();
+  }));
+  TWINSTORE_CHECK(replica_.get_contiguous_index() == entry.index);
+  return entry;
+}
+
+void Mirror::propose(std::string command) {
+  const LogIndex index = append_locally(std::move(command)).index;
+  for (Follower& follower : followers_) {
+    send_entries(follower, index, index, false);
+    if (follower.synced_index + 1 == index) follower.last_progress_time = follower.last_send_time;
+  }
+}
+
+void Mirror::restart_stream(Follower& follower) {
+  const LogIndex last_index = replica_.get_contiguous_index();
+  LogIndex first_index = std::max(follower.synced_index, get_commit_index()) + 1;
+  // Only the first message has the lineage: a member starts its stream at that message's index.
+  bool with_lineage = true;
+  size_t bytes = 0;
+  for (LogIndex index = first_index; index <= last_index; ++index) {
+    bytes += replica_.get_unapplied()[index - get_commit_index() - 1].payload->size();
+    if (bytes < kAppendBytes && index < last_index) continue;
+    send_entries(follower, first_index, index, std::exchange(with_lineage, false));
+    first_index = index + 1;
+    bytes = 0;
+  }
+  follower.last_progress_time = context_.runtime.now();
+}
+
+void Mirror::send_entries(Follower& follower, LogIndex first_index, LogIndex last_index, bool with_lineage) {
+  wire::PeerMessage message;
+  message.set_required_revision(config_.revision());
+  wire::Append& append = *message.mutable_append();
+  append.set_volume(replica_.get_volume());
+  append.set_epoch(config_.epoch());
+  append.set_disk(follower.disk);
+  append.set_incarnation(follower.incarnation);
+  append.set_first_index(first_index);
+  append.set_commit_index(get_commit_index());
+  for (LogIndex index = first_index; index <= last_index; ++index) {
+    append.add_entries(*replica_.get_unapplied()[index - get_commit_index() - 1].payload);
+  }
+  if (with_lineage) *append.mutable_lineage() = replica_.get_lineage();
+  follower.sent_commit_index = get_commit_index();
+  follower.last_send_time = context_.runtime.now();
+  context_.transport.send(follower.node, Lane::kData, std::move(message));
+}
+
+void Mirror::handle_ack(const wire::AppendAck& ack) {
+  const auto follower = std::ranges::find(followers_, ack.disk(), &Follower::disk);
+  if (ack.epoch() != config_.epoch() || follower == followers_.end() ||
+      follower->incarnation != ack.incarnation()) {
+    TWINSTORE_PROBE("mirror.ignore_outdated_ack");
+    return;
+  }
+  const Time now = context_.runtime.now();
+  if (ack.needs_restart()) {
+    // Every message after a lost one asks for a restart; one restart answers them all.
+    if (now - follower->last_progress_time >= kTickInterval) restart_stream(*follower);
+    return;
+  }
+  follower->is_complete |= ack.is_complete();
+  if (ack.synced_index() <= follower->synced_index) return;
+  follower->synced_index = ack.synced_index();
+  follower->last_progress_time = now;
+  follower->restart_timeout = kFirstRestartTimeout;
+  advance_commit();
+}
+
+void Mirror::advance_commit() {
+  LogIndex index = local_synced_index_;
+  for (const Follower& follower : followers_) index = std::min(index, follower.synced_index);
+  if (index < epoch_start_index_ || durability_ == v1::DURABILITY_UNSPECIFIED) return;
+  replica_.advance_commit(index);
+  is_serving_ = true;
+}
+
+void Mirror::tick() {
+  const Time now = context_.runtime.now();
+  const LogIndex last_index = replica_.get_contiguous_index();
+  for (Follower& follower : followers_) {
+    if (follower.synced_index >= last_index) {
+      if (follower.sent_commit_index < get_commit_index() &&
+          now - follower.last_send_time >= kIdleCommitDelay) {
+        send_entries(follower, last_index + 1, last_index, false);
+      }
+      continue;
+    }
+    const Duration timeout = follower.restart_timeout +
+                             static_cast<int64_t>(replica_.get_unapplied_bytes()) * kRestartTimeoutPerByte;
+    if (now - follower.last_progress_time < timeout ||
+        context_.transport.get_queued_bytes(follower.node, Lane::kData) > kAppendBytes) {
+      continue;
+    }
+    TWINSTORE_PROBE("mirror.restart_stream_after_timeout");
+    follower.restart_timeout = std::min(2 * follower.restart_timeout, kMaxRestartTimeout);
+    restart_stream(follower);
+  }
+}
+
+bool Mirror::is_backlogged() const {
+  return replica_.get_unapplied_bytes() >= kMaxUncommittedBytes ||
+         replica_.get_unapplied().size() >= kMaxUncommittedEntries;
+}
+
+void Mirror::fill_report(wire::VolumeReport& report) const {
+  if (get_commit_index() < epoch_start_index_) return;
+  report.set_is_activated(true);
+  for (const wire::Member& member : config_.members()) {
+    if (member.is_in_sync()) continue;
+    const auto follower = std::ranges::find(followers_, member.disk(), &Follower::disk);
+    if (follower == followers_.end() || follower->is_complete) report.add_caught_up_disks(member.disk());
+  }
+}
+
+}  // namespace twinstore

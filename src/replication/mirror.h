@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/replica.h"
+#include "replication/write_set.h"
+
+namespace twinstore {
+
+// The owner's side of mirroring, for as long as this disk's incarnation owns the volume without a break.
+// An entry commits when every member has synced it in the current epoch.
+class Mirror {
+ public:
+  // The replica is complete, older epochs are sealed, and their leases are released.
+  Mirror(const NodeContext& context, Replica& replica);
+
+  // Begins the epoch that the map now names. Uncommitted entries carry over.
+  void start_epoch();
+  // Logs `command`. The state machine applies it if it commits; nothing reports that it did not.
+  void propose(std::string command);
+  void handle_ack(const wire::AppendAck& ack);
+  void tick();
+
+  [[nodiscard]] Epoch get_first_epoch() const { return first_epoch_; }
+  // Whether the state machine has applied everything that earlier owners committed.
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+  // Whether so much is uncommitted that new work must wait.
+  [[nodiscard]] bool is_backlogged() const;
+  [[nodiscard]] const wire::VolumeConfig& get_config() const { return config_; }
+  [[nodiscard]] v1::Durability get_durability() const { return durability_; }
+  void fill_report(wire::VolumeReport& report) const;
+
+ private:
+  struct Follower {
+    DiskId disk = 0;
+    NodeId node = 0;
+    Incarnation incarnation = 0;
+    LogIndex synced_index = 0;
+    LogIndex sent_commit_index = 0;
+    bool is_complete = false;
+    Time last_send_time{};
+    // When the follower last had nothing outstanding, made progress, or was sent the stream again.
+    Time last_progress_time{};
+    Duration restart_timeout{};
+  };
+
+  LogEntry append_locally(std::string command);
+  void restart_stream(Follower& follower);
+  void send_entries(Follower& follower, LogIndex first_index, LogIndex last_index, bool with_lineage);
+  void advance_commit();
+  [[nodiscard]] LogIndex get_commit_index() const { return replica_.get_applied().index; }
+
+  const NodeContext& context_;
+  Replica& replica_;
+  const Epoch first_epoch_;
+  wire::VolumeConfig config_;
+  v1::Durability durability_ = v1::DURABILITY_UNSPECIFIED;
+  std::vector<Follower> followers_;
+  LogIndex epoch_start_index_ = 0;
+  LogIndex local_synced_index_ = 0;
+  bool is_serving_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,101 @@
+#include "replication/recovery.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "replication/recovery_evidence.h"
+#include "replication/write_set.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kSealInterval = 60ms;
+// More copies than the minimum protect against more unnoticed rollbacks, so live disks get this long.
+constexpr Duration kLiveDiskWait = 1s;
+
+}  // namespace
+
+Recovery::Recovery(const NodeContext& context, Replica& replica, GapFetcher& fetcher)
+    : context_(context), replica_(replica), fetcher_(fetcher), start_time_(context.runtime.now()) {}
+
+std::vector<DiskId> Recovery::get_unsealed_disks() const {
+  std::vector<DiskId> disks;
+  for (const DiskId disk : get_copy_disks(context_.map.get_volume(replica_.get_volume()))) {
+    const auto reply = replies_.find(disk);
+    if (reply == replies_.end() || reply->second.incarnation() != context_.map.get_disk(disk).incarnation()) {
+      disks.push_back(disk);
+    }
+  }
+  return disks;
+}
+
+void Recovery::tick() {
+  const Time now = context_.runtime.now();
+  if (now < next_seal_time_) return;
+  next_seal_time_ = now + kSealInterval;
+  const wire::VolumeConfig& config = context_.map.get_volume(replica_.get_volume()).config();
+  for (const DiskId disk : get_unsealed_disks()) {
+    if (context_.leases.get_unreachable_duration(context_.map.get_disk(disk).node()) > 0ns) continue;
+    wire::PeerMessage message;
+    message.set_required_revision(config.revision());
+    message.mutable_seal()->set_volume(replica_.get_volume());
+    message.mutable_seal()->set_epoch(config.epoch());
+    message.mutable_seal()->set_disk(disk);
+    context_.send_to_disk(disk, Lane::kData, std::move(message));
+  }
+  choose_history();
+}
+
+void Recovery::handle_reply(const wire::SealReply& reply) {
+  replies_[reply.disk()] = reply;
+  choose_history();
+  if (last_index_) update_sources();
+}
+
+void Recovery::choose_history() {
+  if (last_index_ || !replies_.contains(replica_.get_disk().id)) return;
+  const bool is_live_disk_unsealed = std::ranges::any_of(get_unsealed_disks(), [&](DiskId disk) {
+    return context_.map.get_disk(disk).state() == wire::DISK_STATE_UP;
+  });
+  if (is_live_disk_unsealed && context_.runtime.now() - start_time_ < kLiveDiskWait) return;
+
+  const wire::VolumeInfo& volume = context_.map.get_volume(replica_.get_volume());
+  const RecoveryVerdict verdict = judge_recovery_evidence(context_.map, volume, replies_);
+  if (verdict.winner == nullptr) {
+    TWINSTORE_PROBE("recovery.wait_for_evidence");
+    return;
+  }
+  TWINSTORE_PROBE("recovery.choose_history");
+  if (verdict.uses_single_survivor) TWINSTORE_PROBE("recovery.use_single_survivor");
+  uses_single_survivor_ = verdict.uses_single_survivor;
+  last_index_ = verdict.winner->last_index();
+  replica_.adopt_lineage(extend_lineage(verdict.winner->lineage(), *last_index_, volume.config().epoch()));
+  update_sources();
+}
+
+void Recovery::update_sources() {
+  const DiskId self = replica_.get_disk().id;
+  std::vector<DiskId> sources;
+  for (const auto& [disk, reply] : replies_) {
+    if (disk != self && reply.last_index() != 0) sources.push_back(disk);
+  }
+  std::ranges::stable_partition(sources, [&](DiskId disk) {
+    return context_.map.get_disk_site(disk) == context_.map.get_disk_site(self);
+  });
+  fetcher_.set_goal(std::move(sources), *last_index_, true);
+}
+
+bool Recovery::is_finished() const {
+  return last_index_ && replica_.is_complete() && replica_.get_contiguous_index() == *last_index_;
+}
+
+void Recovery::fill_report(wire::VolumeReport& report) const {
+  if (context_.runtime.now() - start_time_ < kLiveDiskWait) return;
+  const bool has_source = std::ranges::any_of(replies_, [&](const auto& entry) {
+    return entry.first != replica_.get_disk().id && entry.second.last_index() != 0;
+  });
+  if (last_index_ && has_source && !fetcher_.is_stalled()) return;
+  for (const DiskId disk : get_unsealed_disks()) report.add_awaited_disks(disk);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "replication/gap_fetcher.h"
+#include "replication/replica.h"
+
+namespace twinstore {
+
+// Run by an owner that is not in sync, for one epoch: seals the other copies, finds a history that holds
+// every committed entry, and assembles it in the local replica. Without enough evidence it waits.
+class Recovery {
+ public:
+  Recovery(const NodeContext& context, Replica& replica, GapFetcher& fetcher);
+
+  void handle_reply(const wire::SealReply& reply);
+  void tick();
+
+  [[nodiscard]] bool is_finished() const;
+  [[nodiscard]] bool uses_single_survivor() const { return uses_single_survivor_; }
+  // Names the disks that recovery waits for, if it is blocked.
+  void fill_report(wire::VolumeReport& report) const;
+
+ private:
+  [[nodiscard]] std::vector<DiskId> get_unsealed_disks() const;
+  void choose_history();
+  void update_sources();
+
+  const NodeContext& context_;
+  Replica& replica_;
+  GapFetcher& fetcher_;
+  const Time start_time_;
+  Time next_seal_time_{};
+  std::map<DiskId, wire::SealReply> replies_;
+  // The last index of the chosen history.
+  std::optional<LogIndex> last_index_;
+  bool uses_single_survivor_ = false;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/cluster_map.h"
+#include "twinstore/wire/replication.pb.h"
+
+namespace twinstore {
+
+struct RecoveryVerdict {
+  // The copy with the highest last entry, if its history provably holds every committed entry.
+  const wire::SealReply* winner = nullptr;
+  // The proof relies on one reopened member of a configuration whose other members are known failed.
+  bool uses_single_survivor = false;
+};
+
+// Every committed entry is on all members of the configuration that committed it. So the highest last
+// entry covers them all if, for each configuration from that entry's epoch on, some member's reply can be
+// trusted (C1): one that was never reopened, or two in different disk groups, since either one may have
+// been rolled back unnoticed.
+RecoveryVerdict judge_recovery_evidence(const ClusterMap& map, const wire::VolumeInfo& volume,
+                                        const std::map<DiskId, wire::SealReply>& replies);
+
+}  // namespace twinstore

@@ -1,0 +1,274 @@
+#include "replication/replica.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kCheckpointInterval = 1s;
+constexpr size_t kCheckpointBytes = 1 << 20;
+constexpr size_t kLoadBytes = 1 << 20;
+constexpr size_t kMaxEarlyBytes = 1 << 20;
+// The loader pauses while the store is this many batches behind.
+constexpr size_t kMaxUnfinishedWrites = 4;
+
+template <typename Message>
+Message parse_stored(const std::string& bytes) {
+  Message message;
+  TWINSTORE_CHECK(message.ParseFromString(bytes));
+  return message;
+}
+
+}  // namespace
+
+Replica::Replica(Runtime& runtime, LocalDisk disk, const StoredVolume& stored, StateMachine& state_machine)
+    : runtime_(runtime),
+      disk_(disk),
+      volume_(stored.id),
+      state_machine_(state_machine),
+      header_(parse_stored<wire::ReplicaHeader>(stored.header)),
+      cells_(disk.store, {stored.id, header_.generation()}),
+      lineage_(parse_stored<wire::Lineage>(stored.metadata)),
+      applied_{header_.checkpoint().epoch(), header_.checkpoint().index()},
+      checkpoint_index_(applied_.index),
+      checkpoint_time_(runtime.now()) {
+  state_machine_.restore(header_.checkpoint().state());
+  header_.clear_checkpoint();
+  for (const LogRun& run : get_valid_runs()) last_synced_index_ = run.last;
+}
+
+std::vector<LogRun> Replica::get_valid_runs() const {
+  std::vector<LogRun> runs;
+  for (const LogRun& run : disk_.store.get_runs(volume_)) {
+    if (const auto valid = clip_run(lineage_, run)) runs.push_back(*valid);
+  }
+  return runs;
+}
+
+LogPosition Replica::get_last() const {
+  const LogIndex index = std::max(last_synced_index_, is_base_usable() ? applied_.index : 0);
+  return {get_epoch_at(lineage_, index), index};
+}
+
+bool Replica::is_base_usable() const { return get_epoch_at(lineage_, applied_.index) == applied_.epoch; }
+
+bool Replica::is_complete() const {
+  return is_base_usable() && volatile_repair_count_ == 0 &&
+         get_contiguous_index() >= std::max(last_synced_index_, get_consistent_index());
+}
+
+std::optional<LogRun> Replica::find_gap(LogIndex last_index) const {
+  const LogIndex first = get_contiguous_index() + 1;
+  LogRun gap{get_epoch_at(lineage_, first), first, std::max(last_index, last_synced_index_)};
+  if (gap.first > gap.last) return std::nullopt;
+  for (const LogRun& run : get_valid_runs()) {
+    if (run.last < first) continue;
+    if (run.first <= first) return std::nullopt;
+    gap.last = std::min(gap.last, run.first - 1);
+  }
+  return clip_run(lineage_, gap).value_or(gap);
+}
+
+void Replica::adopt_lineage(wire::Lineage lineage) {
+  lineage_ = std::move(lineage);
+  disk_.store.write_metadata(volume_, lineage_.SerializeAsString());
+  while (!unapplied_.empty() && unapplied_.back().epoch != get_epoch_at(lineage_, unapplied_.back().index)) {
+    TWINSTORE_PROBE("replica.drop_uncommitted_entry");
+    unapplied_bytes_ -= unapplied_.back().payload->size();
+    unapplied_.pop_back();
+  }
+  // The new history's own commit index follows with its entries.
+  commit_index_ = 0;
+  early_entries_.clear();
+  early_bytes_ = 0;
+  has_gap_ = false;
+  last_synced_index_ = 0;
+  for (const LogRun& run : get_valid_runs()) last_synced_index_ = run.last;
+}
+
+void Replica::append(std::vector<LogEntry> entries, Task on_synced) {
+  LogPosition last;
+  for (const LogEntry& entry : entries) {
+    last = {entry.epoch, entry.index};
+    if (entry.index == get_contiguous_index() + 1) {
+      add_contiguous(entry);
+    } else if (entry.index > get_contiguous_index() && !has_gap_ && early_bytes_ < kMaxEarlyBytes) {
+      if (early_entries_.emplace(entry.index, entry).second) early_bytes_ += entry.payload->size();
+    }
+  }
+  disk_.store.append(volume_, std::move(entries),
+                     lifetime_.bind([this, last, on_synced = std::move(on_synced)] {
+                       if (get_epoch_at(lineage_, last.index) == last.epoch) {
+                         last_synced_index_ = std::max(last_synced_index_, last.index);
+                       }
+                       on_synced();
+                     }));
+}
+
+void Replica::append_fetched(std::vector<LogEntry> entries, Task on_synced) {
+  ++volatile_repair_count_;
+  append(std::move(entries), [this, on_synced = std::move(on_synced)] {
+    --volatile_repair_count_;
+    apply_committed();
+    load_entries();
+    on_synced();
+  });
+}
+
+void Replica::add_contiguous(LogEntry entry) {
+  if (!is_base_usable() || entry.index != get_contiguous_index() + 1 ||
+      entry.epoch != get_epoch_at(lineage_, entry.index)) {
+    return;
+  }
+  unapplied_bytes_ += entry.payload->size();
+  unapplied_.push_back(std::move(entry));
+}
+
+void Replica::advance_commit(LogIndex commit_index) {
+  commit_index_ = std::max(commit_index_, commit_index);
+  apply_committed();
+}
+
+void Replica::apply_committed() {
+  while (!unapplied_.empty() && applied_.index < commit_index_) {
+    const LogEntry entry = std::move(unapplied_.front());
+    unapplied_.pop_front();
+    unapplied_bytes_ -= entry.payload->size();
+    applied_ = {entry.epoch, entry.index};
+    const auto body = parse_stored<wire::EntryBody>(*entry.payload);
+    if (!body.command().empty()) state_machine_.apply(body.command(), cells_);
+  }
+  if (cells_.get_buffered_bytes() >= kCheckpointBytes) write_checkpoint(nullptr);
+}
+
+void Replica::load_entries() {
+  if (is_loading_ || !is_base_usable()) return;
+  while (!early_entries_.empty() && early_entries_.begin()->first <= get_contiguous_index() + 1) {
+    LogEntry entry = std::move(early_entries_.extract(early_entries_.begin()).mapped());
+    early_bytes_ -= entry.payload->size();
+    add_contiguous(std::move(entry));
+  }
+  apply_committed();
+  const LogIndex first = get_contiguous_index() + 1;
+  if (first > last_synced_index_ || cells_.get_unfinished_write_count() >= kMaxUnfinishedWrites) return;
+
+  const std::vector<LogRun> runs = get_valid_runs();
+  const auto run =
+      std::ranges::find_if(runs, [&](const LogRun& r) { return r.first <= first && first <= r.last; });
+  has_gap_ = run == runs.end();
+  if (has_gap_) {
+    early_entries_.clear();
+    early_bytes_ = 0;
+    return;
+  }
+  is_loading_ = true;
+  disk_.store.read_log(volume_, {run->epoch, first, run->last}, kLoadBytes, WorkClass::kBatch,
+                       lifetime_.bind([this](std::vector<LogEntry> entries) {
+                         is_loading_ = false;
+                         if (entries.empty()) return;
+                         for (const LogEntry& entry : entries) add_contiguous(entry);
+                         if (const LogEntry& last = entries.back();
+                             last.epoch == get_epoch_at(lineage_, last.index)) {
+                           advance_commit(parse_stored<wire::EntryBody>(*last.payload).commit_index());
+                         }
+                         load_entries();
+                       }));
+}
+
+wire::Checkpoint Replica::make_checkpoint(bool with_state) const {
+  wire::Checkpoint checkpoint;
+  checkpoint.set_epoch(applied_.epoch);
+  checkpoint.set_index(applied_.index);
+  if (with_state) checkpoint.set_state(state_machine_.save());
+  return checkpoint;
+}
+
+std::string Replica::make_header() {
+  *header_.mutable_checkpoint() = make_checkpoint(true);
+  std::string bytes = header_.SerializeAsString();
+  header_.clear_checkpoint();
+  return bytes;
+}
+
+void Replica::write_checkpoint(Task on_visible) {
+  checkpoint_index_ = applied_.index;
+  checkpoint_time_ = runtime_.now();
+  cells_.write_to_store(make_header(), applied_.index, std::move(on_visible));
+}
+
+const wire::ReplicaHeader::Staging* Replica::find_staging() const {
+  const wire::Checkpoint& checkpoint = header_.staging().checkpoint();
+  const bool is_useful = header_.has_staging() &&
+                         get_epoch_at(lineage_, checkpoint.index()) == checkpoint.epoch() &&
+                         (!is_base_usable() || checkpoint.index() > get_contiguous_index());
+  return is_useful ? &header_.staging() : nullptr;
+}
+
+void Replica::install_chunk(wire::FetchReply& chunk, bool is_first, Task on_stored) {
+  // The headers written below describe the current generation too.
+  if (checkpoint_index_ != applied_.index) write_checkpoint(nullptr);
+  if (is_first) {
+    discard_staging();
+    *header_.mutable_staging()->mutable_checkpoint() = std::move(*chunk.mutable_checkpoint());
+  }
+  wire::ReplicaHeader::Staging& staging = *header_.mutable_staging();
+  staging.set_consistent_index(std::max(staging.consistent_index(), chunk.newest_index()));
+  if (!chunk.cells().empty()) staging.set_next_key(chunk.cells().rbegin()->key() + '\0');
+  auto cells = std::make_shared<CellMap>();
+  for (wire::Cell& cell : *chunk.mutable_cells()) {
+    cells->emplace_hint(cells->end(), std::move(*cell.mutable_key()), std::move(*cell.mutable_value()));
+  }
+
+  StoreBatch batch{.space = {volume_, header_.generation() + 1}, .cells = std::move(cells)};
+  if (chunk.is_last_chunk()) {
+    batch.dropped_generation = header_.generation();
+    switch_to_staging();
+  }
+  batch.header = make_header();
+  batch.applied_index = applied_.index;
+  disk_.store.write(std::move(batch), lifetime_.bind(std::move(on_stored)));
+  if (chunk.is_last_chunk()) {
+    ++volatile_repair_count_;
+    disk_.store.flush(lifetime_.bind([this] { --volatile_repair_count_; }));
+  }
+}
+
+void Replica::discard_staging() {
+  if (!header_.has_staging()) return;
+  TWINSTORE_PROBE("replica.discard_staging");
+  header_.clear_staging();
+  write_checkpoint(nullptr);
+  disk_.store.write({.space = cells_.get_space(),
+                     .dropped_generation = header_.generation() + 1,
+                     .header = make_header(),
+                     .applied_index = applied_.index},
+                    [] {});
+}
+
+void Replica::switch_to_staging() {
+  const wire::Checkpoint& checkpoint = header_.staging().checkpoint();
+  applied_ = {checkpoint.epoch(), checkpoint.index()};
+  checkpoint_index_ = applied_.index;
+  state_machine_.restore(checkpoint.state());
+  unapplied_.clear();
+  unapplied_bytes_ = 0;
+  has_gap_ = false;
+  header_.set_generation(header_.generation() + 1);
+  header_.set_consistent_index(header_.staging().consistent_index());
+  header_.clear_staging();
+  cells_.reset(header_.generation());
+}
+
+void Replica::tick() {
+  if (get_contiguous_index() < last_synced_index_ || !early_entries_.empty()) load_entries();
+  if (header_.has_staging() && is_base_usable() && applied_.index >= header_.staging().checkpoint().index()) {
+    discard_staging();
+  }
+  if (checkpoint_index_ != applied_.index && runtime_.now() - checkpoint_time_ >= kCheckpointInterval) {
+    write_checkpoint(nullptr);
+  }
+}
+
+}  // namespace twinstore

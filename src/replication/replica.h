@@ -1,0 +1,97 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "replication/cell_buffer.h"
+#include "replication/context.h"
+#include "replication/lineage.h"
+#include "replication/state_machine.h"
+
+namespace twinstore {
+
+// One disk's copy of one volume, whatever its role: a base (cells and state at the applied index) and
+// log entries, possibly with gaps. It applies entries that are contiguous, committed and in its lineage.
+class Replica {
+ public:
+  Replica(Runtime& runtime, LocalDisk disk, const StoredVolume& stored, StateMachine& state_machine);
+
+  [[nodiscard]] VolumeId get_volume() const { return volume_; }
+  [[nodiscard]] const LocalDisk& get_disk() const { return disk_; }
+  [[nodiscard]] CellBuffer& get_cells() { return cells_; }
+  [[nodiscard]] const wire::Lineage& get_lineage() const { return lineage_; }
+  [[nodiscard]] LogPosition get_applied() const { return applied_; }
+  // The contiguous entries after the applied one.
+  [[nodiscard]] const std::deque<LogEntry>& get_unapplied() const { return unapplied_; }
+  [[nodiscard]] size_t get_unapplied_bytes() const { return unapplied_bytes_; }
+  [[nodiscard]] LogIndex get_contiguous_index() const { return applied_.index + unapplied_.size(); }
+  // The highest entry of the lineage that is synced or applied here.
+  [[nodiscard]] LogPosition get_last() const;
+  // The cells are exact once the log is applied through this index.
+  [[nodiscard]] LogIndex get_consistent_index() const { return header_.consistent_index(); }
+
+  // Whether the base belongs to the adopted history. If not, only a snapshot completes the copy.
+  [[nodiscard]] bool is_base_usable() const;
+  // Whether the copy durably holds the whole history through its last entry.
+  [[nodiscard]] bool is_complete() const;
+  // The first entries that are missing up to max(`last_index`, the last entry). Empty while stored
+  // entries remain to be applied first.
+  [[nodiscard]] std::optional<LogRun> find_gap(LogIndex last_index) const;
+
+  // Switches to the history of the current owner.
+  void adopt_lineage(wire::Lineage lineage);
+  // `entries` are consecutive and in the lineage. `on_synced` also waits for all earlier appends.
+  void append(std::vector<LogEntry> entries, Task on_synced);
+  // Like append(), for entries that close a gap.
+  void append_fetched(std::vector<LogEntry> entries, Task on_synced);
+  void advance_commit(LogIndex commit_index);
+
+  // Writes the applied state to the store.
+  void write_checkpoint(Task on_visible);
+  [[nodiscard]] wire::Checkpoint make_checkpoint(bool with_state) const;
+
+  // The snapshot being installed, if it is still of use; it survives a restart.
+  [[nodiscard]] const wire::ReplicaHeader::Staging* find_staging() const;
+  // Stores a chunk beside the current cells. With `is_first` it starts a new snapshot, and the last
+  // chunk replaces the base.
+  void install_chunk(wire::FetchReply& chunk, bool is_first, Task on_stored);
+
+  void tick();
+
+ private:
+  void add_contiguous(LogEntry entry);
+  void apply_committed();
+  void load_entries();
+  void discard_staging();
+  void switch_to_staging();
+  [[nodiscard]] std::vector<LogRun> get_valid_runs() const;
+  [[nodiscard]] std::string make_header();
+
+  Runtime& runtime_;
+  const LocalDisk disk_;
+  const VolumeId volume_;
+  StateMachine& state_machine_;
+  wire::ReplicaHeader header_;
+  CellBuffer cells_;
+  wire::Lineage lineage_;
+
+  LogPosition applied_;
+  LogIndex commit_index_ = 0;
+  LogIndex last_synced_index_ = 0;
+  std::deque<LogEntry> unapplied_;
+  size_t unapplied_bytes_ = 0;
+  // Live entries that arrived while older ones were being loaded; without them the loader could trail
+  // a busy volume forever.
+  std::map<LogIndex, LogEntry> early_entries_;
+  size_t early_bytes_ = 0;
+  bool is_loading_ = false;
+  bool has_gap_ = false;
+  // Fetched entries and installed snapshots that are not durable yet.
+  int volatile_repair_count_ = 0;
+
+  LogIndex checkpoint_index_ = 0;
+  Time checkpoint_time_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

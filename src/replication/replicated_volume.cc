@@ -1,0 +1,126 @@
+#include "replication/replicated_volume.h"
+
+#include "common/check.h"
+
+namespace twinstore {
+
+ReplicatedVolume::ReplicatedVolume(const NodeContext& context, LocalDisk disk, const StoredVolume& stored,
+                                   StateMachine& state_machine, OwnershipListener listener)
+    : context_(context),
+      listener_(std::move(listener)),
+      replica_(context.runtime, disk, stored, state_machine),
+      fetch_server_(context, replica_),
+      fetcher_(context, replica_) {}
+
+void ReplicatedVolume::apply_map() {
+  const wire::VolumeConfig& config = get_info().config();
+  if (config.epoch() == epoch_) return;
+  TWINSTORE_CHECK(config.epoch() > epoch_);
+  epoch_ = config.epoch();
+  const LocalDisk& disk = replica_.get_disk();
+  const wire::Member* member = find_member(config, disk.id);
+  const bool is_member =
+      member != nullptr && member->incarnation() == disk.incarnation && config.owner() != 0;
+  is_owner_ = is_member && config.owner() == disk.id;
+
+  stream_.reset();
+  recovery_.reset();
+  resync_sources_.clear();
+  fetcher_.set_goal({}, 0, false);
+  if (mirror_ && is_owner_ && config.owner_since_epoch() <= mirror_->get_first_epoch()) {
+    mirror_->start_epoch();
+    return;
+  }
+  if (std::exchange(is_serving_, false)) listener_(nullptr);
+  mirror_.reset();
+  if (is_owner_) {
+    if (!member->is_in_sync()) recovery_ = std::make_unique<Recovery>(context_, replica_, fetcher_);
+    advance_ownership();
+  } else if (is_member) {
+    stream_ = std::make_unique<MemberStream>(context_, replica_, config);
+    resync_sources_ = choose_resync_sources(context_.map, config, disk.id);
+  }
+}
+
+void ReplicatedVolume::advance_ownership() {
+  if (!is_owner_ || is_serving_) return;
+  if (mirror_) {
+    is_serving_ = mirror_->is_serving();
+    if (is_serving_) listener_(mirror_.get());
+    return;
+  }
+  if (!(recovery_ ? recovery_->is_finished() : replica_.is_complete()) ||
+      !context_.leases.are_former_leases_released(get_info())) {
+    return;
+  }
+  used_single_survivor_ = recovery_ && recovery_->uses_single_survivor();
+  recovery_.reset();
+  fetcher_.set_goal({}, 0, false);
+  mirror_ = std::make_unique<Mirror>(context_, replica_);
+}
+
+void ReplicatedVolume::handle_append(wire::Append& append) {
+  if (stream_ && append.epoch() == epoch_ && append.incarnation() == replica_.get_disk().incarnation) {
+    stream_->handle_append(append);
+  } else {
+    TWINSTORE_PROBE("member.reject_fenced_append");
+  }
+}
+
+void ReplicatedVolume::handle_ack(const wire::AppendAck& ack) {
+  if (!mirror_) return;
+  mirror_->handle_ack(ack);
+  advance_ownership();
+}
+
+void ReplicatedVolume::handle_seal(NodeId sender, const wire::Seal& seal) {
+  // Applying the map sealed the older epochs. The sender repeats the request until the leases are over.
+  if (seal.epoch() != epoch_ || !context_.leases.are_former_leases_released(get_info())) return;
+  wire::PeerMessage message;
+  wire::SealReply& reply = *message.mutable_seal_reply();
+  reply.set_volume(seal.volume());
+  reply.set_epoch(epoch_);
+  reply.set_disk(replica_.get_disk().id);
+  reply.set_incarnation(replica_.get_disk().incarnation);
+  *reply.mutable_lineage() = replica_.get_lineage();
+  reply.set_last_epoch(replica_.get_last().epoch);
+  reply.set_last_index(replica_.get_last().index);
+  context_.transport.send(sender, Lane::kData, std::move(message));
+}
+
+void ReplicatedVolume::handle_seal_reply(const wire::SealReply& reply) {
+  if (!recovery_ || reply.epoch() != epoch_) return;
+  recovery_->handle_reply(reply);
+  advance_ownership();
+}
+
+void ReplicatedVolume::tick() {
+  replica_.tick();
+  if (stream_) {
+    stream_->tick();
+    if (!resync_sources_.empty() && stream_->has_started()) {
+      fetcher_.set_goal(std::exchange(resync_sources_, {}), 0, false);
+    }
+  }
+  if (recovery_) recovery_->tick();
+  fetcher_.tick();
+  if (mirror_) mirror_->tick();
+  advance_ownership();
+}
+
+std::optional<wire::VolumeReport> ReplicatedVolume::make_report() const {
+  if (!is_owner_) return std::nullopt;
+  wire::VolumeReport report;
+  if (recovery_) recovery_->fill_report(report);
+  if (mirror_) mirror_->fill_report(report);
+  const bool is_newly_activated = report.is_activated() && get_info().activated_epoch() < epoch_;
+  if (!is_newly_activated && report.caught_up_disks().empty() && report.awaited_disks().empty())
+    return std::nullopt;
+  report.set_id(replica_.get_volume());
+  report.set_epoch(epoch_);
+  report.set_used_single_survivor(used_single_survivor_ &&
+                                  !find_member(get_info().config(), replica_.get_disk().id)->is_in_sync());
+  return report;
+}
+
+}  // namespace twinstore

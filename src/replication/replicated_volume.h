@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+
+#include "replication/fetch_server.h"
+#include "replication/gap_fetcher.h"
+#include "replication/member_stream.h"
+#include "replication/mirror.h"
+#include "replication/recovery.h"
+
+namespace twinstore {
+
+// Gives a replica the role that the map names for its disk's incarnation: owner, member or neither.
+class ReplicatedVolume {
+ public:
+  // Called with the mirror when this replica starts serving as owner, and with null before that mirror is
+  // destroyed because of a map change.
+  using OwnershipListener = std::function<void(Mirror*)>;
+
+  ReplicatedVolume(const NodeContext& context, LocalDisk disk, const StoredVolume& stored,
+                   StateMachine& state_machine, OwnershipListener listener);
+
+  // Call whenever the volume's row in the map changes, before handling any further event.
+  void apply_map();
+  void handle_append(wire::Append& append);
+  void handle_ack(const wire::AppendAck& ack);
+  void handle_seal(NodeId sender, const wire::Seal& seal);
+  void handle_seal_reply(const wire::SealReply& reply);
+  void handle_fetch(NodeId sender, const wire::Fetch& fetch) { fetch_server_.handle_fetch(sender, fetch); }
+  void handle_fetch_reply(wire::FetchReply& reply) { fetcher_.handle_reply(reply); }
+  // Takes the next step towards serving, if this is an owner that does not serve yet.
+  void advance_ownership();
+  void tick();
+
+  [[nodiscard]] Replica& get_replica() { return replica_; }
+  [[nodiscard]] bool is_owner() const { return is_owner_; }
+  // What the owner knows and the map does not show yet.
+  [[nodiscard]] std::optional<wire::VolumeReport> make_report() const;
+
+ private:
+  [[nodiscard]] const wire::VolumeInfo& get_info() const {
+    return context_.map.get_volume(replica_.get_volume());
+  }
+
+  const NodeContext& context_;
+  OwnershipListener listener_;
+  Replica replica_;
+  FetchServer fetch_server_;
+  GapFetcher fetcher_;
+  Epoch epoch_ = 0;
+  bool is_owner_ = false;
+  bool is_serving_ = false;
+  bool used_single_survivor_ = false;
+  // Used once the stream has started.
+  std::vector<DiskId> resync_sources_;
+  // At most one of these three exists.
+  std::unique_ptr<MemberStream> stream_;
+  std::unique_ptr<Recovery> recovery_;
+  std::unique_ptr<Mirror> mirror_;
+};
+
+}  // namespace twinstore

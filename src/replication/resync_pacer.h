@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/ids.h"
+
+namespace twinstore {
+
+// A replica's request to fetch one piece of its gap.
+struct ResyncDemand {
+  VolumeId volume = 0;
+  DiskId source = 0;
+  DiskId target = 0;
+  bool crosses_link = false;
+  // The volume's risk: fewer in-sync copies go first, then fewer sites that hold one.
+  int full_copy_count = 0;
+  int full_site_count = 0;
+};
+
+// Permission for one fetch. Destroying it ends the fetch, successful or not.
+class ResyncPermit {
+ public:
+  virtual ~ResyncPermit() = default;
+  [[nodiscard]] virtual size_t get_max_bytes() const = 0;
+  // The reply arrived. One large entry or cell may exceed get_max_bytes().
+  virtual void record_reply(size_t bytes) = 0;
+};
+
+// Decides when this node's replicas may fetch, and how much. It outlives its permits.
+class ResyncPacer {
+ public:
+  using Grant = std::function<void(std::unique_ptr<ResyncPermit>)>;
+
+  virtual ~ResyncPacer() = default;
+  // `grant` runs later on the event loop, never inline.
+  virtual void request_permit(ResyncDemand demand, Grant grant) = 0;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "replication/cell_buffer.h"
+
+namespace twinstore {
+
+// What a volume's log drives. It is deterministic, and writes cells without reading them: a snapshot's
+// chunks may then reflect different indexes, and replaying the log from the earliest makes them exact.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies the command of a committed entry.
+  virtual void apply(const std::string& command, CellBuffer& cells) = 0;
+  // The state outside the cells. Empty is the initial state.
+  [[nodiscard]] virtual std::string save() const = 0;
+  virtual void restore(const std::string& state) = 0;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,280 @@
+#include "transaction/attempt.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/keys.h"
+
+namespace twinstore {
+namespace {
+
+// How long a prepared attempt waits for a reachable coordinator's decision.
+constexpr Duration kOrphanTimeout = 1s;
+constexpr Duration kQueryInterval = 100ms;
+
+}  // namespace
+
+wire::Vote make_prepared_vote(const wire::Prepare& prepare, v1::Durability durability) {
+  wire::Vote vote;
+  vote.set_kind(wire::Vote::KIND_PREPARED);
+  vote.set_volume(prepare.volume());
+  vote.set_timestamp(prepare.timestamp());
+  if (!prepare.mutations().empty()) vote.set_durability(durability);
+  *vote.mutable_results() = prepare.results();
+  return vote;
+}
+
+Attempt::Attempt(OwnerContext& owner, AttemptId id, Timestamp start_timestamp)
+    : owner_(owner), id_(id), start_timestamp_(start_timestamp) {}
+
+void Attempt::prepare(wire::Prepare prepare) {
+  prepare_ = std::make_shared<wire::Prepare>(std::move(prepare));
+  describe_locks(false);
+  if (owner_.locks.acquire(*this)) {
+    handle_grant();
+  } else if (prepare_->lock_timeout_ms() == 0) {
+    refuse();
+  } else {
+    timeout_time_ = owner_.node.runtime.now() + prepare_->lock_timeout_ms() * 1ms;
+  }
+}
+
+void Attempt::inherit(std::shared_ptr<const wire::Prepare> prepare) {
+  TWINSTORE_PROBE("attempt.inherit");
+  prepare_ = std::make_shared<wire::Prepare>(*prepare);
+  is_inherited_ = true;
+  describe_locks(true);
+  owner_.locks.acquire_by_force(*this);
+  handle_grant();
+}
+
+void Attempt::describe_locks(bool is_inherited) {
+  rank = {prepare_->priority(), prepare_->age(), id_};
+  for (const v1::Condition& condition : prepare_->conditions()) add_lock(condition.key(), LockMode::kShared);
+  for (const v1::Mutation& mutation : prepare_->mutations()) {
+    // The former owner may have shown an inherited add at its commit timestamp. A new add that ran beside
+    // it could get a lower timestamp, and change the value without changing that version (C8).
+    const bool commutes = mutation.has_add() && !mutation.add().return_value() && !is_inherited;
+    add_lock(mutation.key(), commutes ? LockMode::kAdd : LockMode::kExclusive);
+  }
+  if (!prepare_->transaction_id().empty()) {
+    outcome_key_ = make_outcome_key(prepare_->transaction_id());
+    add_lock(outcome_key_, LockMode::kExclusive);
+  }
+}
+
+void Attempt::handle_grant() {
+  stage_ = Stage::kLoading;
+  pending_load_count_ = 1;
+  load_records();
+  finish_load();
+}
+
+void Attempt::load_records() {
+  // Work that holds locks may block a counter, so its reads are not left behind in the disk's queue.
+  constexpr WorkClass kWorkClass = WorkClass::kCounter;
+  has_begun_adds_ = true;
+  for (const v1::Mutation& mutation : prepare_->mutations()) {
+    if (!mutation.has_add()) continue;
+    ++pending_load_count_;
+    owner_.records.begin_add(mutation.key(), mutation.add().delta(), kWorkClass,
+                             lifetime_.bind([this] { finish_load(); }));
+  }
+  if (is_inherited_) return;
+  for (const v1::Condition& condition : prepare_->conditions()) {
+    ++pending_load_count_;
+    owner_.records.read(condition.key(), kWorkClass, lifetime_.bind([this, &condition](v1::Record record) {
+      check_condition(condition, std::move(record));
+      finish_load();
+    }));
+  }
+  if (!outcome_key_.empty()) {
+    ++pending_load_count_;
+    owner_.records.read(outcome_key_, kWorkClass, lifetime_.bind([this](const v1::Record& record) {
+      if (auto outcome = decode_outcome(record)) {
+        TWINSTORE_PROBE("attempt.find_earlier_outcome");
+        *get_refusal_reason().mutable_earlier_outcome() = std::move(*outcome);
+      }
+      finish_load();
+    }));
+  }
+}
+
+void Attempt::check_condition(const v1::Condition& condition, v1::Record record) {
+  if (record.version() == condition.version() || conflict_bytes_ >= kMaxValueBytes) return;
+  record.set_key(condition.key());
+  conflict_bytes_ += record.ByteSizeLong();
+  *get_refusal_reason().add_conflicts() = std::move(record);
+}
+
+void Attempt::check_adds() {
+  for (const v1::Mutation& mutation : prepare_->mutations()) {
+    if (!mutation.has_add()) continue;
+    const Result<wire::Sum> sum = owner_.records.compute_sum(mutation.key(), mutation.add().delta(), true);
+    if (!sum) {
+      get_refusal_reason().set_error(sum.error().message);
+    } else if (mutation.add().return_value()) {
+      v1::AddResult& result = *prepare_->add_results();
+      result.set_key(mutation.key());
+      result.set_value(sum->value());
+    }
+  }
+}
+
+void Attempt::finish_load() {
+  if (--pending_load_count_ > 0) return;
+  if (is_inherited_) {
+    stage_ = Stage::kPrepared;
+    if (deferred_decision_) log_decision(*deferred_decision_);
+    return;
+  }
+  if (!refusal_reason_) check_adds();
+  if (refusal_reason_) {
+    refuse();
+  } else {
+    log_prepare();
+  }
+}
+
+void Attempt::log_prepare() {
+  stage_ = Stage::kLogging;
+  prepare_->set_timestamp(owner_.clock.generate_timestamp());
+  if (is_single_volume()) {
+    VoteTally tally(*prepare_);
+    tally.add_vote(make_prepared_vote(*prepare_, v1::DURABILITY_UNSPECIFIED));
+    // Possibly in the next entry: an inherited single-volume prepare resolves to this same decision.
+    owner_.log.add_prepare(*prepare_);
+    log_decision(tally.get_decision());
+  } else {
+    owner_.log.add_prepare(*prepare_);
+  }
+  owner_.log.flush_soon();
+}
+
+void Attempt::refuse() {
+  wire::Decision decision;
+  decision.set_attempt_id(id_);
+  decision.set_start_timestamp(start_timestamp_);
+  log_decision(std::move(decision));
+  owner_.log.flush_soon();
+}
+
+void Attempt::stop_waiting() {
+  if (stage_ == Stage::kLocking) refuse();
+}
+
+void Attempt::refuse_if_unprepared() {
+  if (stage_ <= Stage::kLoading && !is_inherited_) refuse();
+}
+
+void Attempt::decide(const wire::Decision& decision) {
+  if (stage_ == Stage::kDecided) return;
+  if (is_inherited_ && stage_ == Stage::kLoading) {
+    deferred_decision_ = std::make_unique<wire::Decision>(decision);
+  } else if (decision.commit_timestamp() == 0 || stage_ == Stage::kPrepared) {
+    log_decision(decision);
+  }
+}
+
+void Attempt::log_decision(wire::Decision decision) {
+  // A prepare that is not committed yet may still be lost, so its writes stay locked until it is applied.
+  const bool is_final = decision.commit_timestamp() == 0 || stage_ == Stage::kPrepared;
+  stage_ = Stage::kDecided;
+  lifetime_.reset();
+  decision.clear_volume();
+  owner_.clock.observe(std::max(decision.start_timestamp(), decision.commit_timestamp()));
+  if (decision.commit_timestamp() != 0) {
+    for (const v1::Mutation& mutation : prepare_->mutations()) {
+      if (!mutation.has_add()) continue;
+      wire::Sum& sum = *decision.add_sums();
+      sum = owner_.records.compute_sum(mutation.key(), mutation.add().delta(), false).value();
+      sum.set_version(std::max(sum.version(), decision.commit_timestamp()));
+    }
+    visit_writes(prepare_, decision,
+                 [&](const std::string& key, Timestamp version, std::shared_ptr<const v1::Value> value) {
+                   owner_.records.write(key, version, std::move(value));
+                   written_keys_.push_back(key);
+                 });
+  }
+  if (has_begun_adds_) {
+    for (const v1::Mutation& mutation : prepare_->mutations()) {
+      if (mutation.has_add()) owner_.records.end_add(mutation.key(), mutation.add().delta());
+    }
+  }
+  owner_.log.add_decision(decision);
+  if (is_final) owner_.locks.release(*this);
+}
+
+void Attempt::handle_applied_prepare() {
+  if (stage_ != Stage::kLogging) return;
+  stage_ = Stage::kPrepared;
+  timeout_time_ = owner_.node.runtime.now() + kOrphanTimeout;
+}
+
+void Attempt::handle_applied_decision() {
+  for (const std::string& key : written_keys_) owner_.records.unpin(key);
+  owner_.locks.release(*this);
+}
+
+void Attempt::handle_wound() {
+  if (stage_ == Stage::kDecided || is_single_volume() || std::exchange(is_wounded_, true)) return;
+  TWINSTORE_PROBE("attempt.wound");
+  wire::PeerMessage message;
+  message.mutable_wound()->set_attempt_id(id_);
+  owner_.node.transport.send(prepare_->coordinator(), Lane::kData, std::move(message));
+}
+
+void Attempt::resolve_soon() {
+  refuse_if_unprepared();
+  timeout_time_ = {};
+}
+
+void Attempt::tick(Time now) {
+  if (stage_ == Stage::kLocking && now >= timeout_time_) {
+    TWINSTORE_PROBE("attempt.lock_timeout");
+    refuse();
+  } else if (stage_ == Stage::kPrepared &&
+             (now >= timeout_time_ ||
+              (!tally_ && owner_.node.leases.get_unreachable_duration(prepare_->coordinator()) > 0ns))) {
+    query_participants(now);
+  }
+}
+
+void Attempt::query_participants(Time now) {
+  timeout_time_ = now + kQueryInterval;
+  if (!tally_) {
+    TWINSTORE_PROBE("attempt.resolve_orphan");
+    tally_ = std::make_unique<VoteTally>(*prepare_);
+    handle_vote(
+        make_prepared_vote(*prepare_, get_settled_durability(owner_.node.map, owner_.mirror.get_config())));
+  }
+  for (const VolumeId volume : tally_->get_missing_volumes()) {
+    // The coordinator's map may have had a keyspace that this node's does not have yet.
+    if (!owner_.node.map.get_volumes().contains(volume)) continue;
+    wire::PeerMessage message;
+    wire::VoteQuery& query = *message.mutable_vote_query();
+    query.set_volume(volume);
+    query.set_attempt_id(id_);
+    query.set_start_timestamp(start_timestamp_);
+    query.set_asking_volume(owner_.volume);
+    owner_.node.send_to_owner(volume, std::move(message));
+  }
+}
+
+void Attempt::handle_vote(const wire::Vote& vote) {
+  if (!tally_) return;
+  tally_->add_vote(vote);
+  if (tally_->is_decided()) decide(tally_->get_decision());
+}
+
+void Attempt::add_recipient(VoteRecipient recipient) {
+  if (std::ranges::find(recipients_, recipient) == recipients_.end()) recipients_.push_back(recipient);
+  if (stage_ == Stage::kDecided) owner_.log.flush_soon();
+}
+
+wire::Vote& Attempt::get_refusal_reason() {
+  if (!refusal_reason_) refusal_reason_ = std::make_unique<wire::Vote>();
+  return *refusal_reason_;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,88 @@
+#pragma once
+
+#include "transaction/owner_context.h"
+#include "transaction/vote_tally.h"
+
+namespace twinstore {
+
+// Who is waiting for a vote: a coordinator, or the owner of `volume` that resolves an orphan.
+struct VoteRecipient {
+  NodeId node = 0;
+  VolumeId volume = 0;
+
+  bool operator==(const VoteRecipient&) const = default;
+};
+
+// One volume's part of an attempt, at its owner, from its first message until its decision is applied.
+// It takes locks, checks the conditions, logs the prepare or a refusal, and holds the locks until the
+// decision. If no decision arrives, it derives one from the other participants' votes.
+class Attempt final : public LockRequest {
+ public:
+  Attempt(OwnerContext& owner, AttemptId id, Timestamp start_timestamp);
+
+  // Exactly one of these three starts the attempt.
+  void prepare(wire::Prepare prepare);
+  void inherit(std::shared_ptr<const wire::Prepare> prepare);
+  void refuse();
+
+  // Refuses the attempt if it is waiting for locks.
+  void stop_waiting();
+  // Refuses the attempt if its prepare is not logged yet.
+  void refuse_if_unprepared();
+  void decide(const wire::Decision& decision);
+  void handle_applied_prepare();
+  void handle_applied_decision();
+  void handle_vote(const wire::Vote& vote);
+  void resolve_soon();
+  void tick(Time now);
+
+  void add_recipient(VoteRecipient recipient);
+  // Those that have not been answered yet.
+  auto take_recipients() { return std::exchange(recipients_, {}); }
+  // Why the attempt was refused, in the fields of a vote; may be null.
+  [[nodiscard]] const wire::Vote* find_refusal_reason() const { return refusal_reason_.get(); }
+
+  void handle_grant() override;
+  void handle_wound() override;
+
+ private:
+  enum class Stage : uint8_t { kLocking, kLoading, kLogging, kPrepared, kDecided };
+
+  void describe_locks(bool is_inherited);
+  void load_records();
+  void finish_load();
+  void check_condition(const v1::Condition& condition, v1::Record record);
+  void check_adds();
+  void log_prepare();
+  void log_decision(wire::Decision decision);
+  void query_participants(Time now);
+  wire::Vote& get_refusal_reason();
+  [[nodiscard]] bool is_single_volume() const { return prepare_->participants_size() == 1; }
+
+  OwnerContext& owner_;
+  const AttemptId id_;
+  const Timestamp start_timestamp_;
+  Stage stage_ = Stage::kLocking;
+  // Null for a refusal of an attempt whose prepare never arrived.
+  std::shared_ptr<wire::Prepare> prepare_;
+  std::string outcome_key_;
+  bool is_inherited_ = false;
+  bool is_wounded_ = false;
+  bool has_begun_adds_ = false;
+  int pending_load_count_ = 0;
+  // When waiting for locks ends; later, when resolution starts or repeats.
+  Time timeout_time_{};
+  std::unique_ptr<wire::Vote> refusal_reason_;
+  size_t conflict_bytes_ = 0;
+  // A decision that arrived while an inherited attempt was loading its records.
+  std::unique_ptr<wire::Decision> deferred_decision_;
+  std::unique_ptr<VoteTally> tally_;
+  absl::InlinedVector<std::string, 2> written_keys_;
+  absl::InlinedVector<VoteRecipient, 1> recipients_;
+  Lifetime lifetime_;
+};
+
+// The vote of a volume that has committed `prepare`.
+wire::Vote make_prepared_vote(const wire::Prepare& prepare, v1::Durability durability);
+
+}  // namespace twinstore

@@ -1,0 +1,242 @@
+#include "transaction/commit_coordinator.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr uint32_t kContentionRetryMs = 100;
+// The rest of the time is kept for the refusal to commit, so that the client hears "busy", not a timeout.
+constexpr int kLockTimePercent = 70;
+constexpr Duration kMinimumRetryTime = 100ms;
+constexpr int kMaxStoredConflictCount = 3;
+
+uint64_t hash_request(const v1::CommitRequest& body) {
+  const std::string bytes = body.SerializeAsString();
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+}  // namespace
+
+void CommitCoordinator::commit(RequestContext request, v1::CommitRequest body,
+                               Completion<v1::CommitResponse> done) {
+  auto transaction = std::make_unique<Transaction>(Transaction{.request = request, .done = std::move(done)});
+  std::vector<Part>& parts = transaction->parts;
+  absl::flat_hash_map<VolumeId, size_t> part_indexes;
+  const auto get_prepare = [&](const std::string& key) -> wire::Prepare& {
+    const auto [entry, is_new] = part_indexes.try_emplace(context_.map.find_key_volume(key), parts.size());
+    if (is_new) parts.emplace_back().prepare.set_volume(entry->first);
+    return parts[entry->second].prepare;
+  };
+  parts.reserve(std::min(body.mutations_size() + body.conditions_size(), 16));
+  if (!body.mutations().empty()) {
+    wire::Prepare& first = get_prepare(body.mutations(0).key());
+    first.set_request_hash(hash_request(body));
+    first.set_transaction_id(std::move(*body.mutable_transaction_id()));
+  }
+  for (v1::Mutation& mutation : *body.mutable_mutations()) {
+    wire::Prepare& prepare = get_prepare(mutation.key());
+    *prepare.add_mutations() = std::move(mutation);
+  }
+  for (v1::Condition& condition : *body.mutable_conditions()) {
+    wire::Prepare& prepare = get_prepare(condition.key());
+    *prepare.add_conditions() = std::move(condition);
+  }
+  if (parts.empty()) {
+    return transaction->done(
+        make_error(ErrorCode::kInvalidArgument, "conditions and mutations are both empty"));
+  }
+
+  const Timestamp age = clock_.generate_timestamp();
+  for (Part& part : parts) {
+    part.prepare.set_coordinator(context_.node);
+    part.prepare.set_priority(static_cast<uint32_t>(request.priority));
+    part.prepare.set_age(age);
+    part.prepare.mutable_participants()->Reserve(static_cast<int>(parts.size()));
+    for (const Part& other : parts) part.prepare.add_participants(other.prepare.volume());
+  }
+  start_attempt(std::move(transaction));
+}
+
+void CommitCoordinator::start_attempt(TransactionPointer transaction) {
+  for (const Part& part : transaction->parts) {
+    if (const Result<> available = check_volume_available(context_, part.prepare.volume(), true);
+        !available) {
+      return fail(*transaction, available.error());
+    }
+  }
+  const AttemptId id = ++next_id_;
+  const Timestamp start_timestamp = clock_.generate_timestamp();
+  transaction->is_wounded = false;
+  for (Part& part : transaction->parts) {
+    part.prepare.set_attempt_id(id);
+    part.prepare.set_start_timestamp(start_timestamp);
+    part.call = {};
+    send_prepare(*transaction, part);
+  }
+  transaction->tally.emplace(transaction->parts.front().prepare);
+  attempts_.emplace(id, std::move(transaction));
+}
+
+void CommitCoordinator::send_prepare(const Transaction& transaction, Part& part) {
+  const Duration remaining = transaction.request.deadline - context_.runtime.now();
+  const auto lock_timeout_ms =
+      static_cast<uint32_t>(std::max<int64_t>(0, remaining / 1ms * kLockTimePercent / 100));
+  part.prepare.set_lock_timeout_ms(transaction.is_wounded ? 0 : lock_timeout_ms);
+  wire::PeerMessage message;
+  *message.mutable_prepare() = part.prepare;
+  part.call.send(context_, part.prepare.volume(), std::move(message));
+}
+
+template <typename Visitor>
+void CommitCoordinator::visit_unanswered_parts(Transaction& transaction, Visitor visit) {
+  // The tally keeps its volumes in the order of the parts.
+  auto part = transaction.parts.begin();
+  for (const VolumeId volume : transaction.tally->get_missing_volumes()) {
+    while (part->prepare.volume() != volume) ++part;
+    visit(*part);
+  }
+}
+
+void CommitCoordinator::handle_wound(const wire::Wound& wound) {
+  const auto entry = attempts_.find(wound.attempt_id());
+  if (entry == attempts_.end() || std::exchange(entry->second->is_wounded, true)) return;
+  visit_unanswered_parts(*entry->second, [&](Part& part) { send_prepare(*entry->second, part); });
+}
+
+void CommitCoordinator::handle_vote(wire::Vote& vote) {
+  const auto entry = attempts_.find(vote.attempt_id());
+  if (entry == attempts_.end()) return;
+  clock_.observe(vote.timestamp());
+  VoteTally& tally = *entry->second->tally;
+  if (std::ranges::find(tally.get_missing_volumes(), vote.volume()) == tally.get_missing_volumes().end())
+    return;
+  tally.add_vote(vote);
+  if (!tally.is_decided() && vote.kind() != wire::Vote::KIND_EXPIRED) return;
+
+  TransactionPointer transaction = std::move(attempts_.extract(entry).mapped());
+  if (vote.kind() == wire::Vote::KIND_EXPIRED) {
+    abandon_attempt(*transaction);
+    return handle_refusal(std::move(transaction), vote);
+  }
+  const wire::Decision& decision = tally.get_decision();
+  send_decision(*transaction, decision);
+  if (decision.commit_timestamp() == 0) return handle_refusal(std::move(transaction), vote);
+  if (transaction->failure) return transaction->done(std::move(*transaction->failure));
+
+  v1::CommitResponse response;
+  response.set_outcome(v1::OUTCOME_COMMITTED);
+  response.set_version(decision.commit_timestamp());
+  response.set_durability(decision.durability());
+  *response.mutable_results() = decision.results();
+  transaction->done(std::move(response));
+}
+
+void CommitCoordinator::send_decision(const Transaction& transaction, const wire::Decision& decision) {
+  // A single participant decides by itself.
+  if (transaction.parts.size() == 1) return;
+  for (const Part& part : transaction.parts) {
+    wire::PeerMessage message;
+    *message.mutable_decision() = decision;
+    message.mutable_decision()->set_volume(part.prepare.volume());
+    context_.send_to_owner(part.prepare.volume(), std::move(message));
+  }
+}
+
+void CommitCoordinator::abandon_attempt(Transaction& transaction) {
+  transaction.has_unknown_attempt = true;
+  wire::Decision decision;
+  decision.set_attempt_id(transaction.parts.front().prepare.attempt_id());
+  decision.set_is_unknown(true);
+  send_decision(transaction, decision);
+}
+
+void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vote& vote) {
+  const wire::Prepare& first = transaction->parts.front().prepare;
+  if (vote.has_earlier_outcome()) {
+    if (vote.earlier_outcome().request_hash() != first.request_hash()) {
+      return transaction->done(make_error(ErrorCode::kInvalidArgument,
+                                          "transactionId \"{}\" was already used for a different request",
+                                          first.transaction_id()));
+    }
+    const RequestContext request = transaction->request;
+    return reads_.report_outcome(request, std::move(*vote.mutable_earlier_outcome()), vote.durability(),
+                                 std::move(transaction->done));
+  }
+  if (!vote.conflicts().empty() || !vote.error().empty()) return store_failure(std::move(transaction), vote);
+  if (context_.runtime.now() + kMinimumRetryTime < transaction->request.deadline) {
+    TWINSTORE_PROBE("coordinator.retry_attempt");
+    return start_attempt(std::move(transaction));
+  }
+  fail(*transaction, {ErrorCode::kResourceExhausted,
+                      fmt::format("records of volume {} stayed locked by other transactions", vote.volume()),
+                      kContentionRetryMs});
+}
+
+void CommitCoordinator::store_failure(TransactionPointer transaction, wire::Vote& vote) {
+  wire::StoredOutcome outcome;
+  if (vote.conflicts().empty()) {
+    outcome.set_error(vote.error());
+    transaction->failure = make_error(ErrorCode::kInvalidArgument, "{}", vote.error());
+  } else {
+    v1::CommitResponse response;
+    response.set_outcome(v1::OUTCOME_CONDITION_FAILED);
+    *outcome.mutable_response() = response;
+    for (int index = 0; index < std::min(vote.conflicts_size(), kMaxStoredConflictCount); ++index) {
+      outcome.mutable_response()->add_conflicts()->set_key(vote.conflicts(index).key());
+    }
+    response.mutable_conflicts()->Swap(vote.mutable_conflicts());
+    transaction->failure = std::move(response);
+  }
+  transaction->parts.resize(1);
+  wire::Prepare& prepare = transaction->parts.front().prepare;
+  if (prepare.transaction_id().empty()) return transaction->done(std::move(*transaction->failure));
+
+  // The condition may have failed because an earlier attempt committed. Storing the failure takes the
+  // transaction id's lock, so it finds that outcome, or keeps any other attempt from committing (C6).
+  prepare.clear_conditions();
+  prepare.clear_mutations();
+  prepare.mutable_participants()->Truncate(1);
+  *prepare.mutable_failure() = std::move(outcome);
+  start_attempt(std::move(transaction));
+}
+
+void CommitCoordinator::fail(const Transaction& transaction, Error error) {
+  if (transaction.has_unknown_attempt)
+    error = {ErrorCode::kUnknown, error.message + "; resend the same request"};
+  transaction.done(tl::unexpected(std::move(error)));
+}
+
+void CommitCoordinator::tick() {
+  const Time now = context_.runtime.now();
+  for (auto entry = attempts_.begin(); entry != attempts_.end();) {
+    Transaction& transaction = *entry->second;
+    Result<> progress;
+    visit_unanswered_parts(transaction, [&](Part& part) {
+      const VolumeId volume = part.prepare.volume();
+      if (progress) progress = check_volume_available(context_, volume, true);
+      if (progress && part.call.needs_resend(context_, volume, now)) send_prepare(transaction, part);
+    });
+    if (progress && !is_due(transaction.request, now)) {
+      ++entry;
+      continue;
+    }
+    TWINSTORE_PROBE("coordinator.abandon_attempt");
+    const auto finished = attempts_.extract(entry++);
+    abandon_attempt(transaction);
+    if (progress) {
+      transaction.done(make_error(ErrorCode::kDeadlineExceeded,
+                                  "volume {} did not answer before the deadline; resend the same request",
+                                  transaction.tally->get_missing_volumes().front()));
+    } else {
+      fail(transaction, progress.error());
+    }
+  }
+}
+
+}  // namespace twinstore

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "transaction/hybrid_clock.h"
+#include "transaction/owner_call.h"
+#include "transaction/read_coordinator.h"
+#include "transaction/volume_state.h"
+#include "transaction/vote_tally.h"
+
+namespace twinstore {
+
+// Runs client commits: sends an attempt's prepares in parallel, and replies once all are committed. It
+// keeps no durable state; participants resolve what it leaves unfinished.
+class CommitCoordinator {
+ public:
+  CommitCoordinator(const NodeContext& context, HybridClock& clock, ReadCoordinator& reads)
+      : context_(context), clock_(clock), reads_(reads), next_id_(context.runtime.generate_random()) {}
+
+  // `done` runs by the deadline, possibly inline.
+  void commit(RequestContext request, v1::CommitRequest body, Completion<v1::CommitResponse> done);
+
+  void handle_vote(wire::Vote& vote);
+  void handle_wound(const wire::Wound& wound);
+  // Also call after a map change.
+  void tick();
+
+ private:
+  struct Part {
+    wire::Prepare prepare;
+    OwnerCall call;
+  };
+
+  struct Transaction {
+    RequestContext request;
+    Completion<v1::CommitResponse> done;
+    // The first is the first mutation's volume, which stores the outcome.
+    std::vector<Part> parts;
+    std::optional<VoteTally> tally;
+    bool is_wounded = false;
+    // An earlier attempt ended without a known decision, so "nothing applied" cannot be promised (C6).
+    bool has_unknown_attempt = false;
+    // The reply to send once the current attempt has stored it as the outcome.
+    std::optional<Result<v1::CommitResponse>> failure;
+  };
+  using TransactionPointer = std::unique_ptr<Transaction>;
+
+  void start_attempt(TransactionPointer transaction);
+  void send_prepare(const Transaction& transaction, Part& part);
+  // Calls `visit` with each part whose volume has not voted.
+  template <typename Visitor>
+  static void visit_unanswered_parts(Transaction& transaction, Visitor visit);
+  void send_decision(const Transaction& transaction, const wire::Decision& decision);
+  void abandon_attempt(Transaction& transaction);
+  void handle_refusal(TransactionPointer transaction, wire::Vote& vote);
+  void store_failure(TransactionPointer transaction, wire::Vote& vote);
+  static void fail(const Transaction& transaction, Error error);
+
+  const NodeContext& context_;
+  HybridClock& clock_;
+  ReadCoordinator& reads_;
+  AttemptId next_id_;
+  std::map<AttemptId, TransactionPointer> attempts_;
+};
+
+}  // namespace twinstore

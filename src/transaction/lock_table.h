@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+#include <compare>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+
+namespace twinstore {
+
+// Two holders are compatible only if both are shared or both are add.
+enum class LockMode : uint8_t { kShared, kAdd, kExclusive };
+
+// Lower goes first. Every volume orders two requests alike, which is what prevents deadlock.
+struct LockRank {
+  uint32_t priority = 0;
+  Timestamp age = 0;
+  uint64_t id = 0;
+
+  auto operator<=>(const LockRank&) const = default;
+};
+
+// A set of locks that is granted as a whole. It must be released before it is destroyed, unless the table
+// is destroyed too.
+class LockRequest {
+ public:
+  virtual ~LockRequest() = default;
+
+  // Before acquire(). A key may be added twice.
+  void add_lock(std::string_view key, LockMode mode) { locks_.push_back({key, mode}); }
+
+  // Neither may release another request.
+  virtual void handle_grant() = 0;
+  // This request holds a lock that a request of lower rank waits for, so it must not wait elsewhere.
+  virtual void handle_wound() = 0;
+
+  LockRank rank;
+  // A request that releases its locks without waiting for anything else may pass earlier waiters.
+  bool is_brief = false;
+
+ private:
+  friend class LockTable;
+  struct Queue;
+  struct Lock {
+    // The caller keeps the text alive until acquire() returns.
+    std::string_view key;
+    LockMode mode;
+    Queue* queue = nullptr;
+  };
+  enum class State : uint8_t { kIdle, kWaiting, kHolding };
+
+  absl::InlinedVector<Lock, 2> locks_;
+  State state_ = State::kIdle;
+};
+
+struct LockRequest::Queue {
+  struct Entry {
+    LockRequest* request;
+    LockMode mode;
+  };
+  absl::InlinedVector<Entry, 1> holders;
+  // By rank.
+  std::vector<Entry> waiters;
+};
+
+// One volume's record locks, with wound-wait: a request waits for those of lower rank, and wounds holders
+// of higher rank.
+class LockTable {
+ public:
+  // Returns true if the locks are held now. Otherwise handle_grant() runs when they are.
+  bool acquire(LockRequest& request);
+  // Takes the locks whatever else is held; for attempts that an earlier owner prepared.
+  void acquire_by_force(LockRequest& request);
+  // Releases the locks or withdraws the request, and grants what can be granted. It may be repeated.
+  void release(LockRequest& request);
+
+ private:
+  using Queue = LockRequest::Queue;
+
+  void find_queues(LockRequest& request);
+  static bool can_grant(const LockRequest& request);
+  static void add_holder(LockRequest& request);
+  void grant_waiters(Queue& queue);
+
+  absl::node_hash_map<std::string, Queue> queues_;
+  // Granted and not yet told. Draining it in a loop keeps long chains of grants off the stack.
+  std::deque<LockRequest*> granted_;
+  bool is_notifying_ = false;
+};
+
+}  // namespace twinstore

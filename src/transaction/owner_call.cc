@@ -1,0 +1,46 @@
+#include "transaction/owner_call.h"
+
+#include "replication/write_set.h"
+
+namespace twinstore {
+namespace {
+
+// An unreachable owner is normally replaced well within this time.
+constexpr Duration kFailoverWait = 1s;
+constexpr size_t kMaxQueuedBytesForResend = 1 << 20;
+
+}  // namespace
+
+void OwnerCall::send(const NodeContext& context, VolumeId volume, wire::PeerMessage message) {
+  owner_since_epoch_ = context.map.get_volume(volume).config().owner_since_epoch();
+  node_ = context.send_to_owner(volume, std::move(message));
+  timeout_ = std::min<Duration>(2 * timeout_, 1s);
+  resend_time_ = context.runtime.now() + timeout_;
+}
+
+bool OwnerCall::needs_resend(const NodeContext& context, VolumeId volume, Time now) const {
+  return owner_since_epoch_ != context.map.get_volume(volume).config().owner_since_epoch() ||
+         (now >= resend_time_ &&
+          context.transport.get_queued_bytes(node_, Lane::kData) < kMaxQueuedBytesForResend);
+}
+
+Result<> check_volume_available(const NodeContext& context, VolumeId volume, bool needs_log) {
+  const ClusterMap& map = context.map;
+  const wire::VolumeConfig& config = map.get_volume(volume).config();
+  if (config.owner() == 0) return make_error(ErrorCode::kUnavailable, "volume {} has no owner", volume);
+  if (needs_log && get_write_durability(map, config) == v1::DURABILITY_UNSPECIFIED) {
+    return make_error(ErrorCode::kUnavailable, "volume {} has one failure domain left, and a write needs two",
+                      volume);
+  }
+  const NodeId owner = map.get_disk(config.owner()).node();
+  const Duration unreachable = context.leases.get_unreachable_duration(owner);
+  if (unreachable == 0ns) return {};
+  const wire::ClusterSettings& settings = map.get_settings();
+  const bool is_cut_off =
+      settings.has_winner_site() && settings.winner_site() != map.get_node(context.node).site();
+  if (!is_cut_off && unreachable < kFailoverWait) return {};
+  return make_error(ErrorCode::kUnavailable, "node {} cannot reach {}, the owner of volume {}",
+                    map.get_node(context.node).name(), map.get_node(owner).name(), volume);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "transaction/attempt.h"
+
+namespace twinstore {
+
+// An owner's side of the commit protocol. Every vote that it sends states what the volume's log has
+// committed, so a vote stays true across a change of owner and needs no lease.
+class Participant final : private VolumeState::Observer {
+ public:
+  // Takes over the attempts that earlier owners prepared.
+  explicit Participant(OwnerContext& owner);
+  ~Participant() override;
+
+  void handle_prepare(NodeId sender, wire::Prepare& prepare);
+  void handle_decision(const wire::Decision& decision);
+  void handle_query(NodeId sender, const wire::VoteQuery& query);
+  void handle_vote(const wire::Vote& vote);
+  void tick(Time now);
+
+ private:
+  void handle_applied_prepare(const wire::Prepare& prepare) override;
+  void handle_applied_decision(const wire::Decision& decision) override;
+
+  // Returns false if the log has committed nothing about the attempt.
+  bool send_committed_vote(AttemptId id, VoteRecipient recipient);
+  void send_vote(AttemptId id, VoteRecipient recipient, wire::Vote vote);
+  Attempt* find_attempt(AttemptId id);
+  Attempt& add_attempt(AttemptId id, Timestamp start_timestamp);
+  [[nodiscard]] bool is_expired(Timestamp start_timestamp) const;
+
+  OwnerContext& owner_;
+  std::map<AttemptId, Attempt> attempts_;
+};
+
+}  // namespace twinstore

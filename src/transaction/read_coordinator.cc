@@ -1,0 +1,128 @@
+#include "transaction/read_coordinator.h"
+
+#include "common/keys.h"
+#include "transaction/record_cell.h"
+
+namespace twinstore {
+
+void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completion<v1::GetResponse> done) {
+  if (keys.keys().empty()) return done(v1::GetResponse());
+  PendingRead read{.request = request};
+  for (std::string& key : *keys.mutable_keys()) {
+    read.parts[context_.map.find_key_volume(key)].indexes.push_back(read.response.records_size());
+    read.response.add_records()->set_key(std::move(key));
+  }
+  read.done = [done = std::move(done)](Result<v1::GetResponse> response, v1::Durability) {
+    done(std::move(response));
+  };
+  start(std::move(read));
+}
+
+void ReadCoordinator::get_transaction(RequestContext request, const v1::GetTransactionRequest& query,
+                                      Completion<v1::CommitResponse> done) {
+  PendingRead read{.request = request};
+  read.parts[context_.map.find_key_volume(query.key())].indexes.push_back(0);
+  read.response.add_records()->set_key(make_outcome_key(query.transaction_id()));
+  read.done = [this, request, done = std::move(done)](Result<v1::GetResponse> response,
+                                                      v1::Durability durability) {
+    if (!response) return done(tl::unexpected(response.error()));
+    if (auto outcome = decode_outcome(response->records(0))) {
+      return report_outcome(request, std::move(*outcome), durability, done);
+    }
+    v1::CommitResponse not_found;
+    not_found.set_outcome(v1::OUTCOME_NOT_FOUND);
+    done(std::move(not_found));
+  };
+  start(std::move(read));
+}
+
+void ReadCoordinator::report_outcome(RequestContext request, wire::StoredOutcome outcome,
+                                     v1::Durability settled_durability, Completion<v1::CommitResponse> done) {
+  if (!outcome.error().empty()) return done(make_error(ErrorCode::kInvalidArgument, "{}", outcome.error()));
+  v1::CommitResponse& response = *outcome.mutable_response();
+  if (response.outcome() == v1::OUTCOME_COMMITTED) {
+    if (response.durability() == v1::DURABILITY_UNSPECIFIED) response.set_durability(settled_durability);
+    return done(std::move(response));
+  }
+  v1::GetRequest keys;
+  for (const v1::Record& conflict : response.conflicts()) keys.add_keys(conflict.key());
+  get(request, std::move(keys), [response, done = std::move(done)](Result<v1::GetResponse> current) mutable {
+    if (!current)
+      return done(make_error(ErrorCode::kUnavailable, "reading conflicts: {}", current.error().message));
+    response.mutable_conflicts()->Swap(current->mutable_records());
+    done(std::move(response));
+  });
+}
+
+void ReadCoordinator::start(PendingRead read) {
+  for (const auto& [volume, part] : read.parts) {
+    if (const Result<> available = check_volume_available(context_, volume, false); !available) {
+      return read.done(tl::unexpected(available.error()), {});
+    }
+  }
+  const uint64_t id = ++next_id_;
+  PendingRead& pending = reads_.emplace(id, std::move(read)).first->second;
+  for (auto& [volume, part] : pending.parts) send_part(id, pending, volume, part);
+}
+
+void ReadCoordinator::send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part) {
+  wire::PeerMessage message;
+  wire::Read& request = *message.mutable_read();
+  request.set_volume(volume);
+  request.set_read_id(id);
+  request.set_priority(static_cast<uint32_t>(read.request.priority));
+  request.set_timeout_ms(std::max<int64_t>(0, (read.request.deadline - context_.runtime.now()) / 1ms));
+  for (const int index : part.indexes) request.add_keys(read.response.records(index).key());
+  part.call.send(context_, volume, std::move(message));
+}
+
+void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
+  const auto entry = reads_.find(reply.read_id());
+  if (entry == reads_.end()) return;
+  PendingRead& read = entry->second;
+  const auto part = read.parts.extract(reply.volume());
+  if (part.empty()) return;
+  for (int position = 0; position < reply.records_size(); ++position) {
+    v1::Record& source = *reply.mutable_records(position);
+    v1::Record& record = *read.response.mutable_records(part.mapped().indexes.at(position));
+    read.bytes += source.value().text().size() + source.value().data().size();
+    record.set_version(source.version());
+    if (source.has_value()) record.mutable_value()->Swap(source.mutable_value());
+  }
+  if (reply.is_too_large() || read.bytes > kMaxRequestBytes) {
+    reads_.extract(entry).mapped().done(
+        make_error(ErrorCode::kInvalidArgument,
+                   "keys: the records exceed the limit of {} bytes per reply; read fewer keys",
+                   kMaxRequestBytes),
+        {});
+  } else if (read.parts.empty()) {
+    const auto finished = reads_.extract(entry);
+    finished.mapped().done(std::move(finished.mapped().response), reply.durability());
+  }
+}
+
+Result<> ReadCoordinator::check_progress(const PendingRead& read, Time now) const {
+  for (const auto& [volume, part] : read.parts) {
+    if (Result<> available = check_volume_available(context_, volume, false); !available) return available;
+  }
+  if (!is_due(read.request, now)) return {};
+  return make_error(ErrorCode::kUnavailable, "volume {} did not answer the read before the deadline",
+                    read.parts.begin()->first);
+}
+
+void ReadCoordinator::tick() {
+  const Time now = context_.runtime.now();
+  for (auto entry = reads_.begin(); entry != reads_.end();) {
+    auto& [id, read] = *entry;
+    if (const Result<> progress = check_progress(read, now); !progress) {
+      reads_.extract(entry++).mapped().done(tl::unexpected(progress.error()), {});
+      continue;
+    }
+    for (auto& [volume, part] : read.parts) {
+      if (part.call.needs_resend(context_, volume, now)) send_part(id, read, volume, part);
+    }
+    ++entry;
+  }
+}
+
+}  // namespace twinstore

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "transaction/owner_call.h"
+#include "twinstore/wire/transaction.pb.h"
+
+namespace twinstore {
+
+// Collects the records of client reads from their volumes' owners. Completions run by the deadline, and
+// possibly inline.
+class ReadCoordinator {
+ public:
+  explicit ReadCoordinator(const NodeContext& context)
+      : context_(context), next_id_(context.runtime.generate_random()) {}
+
+  void get(RequestContext request, v1::GetRequest keys, Completion<v1::GetResponse> done);
+  void get_transaction(RequestContext request, const v1::GetTransactionRequest& query,
+                       Completion<v1::CommitResponse> done);
+  // Turns a stored outcome into its reply, reading the current records of its conflicts.
+  void report_outcome(RequestContext request, wire::StoredOutcome outcome, v1::Durability settled_durability,
+                      Completion<v1::CommitResponse> done);
+
+  void handle_reply(wire::ReadReply& reply);
+  // Also call after a map change.
+  void tick();
+
+ private:
+  struct Part {
+    // Indexes into the response's records.
+    std::vector<int> indexes;
+    OwnerCall call;
+  };
+
+  struct PendingRead {
+    RequestContext request;
+    v1::GetResponse response;
+    std::map<VolumeId, Part> parts;
+    size_t bytes = 0;
+    // Also receives the settled durability of the volume that replied last.
+    std::function<void(Result<v1::GetResponse>, v1::Durability)> done;
+  };
+
+  void start(PendingRead read);
+  void send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part);
+  [[nodiscard]] Result<> check_progress(const PendingRead& read, Time now) const;
+
+  const NodeContext& context_;
+  uint64_t next_id_;
+  std::map<uint64_t, PendingRead> reads_;
+};
+
+}  // namespace twinstore

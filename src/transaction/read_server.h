@@ -1,0 +1,55 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "common/keys.h"
+#include "transaction/owner_context.h"
+
+namespace twinstore {
+
+// An owner's side of linearizable reads. Each key is read under a brief shared lock, which makes it wait
+// for earlier prepared writes, and the reply leaves only under leases that are checked after the read.
+class ReadServer {
+ public:
+  explicit ReadServer(OwnerContext& owner) : owner_(owner) {}
+
+  void handle_read(NodeId sender, wire::Read& read);
+  void tick(Time now);
+
+ private:
+  struct PendingRead;
+
+  struct KeyRead final : LockRequest {
+    KeyRead(ReadServer& server, PendingRead& read, int index) : server(server), read(read), index(index) {}
+    void handle_grant() override { server.read_key(*this); }
+    void handle_wound() override {}
+
+    ReadServer& server;
+    PendingRead& read;
+    const int index;
+  };
+
+  struct PendingRead {
+    uint64_t sequence = 0;
+    NodeId sender = 0;
+    Time expiry{};
+    wire::Read request;
+    wire::PeerMessage message;
+    std::list<KeyRead> keys;
+    int missing_count = 0;
+    size_t bytes = 0;
+    Lifetime lifetime;
+  };
+
+  void read_key(KeyRead& key);
+  void finish_key(PendingRead& read);
+  // Returns false if the reply must wait for a lease.
+  bool try_reply(PendingRead& read);
+
+  OwnerContext& owner_;
+  uint64_t next_sequence_ = 0;
+  std::map<uint64_t, PendingRead> reads_;
+};
+
+}  // namespace twinstore

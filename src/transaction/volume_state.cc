@@ -1,0 +1,112 @@
+#include "transaction/volume_state.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "transaction/record_cell.h"
+
+namespace twinstore {
+
+void VolumeState::apply(const std::string& command, CellBuffer& cells) {
+  wire::CommandBatch batch;
+  TWINSTORE_CHECK(batch.ParseFromString(command));
+  for (wire::CommandBatch::Command& step : *batch.mutable_commands()) {
+    if (step.has_prepare()) {
+      apply_prepare(*step.mutable_prepare());
+    } else if (step.has_decision()) {
+      apply_decision(step.decision(), cells);
+    } else {
+      TWINSTORE_CHECK(step.has_forget());
+      apply_forget(step.forget());
+    }
+  }
+}
+
+void VolumeState::apply_prepare(wire::Prepare& prepare) {
+  TWINSTORE_CHECK(prepare.timestamp() > max_timestamp_);
+  max_timestamp_ = prepare.timestamp();
+  const auto stored = std::make_shared<const wire::Prepare>(std::move(prepare));
+  TWINSTORE_CHECK(prepared_.emplace(stored->attempt_id(), stored).second);
+  if (observer_ != nullptr) observer_->handle_applied_prepare(*stored);
+}
+
+void VolumeState::apply_decision(const wire::Decision& decision, CellBuffer& cells) {
+  RetainedDecision retained{.start_timestamp = decision.start_timestamp(),
+                            .commit_timestamp = decision.commit_timestamp()};
+  max_timestamp_ = std::max(max_timestamp_, retained.get_timestamp());
+  const auto prepared = prepared_.extract(decision.attempt_id());
+  if (decision.commit_timestamp() != 0) {
+    TWINSTORE_CHECK(!prepared.empty());
+    visit_writes(
+        prepared.mapped(), decision,
+        [&](const std::string& key, Timestamp version, const std::shared_ptr<const v1::Value>& value) {
+          cells.put(key, value ? CellValue(encode_record(version, *value)) : std::nullopt);
+        });
+    retained.durability = decision.durability();
+    retained.results.assign(decision.results().begin(), decision.results().end());
+    retained.participants.assign(prepared.mapped()->participants().begin(),
+                                 prepared.mapped()->participants().end());
+  }
+  // Nobody asks about a committed single-volume attempt: its stored outcome answers a repeated prepare.
+  if (retained.participants.size() != 1) decided_.emplace(decision.attempt_id(), std::move(retained));
+  if (observer_ != nullptr) observer_->handle_applied_decision(decision);
+}
+
+void VolumeState::apply_forget(const wire::Forget& forget) {
+  std::erase_if(decided_, [&](const auto& entry) {
+    const auto& [id, decision] = entry;
+    if (decision.get_timestamp() > forget.through_timestamp() ||
+        std::ranges::binary_search(forget.retained_attempts(), id)) {
+      return false;
+    }
+    horizon_ = std::max(horizon_, decision.start_timestamp);
+    return true;
+  });
+}
+
+wire::Watermark VolumeState::make_watermark() const {
+  wire::Watermark watermark;
+  watermark.set_timestamp(max_timestamp_);
+  for (const auto& [id, prepare] : prepared_) watermark.add_undecided_attempts(id);
+  return watermark;
+}
+
+std::string VolumeState::save() const {
+  google::protobuf::Arena arena;
+  auto& checkpoint = *google::protobuf::Arena::CreateMessage<wire::VolumeCheckpoint>(&arena);
+  for (const auto& [id, prepare] : prepared_) *checkpoint.add_prepared() = *prepare;
+  for (const auto& [id, decision] : decided_) {
+    wire::VolumeCheckpoint::RetainedDecision& saved = *checkpoint.add_decided();
+    saved.set_attempt_id(id);
+    saved.set_start_timestamp(decision.start_timestamp);
+    saved.set_commit_timestamp(decision.commit_timestamp);
+    saved.set_durability(decision.durability);
+    saved.mutable_results()->Add(decision.results.begin(), decision.results.end());
+    saved.mutable_participants()->Add(decision.participants.begin(), decision.participants.end());
+  }
+  checkpoint.set_max_timestamp(max_timestamp_);
+  checkpoint.set_horizon(horizon_);
+  return checkpoint.SerializeAsString();
+}
+
+void VolumeState::restore(const std::string& state) {
+  wire::VolumeCheckpoint checkpoint;
+  TWINSTORE_CHECK(checkpoint.ParseFromString(state));
+  prepared_.clear();
+  decided_.clear();
+  for (const wire::Prepare& prepare : checkpoint.prepared()) {
+    prepared_.emplace(prepare.attempt_id(), std::make_shared<const wire::Prepare>(prepare));
+  }
+  for (const wire::VolumeCheckpoint::RetainedDecision& saved : checkpoint.decided()) {
+    decided_.emplace(saved.attempt_id(),
+                     RetainedDecision{saved.start_timestamp(),
+                                      saved.commit_timestamp(),
+                                      saved.durability(),
+                                      {saved.results().begin(), saved.results().end()},
+                                      {saved.participants().begin(), saved.participants().end()}});
+  }
+  max_timestamp_ = checkpoint.max_timestamp();
+  horizon_ = checkpoint.horizon();
+}
+
+}  // namespace twinstore
