@@ -112,6 +112,7 @@ void Node::send_report() {
   report.set_process_id(leases_.get_process_id());
   report.set_sequence(++report_sequence_);
   report.set_map_revision(get_map().get_revision());
+  report.set_persisted_map_revision(map_follower_.get_persisted_revision());
   report.set_has_map_conflict(map_follower_.has_conflict());
   for (const NodeId node : leases_.get_unreachable_nodes()) report.add_unreachable_nodes(node);
   disks_.fill_report(report);
