@@ -1,0 +1,33 @@
+# The commit protocol
+
+## Problem
+
+A counter transaction writes about six records in different volumes. Two-phase commit with a logged decision takes two
+mirroring rounds, each a link round trip plus a sync.
+
+## Choice
+
+An attempt is committed once all its prepares are (Sinfonia, parallel commits), so the reply takes one round. Every
+vote, refusals included, is sent from applied state. Votes therefore need no lease, and stay true after a failover.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| When are locks released? | When the decision is applied; when it arrives | When it arrives. The outcome is already fixed, and later prepares follow it in the log. The decision rides on the next entry, or goes after 100 ms. |
+| Where do prepares live? | RocksDB rows; memory, saved with each checkpoint | Memory. A prepare lives for milliseconds and a checkpoint is written each second, so most never reach RocksDB. |
+| Deadlock | Wait-die; ordered acquisition; wound-wait | Wound-wait. Wait-die aborts most waiters on a hot key, since they are younger than the holder. Ordered acquisition takes a round per volume. A prepared holder cannot be aborted locally, so the wound tells its coordinator to stop waiting elsewhere. |
+| When is a decision forgotten? | Acknowledge and forget, two more messages per participant; watermarks | Watermarks, broadcast per node every 700 ms. |
+| How is a failure stored? | A field in the abort; a second, single-volume attempt | A second attempt. It takes the transaction id's lock like any other, so races with a resend need no special case. |
+
+The options were compared on paper.
+
+## Wrong turns
+
+- The first watermark was "the lowest timestamp of an undecided prepare". One unavailable volume leaves prepares stuck
+  in many others, which would freeze their watermarks and make the whole cluster retain every decision for the length
+  of the outage. The watermark is now the volume's latest timestamp plus the list of undecided attempts.
+- Releasing locks early has a trap. A reader sees an add at version 30 before its decision is logged, and the owner
+  fails. The new owner holds that add as prepared, and a new add runs beside it at timestamp 20. The value changes and
+  the version stays 30, so a conditional put loses the add. Inherited adds are locked exclusively.
+- Blind puts could commute like adds, the highest timestamp winning, which would remove the hot-key limit. But a put
+  that starts after another was acknowledged can be prepared before that one's decision arrives, get the lower
+  timestamp, and be lost. Puts stay exclusive.

@@ -1,0 +1,109 @@
+#include "transaction/lock_table.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+#include <random>
+
+namespace twinstore {
+namespace {
+
+struct TestRequest final : LockRequest {
+  TestRequest(Timestamp age, std::initializer_list<std::pair<const char*, LockMode>> locks) {
+    rank.age = age;
+    for (const auto& [key, mode] : locks) add_lock(key, mode);
+  }
+  void handle_grant() override { is_granted = true; }
+  void handle_wound() override { is_wounded = true; }
+
+  bool is_granted = false;
+  bool is_wounded = false;
+};
+
+TEST(LockTable, AddsRunTogetherAndAReadQueuesLaterOnes) {
+  LockTable table;
+  TestRequest first(1, {{"ledger", LockMode::kAdd}});
+  TestRequest second(2, {{"ledger", LockMode::kAdd}});
+  TestRequest read(3, {{"ledger", LockMode::kShared}});
+  TestRequest later(4, {{"ledger", LockMode::kAdd}});
+  read.is_brief = true;
+  EXPECT_TRUE(table.acquire(first));
+  EXPECT_TRUE(table.acquire(second));
+  EXPECT_FALSE(table.acquire(read));
+  EXPECT_FALSE(table.acquire(later));
+  table.release(first);
+  EXPECT_FALSE(read.is_granted);
+  table.release(second);
+  EXPECT_TRUE(read.is_granted);
+  EXPECT_FALSE(later.is_granted);
+  table.release(read);
+  EXPECT_TRUE(later.is_granted);
+}
+
+TEST(LockTable, ConditionAndAddOnOneKeyAreExclusive) {
+  LockTable table;
+  TestRequest checked(1, {{"a", LockMode::kShared}, {"a", LockMode::kAdd}});
+  TestRequest add(2, {{"a", LockMode::kAdd}});
+  EXPECT_TRUE(table.acquire(checked));
+  EXPECT_FALSE(table.acquire(add));
+}
+
+TEST(LockTable, OnlyALowerRankWoundsAndItIsGrantedFirst) {
+  LockTable table;
+  TestRequest holder(5, {{"a", LockMode::kExclusive}});
+  TestRequest younger(9, {{"a", LockMode::kExclusive}});
+  TestRequest older(1, {{"a", LockMode::kExclusive}});
+  EXPECT_TRUE(table.acquire(holder));
+  EXPECT_FALSE(table.acquire(younger));
+  EXPECT_FALSE(holder.is_wounded);
+  EXPECT_FALSE(table.acquire(older));
+  EXPECT_TRUE(holder.is_wounded);
+  table.release(holder);
+  EXPECT_TRUE(older.is_granted);
+  EXPECT_FALSE(younger.is_granted);
+}
+
+TEST(LockTable, WithdrawingAWaiterUnblocksThoseBehindIt) {
+  LockTable table;
+  TestRequest holder(1, {{"a", LockMode::kExclusive}});
+  TestRequest both(2, {{"a", LockMode::kExclusive}, {"b", LockMode::kExclusive}});
+  TestRequest behind(3, {{"b", LockMode::kExclusive}});
+  EXPECT_TRUE(table.acquire(holder));
+  EXPECT_FALSE(table.acquire(both));
+  EXPECT_FALSE(table.acquire(behind));
+  table.release(both);
+  EXPECT_TRUE(behind.is_granted);
+}
+
+TEST(LockTable, GrantsEveryRandomRequestAndNeverTwoWriters) {
+  const std::array keys{"a", "b", "c", "d"};
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): the test must be repeatable.
+  LockTable table;
+  std::list<std::pair<TestRequest, unsigned>> requests;
+  for (int count = 0; count < 500; ++count) {
+    const unsigned first = random() % keys.size();
+    const unsigned second = random() % keys.size();
+    auto& request = requests
+                        .emplace_back(TestRequest(random(), {{keys[first], LockMode::kExclusive},
+                                                             {keys[second], LockMode::kExclusive}}),
+                                      1U << first | 1U << second)
+                        .first;
+    request.is_granted = table.acquire(request);
+  }
+  while (!requests.empty()) {
+    unsigned held_mask = 0;
+    for (const auto& [request, mask] : requests) {
+      if (!request.is_granted) continue;
+      ASSERT_EQ(held_mask & mask, 0);
+      held_mask |= mask;
+    }
+    const auto holder =
+        std::ranges::find_if(requests, [](const auto& entry) { return entry.first.is_granted; });
+    ASSERT_NE(holder, requests.end());
+    table.release(holder->first);
+    requests.erase(holder);
+  }
+}
+
+}  // namespace
+}  // namespace twinstore
