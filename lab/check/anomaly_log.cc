@@ -33,7 +33,8 @@ std::string describe_access(const Access& access, const std::string& key) {
 }
 
 std::string describe_call(const Operation& operation) {
-  if (operation.kind != Operation::Kind::kCommit) return operation.kind == Operation::Kind::kGet ? "Get" : "Scan";
+  if (operation.kind != Operation::Kind::kCommit)
+    return operation.kind == Operation::Kind::kGet ? "Get" : "Scan";
   constexpr std::array kOutcomes = {"unknown", "committed", "condition failed", "refused"};
   return fmt::format("Commit \"{}\" ({}{})", absl::Utf8SafeCEscape(operation.transaction_id),
                      kOutcomes[static_cast<size_t>(operation.outcome)],
@@ -50,8 +51,8 @@ std::string describe_value(const ValueDigest& value) {
 
 AnomalyLog::AnomalyLog(const History& history, CheckReport& report) : history_(history), report_(report) {}
 
-void AnomalyLog::add_anomaly(AnomalyKind kind, std::string summary, std::span<const OperationIndex> operations,
-                             std::span<const KeyIndex> keys) {
+void AnomalyLog::add_anomaly(AnomalyKind kind, std::string summary,
+                             std::span<const OperationIndex> operations, std::span<const KeyIndex> keys) {
   ++report_.anomaly_count;
   if (++counts_[static_cast<size_t>(kind)] > kExamplesPerKind) return;
   for (const OperationIndex index : operations) {

@@ -14,10 +14,13 @@ constexpr size_t kListedGapCount = 3;
 bool has_unverified_write(const RecordHistory& record) {
   std::optional<Time> last_acknowledgement;
   for (const RecordWrite& write : record.committed_writes) {
-    if (write.end != Time::max()) last_acknowledgement = std::max(last_acknowledgement.value_or(write.end), write.end);
+    if (write.end != Time::max())
+      last_acknowledgement = std::max(last_acknowledgement.value_or(write.end), write.end);
   }
-  return last_acknowledgement && std::ranges::none_of(record.observations, [&](const Observation& observation) {
-           return observation.access->kind == Access::Kind::kRead && observation.start > *last_acknowledgement;
+  return last_acknowledgement &&
+         std::ranges::none_of(record.observations, [&](const Observation& observation) {
+           return observation.access->kind == Access::Kind::kRead &&
+                  observation.start > *last_acknowledgement;
          });
 }
 
@@ -69,13 +72,14 @@ std::string format_check_report(const CheckReport& report) {
       report.unknown_count, report.read_count, report.unverified_key_count);
   for (size_t index = 0; index < std::min(report.service_gaps.size(), kListedGapCount); ++index) {
     const ServiceGap& gap = report.service_gaps[index];
-    text += fmt::format("Service gap of volume {}: {:.3f} s, from {:.3f}\n", gap.volume, get_seconds(gap.length),
-                        get_seconds(gap.start));
+    text += fmt::format("Service gap of volume {}: {:.3f} s, from {:.3f}\n", gap.volume,
+                        get_seconds(gap.length), get_seconds(gap.start));
   }
   for (const Anomaly& anomaly : report.anomalies) {
     text += fmt::format("{}: {}\n", get_anomaly_name(anomaly.kind), anomaly.description);
   }
-  return text + (report.is_valid() ? "PASS: no anomalies\n" : fmt::format("FAIL: {} anomalies\n", report.anomaly_count));
+  return text + (report.is_valid() ? "PASS: no anomalies\n"
+                                   : fmt::format("FAIL: {} anomalies\n", report.anomaly_count));
 }
 
 std::string format_check_report_json(const CheckReport& report) {
@@ -85,7 +89,8 @@ std::string format_check_report_json(const CheckReport& report) {
   }
   boost::json::array gaps;
   for (const ServiceGap& gap : report.service_gaps) {
-    gaps.push_back({{"volume", gap.volume}, {"start_s", get_seconds(gap.start)}, {"length_s", get_seconds(gap.length)}});
+    gaps.push_back(
+        {{"volume", gap.volume}, {"start_s", get_seconds(gap.start)}, {"length_s", get_seconds(gap.length)}});
   }
   return boost::json::serialize(boost::json::object{{"format_version", 1},
                                                     {"is_valid", report.is_valid()},

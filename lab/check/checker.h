@@ -63,7 +63,9 @@ struct CheckReport {
 
   [[nodiscard]] bool is_valid() const { return anomaly_count == 0; }
   [[nodiscard]] bool has_anomaly(AnomalyKind kind) const;
-  [[nodiscard]] Duration get_longest_gap() const { return service_gaps.empty() ? Duration{} : service_gaps[0].length; }
+  [[nodiscard]] Duration get_longest_gap() const {
+    return service_gaps.empty() ? Duration{} : service_gaps[0].length;
+  }
 };
 
 // Reports only behaviour that no correct store could show. It finds most when each put has a distinct
@@ -71,7 +73,8 @@ struct CheckReport {
 CheckReport check_history(const History& history);
 
 // Service gaps of the commits that started in [from, until), longest first.
-std::vector<ServiceGap> measure_service_gaps(const History& history, Time from = Time::min(), Time until = Time::max());
+std::vector<ServiceGap> measure_service_gaps(const History& history, Time from = Time::min(),
+                                             Time until = Time::max());
 
 std::string format_check_report(const CheckReport& report);
 std::string format_check_report_json(const CheckReport& report);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/graph/compressed_sparse_row_graph.hpp>
 #include <boost/graph/strong_components.hpp>
+#include <boost/range/iterator_range.hpp>
 #include <deque>
 
 namespace twinstore {
@@ -13,8 +14,8 @@ constexpr KeyIndex kRealTime = UINT32_MAX;
 // How many vertices of a first cycle are tried as the origin of a shorter one.
 constexpr size_t kMaxSearchCount = 8;
 
-using Graph = boost::compressed_sparse_row_graph<boost::directedS, boost::no_property, KeyIndex, boost::no_property,
-                                                 VertexIndex, size_t>;
+using Graph = boost::compressed_sparse_row_graph<boost::directedS, boost::no_property, KeyIndex,
+                                                 boost::no_property, VertexIndex, size_t>;
 
 // An event of a cycle, and the key of the edge that leaves it.
 struct Step {
@@ -52,8 +53,8 @@ std::vector<Step> find_shortest_cycle(const Graph& graph, const std::vector<Vert
   return cycle;
 }
 
-void report_cycle(const std::vector<OperationIndex>& operations, const std::vector<Step>& cycle, const History& history,
-                  AnomalyLog& anomalies) {
+void report_cycle(const std::vector<OperationIndex>& operations, const std::vector<Step>& cycle,
+                  const History& history, AnomalyLog& anomalies) {
   std::string summary = "no order satisfies this cycle:";
   std::vector<KeyIndex> keys;
   size_t writer_count = 0;
@@ -63,7 +64,8 @@ void report_cycle(const std::vector<OperationIndex>& operations, const std::vect
     const Operation& operation = history.get_operations()[operations[index]];
     writer_count += operation.outcome != Operation::Outcome::kConditionFailed &&
                     std::ranges::any_of(operation.accesses, &Access::is_write);
-    summary += fmt::format(" {} -({})->", operations[index], key == kRealTime ? "real time" : "version order");
+    summary +=
+        fmt::format(" {} -({})->", operations[index], key == kRealTime ? "real time" : "version order");
   }
   summary += fmt::format(" {}", operations[0]);
   const AnomalyKind kind = keys.size() <= 1    ? AnomalyKind::kNotLinearizable
@@ -115,8 +117,8 @@ void DependencyGraph::report_cycles(const History& history, AnomalyLog& anomalie
   add_real_time_edges();
   if (edge_keys_.empty()) return;
   const auto vertex_count = static_cast<VertexIndex>(events_.size());
-  const Graph graph(boost::construct_inplace_from_sources_and_targets, edge_sources_, edge_targets_, edge_keys_,
-                    vertex_count);
+  const Graph graph(boost::construct_inplace_from_sources_and_targets, edge_sources_, edge_targets_,
+                    edge_keys_, vertex_count);
   std::vector<VertexIndex> components(vertex_count);
   const size_t component_count = boost::strong_components(
       graph, boost::make_iterator_property_map(components.begin(), get(boost::vertex_index, graph)));
@@ -137,7 +139,8 @@ void DependencyGraph::report_cycles(const History& history, AnomalyLog& anomalie
       if (cycle.size() < shortest.size()) shortest = std::move(cycle);
     }
     std::vector<OperationIndex> operations(shortest.size());
-    std::ranges::transform(shortest, operations.begin(), [&](Step step) { return events_[step.vertex].operation; });
+    std::ranges::transform(shortest, operations.begin(),
+                           [&](Step step) { return events_[step.vertex].operation; });
     report_cycle(operations, shortest, history, anomalies);
   }
 }

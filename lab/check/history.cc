@@ -6,7 +6,8 @@ namespace twinstore {
 namespace {
 
 ValueDigest hash_bytes(const std::string& bytes, uint64_t seed) {
-  return {ValueDigest::Kind::kBytes, static_cast<int64_t>(XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed))};
+  return {ValueDigest::Kind::kBytes,
+          static_cast<int64_t>(XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed))};
 }
 
 Access describe_mutation(const v1::Mutation& mutation) {
@@ -50,12 +51,15 @@ ValueDigest compute_digest(const v1::Value& value) {
 }
 
 OperationIndex History::begin_commit(const v1::CommitRequest& request, Time now, WorkClass priority) {
-  Operation operation{
-      .kind = Operation::Kind::kCommit, .priority = priority, .start = now, .transaction_id = request.transaction_id()};
+  Operation operation{.kind = Operation::Kind::kCommit,
+                      .priority = priority,
+                      .start = now,
+                      .transaction_id = request.transaction_id()};
   operation.accesses.reserve(request.conditions_size() + request.mutations_size());
   for (const auto& condition : request.conditions()) {
-    operation.accesses.push_back(
-        {.key = intern_key(condition.key()), .kind = Access::Kind::kCondition, .version = condition.version()});
+    operation.accesses.push_back({.key = intern_key(condition.key()),
+                                  .kind = Access::Kind::kCondition,
+                                  .version = condition.version()});
   }
   for (const auto& mutation : request.mutations()) {
     operation.accesses.emplace_back(describe_mutation(mutation)).key = intern_key(mutation.key());
@@ -102,8 +106,9 @@ void History::append_reads(const google::protobuf::RepeatedPtrField<v1::Record>&
                            std::vector<Access>& accesses) {
   accesses.reserve(records.size());
   for (const auto& record : records) {
-    accesses.push_back(
-        {.key = intern_key(record.key()), .version = record.version(), .value = compute_digest(record.value())});
+    accesses.push_back({.key = intern_key(record.key()),
+                        .version = record.version(),
+                        .value = compute_digest(record.value())});
   }
 }
 

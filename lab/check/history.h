@@ -81,7 +81,8 @@ struct Operation {
 class History {
  public:
   // Call before sending. A commit that is never finished has an unknown outcome.
-  OperationIndex begin_commit(const v1::CommitRequest& request, Time now, WorkClass priority = WorkClass::kCounter);
+  OperationIndex begin_commit(const v1::CommitRequest& request, Time now,
+                              WorkClass priority = WorkClass::kCounter);
   // kResourceExhausted, kUnavailable, kInvalidArgument, kUnauthenticated and kPermissionDenied mean that
   // the call applied nothing. Any other error leaves the outcome unknown.
   void finish_commit(OperationIndex index, const Result<v1::CommitResponse>& response, Time now);
@@ -103,10 +104,13 @@ class History {
 
   [[nodiscard]] const std::deque<Operation>& get_operations() const { return operations_; }
   [[nodiscard]] const std::deque<std::string>& get_keys() const { return keys_; }
-  [[nodiscard]] const std::map<std::string, uint32_t, std::less<>>& get_volume_counts() const { return volume_counts_; }
+  [[nodiscard]] const std::map<std::string, uint32_t, std::less<>>& get_volume_counts() const {
+    return volume_counts_;
+  }
 
  private:
-  void append_reads(const google::protobuf::RepeatedPtrField<v1::Record>& records, std::vector<Access>& accesses);
+  void append_reads(const google::protobuf::RepeatedPtrField<v1::Record>& records,
+                    std::vector<Access>& accesses);
 
   mutable std::mutex mutex_;
   std::deque<Operation> operations_;

@@ -46,13 +46,15 @@ std::optional<Operation> decode_operation(const lab::HistoryOperation& message, 
                       .transaction_id = message.transaction_id()};
   if (!decode_enum(message.kind(), Operation::Kind::kSnapshot, operation.kind) ||
       !decode_enum(message.outcome(), Operation::Outcome::kRefused, operation.outcome) ||
-      !decode_enum(message.priority(), WorkClass::kReport, operation.priority) || operation.end < operation.start) {
+      !decode_enum(message.priority(), WorkClass::kReport, operation.priority) ||
+      operation.end < operation.start) {
     return std::nullopt;
   }
   operation.accesses.reserve(message.accesses_size());
   for (const auto& encoded : message.accesses()) {
-    Access access{
-        .key = encoded.key_index(), .version = encoded.version(), .value = {.content = encoded.value_content()}};
+    Access access{.key = encoded.key_index(),
+                  .version = encoded.version(),
+                  .value = {.content = encoded.value_content()}};
     if (access.key >= key_count || !decode_enum(encoded.kind(), Access::Kind::kAddResult, access.kind) ||
         !decode_enum(encoded.value_kind(), ValueDigest::Kind::kInteger, access.value.kind)) {
       return std::nullopt;
@@ -76,7 +78,8 @@ Result<> save_history(const History& history, const std::string& path) {
     header.set_format_version(kFormatVersion);
     header.set_key_count(history.get_keys().size());
     header.set_operation_count(history.get_operations().size());
-    header.mutable_volume_counts()->insert(history.get_volume_counts().begin(), history.get_volume_counts().end());
+    header.mutable_volume_counts()->insert(history.get_volume_counts().begin(),
+                                           history.get_volume_counts().end());
     write_message(header);
     lab::HistoryKey key_message;
     for (const std::string& key : history.get_keys()) {
@@ -90,13 +93,15 @@ Result<> save_history(const History& history, const std::string& path) {
     }
   }
   if (file) file.close();
-  if (!file) return make_error(ErrorCode::kInternal, "cannot write history {}: {}", path, std::strerror(errno));
+  if (!file)
+    return make_error(ErrorCode::kInternal, "cannot write history {}: {}", path, std::strerror(errno));
   return {};
 }
 
 Result<> load_history(const std::string& path, History& history) {
   std::ifstream file(path, std::ios::binary);
-  if (!file) return make_error(ErrorCode::kNotFound, "cannot open history {}: {}", path, std::strerror(errno));
+  if (!file)
+    return make_error(ErrorCode::kNotFound, "cannot open history {}: {}", path, std::strerror(errno));
   google::protobuf::io::IstreamInputStream stream(&file);
   const auto read_message = [&](google::protobuf::MessageLite& message) {
     message.Clear();
@@ -108,8 +113,8 @@ Result<> load_history(const std::string& path, History& history) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a history file", path);
   }
   if (header.format_version() != kFormatVersion) {
-    return make_error(ErrorCode::kInvalidArgument, "{} has format_version {}; this program reads version {}", path,
-                      header.format_version(), kFormatVersion);
+    return make_error(ErrorCode::kInvalidArgument, "{} has format_version {}; this program reads version {}",
+                      path, header.format_version(), kFormatVersion);
   }
   for (const auto& [keyspace, count] : header.volume_counts()) history.set_volume_count(keyspace, count);
   lab::HistoryKey key_message;
@@ -122,7 +127,8 @@ Result<> load_history(const std::string& path, History& history) {
   for (uint64_t index = 0; index < header.operation_count(); ++index) {
     auto operation = read_message(operation_message) ? decode_operation(operation_message, header.key_count())
                                                      : std::optional<Operation>();
-    if (!operation) return make_error(ErrorCode::kDataLoss, "{}: operation {} is truncated or malformed", path, index);
+    if (!operation)
+      return make_error(ErrorCode::kDataLoss, "{}: operation {} is truncated or malformed", path, index);
     history.append_operation(*std::move(operation));
   }
   return {};

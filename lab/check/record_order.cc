@@ -60,15 +60,19 @@ class OrderChecker {
 
   // Keeps only the completions that raise the version, in time order.
   void index_completions() {
-    for (const RecordWrite& write : writes_) completions_.push_back({write.end, write.version, write.operation, true});
+    for (const RecordWrite& write : writes_)
+      completions_.push_back({write.end, write.version, write.operation, true});
     for (const Observation& observation : record_.observations) {
       completions_.push_back({observation.end, observation.get_version(), observation.operation, false});
-      if (last_observation_ == nullptr || observation.start > last_observation_->start) last_observation_ = &observation;
+      if (last_observation_ == nullptr || observation.start > last_observation_->start)
+        last_observation_ = &observation;
     }
-    std::ranges::sort(completions_, {}, [](const Completion& entry) { return std::pair(entry.end, entry.operation); });
+    std::ranges::sort(completions_, {},
+                      [](const Completion& entry) { return std::pair(entry.end, entry.operation); });
     size_t kept_count = 0;
     for (const Completion& entry : completions_) {
-      if (entry.version > (kept_count == 0 ? 0 : completions_[kept_count - 1].version)) completions_[kept_count++] = entry;
+      if (entry.version > (kept_count == 0 ? 0 : completions_[kept_count - 1].version))
+        completions_[kept_count++] = entry;
     }
     completions_.resize(kept_count);
   }
@@ -77,10 +81,12 @@ class OrderChecker {
     // The initial state acts as a delete before all time.
     deletes_.push_back({0, 0, Time::min()});
     for (size_t index = 0; index < writes_.size(); ++index) {
-      if (is_delete(writes_[index])) deletes_.push_back({index + 1, writes_[index].version, writes_[index].start});
+      if (is_delete(writes_[index]))
+        deletes_.push_back({index + 1, writes_[index].version, writes_[index].start});
     }
     for (size_t index = deletes_.size() - 1; index-- > 0;) {
-      deletes_[index].earliest_start = std::min(deletes_[index].earliest_start, deletes_[index + 1].earliest_start);
+      deletes_[index].earliest_start =
+          std::min(deletes_[index].earliest_start, deletes_[index + 1].earliest_start);
     }
     const auto open_delete = std::ranges::find_if(record_.open_writes, is_delete);
     if (open_delete != record_.open_writes.end()) open_delete_ = &*open_delete;
@@ -91,14 +97,17 @@ class OrderChecker {
   }
 
   [[nodiscard]] bool may_see_open_delete(const Observation& observation) const {
-    return observation.get_version() == 0 && open_delete_ != nullptr && open_delete_->start <= observation.end;
+    return observation.get_version() == 0 && open_delete_ != nullptr &&
+           open_delete_->start <= observation.end;
   }
 
   void mark_exclusive(size_t index) {
     const RecordWrite& write = writes_[index];
-    if (write.version == 0) report(AnomalyKind::kWrongValue, "a write committed at version 0", write.operation, kNoOperation);
+    if (write.version == 0)
+      report(AnomalyKind::kWrongValue, "a write committed at version 0", write.operation, kNoOperation);
     for (const size_t cut : {index, index + 1}) {
-      if (!is_cut_[cut] && cut > 0 && cut < writes_.size() && writes_[cut - 1].version == writes_[cut].version) {
+      if (!is_cut_[cut] && cut > 0 && cut < writes_.size() &&
+          writes_[cut - 1].version == writes_[cut].version) {
         report(AnomalyKind::kNotLinearizable, "two writes that do not commute have the same version",
                writes_[cut - 1].operation, writes_[cut].operation);
       }
@@ -109,7 +118,8 @@ class OrderChecker {
   // Returns the index of the write by the observation's own transaction, if it has one.
   [[nodiscard]] std::optional<size_t> find_own_write(const Observation& observation) {
     if (own_writes_.empty()) {
-      for (size_t index = 0; index < writes_.size(); ++index) own_writes_.emplace_back(writes_[index].operation, index);
+      for (size_t index = 0; index < writes_.size(); ++index)
+        own_writes_.emplace_back(writes_[index].operation, index);
       std::ranges::sort(own_writes_);
     }
     const auto found = std::ranges::lower_bound(own_writes_, std::pair(observation.operation, size_t{0}));
@@ -129,7 +139,8 @@ class OrderChecker {
 
   void report_stale(const Observation& observation, const Completion& completion) {
     if (completion.is_write && last_observation_->get_version() < completion.version) {
-      report(AnomalyKind::kLostWrite, "an acknowledged write is missing", completion.operation, observation.operation);
+      report(AnomalyKind::kLostWrite, "an acknowledged write is missing", completion.operation,
+             observation.operation);
     } else {
       report(AnomalyKind::kNotLinearizable, "a read is older than an operation that ended before it started",
              completion.operation, observation.operation);
@@ -145,11 +156,14 @@ class OrderChecker {
     }
     if (may_see_open_delete(observation)) return;
 
-    const auto next_completion = std::ranges::lower_bound(completions_, observation.start, {}, &Completion::end);
-    const Timestamp lowest_version = next_completion == completions_.begin() ? 0 : (next_completion - 1)->version;
+    const auto next_completion =
+        std::ranges::lower_bound(completions_, observation.start, {}, &Completion::end);
+    const Timestamp lowest_version =
+        next_completion == completions_.begin() ? 0 : (next_completion - 1)->version;
     Placement placement{};
     if (observation.get_version() > 0) {
-      if (observation.get_version() < lowest_version) return report_stale(observation, *(next_completion - 1));
+      if (observation.get_version() < lowest_version)
+        return report_stale(observation, *(next_completion - 1));
       placement.first_position = placement.last_position = find_position(observation.get_version());
     } else {
       const auto first = std::ranges::lower_bound(deletes_, lowest_version, {}, &Delete::version);
@@ -158,12 +172,15 @@ class OrderChecker {
       placement.first_position = first->position;
       placement.last_position = (end - 1)->position;
     }
-    if (observation.snapshot_version > 0 && find_position(observation.snapshot_version) > placement.last_position) {
-      return report(AnomalyKind::kNotAtomic, "a snapshot lacks a write that is no newer than another of its records",
+    if (observation.snapshot_version > 0 &&
+        find_position(observation.snapshot_version) > placement.last_position) {
+      return report(AnomalyKind::kNotAtomic,
+                    "a snapshot lacks a write that is no newer than another of its records",
                     writes_[placement.last_position].operation, observation.operation);
     }
-    placement.vertex = is_condition ? transaction_vertices_[observation.operation]
-                                    : graph_.add_event(observation.operation, observation.start, observation.end);
+    placement.vertex = is_condition
+                           ? transaction_vertices_[observation.operation]
+                           : graph_.add_event(observation.operation, observation.start, observation.end);
     is_cut_[placement.first_position] = true;
     placements_.push_back(placement);
   }

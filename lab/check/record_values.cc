@@ -20,11 +20,13 @@ int64_t subtract_wrapping(int64_t left, int64_t right) {
 // Whether some of the open adds that started by `time` can sum to `sum`.
 bool can_open_adds_sum_to(const std::vector<RecordWrite>& open_writes, Time time, int64_t sum) {
   if (sum == 0) return true;
-  const std::span adds(open_writes.begin(), std::ranges::upper_bound(open_writes, time, {}, &RecordWrite::start));
+  const std::span adds(open_writes.begin(),
+                       std::ranges::upper_bound(open_writes, time, {}, &RecordWrite::start));
   if (adds.size() <= kMaxSubsetSumCount) {
     std::vector<int64_t> sums = {0};
     for (const RecordWrite& add : adds) {
-      for (size_t index = sums.size(); index-- > 0;) sums.push_back(add_wrapping(sums[index], add.access->value.content));
+      for (size_t index = sums.size(); index-- > 0;)
+        sums.push_back(add_wrapping(sums[index], add.access->value.content));
     }
     return std::ranges::find(sums, sum) != sums.end();
   }
@@ -54,8 +56,9 @@ class ValueChecker {
         is_explained = write->access->kind != Access::Kind::kDelete &&
                        (write->access->is_add() || !observation.has_value() ||
                         write->access->value == observation.access->value);
-      } else if (std::ranges::any_of(record_.open_writes,
-                                     [&](const RecordWrite& open) { return observation.is_explained_by(open); })) {
+      } else if (std::ranges::any_of(record_.open_writes, [&](const RecordWrite& open) {
+                   return observation.is_explained_by(open);
+                 })) {
         is_explained = true;
         placeholder_versions.insert(version);
       }
@@ -70,8 +73,8 @@ class ValueChecker {
   // Replays the writes in version order. The residual of an observed integer is what the known adds leave
   // unexplained; open adds must account for it, and for its change since the previous observation.
   void check_sums() {
-    const auto open_overwrite =
-        std::ranges::find_if(record_.open_writes, [](const RecordWrite& write) { return !write.access->is_add(); });
+    const auto open_overwrite = std::ranges::find_if(
+        record_.open_writes, [](const RecordWrite& write) { return !write.access->is_add(); });
     ValueDigest expected;
     int64_t previous_residual = 0;
     const Observation* previous = nullptr;
@@ -81,7 +84,8 @@ class ValueChecker {
     for (const Observation& observation : record_.observations) {
       if (!observation.has_value() || observation.get_version() == 0) continue;
       const auto& writes = record_.committed_writes;
-      for (; next_write < writes.size() && writes[next_write].version <= observation.get_version(); ++next_write) {
+      for (; next_write < writes.size() && writes[next_write].version <= observation.get_version();
+           ++next_write) {
         const Access* access = writes[next_write].access;
         if (access == nullptr) continue;
         if (!access->is_add()) {
@@ -96,7 +100,8 @@ class ValueChecker {
                                  writes.begin() + next_write);
       if (new_writes.empty()) {
         if (earlier->access->value != observation.access->value) {
-          report(AnomalyKind::kNotLinearizable, "one version was read with two values", observation, earlier->operation);
+          report(AnomalyKind::kNotLinearizable, "one version was read with two values", observation,
+                 earlier->operation);
         }
         continue;
       }
@@ -114,8 +119,9 @@ class ValueChecker {
       const int64_t residual = subtract_wrapping(observation.access->value.content, expected.content);
       const int64_t change = subtract_wrapping(residual, std::exchange(previous_residual, residual));
       const bool is_change_known = !std::exchange(has_unchecked_observation_, false);
-      const bool is_valid = (!is_change_known || can_open_adds_sum_to(record_.open_writes, observation.end, change)) &&
-                            (has_failed || can_open_adds_sum_to(record_.open_writes, observation.end, residual));
+      const bool is_valid =
+          (!is_change_known || can_open_adds_sum_to(record_.open_writes, observation.end, change)) &&
+          (has_failed || can_open_adds_sum_to(record_.open_writes, observation.end, residual));
       if (!is_valid) report_wrong_sum(observation, change, new_writes);
       has_failed |= !is_valid;
     }
@@ -123,14 +129,16 @@ class ValueChecker {
 
  private:
   void report(AnomalyKind kind, std::string summary, const Observation& observation, OperationIndex other) {
-    anomalies_.add_anomaly(kind, std::move(summary), std::array{other, observation.operation}, std::array{record_.key});
+    anomalies_.add_anomaly(kind, std::move(summary), std::array{other, observation.operation},
+                           std::array{record_.key});
   }
 
   // Reports `kind` if one of `writes` satisfies `predicate`.
-  bool report_match(std::span<const RecordWrite> writes, const auto& predicate, AnomalyKind kind, const char* summary,
-                    const Observation& observation) {
-    const auto write = std::ranges::find_if(
-        writes, [&](const RecordWrite& candidate) { return candidate.access != nullptr && predicate(candidate); });
+  bool report_match(std::span<const RecordWrite> writes, const auto& predicate, AnomalyKind kind,
+                    const char* summary, const Observation& observation) {
+    const auto write = std::ranges::find_if(writes, [&](const RecordWrite& candidate) {
+      return candidate.access != nullptr && predicate(candidate);
+    });
     if (write != writes.end()) report(kind, summary, observation, write->operation);
     return write != writes.end();
   }
@@ -149,9 +157,12 @@ class ValueChecker {
     report(AnomalyKind::kWrongValue, "no write explains this version and value", observation, kNoOperation);
   }
 
-  void report_wrong_sum(const Observation& observation, int64_t excess, std::span<const RecordWrite> new_writes) {
+  void report_wrong_sum(const Observation& observation, int64_t excess,
+                        std::span<const RecordWrite> new_writes) {
     const auto has_delta = [](int64_t delta) {
-      return [delta](const RecordWrite& write) { return write.access->is_add() && write.access->value.content == delta; };
+      return [delta](const RecordWrite& write) {
+        return write.access->is_add() && write.access->value.content == delta;
+      };
     };
     if (report_match(new_writes, has_delta(subtract_wrapping(0, excess)), AnomalyKind::kLostWrite,
                      "a sum lacks a committed add", observation) ||
@@ -161,8 +172,9 @@ class ValueChecker {
                      "a sum includes an add once too often", observation)) {
       return;
     }
-    report(AnomalyKind::kWrongValue, fmt::format("a sum differs by {} from the adds up to its version", excess),
-           observation, kNoOperation);
+    report(AnomalyKind::kWrongValue,
+           fmt::format("a sum differs by {} from the adds up to its version", excess), observation,
+           kNoOperation);
   }
 
   RecordHistory& record_;

@@ -25,7 +25,8 @@ ServiceGap find_longest_gap(std::vector<Attempt>& attempts) {
   Time gap_start = earliest_starts[0];
   for (size_t index = 0; index < attempts.size(); ++index) {
     const Attempt& attempt = attempts[index];
-    if (attempt.end - gap_start > longest.length) longest = {.start = gap_start, .length = attempt.end - gap_start};
+    if (attempt.end - gap_start > longest.length)
+      longest = {.start = gap_start, .length = attempt.end - gap_start};
     if (attempt.is_committed) gap_start = std::max(attempt.end, earliest_starts[index + 1]);
   }
   return longest;
@@ -48,13 +49,14 @@ std::vector<ServiceGap> measure_service_gaps(const History& history, Time from, 
     history_end = std::max(history_end, operation.end == Time::max() ? operation.start : operation.end);
   }
   for (const Operation& operation : history.get_operations()) {
-    if (operation.priority != WorkClass::kCounter || operation.start < from || operation.start >= until) continue;
+    if (operation.priority != WorkClass::kCounter || operation.start < from || operation.start >= until)
+      continue;
     // A failed condition is an answer, but not evidence that every volume of the transaction took writes.
     if (operation.outcome == Operation::Outcome::kConditionFailed) continue;
     for (const Access& access : operation.accesses) {
       if (!access.is_write()) continue;
-      attempts_by_key[access.key]->push_back(
-          {operation.start, std::min(operation.end, history_end), operation.outcome == Operation::Outcome::kSucceeded});
+      attempts_by_key[access.key]->push_back({operation.start, std::min(operation.end, history_end),
+                                              operation.outcome == Operation::Outcome::kSucceeded});
     }
   }
 

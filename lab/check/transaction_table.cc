@@ -30,7 +30,8 @@ bool have_conflicting_outcomes(const Operation& first, const Operation& second) 
     return false;
   }
   if (first.outcome != second.outcome) return true;
-  return first.outcome == Outcome::kSucceeded && (first.version != second.version || first.accesses != second.accesses);
+  return first.outcome == Outcome::kSucceeded &&
+         (first.version != second.version || first.accesses != second.accesses);
 }
 
 }  // namespace
@@ -64,7 +65,8 @@ void TransactionTable::merge_calls(AnomalyLog& anomalies) {
   for (OperationIndex index = 0; index < operations.size(); ++index) {
     const Operation& call = operations[index];
     if (call.kind == Operation::Kind::kSnapshot) {
-      for (const Access& access : call.accesses) facts_[index].version = std::max(facts_[index].version, access.version);
+      for (const Access& access : call.accesses)
+        facts_[index].version = std::max(facts_[index].version, access.version);
     }
     if (call.kind != Operation::Kind::kCommit) continue;
     facts_[index] = {.state = get_state(call.outcome),
@@ -77,7 +79,8 @@ void TransactionTable::merge_calls(AnomalyLog& anomalies) {
 
     OperationIndex& representative = entry->second;
     if (have_conflicting_outcomes(operations[representative], call)) {
-      anomalies.add_anomaly(AnomalyKind::kNotExactlyOnce, "one transaction id received two different outcomes",
+      anomalies.add_anomaly(AnomalyKind::kNotExactlyOnce,
+                            "one transaction id received two different outcomes",
                             std::array{representative, index}, {});
     }
     OperationIndex other = index;
@@ -85,7 +88,8 @@ void TransactionTable::merge_calls(AnomalyLog& anomalies) {
       std::swap(representative, other);
     }
     TransactionFacts& facts = facts_[representative];
-    if (operations[other].outcome != Outcome::kRefused) facts.start = std::min(facts.start, facts_[other].start);
+    if (operations[other].outcome != Outcome::kRefused)
+      facts.start = std::min(facts.start, facts_[other].start);
     facts.end = std::min(facts.end, facts_[other].end);
     facts_[other] = {};
   }
@@ -101,7 +105,8 @@ void TransactionTable::index_accesses() {
   accesses_.resize(key_offsets_.back());
   std::vector<size_t> positions = key_offsets_;
   for (OperationIndex index = 0; index < operations.size(); ++index) {
-    for (const Access& access : operations[index].accesses) accesses_[positions[access.key]++] = {index, &access};
+    for (const Access& access : operations[index].accesses)
+      accesses_[positions[access.key]++] = {index, &access};
   }
 }
 
@@ -120,7 +125,8 @@ void TransactionTable::collect_record_history(KeyIndex key, RecordHistory& recor
       record.observations.push_back(
           {index, access, is_snapshot ? Time::min() : call.start, call.end, is_snapshot ? facts.version : 0});
     } else if (!access->is_write()) {
-      if (facts.state == State::kCommitted) record.observations.push_back({index, access, facts.start, facts.end});
+      if (facts.state == State::kCommitted)
+        record.observations.push_back({index, access, facts.start, facts.end});
     } else if (facts.state != State::kNone) {
       auto& writes = facts.state == State::kCommitted ? record.committed_writes
                      : facts.state == State::kOpen    ? record.open_writes
