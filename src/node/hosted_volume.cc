@@ -27,7 +27,17 @@ void HostedVolume::handle_owner_message(NodeId sender, wire::PeerMessage& messag
   }
 }
 
-void HostedVolume::tick() {
+void HostedVolume::handle_ack(const wire::AppendAck& ack) {
+  replication_.handle_ack(ack);
+  if (owner_) owner_->handle_commit();
+}
+
+void HostedVolume::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
+  serve_snapshot_read(context_, state_, sender, read);
+}
+
+void HostedVolume::tick(SnapshotLeases& snapshot_leases) {
+  state_.get_snapshots().release_expired(snapshot_leases);
   replication_.tick();
   if (owner_) owner_->tick();
 }

@@ -20,7 +20,10 @@ class HostedVolume {
 
   // Holds the message until this owner serves.
   void handle_owner_message(NodeId sender, wire::PeerMessage& message);
-  void tick();
+  void handle_ack(const wire::AppendAck& ack);
+  // Reads a snapshot; any copy that has it may answer.
+  void handle_scan_read(NodeId sender, const wire::ScanRead& read);
+  void tick(SnapshotLeases& snapshot_leases);
 
  private:
   void handle_ownership(Mirror* mirror);

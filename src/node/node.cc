@@ -19,6 +19,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       volumes_(context_, clock_),
       reads_(context_),
       commits_(context_, clock_, reads_),
+      scans_(context_),
       admin_forwarder_(runtime, transport, context_.map, options_.controllers),
       api_service_(runtime, *this, admin_forwarder_) {
   repeat(kTickInterval, &Node::tick);
@@ -39,6 +40,10 @@ void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::Ge
 
 void Node::commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done) {
   commits_.commit(context, std::move(request), std::move(done));
+}
+
+void Node::scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) {
+  scans_.scan(context, request, std::move(done));
 }
 
 void Node::get_transaction(RequestContext context, v1::GetTransactionRequest request,
@@ -64,6 +69,10 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return admin_forwarder_.handle_reply(sender, *message.mutable_admin_reply());
     case wire::PeerMessage::kReadReply:
       return reads_.handle_reply(*message.mutable_read_reply());
+    case wire::PeerMessage::kSnapshotStepReply:
+      return scans_.handle_step_reply(message.snapshot_step_reply());
+    case wire::PeerMessage::kScanReadReply:
+      return scans_.handle_read_reply(*message.mutable_scan_read_reply());
     case wire::PeerMessage::kWound:
       return commits_.handle_wound(message.wound());
     case wire::PeerMessage::kVote:
@@ -99,6 +108,7 @@ void Node::handle_map_update(const wire::MapUpdate& update) {
 void Node::tick() {
   if (disks_.tick(volumes_)) send_report();
   volumes_.tick();
+  scans_.tick();
   reads_.tick();
   commits_.tick();
 }

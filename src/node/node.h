@@ -8,6 +8,7 @@
 #include "node/api_service.h"
 #include "node/volume_host.h"
 #include "transaction/commit_coordinator.h"
+#include "transaction/scan_coordinator.h"
 
 namespace twinstore {
 
@@ -36,6 +37,7 @@ class Node final : public PeerHandler, private RecordBackend {
   void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) override;
   void commit(RequestContext context, v1::CommitRequest request,
               Completion<v1::CommitResponse> done) override;
+  void scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) override;
   void get_transaction(RequestContext context, v1::GetTransactionRequest request,
                        Completion<v1::CommitResponse> done) override;
 
@@ -59,6 +61,7 @@ class Node final : public PeerHandler, private RecordBackend {
   VolumeHost volumes_;
   ReadCoordinator reads_;
   CommitCoordinator commits_;
+  ScanCoordinator scans_;
   AdminForwarder admin_forwarder_;
   ApiService api_service_;
   // Messages that need a later map revision.

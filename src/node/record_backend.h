@@ -19,6 +19,8 @@ class RecordBackend {
   virtual void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) = 0;
   virtual void commit(RequestContext context, v1::CommitRequest request,
                       Completion<v1::CommitResponse> done) = 0;
+  // Validates `request` itself.
+  virtual void scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) = 0;
   virtual void get_transaction(RequestContext context, v1::GetTransactionRequest request,
                                Completion<v1::CommitResponse> done) = 0;
 };

@@ -91,7 +91,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
       return;
     case wire::PeerMessage::kAppendAck:
       if (auto* owner = find_owner(message.append_ack().volume())) {
-        owner->get_replication().handle_ack(message.append_ack());
+        owner->handle_ack(message.append_ack());
       }
       return;
     case wire::PeerMessage::kSeal:
@@ -119,9 +119,22 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
       return;
     case wire::PeerMessage::kWatermarks:
       return watermarks_.add_watermarks(message.watermarks());
+    case wire::PeerMessage::kSnapshotLease:
+      return snapshot_leases_.set_lease(message.snapshot_lease());
+    case wire::PeerMessage::kScanRead:
+      if (message.scan_read().snapshot_id() != 0) return handle_scan_read(sender, message.scan_read());
+      [[fallthrough]];
     default:
       if (auto* owner = find_owner(get_addressed_volume(message)))
         owner->handle_owner_message(sender, message);
+  }
+}
+
+void VolumeHost::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
+  if (HostedVolume* copy = find_copy(read.volume(), read.disk())) {
+    copy->handle_scan_read(sender, read);
+  } else {
+    send_scan_status(context_, sender, read, wire::ScanReadReply::STATUS_MISSING);
   }
 }
 
@@ -134,7 +147,8 @@ void VolumeHost::advance_new_owners() {
 }
 
 void VolumeHost::tick() {
-  for (const auto& [key, copy] : all_copies_) copy->tick();
+  for (const auto& [key, copy] : all_copies_) copy->tick(snapshot_leases_);
+  snapshot_leases_.remove_expired();
   if (const Time now = context_.runtime.now(); now >= next_broadcast_time_) {
     next_broadcast_time_ = now + kWatermarkInterval;
     broadcast_watermarks();
@@ -152,8 +166,7 @@ void VolumeHost::broadcast_watermarks() {
     watermark.set_volume(key.first);
     *message.mutable_watermarks()->add_watermarks() = std::move(watermark);
   }
-  if (!message.has_watermarks()) return;
-  for (const auto& [id, node] : context_.map.get_nodes()) context_.transport.send(id, Lane::kData, message);
+  if (message.has_watermarks()) context_.broadcast(message);
 }
 
 void VolumeHost::fill_report(wire::NodeReport& report) {

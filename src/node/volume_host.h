@@ -32,11 +32,13 @@ class VolumeHost final : public DiskSet::Listener {
  private:
   void add_copy(const LocalDisk& disk, const StoredVolume& stored);
   void apply_volume(VolumeId volume);
+  void handle_scan_read(NodeId sender, const wire::ScanRead& read);
   void broadcast_watermarks();
 
   const NodeContext& context_;
   HybridClock& clock_;
   WatermarkTable watermarks_;
+  SnapshotLeases snapshot_leases_{context_.runtime};
   std::map<DiskId, LocalDisk> disks_;
   // By volume id. A node has more than one copy of a volume only while some are stale.
   std::vector<std::vector<std::unique_ptr<HostedVolume>>> copies_;

@@ -30,6 +30,13 @@ class CellBuffer {
   // Discards the buffered writes and switches to another generation.
   void reset(uint32_t generation);
 
+  // False while the log is replayed over a snapshot whose chunks are partly ahead of it.
+  [[nodiscard]] bool is_exact() const { return is_exact_; }
+  void set_exact(bool is_exact) { is_exact_ = is_exact; }
+
+  [[nodiscard]] DiskStore& get_store() const { return store_; }
+  // The writes that the store has not been given yet.
+  [[nodiscard]] const CellMap& get_buffered() const { return buffered_; }
   [[nodiscard]] CellSpace get_space() const { return space_; }
   [[nodiscard]] size_t get_buffered_bytes() const { return buffered_bytes_; }
   [[nodiscard]] size_t get_unfinished_write_count() const { return writing_.size(); }
@@ -41,6 +48,7 @@ class CellBuffer {
   CellSpace space_;
   CellMap buffered_;
   size_t buffered_bytes_ = 0;
+  bool is_exact_ = true;
   // Batches that the store has not made visible yet, oldest first.
   std::deque<std::shared_ptr<const CellMap>> writing_;
   Lifetime lifetime_;

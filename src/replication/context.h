@@ -25,6 +25,11 @@ struct NodeContext {
     transport.send(map.get_disk(disk).node(), lane, std::move(message));
   }
 
+  // To every node, this one included.
+  void broadcast(const wire::PeerMessage& message) const {
+    for (const auto& [id, info] : map.get_nodes()) transport.send(id, Lane::kData, message);
+  }
+
   // Sends to the owner in this node's map, which handles the message once its own map is as recent.
   // Returns the owner's node, or 0 if there is none.
   NodeId send_to_owner(VolumeId volume, wire::PeerMessage message) const {

@@ -132,6 +132,11 @@ void Mirror::advance_commit() {
   is_serving_ = true;
 }
 
+void Mirror::announce_commit() {
+  const LogIndex last_index = replica_.get_contiguous_index();
+  for (Follower& follower : followers_) send_entries(follower, last_index + 1, last_index, false);
+}
+
 void Mirror::tick() {
   const Time now = context_.runtime.now();
   const LogIndex last_index = replica_.get_contiguous_index();

@@ -19,6 +19,8 @@ class Mirror {
   // Logs `command`. The state machine applies it if it commits; nothing reports that it did not.
   void propose(std::string command);
   void handle_ack(const wire::AppendAck& ack);
+  // Sends the commit index to the members now, instead of with the next entry.
+  void announce_commit();
   void tick();
 
   [[nodiscard]] Epoch get_first_epoch() const { return first_epoch_; }

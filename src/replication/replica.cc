@@ -136,6 +136,7 @@ void Replica::apply_committed() {
     const LogEntry entry = std::move(unapplied_.front());
     unapplied_.pop_front();
     unapplied_bytes_ -= entry.payload->size();
+    cells_.set_exact(applied_.index >= get_consistent_index());
     applied_ = {entry.epoch, entry.index};
     const auto body = parse_stored<wire::EntryBody>(*entry.payload);
     if (!body.command().empty()) state_machine_.apply(body.command(), cells_);

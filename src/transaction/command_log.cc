@@ -23,6 +23,10 @@ void CommandLog::add_decision(const wire::Decision& decision) {
 }
 void CommandLog::add_forget(const wire::Forget& forget) { add_command(Command::kForgetFieldNumber, forget); }
 
+void CommandLog::add_snapshot_step(const wire::SnapshotStep& step) {
+  add_command(Command::kSnapshotStepFieldNumber, step);
+}
+
 void CommandLog::add_command(int field_number, const google::protobuf::MessageLite& message) {
   if (batch_.empty()) flush_time_ = runtime_.now() + kMaxCommandDelay;
   // Writes the two enclosing field headers directly, which saves a deep copy of every record value.

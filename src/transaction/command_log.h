@@ -14,6 +14,7 @@ class CommandLog {
   void add_prepare(const wire::Prepare& prepare);
   void add_decision(const wire::Decision& decision);
   void add_forget(const wire::Forget& forget);
+  void add_snapshot_step(const wire::SnapshotStep& step);
   // Proposes the commands added so far, together with any added in this turn of the event loop.
   void flush_soon();
   void tick();

@@ -101,6 +101,14 @@ void LockTable::release(LockRequest& request) {
   is_notifying_ = false;
 }
 
+bool LockTable::has_writer(std::string_view start_key, std::string_view end_key) const {
+  return std::ranges::any_of(queues_, [&](const auto& entry) {
+    const auto& [key, queue] = entry;
+    return start_key <= key && key < end_key && !queue.holders.empty() &&
+           queue.holders.front().mode != LockMode::kShared;
+  });
+}
+
 void LockTable::grant_waiters(Queue& queue) {
   for (const bool is_brief : {true, false}) {
     for (size_t index = 0; index < queue.waiters.size();) {

@@ -79,6 +79,9 @@ class LockTable {
   // Releases the locks or withdraws the request, and grants what can be granted. It may be repeated.
   void release(LockRequest& request);
 
+  // Whether a key in [start_key, end_key) is locked for writing.
+  [[nodiscard]] bool has_writer(std::string_view start_key, std::string_view end_key) const;
+
  private:
   using Queue = LockRequest::Queue;
 

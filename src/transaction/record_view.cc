@@ -65,6 +65,16 @@ void RecordView::write(const std::string& key, Timestamp version, std::shared_pt
   pinned.value = std::move(value);
 }
 
+std::unique_ptr<RecordSnapshot> RecordView::capture(const std::string& start_key,
+                                                    const std::string& end_key) const {
+  auto snapshot = std::make_unique<RecordSnapshot>(cells_, start_key, end_key);
+  for (const auto& [key, pinned] : pinned_) {
+    if (pinned.is_loaded && start_key <= key && key < end_key)
+      snapshot->write(key, pinned.version, pinned.value.get());
+  }
+  return snapshot;
+}
+
 void RecordView::unpin(const std::string& key) {
   const auto found = pinned_.find(key);
   if (--found->second.pin_count == 0) pinned_.erase(found);

@@ -4,6 +4,7 @@
 
 #include "replication/cell_buffer.h"
 #include "transaction/record_cell.h"
+#include "transaction/record_snapshot.h"
 
 namespace twinstore {
 
@@ -35,6 +36,9 @@ class RecordView {
   // Overrides the applied record until unpin().
   void write(const std::string& key, Timestamp version, std::shared_ptr<const v1::Value> value);
   void unpin(const std::string& key);
+
+  // Captures the current records in [start_key, end_key), none of which is locked for writing.
+  std::unique_ptr<RecordSnapshot> capture(const std::string& start_key, const std::string& end_key) const;
 
  private:
   struct PinnedRecord {

@@ -14,6 +14,10 @@ VolumeId get_addressed_volume(const wire::PeerMessage& message) {
       return message.vote_query().volume();
     case wire::PeerMessage::kVote:
       return message.vote().asking_volume();
+    case wire::PeerMessage::kSnapshotStep:
+      return message.snapshot_step().volume();
+    case wire::PeerMessage::kScanRead:
+      return message.scan_read().volume();
     default:
       return 0;
   }
@@ -24,6 +28,7 @@ VolumeOwner::VolumeOwner(const NodeContext& node, HybridClock& clock, const Wate
     : context_(node, clock, replica, mirror, state),
       participant_(context_),
       read_server_(context_),
+      scan_server_(context_),
       cleaner_(state, watermarks, context_.log) {
   // Starts resolving the inherited attempts.
   tick();
@@ -34,13 +39,19 @@ void VolumeOwner::handle_message(NodeId sender, wire::PeerMessage& message) {
     case wire::PeerMessage::kPrepare:
       return participant_.handle_prepare(sender, *message.mutable_prepare());
     case wire::PeerMessage::kDecision:
-      return participant_.handle_decision(message.decision());
+      participant_.handle_decision(message.decision());
+      if (scan_server_.has_waiting_steps()) context_.log.flush_soon();
+      return;
     case wire::PeerMessage::kRead:
       return read_server_.handle_read(sender, *message.mutable_read());
     case wire::PeerMessage::kVoteQuery:
       return participant_.handle_query(sender, message.vote_query());
     case wire::PeerMessage::kVote:
       return participant_.handle_vote(message.vote());
+    case wire::PeerMessage::kSnapshotStep:
+      return scan_server_.handle_step(sender, message.snapshot_step());
+    case wire::PeerMessage::kScanRead:
+      return scan_server_.handle_read(sender, message.scan_read());
     default:
       return;
   }
@@ -50,6 +61,7 @@ void VolumeOwner::tick() {
   const Time now = context_.node.runtime.now();
   participant_.tick(now);
   read_server_.tick(now);
+  scan_server_.answer_steps();
   if (!context_.mirror.is_backlogged()) cleaner_.tick(now);
   context_.log.tick();
 }

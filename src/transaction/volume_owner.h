@@ -3,6 +3,7 @@
 #include "transaction/decision_cleaner.h"
 #include "transaction/participant.h"
 #include "transaction/read_server.h"
+#include "transaction/scan_server.h"
 
 namespace twinstore {
 
@@ -14,12 +15,15 @@ class VolumeOwner {
 
   // `message` is one for which get_addressed_volume() names this volume.
   void handle_message(NodeId sender, wire::PeerMessage& message);
+  // Call after the mirror may have committed entries.
+  void handle_commit() { scan_server_.answer_steps(); }
   void tick();
 
  private:
   OwnerContext context_;
   Participant participant_;
   ReadServer read_server_;
+  ScanServer scan_server_;
   DecisionCleaner cleaner_;
 };
 

@@ -15,6 +15,8 @@ void VolumeState::apply(const std::string& command, CellBuffer& cells) {
       apply_prepare(*step.mutable_prepare());
     } else if (step.has_decision()) {
       apply_decision(step.decision(), cells);
+    } else if (step.has_snapshot_step()) {
+      apply_snapshot_step(step.snapshot_step(), cells);
     } else {
       TWINSTORE_CHECK(step.has_forget());
       apply_forget(step.forget());
@@ -42,6 +44,7 @@ void VolumeState::apply_decision(const wire::Decision& decision, CellBuffer& cel
         [&](const std::string& key, Timestamp version, const std::shared_ptr<const v1::Value>& value) {
           cells.put(key, value ? CellValue(encode_record(version, *value)) : std::nullopt);
         });
+    snapshots_.record_commit(prepared.mapped(), decision.commit_timestamp());
     retained.durability = decision.durability();
     retained.results.assign(decision.results().begin(), decision.results().end());
     retained.participants.assign(prepared.mapped()->participants().begin(),
@@ -50,6 +53,21 @@ void VolumeState::apply_decision(const wire::Decision& decision, CellBuffer& cel
   // Nobody asks about a committed single-volume attempt: its stored outcome answers a repeated prepare.
   if (retained.participants.size() != 1) decided_.emplace(decision.attempt_id(), std::move(retained));
   if (observer_ != nullptr) observer_->handle_applied_decision(decision);
+}
+
+void VolumeState::apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer& cells) {
+  // A step takes a timestamp of its own, so that the owner can tell when it is applied.
+  max_timestamp_ = std::max(max_timestamp_, step.log_timestamp());
+  if (step.timestamp() == 0) {
+    snapshots_.pin(step.snapshot_id(), max_timestamp_, cells);
+  } else {
+    snapshots_.close(step.snapshot_id(), step.timestamp());
+  }
+}
+
+bool VolumeState::has_undecided(Timestamp timestamp) const {
+  return std::ranges::any_of(prepared_,
+                             [&](const auto& entry) { return entry.second->timestamp() <= timestamp; });
 }
 
 void VolumeState::apply_forget(const wire::Forget& forget) {
@@ -92,6 +110,7 @@ std::string VolumeState::save() const {
 void VolumeState::restore(const std::string& state) {
   wire::VolumeCheckpoint checkpoint;
   TWINSTORE_CHECK(checkpoint.ParseFromString(state));
+  snapshots_ = {};
   prepared_.clear();
   decided_.clear();
   for (const wire::Prepare& prepare : checkpoint.prepared()) {

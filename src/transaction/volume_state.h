@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "replication/state_machine.h"
+#include "transaction/snapshot_set.h"
 #include "twinstore/wire/transaction.pb.h"
 
 namespace twinstore {
@@ -28,7 +29,7 @@ class VolumeState final : public StateMachine {
     [[nodiscard]] Timestamp get_timestamp() const { return std::max(start_timestamp, commit_timestamp); }
   };
 
-  // Told of each command after it is applied.
+  // Told of each prepare and decision after it is applied.
   class Observer {
    public:
     virtual ~Observer() = default;
@@ -42,6 +43,11 @@ class VolumeState final : public StateMachine {
 
   void set_observer(Observer* observer) { observer_ = observer; }
 
+  // Local to this copy, and not saved.
+  [[nodiscard]] SnapshotSet& get_snapshots() { return snapshots_; }
+  // Whether a prepare with a timestamp up to `timestamp` is undecided.
+  [[nodiscard]] bool has_undecided(Timestamp timestamp) const;
+
   [[nodiscard]] const auto& get_prepared() const { return prepared_; }
   [[nodiscard]] const auto& get_decided() const { return decided_; }
   // Every later prepare has a higher timestamp.
@@ -54,12 +60,14 @@ class VolumeState final : public StateMachine {
  private:
   void apply_prepare(wire::Prepare& prepare);
   void apply_decision(const wire::Decision& decision, CellBuffer& cells);
+  void apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer& cells);
   void apply_forget(const wire::Forget& forget);
 
   absl::btree_map<AttemptId, std::shared_ptr<const wire::Prepare>> prepared_;
   std::map<AttemptId, RetainedDecision> decided_;
   Timestamp max_timestamp_ = 0;
   Timestamp horizon_ = 0;
+  SnapshotSet snapshots_;
   Observer* observer_ = nullptr;
 };
 

@@ -1,0 +1,25 @@
+# Snapshots for reports
+
+## Problem
+
+A report reads one transaction-consistent state across thousands of volumes, for minutes, through a failover. Counter
+transactions, which are nearly all of the work, should not pay for that.
+
+## Options
+
+| Option | Cost |
+|---|---|
+| Keep every version under (key, timestamp) | Every read becomes a seek, every write leaves garbage, and commuting adds arrive out of timestamp order. |
+| Keep old versions only while a snapshot is open | Applying a write must read the old record, so members would need disk reads, and log replay would not be idempotent. |
+| A logged pin, at which every copy takes a RocksDB snapshot | Chosen. Writes are unchanged. Opening costs two log entries per volume. The snapshot is lost if every copy of a volume restarts; the scan then fails with a clear error. |
+
+These were compared on paper; only the last was built.
+
+## Why two rounds
+
+One round, with a timestamp T slightly in the future, does not work. Volume A closes at T, the next transaction gets a
+timestamp above T, and its decision reaches volume B before B's pin does. B has then lost the state at T. The first round
+makes every volume capture its state before any timestamp is chosen.
+
+The pin is answered only once all earlier prepares are decided. A transaction can be acknowledged with a commit timestamp
+that came from a volume outside the scan; waiting for its decision puts that timestamp below T.

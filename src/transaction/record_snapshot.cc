@@ -1,0 +1,75 @@
+#include "transaction/record_snapshot.h"
+
+#include "transaction/record_cell.h"
+
+namespace twinstore {
+
+RecordSnapshot::RecordSnapshot(const CellBuffer& cells, std::string_view start_key, std::string_view end_key)
+    : store_(cells.get_store()), space_(cells.get_space()) {
+  const CellMap& buffered = cells.get_buffered();
+  for (auto cell = buffered.lower_bound(start_key); cell != buffered.end() && cell->first < end_key; ++cell) {
+    changes_.emplace_hint(changes_.end(), cell->first, Change{.cell = std::make_optional(cell->second)});
+  }
+  store_.create_snapshot(lifetime_.bind([this](std::shared_ptr<const StoreSnapshot> stored) {
+    stored_ = std::move(stored);
+    for (const Task& read : std::exchange(waiting_reads_, {})) read();
+  }));
+}
+
+void RecordSnapshot::write(const std::string& key, Timestamp version, const v1::Value* value) {
+  changes_[key] = {.cell = std::make_optional(value != nullptr ? CellValue(encode_record(version, *value))
+                                                               : std::nullopt)};
+}
+
+void RecordSnapshot::add(const std::string& key, Timestamp version, int64_t delta) {
+  Change& change = changes_[key];
+  change.delta += delta;
+  change.add_version = std::max(change.add_version, version);
+}
+
+void RecordSnapshot::read(const wire::ScanRead& read, std::function<void(wire::ScanReadReply)> done) {
+  if (!stored_) {
+    waiting_reads_.emplace_back([this, read, done = std::move(done)] { this->read(read, done); });
+    return;
+  }
+  store_.scan({space_, read.start_key(), read.end_key(), read.max_bytes(), read.max_count(), stored_},
+              static_cast<WorkClass>(read.priority()),
+              lifetime_.bind([this, read, done = std::move(done)](CellPage page) {
+                done(merge_page(read, std::move(page)));
+              }));
+}
+
+wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellPage page) const {
+  wire::ScanReadReply reply;
+  if (!page.is_last) reply.set_next_key(page.cells.back().first + '\0');
+  const auto changes_end = changes_.lower_bound(page.is_last ? read.end_key() : reply.next_key());
+  auto change = changes_.lower_bound(read.start_key());
+  auto stored = page.cells.begin();
+  size_t bytes = 0;
+  while (stored != page.cells.end() || change != changes_end) {
+    const bool is_stored =
+        stored != page.cells.end() && (change == changes_end || stored->first <= change->first);
+    const std::string& key = is_stored ? stored->first : change->first;
+    if (reply.records().size() >= static_cast<int>(read.max_count()) || bytes >= read.max_bytes()) {
+      reply.set_next_key(key);
+      break;
+    }
+    const Change* applied = change != changes_end && change->first == key ? &(change++)->second : nullptr;
+    CellValue cell = is_stored ? CellValue(std::move((stored++)->second)) : std::nullopt;
+    v1::Record record = decode_record(applied != nullptr && applied->cell ? *applied->cell : std::move(cell));
+    if (applied != nullptr && applied->add_version != 0) {
+      record.mutable_value()->set_integer(static_cast<int64_t>(record.value().integer() + applied->delta));
+      record.set_version(std::max(record.version(), applied->add_version));
+    }
+    if (record.version() == 0) continue;
+    record.set_key(key);
+    const size_t record_bytes = record.ByteSizeLong();
+    bytes += record_bytes;
+    reply.add_sizes(record_bytes);
+    if (record_bytes > read.max_bytes()) record.clear_value();
+    *reply.add_records() = std::move(record);
+  }
+  return reply;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "replication/cell_buffer.h"
+#include "twinstore/wire/scan.pb.h"
+
+namespace twinstore {
+
+// Every record key lies in [kFirstRecordKey, kEndRecordKey): outcomes sort before it, and UTF-8 has no 0xff.
+inline constexpr std::string_view kFirstRecordKey = "\x02";
+inline constexpr std::string_view kEndRecordKey = "\xff";
+
+// A copy's records at the moment of construction, plus the changes that are added afterwards. It costs
+// the copy's writes nothing: it is a snapshot of the store under the writes that were still buffered.
+class RecordSnapshot {
+ public:
+  RecordSnapshot(const CellBuffer& cells, std::string_view start_key, std::string_view end_key);
+
+  // A null value deletes the record.
+  void write(const std::string& key, Timestamp version, const v1::Value* value);
+  void add(const std::string& key, Timestamp version, int64_t delta);
+
+  // `done` is not called if the snapshot is destroyed first, and it may destroy the snapshot.
+  void read(const wire::ScanRead& read, std::function<void(wire::ScanReadReply)> done);
+
+ private:
+  struct Change {
+    // Absent if the stored cell still holds.
+    std::optional<CellValue> cell;
+    // Added to the cell, with wraparound: only the total is known to fit.
+    uint64_t delta = 0;
+    Timestamp add_version = 0;
+  };
+
+  [[nodiscard]] wire::ScanReadReply merge_page(const wire::ScanRead& read, CellPage page) const;
+
+  DiskStore& store_;
+  const CellSpace space_;
+  std::map<std::string, Change, std::less<>> changes_;
+  std::shared_ptr<const StoreSnapshot> stored_;
+  // Reads that arrived before `stored_`.
+  std::vector<Task> waiting_reads_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

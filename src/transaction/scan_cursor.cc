@@ -1,0 +1,180 @@
+#include "transaction/scan_cursor.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kReadAheadBytes = size_t{8} << 20;
+constexpr size_t kMinReadBytes = size_t{4} << 10;
+constexpr size_t kMaxReadBytes = size_t{1} << 20;
+constexpr Duration kReadTimeout = 1s;
+
+}  // namespace
+
+ScanCursor::ScanCursor(const NodeContext& context, uint32_t cursor_id, SnapshotId snapshot,
+                       const ScanPlan& plan)
+    : context_(context),
+      snapshot_(snapshot),
+      end_key_(plan.end_key),
+      sources_(plan.volumes.size()),
+      starved_count_(plan.volumes.size()),
+      next_call_id_(uint64_t{cursor_id} << 32) {
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    sources_[index].volume = plan.volumes[index];
+    sources_[index].next_key = plan.start_key;
+  }
+}
+
+void ScanCursor::start_page(uint32_t limit, WorkClass priority) {
+  limit_ = limit;
+  priority_ = priority;
+  page_bytes_ = 0;
+  is_page_full_ = false;
+  for (size_t index = 0; index < sources_.size(); ++index) read_ahead(index);
+  fill_page();
+}
+
+void ScanCursor::fill_page() {
+  while (!is_page_full_ && starved_count_ == 0) {
+    if (heads_.empty()) {
+      is_page_full_ = true;
+      return;
+    }
+    const size_t source_index = heads_.begin()->second;
+    Source& source = sources_[source_index];
+    page_bytes_ += source.items.front().bytes;
+    is_page_full_ = page_.records_size() == static_cast<int>(limit_) ||
+                    (page_bytes_ > kMaxPageBytes && !page_.records().empty());
+    if (is_page_full_) return;
+
+    heads_.erase(heads_.begin());
+    const v1::Record& record = *page_.add_records() = std::move(source.items.front().record);
+    source.items.pop_front();
+    if (!record.has_value()) {
+      ++missing_value_count_;
+      start_call({.source_index = source_index, .record_index = page_.records_size() - 1}, record.key(), 1,
+                 UINT32_MAX);
+    }
+    if (!source.items.empty()) {
+      heads_.emplace(source.items.front().record.key(), source_index);
+    } else if (!source.next_key.empty()) {
+      ++starved_count_;
+    }
+    read_ahead(source_index);
+  }
+}
+
+void ScanCursor::read_ahead(size_t source_index) {
+  Source& source = sources_[source_index];
+  if (source.is_reading || source.next_key.empty() || source.items.size() > source.refill_count) return;
+  source.is_reading = true;
+  start_call({.source_index = source_index}, source.next_key, 2 * limit_ / sources_.size() + 4,
+             std::clamp(kReadAheadBytes / sources_.size(), kMinReadBytes, kMaxReadBytes));
+}
+
+void ScanCursor::start_call(Call call, const std::string& start_key, uint32_t max_count, size_t max_bytes) {
+  call.read.set_volume(sources_[call.source_index].volume);
+  call.read.set_call_id(++next_call_id_);
+  call.read.set_snapshot_id(snapshot_);
+  call.read.set_start_key(start_key);
+  call.read.set_end_key(call.record_index ? start_key + '\0' : end_key_);
+  call.read.set_max_count(max_count);
+  call.read.set_max_bytes(max_bytes);
+  call.read.set_priority(static_cast<uint32_t>(priority_));
+  send_call(calls_.emplace(next_call_id_, std::move(call)).first->second);
+}
+
+std::vector<DiskId> ScanCursor::get_candidates(VolumeId volume) const {
+  const ClusterMap& map = context_.map;
+  const wire::VolumeConfig& config = map.get_volume(volume).config();
+  std::vector<std::pair<std::tuple<bool, bool, bool, bool>, DiskId>> ranked;
+  for (const wire::Member& member : config.members()) {
+    const DiskId disk = member.disk();
+    ranked.push_back(
+        {{context_.leases.get_unreachable_duration(map.get_disk(disk).node()) > 0ns, !member.is_in_sync(),
+          map.get_disk_site(disk) != map.get_node(context_.node).site(), disk == config.owner()},
+         disk});
+  }
+  std::ranges::sort(ranked);
+  std::vector<DiskId> disks;
+  disks.reserve(ranked.size());
+  for (const auto& [rank, disk] : ranked) disks.push_back(disk);
+  return disks;
+}
+
+void ScanCursor::send_call(Call& call) {
+  const Source& source = sources_[call.source_index];
+  const std::vector<DiskId> candidates = get_candidates(source.volume);
+  call.resend_time = context_.runtime.now() + kReadTimeout;
+  if (candidates.empty()) return;
+  call.read.set_disk(candidates[source.copy_index % candidates.size()]);
+  wire::PeerMessage message;
+  *message.mutable_scan_read() = call.read;
+  context_.send_to_disk(call.read.disk(), Lane::kBulk, std::move(message));
+}
+
+void ScanCursor::handle_reply(wire::ScanReadReply& reply) {
+  const auto entry = calls_.find(reply.call_id());
+  if (entry == calls_.end()) return;
+  if (reply.status() != wire::ScanReadReply::STATUS_OK) return handle_refusal(entry->second, reply.status());
+  const Call call = std::move(calls_.extract(entry).mapped());
+  if (call.record_index) {
+    TWINSTORE_CHECK(reply.records_size() == 1);
+    *page_.mutable_records(*call.record_index) = std::move(*reply.mutable_records(0));
+    --missing_value_count_;
+  } else {
+    add_items(call.source_index, reply);
+    fill_page();
+  }
+}
+
+void ScanCursor::handle_refusal(Call& call, wire::ScanReadReply::Status status) {
+  Source& source = sources_[call.source_index];
+  TWINSTORE_PROBE("scan.try_another_copy");
+  // Twice round, because a copy may not have applied the pin when it was first asked.
+  if (status == wire::ScanReadReply::STATUS_MISSING &&
+      ++call.missing_count >= 2 * get_candidates(source.volume).size()) {
+    status_ = make_error(
+        ErrorCode::kAborted,
+        "the scan's snapshot has expired, or every copy of volume {} that held it has restarted; start "
+        "the scan again",
+        source.volume);
+  }
+  call.resend_time = {};
+}
+
+void ScanCursor::add_items(size_t source_index, wire::ScanReadReply& reply) {
+  Source& source = sources_[source_index];
+  const bool was_starved = source.items.empty();
+  for (int index = 0; index < reply.records_size(); ++index) {
+    source.items.push_back({std::move(*reply.mutable_records(index)), reply.sizes().at(index)});
+  }
+  source.next_key = reply.next_key();
+  source.refill_count = reply.records_size() / 2;
+  source.is_reading = false;
+  if (!was_starved) return;
+  if (!source.items.empty()) heads_.emplace(source.items.front().record.key(), source_index);
+  if (!source.items.empty() || source.next_key.empty()) {
+    --starved_count_;
+  } else {
+    read_ahead(source_index);
+  }
+}
+
+void ScanCursor::tick() {
+  const Time now = context_.runtime.now();
+  for (auto& [id, call] : calls_) {
+    if (!status_ || now < call.resend_time) continue;
+    ++sources_[call.source_index].copy_index;
+    send_call(call);
+  }
+}
+
+Result<bool> ScanCursor::get_progress() const {
+  return status_.map([&] { return is_page_full_ && missing_value_count_ == 0; });
+}
+
+}  // namespace twinstore

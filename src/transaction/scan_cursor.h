@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "replication/context.h"
+#include "transaction/scan_request.h"
+#include "transaction/snapshot_set.h"
+
+namespace twinstore {
+
+// Merges a snapshot's volumes into pages in key order. It reads ahead, from copies in this site that are
+// not owners where it can, and its memory does not depend on the size of the values.
+class ScanCursor {
+ public:
+  // A call's id is `cursor_id` in its upper 32 bits.
+  ScanCursor(const NodeContext& context, uint32_t cursor_id, SnapshotId snapshot, const ScanPlan& plan);
+
+  void start_page(uint32_t limit, WorkClass priority);
+  void handle_reply(wire::ScanReadReply& reply);
+  void tick();
+
+  // Whether the page is complete, or why the scan cannot go on.
+  [[nodiscard]] Result<bool> get_progress() const;
+  v1::ScanResponse take_page() { return std::exchange(page_, {}); }
+  // After a complete page: where the next one starts; empty at the end of the range.
+  [[nodiscard]] std::string get_next_key() const {
+    return heads_.empty() ? std::string() : std::string(heads_.begin()->first);
+  }
+
+ private:
+  struct Item {
+    v1::Record record;
+    size_t bytes = 0;
+  };
+
+  struct Source {
+    VolumeId volume = 0;
+    std::deque<Item> items;
+    // Empty once the volume is exhausted.
+    std::string next_key;
+    // The next read starts when no more items than this are left.
+    size_t refill_count = 0;
+    bool is_reading = false;
+    // Index into the volume's candidate copies.
+    size_t copy_index = 0;
+  };
+
+  struct Call {
+    size_t source_index = 0;
+    // The record of the page whose large value it reads; absent for a read ahead.
+    std::optional<int> record_index;
+    wire::ScanRead read;
+    Time resend_time{};
+    size_t missing_count = 0;
+  };
+
+  void fill_page();
+  void read_ahead(size_t source_index);
+  void start_call(Call call, const std::string& start_key, uint32_t max_count, size_t max_bytes);
+  void send_call(Call& call);
+  void handle_refusal(Call& call, wire::ScanReadReply::Status status);
+  void add_items(size_t source_index, wire::ScanReadReply& reply);
+  [[nodiscard]] std::vector<DiskId> get_candidates(VolumeId volume) const;
+
+  const NodeContext& context_;
+  const SnapshotId snapshot_;
+  const std::string end_key_;
+  std::vector<Source> sources_;
+  // The first key of each source that has items.
+  std::set<std::pair<std::string_view, size_t>> heads_;
+  // Sources without items that are not exhausted; the merge waits for them.
+  size_t starved_count_;
+  uint64_t next_call_id_;
+  std::map<uint64_t, Call> calls_;
+
+  uint32_t limit_ = 0;
+  WorkClass priority_ = WorkClass::kReport;
+  v1::ScanResponse page_;
+  size_t page_bytes_ = 0;
+  bool is_page_full_ = true;
+  int missing_value_count_ = 0;
+  Result<> status_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,86 @@
+#include "transaction/scan_request.h"
+
+#include <absl/strings/escaping.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "common/keys.h"
+#include "transaction/record_snapshot.h"
+
+namespace twinstore {
+namespace {
+
+constexpr uint32_t kTokenVersion = 1;
+
+std::vector<VolumeId> find_volumes(const ClusterMap& map, const std::string& prefix, const ScanPlan& plan) {
+  if (plan.start_key >= plan.end_key) return {};
+  if (find_key_tag(prefix) && !get_keyspace_name(prefix).empty()) return {map.find_key_volume(prefix)};
+  std::vector<VolumeId> volumes;
+  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
+    const std::string first_key = keyspace.name() + '/';
+    if (plan.end_key <= first_key || plan.start_key >= first_key + std::string(kEndRecordKey)) continue;
+    for (uint32_t index = 0; index < keyspace.volume_count(); ++index)
+      volumes.push_back(keyspace.first_volume() + index);
+  }
+  return volumes;
+}
+
+}  // namespace
+
+std::string format_page_token(wire::ScanPosition position) {
+  position.set_format_version(kTokenVersion);
+  return absl::WebSafeBase64Escape(position.SerializeAsString());
+}
+
+Result<wire::ScanPosition> parse_page_token(const std::string& token) {
+  std::string bytes;
+  wire::ScanPosition position;
+  if (!absl::WebSafeBase64Unescape(token, &bytes) || !position.ParseFromString(bytes) ||
+      position.format_version() != kTokenVersion || position.snapshot_id() == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "pageToken is not a nextPageToken from Scan");
+  }
+  return position;
+}
+
+Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request) {
+  for (const auto& [field, text] :
+       {std::pair("prefix", &request.prefix()), std::pair("startKey", &request.start_key()),
+        std::pair("endKey", &request.end_key())}) {
+    if (text->size() > kMaxKeyBytes) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has {} bytes; the limit is {}", field, text->size(),
+                        kMaxKeyBytes);
+    }
+  }
+  if (request.limit() > kMaxScanLimit) {
+    return make_error(ErrorCode::kInvalidArgument, "limit is {}; the maximum is {}", request.limit(),
+                      kMaxScanLimit);
+  }
+  const std::string_view keyspace = get_keyspace_name(request.prefix());
+  if (!keyspace.empty() && map.find_keyspace(keyspace) == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "prefix names keyspace \"{}\", which does not exist",
+                      keyspace);
+  }
+
+  ScanPlan plan{.start_key = std::max({request.prefix(), request.start_key(), std::string(kFirstRecordKey)}),
+                .end_key = request.prefix() + std::string(kEndRecordKey),
+                .limit = request.limit() == 0 ? kDefaultScanLimit : request.limit()};
+  if (!request.end_key().empty()) plan.end_key = std::min(plan.end_key, request.end_key());
+  plan.volumes = find_volumes(map, request.prefix(), plan);
+  plan.range_hash =
+      XXH64(plan.end_key.data(), plan.end_key.size(), XXH64(plan.start_key.data(), plan.start_key.size(), 0));
+  if (request.page_token().empty()) return plan;
+
+  auto position = parse_page_token(request.page_token());
+  if (!position) return tl::unexpected(position.error());
+  if (position->range_hash() != plan.range_hash || position->next_key() < plan.start_key ||
+      position->next_key() >= plan.end_key) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "pageToken belongs to a scan with another prefix, startKey or endKey");
+  }
+  plan.start_key = position->next_key();
+  plan.position = std::move(*position);
+  return plan;
+}
+
+}  // namespace twinstore

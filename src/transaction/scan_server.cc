@@ -1,0 +1,93 @@
+#include "transaction/scan_server.h"
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kMaxWaitingStepCount = 256;
+constexpr size_t kMaxDirectReadCount = 256;
+
+void send_scan_reply(const NodeContext& context, NodeId sender, const wire::ScanRead& read,
+                     wire::ScanReadReply reply) {
+  reply.set_call_id(read.call_id());
+  wire::PeerMessage message;
+  *message.mutable_scan_read_reply() = std::move(reply);
+  context.transport.send(sender, read.snapshot_id() == 0 ? Lane::kData : Lane::kBulk, std::move(message));
+}
+
+}  // namespace
+
+void send_scan_status(const NodeContext& context, NodeId sender, const wire::ScanRead& read,
+                      wire::ScanReadReply::Status status) {
+  wire::ScanReadReply reply;
+  reply.set_status(status);
+  send_scan_reply(context, sender, read, std::move(reply));
+}
+
+void serve_snapshot_read(const NodeContext& context, VolumeState& state, NodeId sender,
+                         const wire::ScanRead& read) {
+  const SnapshotSet::Snapshot* snapshot = state.get_snapshots().find_snapshot(read.snapshot_id());
+  if (snapshot == nullptr)
+    return send_scan_status(context, sender, read, wire::ScanReadReply::STATUS_MISSING);
+  if (snapshot->timestamp == 0 || state.has_undecided(snapshot->timestamp)) {
+    return send_scan_status(context, sender, read, wire::ScanReadReply::STATUS_NOT_READY);
+  }
+  snapshot->records->read(read, [&context, sender, read](wire::ScanReadReply reply) {
+    send_scan_reply(context, sender, read, std::move(reply));
+  });
+}
+
+void ScanServer::handle_step(NodeId sender, wire::SnapshotStep step) {
+  const bool is_repeated = std::ranges::any_of(steps_, [&](const WaitingStep& waiting) {
+    return waiting.step.snapshot_id() == step.snapshot_id() && waiting.step.timestamp() == step.timestamp();
+  });
+  if (is_repeated) return;
+  if (steps_.size() >= kMaxWaitingStepCount || owner_.mirror.is_backlogged() ||
+      (step.timestamp() == 0 && owner_.state.get_snapshots().is_full())) {
+    return send_step_reply(sender, step, true);
+  }
+  owner_.clock.observe(step.timestamp());
+  step.set_log_timestamp(owner_.clock.generate_timestamp());
+  owner_.log.add_snapshot_step(step);
+  owner_.log.flush_soon();
+  steps_.push_back({sender, std::move(step)});
+}
+
+void ScanServer::answer_steps() {
+  // Every earlier command has a lower timestamp, so only the step or a later command raises it this far.
+  while (!steps_.empty() && owner_.state.get_max_timestamp() >= steps_.front().step.log_timestamp() &&
+         !owner_.state.has_undecided(steps_.front().step.log_timestamp())) {
+    if (steps_.front().step.timestamp() != 0) owner_.mirror.announce_commit();
+    send_step_reply(steps_.front().sender, steps_.front().step, false);
+    steps_.pop_front();
+  }
+}
+
+void ScanServer::send_step_reply(NodeId sender, const wire::SnapshotStep& step, bool is_refused) {
+  wire::PeerMessage message;
+  wire::SnapshotStepReply& reply = *message.mutable_snapshot_step_reply();
+  *reply.mutable_step() = step;
+  reply.set_max_timestamp(owner_.state.get_max_timestamp());
+  reply.set_is_refused(is_refused);
+  owner_.node.transport.send(sender, Lane::kData, std::move(message));
+}
+
+void ScanServer::handle_read(NodeId sender, const wire::ScanRead& read) {
+  if (direct_reads_.size() >= kMaxDirectReadCount ||
+      owner_.locks.has_writer(read.start_key(), read.end_key())) {
+    return send_scan_status(owner_.node, sender, read, wire::ScanReadReply::STATUS_NOT_READY);
+  }
+  const auto records =
+      direct_reads_.insert(direct_reads_.end(), owner_.records.capture(read.start_key(), read.end_key()));
+  (*records)->read(read, [this, records, sender, read](wire::ScanReadReply reply) {
+    if (owner_.node.leases.has_leases(owner_.mirror.get_config())) {
+      send_scan_reply(owner_.node, sender, read, std::move(reply));
+    } else {
+      send_scan_status(owner_.node, sender, read, wire::ScanReadReply::STATUS_NOT_READY);
+    }
+    direct_reads_.erase(records);
+  });
+}
+
+}  // namespace twinstore

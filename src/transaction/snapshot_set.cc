@@ -1,0 +1,87 @@
+#include "transaction/snapshot_set.h"
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kMaxSnapshotCount = 128;
+
+void apply_commit(RecordSnapshot& records, const wire::Prepare& prepare, Timestamp commit_timestamp) {
+  TWINSTORE_PROBE("snapshot.apply_late_commit");
+  for (const v1::Mutation& mutation : prepare.mutations()) {
+    if (mutation.has_add()) {
+      records.add(mutation.key(), commit_timestamp, mutation.add().delta());
+    } else {
+      records.write(mutation.key(), commit_timestamp, mutation.has_put() ? &mutation.put() : nullptr);
+    }
+  }
+}
+
+}  // namespace
+
+void SnapshotLeases::add_initial_lease(SnapshotId snapshot) {
+  expiries_.try_emplace({snapshot, snapshot}, runtime_.now() + kInitialSnapshotLease);
+}
+
+void SnapshotLeases::set_lease(const wire::SnapshotLease& lease) {
+  expiries_[{lease.snapshot_id(), lease.scan_id()}] = runtime_.now() + lease.duration_ms() * 1ms;
+}
+
+void SnapshotLeases::remove_expired() {
+  if (expiries_.empty()) return;
+  std::erase_if(expiries_, [now = runtime_.now()](const auto& entry) { return entry.second <= now; });
+}
+
+bool SnapshotLeases::is_leased(SnapshotId snapshot) const {
+  const auto lease = expiries_.lower_bound({snapshot, 0});
+  return lease != expiries_.end() && lease->first.first == snapshot;
+}
+
+void SnapshotSet::pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells) {
+  if (!cells.is_exact() || snapshots_.size() >= 2 * kMaxSnapshotCount || snapshots_.contains(id)) return;
+  snapshots_[id] = {.records = std::make_unique<RecordSnapshot>(cells, kFirstRecordKey, kEndRecordKey),
+                    .pin_timestamp = max_timestamp};
+}
+
+void SnapshotSet::close(SnapshotId id, Timestamp timestamp) {
+  const auto found = snapshots_.find(id);
+  if (found == snapshots_.end() || found->second.timestamp != 0) return;
+  Snapshot& snapshot = found->second;
+  if (snapshot.pin_timestamp > timestamp) {
+    // This copy missed the first pin and applied a repeated one.
+    snapshots_.erase(found);
+    return;
+  }
+  snapshot.timestamp = timestamp;
+  for (const auto& [prepare, commit_timestamp] : std::exchange(snapshot.commits, {})) {
+    if (commit_timestamp <= timestamp) apply_commit(*snapshot.records, *prepare, commit_timestamp);
+  }
+}
+
+void SnapshotSet::record_commit(const std::shared_ptr<const wire::Prepare>& prepare,
+                                Timestamp commit_timestamp) {
+  for (auto& [id, snapshot] : snapshots_) {
+    if (snapshot.timestamp == 0) {
+      snapshot.commits.emplace_back(prepare, commit_timestamp);
+    } else if (commit_timestamp <= snapshot.timestamp) {
+      apply_commit(*snapshot.records, *prepare, commit_timestamp);
+    }
+  }
+}
+
+void SnapshotSet::release_expired(SnapshotLeases& leases) {
+  for (auto& [id, snapshot] : snapshots_) {
+    if (!std::exchange(snapshot.has_initial_lease, true)) leases.add_initial_lease(id);
+  }
+  std::erase_if(snapshots_, [&](const auto& entry) { return !leases.is_leased(entry.first); });
+}
+
+const SnapshotSet::Snapshot* SnapshotSet::find_snapshot(SnapshotId id) const {
+  const auto found = snapshots_.find(id);
+  return found == snapshots_.end() ? nullptr : &found->second;
+}
+
+bool SnapshotSet::is_full() const { return snapshots_.size() >= kMaxSnapshotCount; }
+
+}  // namespace twinstore

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "transaction/record_snapshot.h"
+#include "twinstore/wire/transaction.pb.h"
+
+namespace twinstore {
+
+using SnapshotId = uint64_t;
+
+// How long a snapshot is kept after it is pinned, unless its first scan sets another lease.
+inline constexpr Duration kInitialSnapshotLease = 15s;
+
+// Which snapshots scans still need, on one node.
+class SnapshotLeases {
+ public:
+  explicit SnapshotLeases(const Runtime& runtime) : runtime_(runtime) {}
+
+  // The initial lease belongs to the scan whose id is the snapshot's.
+  void add_initial_lease(SnapshotId snapshot);
+  void set_lease(const wire::SnapshotLease& lease);
+  void remove_expired();
+  [[nodiscard]] bool is_leased(SnapshotId snapshot) const;
+
+ private:
+  const Runtime& runtime_;
+  // By snapshot and scan.
+  std::map<std::pair<SnapshotId, uint64_t>, Time> expiries_;
+};
+
+// One copy's open snapshots. Every copy that applies a pin has the snapshot, so it survives a failover.
+//
+// A snapshot is pinned before its timestamp T is chosen, and T is at least every timestamp applied by
+// then. It therefore consists of the records at the pin, plus the later commits up to T (C8).
+class SnapshotSet {
+ public:
+  void pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells);
+  void close(SnapshotId id, Timestamp timestamp);
+  void record_commit(const std::shared_ptr<const wire::Prepare>& prepare, Timestamp commit_timestamp);
+  void release_expired(SnapshotLeases& leases);
+
+  struct Snapshot {
+    std::unique_ptr<RecordSnapshot> records;
+    Timestamp pin_timestamp = 0;
+    // 0 until it is closed.
+    Timestamp timestamp = 0;
+    // The commits applied between the pin and the close.
+    std::vector<std::pair<std::shared_ptr<const wire::Prepare>, Timestamp>> commits;
+    bool has_initial_lease = false;
+  };
+  // Null if this copy does not have it.
+  [[nodiscard]] const Snapshot* find_snapshot(SnapshotId id) const;
+  [[nodiscard]] bool is_full() const;
+
+ private:
+  std::map<SnapshotId, Snapshot> snapshots_;
+};
+
+}  // namespace twinstore
