@@ -13,6 +13,11 @@
 namespace twinstore {
 
 inline constexpr std::string_view kWitnessSiteName = "witness";
+// `twinstore init` writes this directory beside those of the processes, so no process may have its name.
+inline constexpr std::string_view kCaDirectoryName = "ca";
+
+// Only controllers' certificates have this DNS name, so that etcd can refuse those of nodes.
+inline constexpr std::string_view kControllerDnsName = "controller.twinstore";
 
 struct DiskSpec {
   DiskId id = 0;
@@ -40,6 +45,8 @@ struct NodeSpec : ProcessSpec {
 struct ControllerSpec : ProcessSpec {
   std::string etcd_client_address;
   std::string etcd_peer_address;
+  // The address that etcd binds, if a proxy or NAT owns `etcd_peer_address`. By default they are equal.
+  std::string etcd_peer_listen_address;
   // Holds etcd's data. A relative path is relative to the directory of the controller's config.toml.
   std::filesystem::path data_directory;
 };
@@ -51,13 +58,15 @@ struct KeyspaceSpec {
   uint32_t volume_count = 0;
 };
 
-enum class DiskMode : uint8_t { kReal, kModelledSsd, kModelledHdd };
-
 struct StorageSpec {
   // Per node, shared by its disks.
   uint64_t cache_bytes = uint64_t{256} << 20;
   uint64_t write_buffer_bytes = uint64_t{256} << 20;
-  DiskMode disk_mode = DiskMode::kReal;
+  // Per disk. 0 selects the default of StorageOptions.
+  uint64_t capacity_bytes = 0;
+  uint64_t log_retention_bytes = 0;
+  // A name that parse_disk_mode() accepts.
+  std::string disk_mode = "real";
 };
 
 // A validated topology file with its defaults filled in. docs/deployment.md describes the format.

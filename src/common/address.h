@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace twinstore {
+
+struct Address {
+  // A DNS name or an IP address, without brackets.
+  std::string host;
+  uint16_t port = 0;
+};
+
+// Parses host:port, with an IPv6 host in brackets. Port 0 is accepted.
+Result<Address> parse_address(std::string_view text);
+bool is_ip_address(const std::string& host);
+
+}  // namespace twinstore

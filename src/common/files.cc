@@ -1,0 +1,72 @@
+#include "common/files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <system_error>
+
+namespace twinstore {
+namespace {
+
+tl::unexpected<Error> make_file_error(std::string_view operation, const std::filesystem::path& path) {
+  ErrorCode code = ErrorCode::kInternal;
+  if (errno == ENOENT) code = ErrorCode::kNotFound;
+  if (errno == EEXIST) code = ErrorCode::kAlreadyExists;
+  const std::string reason = get_errno_message();
+  return make_error(code, "cannot {} {}: {}", operation, path.string(), reason);
+}
+
+Result<> sync_parent_directory(const std::filesystem::path& path) {
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  const int descriptor = open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return make_file_error("open", parent);
+  const absl::Cleanup close_directory = [&] { close(descriptor); };
+  if (fsync(descriptor) != 0) return make_file_error("sync", parent);
+  return {};
+}
+
+}  // namespace
+
+std::string get_errno_message() { return std::generic_category().message(errno); }
+
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return make_file_error("open", path);
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  std::string contents;
+  std::array<char, 16384> buffer;
+  while (contents.size() <= max_bytes) {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(read(descriptor, buffer.data(), buffer.size()));
+    if (byte_count < 0) return make_file_error("read", path);
+    if (byte_count == 0) return contents;
+    contents.append(buffer.data(), byte_count);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{} exceeds the limit of {} bytes", path.string(),
+                    max_bytes);
+}
+
+Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents) {
+  const std::filesystem::path temporary = path.string() + ".tmp";
+  const int descriptor = open(temporary.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600);
+  if (descriptor < 0) return make_file_error("create", temporary);
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  while (!contents.empty()) {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(write(descriptor, contents.data(), contents.size()));
+    if (byte_count < 0) return make_file_error("write", temporary);
+    contents.remove_prefix(byte_count);
+  }
+  if (fsync(descriptor) != 0) return make_file_error("sync", temporary);
+  if (rename(temporary.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
+  return sync_parent_directory(path);
+}
+
+Result<> create_private_directory(const std::filesystem::path& path) {
+  if (mkdir(path.c_str(), 0700) != 0) return make_file_error("create directory", path);
+  return sync_parent_directory(path);
+}
+
+}  // namespace twinstore

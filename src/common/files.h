@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace twinstore {
+
+// Small configuration and state files. These calls block, and their errors name the path.
+
+// Fails with kNotFound if `path` does not exist.
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes = size_t{64} << 20);
+// Replaces `path` durably with a file of mode 0600. A crash leaves the old or the new contents.
+Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents);
+// Creates a directory of mode 0700 whose parent exists. Fails with kAlreadyExists if `path` exists.
+Result<> create_private_directory(const std::filesystem::path& path);
+
+// Describes the current value of errno.
+std::string get_errno_message();
+
+}  // namespace twinstore

@@ -1,0 +1,179 @@
+#include "net/cluster_directory.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include <boost/json.hpp>
+#include <map>
+#include <set>
+
+#include "common/address.h"
+#include "common/check.h"
+#include "common/files.h"
+#include "common/process_config.h"
+#include "net/certificate_authority.h"
+
+namespace twinstore {
+namespace {
+
+namespace fs = std::filesystem;
+using FileContents = std::map<fs::path, std::string>;
+
+constexpr std::string_view kCaKeyFileName = "ca-key.pem";
+
+std::string generate_random_hex(size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  TWINSTORE_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
+  return absl::BytesToHexString(bytes);
+}
+
+std::string hash_admin_token(const std::string& token) {
+  std::string hash(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(reinterpret_cast<const unsigned char*>(token.data()), token.size(),
+         reinterpret_cast<unsigned char*>(hash.data()));
+  return hash;
+}
+
+Result<std::string> issue_process_certificate(const CertificateAuthority& authority, const Topology& topology,
+                                              const std::string& name, std::string key_pem, int valid_days) {
+  CertificateRequest request{.name = name, .key_pem = std::move(key_pem), .valid_days = valid_days};
+  std::vector<std::string> addresses;
+  std::set<std::string> hosts;
+  if (const NodeSpec* node = topology.find_node(name)) {
+    request.peer_id = node->id;
+    addresses = {node->peer_address, node->client_address};
+  } else if (const ControllerSpec* controller = topology.find_controller(name)) {
+    request.peer_id = controller->id;
+    // etcd's JSON gateway dials its own member over loopback if that listens on all interfaces.
+    hosts = {std::string(kControllerDnsName), "127.0.0.1"};
+    addresses = {controller->peer_address, controller->etcd_client_address, controller->etcd_peer_address};
+  } else {
+    return make_error(ErrorCode::kNotFound, "{:?} is not a process in the topology", name);
+  }
+  for (const std::string& address : addresses) hosts.insert(parse_address(address)->host);
+  request.hosts.assign(hosts.begin(), hosts.end());
+  return authority.issue_certificate(request);
+}
+
+std::string format_client_config(const Topology& topology, const fs::path& ca_file, const std::string& token) {
+  boost::json::object sites;
+  for (const std::string& name : topology.site_names) sites[name].emplace_array();
+  for (const NodeSpec& node : topology.nodes) {
+    sites[topology.site_names[node.site]].as_array().emplace_back("https://" + node.client_address);
+  }
+  const boost::json::object config = {{"sites", sites}, {"ca_file", ca_file.string()}, {"token", token}};
+  return boost::json::serialize(config) + "\n";
+}
+
+FileContents generate_files(const Topology& topology, const std::string& topology_text, const fs::path& root) {
+  const std::string token = "twinstore_" + generate_random_hex(32);
+  ProcessConfig config{.cluster_id = generate_random_hex(16), .admin_token_hash = hash_admin_token(token)};
+  const CertificateAuthority authority = CertificateAuthority::create(config.cluster_id);
+
+  const fs::path ca_directory = root / kCaDirectoryName;
+  FileContents files = {{ca_directory / kCaFileName, authority.get_certificate_pem()},
+                        {ca_directory / kCaKeyFileName, authority.get_key_pem()},
+                        {ca_directory / kTopologyFileName, topology_text},
+                        {root / "client.json", format_client_config(topology, ca_directory / kCaFileName, token)}};
+  for (const ProcessSpec* process : topology.list_processes()) {
+    config.name = process->name;
+    const fs::path directory = root / process->name;
+    const TlsFiles tls = get_tls_files(directory);
+    files[directory / kConfigFileName] = format_process_config(config);
+    files[directory / kTopologyFileName] = topology_text;
+    files[tls.ca_file] = authority.get_certificate_pem();
+    files[tls.key_file] = generate_key_pem();
+    files[tls.certificate_file] =
+        issue_process_certificate(authority, topology, process->name, files[tls.key_file], kDefaultCertificateDays)
+            .value();
+  }
+  return files;
+}
+
+// Appends each directory to `created` once it exists.
+Result<> write_files(const FileContents& files, const fs::path& root, std::vector<fs::path>& created) {
+  // The exclusive creation of all directories comes first, so that one of two concurrent runs fails.
+  for (const auto& [path, contents] : files) {
+    const fs::path directory = path.parent_path();
+    if (directory == root || (!created.empty() && created.back() == directory)) continue;
+    if (Result<> result = create_private_directory(directory); !result) return result;
+    created.push_back(directory);
+  }
+  for (const auto& [path, contents] : files) {
+    if (Result<> result = write_file_atomically(path, contents); !result) return result;
+    if (path.parent_path() == root) created.push_back(path);
+  }
+  return {};
+}
+
+std::vector<std::string> list_process_names(const Topology& topology) {
+  std::vector<std::string> names;
+  for (const ProcessSpec* process : topology.list_processes()) names.push_back(process->name);
+  return names;
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> create_cluster_directory(const fs::path& topology_file,
+                                                          const fs::path& output_directory) {
+  const Result<std::string> text = read_file(topology_file);
+  if (!text) return tl::unexpected(text.error());
+  const Result<Topology> topology = parse_topology(*text, topology_file.string());
+  if (!topology) return tl::unexpected(topology.error());
+
+  std::error_code error;
+  fs::create_directories(output_directory, error);
+  const fs::path root = error ? fs::path() : fs::canonical(output_directory, error);
+  if (error) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot create directory {}: {}", output_directory.string(),
+                      error.message());
+  }
+  const FileContents files = generate_files(*topology, *text, root);
+  for (const auto& [path, contents] : files) {
+    if (fs::exists(fs::symlink_status(path, error))) {
+      return make_error(ErrorCode::kAlreadyExists, "{} already exists; init never overwrites a cluster",
+                        path.string());
+    }
+  }
+  std::vector<fs::path> created;
+  if (const Result<> result = write_files(files, root, created); !result) {
+    for (const fs::path& path : created) fs::remove_all(path, error);
+    return tl::unexpected(result.error());
+  }
+  return list_process_names(*topology);
+}
+
+Result<std::vector<std::string>> renew_certificates(const fs::path& cluster_directory,
+                                                    std::vector<std::string> names, int valid_days) {
+  const fs::path ca_directory = cluster_directory / kCaDirectoryName;
+  std::map<std::string_view, std::string> inputs;
+  for (const std::string_view file_name : {kCaFileName, kCaKeyFileName, kTopologyFileName}) {
+    Result<std::string> contents = read_file(ca_directory / file_name);
+    if (!contents) return tl::unexpected(contents.error());
+    inputs[file_name] = std::move(*contents);
+  }
+  const auto authority = CertificateAuthority::load(inputs[kCaFileName], inputs[kCaKeyFileName]);
+  if (!authority) return tl::unexpected(authority.error());
+  const auto topology = parse_topology(inputs[kTopologyFileName], (ca_directory / kTopologyFileName).string());
+  if (!topology) return tl::unexpected(topology.error());
+  if (names.empty()) names = list_process_names(*topology);
+
+  FileContents files;
+  for (const std::string& name : names) {
+    const TlsFiles tls = get_tls_files(cluster_directory / name);
+    Result<std::string> certificate = read_file(tls.key_file).and_then([&](const std::string& key_pem) {
+      return issue_process_certificate(*authority, *topology, name, key_pem, valid_days);
+    });
+    if (!certificate) return tl::unexpected(certificate.error());
+    files[tls.certificate_file] = std::move(*certificate);
+  }
+  for (const auto& [path, contents] : files) {
+    if (const Result<> result = write_file_atomically(path, contents); !result) {
+      return tl::unexpected(result.error());
+    }
+  }
+  return names;
+}
+
+}  // namespace twinstore
