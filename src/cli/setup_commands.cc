@@ -36,10 +36,11 @@ Result<int> run_init(const SetupArguments& arguments) {
 Result<int> run_renew(const SetupArguments& arguments) {
   return renew_certificates(arguments.directory, arguments.names, arguments.valid_days)
       .map([&](const auto& names) {
-        return print_result(arguments, names,
-                            fmt::format("Renewed {} certificates for {} days.\n"
-                                        "Copy each certificate.pem to its machine and send the process SIGHUP.",
-                                        names.size(), arguments.valid_days));
+        return print_result(
+            arguments, names,
+            fmt::format("Renewed {} certificates for {} days.\n"
+                        "Copy each certificate.pem to its machine and send the process SIGHUP.",
+                        names.size(), arguments.valid_days));
       });
 }
 

@@ -66,7 +66,8 @@ Result<ProcessConfig> load_process_config(const std::filesystem::path& config_fi
   const auto read_root = [&](TomlReader& root) {
     config.name = root.get_string("name");
     if (!config.topology.find_node(config.name) && !config.topology.find_controller(config.name)) {
-      root.fail_field("name", fmt::format("{:?} is not a process in {}", config.name, topology_file.string()));
+      root.fail_field("name",
+                      fmt::format("{:?} is not a process in {}", config.name, topology_file.string()));
     }
     config.cluster_id = root.get_string("cluster_id");
     const std::string hash = root.get_string("admin_token_sha256");
@@ -85,7 +86,8 @@ std::string format_process_config(const ProcessConfig& config) {
       fmt::format("version = 1\nname = {:?}\ncluster_id = {:?}\nadmin_token_sha256 = \"{}\"\n", config.name,
                   config.cluster_id, absl::BytesToHexString(config.admin_token_hash));
   const auto append_overrides = [&](std::string_view verb, const auto& overrides) {
-    text += fmt::format("\n# \"address in the topology\" = \"address to {0} instead\"\n[{0}_overrides]\n", verb);
+    text +=
+        fmt::format("\n# \"address in the topology\" = \"address to {0} instead\"\n[{0}_overrides]\n", verb);
     for (const auto& [from, to] : overrides) text += fmt::format("{:?} = {:?}\n", from, to);
   };
   append_overrides("listen", config.listen_overrides);

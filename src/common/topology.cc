@@ -142,10 +142,11 @@ class TopologyParser {
       if (group_sites_.emplace(disk.group, node.site).first->second != node.site) {
         table.fail_field("disks", fmt::format("disk group {:?} is in both sites", disk.group));
       }
-      const std::string location = disk.directory.is_absolute() ? parse_address(node.peer_address)->host
-                                                                : "node " + node.name;
-      claim_value(table, "disks",
-                  fmt::format("directory {} on {}", (disk.directory / "").lexically_normal().string(), location));
+      const std::string location =
+          disk.directory.is_absolute() ? parse_address(node.peer_address)->host : "node " + node.name;
+      claim_value(
+          table, "disks",
+          fmt::format("directory {} on {}", (disk.directory / "").lexically_normal().string(), location));
     }
   }
 
@@ -189,7 +190,8 @@ class TopologyParser {
   }
 
   void read_keyspaces(TomlReader& root) {
-    const size_t total = std::clamp<size_t>(disk_count_ * kFullVolumeCount / kFullDiskCount, 8, kMaxVolumeCount);
+    const size_t total =
+        std::clamp<size_t>(disk_count_ * kFullVolumeCount / kFullDiskCount, 8, kMaxVolumeCount);
     std::vector<TomlReader> tables = root.get_tables("keyspaces");
     if (tables.empty()) {
       if (std::ranges::count(topology_.site_names, "state") > 0) {

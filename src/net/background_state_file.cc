@@ -49,7 +49,8 @@ void run_writer(const std::filesystem::path& path, WriteQueue& queue) {
 class BackgroundStateFile final : public StateFile {
  public:
   BackgroundStateFile(const std::filesystem::path& path, std::string initial_value)
-      : initial_value_(std::move(initial_value)), writer_([path, queue = queue_] { run_writer(path, *queue); }) {}
+      : initial_value_(std::move(initial_value)),
+        writer_([path, queue = queue_] { run_writer(path, *queue); }) {}
 
   ~BackgroundStateFile() override {
     std::unique_lock lock(queue_->mutex);

@@ -88,10 +88,11 @@ void sign_certificate(X509* certificate, X509* issuer, EVP_PKEY* issuer_key,
 CertificateAuthority CertificateAuthority::create(const std::string& cluster_id) {
   CertificateAuthority authority;
   authority.key_ = generate_key();
-  authority.certificate_ = make_certificate("Twinstore CA " + cluster_id, authority.key_.get(), kAuthorityDays);
-  sign_certificate(
-      authority.certificate_.get(), authority.certificate_.get(), authority.key_.get(),
-      {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign,cRLSign"}});
+  authority.certificate_ =
+      make_certificate("Twinstore CA " + cluster_id, authority.key_.get(), kAuthorityDays);
+  sign_certificate(authority.certificate_.get(), authority.certificate_.get(), authority.key_.get(),
+                   {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                    {NID_key_usage, "critical,keyCertSign,cRLSign"}});
   return authority;
 }
 
@@ -109,7 +110,9 @@ Result<CertificateAuthority> CertificateAuthority::load(const std::string& certi
   return authority;
 }
 
-std::string CertificateAuthority::get_certificate_pem() const { return encode_certificate(certificate_.get()); }
+std::string CertificateAuthority::get_certificate_pem() const {
+  return encode_certificate(certificate_.get());
+}
 
 std::string CertificateAuthority::get_key_pem() const { return encode_key(key_.get()); }
 
@@ -138,7 +141,8 @@ std::string generate_key_pem() { return encode_key(generate_key().get()); }
 std::optional<PeerId> find_peer_id(const X509* certificate) {
   if (!certificate) return std::nullopt;
   const X509_NAME* subject = X509_get_subject_name(certificate);
-  const X509_NAME_ENTRY* entry = X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, NID_userId, -1));
+  const X509_NAME_ENTRY* entry =
+      X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, NID_userId, -1));
   if (!entry) return std::nullopt;
   const ASN1_STRING* value = X509_NAME_ENTRY_get_data(entry);
   const absl::string_view text(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),

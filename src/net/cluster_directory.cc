@@ -56,7 +56,8 @@ Result<std::string> issue_process_certificate(const CertificateAuthority& author
   return authority.issue_certificate(request);
 }
 
-std::string format_client_config(const Topology& topology, const fs::path& ca_file, const std::string& token) {
+std::string format_client_config(const Topology& topology, const fs::path& ca_file,
+                                 const std::string& token) {
   boost::json::object sites;
   for (const std::string& name : topology.site_names) sites[name].emplace_array();
   for (const NodeSpec& node : topology.nodes) {
@@ -66,16 +67,18 @@ std::string format_client_config(const Topology& topology, const fs::path& ca_fi
   return boost::json::serialize(config) + "\n";
 }
 
-FileContents generate_files(const Topology& topology, const std::string& topology_text, const fs::path& root) {
+FileContents generate_files(const Topology& topology, const std::string& topology_text,
+                            const fs::path& root) {
   const std::string token = "twinstore_" + generate_random_hex(32);
   ProcessConfig config{.cluster_id = generate_random_hex(16), .admin_token_hash = hash_admin_token(token)};
   const CertificateAuthority authority = CertificateAuthority::create(config.cluster_id);
 
   const fs::path ca_directory = root / kCaDirectoryName;
-  FileContents files = {{ca_directory / kCaFileName, authority.get_certificate_pem()},
-                        {ca_directory / kCaKeyFileName, authority.get_key_pem()},
-                        {ca_directory / kTopologyFileName, topology_text},
-                        {root / "client.json", format_client_config(topology, ca_directory / kCaFileName, token)}};
+  FileContents files = {
+      {ca_directory / kCaFileName, authority.get_certificate_pem()},
+      {ca_directory / kCaKeyFileName, authority.get_key_pem()},
+      {ca_directory / kTopologyFileName, topology_text},
+      {root / "client.json", format_client_config(topology, ca_directory / kCaFileName, token)}};
   for (const ProcessSpec* process : topology.list_processes()) {
     config.name = process->name;
     const fs::path directory = root / process->name;
@@ -84,9 +87,9 @@ FileContents generate_files(const Topology& topology, const std::string& topolog
     files[directory / kTopologyFileName] = topology_text;
     files[tls.ca_file] = authority.get_certificate_pem();
     files[tls.key_file] = generate_key_pem();
-    files[tls.certificate_file] =
-        issue_process_certificate(authority, topology, process->name, files[tls.key_file], kDefaultCertificateDays)
-            .value();
+    files[tls.certificate_file] = issue_process_certificate(authority, topology, process->name,
+                                                            files[tls.key_file], kDefaultCertificateDays)
+                                      .value();
   }
   return files;
 }
@@ -126,8 +129,8 @@ Result<std::vector<std::string>> create_cluster_directory(const fs::path& topolo
   fs::create_directories(output_directory, error);
   const fs::path root = error ? fs::path() : fs::canonical(output_directory, error);
   if (error) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot create directory {}: {}", output_directory.string(),
-                      error.message());
+    return make_error(ErrorCode::kInvalidArgument, "cannot create directory {}: {}",
+                      output_directory.string(), error.message());
   }
   const FileContents files = generate_files(*topology, *text, root);
   for (const auto& [path, contents] : files) {
@@ -155,7 +158,8 @@ Result<std::vector<std::string>> renew_certificates(const fs::path& cluster_dire
   }
   const auto authority = CertificateAuthority::load(inputs[kCaFileName], inputs[kCaKeyFileName]);
   if (!authority) return tl::unexpected(authority.error());
-  const auto topology = parse_topology(inputs[kTopologyFileName], (ca_directory / kTopologyFileName).string());
+  const auto topology =
+      parse_topology(inputs[kTopologyFileName], (ca_directory / kTopologyFileName).string());
   if (!topology) return tl::unexpected(topology.error());
   if (names.empty()) names = list_process_names(*topology);
 

@@ -109,7 +109,8 @@ struct EventLoop::State {
     const Duration start_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     add_timer(kLoadSampleInterval, [=, this] {
       const Duration elapsed = read_clock(CLOCK_BOOTTIME) - start;
-      const double busy = std::clamp((read_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time) * 1.0 / elapsed, 0.0, 1.0);
+      const double busy =
+          std::clamp((read_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time) * 1.0 / elapsed, 0.0, 1.0);
       const double weight = std::min(elapsed * 1.0 / kLoadWindow, 0.5);
       load.busy_fraction += weight * (busy - load.busy_fraction);
       // The cap lets the average recover quickly after the process was paused.

@@ -14,8 +14,8 @@ constexpr size_t kPeerReadBufferBytes = size_t{64} << 10;
 void configure_protocol(SSL_CTX* context, TlsRole role) {
   TWINSTORE_CHECK(
       SSL_CTX_set_min_proto_version(context, role == TlsRole::kPeer ? TLS1_3_VERSION : TLS1_2_VERSION) &&
-      SSL_CTX_set_ciphersuites(context,
-                               "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") &&
+      SSL_CTX_set_ciphersuites(
+          context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") &&
       SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20"));
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_CIPHER_SERVER_PREFERENCE);
   // An idle connection holds no record buffers. Peers already have the CA certificate, so it is not sent.

@@ -1,0 +1,267 @@
+#include "net/http_client.h"
+
+#include <algorithm>
+#include <list>
+#include <map>
+
+#include "net/http_parser.h"
+#include "net/tls_stream.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kMaxResponseHeaderBytes = size_t{64} << 10;
+constexpr Duration kSweepInterval = 1s;
+
+struct Origin;
+class Connection;
+
+// A request from send() until its completion.
+struct Call {
+  HttpRequest request;
+  Completion<HttpResponse> done;
+  Origin* origin = nullptr;
+  // Null while the call is in Origin::waiting_calls, at `waiting_position`.
+  Connection* connection = nullptr;
+  std::list<std::shared_ptr<Call>>::iterator waiting_position;
+};
+
+struct Origin {
+  std::string name;
+  std::string authority;
+  Address address;
+  TlsSession session;
+  std::list<std::shared_ptr<Connection>> connections;
+  // The most recently used is last.
+  std::vector<Connection*> idle_connections;
+  std::list<std::shared_ptr<Call>> waiting_calls;
+};
+
+class PooledHttpClient final : public HttpClient {
+ public:
+  PooledHttpClient(EventLoop& loop, std::shared_ptr<TlsContext> tls, HttpClientOptions options)
+      : loop_(loop), tls_(std::move(tls)), options_(options), handshake_queue_(loop) {
+    close_idle_connections();
+  }
+
+  void send(const std::string& origin_name, HttpRequest request, Duration timeout,
+            Completion<HttpResponse> done) override;
+
+ private:
+  friend class Connection;
+
+  Result<Origin*> find_origin(const std::string& name);
+  void assign_waiting_calls(Origin& origin);
+  void expire_call(const std::shared_ptr<Call>& call, Duration timeout);
+  void close_idle_connections();
+
+  EventLoop& loop_;
+  std::shared_ptr<TlsContext> tls_;
+  HttpClientOptions options_;
+  HandshakeQueue handshake_queue_;
+  std::map<std::string, Origin> origins_;
+  Lifetime lifetime_;
+};
+
+// Carries one call at a time. A completion may destroy the client, so it is always the last step.
+class Connection final : public std::enable_shared_from_this<Connection>, private TlsStream::Observer {
+ public:
+  Connection(PooledHttpClient& client, Origin& origin) : client_(client), origin_(origin) {}
+  ~Connection() override { stream_->close(); }
+
+  void dial() {
+    position_ = origin_.connections.insert(origin_.connections.end(), shared_from_this());
+    stream_ = TlsStream::dial(client_.handshake_queue_, *client_.tls_,
+                              {.address = origin_.address, .session = origin_.session}, *this);
+    client_.loop_.schedule(client_.options_.connect_timeout, [weak_self = weak_from_this()] {
+      const auto self = weak_self.lock();
+      if (self && !self->is_established_) self->handle_close("the connection was not established in time");
+    });
+  }
+
+  void start_call(std::shared_ptr<Call> call) {
+    call_ = std::move(call);
+    call_->connection = this;
+    if (is_established_) write_request();
+  }
+
+  // Closes the connection. `sent_code` is the call's error code if any byte of its request was sent.
+  void fail_connection(ErrorCode sent_code, const std::string& reason) {
+    const std::shared_ptr<Connection> self = shared_from_this();
+    const bool is_sent = parser_ && stream_->get_sent_bytes() > sent_bytes_before_call_;
+    finish_call(make_error(is_sent ? sent_code : ErrorCode::kUnavailable, "{}: {}", origin_.name, reason),
+                false);
+  }
+
+  [[nodiscard]] Time get_idle_since() const { return idle_since_; }
+
+ private:
+  void write_request() {
+    HttpRequest& request = call_->request;
+    std::string head =
+        fmt::format("{} {} HTTP/1.1\r\nhost: {}\r\n", request.method, request.target, origin_.authority);
+    append_http_fields(request.headers, request.body.size(), head);
+    sent_bytes_before_call_ = stream_->get_sent_bytes();
+    stream_->write(std::move(head));
+    stream_->write(std::move(request.body));
+    reset_parser();
+  }
+
+  void reset_parser() {
+    parser_.emplace(kMaxResponseHeaderBytes);
+    parser_->skip(call_->request.method == "HEAD");
+  }
+
+  void handle_handshake() override {
+    is_established_ = true;
+    write_request();
+  }
+
+  void handle_data(std::string_view data) override {
+    if (!parser_) return handle_close("the server sent data without a request");
+    const std::string joined = unparsed_.empty() ? std::string() : std::exchange(unparsed_, {}).append(data);
+    if (!joined.empty()) data = joined;
+    for (size_t previous_size = 0; data.size() != previous_size;) {
+      previous_size = data.size();
+      if (const auto error = parser_->parse(data))
+        return handle_close("malformed response: " + error.message());
+      if (parser_->message.body.size() > client_.options_.max_response_bytes) {
+        return handle_close(
+            fmt::format("the response exceeds {} bytes", client_.options_.max_response_bytes));
+      }
+      if (!parser_->is_done()) continue;
+      if (parser_->message.status >= 200) {
+        // After an early response the server may not have read the whole request.
+        return finish_response(parser_->keep_alive() && data.empty() && stream_->get_unsent_bytes() == 0);
+      }
+      reset_parser();
+    }
+    unparsed_ = data;
+  }
+
+  void finish_response(bool is_reusable) {
+    const std::shared_ptr<Connection> self = shared_from_this();
+    // The ticket follows the handshake, so it has arrived by the first response.
+    if (!std::exchange(has_saved_session_, true)) origin_.session = stream_->get_session();
+    finish_call(std::move(parser_->message), is_reusable);
+  }
+
+  void handle_close(const std::string& reason) override { fail_connection(ErrorCode::kUnknown, reason); }
+
+  void finish_call(Result<HttpResponse> result, bool is_reusable) {
+    const std::shared_ptr<Call> call = std::move(call_);
+    parser_.reset();
+    if (is_reusable) {
+      idle_since_ = client_.loop_.now();
+      origin_.idle_connections.push_back(this);
+    } else {
+      stream_->close();
+      if (!call) std::erase(origin_.idle_connections, this);
+      origin_.connections.erase(position_);
+    }
+    client_.assign_waiting_calls(origin_);
+    if (call) call->done(std::move(result));
+  }
+
+  PooledHttpClient& client_;
+  Origin& origin_;
+  std::list<std::shared_ptr<Connection>>::iterator position_;
+  std::shared_ptr<TlsStream> stream_;
+  std::shared_ptr<Call> call_;
+  // Present from when the request is written until the call finishes.
+  std::optional<HttpParser<false>> parser_;
+  std::string unparsed_;
+  uint64_t sent_bytes_before_call_ = 0;
+  Time idle_since_{};
+  bool is_established_ = false;
+  bool has_saved_session_ = false;
+};
+
+bool is_request_line_token(std::string_view text) {
+  return !text.empty() && std::ranges::all_of(text, absl::ascii_isgraph);
+}
+
+Result<Origin*> PooledHttpClient::find_origin(const std::string& name) {
+  if (const auto entry = origins_.find(name); entry != origins_.end()) return &entry->second;
+  constexpr std::string_view kScheme = "https://";
+  if (!name.starts_with(kScheme)) {
+    return make_error(ErrorCode::kUnavailable, "origin {:?} does not start with {}", name, kScheme);
+  }
+  std::string authority = name.substr(kScheme.size());
+  if (authority.ends_with('/')) authority.pop_back();
+  const bool has_port = authority.find(':') != std::string::npos && !authority.ends_with(']');
+  const Result<Address> address = parse_address(has_port ? authority : authority + ":443");
+  if (!address) return make_error(ErrorCode::kUnavailable, "{}", address.error().message);
+  return &origins_.emplace(name, Origin{.name = name, .authority = authority, .address = *address})
+              .first->second;
+}
+
+void PooledHttpClient::send(const std::string& origin_name, HttpRequest request, Duration timeout,
+                            Completion<HttpResponse> done) {
+  Result<Origin*> origin = find_origin(origin_name);
+  if (!is_request_line_token(request.method) || !is_request_line_token(request.target)) {
+    origin = make_error(ErrorCode::kUnavailable,
+                        "method {:?} or target {:?} is not printable ASCII without spaces", request.method,
+                        request.target);
+  } else if (origin && (*origin)->waiting_calls.size() >= options_.max_waiting_requests_per_origin) {
+    origin = make_error(ErrorCode::kUnavailable, "{}: {} requests already wait for a connection", origin_name,
+                        options_.max_waiting_requests_per_origin);
+  }
+  if (!origin) {
+    loop_.post(
+        lifetime_.bind([done = std::move(done), error = origin.error()] { done(tl::unexpected(error)); }));
+    return;
+  }
+  const auto call = std::make_shared<Call>(std::move(request), std::move(done), *origin);
+  call->waiting_position = call->origin->waiting_calls.insert(call->origin->waiting_calls.end(), call);
+  // The client holds the only strong reference, and drops it when the call finishes.
+  loop_.schedule(timeout, [this, weak_call = std::weak_ptr(call), timeout] {
+    if (const auto expired_call = weak_call.lock()) expire_call(expired_call, timeout);
+  });
+  assign_waiting_calls(**origin);
+}
+
+void PooledHttpClient::assign_waiting_calls(Origin& origin) {
+  while (!origin.waiting_calls.empty()) {
+    Connection* connection = nullptr;
+    if (!origin.idle_connections.empty()) {
+      connection = origin.idle_connections.back();
+      origin.idle_connections.pop_back();
+    } else if (origin.connections.size() < options_.max_connections_per_origin) {
+      const auto created = std::make_shared<Connection>(*this, origin);
+      created->dial();
+      connection = created.get();
+    } else {
+      return;
+    }
+    connection->start_call(std::move(origin.waiting_calls.front()));
+    origin.waiting_calls.pop_front();
+  }
+}
+
+void PooledHttpClient::expire_call(const std::shared_ptr<Call>& call, Duration timeout) {
+  const std::string reason = fmt::format("no response within {} ms", timeout / 1ms);
+  if (call->connection) return call->connection->fail_connection(ErrorCode::kDeadlineExceeded, reason);
+  call->origin->waiting_calls.erase(call->waiting_position);
+  call->done(
+      make_error(ErrorCode::kUnavailable, "{}: {}; no connection was free", call->origin->name, reason));
+}
+
+void PooledHttpClient::close_idle_connections() {
+  for (auto& [name, origin] : origins_) {
+    std::vector<Connection*>& idle = origin.idle_connections;
+    while (!idle.empty() && loop_.now() - idle.front()->get_idle_since() > options_.idle_timeout) {
+      idle.front()->fail_connection(ErrorCode::kUnknown, "idle");
+    }
+  }
+  loop_.schedule(kSweepInterval, lifetime_.bind([this] { close_idle_connections(); }));
+}
+
+}  // namespace
+
+std::unique_ptr<HttpClient> make_http_client(EventLoop& loop, std::shared_ptr<TlsContext> tls,
+                                             HttpClientOptions options) {
+  return std::make_unique<PooledHttpClient>(loop, std::move(tls), options);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,208 @@
+#include "net/http_server_connection.h"
+
+#include <absl/strings/match.h>
+
+#include <boost/beast/http/status.hpp>
+#include <boost/json.hpp>
+
+namespace twinstore {
+namespace {
+
+namespace http = boost::beast::http;
+
+// Skipping this much input costs less than the handshake of a new connection.
+constexpr size_t kMaxSkippedBodyBytes = size_t{256} << 10;
+constexpr size_t kProgressBytes = size_t{64} << 10;
+// Large bodies may use three quarters of the buffer space, so that they cannot lock out small requests.
+constexpr size_t kSmallBodyBytes = size_t{64} << 10;
+
+HttpResponse make_error_response(int status, std::string_view code, const std::string& message) {
+  return {status,
+          {{"content-type", "application/json"}},
+          boost::json::serialize(boost::json::object{{"code", code}, {"message", message}})};
+}
+
+HttpResponse make_too_large_response(size_t limit) {
+  return make_error_response(400, "invalid_argument",
+                             fmt::format("the request body exceeds the limit of {} bytes", limit));
+}
+
+HttpResponse make_busy_response(size_t limit) {
+  HttpResponse response = make_error_response(
+      429, "resource_exhausted", fmt::format("buffered bodies have reached the limit of {} bytes", limit));
+  response.headers.emplace_back("retry-after", "1");
+  return response;
+}
+
+bool expects_continue(const HttpParser<true>& parser) {
+  const std::string_view value = find_header(parser.message.headers, "expect").value_or("");
+  return parser.version >= 11 && absl::EqualsIgnoreCase({value.data(), value.size()}, "100-continue");
+}
+
+}  // namespace
+
+void HttpServerConnection::start(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket) {
+  position_ = server_.connections.insert(server_.connections.end(), shared_from_this());
+  stream_ = TlsStream::accept(queue, tls, std::move(socket), *this);
+  enter_phase(Phase::kHead, server_.options.progress_timeout);
+}
+
+void HttpServerConnection::close() {
+  if (std::exchange(is_closed_, true)) return;
+  stream_->close();
+  set_buffered_bytes(0);
+  server_.connections.erase(position_);
+}
+
+void HttpServerConnection::handle_close(const std::string&) { close(); }
+
+void HttpServerConnection::enter_phase(Phase phase, Duration timeout) {
+  phase_ = phase;
+  deadline_ = server_.loop.now() + timeout;
+  transferred_bytes_at_deadline_ = stream_->get_received_bytes() + stream_->get_sent_bytes();
+}
+
+bool HttpServerConnection::has_timed_out(Time now) {
+  const uint64_t progress =
+      stream_->get_received_bytes() + stream_->get_sent_bytes() - transferred_bytes_at_deadline_;
+  const bool is_transferring = phase_ == Phase::kBody || stream_->get_unsent_bytes() > 0;
+  if (is_transferring && progress >= kProgressBytes) enter_phase(phase_, server_.options.progress_timeout);
+  return now > deadline_;
+}
+
+bool HttpServerConnection::has_buffer_space(size_t byte_count) const {
+  const size_t limit = server_.options.max_buffered_bytes;
+  return byte_count == 0 || server_.buffered_bytes - buffered_bytes_ + byte_count <=
+                                (byte_count <= kSmallBodyBytes ? limit : limit - limit / 4);
+}
+
+void HttpServerConnection::set_buffered_bytes(size_t byte_count) {
+  server_.buffered_bytes += byte_count - std::exchange(buffered_bytes_, byte_count);
+}
+
+void HttpServerConnection::handle_data(std::string_view data) {
+  if (phase_ == Phase::kClosing) return;
+  if (unparsed_.empty()) return parse_input(data);
+  unparsed_ += data;
+  parse_input(std::exchange(unparsed_, {}));
+}
+
+void HttpServerConnection::parse_input(std::string_view data) {
+  const HttpServerOptions& options = server_.options;
+  for (size_t previous_size = 0;
+       phase_ <= Phase::kSkippingBody && !data.empty() && data.size() != previous_size;) {
+    previous_size = data.size();
+    if (!parser_) {
+      parser_ = std::make_unique<HttpParser<true>>(options.max_header_bytes);
+      enter_phase(Phase::kHead, options.progress_timeout);
+      server_.connections.splice(server_.connections.end(), server_.connections, position_);
+    }
+    const auto error = parser_->parse(data);
+    if (error == http::error::header_limit) {
+      const std::string message =
+          fmt::format("the request head exceeds the limit of {} bytes", options.max_header_bytes);
+      return write_response(make_error_response(431, "invalid_argument", message), false);
+    }
+    if (error) {
+      return write_response(
+          make_error_response(400, "invalid_argument", "malformed HTTP: " + error.message()), false);
+    }
+    if (phase_ == Phase::kHead && parser_->is_header_done()) handle_head();
+    if (phase_ == Phase::kBody || phase_ == Phase::kSkippingBody) handle_body_progress();
+  }
+  if (phase_ == Phase::kClosing) return;
+  unparsed_ = data;
+  // A pipelined request waits until the current response is sent.
+  if (phase_ >= Phase::kHandling && !data.empty()) stream_->set_reading_paused(true);
+}
+
+void HttpServerConnection::handle_head() {
+  const HttpServerOptions& options = server_.options;
+  // Beast treats an unknown transfer coding as no body, which would turn the body into a request.
+  const auto coding = find_header(parser_->message.headers, "transfer-encoding");
+  if (coding && !absl::EqualsIgnoreCase({coding->data(), coding->size()}, "chunked")) {
+    return write_response(make_error_response(400, "invalid_argument", "transfer-encoding must be chunked"),
+                          false);
+  }
+  const uint64_t body_size = parser_->content_length().value_or(0);
+  if (body_size > options.max_body_bytes)
+    return refuse_request(make_too_large_response(options.max_body_bytes));
+  if (!has_buffer_space(body_size)) return refuse_request(make_busy_response(options.max_buffered_bytes));
+  auto decision = server_.handler.accept_request(parser_->message);
+  if (!decision) return refuse_request(std::move(decision.error()));
+
+  body_handler_ = std::move(*decision);
+  set_buffered_bytes(body_size);
+  parser_->message.body.reserve(body_size);
+  enter_phase(Phase::kBody, options.progress_timeout);
+  if (!parser_->is_done() && expects_continue(*parser_)) stream_->write("HTTP/1.1 100 Continue\r\n\r\n");
+}
+
+void HttpServerConnection::refuse_request(HttpResponse response) {
+  if (parser_->is_done()) return write_response(std::move(response), parser_->keep_alive());
+  if (parser_->content_length().value_or(0) > kMaxSkippedBodyBytes || expects_continue(*parser_)) {
+    return write_response(std::move(response), false);
+  }
+  refusal_ = std::move(response);
+  skipped_bytes_ = 0;
+  enter_phase(Phase::kSkippingBody, server_.options.progress_timeout);
+}
+
+void HttpServerConnection::handle_body_progress() {
+  const HttpServerOptions& options = server_.options;
+  std::string& body = parser_->message.body;
+  if (phase_ == Phase::kSkippingBody) {
+    skipped_bytes_ += std::exchange(body, {}).size();
+    if (!parser_->is_done() && skipped_bytes_ <= kMaxSkippedBodyBytes) return;
+    return write_response(*std::exchange(refusal_, std::nullopt),
+                          parser_->is_done() && parser_->keep_alive());
+  }
+  // A chunked body's size is known only as it arrives.
+  if (body.size() > options.max_body_bytes)
+    return write_response(make_too_large_response(options.max_body_bytes), false);
+  if (body.size() > buffered_bytes_) {
+    if (!has_buffer_space(body.size()))
+      return write_response(make_busy_response(options.max_buffered_bytes), false);
+    set_buffered_bytes(body.size());
+  }
+  if (!parser_->is_done()) return;
+
+  enter_phase(Phase::kHandling, options.idle_timeout);
+  std::exchange(body_handler_, nullptr)(
+      std::move(body), [weak_self = weak_from_this()](HttpResponse response) {
+        const auto self = weak_self.lock();
+        if (self && !self->is_closed_) self->write_response(std::move(response), self->parser_->keep_alive());
+      });
+}
+
+void HttpServerConnection::write_response(HttpResponse response, bool is_keep_alive) {
+  const bool has_body = parser_->message.method != "HEAD";
+  const auto reason = http::obsolete_reason(http::int_to_status(response.status));
+  std::string head;
+  head.reserve(256 + std::min<size_t>(response.body.size(), 4096));
+  fmt::format_to(std::back_inserter(head), "HTTP/1.1 {} {}\r\n", response.status, std::string_view(reason));
+  if (!is_keep_alive) head += "connection: close\r\n";
+  if (is_keep_alive && parser_->version < 11) head += "connection: keep-alive\r\n";
+  append_http_fields(response.headers, response.body.size(), head);
+  stream_->write(std::move(head));
+  if (has_body) stream_->write(std::move(response.body));
+
+  parser_.reset();
+  body_handler_ = nullptr;
+  set_buffered_bytes(stream_->get_unsent_bytes());
+  enter_phase(is_keep_alive ? Phase::kResponding : Phase::kClosing, server_.options.progress_timeout);
+  if (is_keep_alive) return;
+  stream_->finish_output();
+  stream_->set_reading_paused(false);
+}
+
+void HttpServerConnection::handle_drain() {
+  if (phase_ == Phase::kClosing) set_buffered_bytes(0);
+  if (phase_ != Phase::kResponding) return;
+  set_buffered_bytes(0);
+  enter_phase(Phase::kHead, server_.options.idle_timeout);
+  if (!unparsed_.empty()) parse_input(std::exchange(unparsed_, {}));
+  if (phase_ < Phase::kHandling || unparsed_.empty()) stream_->set_reading_paused(false);
+}
+
+}  // namespace twinstore

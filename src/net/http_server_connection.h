@@ -1,0 +1,81 @@
+#pragma once
+
+#include <list>
+
+#include "net/http_parser.h"
+#include "net/http_server.h"
+#include "net/tls_stream.h"
+
+namespace twinstore {
+
+class HttpServerConnection;
+
+// What the connections of one server share.
+struct HttpServerState {
+  EventLoop& loop;
+  HttpServerOptions options;
+  HttpHandler& handler;
+  // Counted against HttpServerOptions::max_buffered_bytes.
+  size_t buffered_bytes = 0;
+  // Owns the connections, least recently active first.
+  std::list<std::shared_ptr<HttpServerConnection>> connections;
+};
+
+// Serves one client connection, one request at a time.
+class HttpServerConnection final : public std::enable_shared_from_this<HttpServerConnection>,
+                                   private TlsStream::Observer {
+ public:
+  explicit HttpServerConnection(HttpServerState& server) : server_(server) {}
+  ~HttpServerConnection() override { stream_->close(); }
+
+  // Adds the connection to HttpServerState::connections.
+  void start(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket);
+  // Removes the connection from HttpServerState::connections, which may destroy it.
+  void close();
+  [[nodiscard]] bool has_timed_out(Time now);
+  // Whether closing it interrupts no admitted request.
+  [[nodiscard]] bool is_evictable() const { return phase_ == Phase::kHead || phase_ == Phase::kClosing; }
+
+ private:
+  enum class Phase : uint8_t {
+    kHead,
+    kBody,
+    // The request was refused, and its small body is skipped.
+    kSkippingBody,
+    kHandling,
+    kResponding,
+    // The last response is queued. Input is discarded until the client closes, because closing a socket
+    // with unread input resets the connection and may destroy the response.
+    kClosing,
+  };
+
+  void handle_data(std::string_view data) override;
+  void handle_drain() override;
+  void handle_close(const std::string& reason) override;
+
+  void parse_input(std::string_view data);
+  void handle_head();
+  void handle_body_progress();
+  void refuse_request(HttpResponse response);
+  void write_response(HttpResponse response, bool is_keep_alive);
+  void enter_phase(Phase phase, Duration timeout);
+  void set_buffered_bytes(size_t byte_count);
+  [[nodiscard]] bool has_buffer_space(size_t byte_count) const;
+
+  HttpServerState& server_;
+  std::list<std::shared_ptr<HttpServerConnection>>::iterator position_;
+  std::shared_ptr<TlsStream> stream_;
+  // Null between requests.
+  std::unique_ptr<HttpParser<true>> parser_;
+  HttpHandler::BodyHandler body_handler_;
+  std::optional<HttpResponse> refusal_;
+  std::string unparsed_;
+  size_t buffered_bytes_ = 0;
+  size_t skipped_bytes_ = 0;
+  Phase phase_ = Phase::kHead;
+  Time deadline_{};
+  uint64_t transferred_bytes_at_deadline_ = 0;
+  bool is_closed_ = false;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,139 @@
+#include "net/peer_connection.h"
+
+#include "twinstore/wire/transport.pb.h"
+
+namespace twinstore {
+namespace {
+
+// Bulk data queues behind other traffic on a saturated link.
+constexpr int kBulkTimeoutFactor = 3;
+// Bounds a handshake that makes progress slowly.
+constexpr int kSetUpTimeoutFactor = 10;
+
+}  // namespace
+
+void PeerConnection::dial(HandshakeQueue& queue, const TlsContext& tls, const Address& address, PeerId peer,
+                          Lane lane) {
+  peer_ = peer;
+  lane_ = lane;
+  is_dialled_ = true;
+  // The peer id in the certificate is checked instead of the host.
+  stream_ = TlsStream::dial(queue, tls, {.address = address, .verify_host = false}, *this);
+}
+
+void PeerConnection::accept(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket) {
+  stream_ = TlsStream::accept(queue, tls, std::move(socket), *this);
+}
+
+void PeerConnection::send(const google::protobuf::MessageLite& message, size_t size) {
+  // An empty frame is an acknowledgement, and an empty message has no meaning.
+  if (size == 0) return;
+  char* output = stream_->append_output(kFrameHeaderBytes + size);
+  encode_frame_header(size, output);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output + kFrameHeaderBytes));
+  is_answer_expected_ = true;
+  is_acknowledgement_due_ = false;
+}
+
+void PeerConnection::send_hello() {
+  wire::PeerHello hello;
+  hello.set_version(kProtocolVersion);
+  hello.set_cluster_id(options_.cluster_id);
+  hello.set_receiver(peer_);
+  hello.set_lane(static_cast<uint32_t>(lane_));
+  send(hello, hello.ByteSizeLong());
+}
+
+void PeerConnection::handle_handshake() {
+  const std::optional<PeerId> certified_peer = stream_->get_peer_id();
+  if (!certified_peer) return handle_close("the certificate has no peer id");
+  if (!is_dialled_) return;
+  if (certified_peer != peer_)
+    return handle_close(fmt::format("the certificate names peer {}", *certified_peer));
+  send_hello();
+}
+
+void PeerConnection::handle_data(std::string_view data) {
+  // Any byte answers what was sent so far; anything but acknowledgements needs an answer in turn.
+  is_answer_expected_ = !is_ready_;
+  if (data.find_first_not_of('\0') != std::string_view::npos || decoder_.has_partial_frame()) {
+    is_acknowledgement_due_ = true;
+  }
+  Result<> frame_result;
+  const Result<> decode_result = decoder_.decode(data, [&](std::string_view payload) {
+    frame_result = handle_frame(payload);
+    return frame_result && !is_closed_;
+  });
+  if (!frame_result) return handle_close(frame_result.error().message);
+  if (!decode_result) handle_close(decode_result.error().message);
+}
+
+Result<> PeerConnection::handle_frame(std::string_view payload) {
+  if (!is_ready_) return handle_hello_frame(payload);
+  if (payload.empty()) return {};
+  wire::PeerMessage message;
+  if (!message.ParseFromArray(payload.data(), payload.size())) {
+    return make_error(ErrorCode::kInvalidArgument, "a frame of {} bytes is not a PeerMessage",
+                      payload.size());
+  }
+  owner_.deliver_message(peer_, message);
+  return {};
+}
+
+Result<> PeerConnection::handle_hello_frame(std::string_view payload) {
+  wire::PeerHello hello;
+  if (!hello.ParseFromArray(payload.data(), payload.size()) || hello.version() != kProtocolVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "the hello has protocol version {}; expected {}",
+                      hello.version(), kProtocolVersion);
+  }
+  if (hello.cluster_id() != options_.cluster_id) {
+    return make_error(ErrorCode::kFailedPrecondition, "the hello has cluster_id {:?}; expected {:?}",
+                      hello.cluster_id().substr(0, 64), options_.cluster_id);
+  }
+  if (hello.receiver() != options_.id || hello.lane() >= kLaneCount) {
+    return make_error(ErrorCode::kFailedPrecondition, "the hello is for peer {} and lane {}; this is peer {}",
+                      hello.receiver(), hello.lane(), options_.id);
+  }
+  is_ready_ = true;
+  is_answer_expected_ = false;
+  if (!is_dialled_) {
+    peer_ = *stream_->get_peer_id();
+    lane_ = static_cast<Lane>(hello.lane());
+    send_hello();
+  }
+  owner_.handle_hello(*this);
+  return {};
+}
+
+void PeerConnection::handle_tick() {
+  if (is_closed_ || stream_->is_handshake_queued()) return;
+  if (is_ready_ && std::exchange(is_acknowledgement_due_, false) && stream_->get_unsent_bytes() == 0) {
+    encode_frame_header(0, stream_->append_output(kFrameHeaderBytes));
+  }
+  const uint64_t received_bytes = stream_->get_received_bytes();
+  const bool has_received = std::exchange(received_bytes_at_tick_, received_bytes) != received_bytes;
+  const bool is_waiting =
+      is_answer_expected_ || stream_->get_unsent_bytes() > kFrameHeaderBytes || decoder_.has_partial_frame();
+  silent_tick_count_ = is_waiting && !has_received ? silent_tick_count_ + 1 : 0;
+  if (!is_ready_) ++set_up_tick_count_;
+
+  const int factor = is_ready_ && lane_ == Lane::kBulk ? kBulkTimeoutFactor : 1;
+  if (silent_tick_count_ >= factor * kTicksPerStallTimeout) {
+    handle_close(fmt::format("no answer within {} ms", factor * options_.stall_timeout / 1ms));
+  } else if (set_up_tick_count_ >= kSetUpTimeoutFactor * kTicksPerStallTimeout) {
+    handle_close("the handshake timed out");
+  }
+}
+
+void PeerConnection::handle_close(const std::string& reason) {
+  if (is_closed_) return;
+  close();
+  owner_.handle_failure(*this, reason);
+}
+
+void PeerConnection::close() {
+  is_closed_ = true;
+  if (stream_) stream_->close();
+}
+
+}  // namespace twinstore

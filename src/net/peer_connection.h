@@ -1,0 +1,72 @@
+#pragma once
+
+#include "net/frame_decoder.h"
+#include "net/peer_transport.h"
+#include "net/tls_stream.h"
+
+namespace twinstore {
+
+// One lane's connection between two processes; it carries messages in both directions. After the TLS
+// handshake the dialler sends a PeerHello, and the other end answers with its own. An empty frame
+// acknowledges received bytes, so that a sender can tell a stalled connection from a quiet one.
+class PeerConnection final : private TlsStream::Observer {
+ public:
+  static constexpr uint32_t kProtocolVersion = 1;
+  // handle_tick() is called this many times per PeerTransportOptions::stall_timeout.
+  static constexpr int kTicksPerStallTimeout = 10;
+
+  // None of these calls may destroy the connection, or is made from inside send() or close().
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void handle_hello(PeerConnection& connection) = 0;
+    virtual void deliver_message(PeerId sender, wire::PeerMessage& message) = 0;
+    virtual void handle_failure(PeerConnection& connection, const std::string& reason) = 0;
+  };
+
+  // `owner` and `options` outlive the connection. Call dial() or accept() next.
+  PeerConnection(Owner& owner, const PeerTransportOptions& options) : owner_(owner), options_(options) {}
+  ~PeerConnection() override { close(); }
+
+  void dial(HandshakeQueue& queue, const TlsContext& tls, const Address& address, PeerId peer, Lane lane);
+  void accept(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket);
+  // Requires is_ready(), and the cached sizes that ByteSizeLong() has computed.
+  void send(const google::protobuf::MessageLite& message, size_t size);
+  void handle_tick();
+  void close();
+
+  // 0 on an accepted connection before its hello.
+  [[nodiscard]] PeerId get_peer() const { return peer_; }
+  [[nodiscard]] Lane get_lane() const { return lane_; }
+  [[nodiscard]] bool is_dialled() const { return is_dialled_; }
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] size_t get_unsent_bytes() const { return stream_->get_unsent_bytes(); }
+
+ private:
+  void handle_handshake() override;
+  void handle_data(std::string_view data) override;
+  void handle_close(const std::string& reason) override;
+  Result<> handle_frame(std::string_view payload);
+  Result<> handle_hello_frame(std::string_view payload);
+  void send_hello();
+
+  Owner& owner_;
+  const PeerTransportOptions& options_;
+  std::shared_ptr<TlsStream> stream_;
+  FrameDecoder decoder_;
+  PeerId peer_ = 0;
+  Lane lane_ = Lane::kControl;
+  bool is_dialled_ = false;
+  bool is_ready_ = false;
+  bool is_closed_ = false;
+
+  bool is_answer_expected_ = true;
+  bool is_acknowledgement_due_ = false;
+  uint64_t received_bytes_at_tick_ = 0;
+  // Ticks, not elapsed time, so that a pause of this process does not fail its connections.
+  int silent_tick_count_ = 0;
+  int set_up_tick_count_ = 0;
+};
+
+}  // namespace twinstore

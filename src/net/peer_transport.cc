@@ -1,0 +1,218 @@
+#include "net/peer_transport.h"
+
+#include <absl/container/node_hash_map.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "net/peer_connection.h"
+#include "net/tcp_listener.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kMeanRedialDelay = 100ms;
+constexpr Duration kLogInterval = 10s;
+// Several times the 3,000 lanes that the largest topology can open at once.
+constexpr size_t kMaxConnectionCount = 12000;
+
+// The state of one lane to one peer. Usually both ends share one connection. If they dial at the same
+// time, each sends on the one that it dialled.
+struct Channel {
+  // Carries outgoing messages. It may still be connecting, or equal `accepted`.
+  PeerConnection* sender = nullptr;
+  // The latest ready connection that the peer dialled.
+  PeerConnection* accepted = nullptr;
+  // Messages that wait for a ready `sender`.
+  std::vector<wire::PeerMessage> waiting_messages;
+  size_t waiting_bytes = 0;
+  bool is_redial_delayed = false;
+};
+
+struct Peer {
+  std::string address;
+  std::array<Channel, kLaneCount> channels;
+  Time next_log_time{};
+
+  Channel& get_channel(Lane lane) { return channels[static_cast<size_t>(lane)]; }
+};
+
+class TlsPeerTransport final : public PeerTransport, private PeerConnection::Owner {
+ public:
+  TlsPeerTransport(EventLoop& loop, std::shared_ptr<TlsContext> tls, PeerTransportOptions options)
+      : loop_(loop),
+        tls_(std::move(tls)),
+        options_(std::move(options)),
+        handshake_queue_(loop),
+        listener_(loop, [this](TcpSocket socket) { accept_connection(std::move(socket)); }) {}
+
+  Result<> start_listening() {
+    return listener_.listen(options_.listen_address).map([this] { handle_tick(); });
+  }
+
+  void set_handler(PeerHandler* handler) override { handler_ = handler; }
+  [[nodiscard]] uint16_t get_port() const override { return listener_.get_port(); }
+
+  void set_peer_address(PeerId peer, const std::string& address) override {
+    Peer& state = peers_[peer];
+    if (std::exchange(state.address, address) == address) return;
+    for (Channel& channel : state.channels) {
+      if (channel.sender && channel.sender->is_dialled()) drop_connection(*channel.sender);
+    }
+  }
+
+  void send(PeerId peer, Lane lane, wire::PeerMessage message) override {
+    if (peer == options_.id) return send_to_self(std::move(message));
+    const auto entry = peers_.find(peer);
+    if (entry == peers_.end()) return;
+    Channel& channel = entry->second.get_channel(lane);
+    const size_t size = message.ByteSizeLong();
+    if (size > kMaxFrameBytes || get_queued_bytes(channel) >= options_.max_queued_bytes) {
+      return log_warning(peer, fmt::format("dropped a message of {} bytes behind {} queued bytes", size,
+                                           get_queued_bytes(channel)));
+    }
+    if (channel.sender && channel.sender->is_ready()) return channel.sender->send(message, size);
+    channel.waiting_messages.push_back(std::move(message));
+    channel.waiting_bytes += kFrameHeaderBytes + size;
+    open_channel(peer, lane);
+  }
+
+  [[nodiscard]] size_t get_queued_bytes(PeerId peer, Lane lane) const override {
+    const auto entry = peers_.find(peer);
+    return entry == peers_.end() ? 0 : get_queued_bytes(entry->second.channels[static_cast<size_t>(lane)]);
+  }
+
+ private:
+  static size_t get_queued_bytes(const Channel& channel) {
+    return channel.waiting_bytes + (channel.sender ? channel.sender->get_unsent_bytes() : 0);
+  }
+
+  static std::vector<wire::PeerMessage> take_waiting_messages(Channel& channel) {
+    channel.waiting_bytes = 0;
+    return std::exchange(channel.waiting_messages, {});
+  }
+
+  // The queue holds one turn's messages at most.
+  void send_to_self(wire::PeerMessage message) {
+    own_messages_.push_back(std::move(message));
+    if (own_messages_.size() > 1) return;
+    loop_.post(lifetime_.bind([this] {
+      for (wire::PeerMessage& own_message : std::exchange(own_messages_, {})) {
+        deliver_message(options_.id, own_message);
+      }
+    }));
+  }
+
+  PeerConnection& create_connection() {
+    Owner& owner = *this;
+    return *connections_.emplace_back(std::make_unique<PeerConnection>(owner, options_));
+  }
+
+  void accept_connection(TcpSocket socket) {
+    if (connections_.size() >= kMaxConnectionCount) return log_warning(0, "too many connections");
+    create_connection().accept(handshake_queue_, *tls_, std::move(socket));
+  }
+
+  // Finds a connection for the channel's waiting messages, and sends them if it is ready.
+  void open_channel(PeerId peer, Lane lane) {
+    Peer& state = peers_[peer];
+    Channel& channel = state.get_channel(lane);
+    if (!channel.sender) channel.sender = channel.accepted;
+    if (channel.sender && channel.sender->is_ready()) {
+      for (const wire::PeerMessage& message : take_waiting_messages(channel)) {
+        channel.sender->send(message, message.ByteSizeLong());
+      }
+    }
+    if (channel.sender || channel.is_redial_delayed || channel.waiting_messages.empty()) return;
+
+    const auto replacement = options_.dial_overrides.find(state.address);
+    const Result<Address> address =
+        parse_address(replacement == options_.dial_overrides.end() ? state.address : replacement->second);
+    if (!address) {
+      take_waiting_messages(channel);
+      return log_warning(peer, address.error().message);
+    }
+    channel.sender = &create_connection();
+    channel.sender->dial(handshake_queue_, *tls_, *address, peer, lane);
+  }
+
+  // Closes `connection`. Messages that waited for it are lost, unless the peer has dialled meanwhile.
+  void drop_connection(PeerConnection& connection) {
+    connection.close();
+    const PeerId peer = connection.get_peer();
+    const Lane lane = connection.get_lane();
+    if (peer == 0) return;
+    Channel& channel = peers_[peer].get_channel(lane);
+    if (channel.accepted == &connection) channel.accepted = nullptr;
+    if (channel.sender != &connection) return;
+    channel.sender = nullptr;
+    if (channel.accepted) return open_channel(peer, lane);
+    take_waiting_messages(channel);
+    if (std::exchange(channel.is_redial_delayed, true)) return;
+    const Duration delay =
+        kMeanRedialDelay / 2 + Duration(loop_.generate_random() % kMeanRedialDelay.count());
+    loop_.schedule(delay, lifetime_.bind([this, peer, lane] {
+      peers_[peer].get_channel(lane).is_redial_delayed = false;
+      open_channel(peer, lane);
+    }));
+  }
+
+  void handle_hello(PeerConnection& connection) override {
+    Channel& channel = peers_[connection.get_peer()].get_channel(connection.get_lane());
+    if (!connection.is_dialled()) {
+      // The peer dials only after it has abandoned its previous connection.
+      if (PeerConnection* previous = std::exchange(channel.accepted, &connection)) drop_connection(*previous);
+    }
+    open_channel(connection.get_peer(), connection.get_lane());
+  }
+
+  void deliver_message(PeerId sender, wire::PeerMessage& message) override {
+    if (handler_) handler_->handle_message(sender, message);
+  }
+
+  void handle_failure(PeerConnection& connection, const std::string& reason) override {
+    log_warning(connection.get_peer(), reason);
+    drop_connection(connection);
+  }
+
+  // Logs at most one line per peer and kLogInterval. Peer 0 stands for unidentified connections.
+  void log_warning(PeerId peer, const std::string& text) {
+    Peer& state = peers_[peer];
+    if (loop_.now() < state.next_log_time) return;
+    state.next_log_time = loop_.now() + kLogInterval;
+    if (peer == 0) return spdlog::warn("incoming peer connection: {}", text);
+    spdlog::warn("peer {} at {}: {}", peer, state.address, text);
+  }
+
+  void handle_tick() {
+    // A tick may add a connection, which invalidates iterators.
+    for (size_t index = 0, count = connections_.size(); index < count; ++index)
+      connections_[index]->handle_tick();
+    std::erase_if(connections_, [](const auto& connection) { return connection->is_closed(); });
+    loop_.schedule(options_.stall_timeout / PeerConnection::kTicksPerStallTimeout,
+                   lifetime_.bind([this] { handle_tick(); }));
+  }
+
+  EventLoop& loop_;
+  std::shared_ptr<TlsContext> tls_;
+  PeerTransportOptions options_;
+  PeerHandler* handler_ = nullptr;
+  HandshakeQueue handshake_queue_;
+  TcpListener listener_;
+  // A closed connection stays here until the next tick, so none is destroyed inside its own callback.
+  std::vector<std::unique_ptr<PeerConnection>> connections_;
+  absl::node_hash_map<PeerId, Peer> peers_;
+  std::vector<wire::PeerMessage> own_messages_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<PeerTransport>> PeerTransport::start(EventLoop& loop, std::shared_ptr<TlsContext> tls,
+                                                            PeerTransportOptions options) {
+  auto transport = std::make_unique<TlsPeerTransport>(loop, std::move(tls), std::move(options));
+  if (const Result<> result = transport->start_listening(); !result) return tl::unexpected(result.error());
+  return transport;
+}
+
+}  // namespace twinstore

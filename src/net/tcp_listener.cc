@@ -1,0 +1,58 @@
+#include "net/tcp_listener.h"
+
+#include <spdlog/spdlog.h>
+
+namespace twinstore {
+namespace {
+
+using boost::asio::ip::tcp;
+
+constexpr int kAcceptsPerTurn = 32;
+constexpr Duration kAcceptRetryDelay = 250ms;
+
+}  // namespace
+
+Result<> TcpListener::listen(const std::string& address) {
+  const Result<Address> parsed = parse_address(address);
+  if (!parsed) return tl::unexpected(parsed.error());
+  try {
+    const tcp::endpoint endpoint =
+        *tcp::resolver(loop_.get_io_context())
+             .resolve(parsed->host, std::to_string(parsed->port), tcp::resolver::numeric_service)
+             .begin();
+    acceptor_.open(endpoint.protocol());
+    fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    acceptor_.set_option(tcp::acceptor::reuse_address(true));
+    acceptor_.non_blocking(true);
+    acceptor_.bind(endpoint);
+    acceptor_.listen();
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, error.code().message());
+  }
+  wait_for_connections();
+  return {};
+}
+
+void TcpListener::wait_for_connections() {
+  acceptor_.async_wait(tcp::acceptor::wait_read,
+                       lifetime_.bind([this](const boost::system::error_code&) { accept_connections(); }));
+}
+
+void TcpListener::accept_connections() {
+  for (int count = 0; count < kAcceptsPerTurn; ++count) {
+    boost::system::error_code error;
+    TcpSocket socket = acceptor_.accept(error);
+    if (error == boost::asio::error::would_block || error == boost::asio::error::connection_aborted) break;
+    if (error) {
+      // Typically the descriptor limit. The connection stays in the backlog, so an immediate retry would
+      // spin.
+      spdlog::warn("cannot accept on port {}: {}", get_port(), error.message());
+      loop_.schedule(kAcceptRetryDelay, lifetime_.bind([this] { accept_connections(); }));
+      return;
+    }
+    handler_(std::move(socket));
+  }
+  wait_for_connections();
+}
+
+}  // namespace twinstore

@@ -1,0 +1,355 @@
+#include "net/tls_stream.h"
+
+#include <netinet/tcp.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <boost/asio/connect.hpp>
+
+#include "common/check.h"
+#include "common/files.h"
+#include "net/certificate_authority.h"
+#include "net/openssl.h"
+
+namespace twinstore {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr size_t kRecordBytes = size_t{16} << 10;
+// One connection reads and writes at most this much per turn, so that it cannot delay the others.
+constexpr size_t kTurnBytes = size_t{256} << 10;
+constexpr size_t kChunkBytes = size_t{64} << 10;
+constexpr Duration kHandshakeTimePerTurn = 500us;
+
+TlsSession copy_session(const SSL_SESSION* session) { return {SSL_SESSION_dup(session), SSL_SESSION_free}; }
+
+void clear_openssl_errors() {
+  // Peeking is much cheaper than clearing.
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
+
+}  // namespace
+
+void HandshakeQueue::push_task(Task task) {
+  tasks_.push_back(std::move(task));
+  if (!std::exchange(is_scheduled_, true)) loop_.post(lifetime_.bind([this] { run_tasks(); }));
+}
+
+void HandshakeQueue::run_tasks() {
+  const Time deadline = loop_.now() + kHandshakeTimePerTurn;
+  do {
+    const Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    task();
+  } while (!tasks_.empty() && loop_.now() < deadline);
+  is_scheduled_ = !tasks_.empty();
+  if (is_scheduled_) loop_.post(lifetime_.bind([this] { run_tasks(); }));
+}
+
+TlsStream::TlsStream(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket, Observer& observer)
+    : handshake_queue_(queue),
+      loop_(queue.get_loop()),
+      socket_(std::move(socket)),
+      ssl_(SSL_new(tls.get_native_handle()), SSL_free),
+      observer_(&observer) {
+  static const BIO_METHOD* const kBioMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "twinstore socket");
+    BIO_meth_set_read(method, read_bio);
+    BIO_meth_set_write(method, write_bio);
+    BIO_meth_set_ctrl(method,
+                      [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return method;
+  }();
+  BIO* bio = BIO_new(kBioMethod);
+  TWINSTORE_CHECK(ssl_ && bio);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+}
+
+int TlsStream::read_bio(BIO* bio, char* data, int size) {
+  TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+  BIO_clear_retry_flags(bio);
+  if (stream.read_budget_ > 0) {
+    const ssize_t byte_count = recv(stream.socket_.native_handle(), data, size, MSG_DONTWAIT);
+    // A short read has drained the socket, which saves the recv() that would return EAGAIN.
+    stream.read_budget_ =
+        byte_count < size ? 0 : stream.read_budget_ - std::min<size_t>(size, stream.read_budget_);
+    if (byte_count > 0) {
+      stream.received_bytes_ += byte_count;
+      return byte_count;
+    }
+    if (byte_count == 0 || (errno != EAGAIN && errno != EINTR)) {
+      stream.read_error_ = byte_count == 0 ? 0 : errno;
+      return -1;
+    }
+  }
+  BIO_set_retry_read(bio);
+  return -1;
+}
+
+int TlsStream::write_bio(BIO* bio, const char* data, int size) {
+  static_cast<TlsStream*>(BIO_get_data(bio))->ciphertext_.append(data, size);
+  return size;
+}
+
+std::shared_ptr<TlsStream> TlsStream::accept(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket,
+                                             Observer& observer) {
+  auto stream = std::make_shared<TlsStream>(queue, tls, std::move(socket), observer);
+  SSL_set_accept_state(stream->ssl_.get());
+  stream->start_socket();
+  stream->wait_readable();
+  return stream;
+}
+
+std::shared_ptr<TlsStream> TlsStream::dial(HandshakeQueue& queue, const TlsContext& tls, DialOptions options,
+                                           Observer& observer) {
+  boost::asio::io_context& io = queue.get_loop().get_io_context();
+  auto stream = std::make_shared<TlsStream>(queue, tls, TcpSocket(io), observer);
+  SSL* ssl = stream->ssl_.get();
+  SSL_set_connect_state(ssl);
+  // OpenSSL invalidates a session when it is used, so each connection gets a copy.
+  if (options.session) SSL_set_session(ssl, copy_session(options.session.get()).get());
+
+  const auto& [host, port] = options.address;
+  error_code parse_error;
+  const boost::asio::ip::address ip = boost::asio::ip::make_address(host, parse_error);
+  // SSL_set1_host() also accepts an IP address.
+  if (options.verify_host) TWINSTORE_CHECK(SSL_set1_host(ssl, host.c_str()) == 1);
+  if (!parse_error) {
+    stream->connect_socket({tcp::endpoint(ip, port)});
+    return stream;
+  }
+  SSL_set_tlsext_host_name(ssl, host.c_str());
+  stream->resolver_ = std::make_unique<tcp::resolver>(io);
+  stream->resolver_->async_resolve(
+      host, std::to_string(port), tcp::resolver::numeric_service,
+      [stream](const error_code& error, const tcp::resolver::results_type& results) {
+        if (!stream->observer_) return;
+        if (error) return stream->fail_stream("cannot resolve the host: " + error.message());
+        stream->connect_socket({results.begin(), results.end()});
+      });
+  return stream;
+}
+
+void TlsStream::connect_socket(const std::vector<tcp::endpoint>& endpoints) {
+  boost::asio::async_connect(socket_, endpoints,
+                             [self = shared_from_this()](const error_code& error, const auto&) {
+                               if (!self->observer_) return;
+                               if (error) return self->fail_stream("cannot connect: " + error.message());
+                               self->start_socket();
+                               self->queue_handshake();
+                             });
+}
+
+void TlsStream::start_socket() {
+  const int descriptor = socket_.native_handle();
+  const int enabled = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
+  // Keeps the backlog in this process, where get_unsent_bytes() sees it, instead of in the kernel.
+  const int unsent_limit = kTurnBytes;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_limit, sizeof(unsent_limit));
+  fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+}
+
+void TlsStream::wait_readable() {
+  is_reading_ = true;
+  socket_.async_wait(TcpSocket::wait_read, [self = shared_from_this()](const error_code& error) {
+    if (!self->observer_) return;
+    if (error) return self->fail_stream(error.message());
+    if (!self->is_established_) return self->queue_handshake();
+    self->read_budget_ = kTurnBytes;
+    self->read_input();
+  });
+}
+
+void TlsStream::queue_handshake() {
+  is_reading_ = true;
+  is_handshake_queued_ = true;
+  handshake_queue_.push_task([weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock(); self && self->observer_) self->continue_handshake();
+  });
+}
+
+void TlsStream::continue_handshake() {
+  is_handshake_queued_ = false;
+  read_budget_ = kTurnBytes;
+  clear_openssl_errors();
+  const int status = SSL_do_handshake(ssl_.get());
+  // The observer may destroy the HandshakeQueue, so it is called only from posted tasks.
+  if (status != 1 && SSL_get_error(ssl_.get(), status) != SSL_ERROR_WANT_READ) {
+    const std::string reason = describe_failure(status);
+    // The alert tells the other end why.
+    send(socket_.native_handle(), ciphertext_.data(), ciphertext_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    loop_.post([self = shared_from_this(), reason] { self->fail_stream(reason); });
+    return;
+  }
+  is_established_ = status == 1;
+  request_flush();
+  if (!is_established_) return wait_readable();
+  loop_.post([self = shared_from_this()] {
+    if (self->observer_) self->observer_->handle_handshake();
+    if (self->observer_) self->read_input();
+  });
+}
+
+void TlsStream::read_input() {
+  thread_local std::array<char, kChunkBytes> buffer;
+  int status = 1;
+  bool is_drained = false;
+  while (!is_reading_paused_ && !is_drained) {
+    size_t size = 0;
+    clear_openssl_errors();
+    while (!is_drained && size + kRecordBytes <= buffer.size()) {
+      status = SSL_read(ssl_.get(), buffer.data() + size, buffer.size() - size);
+      if (status > 0) size += status;
+      is_drained = status <= 0 || (read_budget_ == 0 && !SSL_has_pending(ssl_.get()));
+    }
+    std::optional<std::string> failure;
+    if (status <= 0 && SSL_get_error(ssl_.get(), status) != SSL_ERROR_WANT_READ)
+      failure = describe_failure(status);
+    if (size > 0) observer_->handle_data({buffer.data(), size});
+    if (!observer_) return;
+    if (failure) return fail_stream(*failure);
+  }
+  // OpenSSL answers a key update by itself.
+  if (!ciphertext_.empty()) request_flush();
+  is_reading_ = false;
+  if (is_drained && !is_reading_paused_) wait_readable();
+}
+
+void TlsStream::set_reading_paused(bool is_paused) {
+  is_reading_paused_ = is_paused;
+  if (is_paused || is_reading_ || !is_established_ || !observer_) return;
+  is_reading_ = true;
+  // OpenSSL may hold records that no readiness event will announce.
+  loop_.post([self = shared_from_this()] {
+    if (self->observer_) self->read_input();
+  });
+}
+
+void TlsStream::write(std::string data) {
+  if (data.size() < kRecordBytes && !plaintext_.empty()) {
+    std::ranges::copy(data, append_output(data.size()));
+    return;
+  }
+  plaintext_bytes_ += data.size();
+  plaintext_.push_back(std::move(data));
+  request_flush();
+}
+
+char* TlsStream::append_output(size_t size) {
+  if (plaintext_.empty() || plaintext_.back().size() + size > kChunkBytes) plaintext_.emplace_back();
+  std::string& chunk = plaintext_.back();
+  chunk.resize(chunk.size() + size);
+  plaintext_bytes_ += size;
+  request_flush();
+  return chunk.data() + chunk.size() - size;
+}
+
+void TlsStream::finish_output() {
+  is_finishing_ = true;
+  request_flush();
+}
+
+void TlsStream::request_flush() {
+  if (!observer_ || std::exchange(is_flush_pending_, true)) return;
+  loop_.post_at_end_of_turn([self = shared_from_this()] { self->flush_output(); });
+}
+
+void TlsStream::flush_output() {
+  if (!observer_ || !encrypt_output() || !send_ciphertext()) return;
+  is_flush_pending_ = !ciphertext_.empty() || (is_established_ && !plaintext_.empty());
+  if (is_flush_pending_) {
+    socket_.async_wait(TcpSocket::wait_write, [self = shared_from_this()](const error_code& error) {
+      if (error) return self->fail_stream(error.message());
+      self->flush_output();
+    });
+  } else if (is_established_) {
+    observer_->handle_drain();
+  }
+}
+
+bool TlsStream::encrypt_output() {
+  if (!is_established_) return true;
+  clear_openssl_errors();
+  while (plaintext_index_ < plaintext_.size() && ciphertext_.size() < kTurnBytes) {
+    std::string& chunk = plaintext_[plaintext_index_];
+    const size_t size = std::min(chunk.size() - plaintext_offset_, kTurnBytes);
+    // Each record adds less than 32 bytes.
+    ciphertext_.reserve(ciphertext_.size() + size + 32 * (size / kRecordBytes + 1));
+    if (const int status = SSL_write(ssl_.get(), chunk.data() + plaintext_offset_, size);
+        status <= 0 && size > 0) {
+      fail_stream(describe_failure(status));
+      return false;
+    }
+    plaintext_bytes_ -= size;
+    plaintext_offset_ += size;
+    if (plaintext_offset_ == chunk.size()) {
+      std::string().swap(chunk);
+      plaintext_offset_ = 0;
+      ++plaintext_index_;
+    }
+  }
+  if (2 * plaintext_index_ >= plaintext_.size()) {
+    plaintext_.erase(plaintext_.begin(), plaintext_.begin() + std::exchange(plaintext_index_, 0));
+  }
+  if (plaintext_.empty() && std::exchange(is_finishing_, false)) SSL_shutdown(ssl_.get());
+  return true;
+}
+
+bool TlsStream::send_ciphertext() {
+  if (ciphertext_.empty()) return true;
+  const ssize_t byte_count = send(socket_.native_handle(), ciphertext_.data() + ciphertext_offset_,
+                                  ciphertext_.size() - ciphertext_offset_, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (byte_count < 0) {
+    if (errno == EAGAIN || errno == EINTR) return true;
+    fail_stream(get_errno_message());
+    return false;
+  }
+  sent_bytes_ += byte_count;
+  ciphertext_offset_ += byte_count;
+  if (ciphertext_offset_ == ciphertext_.size()) {
+    std::string().swap(ciphertext_);
+    ciphertext_offset_ = 0;
+  }
+  return true;
+}
+
+std::string TlsStream::describe_failure(int status) const {
+  const bool is_closed = SSL_get_error(ssl_.get(), status) == SSL_ERROR_ZERO_RETURN || read_error_ == 0;
+  const std::string tls_error = take_openssl_error();
+  if (is_closed) return "connection closed by the other end";
+  if (read_error_) return std::generic_category().message(*read_error_);
+  const long verify_result = SSL_get_verify_result(ssl_.get());
+  if (verify_result == X509_V_OK) return "TLS: " + tls_error;
+  return fmt::format("TLS: {}: {}", tls_error, X509_verify_cert_error_string(verify_result));
+}
+
+void TlsStream::fail_stream(const std::string& reason) {
+  Observer* observer = observer_;
+  close();
+  if (observer) observer->handle_close(reason);
+}
+
+void TlsStream::close() {
+  observer_ = nullptr;
+  resolver_.reset();
+  error_code ignored;
+  socket_.close(ignored);
+}
+
+std::optional<PeerId> TlsStream::get_peer_id() const {
+  return find_peer_id(SSL_get0_peer_certificate(ssl_.get()));
+}
+
+TlsSession TlsStream::get_session() const {
+  const SSL_SESSION* session = SSL_get0_session(ssl_.get());
+  if (!session || !SSL_SESSION_is_resumable(session)) return nullptr;
+  return copy_session(session);
+}
+
+}  // namespace twinstore

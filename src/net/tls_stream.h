@@ -1,0 +1,143 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "common/address.h"
+#include "common/ids.h"
+#include "net/event_loop.h"
+#include "net/tls_context.h"
+
+struct ssl_st;
+struct ssl_session_st;
+struct bio_st;
+
+namespace twinstore {
+
+using TcpSocket = boost::asio::ip::tcp::socket;
+using TlsSession = std::shared_ptr<ssl_session_st>;
+
+// Limits the handshake work in one loop turn, so that new connections cannot starve established ones.
+// It holds at most one task per connection.
+class HandshakeQueue {
+ public:
+  explicit HandshakeQueue(EventLoop& loop) : loop_(loop) {}
+  void push_task(Task task);
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+
+ private:
+  void run_tasks();
+
+  EventLoop& loop_;
+  std::deque<Task> tasks_;
+  bool is_scheduled_ = false;
+  Lifetime lifetime_;
+};
+
+// A TLS connection that drives OpenSSL directly on a non-blocking socket: one recv() per readiness event,
+// one send() per loop turn, and no buffers while idle (journal/network-transport.md).
+//
+// The observer is never called from inside a method of this class, and may call any of them. Its owner
+// calls close() before it destroys the observer or the HandshakeQueue.
+class TlsStream : public std::enable_shared_from_this<TlsStream> {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void handle_handshake() {}
+    // `data` is valid only during the call.
+    virtual void handle_data(std::string_view data) = 0;
+    // All output has been passed to the kernel.
+    virtual void handle_drain() {}
+    // The connection failed or the other end closed it. This is the last call.
+    virtual void handle_close(const std::string& reason) = 0;
+  };
+
+  struct DialOptions {
+    Address address;
+    // Requires the server's certificate to name `address.host`.
+    bool verify_host = true;
+    TlsSession session;
+  };
+
+  static std::shared_ptr<TlsStream> accept(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket,
+                                           Observer& observer);
+  static std::shared_ptr<TlsStream> dial(HandshakeQueue& queue, const TlsContext& tls, DialOptions options,
+                                         Observer& observer);
+  TlsStream(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket, Observer& observer);
+
+  // Output is sent in order at the end of the loop turn, once the handshake is complete.
+  void write(std::string data);
+  // Returns `size` bytes of output, which the caller fills before any other call.
+  char* append_output(size_t size);
+  // Stops or resumes handle_data().
+  void set_reading_paused(bool is_paused);
+  // Sends close_notify after the queued output. Reading continues.
+  void finish_output();
+  // Discards unsent output. The observer is not called again.
+  void close();
+
+  [[nodiscard]] size_t get_unsent_bytes() const {
+    return plaintext_bytes_ + ciphertext_.size() - ciphertext_offset_;
+  }
+  // These count bytes on the socket, handshake included.
+  [[nodiscard]] uint64_t get_received_bytes() const { return received_bytes_; }
+  [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
+  // Whether the next handshake step waits for this process, not for the other end.
+  [[nodiscard]] bool is_handshake_queued() const { return is_handshake_queued_; }
+  [[nodiscard]] std::optional<PeerId> get_peer_id() const;
+  // Null unless the server has sent a resumption ticket.
+  [[nodiscard]] TlsSession get_session() const;
+
+ private:
+  static int read_bio(bio_st* bio, char* data, int size);
+  static int write_bio(bio_st* bio, const char* data, int size);
+
+  void connect_socket(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints);
+  void start_socket();
+  void wait_readable();
+  void queue_handshake();
+  void continue_handshake();
+  void read_input();
+  void request_flush();
+  void flush_output();
+  bool encrypt_output();
+  bool send_ciphertext();
+  [[nodiscard]] std::string describe_failure(int status) const;
+  void fail_stream(const std::string& reason);
+
+  HandshakeQueue& handshake_queue_;
+  EventLoop& loop_;
+  TcpSocket socket_;
+  std::unique_ptr<boost::asio::ip::tcp::resolver> resolver_;
+  std::shared_ptr<ssl_st> ssl_;
+  // Null once closed.
+  Observer* observer_;
+
+  // Chunks before `plaintext_index_` have been encrypted, as have `plaintext_offset_` bytes of that chunk.
+  std::vector<std::string> plaintext_;
+  size_t plaintext_index_ = 0;
+  size_t plaintext_offset_ = 0;
+  size_t plaintext_bytes_ = 0;
+  std::string ciphertext_;
+  size_t ciphertext_offset_ = 0;
+
+  uint64_t received_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
+  // Bytes that may still be read before the next readiness event; 0 once the socket is drained.
+  size_t read_budget_ = 0;
+  // The errno of a failed recv(), or 0 at end of stream.
+  std::optional<int> read_error_;
+  bool is_established_ = false;
+  bool is_handshake_queued_ = false;
+  bool is_reading_paused_ = false;
+  // A readiness wait or a read is pending or running.
+  bool is_reading_ = false;
+  // A flush or a writability wait is pending.
+  bool is_flush_pending_ = false;
+  bool is_finishing_ = false;
+};
+
+}  // namespace twinstore
