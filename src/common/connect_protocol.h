@@ -2,30 +2,18 @@
 
 // The unary Connect protocol (https://connectrpc.com/docs/protocol), for servers and clients.
 
-#include <google/protobuf/message.h>
-
-#include <optional>
-#include <string>
 #include <string_view>
 
 #include "common/http.h"
 #include "common/ids.h"
+#include "common/message_codec.h"
 #include "common/result.h"
 
 namespace twinstore {
 
 inline constexpr std::string_view kRecordServicePath = "/twinstore.v1.RecordService/";
 inline constexpr std::string_view kAdminServicePath = "/twinstore.v1.AdminService/";
-
-enum class Codec : uint8_t { kProtobuf, kJson };
-
-std::string_view get_content_type(Codec codec);
-// Accepts a Content-Type value with no charset parameter or with charset=utf-8.
-std::optional<Codec> parse_content_type(std::string_view content_type);
-
-std::string encode_message(const google::protobuf::Message& message, Codec codec);
-// Fails with kInvalidArgument. Unknown JSON fields are errors.
-Result<> decode_message(std::string_view body, Codec codec, google::protobuf::Message& message);
+inline constexpr std::string_view kHealthPath = "/healthz";
 
 // Such as "resource_exhausted".
 std::string_view get_error_code_name(ErrorCode code);

@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 #include <openssl/rand.h>
-#include <openssl/sha.h>
 
 #include <boost/json.hpp>
 #include <map>
@@ -12,6 +11,7 @@
 #include "common/check.h"
 #include "common/files.h"
 #include "common/process_config.h"
+#include "common/token.h"
 #include "net/certificate_authority.h"
 
 namespace twinstore {
@@ -26,13 +26,6 @@ std::string generate_random_hex(size_t byte_count) {
   std::string bytes(byte_count, '\0');
   TWINSTORE_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
   return absl::BytesToHexString(bytes);
-}
-
-std::string hash_admin_token(const std::string& token) {
-  std::string hash(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(reinterpret_cast<const unsigned char*>(token.data()), token.size(),
-         reinterpret_cast<unsigned char*>(hash.data()));
-  return hash;
 }
 
 Result<std::string> issue_process_certificate(const CertificateAuthority& authority, const Topology& topology,
@@ -70,7 +63,7 @@ std::string format_client_config(const Topology& topology, const fs::path& ca_fi
 FileContents generate_files(const Topology& topology, const std::string& topology_text,
                             const fs::path& root) {
   const std::string token = "twinstore_" + generate_random_hex(32);
-  ProcessConfig config{.cluster_id = generate_random_hex(16), .admin_token_hash = hash_admin_token(token)};
+  ProcessConfig config{.cluster_id = generate_random_hex(16), .admin_token_hash = hash_token(token)};
   const CertificateAuthority authority = CertificateAuthority::create(config.cluster_id);
 
   const fs::path ca_directory = root / kCaDirectoryName;

@@ -28,9 +28,8 @@ class AdminForwarder {
  private:
   struct PendingCall {
     wire::AdminCall call;
-    Time deadline{};
     Completion<std::string> done;
-    size_t send_count = 0;
+    PeerId last_controller = 0;
   };
 
   uint64_t add_call(wire::AdminCall call, Time deadline, Completion<std::string> done);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <google/protobuf/descriptor.h>
 
+#include <memory>
 #include <string>
 
 #include "common/connect_protocol.h"
@@ -29,21 +31,23 @@ class ApiService : public HttpHandler {
     RequestContext context;
     std::shared_ptr<const Credential> credential;
   };
-  using Handler = void (ApiService::*)(const Call&, const std::string& body, HttpResponder);
+  // A handler either fails, or takes the responder.
+  using Handler = Result<> (ApiService::*)(const Call&, std::string_view body, HttpResponder&);
   struct Route {
     const google::protobuf::MethodDescriptor* method = nullptr;
     Handler handler = nullptr;
     wire::Role required_role = wire::ROLE_ADMIN;
   };
 
-  [[nodiscard]] HttpResponse serve_page(const HttpRequest& head) const;
+  [[nodiscard]] HttpResponse serve_page(const HttpRequest& head, std::string_view path) const;
   Result<Call> parse_call(const HttpRequest& head, const Route& route, Codec codec);
 
-  void handle_get(const Call& call, const std::string& body, HttpResponder respond);
-  void handle_commit(const Call& call, const std::string& body, HttpResponder respond);
-  void handle_get_transaction(const Call& call, const std::string& body, HttpResponder respond);
-  void handle_get_routes(const Call& call, const std::string& body, HttpResponder respond);
-  void handle_admin_call(const Call& call, const std::string& body, HttpResponder respond);
+  Result<> handle_get(const Call& call, std::string_view body, HttpResponder& respond);
+  Result<> handle_commit(const Call& call, std::string_view body, HttpResponder& respond);
+  Result<> handle_scan(const Call& call, std::string_view body, HttpResponder& respond);
+  Result<> handle_get_transaction(const Call& call, std::string_view body, HttpResponder& respond);
+  Result<> handle_get_routes(const Call& call, std::string_view body, HttpResponder& respond);
+  Result<> handle_admin_call(const Call& call, std::string_view body, HttpResponder& respond);
 
   Runtime& runtime_;
   RecordBackend& backend_;

@@ -1,0 +1,77 @@
+#include "client/blocking_client.h"
+
+#include <thread>
+
+#include "net/event_loop.h"
+#include "net/http_client.h"
+
+namespace twinstore {
+
+struct BlockingClient::State {
+  EventLoop loop;
+  std::unique_ptr<HttpClient> http_client;
+  std::unique_ptr<Client> client;
+  std::thread thread;
+};
+
+Result<std::unique_ptr<BlockingClient>> BlockingClient::create(ClientConfig config, ClientOptions options) {
+  auto tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = config.ca_file});
+  if (!tls) return tl::unexpected(tls.error());
+  auto state = std::make_unique<State>();
+  state->http_client = make_http_client(state->loop, *tls);
+  state->client = std::make_unique<Client>(state->loop, *state->http_client, std::move(config), options);
+  state->thread = std::thread([&loop = state->loop] { loop.run(); });
+  return std::unique_ptr<BlockingClient>(new BlockingClient(std::move(state)));
+}
+
+BlockingClient::BlockingClient(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+BlockingClient::~BlockingClient() {
+  state_->loop.stop();
+  state_->thread.join();
+}
+
+void BlockingClient::post(std::function<void(Client&)> task) {
+  state_->loop.post([this, task = std::move(task)] { task(*state_->client); });
+}
+
+Result<v1::GetResponse> BlockingClient::get(const v1::GetRequest& request, CallOptions options) {
+  return wait_for_call<v1::GetResponse>(
+      [&](Client& client, auto done) { client.get(request, options, done); });
+}
+
+Result<v1::CommitResponse> BlockingClient::commit(const v1::CommitRequest& request, CallOptions options) {
+  return wait_for_call<v1::CommitResponse>(
+      [&](Client& client, auto done) { client.commit(request, options, done); });
+}
+
+Result<v1::CommitResponse> BlockingClient::get_transaction(const v1::GetTransactionRequest& request,
+                                                           CallOptions options) {
+  return wait_for_call<v1::CommitResponse>(
+      [&](Client& client, auto done) { client.get_transaction(request, options, done); });
+}
+
+Result<> BlockingClient::scan(v1::ScanRequest request,
+                              const std::function<Result<>(const v1::ScanResponse&)>& handle_page,
+                              CallOptions options) {
+  do {
+    const auto page = wait_for_call<v1::ScanResponse>(
+        [&](Client& client, auto done) { client.scan(request, options, done); });
+    if (auto handled = page.and_then(handle_page); !handled) return handled;
+    request.set_page_token(page->next_page_token());
+  } while (!request.page_token().empty());
+  return {};
+}
+
+Result<v1::CommitResponse> BlockingClient::run_transaction(Transaction transaction, CallOptions options) {
+  return wait_for_call<v1::CommitResponse>([&](Client& client, auto done) {
+    twinstore::run_transaction(client, std::move(transaction), options, done);
+  });
+}
+
+std::string BlockingClient::generate_transaction_id() {
+  return *wait_for_call<std::string>(
+      [](Client& client, auto done) { done(client.generate_transaction_id()); });
+}
+
+}  // namespace twinstore

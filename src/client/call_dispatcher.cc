@@ -1,0 +1,258 @@
+#include "client/call_dispatcher.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kMaxAttemptsInFlight = 4;
+constexpr Duration kFirstCheckDelay = 100ms;
+constexpr Duration kCheckInterval = 40ms;
+constexpr Duration kMinHedgeDelay = 300ms;
+// Allows for 10 MB/s before a large request counts as slow.
+constexpr Duration kHedgeDelayPerByte = 100ns;
+constexpr Duration kOverloadPeriod = 1s;
+constexpr Duration kMinBackoff = 10ms;
+constexpr Duration kMaxBackoff = 100ms;
+constexpr Duration kMaxRoutesAge = 2s;
+constexpr Duration kMaxRoutesAgeAfterFailure = 200ms;
+
+size_t get_priority_index(std::optional<WorkClass> priority) {
+  return static_cast<size_t>(priority.value_or(WorkClass::kCounter));
+}
+
+}  // namespace
+
+CallDispatcher::CallDispatcher(Runtime& runtime, HttpClient& http_client, ClientConfig config,
+                               ClientOptions options)
+    : runtime_(runtime),
+      http_client_(http_client),
+      config_(std::move(config)),
+      options_(options),
+      authorization_("Bearer " + config_.token),
+      endpoints_(runtime, http_client, config_),
+      retry_tokens_(options.max_retry_tokens) {
+  overload_end_times_.fill(Time::min());
+}
+
+void CallDispatcher::start_call(CallRequest request, CallOptions options, Completion<std::string> done) {
+  ++statistics_.call_count;
+  retry_tokens_ = std::min(retry_tokens_ + options_.retry_ratio, options_.max_retry_tokens);
+  Endpoint* owner = endpoints_.find_owner(std::exchange(request.routing_key, {}));
+  const CallPointer call = create_call(std::move(request), options, std::move(done));
+  call->preferred = owner;
+  call->avoided = owner;
+  if (options.timeout <= Duration::zero()) {
+    call->last_error = {ErrorCode::kUnavailable, "the timeout elapsed before the request was sent"};
+    return schedule_advance(call, Duration::zero());
+  }
+  const bool is_owner_suspect = owner != nullptr && owner->is_suspect;
+  refresh_routes(is_owner_suspect ? kMaxRoutesAgeAfterFailure : kMaxRoutesAge,
+                 is_owner_suspect ? owner : nullptr);
+  send_attempt(call, owner != nullptr && !is_owner_suspect
+                         ? *owner
+                         : *endpoints_.select_endpoint(owner, [](const Endpoint&) { return false; }));
+}
+
+CallDispatcher::CallPointer CallDispatcher::create_call(CallRequest request, CallOptions options,
+                                                        Completion<std::string> done) {
+  const Time now = runtime_.now();
+  return std::make_shared<Call>(Call{.request = std::move(request),
+                                     .priority = options.priority,
+                                     .start_time = now,
+                                     .deadline = now + options.timeout,
+                                     .done = std::move(done),
+                                     .next_attempt_time = now});
+}
+
+// Starts another attempt, waits or fails. Every attempt ends by the deadline and then comes here, so a call
+// needs no deadline timer.
+void CallDispatcher::advance_call(const CallPointer& call) {
+  const Time now = runtime_.now();
+  if (std::max(now, call->next_attempt_time) >= call->deadline) {
+    if (call->attempts_in_flight.empty()) fail_call(*call);
+  } else if (now < call->next_attempt_time) {
+    schedule_advance(call, call->next_attempt_time - now);
+  } else if (call->attempts_in_flight.empty()) {
+    send_attempt(call,
+                 call->preferred != nullptr && !call->preferred->is_suspect
+                     ? *call->preferred
+                     : *endpoints_.select_endpoint(call->avoided, [](const Endpoint&) { return false; }));
+  } else if (Endpoint* endpoint = select_additional_endpoint(*call)) {
+    statistics_.hedge_count += call->is_background ? 0 : 1;
+    send_attempt(call, *endpoint);
+    refresh_routes(kMaxRoutesAgeAfterFailure, call->attempts_in_flight.front().endpoint);
+  } else {
+    schedule_advance(call, std::max(kCheckInterval, (now - call->start_time) / 10));
+  }
+}
+
+void CallDispatcher::schedule_advance(const CallPointer& call, Duration delay) {
+  runtime_.schedule(delay, lifetime_.bind([this, call, generation = ++call->timer_generation] {
+    if (call->done && call->timer_generation == generation) advance_call(call);
+  }));
+}
+
+// Returns where to send an attempt beside those in flight, or null to keep waiting.
+Endpoint* CallDispatcher::select_additional_endpoint(Call& call) {
+  const Attempt* live_attempt = nullptr;
+  for (const Attempt& attempt : call.attempts_in_flight) {
+    endpoints_.probe_if_silent(*attempt.endpoint);
+    if (!attempt.endpoint->is_suspect) live_attempt = &attempt;
+  }
+  if (call.attempts_in_flight.size() >= kMaxAttemptsInFlight) return nullptr;
+  const auto is_unusable = [&](const Endpoint& endpoint) {
+    return endpoint.is_suspect || std::ranges::any_of(call.attempts_in_flight, [&](const Attempt& attempt) {
+             const bool is_live_at_site =
+                 !attempt.endpoint->is_suspect && attempt.endpoint->site == endpoint.site;
+             return attempt.endpoint == &endpoint || is_live_at_site;
+           });
+  };
+  if (live_attempt == nullptr) {
+    TWINSTORE_PROBE("client.failover_from_silent_node");
+    return endpoints_.select_endpoint(call.attempts_in_flight.back().endpoint, is_unusable);
+  }
+
+  // The node is alive, but it may be cut off from the site that now owns the data.
+  const LatencyEstimate& latency = get_latency_estimate(call);
+  const Duration hedge_delay = std::max(kMinHedgeDelay, latency.mean + 4 * latency.deviation) +
+                               kHedgeDelayPerByte * static_cast<int64_t>(call.request.body.size());
+  const Time now = runtime_.now();
+  if (!call.request.is_hedged || now - live_attempt->start_time < hedge_delay) return nullptr;
+  Endpoint* endpoint = endpoints_.select_endpoint(live_attempt->endpoint, is_unusable);
+  if (endpoint == nullptr) return nullptr;
+  const bool is_free = call.has_free_hedge && now >= overload_end_times_[get_priority_index(call.priority)];
+  if (!is_free && !take_retry_token()) return nullptr;
+  call.has_free_hedge = false;
+  return endpoint;
+}
+
+void CallDispatcher::send_attempt(const CallPointer& call, Endpoint& endpoint) {
+  const Attempt attempt{&endpoint, runtime_.now()};
+  const Duration timeout = std::max<Duration>(call->deadline - attempt.start_time, 1ms);
+  HttpRequest request{.target = call->request.target, .body = call->request.body};
+  request.headers.reserve(5);
+  request.headers.emplace_back("authorization", authorization_);
+  request.headers.emplace_back("content-type", get_content_type(Codec::kProtobuf));
+  request.headers.emplace_back("connect-protocol-version", "1");
+  request.headers.emplace_back("connect-timeout-ms", std::to_string(timeout / 1ms));
+  if (call->priority) request.headers.emplace_back("twinstore-priority", get_priority_name(*call->priority));
+  statistics_.attempt_count += call->is_background ? 0 : 1;
+  call->attempts_in_flight.push_back(attempt);
+  http_client_.send(endpoint.url, std::move(request), timeout,
+                    lifetime_.bind([this, call, attempt](Result<HttpResponse> response) {
+                      handle_response(call, attempt, std::move(response));
+                    }));
+  if (call->request.is_idempotent) schedule_advance(call, kFirstCheckDelay);
+}
+
+void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
+                                     Result<HttpResponse> response) {
+  Endpoint& endpoint = *attempt.endpoint;
+  if (response) {
+    endpoints_.record_reply(endpoint);
+  } else if (response.error().code != ErrorCode::kDeadlineExceeded &&
+             endpoint.last_reply_time <= attempt.start_time) {
+    endpoint.is_suspect = true;
+  }
+  if (!call->done) return;
+  call->attempts_in_flight.erase(std::ranges::find(call->attempts_in_flight, &endpoint, &Attempt::endpoint));
+
+  if (response && response->status == 200) {
+    if (call->request.is_hedged) {
+      LatencyEstimate& latency = get_latency_estimate(*call);
+      const Duration difference = runtime_.now() - attempt.start_time - latency.mean;
+      latency.mean += difference / 32;
+      latency.deviation += (std::chrono::abs(difference) - latency.deviation) / 32;
+    }
+    // The pending timer keeps the call alive, but need not keep its body.
+    std::string().swap(call->request.body);
+    return std::exchange(call->done, nullptr)(std::move(response->body));
+  }
+  call->last_error = response ? parse_error_response(*response) : std::move(response.error());
+  if (!response && call->last_error.message.find(endpoint.url) == std::string::npos) {
+    call->last_error.message = fmt::format("{}: {}", endpoint.url, call->last_error.message);
+  }
+  if (is_outcome_unknown(call->last_error)) call->ambiguous_error = call->last_error;
+  plan_retry(*call, endpoint, call->last_error);
+  if (call->request.is_read_only && call->next_attempt_time == Time::max()) return fail_call(*call);
+  advance_call(call);
+}
+
+void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& error) {
+  const Time now = runtime_.now();
+  const auto delay_retry = [&](Duration delay) {
+    const Duration jitter(runtime_.generate_random() % (delay.count() / 2 + 1));
+    call.next_attempt_time = std::max(call.next_attempt_time, now + delay + jitter);
+  };
+  const Duration backoff = std::min(kMinBackoff * (1 << std::min(call.failure_count, 10)),
+                                    kMaxBackoff + (now - call.start_time) / 16);
+  ++call.failure_count;
+  const bool is_transient = error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kAborted;
+  const bool is_lost = error.code == ErrorCode::kUnknown || error.code == ErrorCode::kDeadlineExceeded;
+
+  if (error.code == ErrorCode::kResourceExhausted) {
+    ++statistics_.busy_reply_count;
+    overload_end_times_[get_priority_index(call.priority)] = now + kOverloadPeriod;
+    delay_retry(std::max<Duration>(backoff, std::chrono::milliseconds(error.retry_after_ms)));
+    // While another attempt is in flight, the next one is a hedge, which pays for itself.
+    if (call.attempts_in_flight.empty() && call.next_attempt_time < call.deadline && !take_retry_token()) {
+      call.next_attempt_time = call.deadline;
+    }
+  } else if (is_transient || (is_lost && call.request.is_idempotent)) {
+    // Failover is never charged to the budget; the backoff bounds its rate.
+    call.preferred = nullptr;
+    call.avoided = &endpoint;
+    call.has_free_hedge = call.has_free_hedge || is_transient;
+    if (call.failure_count > 1) delay_retry(backoff);
+    refresh_routes(kMaxRoutesAgeAfterFailure, &endpoint);
+  } else {
+    call.next_attempt_time = Time::max();
+  }
+}
+
+void CallDispatcher::fail_call(Call& call) {
+  Error error = std::move(call.last_error);
+  if (call.ambiguous_error && !call.request.is_read_only) {
+    const std::string later_error = is_outcome_unknown(error) ? "" : "; then " + error.message;
+    error = {call.ambiguous_error->code,
+             fmt::format("the outcome is unknown: {}{}", call.ambiguous_error->message, later_error)};
+  }
+  std::exchange(call.done, nullptr)(tl::unexpected(std::move(error)));
+}
+
+CallDispatcher::LatencyEstimate& CallDispatcher::get_latency_estimate(const Call& call) {
+  return latency_estimates_[get_priority_index(call.priority)];
+}
+
+bool CallDispatcher::take_retry_token() {
+  if (retry_tokens_ < 1) {
+    ++statistics_.denied_retry_count;
+    return false;
+  }
+  retry_tokens_ -= 1;
+  return true;
+}
+
+void CallDispatcher::refresh_routes(Duration max_age, const Endpoint* avoided) {
+  if (!options_.route_to_owners || is_refreshing_routes_) return;
+  const Time now = runtime_.now();
+  if (routes_request_time_ && now - *routes_request_time_ < max_age) return;
+  routes_request_time_ = now;
+  is_refreshing_routes_ = true;
+  const CallPointer call = create_call({.target = fmt::format("{}GetRoutes", kRecordServicePath)},
+                                       {.timeout = 1s}, [this](Result<std::string> body) {
+                                         is_refreshing_routes_ = false;
+                                         v1::GetRoutesResponse routes;
+                                         if (body && routes.ParseFromString(*body))
+                                           endpoints_.update_routes(routes);
+                                       });
+  call->is_background = true;
+  call->avoided = avoided;
+  advance_call(call);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <memory>
+#include <string>
+
+#include "client/client.h"
+#include "client/endpoint_table.h"
+
+namespace twinstore {
+
+struct CallRequest {
+  std::string target;
+  // A serialized protobuf message.
+  std::string body;
+  // The call goes to this key's owner first. Read only during start_call().
+  std::string_view routing_key;
+  bool is_read_only = true;
+  // Two attempts have the effect of one.
+  bool is_idempotent = true;
+  // Its latency is normally short and predictable, so a slow attempt is a reason to try the other site.
+  bool is_hedged = false;
+};
+
+// Turns a call into attempts: chooses nodes, fails over, hedges and backs off. docs/clients.md has the rules.
+class CallDispatcher {
+ public:
+  CallDispatcher(Runtime& runtime, HttpClient& http_client, ClientConfig config, ClientOptions options);
+
+  // `done` receives the body of the first successful response.
+  void start_call(CallRequest request, CallOptions options, Completion<std::string> done);
+
+  [[nodiscard]] const ClientStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  struct Attempt {
+    Endpoint* endpoint = nullptr;
+    Time start_time{};
+  };
+  struct Call {
+    CallRequest request;
+    std::optional<WorkClass> priority;
+    Time start_time{};
+    Time deadline{};
+    // Empty once the call has ended.
+    Completion<std::string> done;
+    // The next attempt goes to `preferred` unless that is suspect, and else away from `avoided`.
+    Endpoint* preferred = nullptr;
+    const Endpoint* avoided = nullptr;
+    absl::InlinedVector<Attempt, 2> attempts_in_flight;
+    int failure_count = 0;
+    // No further attempt starts before this time; after the deadline if retries have stopped.
+    Time next_attempt_time{};
+    bool has_free_hedge = true;
+    bool is_background = false;
+    Error last_error;
+    // The latest failure after which the request may have been applied.
+    std::optional<Error> ambiguous_error;
+    // Only the latest timer is current.
+    uint32_t timer_generation = 0;
+  };
+  using CallPointer = std::shared_ptr<Call>;
+
+  // The mean and the mean deviation of recent latencies, as in TCP's retransmission timer.
+  struct LatencyEstimate {
+    Duration mean{};
+    Duration deviation{};
+  };
+
+  CallPointer create_call(CallRequest request, CallOptions options, Completion<std::string> done);
+  void advance_call(const CallPointer& call);
+  void schedule_advance(const CallPointer& call, Duration delay);
+  Endpoint* select_additional_endpoint(Call& call);
+  void send_attempt(const CallPointer& call, Endpoint& endpoint);
+  void handle_response(const CallPointer& call, Attempt attempt, Result<HttpResponse> response);
+  void plan_retry(Call& call, Endpoint& endpoint, const Error& error);
+  void fail_call(Call& call);
+  LatencyEstimate& get_latency_estimate(const Call& call);
+  bool take_retry_token();
+  void refresh_routes(Duration max_age, const Endpoint* avoided);
+
+  Runtime& runtime_;
+  HttpClient& http_client_;
+  ClientConfig config_;
+  ClientOptions options_;
+  std::string authorization_;
+  EndpointTable endpoints_;
+  ClientStatistics statistics_;
+  double retry_tokens_;
+  // By priority.
+  std::array<LatencyEstimate, kWorkClassCount> latency_estimates_;
+  // Until then no hedge is free, because a node has just said that it is busy.
+  std::array<Time, kWorkClassCount> overload_end_times_;
+  std::optional<Time> routes_request_time_;
+  bool is_refreshing_routes_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

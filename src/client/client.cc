@@ -1,0 +1,71 @@
+#include "client/client.h"
+
+#include "client/call_dispatcher.h"
+
+namespace twinstore {
+namespace {
+
+// A record call that is answered from a few volumes.
+CallRequest make_record_call(std::string_view method, const google::protobuf::Message& request,
+                             std::string_view routing_key) {
+  return {.target = std::string(kRecordServicePath).append(method),
+          .body = request.SerializeAsString(),
+          .routing_key = routing_key,
+          .is_hedged = true};
+}
+
+}  // namespace
+
+Client::Client(Runtime& runtime, HttpClient& http_client, ClientConfig config, ClientOptions options)
+    : runtime_(runtime),
+      dispatcher_(std::make_unique<CallDispatcher>(runtime, http_client, std::move(config), options)) {}
+
+Client::~Client() = default;
+
+void Client::get(const v1::GetRequest& request, CallOptions options, Completion<v1::GetResponse> done) {
+  const std::string_view key = request.keys().empty() ? std::string_view() : request.keys(0);
+  dispatcher_->start_call(make_record_call("Get", request, key), options, decode_response(std::move(done)));
+}
+
+void Client::commit(const v1::CommitRequest& request, CallOptions options,
+                    Completion<v1::CommitResponse> done) {
+  std::string_view key;
+  if (!request.conditions().empty()) key = request.conditions(0).key();
+  if (!request.mutations().empty()) key = request.mutations(0).key();
+  CallRequest call = make_record_call("Commit", request, key);
+  call.is_read_only = request.mutations().empty();
+  dispatcher_->start_call(std::move(call), options, decode_response(std::move(done)));
+}
+
+void Client::get_transaction(const v1::GetTransactionRequest& request, CallOptions options,
+                             Completion<v1::CommitResponse> done) {
+  dispatcher_->start_call(make_record_call("GetTransaction", request, request.key()), options,
+                          decode_response(std::move(done)));
+}
+
+void Client::scan(const v1::ScanRequest& request, CallOptions options, Completion<v1::ScanResponse> done) {
+  // Any node can serve a page, but the one that served the previous page is fastest. The prefix, as a
+  // routing key, selects the same node each time.
+  CallRequest call = make_record_call("Scan", request, request.prefix());
+  call.is_hedged = false;
+  dispatcher_->start_call(std::move(call), options, decode_response(std::move(done)));
+}
+
+void Client::send_admin_call(std::string_view method, const google::protobuf::Message& request,
+                             CallOptions options, Completion<std::string> done) {
+  const bool is_read_only = is_read_only_admin_method(method);
+  dispatcher_->start_call({.target = std::string(kAdminServicePath).append(method),
+                           .body = request.SerializeAsString(),
+                           .is_read_only = is_read_only,
+                           .is_idempotent = is_read_only},
+                          options, std::move(done));
+}
+
+std::string Client::generate_transaction_id() {
+  const uint64_t high = runtime_.generate_random();
+  return fmt::format("{:016x}{:016x}", high, runtime_.generate_random());
+}
+
+const ClientStatistics& Client::get_statistics() const { return dispatcher_->get_statistics(); }
+
+}  // namespace twinstore

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/client_config.h"
+#include "common/http.h"
+#include "common/runtime.h"
+#include "twinstore/v1/record.pb.h"
+
+namespace twinstore {
+
+struct Endpoint {
+  std::string url;
+  std::string site;
+  // It refused a connection or missed a probe, and has not replied since.
+  bool is_suspect = false;
+  bool is_probing = false;
+  std::optional<Time> last_reply_time;
+  std::optional<Time> last_probe_time;
+};
+
+// The nodes that a client knows: which one owns a key, and which ones are alive. Endpoints are never
+// removed, so pointers to them stay valid.
+class EndpointTable {
+ public:
+  EndpointTable(Runtime& runtime, HttpClient& http_client, const ClientConfig& config);
+
+  // Ignores routes older than the current ones, and nodes of sites that are not configured.
+  void update_routes(const v1::GetRoutesResponse& routes);
+  // Returns null if the owner is not known.
+  [[nodiscard]] Endpoint* find_owner(std::string_view key) const;
+
+  // Returns an endpoint for which `is_excluded` is false, or null. It prefers, in this order, one that is
+  // not suspect, one at another site than `avoided`, one other than `avoided`, and one at the home site.
+  Endpoint* select_endpoint(const Endpoint* avoided, const std::function<bool(const Endpoint&)>& is_excluded);
+
+  void record_reply(Endpoint& endpoint);
+  // Requests /healthz unless the endpoint has just replied or been probed. A node that is merely slow still
+  // answers that at once, so a missed probe justifies a resend and a slow call does not.
+  void probe_if_silent(Endpoint& endpoint);
+
+ private:
+  Endpoint& add_endpoint(const std::string& url, const std::string& site);
+
+  Runtime& runtime_;
+  HttpClient& http_client_;
+  const ClientConfig& config_;
+  std::deque<Endpoint> endpoints_;
+  uint64_t revision_ = 0;
+  // By keyspace, the owner of each volume.
+  std::map<std::string, std::vector<Endpoint*>, std::less<>> owners_;
+  Duration mean_probe_latency_{};
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,144 @@
+#include "common/message_codec.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/unknown_field_set.h>
+#include <google/protobuf/util/json_util.h>
+#include <google/protobuf/wire_format_lite.h>
+#include <spdlog/spdlog.h>
+
+#include "common/check.h"
+#include "common/keys.h"
+#include "common/text.h"
+
+namespace twinstore {
+namespace {
+
+namespace protobuf = google::protobuf;
+
+// An operation has at most five JSON members and one top-level protobuf field.
+constexpr size_t kMaxElementCount = 8 * kMaxOperationCount;
+
+// By default the library writes a line to stderr for each string with invalid UTF-8 that a client sends.
+void log_protobuf_message(protobuf::LogLevel level, const char* /*file*/, int /*line*/,
+                          const std::string& message) {
+  spdlog::log(level == protobuf::LOGLEVEL_FATAL ? spdlog::level::critical : spdlog::level::debug,
+              "protobuf: {}", message);
+}
+[[maybe_unused]] protobuf::LogHandler* const kDefaultLogHandler =
+    protobuf::SetLogHandler(log_protobuf_message);
+
+bool has_too_many_elements(std::string_view body, Codec codec) {
+  if (body.size() <= kMaxElementCount) return false;
+  size_t count = 0;
+  if (codec == Codec::kProtobuf) {
+    protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
+                                         static_cast<int>(body.size()));
+    while (count <= kMaxElementCount &&
+           protobuf::internal::WireFormatLite::SkipField(&input, input.ReadTag())) {
+      ++count;
+    }
+  } else {
+    bool is_in_string = false;
+    for (size_t index = 0; index < body.size() && count <= kMaxElementCount; ++index) {
+      if (body[index] == '\\') {
+        ++index;
+      } else if (body[index] == '"') {
+        is_in_string = !is_in_string;
+      } else if (!is_in_string && (body[index] == ',' || body[index] == '{' || body[index] == '[')) {
+        ++count;
+      }
+    }
+  }
+  return count > kMaxElementCount;
+}
+
+// Returns the path of the first string field with invalid UTF-8, such as "mutations[2].key".
+std::optional<std::string> find_invalid_string(std::string_view body, const protobuf::Descriptor& type) {
+  protobuf::UnknownFieldSet fields;
+  if (!fields.ParseFromArray(body.data(), static_cast<int>(body.size()))) return std::nullopt;
+  std::vector<int> counts(type.field_count());
+  for (int index = 0; index < fields.field_count(); ++index) {
+    const protobuf::UnknownField& encoded = fields.field(index);
+    const protobuf::FieldDescriptor* field = type.FindFieldByNumber(encoded.number());
+    if (field == nullptr || encoded.type() != protobuf::UnknownField::TYPE_LENGTH_DELIMITED) continue;
+    std::string path = field->json_name();
+    if (field->is_repeated()) path += fmt::format("[{}]", counts[field->index()]++);
+    if (field->type() == protobuf::FieldDescriptor::TYPE_STRING &&
+        !is_valid_utf8(encoded.length_delimited())) {
+      return path;
+    }
+    if (field->message_type() == nullptr) continue;
+    if (auto inner = find_invalid_string(encoded.length_delimited(), *field->message_type())) {
+      return fmt::format("{}.{}", path, *inner);
+    }
+  }
+  return std::nullopt;
+}
+
+Result<> decode_protobuf(std::string_view body, protobuf::Message& message) {
+  if (message.ParseFromArray(body.data(), static_cast<int>(body.size()))) return {};
+  if (const auto path = find_invalid_string(body, *message.GetDescriptor())) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not valid UTF-8", *path);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "the body is not a valid protobuf {}",
+                    message.GetTypeName());
+}
+
+Result<> decode_json(std::string_view body, protobuf::Message& message) {
+  if (!is_valid_utf8(body))
+    return make_error(ErrorCode::kInvalidArgument, "the JSON body is not valid UTF-8");
+  const auto status = protobuf::util::JsonStringToMessage({body.data(), body.size()}, &message);
+  if (status.ok()) return {};
+  // The library's message quotes the offending input at any length, after the field's path.
+  constexpr size_t kMaxDetailBytes = 300;
+  std::string detail = status.message().substr(0, kMaxDetailBytes).as_string();
+  detail = detail.substr(0, detail.find('\n'));
+  return make_error(ErrorCode::kInvalidArgument, "invalid JSON for {}: {}", message.GetTypeName(), detail);
+}
+
+}  // namespace
+
+std::string_view get_content_type(Codec codec) {
+  return codec == Codec::kJson ? "application/json" : "application/proto";
+}
+
+std::optional<Codec> parse_content_type(std::string_view content_type) {
+  if (content_type == get_content_type(Codec::kProtobuf)) return Codec::kProtobuf;
+  const std::vector<std::string> parts =
+      absl::StrSplit(absl::AsciiStrToLower(std::string(content_type)), ';');
+  for (size_t index = 1; index < parts.size(); ++index) {
+    const auto parameter = absl::StripAsciiWhitespace(parts[index]);
+    if (absl::StartsWith(parameter, "charset=") && parameter != "charset=utf-8" &&
+        parameter != "charset=\"utf-8\"") {
+      return std::nullopt;
+    }
+  }
+  const std::string media_type(absl::StripAsciiWhitespace(parts[0]));
+  for (const Codec codec : {Codec::kProtobuf, Codec::kJson}) {
+    if (media_type == get_content_type(codec)) return codec;
+  }
+  return std::nullopt;
+}
+
+std::string encode_message(const protobuf::Message& message, Codec codec) {
+  if (codec == Codec::kProtobuf) return message.SerializeAsString();
+  protobuf::util::JsonPrintOptions options;
+  options.always_print_primitive_fields = true;
+  std::string json;
+  TWINSTORE_CHECK(protobuf::util::MessageToJsonString(message, &json, options).ok());
+  return json;
+}
+
+Result<> decode_message(std::string_view body, Codec codec, protobuf::Message& message) {
+  if (has_too_many_elements(body, codec)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the request has more than {} elements; the limit is {} operations", kMaxElementCount,
+                      kMaxOperationCount);
+  }
+  return codec == Codec::kJson ? decode_json(body, message) : decode_protobuf(body, message);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,112 @@
+#include "node/admin_forwarder.h"
+
+#include <algorithm>
+
+#include "common/connect_protocol.h"
+#include "twinstore/v1/admin.pb.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kMaxPendingCalls = 256;
+constexpr Duration kRetryInterval = 300ms;
+// GetStatus falls back to the node's own map after this long, even if the client would wait longer.
+constexpr Duration kMaxStatusWait = 2s;
+// No controller implements this method. Its refusal shows that the controller is reachable.
+constexpr std::string_view kPingMethod = "Ping";
+
+bool is_safe_to_resend(const wire::AdminCall& call) {
+  return call.method() == kPingMethod || is_read_only_admin_method(call.method());
+}
+
+}  // namespace
+
+AdminForwarder::AdminForwarder(Runtime& runtime, Transport& transport, const ClusterMap& map,
+                               std::vector<PeerId> controllers)
+    : runtime_(runtime), transport_(transport), map_(map), initial_controllers_(std::move(controllers)) {}
+
+void AdminForwarder::forward_call(wire::AdminCall call, Time deadline, Completion<std::string> done) {
+  if (calls_.size() >= kMaxPendingCalls) {
+    return done(make_error(ErrorCode::kResourceExhausted, "this node has {} pending admin calls, its limit",
+                           kMaxPendingCalls));
+  }
+  if (call.method() == "GetStatus") {
+    deadline = std::min(deadline, runtime_.now() + kMaxStatusWait);
+    done = [done = std::move(done)](Result<std::string> reply) {
+      if (!reply && reply.error().code == ErrorCode::kUnavailable) {
+        reply = v1::GetStatusResponse().SerializeAsString();
+      }
+      done(std::move(reply));
+    };
+  }
+  if (is_safe_to_resend(call))
+    return send_to_next_controller(add_call(std::move(call), deadline, std::move(done)));
+
+  wire::AdminCall ping;
+  ping.set_method(std::string(kPingMethod));
+  auto send_once = [this, call = std::move(call), deadline,
+                    done = std::move(done)](Result<std::string> reply) {
+    if (!reply && reply.error().code == ErrorCode::kUnavailable) return done(std::move(reply));
+    send_call(preferred_controller_, calls_.at(add_call(call, deadline, done)).call);
+  };
+  send_to_next_controller(add_call(std::move(ping), deadline, std::move(send_once)));
+}
+
+void AdminForwarder::handle_reply(PeerId sender, wire::AdminReply& reply) {
+  const auto pending = calls_.find(reply.call_id());
+  if (!is_controller(sender) || pending == calls_.end()) return;
+  const auto code = static_cast<ErrorCode>(reply.error_code());
+  // Another controller may still reach the leader; the retry timer tries it.
+  if (code == ErrorCode::kUnavailable && is_safe_to_resend(pending->second.call)) return;
+  preferred_controller_ = sender;
+  if (reply.has_error_code())
+    return finish_call(reply.call_id(), make_error(code, "{}", reply.error_message()));
+  finish_call(reply.call_id(), std::move(*reply.mutable_response()));
+}
+
+uint64_t AdminForwarder::add_call(wire::AdminCall call, Time deadline, Completion<std::string> done) {
+  const uint64_t call_id = runtime_.generate_random();
+  call.set_call_id(call_id);
+  Error timeout_error{ErrorCode::kUnavailable, "no controller with a quorum answered before the deadline"};
+  if (!is_safe_to_resend(call)) {
+    timeout_error = {
+        ErrorCode::kDeadlineExceeded,
+        fmt::format("the controller did not answer; the outcome of {} is unknown", call.method())};
+  }
+  calls_[call_id] = {.call = std::move(call), .done = std::move(done)};
+  runtime_.schedule(deadline - runtime_.now(), lifetime_.bind([this, call_id, timeout_error] {
+    finish_call(call_id, tl::unexpected(timeout_error));
+  }));
+  return call_id;
+}
+
+void AdminForwarder::send_to_next_controller(uint64_t call_id) {
+  const auto found = calls_.find(call_id);
+  if (found == calls_.end()) return;
+  std::vector<PeerId> controllers;
+  for (const auto& controller : map_.get_settings().controllers()) controllers.push_back(controller.id());
+  if (controllers.empty()) controllers = initial_controllers_;
+  if (controllers.empty()) return;
+
+  PendingCall& pending = found->second;
+  const auto previous = std::ranges::find(controllers, pending.last_controller);
+  if (pending.last_controller == 0 && std::ranges::count(controllers, preferred_controller_) > 0) {
+    pending.last_controller = preferred_controller_;
+  } else {
+    pending.last_controller = controllers[(previous - controllers.begin() + 1) % controllers.size()];
+  }
+  send_call(pending.last_controller, pending.call);
+  runtime_.schedule(kRetryInterval, lifetime_.bind([this, call_id] { send_to_next_controller(call_id); }));
+}
+
+void AdminForwarder::send_call(PeerId controller, const wire::AdminCall& call) {
+  wire::PeerMessage message;
+  *message.mutable_admin_call() = call;
+  transport_.send(controller, Lane::kBulk, std::move(message));
+}
+
+void AdminForwarder::finish_call(uint64_t call_id, Result<std::string> result) {
+  if (auto entry = calls_.extract(call_id)) entry.mapped().done(std::move(result));
+}
+
+}  // namespace twinstore

@@ -1,0 +1,265 @@
+#include "node/api_service.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "common/text.h"
+#include "node/request_validation.h"
+#include "twinstore/v1/admin.pb.h"
+
+namespace twinstore {
+namespace {
+
+namespace protobuf = google::protobuf;
+
+constexpr Duration kDefaultTimeout = 3s;
+constexpr Duration kMaxTimeout = 60s;
+// The part of a timeout, at most 5%, that is left for the reply to reach the client.
+constexpr Duration kMaxReplyMargin = 50ms;
+
+Result<Duration> parse_timeout(const HttpHeaders& headers) {
+  const auto header = find_header(headers, "connect-timeout-ms");
+  if (!header) return kDefaultTimeout;
+  uint64_t milliseconds = 0;
+  const auto [end, error] = std::from_chars(header->begin(), header->end(), milliseconds);
+  if (error != std::errc() || end != header->end() || header->size() > 10 || milliseconds == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "Connect-Timeout-Ms is {}; expected a positive integer of at most 10 digits",
+                      quote_text(*header));
+  }
+  return std::min<Duration>(std::chrono::milliseconds(milliseconds), kMaxTimeout);
+}
+
+Result<> check_protocol_headers(const HttpHeaders& headers) {
+  if (const auto version = find_header(headers, "connect-protocol-version"); version && version != "1") {
+    return make_error(ErrorCode::kInvalidArgument, "Connect-Protocol-Version is {}; expected 1",
+                      quote_text(*version));
+  }
+  if (const auto encoding = find_header(headers, "content-encoding"); encoding && encoding != "identity") {
+    return make_error(ErrorCode::kUnimplemented, "Content-Encoding is {}; the supported encoding is identity",
+                      quote_text(*encoding));
+  }
+  return {};
+}
+
+// A refusal for which the Connect protocol prescribes the HTTP status.
+HttpResponse make_http_refusal(int status, const Error& error, HttpHeaders headers = {}) {
+  HttpResponse response = make_error_response(error);
+  response.status = status;
+  response.headers.insert(response.headers.end(), headers.begin(), headers.end());
+  return response;
+}
+
+HttpResponse make_method_refusal(const HttpRequest& head, const char* allowed_method) {
+  return make_http_refusal(405,
+                           {ErrorCode::kUnimplemented, fmt::format("the HTTP method is {}; expected {}",
+                                                                   quote_text(head.method), allowed_method)},
+                           {{"allow", allowed_method}});
+}
+
+HttpResponse make_success_response(Codec codec, std::string body) {
+  HttpResponse response{.body = std::move(body)};
+  response.headers.emplace_back("content-type", get_content_type(codec));
+  return response;
+}
+
+template <typename Response>
+Completion<Response> make_completion(Codec codec, HttpResponder& respond) {
+  return [codec, respond = std::move(respond)](Result<Response> result) {
+    if constexpr (std::is_same_v<Response, v1::GetResponse>) {
+      if (auto valid = result ? validate_response_size(*result) : Result<>(); !valid) {
+        return respond(make_error_response(valid.error()));
+      }
+    }
+    respond(result ? make_success_response(codec, encode_message(*result, codec))
+                   : make_error_response(result.error()));
+  };
+}
+
+template <typename Request>
+Result<> parse_request(std::string_view body, Codec codec, const ClusterMap& map, Request& request) {
+  if (auto decoded = decode_message(body, codec, request); !decoded) return decoded;
+  return validate_request(request, map);
+}
+
+std::unique_ptr<protobuf::Message> create_message(const protobuf::Descriptor* type) {
+  return std::unique_ptr<protobuf::Message>(
+      protobuf::MessageFactory::generated_factory()->GetPrototype(type)->New());
+}
+
+v1::GetRoutesResponse list_owners(const ClusterMap& map) {
+  v1::GetRoutesResponse routes;
+  routes.set_revision(map.get_revision());
+  std::map<NodeId, int> node_indexes = {{0, -1}};
+  for (const auto& [id, node] : map.get_nodes()) {
+    node_indexes[id] = routes.nodes_size();
+    auto* entry = routes.add_nodes();
+    entry->set_name(node.name());
+    entry->set_site(map.get_settings().site_names(static_cast<int>(node.site())));
+    entry->set_url(node.client_url());
+  }
+  for (const auto& keyspace : map.get_settings().keyspaces()) {
+    auto* entry = routes.add_keyspaces();
+    entry->set_name(keyspace.name());
+    for (uint32_t index = 0; index < keyspace.volume_count(); ++index) {
+      entry->add_owners(node_indexes.at(map.find_owner_node(keyspace.first_volume() + index)));
+    }
+  }
+  return routes;
+}
+
+}  // namespace
+
+ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder)
+    : runtime_(runtime), backend_(backend), admin_forwarder_(admin_forwarder) {
+  const auto add_route = [this](const protobuf::MethodDescriptor* method, Handler handler, wire::Role role) {
+    routes_[fmt::format("/{}/{}", method->service()->full_name(), method->name())] = {method, handler, role};
+  };
+  const auto* records = v1::GetRequest::descriptor()->file()->FindServiceByName("RecordService");
+  for (const auto& [name, handler] : std::initializer_list<std::pair<const char*, Handler>>{
+           {"Get", &ApiService::handle_get},
+           {"Commit", &ApiService::handle_commit},
+           {"Scan", &ApiService::handle_scan},
+           {"GetTransaction", &ApiService::handle_get_transaction},
+           {"GetRoutes", &ApiService::handle_get_routes},
+       }) {
+    add_route(records->FindMethodByName(name), handler, wire::ROLE_READER);
+  }
+  const auto* admin = v1::GetStatusRequest::descriptor()->file()->FindServiceByName("AdminService");
+  for (int index = 0; index < admin->method_count(); ++index) {
+    const bool is_read_only = is_read_only_admin_method(admin->method(index)->name());
+    add_route(admin->method(index), &ApiService::handle_admin_call,
+              is_read_only ? wire::ROLE_READER : wire::ROLE_ADMIN);
+  }
+}
+
+tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(const HttpRequest& head) {
+  const std::string_view path = std::string_view(head.target).substr(0, head.target.find('?'));
+  const auto route = routes_.find(absl::string_view(path.data(), path.size()));
+  if (route == routes_.end()) {
+    HttpResponse page = serve_page(head, path);
+    if (page.status != 200) return tl::unexpected(std::move(page));
+    return [page = std::move(page)](const std::string&, const HttpResponder& respond) { respond(page); };
+  }
+  if (head.method != "POST") return tl::unexpected(make_method_refusal(head, "POST"));
+  const std::string_view content_type = find_header(head.headers, "content-type").value_or("");
+  const std::optional<Codec> codec = parse_content_type(content_type);
+  if (!codec) {
+    const std::string supported = "application/proto, application/json";
+    return tl::unexpected(make_http_refusal(
+        415,
+        {ErrorCode::kInvalidArgument,
+         fmt::format("Content-Type is {}; expected one of {}", quote_text(content_type), supported)},
+        {{"accept-post", supported}}));
+  }
+  Result<Call> call = parse_call(head, route->second, *codec);
+  if (!call) return tl::unexpected(make_error_response(call.error()));
+
+  return [this, handler = route->second.handler, call = std::move(*call)](const std::string& body,
+                                                                          HttpResponder respond) {
+    const Result<> started =
+        runtime_.now() < call.context.deadline
+            ? (this->*handler)(call, body, respond)
+            : make_error(ErrorCode::kUnavailable, "Connect-Timeout-Ms elapsed before the body arrived");
+    if (!started) respond(make_error_response(started.error()));
+  };
+}
+
+// Answers every path that is not an RPC.
+HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view path) const {
+  if (path != kHealthPath) {
+    return make_http_refusal(404,
+                             {ErrorCode::kUnimplemented, fmt::format("unknown path {}", quote_text(path))});
+  }
+  if (head.method != "GET") return make_method_refusal(head, "GET");
+  const bool has_map = backend_.get_map().get_revision() > 0;
+  return {.status = has_map ? 200 : 503,
+          .headers = {{"content-type", "text/plain; charset=utf-8"}},
+          .body = has_map ? "ok\n" : "waiting for the cluster map\n"};
+}
+
+// Every decision that is made from the headers, before the body is buffered.
+Result<ApiService::Call> ApiService::parse_call(const HttpRequest& head, const Route& route, Codec codec) {
+  auto credential = authenticator_.authenticate(head.headers, backend_.get_map());
+  if (!credential) return tl::unexpected(std::move(credential.error()));
+  if (auto allowed = check_role(**credential, route.required_role, route.method->name()); !allowed) {
+    return tl::unexpected(std::move(allowed.error()));
+  }
+  if (auto valid = check_protocol_headers(head.headers); !valid)
+    return tl::unexpected(std::move(valid.error()));
+  const Result<WorkClass> priority = resolve_priority(head.headers, **credential);
+  if (!priority) return tl::unexpected(priority.error());
+  const Result<Duration> timeout = parse_timeout(head.headers);
+  if (!timeout) return tl::unexpected(timeout.error());
+  const Time deadline = runtime_.now() + *timeout - std::min(*timeout / 20, kMaxReplyMargin);
+  return Call{route.method, codec, {*priority, deadline}, std::move(*credential)};
+}
+
+Result<> ApiService::handle_get(const Call& call, std::string_view body, HttpResponder& respond) {
+  v1::GetRequest request;
+  if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
+  backend_.get(call.context, std::move(request), make_completion<v1::GetResponse>(call.codec, respond));
+  return {};
+}
+
+Result<> ApiService::handle_commit(const Call& call, std::string_view body, HttpResponder& respond) {
+  v1::CommitRequest request;
+  if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
+  if (request.mutations_size() > 0) {
+    if (auto allowed = check_role(*call.credential, wire::ROLE_WRITER, "a Commit with mutations"); !allowed) {
+      return allowed;
+    }
+  }
+  backend_.commit(call.context, std::move(request), make_completion<v1::CommitResponse>(call.codec, respond));
+  return {};
+}
+
+Result<> ApiService::handle_scan(const Call& call, std::string_view body, HttpResponder& respond) {
+  v1::ScanRequest request;
+  if (auto decoded = decode_message(body, call.codec, request); !decoded) return decoded;
+  backend_.scan(call.context, std::move(request), make_completion<v1::ScanResponse>(call.codec, respond));
+  return {};
+}
+
+Result<> ApiService::handle_get_transaction(const Call& call, std::string_view body, HttpResponder& respond) {
+  v1::GetTransactionRequest request;
+  if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
+  backend_.get_transaction(call.context, std::move(request),
+                           make_completion<v1::CommitResponse>(call.codec, respond));
+  return {};
+}
+
+Result<> ApiService::handle_get_routes(const Call& call, std::string_view body, HttpResponder& respond) {
+  v1::GetRoutesRequest request;
+  if (auto decoded = decode_message(body, call.codec, request); !decoded) return decoded;
+  if (owners_.revision() != backend_.get_map().get_revision()) owners_ = list_owners(backend_.get_map());
+  respond(make_success_response(call.codec, encode_message(owners_, call.codec)));
+  return {};
+}
+
+Result<> ApiService::handle_admin_call(const Call& call, std::string_view body, HttpResponder& respond) {
+  const auto request = create_message(call.method->input_type());
+  if (auto decoded = decode_message(body, call.codec, *request); !decoded) return decoded;
+  wire::AdminCall forwarded;
+  forwarded.set_method(call.method->name());
+  forwarded.set_request(request->SerializeAsString());
+  forwarded.set_token_name(call.credential->name());
+  admin_forwarder_.forward_call(std::move(forwarded), call.context.deadline,
+                                [call, respond = std::move(respond)](Result<std::string> reply) {
+                                  if (reply && call.codec == Codec::kJson) {
+                                    const auto response = create_message(call.method->output_type());
+                                    if (response->ParseFromString(*reply)) {
+                                      reply = encode_message(*response, call.codec);
+                                    } else {
+                                      reply = make_error(ErrorCode::kInternal,
+                                                         "the controller sent an invalid {}",
+                                                         response->GetTypeName());
+                                    }
+                                  }
+                                  respond(reply ? make_success_response(call.codec, std::move(*reply))
+                                                : make_error_response(reply.error()));
+                                });
+  return {};
+}
+
+}  // namespace twinstore

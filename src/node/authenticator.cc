@@ -1,0 +1,66 @@
+#include "node/authenticator.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
+#include "common/connect_protocol.h"
+#include "common/text.h"
+#include "common/token.h"
+
+namespace twinstore {
+namespace {
+
+std::string get_role_name(wire::Role role) {
+  return absl::AsciiStrToLower(wire::Role_Name(role).substr(std::string_view("ROLE_").size()));
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const Credential>> Authenticator::authenticate(const HttpHeaders& headers,
+                                                                      const ClusterMap& map) {
+  constexpr absl::string_view kScheme = "Bearer ";
+  const std::string_view header = find_header(headers, "authorization").value_or("");
+  if (!absl::StartsWithIgnoreCase({header.data(), header.size()}, kScheme)) {
+    return make_error(ErrorCode::kUnauthenticated, "the Authorization header must be \"Bearer TOKEN\"");
+  }
+  if (map.get_revision() == 0) {
+    return make_error(ErrorCode::kUnavailable, "this node has not received the cluster map yet");
+  }
+  if (map.get_revision() != revision_) {
+    revision_ = map.get_revision();
+    credentials_.clear();
+    for (const Credential& credential : map.get_settings().tokens()) {
+      credentials_.emplace(credential.hash(), std::make_shared<const Credential>(credential));
+    }
+  }
+  const size_t token_start = std::min(header.find_first_not_of(' ', kScheme.size()), header.size());
+  const auto found = credentials_.find(hash_token(header.substr(token_start)));
+  if (found == credentials_.end()) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "the token in the Authorization header is unknown or revoked");
+  }
+  return found->second;
+}
+
+Result<> check_role(const Credential& credential, wire::Role required_role, std::string_view operation) {
+  if (credential.role() >= required_role && wire::Role_IsValid(credential.role())) return {};
+  return make_error(ErrorCode::kPermissionDenied, "{} needs the {} role, which token {} does not have",
+                    operation, get_role_name(required_role), quote_text(credential.name()));
+}
+
+Result<WorkClass> resolve_priority(const HttpHeaders& headers, const Credential& credential) {
+  const auto highest = static_cast<WorkClass>(
+      std::min(credential.highest_priority(), static_cast<uint32_t>(WorkClass::kReport)));
+  const auto header = find_header(headers, "twinstore-priority");
+  if (!header) return highest;
+  Result<WorkClass> claimed = parse_priority(*header);
+  if (claimed && *claimed < highest) {
+    return make_error(ErrorCode::kPermissionDenied, "Twinstore-Priority is {}, but token {} is limited to {}",
+                      *header, quote_text(credential.name()), get_priority_name(highest));
+  }
+  return claimed;
+}
+
+}  // namespace twinstore

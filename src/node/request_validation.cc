@@ -1,0 +1,125 @@
+#include "node/request_validation.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "common/keys.h"
+#include "common/text.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kMaxTransactionIdBytes = 128;
+
+size_t get_value_size(const v1::Value& value) { return value.text().size() + value.data().size(); }
+
+// The error message continues the field's path, which only the caller knows.
+Result<> validate_key(std::string_view key, const ClusterMap& map) {
+  if (key.size() > kMaxKeyBytes) {
+    return make_error(ErrorCode::kInvalidArgument, " has {} bytes; the limit is {}", key.size(),
+                      kMaxKeyBytes);
+  }
+  const std::string_view keyspace = get_keyspace_name(key);
+  if (keyspace.empty() || keyspace.size() + 1 == key.size()) {
+    return make_error(ErrorCode::kInvalidArgument, " is {}; expected KEYSPACE/NAME", quote_text(key));
+  }
+  if (map.find_keyspace(keyspace) != nullptr) return {};
+  std::vector<std::string_view> names;
+  for (const auto& known : map.get_settings().keyspaces()) names.emplace_back(known.name());
+  return make_error(ErrorCode::kInvalidArgument, " names the unknown keyspace {}; the keyspaces are {}",
+                    quote_text(keyspace), fmt::join(names, ", "));
+}
+
+// The error message continues the path of `mutation`.
+Result<> validate_operation(const v1::Mutation& mutation) {
+  if (mutation.operation_case() == v1::Mutation::OPERATION_NOT_SET) {
+    return make_error(ErrorCode::kInvalidArgument, " has no operation; set put, add or delete");
+  }
+  if (!mutation.has_put()) return {};
+  if (mutation.put().kind_case() == v1::Value::KIND_NOT_SET) {
+    return make_error(ErrorCode::kInvalidArgument, ".put has no value; set text, data or integer");
+  }
+  if (const size_t size = get_value_size(mutation.put()); size > kMaxValueBytes) {
+    return make_error(ErrorCode::kInvalidArgument, ".put has {} bytes; the limit is {}", size,
+                      kMaxValueBytes);
+  }
+  return {};
+}
+
+Result<> validate_transaction_id(std::string_view id, bool is_required) {
+  if (is_required && id.empty()) return make_error(ErrorCode::kInvalidArgument, "transactionId is required");
+  if (id.size() <= kMaxTransactionIdBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument, "transactionId has {} bytes; the limit is {}", id.size(),
+                    kMaxTransactionIdBytes);
+}
+
+Result<> validate_operation_count(std::string_view fields, size_t count) {
+  if (count >= 1 && count <= kMaxOperationCount) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the request has {} {}; expected 1 to {}", count, fields,
+                    kMaxOperationCount);
+}
+
+Result<> validate_distinct_keys(const v1::CommitRequest& request) {
+  absl::InlinedVector<std::pair<std::string_view, int>, 16> keys;
+  for (const v1::Mutation& mutation : request.mutations()) keys.emplace_back(mutation.key(), keys.size());
+  std::ranges::sort(keys);
+  const auto* duplicate = std::ranges::adjacent_find(keys, {}, [](const auto& entry) { return entry.first; });
+  if (duplicate == keys.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "mutations[{}].key repeats {} from mutations[{}]; a key may have one mutation",
+                    duplicate[1].second, quote_text(duplicate->first), duplicate->second);
+}
+
+}  // namespace
+
+Result<> validate_request(const v1::GetRequest& request, const ClusterMap& map) {
+  if (auto valid = validate_operation_count("keys", request.keys_size()); !valid) return valid;
+  for (int index = 0; index < request.keys_size(); ++index) {
+    if (auto valid = validate_key(request.keys(index), map); !valid) {
+      return make_error(ErrorCode::kInvalidArgument, "keys[{}]{}", index, valid.error().message);
+    }
+  }
+  return {};
+}
+
+Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& map) {
+  const size_t operation_count = request.conditions_size() + request.mutations_size();
+  if (auto valid = validate_operation_count("conditions and mutations", operation_count); !valid)
+    return valid;
+  if (auto valid = validate_transaction_id(request.transaction_id(), request.mutations_size() > 0); !valid) {
+    return valid;
+  }
+  for (int index = 0; index < request.conditions_size(); ++index) {
+    if (auto valid = validate_key(request.conditions(index).key(), map); !valid) {
+      return make_error(ErrorCode::kInvalidArgument, "conditions[{}].key{}", index, valid.error().message);
+    }
+  }
+  for (int index = 0; index < request.mutations_size(); ++index) {
+    if (auto valid = validate_key(request.mutations(index).key(), map); !valid) {
+      return make_error(ErrorCode::kInvalidArgument, "mutations[{}].key{}", index, valid.error().message);
+    }
+    if (auto valid = validate_operation(request.mutations(index)); !valid) {
+      return make_error(ErrorCode::kInvalidArgument, "mutations[{}]{}", index, valid.error().message);
+    }
+  }
+  return validate_distinct_keys(request);
+}
+
+Result<> validate_request(const v1::GetTransactionRequest& request, const ClusterMap& map) {
+  if (auto valid = validate_key(request.key(), map); !valid) {
+    return make_error(ErrorCode::kInvalidArgument, "key{}", valid.error().message);
+  }
+  return validate_transaction_id(request.transaction_id(), true);
+}
+
+Result<> validate_response_size(const v1::GetResponse& response) {
+  size_t size = 0;
+  for (const v1::Record& record : response.records()) size += get_value_size(record.value());
+  if (size <= kMaxRequestBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the values of keys have {} bytes; the limit of one Get is {}, so request fewer keys",
+                    size, kMaxRequestBytes);
+}
+
+}  // namespace twinstore
