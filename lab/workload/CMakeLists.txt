@@ -1,1 +1,2 @@
 add_twinstore_library(workload twinstore_check twinstore_client twinstore_net)
+target_link_libraries(twinstore_workload PRIVATE tomlplusplus::tomlplusplus)

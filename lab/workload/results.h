@@ -30,7 +30,8 @@ class LatencyHistogram {
 struct ClassResults {
   uint64_t scheduled_count = 0;
   uint64_t succeeded_count = 0;
-  // The failures, by final error: an explicit busy or unavailable reply; no definite reply by the timeout; any other.
+  // The failures, by final error: an explicit busy or unavailable reply; no definite reply by the timeout;
+  // any other.
   uint64_t refused_count = 0;
   uint64_t timed_out_count = 0;
   uint64_t error_count = 0;

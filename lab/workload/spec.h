@@ -25,13 +25,19 @@ inline constexpr int kTrafficClassCount = 4;
 // "counter", "lookup", "batch" or "report".
 std::string_view get_traffic_class_name(TrafficClass traffic_class);
 
-enum class CounterKind : uint8_t { kLicenseIssue, kLicenseRenewal, kIdIssue, kVehicleRegistration, kTitleTransfer };
+enum class CounterKind : uint8_t {
+  kLicenseIssue,
+  kLicenseRenewal,
+  kIdIssue,
+  kVehicleRegistration,
+  kTitleTransfer
+};
 inline constexpr int kCounterKindCount = 5;
 
 // The defaults are the registry workload at peak load. docs/workload.md describes each field.
 struct WorkloadSpec {
   uint64_t seed = 1;
-  // Each connection is one service counter, with its own sockets.
+  // One per service counter. They are spread evenly over the nodes, and used in rotation.
   uint32_t connection_count = 3800;
   uint32_t thread_count = 4;
   uint32_t office_count = 190;
@@ -47,7 +53,7 @@ struct WorkloadSpec {
   std::array<double, kCounterKindCount> mix = {10, 30, 10, 35, 15};
 
   // The share of license and ID transactions that store a photo.
-  double photo_fraction = 0.03;
+  double photo_fraction = 0.02;
   uint32_t min_photo_bytes = 10000;
   uint32_t max_photo_bytes = 600000;
   uint32_t min_batch_records = 100;
@@ -59,7 +65,8 @@ struct WorkloadSpec {
   Duration background_timeout = 10s;
   // The value bytes that preload() stores: customer records first, then archived photos.
   uint64_t preload_bytes = 0;
-  // The share of connections that ignore Retry-After, reconnect for each attempt, and leave old attempts in flight.
+  // The share of arrivals that ignore Retry-After, reconnect for each attempt, and leave old attempts in
+  // flight.
   double misbehaving_fraction = 0;
   // Part of every key, so that runs on one cluster do not share records. Empty: a random one is chosen.
   std::string run_id;

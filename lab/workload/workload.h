@@ -17,8 +17,9 @@ namespace twinstore {
 // start() may be called again after stop(); the history and the results accumulate.
 class Workload {
  public:
-  // `client_config_path` is a client.json. Raises the soft limit on open files to the hard limit.
-  static Result<std::unique_ptr<Workload>> create(const WorkloadSpec& spec, const std::string& client_config_path);
+  // `client_config_path` is a client.json. The cluster must be up: this call fetches its routes.
+  static Result<std::unique_ptr<Workload>> create(const WorkloadSpec& spec,
+                                                  const std::string& client_config_path);
   virtual ~Workload() = default;
 
   // Stores `spec.preload_bytes` of records, and blocks until done.
@@ -34,7 +35,7 @@ class Workload {
   virtual void stop() = 0;
 
   // Reads every key that was written into the history, so that check_history() finds any lost write.
-  // Blocks, and fails if some key is still unreadable after `timeout`. Returns the key count.
+  // Blocks, and fails if no read succeeds for `timeout`. Returns the key count.
   // With a non-empty `site`, it connects only to that site's nodes.
   virtual Result<size_t> read_back(Duration timeout, const std::string& site) = 0;
 

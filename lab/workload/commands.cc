@@ -1,0 +1,148 @@
+#include "lab/workload/commands.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "lab/check/checker.h"
+#include "lab/workload/workload.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kReadBackTimeout = 30s;
+
+struct WorkloadArguments {
+  std::filesystem::path directory;
+  std::string config_path;
+  std::string spec_path;
+  std::string history_path;
+  double duration_s = 30;
+  std::array<std::optional<double>, kTrafficClassCount> rates;
+  std::optional<uint64_t> seed;
+  std::optional<uint32_t> connection_count;
+  std::optional<uint32_t> thread_count;
+  std::optional<uint32_t> preload_mb;
+  std::optional<double> misbehaving_fraction;
+  bool skips_check = false;
+  bool prints_json = false;
+};
+
+WorkloadSpec make_spec(const WorkloadArguments& arguments) {
+  WorkloadSpec spec;
+  if (!arguments.spec_path.empty()) spec = get_value_or_exit(load_workload_spec(arguments.spec_path));
+  for (size_t index = 0; index < kTrafficClassCount; ++index)
+    spec.rates[index] = arguments.rates[index].value_or(spec.rates[index]);
+  spec.seed = arguments.seed.value_or(spec.seed);
+  spec.connection_count = arguments.connection_count.value_or(spec.connection_count);
+  spec.thread_count = arguments.thread_count.value_or(spec.thread_count);
+  spec.misbehaving_fraction = arguments.misbehaving_fraction.value_or(spec.misbehaving_fraction);
+  if (arguments.preload_mb) spec.preload_bytes = uint64_t{*arguments.preload_mb} * 1'000'000;
+  spec.records_history = !arguments.skips_check;
+  return spec;
+}
+
+void run_workload(const WorkloadArguments& arguments) {
+  const WorkloadSpec spec = make_spec(arguments);
+  const auto workload = get_value_or_exit(
+      Workload::create(spec, arguments.config_path.empty() ? (arguments.directory / "client.json").string()
+                                                           : arguments.config_path));
+  if (spec.preload_bytes > 0) {
+    spdlog::info("preloading {} MB", spec.preload_bytes / 1'000'000);
+    get_value_or_exit(workload->preload());
+  }
+  workload->start("run");
+  spdlog::info("running for {} s", arguments.duration_s);
+  std::this_thread::sleep_for(std::chrono::duration<double>(arguments.duration_s));
+  workload->stop();
+
+  // A failed read-back or history file still leaves results worth printing.
+  Result<size_t> read_back_result;
+  Result<> save_result;
+  std::optional<CheckReport> report;
+  if (spec.records_history) {
+    spdlog::info("reading back every written key");
+    read_back_result = workload->read_back(kReadBackTimeout, "");
+    if (!arguments.history_path.empty())
+      save_result = save_history(workload->get_history(), arguments.history_path);
+    report = check_history(workload->get_history());
+  }
+  const WorkloadResults results = workload->get_results();
+  if (arguments.prints_json) {
+    fmt::print("{{\"workload\":{},\"check\":{}}}\n", format_workload_results_json(results),
+               report ? format_check_report_json(*report) : "null");
+  } else {
+    fmt::print("{}{}", format_workload_results(results), report ? format_check_report(*report) : "");
+  }
+  get_value_or_exit(read_back_result);
+  get_value_or_exit(save_result);
+  if (results.wrong_answer_count > 0 || (report && !report->is_valid())) throw CLI::RuntimeError(1);
+}
+
+struct CheckArguments {
+  std::filesystem::path directory;
+  std::string history_path;
+  double max_gap_s = 30;
+  bool prints_json = false;
+};
+
+void run_check(const CheckArguments& arguments) {
+  History history;
+  get_value_or_exit(load_history(arguments.history_path, history));
+  const CheckReport report = check_history(history);
+  fmt::print("{}",
+             arguments.prints_json ? format_check_report_json(report) + "\n" : format_check_report(report));
+  const bool is_gap_too_long = report.get_longest_gap() > std::chrono::duration<double>(arguments.max_gap_s);
+  if (is_gap_too_long)
+    fmt::print(stderr, "error: a service gap exceeds --max-gap-s {}\n", arguments.max_gap_s);
+  if (is_gap_too_long || !report.is_valid()) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_workload_command(CLI::App& app) {
+  const auto arguments = std::make_shared<WorkloadArguments>();
+  CLI::App& command =
+      *app.add_subcommand("workload", "Run open-loop registry traffic, and check every answer");
+  add_directory_option(command, arguments->directory);
+  command.add_option("--config", arguments->config_path,
+                     "Any cluster's client.json, in place of the one in --dir");
+  command.add_option("--file", arguments->spec_path, "A workload file, such as lab/workload/registry.toml");
+  command.add_option("--duration-s", arguments->duration_s, "How long arrivals last")
+      ->check(CLI::Range(0.0, 1e7))
+      ->capture_default_str();
+  command.add_option("--rate", arguments->rates[0], "Counter transactions per second");
+  for (size_t index = 1; index < kTrafficClassCount; ++index) {
+    const std::string_view name = get_traffic_class_name(static_cast<TrafficClass>(index));
+    command.add_option(fmt::format("--{}-rate", name), arguments->rates[index],
+                       fmt::format("Arrivals per second of class {}", name));
+  }
+  command.add_option("--seed", arguments->seed, "Selects the arrival times and the transactions");
+  command.add_option("--connections", arguments->connection_count, "Connections to hold, over all nodes");
+  command.add_option("--threads", arguments->thread_count, "Generator threads");
+  command.add_option("--preload-mb", arguments->preload_mb, "Megabytes of records to store first");
+  command.add_option("--misbehaving-fraction", arguments->misbehaving_fraction,
+                     "The share of arrivals that ignore Retry-After and reconnect for each attempt");
+  auto* history_option =
+      command.add_option("--history", arguments->history_path, "Write the history to this file");
+  command
+      .add_flag("--no-check", arguments->skips_check,
+                "Keep no history, which saves memory; skips the read-back too")
+      ->excludes(history_option);
+  command.add_flag("--json", arguments->prints_json, "Print JSON");
+  command.callback([arguments] { run_workload(*arguments); });
+}
+
+void add_check_command(CLI::App& app) {
+  const auto arguments = std::make_shared<CheckArguments>();
+  CLI::App& command = *app.add_subcommand("check", "Check a history against the promises");
+  add_directory_option(command, arguments->directory)->description("Accepted by every command; unused here");
+  command.add_option("history", arguments->history_path, "A file written by workload --history")->required();
+  command.add_option("--max-gap-s", arguments->max_gap_s, "The longest service gap that passes")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command.add_flag("--json", arguments->prints_json, "Print JSON");
+  command.callback([arguments] { run_check(*arguments); });
+}
+
+}  // namespace twinstore
