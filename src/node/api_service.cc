@@ -64,15 +64,19 @@ HttpResponse make_success_response(Codec codec, std::string body) {
 }
 
 template <typename Response>
-Completion<Response> make_completion(Codec codec, HttpResponder& respond) {
-  return [codec, respond = std::move(respond)](Result<Response> result) {
+Completion<Response> make_completion(Codec codec, std::shared_ptr<AdmissionController::Ticket> ticket,
+                                     HttpResponder& respond) {
+  return [codec, ticket = std::move(ticket), respond = std::move(respond)](Result<Response> result) {
     if constexpr (std::is_same_v<Response, v1::GetResponse>) {
       if (auto valid = result ? validate_response_size(*result) : Result<>(); !valid) {
         return respond(make_error_response(valid.error()));
       }
     }
-    respond(result ? make_success_response(codec, encode_message(*result, codec))
-                   : make_error_response(result.error()));
+    if (!result) return respond(make_error_response(result.error()));
+    HttpResponse response = make_success_response(codec, encode_message(*result, codec));
+    if constexpr (requires { result->records(); })
+      ticket->charge(result->records_size(), response.body.size());
+    respond(std::move(response));
   };
 }
 
@@ -110,8 +114,9 @@ v1::GetRoutesResponse list_owners(const ClusterMap& map) {
 
 }  // namespace
 
-ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder)
-    : runtime_(runtime), backend_(backend), admin_forwarder_(admin_forwarder) {
+ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
+                       AdmissionController& admission)
+    : runtime_(runtime), backend_(backend), admin_forwarder_(admin_forwarder), admission_(admission) {
   const auto add_route = [this](const protobuf::MethodDescriptor* method, Handler handler, wire::Role role) {
     routes_[fmt::format("/{}/{}", method->service()->full_name(), method->name())] = {method, handler, role};
   };
@@ -192,13 +197,33 @@ Result<ApiService::Call> ApiService::parse_call(const HttpRequest& head, const R
   const Result<Duration> timeout = parse_timeout(head.headers);
   if (!timeout) return tl::unexpected(timeout.error());
   const Time deadline = runtime_.now() + *timeout - std::min(*timeout / 20, kMaxReplyMargin);
-  return Call{route.method, codec, {*priority, deadline}, std::move(*credential)};
+  return admit_call(head, route,
+                    {route.method, codec, {*priority, deadline}, std::move(*credential), nullptr});
+}
+
+Result<ApiService::Call> ApiService::admit_call(const HttpRequest& head, const Route& route, Call call) {
+  if (route.handler == &ApiService::handle_admin_call || route.handler == &ApiService::handle_get_routes)
+    return call;
+  AdmissionRequest request{.priority = call.context.priority,
+                           .office = call.credential->office(),
+                           .is_commit = route.handler == &ApiService::handle_commit};
+  if (request.office.empty()) {
+    request.office = find_header(head.headers, "twinstore-office").value_or(call.credential->name());
+  }
+  // A chunked body has no length here, and is charged only by its operations.
+  const std::string_view length = find_header(head.headers, "content-length").value_or("");
+  std::from_chars(length.begin(), length.end(), request.body_bytes);
+  return admission_.admit(request).map([&](auto ticket) {
+    call.ticket = std::move(ticket);
+    return std::move(call);
+  });
 }
 
 Result<> ApiService::handle_get(const Call& call, std::string_view body, HttpResponder& respond) {
   v1::GetRequest request;
   if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
-  backend_.get(call.context, std::move(request), make_completion<v1::GetResponse>(call.codec, respond));
+  backend_.get(call.context, std::move(request),
+               make_completion<v1::GetResponse>(call.codec, call.ticket, respond));
   return {};
 }
 
@@ -210,14 +235,17 @@ Result<> ApiService::handle_commit(const Call& call, std::string_view body, Http
       return allowed;
     }
   }
-  backend_.commit(call.context, std::move(request), make_completion<v1::CommitResponse>(call.codec, respond));
+  call.ticket->charge(request.conditions_size() + request.mutations_size(), 0);
+  backend_.commit(call.context, std::move(request),
+                  make_completion<v1::CommitResponse>(call.codec, call.ticket, respond));
   return {};
 }
 
 Result<> ApiService::handle_scan(const Call& call, std::string_view body, HttpResponder& respond) {
   v1::ScanRequest request;
   if (auto decoded = decode_message(body, call.codec, request); !decoded) return decoded;
-  backend_.scan(call.context, std::move(request), make_completion<v1::ScanResponse>(call.codec, respond));
+  backend_.scan(call.context, std::move(request),
+                make_completion<v1::ScanResponse>(call.codec, call.ticket, respond));
   return {};
 }
 
@@ -225,7 +253,7 @@ Result<> ApiService::handle_get_transaction(const Call& call, std::string_view b
   v1::GetTransactionRequest request;
   if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
   backend_.get_transaction(call.context, std::move(request),
-                           make_completion<v1::CommitResponse>(call.codec, respond));
+                           make_completion<v1::CommitResponse>(call.codec, call.ticket, respond));
   return {};
 }
 

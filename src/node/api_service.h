@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "admission/admission_controller.h"
 #include "common/connect_protocol.h"
 #include "common/http.h"
 #include "common/runtime.h"
@@ -19,7 +20,8 @@ namespace twinstore {
 // outlive the body handlers that it returns.
 class ApiService : public HttpHandler {
  public:
-  ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder);
+  ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
+             AdmissionController& admission);
 
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override;
 
@@ -30,6 +32,8 @@ class ApiService : public HttpHandler {
     Codec codec = Codec::kProtobuf;
     RequestContext context;
     std::shared_ptr<const Credential> credential;
+    // Null for administration and routing calls, which are never shed.
+    std::shared_ptr<AdmissionController::Ticket> ticket;
   };
   // A handler either fails, or takes the responder.
   using Handler = Result<> (ApiService::*)(const Call&, std::string_view body, HttpResponder&);
@@ -41,6 +45,7 @@ class ApiService : public HttpHandler {
 
   [[nodiscard]] HttpResponse serve_page(const HttpRequest& head, std::string_view path) const;
   Result<Call> parse_call(const HttpRequest& head, const Route& route, Codec codec);
+  Result<Call> admit_call(const HttpRequest& head, const Route& route, Call call);
 
   Result<> handle_get(const Call& call, std::string_view body, HttpResponder& respond);
   Result<> handle_commit(const Call& call, std::string_view body, HttpResponder& respond);
@@ -52,6 +57,7 @@ class ApiService : public HttpHandler {
   Runtime& runtime_;
   RecordBackend& backend_;
   AdminForwarder& admin_forwarder_;
+  AdmissionController& admission_;
   Authenticator authenticator_;
   // By request path.
   absl::flat_hash_map<std::string, Route> routes_;

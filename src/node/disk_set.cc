@@ -85,6 +85,14 @@ bool DiskSet::tick(Listener& listener) {
   return has_new_failure;
 }
 
+std::map<DiskId, DiskHealth> DiskSet::get_healths() const {
+  std::map<DiskId, DiskHealth> healths;
+  for (const auto& [id, slot] : slots_) {
+    if (slot.is_attached) healths[id] = slot.opened.store->get_health();
+  }
+  return healths;
+}
+
 void DiskSet::fill_report(wire::NodeReport& report) const {
   for (const auto& [id, slot] : slots_) {
     wire::DiskReport& disk = *report.add_disks();

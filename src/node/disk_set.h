@@ -25,6 +25,8 @@ class DiskSet {
   // Returns true if a disk has failed since the last call.
   bool tick(Listener& listener);
   void fill_report(wire::NodeReport& report) const;
+  // Of the attached disks.
+  [[nodiscard]] std::map<DiskId, DiskHealth> get_healths() const;
 
  private:
   struct Slot {

@@ -13,7 +13,9 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
                     [this](const wire::MapUpdate& update) { handle_map_update(update); }),
       clock_(runtime),
       leases_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
-      pacer_(runtime),
+      load_(options_.id, runtime, map_follower_.get_map(), leases_),
+      admission_(options_.control.admission, runtime, load_),
+      pacer_(options_.id, options_.control, runtime, transport, map_follower_.get_map(), load_),
       context_{options_.id, runtime, transport, map_follower_.get_map(), leases_, pacer_},
       disks_(options_.disks, runtime, context_.map, disk_opener),
       volumes_(context_, clock_),
@@ -21,8 +23,9 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       commits_(context_, clock_, reads_),
       scans_(context_),
       admin_forwarder_(runtime, transport, context_.map, options_.controllers),
-      api_service_(runtime, *this, admin_forwarder_) {
+      api_service_(runtime, *this, admin_forwarder_, admission_) {
   repeat(kTickInterval, &Node::tick);
+  repeat(options_.timing.heartbeat_interval, &Node::adjust_to_load);
   repeat(options_.timing.heartbeat_interval, &Node::send_heartbeats);
   repeat(options_.timing.heartbeat_interval, &Node::send_report);
 }
@@ -73,6 +76,8 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return scans_.handle_step_reply(message.snapshot_step_reply());
     case wire::PeerMessage::kScanReadReply:
       return scans_.handle_read_reply(*message.mutable_scan_read_reply());
+    case wire::PeerMessage::kFragmentAck:
+      return pacer_.get_link_sender().handle_ack(sender, message.fragment_ack());
     case wire::PeerMessage::kWound:
       return commits_.handle_wound(message.wound());
     case wire::PeerMessage::kVote:
@@ -85,6 +90,7 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
 
 void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   clock_.observe(heartbeat.timestamp());
+  load_.handle_heartbeat(sender, heartbeat);
   if (leases_.handle_heartbeat(sender, heartbeat)) volumes_.advance_new_owners();
   map_follower_.observe_revision(sender, heartbeat.map_revision());
 }
@@ -113,7 +119,18 @@ void Node::tick() {
   commits_.tick();
 }
 
-void Node::send_heartbeats() { leases_.send_heartbeats(clock_.generate_timestamp()); }
+void Node::adjust_to_load() {
+  load_.sample(disks_.get_healths());
+  admission_.adjust();
+  pacer_.adjust();
+}
+
+void Node::send_heartbeats() {
+  wire::Heartbeat heartbeat;
+  heartbeat.set_timestamp(clock_.generate_timestamp());
+  load_.fill_heartbeat(heartbeat);
+  leases_.send_heartbeats(heartbeat);
+}
 
 void Node::send_report() {
   wire::PeerMessage message;

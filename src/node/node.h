@@ -2,7 +2,8 @@
 
 #include <vector>
 
-#include "admission/concurrency_pacer.h"
+#include "admission/admission_controller.h"
+#include "admission/delay_pacer.h"
 #include "cluster/map_follower.h"
 #include "common/timing.h"
 #include "node/api_service.h"
@@ -18,6 +19,7 @@ struct NodeOptions {
   // The caller has given their addresses to the transport.
   std::vector<PeerId> controllers;
   Timing timing;
+  ControlOptions control;
 };
 
 // A storage node: holds replicas, serves clients and coordinates transactions. It does no I/O of its
@@ -45,6 +47,7 @@ class Node final : public PeerHandler, private RecordBackend {
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
   void repeat(Duration interval, void (Node::*method)());
   void tick();
+  void adjust_to_load();
   void send_heartbeats();
   void send_report();
 
@@ -54,7 +57,9 @@ class Node final : public PeerHandler, private RecordBackend {
   MapFollower map_follower_;
   HybridClock clock_;
   LeaseTable leases_;
-  ConcurrencyPacer pacer_;
+  LoadMonitor load_;
+  AdmissionController admission_;
+  DelayPacer pacer_;
   const NodeContext context_;
   // Before volumes_, whose replicas use its stores.
   DiskSet disks_;

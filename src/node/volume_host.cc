@@ -113,6 +113,11 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
       }
       return;
     case wire::PeerMessage::kFetchReply:
+      if (message.fetch_reply().has_fragment()) {
+        wire::PeerMessage ack;
+        ack.mutable_fragment_ack()->set_sequence(message.fetch_reply().fragment().sequence());
+        context_.transport.send(sender, Lane::kControl, std::move(ack));
+      }
       if (auto* copy = find_copy(message.fetch_reply().volume(), message.fetch_reply().target_disk())) {
         copy->get_replication().handle_fetch_reply(*message.mutable_fetch_reply());
       }

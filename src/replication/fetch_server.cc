@@ -37,7 +37,7 @@ void FetchServer::serve_entries(NodeId requester, const wire::Fetch& fetch, Work
         wire::PeerMessage message = make_fetch_reply(
             fetch, entries.empty() ? wire::FetchReply::STATUS_TRIMMED : wire::FetchReply::STATUS_OK);
         for (const LogEntry& entry : entries) message.mutable_fetch_reply()->add_entries(*entry.payload);
-        context_.transport.send(requester, Lane::kBulk, std::move(message));
+        context_.pacer.send_reply(requester, fetch, std::move(message));
       }));
 }
 
@@ -60,7 +60,7 @@ void FetchServer::serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkCl
           cell.set_key(std::move(key));
           cell.set_value(std::move(value));
         }
-        context_.transport.send(requester, Lane::kBulk, std::move(message));
+        context_.pacer.send_reply(requester, fetch, std::move(message));
       });
   // The scan reads the store, which must first hold everything up to the checkpoint.
   replica_.write_checkpoint(lifetime_.bind([this, scan, work_class, send_page = std::move(send_page)] {

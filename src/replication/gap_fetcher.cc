@@ -105,6 +105,7 @@ void GapFetcher::send_fetch() {
   fetch.set_fetch_id(context_.runtime.generate_random());
   fetch.set_max_bytes(permit_ ? permit_->get_max_bytes() : kUrgentFetchBytes);
   fetch.set_is_urgent(is_urgent_);
+  fetch.set_is_last_copy(!is_urgent_ && make_demand().full_copy_count <= 1);
 
   const std::optional<LogRun> gap = replica_.is_base_usable() ? replica_.find_gap(last_index_) : std::nullopt;
   if (!is_snapshot_step()) {
@@ -123,12 +124,14 @@ void GapFetcher::send_fetch() {
     return handle_failure();
   }
   outstanding_ = fetch;
+  partial_reply_.clear();
   timeout_time_ = context_.runtime.now() + kFetchTimeout;
   context_.send_to_disk(get_source(), Lane::kBulk, std::move(message));
 }
 
 void GapFetcher::handle_reply(wire::FetchReply& reply) {
   if (!outstanding_ || reply.fetch_id() != outstanding_->fetch_id()) return;
+  if (reply.has_fragment()) return handle_fragment(reply.fragment());
   if (permit_) permit_->record_reply(reply.ByteSizeLong());
   cursor_.is_log_trimmed |= reply.status() == wire::FetchReply::STATUS_TRIMMED;
   if (reply.status() == wire::FetchReply::STATUS_OK &&
@@ -137,6 +140,17 @@ void GapFetcher::handle_reply(wire::FetchReply& reply) {
   } else {
     handle_failure();
   }
+}
+
+void GapFetcher::handle_fragment(const wire::FetchReply::Fragment& fragment) {
+  if (fragment.offset() < partial_reply_.size()) return;
+  if (fragment.offset() > partial_reply_.size()) return handle_failure();
+  timeout_time_ = context_.runtime.now() + kFetchTimeout;
+  partial_reply_ += fragment.data();
+  if (partial_reply_.size() < fragment.total_bytes()) return;
+  wire::FetchReply reply;
+  if (!reply.ParseFromString(std::exchange(partial_reply_, {}))) return handle_failure();
+  handle_reply(reply);
 }
 
 bool GapFetcher::store_entries(wire::FetchReply& reply) {

@@ -32,6 +32,7 @@ class GapFetcher {
 
   void request_next();
   void send_fetch();
+  void handle_fragment(const wire::FetchReply::Fragment& fragment);
   void handle_failure();
   void handle_success();
   bool store_entries(wire::FetchReply& reply);
@@ -52,6 +53,8 @@ class GapFetcher {
   bool is_stalled_ = false;
   std::unique_ptr<ResyncPermit> permit_;
   std::optional<wire::Fetch> outstanding_;
+  // The fragments received of the outstanding fetch's reply.
+  std::string partial_reply_;
   Time timeout_time_{};
   Time resume_time_{};
   Lifetime lifetime_;

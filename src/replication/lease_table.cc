@@ -23,7 +23,7 @@ LeaseTable::LeaseTable(NodeId node, Timing timing, Runtime& runtime, Transport& 
       inherited_grant_expiry_(runtime.now() + timing.lease_duration),
       last_send_time_(runtime.now()) {}
 
-void LeaseTable::send_heartbeats(Timestamp timestamp) {
+void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
   const Time now = runtime_.now();
   // Time in which this node sent nothing, because it was paused or overloaded, is not held against peers.
   const Duration own_delay = now - last_send_time_ - 2 * timing_.heartbeat_interval;
@@ -38,11 +38,10 @@ void LeaseTable::send_heartbeats(Timestamp timestamp) {
     }
 
     wire::PeerMessage message;
-    wire::Heartbeat& heartbeat = *message.mutable_heartbeat();
+    wire::Heartbeat& heartbeat = *message.mutable_heartbeat() = base;
     heartbeat.set_send_time(now.count());
     heartbeat.set_process_id(process_id_);
     heartbeat.set_map_revision(map_.get_revision());
-    heartbeat.set_timestamp(timestamp);
     if (peer.process_id != 0 && now - peer.receive_time < timing_.lease_duration) {
       heartbeat.set_echoed_process_id(peer.process_id);
       heartbeat.set_echoed_send_time(peer.send_time);

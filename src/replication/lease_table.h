@@ -22,7 +22,8 @@ class LeaseTable {
   // Call once the map is known to be as recent as any that an earlier process of this node applied.
   void enable_grants() { is_granting_ = true; }
 
-  void send_heartbeats(Timestamp timestamp);
+  // `base` holds the fields that do not concern leases.
+  void send_heartbeats(const wire::Heartbeat& base);
   // Returns true if the sender has applied a later revision, which may release its leases.
   bool handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "common/ids.h"
+#include "twinstore/wire/peer.pb.h"
 
 namespace twinstore {
 
@@ -27,7 +28,7 @@ class ResyncPermit {
   virtual void record_reply(size_t bytes) = 0;
 };
 
-// Decides when this node's replicas may fetch, and how much. It outlives its permits.
+// Decides when this node's replicas may fetch, and paces its replies to others. It outlives its permits.
 class ResyncPacer {
  public:
   using Grant = std::function<void(std::unique_ptr<ResyncPermit>)>;
@@ -35,6 +36,8 @@ class ResyncPacer {
   virtual ~ResyncPacer() = default;
   // `grant` runs later on the event loop, never inline.
   virtual void request_permit(ResyncDemand demand, Grant grant) = 0;
+  // Sends `reply`, which answers `fetch`, as fast as the path to `target` allows.
+  virtual void send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) = 0;
 };
 
 }  // namespace twinstore

@@ -1,0 +1,140 @@
+#include "admission/admission_controller.h"
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+// Queueing delays at which each class yields. Resynchronization yields before both.
+constexpr Duration kReportTarget = 3ms;
+constexpr Duration kBatchTarget = 4ms;
+constexpr Duration kCounterTarget = 30ms;
+
+// One cost unit is a record operation or this many bytes.
+constexpr double kBytesPerUnit = 2048;
+constexpr double kMinimumRate = 200;
+constexpr double kInitialRate = 20000;
+constexpr size_t kMaxDeferrableCount = 64;
+
+// The limit starts so high that the requests which wait out a failover all fit.
+constexpr double kMaxCounterLimit = 4096;
+// A node always takes this many, so that a wrong delay signal cannot stop the counters.
+constexpr double kMinCounterLimit = 32;
+// Counters are limited only after this many congested samples in a row; a stall is not an overload.
+constexpr int kCongestedSampleCount = 3;
+// A refused commit wastes the reads that came before it, so commits get more room.
+constexpr double kCommitHeadroom = 1.5;
+// Room above the limit for offices that use less than their share.
+constexpr double kFairShareHeadroom = 2;
+
+constexpr Duration kCounterRetryDelay = 100ms;
+constexpr Duration kCongestionRetryDelay = 1s;
+constexpr Duration kMaxRetryDelay = 5s;
+
+Duration get_target(WorkClass priority) {
+  return priority == WorkClass::kBatch ? kBatchTarget : kReportTarget;
+}
+
+}  // namespace
+
+AdmissionController::Ticket::Ticket(AdmissionController& controller, WorkClass priority, std::string office)
+    : controller_(controller.self_), priority_(priority), office_(std::move(office)) {
+  ++controller.counts_.at(static_cast<size_t>(priority)).active_count;
+  if (priority == WorkClass::kCounter) ++controller.active_by_office_[office_];
+}
+
+AdmissionController::Ticket::~Ticket() {
+  const auto self = controller_.lock();
+  if (!self) return;
+  AdmissionController& controller = **self;
+  --controller.counts_[static_cast<size_t>(priority_)].active_count;
+  if (priority_ != WorkClass::kCounter) return;
+  const auto office = controller.active_by_office_.find(office_);
+  if (--office->second == 0) controller.active_by_office_.erase(office);
+}
+
+void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
+  if (priority_ == WorkClass::kCounter) return;
+  if (const auto self = controller_.lock()) {
+    (*self)->get_budget(priority_).charge(static_cast<double>(operation_count) +
+                                          static_cast<double>(bytes) / kBytesPerUnit);
+  }
+}
+
+AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, LoadMonitor& load)
+    : law_(law),
+      runtime_(runtime),
+      load_(load),
+      batch_budget_(kMinimumRate, kInitialRate),
+      report_budget_(kMinimumRate, kInitialRate),
+      counter_limit_(kMaxCounterLimit) {}
+
+Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
+    const AdmissionRequest& request) {
+  const bool is_counter = request.priority == WorkClass::kCounter;
+  if (is_counter) load_.record_counter_request();
+  ClassCounts& counts = counts_.at(static_cast<size_t>(request.priority));
+  Duration wait{};
+  if (law_ != AdmissionLaw::kOff)
+    wait = is_counter ? get_counter_wait(request) : get_deferrable_wait(request.priority);
+  if (wait > 0ns) {
+    ++counts.refused_count;
+    // Between one and two times the wait, so that refused clients do not return together.
+    const auto wait_ms = static_cast<uint32_t>(std::min(wait, kMaxRetryDelay) / 1ms + 1);
+    return tl::unexpected(
+        Error{ErrorCode::kResourceExhausted,
+              is_counter ? "the cluster is overloaded" : "the cluster is busy with higher-priority work",
+              wait_ms + static_cast<uint32_t>(runtime_.generate_random() % wait_ms)});
+  }
+  ++counts.admitted_count;
+  auto ticket = std::make_shared<Ticket>(*this, request.priority, std::string(request.office));
+  ticket->charge(1, request.body_bytes);
+  return ticket;
+}
+
+Duration AdmissionController::get_counter_wait(const AdmissionRequest& request) {
+  const auto active_count = static_cast<double>(get_counts(WorkClass::kCounter).active_count);
+  const double limit = request.is_commit ? kCommitHeadroom * counter_limit_ : counter_limit_;
+  if (active_count < limit) return 0ns;
+  // An office at or above the mean is refused first.
+  const auto office = active_by_office_.find(absl::string_view(request.office.data(), request.office.size()));
+  const double office_count = office == active_by_office_.end() ? 0 : static_cast<double>(office->second);
+  if (active_count < kFairShareHeadroom * limit &&
+      office_count + 1 <= limit / static_cast<double>(active_by_office_.size() + 1)) {
+    return 0ns;
+  }
+  counter_refusal_time_ = runtime_.now();
+  return kCounterRetryDelay;
+}
+
+Duration AdmissionController::get_deferrable_wait(WorkClass priority) {
+  const Time now = runtime_.now();
+  const Duration delay = load_.get_cluster_delay();
+  const bool are_counters_refused =
+      counter_refusal_time_ && now - *counter_refusal_time_ < kCongestionRetryDelay;
+  if (are_counters_refused || delay > load_.relax_target(kCounterTarget / 2)) return kCongestionRetryDelay;
+  if (get_counts(priority).active_count >= kMaxDeferrableCount) return kCounterRetryDelay;
+  if (law_ == AdmissionLaw::kRate) return get_budget(priority).get_wait(now);
+  return delay > load_.relax_target(get_target(priority)) ? kCounterRetryDelay : 0ns;
+}
+
+void AdmissionController::adjust() {
+  for (const WorkClass priority : {WorkClass::kBatch, WorkClass::kReport}) {
+    get_budget(priority).adjust(load_.get_cluster_delay(), load_.relax_target(get_target(priority)));
+  }
+  adjust_counter_limit();
+}
+
+void AdmissionController::adjust_counter_limit() {
+  congested_sample_count_ = load_.get_cluster_delay() > kCounterTarget ? congested_sample_count_ + 1 : 0;
+  if (congested_sample_count_ >= kCongestedSampleCount) {
+    const auto active_count = static_cast<double>(get_counts(WorkClass::kCounter).active_count);
+    // A node that holds few requests is not the cause, and keeps room for those of a failover.
+    if (active_count >= kMinCounterLimit) counter_limit_ = 0.85 * std::min(counter_limit_, active_count);
+  } else if (congested_sample_count_ == 0) {
+    counter_limit_ *= 1.05;
+  }
+  counter_limit_ = std::clamp(counter_limit_, kMinCounterLimit, kMaxCounterLimit);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <memory>
+
+#include "admission/load_monitor.h"
+#include "admission/rate_budget.h"
+#include "common/control_options.h"
+#include "common/result.h"
+
+namespace twinstore {
+
+// What a request's headers say about it.
+struct AdmissionRequest {
+  WorkClass priority = WorkClass::kCounter;
+  std::string_view office;
+  bool is_commit = false;
+  size_t body_bytes = 0;
+};
+
+// Decides once, on entry, whether this node takes a client request. Reports are shed first, then batch
+// work. Counters are limited only when they alone keep the queues long, and then fairly by office.
+class AdmissionController {
+ public:
+  // Held until the request is answered. It may outlive the controller.
+  class Ticket {
+   public:
+    Ticket(AdmissionController& controller, WorkClass priority, std::string office);
+    Ticket(const Ticket&) = delete;
+    ~Ticket();
+    // Charges work that the headers did not show.
+    void charge(size_t operation_count, size_t bytes);
+
+   private:
+    const std::weak_ptr<AdmissionController*> controller_;
+    const WorkClass priority_;
+    const std::string office_;
+  };
+
+  struct ClassCounts {
+    uint64_t admitted_count = 0;
+    uint64_t refused_count = 0;
+    size_t active_count = 0;
+  };
+
+  AdmissionController(AdmissionLaw law, Runtime& runtime, LoadMonitor& load);
+
+  // Fails with kResourceExhausted and a retry delay.
+  Result<std::shared_ptr<Ticket>> admit(const AdmissionRequest& request);
+  // Call after each sample of the load monitor.
+  void adjust();
+
+  [[nodiscard]] const ClassCounts& get_counts(WorkClass priority) const {
+    return counts_.at(static_cast<size_t>(priority));
+  }
+  [[nodiscard]] double get_counter_limit() const { return counter_limit_; }
+
+ private:
+  // These return how long the client should wait; zero admits.
+  Duration get_counter_wait(const AdmissionRequest& request);
+  Duration get_deferrable_wait(WorkClass priority);
+  RateBudget& get_budget(WorkClass priority) {
+    return priority == WorkClass::kBatch ? batch_budget_ : report_budget_;
+  }
+  void adjust_counter_limit();
+
+  const AdmissionLaw law_;
+  Runtime& runtime_;
+  LoadMonitor& load_;
+  RateBudget batch_budget_;
+  RateBudget report_budget_;
+  std::array<ClassCounts, 3> counts_;
+
+  // On counter requests in progress.
+  double counter_limit_;
+  absl::flat_hash_map<std::string, size_t> active_by_office_;
+  int congested_sample_count_ = 0;
+  std::optional<Time> counter_refusal_time_;
+  const std::shared_ptr<AdmissionController*> self_ = std::make_shared<AdmissionController*>(this);
+};
+
+}  // namespace twinstore

@@ -1,0 +1,118 @@
+#include "admission/delay_pacer.h"
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kDelayTarget = 2ms;
+constexpr double kMinimumRate = 256 << 10;
+constexpr double kInitialRate = 8 << 20;
+// A small fetch holds up the event loop only briefly.
+constexpr size_t kFetchBytes = 256 << 10;
+constexpr size_t kUnpacedFetchBytes = 1 << 20;
+// Per target disk. Several fetches keep the link busy while others read or store.
+constexpr int kMaxLocalFetchCount = 2;
+constexpr int kMaxRemoteFetchCount = 3;
+// A volume on its last copy is charged this fraction, which guarantees it a share under any load.
+constexpr double kLastCopyCostFactor = 0.25;
+
+}  // namespace
+
+class DelayPacer::Permit final : public ResyncPermit {
+ public:
+  Permit(DelayPacer& pacer, const ResyncDemand& demand)
+      : pacer_(pacer), disk_(pacer.disks_[demand.target]), demand_(demand) {
+    ++disk_.active_counts[demand.crosses_link ? 1 : 0];
+  }
+  ~Permit() override {
+    --disk_.active_counts[demand_.crosses_link ? 1 : 0];
+    pacer_.grant_soon(0ns);
+  }
+
+  [[nodiscard]] size_t get_max_bytes() const override {
+    return pacer_.is_paced_ ? kFetchBytes : kUnpacedFetchBytes;
+  }
+
+  void record_reply(size_t bytes) override {
+    pacer_.fetched_bytes_ += bytes;
+    disk_.budget.charge(static_cast<double>(bytes) *
+                        (demand_.full_copy_count <= 1 ? kLastCopyCostFactor : 1));
+    disk_.source_delay = std::max(disk_.source_delay,
+                                  pacer_.load_.get_node_delay(pacer_.map_.get_disk(demand_.source).node()));
+  }
+
+ private:
+  DelayPacer& pacer_;
+  TargetDisk& disk_;
+  const ResyncDemand demand_;
+};
+
+DelayPacer::TargetDisk::TargetDisk() : budget(kMinimumRate, kInitialRate) {}
+
+DelayPacer::DelayPacer(NodeId node, ControlOptions options, Runtime& runtime, Transport& transport,
+                       const ClusterMap& map, const LoadMonitor& load)
+    : node_(node),
+      is_paced_(options.resync_pacing != ResyncPacing::kOff),
+      runtime_(runtime),
+      transport_(transport),
+      map_(map),
+      load_(load),
+      link_sender_(options, runtime, transport) {}
+
+void DelayPacer::request_permit(ResyncDemand demand, Grant grant) {
+  waiting_.emplace(std::tuple(demand.full_copy_count, demand.full_site_count, demand.volume),
+                   std::pair(demand, std::move(grant)));
+  grant_soon(0ns);
+}
+
+void DelayPacer::grant_soon(Duration wait) {
+  const Time time = runtime_.now() + wait;
+  if (waiting_.empty() || (grant_time_ && *grant_time_ <= time)) return;
+  grant_time_ = time;
+  runtime_.schedule(wait, lifetime_.bind([this, time] {
+    if (grant_time_ != time) return;
+    grant_time_.reset();
+    grant_permits();
+  }));
+}
+
+void DelayPacer::grant_permits() {
+  const Time now = runtime_.now();
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto entry = next++;
+    const ResyncDemand demand = entry->second.first;
+    TargetDisk& disk = disks_[demand.target];
+    if (is_paced_) {
+      if (disk.active_counts[demand.crosses_link ? 1 : 0] >=
+          (demand.crosses_link ? kMaxRemoteFetchCount : kMaxLocalFetchCount))
+        continue;
+      if (const Duration wait = disk.budget.get_wait(now); wait > 0ns) {
+        grant_soon(wait);
+        continue;
+      }
+    }
+    waiting_.extract(entry).mapped().second(std::make_unique<Permit>(*this, demand));
+  }
+}
+
+void DelayPacer::send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) {
+  const auto& nodes = map_.get_nodes();
+  if (fetch.is_urgent() || !nodes.contains(target) ||
+      map_.get_node(target).site() == map_.get_node(node_).site()) {
+    transport_.send(target, Lane::kBulk, std::move(reply));
+  } else {
+    link_sender_.send_reply(target, reply.fetch_reply(), fetch.is_last_copy());
+  }
+}
+
+void DelayPacer::adjust() {
+  link_sender_.tick();
+  for (auto& [id, disk] : disks_) {
+    disk.budget.adjust(std::max(load_.get_node_delay(node_), std::exchange(disk.source_delay, {})),
+                       load_.relax_target(kDelayTarget));
+  }
+  grant_soon(0ns);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "admission/link_sender.h"
+#include "admission/load_monitor.h"
+#include "admission/rate_budget.h"
+#include "replication/resync_pacer.h"
+
+namespace twinstore {
+
+// Paces a node's resynchronization. As a target it lets the riskiest volumes fetch first, under a budget
+// per disk that follows the queueing delay here and at the sources. As a source it paces the link.
+class DelayPacer final : public ResyncPacer {
+ public:
+  DelayPacer(NodeId node, ControlOptions options, Runtime& runtime, Transport& transport,
+             const ClusterMap& map, const LoadMonitor& load);
+
+  void request_permit(ResyncDemand demand, Grant grant) override;
+  void send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) override;
+
+  [[nodiscard]] LinkSender& get_link_sender() { return link_sender_; }
+  [[nodiscard]] uint64_t get_fetched_bytes() const { return fetched_bytes_; }
+  // Call after each sample of the load monitor.
+  void adjust();
+
+ private:
+  class Permit;
+
+  struct TargetDisk {
+    TargetDisk();
+
+    RateBudget budget;
+    // By whether the fetch crosses the link.
+    std::array<int, 2> active_counts{};
+    // The longest delay at a source since the last adjustment.
+    Duration source_delay{};
+  };
+
+  void grant_soon(Duration wait);
+  void grant_permits();
+
+  const NodeId node_;
+  const bool is_paced_;
+  Runtime& runtime_;
+  Transport& transport_;
+  const ClusterMap& map_;
+  const LoadMonitor& load_;
+  LinkSender link_sender_;
+  // By risk. Ties go to the lowest volume, so that volumes finish one after another.
+  std::multimap<std::tuple<int, int, VolumeId>, std::pair<ResyncDemand, Grant>> waiting_;
+  std::map<DiskId, TargetDisk> disks_;
+  std::optional<Time> grant_time_;
+  uint64_t fetched_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

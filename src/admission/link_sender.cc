@@ -1,0 +1,127 @@
+#include "admission/link_sender.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kMinDelayTarget = 1ms;
+constexpr int kLastCopyTargetFactor = 3;
+constexpr double kMinWindow = 1 << 10;
+// The share that a volume on its last copy keeps whatever the delay.
+constexpr double kLastCopyMinWindow = 16 << 10;
+constexpr double kMaxWindow = 16 << 20;
+constexpr size_t kMaxFragmentBytes = 64 << 10;
+constexpr int kFragmentsPerWindow = 4;
+// The window changes by at most this fraction per round trip.
+constexpr double kGain = 0.06;
+constexpr size_t kMaxQueuedBytes = 256 << 20;
+constexpr Duration kAckTimeout = 2s;
+
+using Seconds = std::chrono::duration<double>;
+
+}  // namespace
+
+LinkSender::LinkSender(ControlOptions options, Runtime& runtime, Transport& transport)
+    : options_(options),
+      runtime_(runtime),
+      transport_(transport),
+      next_sequence_(runtime.generate_random() >> 1),
+      window_(options.resync_pacing == ResyncPacing::kDelay ? kMinWindow : kMaxWindow) {}
+
+void LinkSender::send_reply(NodeId target, const wire::FetchReply& reply, bool is_last_copy) {
+  if (queued_bytes_ >= kMaxQueuedBytes) return;
+  Transfer& transfer = transfers_.emplace_back(
+      Transfer{.target = target, .bytes = reply.SerializeAsString(), .is_last_copy = is_last_copy});
+  transfer.head.set_volume(reply.volume());
+  transfer.head.set_target_disk(reply.target_disk());
+  transfer.head.set_fetch_id(reply.fetch_id());
+  queued_bytes_ += transfer.bytes.size();
+  send_fragments();
+}
+
+void LinkSender::send_fragments() {
+  while (!transfers_.empty() && static_cast<double>(in_flight_bytes_) < window_ && !is_timer_set_) {
+    if (const Duration wait = next_send_time_ - runtime_.now(); wait > 0ns) {
+      is_timer_set_ = true;
+      runtime_.schedule(wait, lifetime_.bind([this] {
+        is_timer_set_ = false;
+        send_fragments();
+      }));
+      return;
+    }
+    send_fragment();
+  }
+}
+
+void LinkSender::send_fragment() {
+  Transfer transfer = std::move(transfers_.front());
+  transfers_.pop_front();
+  const size_t bytes = std::min({transfer.bytes.size() - transfer.offset, kMaxFragmentBytes,
+                                 static_cast<size_t>(std::max(kMinWindow, window_ / kFragmentsPerWindow))});
+  wire::PeerMessage message;
+  *message.mutable_fetch_reply() = transfer.head;
+  wire::FetchReply::Fragment& fragment = *message.mutable_fetch_reply()->mutable_fragment();
+  fragment.set_sequence(++next_sequence_);
+  fragment.set_offset(transfer.offset);
+  fragment.set_total_bytes(transfer.bytes.size());
+  fragment.set_data(transfer.bytes.data() + transfer.offset, bytes);
+  transport_.send(transfer.target, Lane::kBulk, std::move(message));
+
+  const Time now = runtime_.now();
+  in_flight_.push_back({next_sequence_, transfer.target, bytes, now});
+  in_flight_bytes_ += bytes;
+  queued_bytes_ -= bytes;
+  sent_bytes_ += bytes;
+  if (options_.resync_pacing == ResyncPacing::kFixedRate) {
+    next_send_time_ =
+        std::max(next_send_time_, now - 1ms) +
+        std::chrono::ceil<Duration>(Seconds(static_cast<double>(bytes) / options_.resync_bytes_per_second));
+  }
+  transfer.offset += bytes;
+  if (transfer.offset < transfer.bytes.size()) transfers_.push_back(std::move(transfer));
+}
+
+void LinkSender::handle_ack(NodeId sender, const wire::FragmentAck& ack) {
+  const auto fragment = std::ranges::lower_bound(in_flight_, ack.sequence(), {}, &Fragment::sequence);
+  if (fragment == in_flight_.end() || fragment->sequence != ack.sequence() || fragment->target != sender)
+    return;
+  const Time now = runtime_.now();
+  if (options_.resync_pacing == ResyncPacing::kDelay)
+    adjust_window(fragment->bytes, now - fragment->send_time, now);
+  in_flight_bytes_ -= fragment->bytes;
+  in_flight_.erase(fragment);
+  send_fragments();
+}
+
+void LinkSender::adjust_window(size_t acked_bytes, Duration round_trip_time, Time now) {
+  const Duration delay = round_trip_time_.add_sample(round_trip_time, now);
+  const bool is_last_copy = std::ranges::any_of(transfers_, &Transfer::is_last_copy);
+  const Duration target = std::max(kMinDelayTarget, round_trip_time_.get_minimum() / 4) *
+                          (is_last_copy ? kLastCopyTargetFactor : 1);
+  // Bounding the error makes the law follow the median delay, so a burst of live data, which the window
+  // has already yielded to, does not collapse it.
+  const double error = std::max(-1.0, Seconds(target - delay) / target);
+  if (error > 0 && transfers_.empty()) return;
+  window_ = std::clamp(window_ + kGain * error * static_cast<double>(acked_bytes),
+                       is_last_copy ? kLastCopyMinWindow : kMinWindow, kMaxWindow);
+}
+
+void LinkSender::tick() {
+  while (!in_flight_.empty() && runtime_.now() - in_flight_.front().send_time > kAckTimeout) {
+    TWINSTORE_PROBE("link_sender.lose_fragment");
+    const Fragment lost = in_flight_.front();
+    in_flight_.pop_front();
+    in_flight_bytes_ -= lost.bytes;
+    // The target fetches again.
+    std::erase_if(transfers_, [&](const Transfer& transfer) {
+      if (transfer.target == lost.target) queued_bytes_ -= transfer.bytes.size() - transfer.offset;
+      return transfer.target == lost.target;
+    });
+  }
+  send_fragments();
+}
+
+}  // namespace twinstore

@@ -1,0 +1,70 @@
+#include "admission/load_monitor.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kReportLifetime = 200ms;
+constexpr Duration kCounterActivityPeriod = 2s;
+constexpr int kIdleTargetFactor = 10;
+
+bool is_recent(std::optional<Time> time, Time now) { return time && now - *time < kCounterActivityPeriod; }
+
+}  // namespace
+
+void LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
+  const Time now = runtime_.now();
+  local_ = {.cpu = runtime_.get_load().queueing_delay, .link = sample_link(now)};
+  for (const auto& [id, health] : disks) {
+    // An evicted disk delays nobody.
+    if (map_.get_disk(id).state() != wire::DISK_STATE_UP || health.sync_latency == 0ns) continue;
+    RollingMinimum& baseline = sync_latencies_[id];
+    // Group commit turns a backlog into longer syncs. Waiting for one sync in progress is no backlog.
+    const Duration excess = baseline.add_sample(health.sync_latency, now);
+    local_.disk = std::max(local_.disk, excess + health.queue_delay - baseline.get_minimum());
+  }
+  cluster_delay_ = std::max(get_node_delay(node_), local_.link);
+  for (const auto& [id, peer] : peers_) cluster_delay_ = std::max(cluster_delay_, get_node_delay(id));
+}
+
+Duration LoadMonitor::sample_link(Time now) {
+  // The link is common to all remote peers, so the least delayed one shows its queue without their own.
+  std::optional<Duration> delay;
+  for (auto& [id, peer] : peers_) {
+    const Duration round_trip_time = leases_.get_round_trip_time(id);
+    if (map_.get_node(id).site() == map_.get_node(node_).site() || round_trip_time == 0ns ||
+        now - peer.report_time > kReportLifetime) {
+      continue;
+    }
+    delay = std::min(delay.value_or(Duration::max()), peer.round_trip_time.add_sample(round_trip_time, now));
+  }
+  return delay.value_or(0ns);
+}
+
+void LoadMonitor::fill_heartbeat(wire::Heartbeat& heartbeat) const {
+  heartbeat.set_queueing_delay_us(std::min<int64_t>(get_node_delay(node_) / 1us, UINT32_MAX));
+  heartbeat.set_has_counter_load(is_recent(own_counter_time_, runtime_.now()));
+}
+
+void LoadMonitor::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
+  if (!map_.get_nodes().contains(sender) || !map_.get_nodes().contains(node_)) return;
+  Peer& peer = peers_[sender];
+  peer.delay = heartbeat.queueing_delay_us() * 1us;
+  peer.report_time = runtime_.now();
+  if (heartbeat.has_counter_load()) peer_counter_time_ = peer.report_time;
+}
+
+Duration LoadMonitor::get_node_delay(NodeId node) const {
+  if (node == node_) return std::max(local_.cpu, local_.disk);
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() && runtime_.now() - peer->second.report_time <= kReportLifetime
+             ? peer->second.delay
+             : 0ns;
+}
+
+Duration LoadMonitor::relax_target(Duration target) const {
+  const Time now = runtime_.now();
+  return is_recent(own_counter_time_, now) || is_recent(peer_counter_time_, now) ? target
+                                                                                 : kIdleTargetFactor * target;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "admission/rolling_minimum.h"
+#include "cluster/cluster_map.h"
+#include "replication/lease_table.h"
+#include "storage/disk_store.h"
+
+namespace twinstore {
+
+// Measures how long work queues at this node's CPU, its disks and the inter-site link, and learns the same
+// about other nodes from their heartbeats. A transaction uses volumes and members all over the cluster, so
+// the longest queue anywhere is the one that it is likely to meet.
+class LoadMonitor {
+ public:
+  struct Delays {
+    Duration cpu{};
+    Duration disk{};
+    Duration link{};
+  };
+
+  LoadMonitor(NodeId node, const Runtime& runtime, const ClusterMap& map, const LeaseTable& leases)
+      : node_(node), runtime_(runtime), map_(map), leases_(leases) {}
+
+  // Call once per heartbeat interval.
+  void sample(const std::map<DiskId, DiskHealth>& disks);
+  void fill_heartbeat(wire::Heartbeat& heartbeat) const;
+  void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
+  void record_counter_request() { own_counter_time_ = runtime_.now(); }
+
+  [[nodiscard]] const Delays& get_local_delays() const { return local_; }
+  // At the CPU and disks of `node`; zero if it has not reported lately.
+  [[nodiscard]] Duration get_node_delay(NodeId node) const;
+  // The longest at any node or at the link, as of the last sample.
+  [[nodiscard]] Duration get_cluster_delay() const { return cluster_delay_; }
+  // `target` while counters are active anywhere; otherwise there is nobody to protect from queues.
+  [[nodiscard]] Duration relax_target(Duration target) const;
+
+ private:
+  struct Peer {
+    Duration delay{};
+    Time report_time{};
+    RollingMinimum round_trip_time;
+  };
+
+  [[nodiscard]] Duration sample_link(Time now);
+
+  const NodeId node_;
+  const Runtime& runtime_;
+  const ClusterMap& map_;
+  const LeaseTable& leases_;
+  Delays local_;
+  Duration cluster_delay_{};
+  std::map<DiskId, RollingMinimum> sync_latencies_;
+  std::map<NodeId, Peer> peers_;
+  std::optional<Time> own_counter_time_;
+  std::optional<Time> peer_counter_time_;
+};
+
+}  // namespace twinstore
