@@ -44,6 +44,7 @@ class TopologyParser {
     read_controllers(root);
     read_keyspaces(root);
     read_timing(root.get_table("timing"));
+    read_control(root.get_table("control"));
     read_storage(root.get_table("storage"));
   }
 
@@ -230,6 +231,18 @@ class TopologyParser {
     read_duration("heartbeat_interval_ms", 0ms, timing.heartbeat_interval);
     read_duration("suspicion_timeout_ms", 3 * timing.heartbeat_interval, timing.suspicion_timeout);
     read_duration("lease_duration_ms", 3 * timing.heartbeat_interval, timing.lease_duration);
+    table.reject_unknown_keys();
+  }
+
+  void read_control(TomlReader table) {
+    ControlOptions& control = topology_.control;
+    control.admission =
+        static_cast<AdmissionLaw>(table.get_choice("admission", {"rate", "threshold", "off"}, 0));
+    control.resync_pacing =
+        static_cast<ResyncPacing>(table.get_choice("resync_pacing", {"delay", "fixed-rate", "off"}, 0));
+    if (control.resync_pacing == ResyncPacing::kFixedRate) {
+      control.resync_bytes_per_second = table.get_integer("resync_mbit_per_node", 1, 1000000) * 1000000 / 8;
+    }
     table.reject_unknown_keys();
   }
 

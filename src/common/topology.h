@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/control_options.h"
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/timing.h"
@@ -80,6 +81,7 @@ struct Topology {
   std::vector<KeyspaceSpec> keyspaces;
   Timing timing;
   StorageSpec storage;
+  ControlOptions control;
 
   // These return null if there is none.
   [[nodiscard]] const NodeSpec* find_node(std::string_view name) const;
