@@ -1,1 +1,2 @@
 add_twinstore_library(controller twinstore_cluster)
+add_subdirectory(etcd)

@@ -1,0 +1,179 @@
+#include "controller/etcd/etcd_client.h"
+
+#include <absl/strings/escaping.h>
+
+#include <boost/json.hpp>
+#include <stdexcept>
+
+namespace twinstore {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kMaintenanceTimeout = 2s;
+constexpr size_t kMaxErrorBytes = 300;
+
+// The gateway omits fields that have their default value, and writes 64-bit integers as strings.
+// These accessors throw if a field has another type.
+std::string get_string(const json::value& object, std::string_view name) {
+  const json::value* field = object.as_object().if_contains(name);
+  return field ? std::string(field->as_string()) : std::string();
+}
+
+uint64_t get_integer(const json::value& object, std::string_view name) {
+  const std::string text = get_string(object, name);
+  return text.empty() ? 0 : std::stoull(text);
+}
+
+bool get_boolean(const json::value& object, std::string_view name) {
+  const json::value* field = object.as_object().if_contains(name);
+  return field != nullptr && field->as_bool();
+}
+
+std::string get_bytes(const json::value& object, std::string_view name) {
+  std::string bytes;
+  if (!absl::Base64Unescape(get_string(object, name), &bytes)) throw std::invalid_argument("invalid base64");
+  return bytes;
+}
+
+const json::array& get_array(const json::value& object, std::string_view name) {
+  static const json::array kEmpty;
+  const json::value* field = object.as_object().if_contains(name);
+  return field ? field->as_array() : kEmpty;
+}
+
+json::object encode_range(const EtcdKeyRange& range) {
+  return {{"key", absl::Base64Escape(range.begin)}, {"range_end", absl::Base64Escape(range.end)}};
+}
+
+json::object encode_key_value(const EtcdKeyValue& entry) {
+  return {{"key", absl::Base64Escape(entry.key)}, {"value", absl::Base64Escape(entry.value)}};
+}
+
+json::object encode_condition(const EtcdTransaction& transaction) {
+  if (transaction.condition == EtcdTransaction::Condition::kEqual) {
+    json::object comparison = encode_key_value(transaction.subject);
+    comparison["target"] = "VALUE";
+    comparison["result"] = "EQUAL";
+    return comparison;
+  }
+  return {{"key", absl::Base64Escape(transaction.subject.key)},
+          {"target", "VERSION"},
+          {"result", transaction.condition == EtcdTransaction::Condition::kAbsent ? "EQUAL" : "GREATER"},
+          {"version", "0"}};
+}
+
+Result<> ignore_reply(const json::value& /*reply*/) { return {}; }
+
+// etcd reports a proposal that timed out as UNAVAILABLE although it may still commit, so every error
+// that it returns becomes kUnknown.
+template <typename T, typename Parser>
+void call_gateway(HttpClient& http, const std::string& origin, const char* path, const json::object& request,
+                  Duration timeout, Parser parse, Completion<T> done) {
+  const auto parse_response = [path, parse](const HttpResponse& response) -> Result<T> {
+    if (response.status != 200) {
+      return make_error(ErrorCode::kUnknown, "etcd {} returned HTTP {}: {}", path, response.status,
+                        response.body.substr(0, kMaxErrorBytes));
+    }
+    try {
+      return parse(json::parse(response.body));
+    } catch (const std::exception& error) {
+      return make_error(ErrorCode::kUnknown, "etcd {} returned a malformed reply: {}", path, error.what());
+    }
+  };
+  http.send(
+      origin,
+      {.target = path, .headers = {{"content-type", "application/json"}}, .body = json::serialize(request)},
+      timeout, [parse_response, done = std::move(done)](const Result<HttpResponse>& response) {
+        done(response.and_then(parse_response));
+      });
+}
+
+}  // namespace
+
+void EtcdClient::get_status(Duration timeout, Completion<EtcdMemberStatus> done) {
+  const auto parse = [](const json::value& reply) {
+    return EtcdMemberStatus{.member_id = get_integer(reply.at("header"), "member_id"),
+                            .leader_id = get_integer(reply, "leader"),
+                            .applied_index = get_integer(reply, "raftAppliedIndex")};
+  };
+  call_gateway(http_, origin_, "/v3/maintenance/status", {}, timeout, parse, std::move(done));
+}
+
+void EtcdClient::read_range(const EtcdKeyRange& range, int limit, Duration timeout,
+                            Completion<EtcdPage> done) {
+  json::object request = encode_range(range);
+  request["limit"] = limit;
+  const auto parse = [](const json::value& reply) {
+    EtcdPage page{.has_more = get_boolean(reply, "more")};
+    for (const json::value& entry : get_array(reply, "kvs")) {
+      page.entries.push_back({get_bytes(entry, "key"), get_bytes(entry, "value")});
+    }
+    return page;
+  };
+  call_gateway(http_, origin_, "/v3/kv/range", request, timeout, parse, std::move(done));
+}
+
+void EtcdClient::commit_transaction(const EtcdTransaction& transaction, Duration timeout,
+                                    Completion<uint64_t> done) {
+  json::array operations;
+  for (const EtcdKeyValue& entry : transaction.puts) {
+    operations.emplace_back(json::object{{"request_put", encode_key_value(entry)}});
+  }
+  if (transaction.deletion) {
+    operations.emplace_back(json::object{{"request_delete_range", encode_range(*transaction.deletion)}});
+  }
+  json::object request;
+  request["compare"].emplace_array().emplace_back(encode_condition(transaction));
+  request["success"] = std::move(operations);
+  const auto parse = [key = transaction.subject.key](const json::value& reply) -> Result<uint64_t> {
+    const uint64_t revision = get_integer(reply.at("header"), "revision");
+    if (get_boolean(reply, "succeeded")) return revision;
+    return make_error(ErrorCode::kAborted, "etcd key {} does not have the expected value", key);
+  };
+  call_gateway(http_, origin_, "/v3/kv/txn", request, timeout, parse, std::move(done));
+}
+
+void EtcdClient::compact_history(uint64_t revision, Completion<> done) {
+  call_gateway(http_, origin_, "/v3/kv/compaction", {{"revision", std::to_string(revision)}},
+               kMaintenanceTimeout, ignore_reply, std::move(done));
+}
+
+void EtcdClient::list_members(Completion<std::vector<EtcdMember>> done) {
+  const auto parse = [](const json::value& reply) {
+    std::vector<EtcdMember> members;
+    for (const json::value& member : get_array(reply, "members")) {
+      members.push_back({.id = get_integer(member, "ID"),
+                         .name = get_string(member, "name"),
+                         .peer_url = std::string(get_array(member, "peerURLs").at(0).as_string()),
+                         .is_learner = get_boolean(member, "isLearner")});
+    }
+    return members;
+  };
+  call_gateway(http_, origin_, "/v3/cluster/member/list", {}, kMaintenanceTimeout, parse, std::move(done));
+}
+
+void EtcdClient::add_learner(const std::string& peer_url, Completion<uint64_t> done) {
+  json::object request{{"isLearner", true}};
+  request["peerURLs"].emplace_array().emplace_back(peer_url);
+  const auto parse = [](const json::value& reply) { return get_integer(reply.at("member"), "ID"); };
+  call_gateway(http_, origin_, "/v3/cluster/member/add", request, kMaintenanceTimeout, parse,
+               std::move(done));
+}
+
+void EtcdClient::promote_learner(uint64_t member_id, Completion<> done) {
+  call_gateway(http_, origin_, "/v3/cluster/member/promote", {{"ID", std::to_string(member_id)}},
+               kMaintenanceTimeout, ignore_reply, std::move(done));
+}
+
+void EtcdClient::remove_member(uint64_t member_id, Completion<> done) {
+  call_gateway(http_, origin_, "/v3/cluster/member/remove", {{"ID", std::to_string(member_id)}},
+               kMaintenanceTimeout, ignore_reply, std::move(done));
+}
+
+void EtcdClient::transfer_leadership(uint64_t member_id, Completion<> done) {
+  call_gateway(http_, origin_, "/v3/maintenance/transfer-leadership",
+               {{"targetID", std::to_string(member_id)}}, kMaintenanceTimeout, ignore_reply, std::move(done));
+}
+
+}  // namespace twinstore

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/http.h"
+
+namespace twinstore {
+
+struct EtcdMemberStatus {
+  uint64_t member_id = 0;
+  // 0 while there is no leader.
+  uint64_t leader_id = 0;
+  uint64_t applied_index = 0;
+};
+
+struct EtcdMember {
+  uint64_t id = 0;
+  // Empty until the member has started.
+  std::string name;
+  std::string peer_url;
+  bool is_learner = false;
+};
+
+struct EtcdKeyValue {
+  std::string key;
+  std::string value;
+};
+
+// The keys in [begin, end).
+struct EtcdKeyRange {
+  std::string begin;
+  std::string end;
+};
+
+struct EtcdPage {
+  std::vector<EtcdKeyValue> entries;
+  bool has_more = false;
+};
+
+struct EtcdTransaction {
+  enum class Condition : uint8_t { kAbsent, kPresent, kEqual };
+
+  Condition condition = Condition::kAbsent;
+  // The value is used only by kEqual.
+  EtcdKeyValue subject;
+  std::vector<EtcdKeyValue> puts;
+  // Must contain none of the keys in `puts`.
+  std::optional<EtcdKeyRange> deletion;
+};
+
+// Calls one member through etcd's v3 JSON gateway. Call from the event loop. Completions never run inline,
+// and no call is retried. kUnavailable means that the request was not sent.
+class EtcdClient {
+ public:
+  EtcdClient(HttpClient& http, std::string origin) : http_(http), origin_(std::move(origin)) {}
+
+  // Answers from local state, also without a quorum.
+  void get_status(Duration timeout, Completion<EtcdMemberStatus> done);
+  // Linearizable; in key order.
+  void read_range(const EtcdKeyRange& range, int limit, Duration timeout, Completion<EtcdPage> done);
+  // Returns etcd's revision. Fails with kAborted, and only then, if the condition is false.
+  void commit_transaction(const EtcdTransaction& transaction, Duration timeout, Completion<uint64_t> done);
+  // Discards the overwritten and deleted values before `revision`.
+  void compact_history(uint64_t revision, Completion<> done);
+
+  void list_members(Completion<std::vector<EtcdMember>> done);
+  // Returns the new member's id.
+  void add_learner(const std::string& peer_url, Completion<uint64_t> done);
+  void promote_learner(uint64_t member_id, Completion<> done);
+  void remove_member(uint64_t member_id, Completion<> done);
+  void transfer_leadership(uint64_t member_id, Completion<> done);
+
+ private:
+  HttpClient& http_;
+  std::string origin_;
+};
+
+}  // namespace twinstore

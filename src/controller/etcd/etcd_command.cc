@@ -1,0 +1,99 @@
+#include "controller/etcd/etcd_command.h"
+
+#include "common/address.h"
+#include "controller/etcd/map_store.h"
+
+namespace twinstore {
+namespace {
+
+constexpr uintmax_t kMaxLogBytes = uintmax_t{8} << 20;
+
+// etcd binds only IP addresses and "localhost". The configuration's addresses have been validated.
+std::string make_listen_url(const ProcessConfig& config, const std::string& address) {
+  const std::string listen_address = config.get_listen_address(address);
+  const auto [host, port] = parse_address(listen_address).value();
+  if (host == "localhost" || is_ip_address(host)) return "https://" + listen_address;
+  return fmt::format("https://0.0.0.0:{}", port);
+}
+
+}  // namespace
+
+const ControllerSpec& get_controller_spec(const ProcessConfig& config) {
+  return *config.topology.find_controller(config.name);
+}
+
+std::filesystem::path get_data_directory(const ProcessConfig& config) {
+  return config.directory / get_controller_spec(config).data_directory;
+}
+
+std::filesystem::path get_etcd_log_path(const ProcessConfig& config) { return config.directory / "etcd.log"; }
+
+std::string get_etcd_client_url(const ControllerSpec& controller) {
+  return "https://" + controller.etcd_client_address;
+}
+
+std::string get_etcd_peer_url(const ControllerSpec& controller) {
+  return "https://" + controller.etcd_peer_address;
+}
+
+std::string format_cluster_entry(const std::string& name, const std::string& peer_url) {
+  return name + "=" + peer_url;
+}
+
+ChildProcessOptions make_etcd_command(const ProcessConfig& config,
+                                      const std::filesystem::path& etcd_directory, const EtcdLaunch& launch) {
+  const ControllerSpec& self = get_controller_spec(config);
+  std::vector<std::string> arguments = {
+      "etcd",
+      "--name=" + self.name,
+      "--data-dir=" + etcd_directory.string(),
+      "--listen-client-urls=" + make_listen_url(config, self.etcd_client_address),
+      "--advertise-client-urls=" + get_etcd_client_url(self),
+      "--listen-peer-urls=" + make_listen_url(config, self.etcd_peer_listen_address),
+      "--initial-advertise-peer-urls=" + get_etcd_peer_url(self),
+      "--initial-cluster=" + launch.initial_cluster,
+      fmt::format("--initial-cluster-state={}", launch.is_new_cluster ? "new" : "existing"),
+      fmt::format("--initial-cluster-token={}-{}", config.cluster_id, launch.generation),
+      fmt::format("--force-new-cluster={}", launch.is_forced),
+      // journal/etcd-timing.md has the measurements behind these three.
+      "--pre-vote",
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      // etcd's own check refuses a learner while any voter is down. MembershipManager protects the quorum.
+      "--strict-reconfig-check=false",
+      fmt::format("--max-request-bytes={}", kMaxEtcdRequestBytes),
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=10m",
+      "--snapshot-count=1000",
+      "--max-snapshots=2",
+      "--max-wals=2",
+      // A peer's source address may be that of a proxy or NAT; its certificate identifies it.
+      "--experimental-peer-skip-client-san-verification",
+      // Nodes have certificates from the same CA, without this name.
+      fmt::format("--client-cert-allowed-hostname={}", kControllerDnsName),
+      fmt::format("--peer-cert-allowed-hostname={}", kControllerDnsName),
+      "--logger=zap",
+      "--log-outputs=stderr",
+  };
+  const TlsFiles tls = get_tls_files(config.directory);
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "client-cert-auth");
+    arguments.push_back(prefix + "trusted-ca-file=" + tls.ca_file.string());
+    arguments.push_back(prefix + "cert-file=" + tls.certificate_file.string());
+    arguments.push_back(prefix + "key-file=" + tls.key_file.string());
+  }
+  // etcd would obey inherited ETCD_* and proxy variables.
+  return {.arguments = std::move(arguments),
+          .log_path = get_etcd_log_path(config),
+          .environment = std::vector<std::string>{"GOMAXPROCS=4"}};
+}
+
+void rotate_etcd_log(const std::filesystem::path& log_path) {
+  std::error_code error;
+  if (std::filesystem::file_size(log_path, error) < kMaxLogBytes || error) return;
+  std::filesystem::copy_file(log_path, log_path.string() + ".1",
+                             std::filesystem::copy_options::overwrite_existing, error);
+  std::filesystem::resize_file(log_path, 0, error);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,55 @@
+#include "controller/etcd/evidence_collector.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kPresenceTimeout = 1s;
+
+}  // namespace
+
+void EvidenceCollector::record_status(Time now, const wire::SupervisorStatus& status) {
+  controllers_[status.controller()] = {now, status};
+}
+
+void EvidenceCollector::record_report(Time now, NodeId node, const wire::NodeReport& report) {
+  nodes_[node] = {now, report.map_revision()};
+  highest_node_revision_ =
+      std::max({highest_node_revision_, report.map_revision(), report.persisted_map_revision()});
+}
+
+StartEvidence EvidenceCollector::collect_evidence(Time now, const wire::SupervisorStatus& self) const {
+  StartEvidence evidence{.self = self.controller(),
+                         .node_count = topology_.nodes.size(),
+                         .highest_node_revision = highest_node_revision_};
+  for (const ControllerSpec& controller : topology_.controllers) {
+    evidence.controller_sites[controller.id] = controller.site;
+    const auto record = controllers_.find(controller.id);
+    if (record != controllers_.end() && now - record->second.received_at < kPresenceTimeout) {
+      evidence.present[controller.id] = record->second.status;
+    }
+  }
+  evidence.present[evidence.self] = self;
+  for (const auto& [node, record] : nodes_) {
+    if (now - record.received_at >= kPresenceTimeout) continue;
+    ++evidence.reporting_node_count;
+    if (record.loaded_revision > evidence.loaded_node_revision) {
+      evidence.loaded_node_revision = record.loaded_revision;
+      evidence.loaded_node = node;
+    }
+  }
+  return evidence;
+}
+
+std::string make_evidence_code(const StartEvidence& evidence) {
+  std::string facts = std::to_string(evidence.highest_node_revision);
+  for (const auto& [id, status] : evidence.present) {
+    facts += fmt::format(" {} {} {}", id, status.attempt_id(), status.state().generation());
+  }
+  return fmt::format("{:08x}", XXH32(facts.data(), facts.size(), 0));
+}
+
+}  // namespace twinstore

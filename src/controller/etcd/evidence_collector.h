@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "common/topology.h"
+#include "controller/etcd/start_policy.h"
+#include "twinstore/wire/cluster.pb.h"
+
+namespace twinstore {
+
+// Remembers the latest message of each other controller and each node.
+class EvidenceCollector {
+ public:
+  explicit EvidenceCollector(const Topology& topology) : topology_(topology) {}
+
+  void record_status(Time now, const wire::SupervisorStatus& status);
+  void record_report(Time now, NodeId node, const wire::NodeReport& report);
+  [[nodiscard]] StartEvidence collect_evidence(Time now, const wire::SupervisorStatus& self) const;
+
+ private:
+  struct ControllerRecord {
+    Time received_at{};
+    wire::SupervisorStatus status;
+  };
+  struct NodeRecord {
+    Time received_at{};
+    Revision loaded_revision = 0;
+  };
+
+  const Topology& topology_;
+  std::map<PeerId, ControllerRecord> controllers_;
+  std::map<NodeId, NodeRecord> nodes_;
+  // Does not expire: the map existed even if that node has stopped since.
+  Revision highest_node_revision_ = 0;
+};
+
+// A short digest of the facts on which an operator bases a confirmation.
+std::string make_evidence_code(const StartEvidence& evidence);
+
+}  // namespace twinstore

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <memory>
+
+#include "common/result.h"
+#include "twinstore/wire/etcd.pb.h"
+
+namespace twinstore {
+
+// A controller's data directory. Methods block on the disk unless they say otherwise.
+//
+//   etcd/               the member's data
+//   etcd.retired/       the data of the member that was replaced last
+//   etcd.fenced-N/      the data that generation N fenced; never deleted
+//   supervisor.state    a SupervisorState
+class MemberDirectory {
+ public:
+  // Creates the directory if it is missing. Fails if another process has it open, or the state is damaged.
+  static Result<std::unique_ptr<MemberDirectory>> open(const std::filesystem::path& path);
+
+  MemberDirectory(const MemberDirectory&) = delete;
+  MemberDirectory& operator=(const MemberDirectory&) = delete;
+  ~MemberDirectory();
+
+  [[nodiscard]] std::filesystem::path get_etcd_path() const { return path_ / "etcd"; }
+  [[nodiscard]] const wire::SupervisorState& get_state() const { return state_; }
+
+  // Changes get_state() only once `state` is durable.
+  Result<> store_state(const wire::SupervisorState& state);
+  // Does not block. Changes get_state() at once, unless the previous write is still running.
+  void store_state_in_background(const wire::SupervisorState& state);
+
+  // The term and index of the last entry in etcd's write-ahead log; zeros if there is none.
+  [[nodiscard]] wire::EtcdLogEntry read_last_log_entry() const;
+  // Moves the member's data aside. etcd must not be running.
+  Result<> retire_data();
+
+ private:
+  MemberDirectory(std::filesystem::path path, int lock_descriptor)
+      : path_(std::move(path)), lock_descriptor_(lock_descriptor) {}
+
+  std::filesystem::path path_;
+  int lock_descriptor_;
+  wire::SupervisorState state_;
+  std::future<void> background_write_;
+};
+
+}  // namespace twinstore

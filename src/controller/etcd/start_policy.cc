@@ -1,0 +1,216 @@
+#include "controller/etcd/start_policy.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+namespace twinstore {
+namespace {
+
+using Status = wire::SupervisorStatus;
+
+bool is_verified(const Status* status) { return status->phase() == wire::MEMBER_PHASE_VERIFIED; }
+
+bool is_stalled(const Status* status) {
+  return status->phase() == wire::MEMBER_PHASE_RESUMING && status->phase_duration_ms() >= kResumeStallMillis;
+}
+
+// The member's log is known to reach this index.
+uint64_t get_progress(const Status* status) {
+  return is_verified(status) ? status->applied_index() : status->log_index();
+}
+
+uint64_t find_highest_generation(const StartEvidence& evidence) {
+  uint64_t generation = 0;
+  for (const auto& [id, status] : evidence.present) {
+    generation = std::max(generation, status.state().generation());
+  }
+  return generation;
+}
+
+// The present controllers, as far as they belong to the highest generation.
+struct Census {
+  explicit Census(const StartEvidence& evidence) : generation(find_highest_generation(evidence)) {
+    for (const auto& [id, status] : evidence.present) {
+      if (has_current_data(evidence, status)) holders.push_back(&status);
+      if (status.state().generation() != generation) continue;
+      if (status.has_quorum()) ++live_count;
+      admitted.insert(status.state().admitted_controllers().begin(),
+                      status.state().admitted_controllers().end());
+    }
+    quorum = admitted.size() / 2 + 1;
+  }
+
+  uint64_t generation;
+  // The members that hold data.
+  std::vector<const Status*> holders;
+  std::set<PeerId> admitted;
+  size_t quorum = 0;
+  // The members that belong to a quorum now.
+  size_t live_count = 0;
+};
+
+StartDecision decide_bootstrap(const StartEvidence& evidence) {
+  if (evidence.highest_node_revision > 0) {
+    return {StartAction::kWait, fmt::format("nodes hold map revision {} and no reachable controller does; "
+                                            "restore a controller or run `twinstore controller recover`",
+                                            evidence.highest_node_revision)};
+  }
+  if (evidence.present.size() < evidence.controller_sites.size() ||
+      evidence.reporting_node_count * 2 <= evidence.node_count) {
+    return {StartAction::kWait,
+            fmt::format("the first start needs all controllers ({} of {} are reachable) and a majority of "
+                        "the nodes ({} of {} report)",
+                        evidence.present.size(), evidence.controller_sites.size(),
+                        evidence.reporting_node_count, evidence.node_count)};
+  }
+  return {StartAction::kBootstrap, "no controller and no node holds a map"};
+}
+
+// Every absent member is in the site that lost, by the latest map that a holder has read.
+bool is_absence_recorded(const StartEvidence& evidence, const Census& census) {
+  const Status* latest = std::ranges::max(
+      census.holders, {}, [](const Status* status) { return status->state().map_revision(); });
+  if (!latest->state().has_winner_site()) return false;
+  return std::ranges::all_of(evidence.controller_sites, [&](const auto& controller) {
+    const auto& [id, site] = controller;
+    const bool is_required =
+        census.admitted.contains(id) && (site == kWitnessSite || site == latest->state().winner_site());
+    return !is_required || std::ranges::count(census.holders, id, &Status::controller) > 0;
+  });
+}
+
+bool is_confirmed(const StartEvidence& evidence) {
+  const uint64_t attempt_id = evidence.present.at(evidence.self).attempt_id();
+  return std::ranges::any_of(evidence.present, [&](const auto& controller) {
+    return std::ranges::count(controller.second.confirmed_attempts(), attempt_id) > 0;
+  });
+}
+
+// Returns the rule that lets a majority of holders resume, or null.
+const char* find_resume_rule(const StartEvidence& evidence, const Census& census) {
+  // Then any past quorum has two members among the holders, so one rolled-back member loses nothing.
+  if (census.holders.size() >= std::min(census.admitted.size(), census.admitted.size() - census.quorum + 2)) {
+    return "enough members are present to detect a rollback";
+  }
+  if (is_absence_recorded(evidence, census)) return "the map records the absent site as down";
+  const bool has_running_witness = std::ranges::any_of(census.holders, [&](const Status* status) {
+    return is_verified(status) && evidence.controller_sites.at(status->controller()) == kWitnessSite;
+  });
+  if (has_running_witness) return "the witness did not restart";
+  return is_confirmed(evidence) ? "an operator confirmed the restart" : nullptr;
+}
+
+// The members that run during a resumption: those that never stopped, then the restarted ones with the
+// latest logs, up to exactly a quorum. A leader then needs the vote of the latest log. If all started
+// together, a rolled-back member and two lagging ones could elect a leader that lacks committed entries.
+std::vector<const Status*> select_voters(const Census& census) {
+  std::vector<const Status*> voters = census.holders;
+  std::ranges::stable_sort(voters, std::greater(), [](const Status* status) {
+    return std::tuple(is_verified(status), status->log_term(), status->log_index());
+  });
+  // A selected member may have been removed from etcd's membership just before it stopped.
+  if (std::ranges::any_of(voters, is_stalled)) return voters;
+  // Running members that are a quorum by count are partitioned from each other, and need one more.
+  const size_t running_count = std::ranges::count_if(voters, is_verified);
+  voters.resize(std::min(voters.size(), std::max(census.quorum, running_count + 1)));
+  return voters;
+}
+
+// Whether a quorum of `voters` lacks entries that another of them holds. South wins a link cut, and the
+// witness is rolled back: all five are present, yet North and the witness would fork the map.
+bool can_elect_stale_leader(const std::vector<const Status*>& voters, size_t quorum) {
+  const uint64_t highest = get_progress(std::ranges::max(voters, {}, get_progress));
+  const size_t lagging_count =
+      std::ranges::count_if(voters, [&](const Status* status) { return get_progress(status) < highest; });
+  return lagging_count >= quorum;
+}
+
+Result<> check_quorum_is_lost(const Census& census) {
+  if (census.live_count == 0) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a quorum is alive, and it replaces stopped members automatically");
+}
+
+}  // namespace
+
+bool has_current_data(const StartEvidence& evidence, const Status& status) {
+  // A member of generation 0 that has a log took part in the bootstrap of generation 1.
+  return std::max<uint64_t>(status.state().generation(), 1) >= find_highest_generation(evidence) &&
+         !status.state().is_fenced() && (is_verified(&status) || status.log_index() > 0);
+}
+
+StartDecision decide_start(const StartEvidence& evidence) {
+  const Census census(evidence);
+  const Status& self = evidence.present.at(evidence.self);
+  if (census.live_count > 0) return {StartAction::kJoin, "a quorum is alive and will replace this member"};
+  if (census.generation == 0) return decide_bootstrap(evidence);
+  if (census.holders.size() < census.quorum) {
+    return {StartAction::kWait,
+            fmt::format("{} reachable members hold data and a quorum is {}; start the others, or if they "
+                        "are lost run `twinstore controller recover`",
+                        census.holders.size(), census.quorum)};
+  }
+  if (!has_current_data(evidence, self)) {
+    return {StartAction::kWait, "this member holds no current data, and joins once the others have a quorum"};
+  }
+  const char* rule = find_resume_rule(evidence, census);
+  if (rule == nullptr) {
+    return {StartAction::kWait,
+            "the absent members may hold a later map; start one of them, or run `twinstore controller "
+            "confirm-restart`"};
+  }
+  const std::vector<const Status*> voters = select_voters(census);
+  if (std::ranges::count(voters, &self) == 0) {
+    return {StartAction::kWait, "members with a later or equal log resume first"};
+  }
+  if (can_elect_stale_leader(voters, census.quorum) && !is_confirmed(evidence)) {
+    return {StartAction::kWait,
+            "a majority lacks log entries that another member holds; restore the network between the "
+            "running members, or run `twinstore controller confirm-restart`"};
+  }
+  return {StartAction::kResume, rule};
+}
+
+Result<> check_restart_confirmation(const StartEvidence& evidence) {
+  const Census census(evidence);
+  if (Result<> result = check_quorum_is_lost(census); !result) return result;
+  if (census.generation > 0 && census.holders.size() >= census.quorum) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the {} reachable members that hold data are no quorum; start more, or run `twinstore "
+                    "controller recover`",
+                    census.holders.size());
+}
+
+Result<> check_forced_recovery(const StartEvidence& evidence) {
+  const Census census(evidence);
+  if (Result<> result = check_quorum_is_lost(census); !result) return result;
+  if (check_restart_confirmation(evidence) && std::ranges::none_of(census.holders, is_stalled)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the reachable members are a majority; run `twinstore controller confirm-restart`");
+  }
+  if (census.holders.empty()) {
+    if (evidence.loaded_node_revision > 0 &&
+        evidence.loaded_node_revision == evidence.highest_node_revision) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no reachable controller holds data, and no running node holds the latest map");
+  }
+  const Status& self = evidence.present.at(evidence.self);
+  const uint64_t highest = get_progress(std::ranges::max(census.holders, {}, get_progress));
+  if (has_current_data(evidence, self) && get_progress(&self) == highest) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "run this command on the controller with log index {}",
+                    highest);
+}
+
+Result<> check_replacement(const StartEvidence& evidence) {
+  const Census census(evidence);
+  const size_t other_count = census.live_count - (evidence.present.at(evidence.self).has_quorum() ? 1 : 0);
+  if (other_count >= census.quorum) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} other members are in the quorum, and a replacement needs {}", other_count,
+                    census.quorum);
+}
+
+}  // namespace twinstore

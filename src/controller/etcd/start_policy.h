@@ -1,0 +1,60 @@
+#pragma once
+
+// When a stopped etcd member may start (C10). docs/controllers.md explains the rules.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "twinstore/wire/etcd.pb.h"
+
+namespace twinstore {
+
+// A member that has been resuming for this long has failed to form a quorum.
+inline constexpr uint64_t kResumeStallMillis = 10000;
+
+// What one supervisor knows at one instant.
+struct StartEvidence {
+  PeerId self = 0;
+  // Every controller of the topology.
+  std::map<PeerId, SiteId> controller_sites;
+  // The controllers that were heard from recently, `self` included.
+  std::map<PeerId, wire::SupervisorStatus> present;
+  size_t node_count = 0;
+  // The nodes that reported recently.
+  size_t reporting_node_count = 0;
+  // The highest revision that a node has applied, possibly before a restart.
+  Revision highest_node_revision = 0;
+  // The highest revision that a node has in memory, and that node.
+  Revision loaded_node_revision = 0;
+  NodeId loaded_node = 0;
+};
+
+enum class StartAction : uint8_t {
+  kWait,
+  // Create the etcd cluster.
+  kBootstrap,
+  // Have the live quorum replace the member with an empty learner.
+  kJoin,
+  // Start the member as a voter, on its own data.
+  kResume,
+};
+
+struct StartDecision {
+  StartAction action = StartAction::kWait;
+  std::string reason;
+};
+
+StartDecision decide_start(const StartEvidence& evidence);
+
+// Whether the member holds data of the highest generation in `evidence`.
+bool has_current_data(const StartEvidence& evidence, const wire::SupervisorStatus& status);
+
+// Each fails, with the reason, if an operator may not take that action on controller `self`.
+Result<> check_restart_confirmation(const StartEvidence& evidence);
+Result<> check_forced_recovery(const StartEvidence& evidence);
+Result<> check_replacement(const StartEvidence& evidence);
+
+}  // namespace twinstore

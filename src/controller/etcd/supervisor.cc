@@ -1,0 +1,412 @@
+#include "controller/etcd/supervisor.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kStatusInterval = 25ms;
+constexpr Duration kSummaryInterval = 100ms;
+constexpr Duration kProbeTimeout = 500ms;
+// How long a successful probe counts.
+constexpr Duration kProbeValidity = 1s;
+// Longer than an election and than a new connection between supervisors, so that neither is taken for the
+// loss of the quorum.
+constexpr Duration kResumeDelay = 1500ms;
+// An unverified member runs this much longer than its start rule holds.
+constexpr Duration kVerificationTimeout = 10s;
+// A joining etcd waits up to 20 s for each member that does not answer.
+constexpr Duration kJoinTimeout = 90s;
+constexpr Duration kMinBackoff = 100ms;
+constexpr Duration kMaxBackoff = 5s;
+constexpr Duration kConfirmationValidity = 30s;
+constexpr Duration kSubstituteDelay = 500ms;
+constexpr Duration kMapRequestInterval = 1s;
+
+bool add_admitted_controller(wire::SupervisorState& state, PeerId controller) {
+  if (std::ranges::count(state.admitted_controllers(), controller) > 0) return false;
+  state.add_admitted_controllers(controller);
+  return true;
+}
+
+bool is_leader_controller_present(const StartEvidence& evidence) {
+  const uint64_t leader_id = evidence.present.at(evidence.self).leader_id();
+  return leader_id == 0 || std::ranges::any_of(evidence.present, [&](const auto& controller) {
+           return controller.second.member_id() == leader_id;
+         });
+}
+
+// The controller in the quorum that acts for a silent leader: the witness, else the highest id.
+PeerId select_substitute(const StartEvidence& evidence) {
+  return std::ranges::max_element(evidence.present, {},
+                                  [&](const auto& controller) {
+                                    const auto& [id, status] = controller;
+                                    return std::tuple(status.has_quorum(),
+                                                      evidence.controller_sites.at(id) == kWitnessSite, id);
+                                  })
+      ->first;
+}
+
+}  // namespace
+
+EtcdSupervisor::EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory,
+                               Runtime& runtime, Transport& transport, HttpClient& http)
+    : config_(config),
+      id_(get_controller_spec(config).id),
+      directory_(std::move(directory)),
+      runtime_(runtime),
+      transport_(transport),
+      client_(http, get_etcd_client_url(get_controller_spec(config))),
+      store_(runtime, client_),
+      collector_(config.topology),
+      membership_(runtime, transport, client_, config.topology),
+      attempt_id_(runtime.generate_random()),
+      last_log_entry_(directory_->read_last_log_entry()),
+      decided_at_(runtime.now()) {
+  runtime_.post(lifetime_.bind([this] { run_tick(); }));
+}
+
+bool EtcdSupervisor::is_serving() const {
+  return member_ && member_->phase == wire::MEMBER_PHASE_VERIFIED && !directory_->get_state().is_recovering();
+}
+
+bool EtcdSupervisor::is_member_leader() const {
+  return is_serving() && runtime_.now() < member_->status_expires_at &&
+         member_->status.leader_id == member_->status.member_id;
+}
+
+bool EtcdSupervisor::is_leader() const {
+  return is_member_leader() || (is_substitute_leader_ && is_serving());
+}
+
+void EtcdSupervisor::transfer_leadership(PeerId controller) {
+  if (controller == id_ || !is_member_leader() || member_->is_transferring) return;
+  // etcd drops proposals while it waits for the target, so an absent target would stall commits.
+  const StartEvidence evidence = collector_.collect_evidence(runtime_.now(), make_status());
+  const auto target = evidence.present.find(controller);
+  if (target == evidence.present.end() || !target->second.has_quorum() || target->second.member_id() == 0)
+    return;
+  member_->is_transferring = true;
+  client_.transfer_leadership(target->second.member_id(),
+                              member_->lifetime.bind([this](const Result<>& result) {
+                                member_->is_transferring = false;
+                                if (!result)
+                                  spdlog::warn("etcd leadership transfer failed: {}", result.error().message);
+                              }));
+}
+
+template <typename T>
+bool EtcdSupervisor::refuse_unless_serving(Completion<T>& done) {
+  if (is_serving()) return false;
+  runtime_.post([done = std::move(done)] {
+    done(make_error(ErrorCode::kUnavailable, "the etcd member has not joined a quorum"));
+  });
+  return true;
+}
+
+void EtcdSupervisor::load(Revision known, Completion<std::vector<wire::MapUpdate>> done) {
+  if (!refuse_unless_serving(done)) store_.load(known, std::move(done));
+}
+
+void EtcdSupervisor::commit(wire::MapUpdate update, Completion<> done) {
+  if (!refuse_unless_serving(done)) store_.commit(update, std::move(done));
+}
+
+void EtcdSupervisor::compact(wire::MapUpdate complete, Completion<> done) {
+  if (!refuse_unless_serving(done)) store_.compact(complete, std::move(done));
+}
+
+wire::SupervisorStatus EtcdSupervisor::make_status() const {
+  const Time now = runtime_.now();
+  wire::SupervisorStatus status;
+  status.set_controller(id_);
+  status.set_attempt_id(attempt_id_);
+  *status.mutable_state() = directory_->get_state();
+  status.set_log_term(last_log_entry_.term());
+  status.set_log_index(last_log_entry_.index());
+  if (now < confirmation_expires_at_) {
+    status.mutable_confirmed_attempts()->Add(confirmed_attempts_.begin(), confirmed_attempts_.end());
+  }
+  if (!member_) {
+    status.set_reason(decision_.reason);
+    status.set_is_join_requested(decision_.action == StartAction::kJoin && now >= next_start_at_);
+    return status;
+  }
+  status.set_phase(member_->phase);
+  status.set_phase_duration_ms((now - member_->started_at) / 1ms);
+  status.set_has_quorum(is_serving() && now < member_->quorum_expires_at);
+  status.set_member_id(member_->status.member_id);
+  status.set_applied_index(member_->status.applied_index);
+  if (now < member_->status_expires_at) status.set_leader_id(member_->status.leader_id);
+  return status;
+}
+
+void EtcdSupervisor::run_tick() {
+  const Time now = runtime_.now();
+  if (const std::optional<int> exit_code = member_ ? member_->process->poll_exit_code() : std::nullopt) {
+    stop_member(
+        fmt::format("it exited with code {}; see {}", *exit_code, get_etcd_log_path(config_).string()));
+  }
+  const StartEvidence evidence = collector_.collect_evidence(now, make_status());
+  const bool has_quorum = evidence.present.at(id_).has_quorum();
+  if (!has_quorum || is_leader_controller_present(evidence)) leader_controller_seen_at_ = now;
+  is_substitute_leader_ =
+      now - leader_controller_seen_at_ > kSubstituteDelay && select_substitute(evidence) == id_;
+
+  if (!member_) {
+    consider_start(evidence);
+  } else if (member_->phase != wire::MEMBER_PHASE_VERIFIED) {
+    supervise_unverified_member(evidence);
+  } else if (directory_->get_state().is_recovering()) {
+    request_missing_map(evidence);
+  } else if (has_quorum && is_member_leader()) {
+    membership_.advance_replacement(evidence);
+  }
+
+  wire::PeerMessage message;
+  *message.mutable_supervisor_status() = make_status();
+  for (const ControllerSpec& controller : config_.topology.controllers) {
+    if (controller.id != id_) transport_.send(controller.id, Lane::kControl, message);
+  }
+  rotate_etcd_log(get_etcd_log_path(config_));
+  runtime_.schedule(kTickInterval, lifetime_.bind([this] { run_tick(); }));
+}
+
+void EtcdSupervisor::supervise_unverified_member(const StartEvidence& evidence) {
+  if (member_->phase != wire::MEMBER_PHASE_JOINING) {
+    const StartAction action = decide_start(evidence).action;
+    if (action == StartAction::kBootstrap || action == StartAction::kResume) {
+      member_->deadline = std::max(member_->deadline, runtime_.now() + kVerificationTimeout);
+    }
+  }
+  if (runtime_.now() >= member_->deadline) stop_member("it did not join a quorum in time");
+}
+
+void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
+  const Time now = runtime_.now();
+  const wire::SupervisorState& state = directory_->get_state();
+  StartDecision decision = state.is_recovering()
+                               ? StartDecision{StartAction::kResume, "an operator forced a recovery"}
+                               : decide_start(evidence);
+  if (decision.action != decision_.action) decided_at_ = now;
+  if (decision.reason != decision_.reason) spdlog::info("etcd member is stopped: {}", decision.reason);
+  decision_ = std::move(decision);
+  if (now < next_start_at_) return;
+
+  // A member that resumes has data, and etcd then ignores the initial cluster.
+  std::vector<std::string> entries;
+  for (const ControllerSpec& controller : config_.topology.controllers) {
+    if (state.is_recovering() && controller.id != id_) continue;
+    entries.push_back(format_cluster_entry(controller.name, get_etcd_peer_url(controller)));
+  }
+  EtcdLaunch launch{.initial_cluster = absl::StrJoin(entries, ",")};
+  if (decision_.action == StartAction::kBootstrap) {
+    launch.is_new_cluster = true;
+    start_member(wire::MEMBER_PHASE_BOOTSTRAPPING, launch);
+  } else if (state.is_recovering()) {
+    launch.is_new_cluster = launch.is_forced = true;
+    start_member(wire::MEMBER_PHASE_RESUMING, launch);
+  } else if (decision_.action == StartAction::kResume && now - decided_at_ >= kResumeDelay) {
+    start_member(wire::MEMBER_PHASE_RESUMING, launch);
+  }
+}
+
+void EtcdSupervisor::start_member(wire::MemberPhase phase, EtcdLaunch launch) {
+  launch.generation = std::max<uint64_t>(directory_->get_state().generation(), 1);
+  auto process = ChildProcess::start(make_etcd_command(config_, directory_->get_etcd_path(), launch));
+  if (!process) return stop_member(process.error().message);
+  spdlog::info("etcd member started as process {} in phase {}", (*process)->get_pid(),
+               wire::MemberPhase_Name(phase));
+  member_.emplace();
+  member_->process = std::move(*process);
+  member_->phase = phase;
+  member_->started_at = runtime_.now();
+  member_->deadline =
+      runtime_.now() + (phase == wire::MEMBER_PHASE_JOINING ? kJoinTimeout : kVerificationTimeout);
+  poll_status();
+  poll_summary();
+}
+
+void EtcdSupervisor::stop_member(const std::string& cause) {
+  spdlog::warn("etcd member stopped: {}", cause);
+  const Time now = runtime_.now();
+  const bool was_stable =
+      member_ && member_->phase == wire::MEMBER_PHASE_VERIFIED && now - member_->started_at > kMaxBackoff;
+  backoff_ = was_stable ? kMinBackoff : std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
+  next_start_at_ = now + backoff_;
+  member_.reset();
+  attempt_id_ = runtime_.generate_random();
+  last_log_entry_ = directory_->read_last_log_entry();
+  decision_ = {StartAction::kWait, cause};
+}
+
+void EtcdSupervisor::poll_status() {
+  client_.get_status(kProbeTimeout, member_->lifetime.bind([this](const Result<EtcdMemberStatus>& status) {
+    if (status) {
+      member_->status = *status;
+      member_->status_expires_at = runtime_.now() + kProbeValidity;
+    }
+    runtime_.schedule(kStatusInterval, member_->lifetime.bind([this] { poll_status(); }));
+  }));
+}
+
+void EtcdSupervisor::poll_summary() {
+  store_.read_summary(kProbeTimeout, member_->lifetime.bind([this](const Result<MapSummary>& summary) {
+    if (summary) handle_summary(*summary);
+    runtime_.schedule(kSummaryInterval, member_->lifetime.bind([this] { poll_summary(); }));
+  }));
+}
+
+// A learner refuses linearizable reads, so a summary proves that the member is a voter and has caught up.
+void EtcdSupervisor::handle_summary(const MapSummary& summary) {
+  member_->summary = summary;
+  member_->quorum_expires_at = runtime_.now() + kProbeValidity;
+  if (member_->phase != wire::MEMBER_PHASE_VERIFIED) {
+    spdlog::info("etcd member is in the quorum, at map revision {}", summary.revision);
+    member_->phase = wire::MEMBER_PHASE_VERIFIED;
+  }
+
+  wire::SupervisorState state = directory_->get_state();
+  const bool has_new_revision = state.map_revision() != summary.revision;
+  state.set_map_revision(summary.revision);
+  state.clear_winner_site();
+  if (summary.winner_site) state.set_winner_site(*summary.winner_site);
+  if (state.generation() == 0) {
+    state.set_generation(1);
+    for (const ControllerSpec& controller : config_.topology.controllers) {
+      add_admitted_controller(state, controller.id);
+    }
+    store_state(state);
+  } else if (state.is_recovering() && summary.revision >= state.required_map_revision()) {
+    state.set_is_recovering(false);
+    store_state(state);
+    spdlog::warn("forced recovery finished at map revision {}", summary.revision);
+  } else if (has_new_revision) {
+    directory_->store_state_in_background(state);
+  }
+}
+
+// Without its state a supervisor could restart a fenced member, so it stops if it cannot write it.
+void EtcdSupervisor::store_state(const wire::SupervisorState& state) {
+  const Result<> stored = directory_->store_state(state);
+  if (!stored) spdlog::critical(stored.error().message);
+  TWINSTORE_CHECK(stored.has_value());
+}
+
+void EtcdSupervisor::handle_message(PeerId sender, wire::PeerMessage& message) {
+  if (message.has_node_report() && !is_controller(sender)) {
+    collector_.record_report(runtime_.now(), sender, message.node_report());
+  } else if (message.has_supervisor_status() && is_controller(sender) &&
+             message.supervisor_status().controller() == sender) {
+    collector_.record_status(runtime_.now(), message.supervisor_status());
+    adopt_state(message.supervisor_status().state());
+  } else if (message.has_join_grant() && is_controller(sender)) {
+    handle_grant(message.join_grant());
+  } else if (message.has_map_update() && directory_->get_state().is_recovering() && member_ &&
+             member_->phase == wire::MEMBER_PHASE_VERIFIED && message.map_update().is_complete() &&
+             message.map_update().revision() > member_->summary.revision) {
+    store_.restore_map(member_->summary, message.map_update(), [](const Result<>& result) {
+      if (!result) spdlog::warn("cannot restore the map from a node: {}", result.error().message);
+    });
+  }
+}
+
+void EtcdSupervisor::adopt_state(const wire::SupervisorState& peer_state) {
+  wire::SupervisorState state = directory_->get_state();
+  if (peer_state.generation() < state.generation()) return;
+  bool has_changed = peer_state.generation() > state.generation();
+  if (has_changed && peer_state.generation() > 1) {
+    if (member_) stop_member(fmt::format("generation {} fenced it", peer_state.generation()));
+    state.Clear();
+    state.set_is_fenced(true);
+  }
+  state.set_generation(peer_state.generation());
+  for (const PeerId controller : peer_state.admitted_controllers()) {
+    has_changed |= add_admitted_controller(state, controller);
+  }
+  if (has_changed) store_state(state);
+}
+
+void EtcdSupervisor::handle_grant(const wire::JoinGrant& grant) {
+  adopt_state(grant.state());
+  if (member_ || grant.attempt_id() != attempt_id_ ||
+      grant.state().generation() != directory_->get_state().generation()) {
+    return;
+  }
+  if (const Result<> retired = directory_->retire_data(); !retired)
+    return stop_member(retired.error().message);
+  last_log_entry_.Clear();
+  wire::SupervisorState state = grant.state();
+  add_admitted_controller(state, id_);
+  store_state(state);
+  start_member(wire::MEMBER_PHASE_JOINING, {.initial_cluster = grant.initial_cluster()});
+}
+
+wire::ControlReply EtcdSupervisor::handle_control_request(const wire::ControlRequest& request) {
+  const StartEvidence evidence = collector_.collect_evidence(runtime_.now(), make_status());
+  wire::ControlReply reply;
+  for (const auto& [id, status] : evidence.present) *reply.add_controllers() = status;
+  reply.set_reporting_node_count(evidence.reporting_node_count);
+  reply.set_highest_node_revision(evidence.highest_node_revision);
+  reply.set_evidence_code(make_evidence_code(evidence));
+
+  const auto is_approved = [&](const Result<>& precondition) {
+    if (!precondition) {
+      reply.set_refusal(precondition.error().message);
+    } else if (!request.evidence_code().empty() && request.evidence_code() != reply.evidence_code()) {
+      reply.set_refusal("the confirmation code does not match the current evidence; review it again");
+    }
+    return reply.refusal().empty() && !request.evidence_code().empty();
+  };
+  if (request.action() == wire::ControlRequest::ACTION_CONFIRM_RESTART &&
+      is_approved(check_restart_confirmation(evidence))) {
+    spdlog::warn("an operator confirmed the restart of the reachable etcd members");
+    confirmed_attempts_.clear();
+    for (const auto& [id, status] : evidence.present) confirmed_attempts_.push_back(status.attempt_id());
+    confirmation_expires_at_ = runtime_.now() + kConfirmationValidity;
+  } else if (request.action() == wire::ControlRequest::ACTION_RECOVER &&
+             is_approved(check_forced_recovery(evidence))) {
+    force_recovery(evidence);
+  } else if (request.action() == wire::ControlRequest::ACTION_REPLACE &&
+             is_approved(check_replacement(evidence))) {
+    stop_member("an operator asked for its replacement");
+  }
+  return reply;
+}
+
+void EtcdSupervisor::force_recovery(const StartEvidence& evidence) {
+  const bool has_data = has_current_data(evidence, evidence.present.at(id_));
+  stop_member("an operator forced a recovery");
+  if (!has_data) {
+    if (const Result<> retired = directory_->retire_data(); !retired)
+      return spdlog::error(retired.error().message);
+  }
+  // The clock orders this generation after one that only unreachable controllers know.
+  wire::SupervisorState state;
+  state.set_generation(
+      std::max(directory_->get_state().generation() + 2, runtime_.get_wall_micros() / 1'000'000));
+  state.add_admitted_controllers(id_);
+  state.set_is_recovering(true);
+  state.set_required_map_revision(evidence.highest_node_revision);
+  store_state(state);
+}
+
+// The lost members may have committed revisions that nodes applied and no survivor holds.
+void EtcdSupervisor::request_missing_map(const StartEvidence& evidence) {
+  if (runtime_.now() < member_->next_map_request_at) return;
+  member_->next_map_request_at = runtime_.now() + kMapRequestInterval;
+  spdlog::warn("forced recovery has map revision {}, and needs revision {} from a running node",
+               member_->summary.revision, directory_->get_state().required_map_revision());
+  if (evidence.loaded_node_revision <= member_->summary.revision) return;
+  wire::PeerMessage message;
+  message.mutable_map_request()->set_revision(0);
+  transport_.send(evidence.loaded_node, Lane::kControl, std::move(message));
+}
+
+}  // namespace twinstore

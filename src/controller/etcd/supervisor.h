@@ -1,0 +1,101 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "common/transport.h"
+#include "controller/etcd/etcd_command.h"
+#include "controller/etcd/evidence_collector.h"
+#include "controller/etcd/map_store.h"
+#include "controller/etcd/member_directory.h"
+#include "controller/etcd/membership_manager.h"
+#include "controller/metadata_store.h"
+
+namespace twinstore {
+
+// Runs one etcd member as a child process, starts it only when decide_start() allows, and serves the
+// cluster map from it once it is verified. Use it on one event loop, whose thread outlives it. Destroying
+// it kills the member.
+class EtcdSupervisor final : public MetadataStore, public PeerHandler {
+ public:
+  // `config` describes a controller and outlives the supervisor. `http` presents its certificate.
+  EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory, Runtime& runtime,
+                 Transport& transport, HttpClient& http);
+
+  // Also true on one follower while the leader's controller is silent, as when only that process hangs.
+  [[nodiscard]] bool is_leader() const override;
+  // Does nothing unless the target is a voter in the quorum.
+  void transfer_leadership(PeerId controller) override;
+  void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) override;
+  void commit(wire::MapUpdate update, Completion<> done) override;
+  void compact(wire::MapUpdate complete, Completion<> done) override;
+
+  // Give it every peer message. It does not modify them.
+  void handle_message(PeerId sender, wire::PeerMessage& message) override;
+  wire::ControlReply handle_control_request(const wire::ControlRequest& request);
+
+  [[nodiscard]] wire::SupervisorStatus make_status() const;
+  // 0 while the member is stopped.
+  [[nodiscard]] pid_t get_member_pid() const { return member_ ? member_->process->get_pid() : 0; }
+
+ private:
+  // What lasts as long as one etcd process.
+  struct RunningMember {
+    std::unique_ptr<ChildProcess> process;
+    wire::MemberPhase phase = wire::MEMBER_PHASE_STOPPED;
+    Time started_at{};
+    // An unverified member is stopped at this time.
+    Time deadline{};
+    EtcdMemberStatus status;
+    Time status_expires_at{};
+    Time quorum_expires_at{};
+    MapSummary summary;
+    Time next_map_request_at{};
+    bool is_transferring = false;
+    Lifetime lifetime;
+  };
+
+  void run_tick();
+  void supervise_unverified_member(const StartEvidence& evidence);
+  void consider_start(const StartEvidence& evidence);
+  void start_member(wire::MemberPhase phase, EtcdLaunch launch);
+  void stop_member(const std::string& cause);
+  void poll_status();
+  void poll_summary();
+  void handle_summary(const MapSummary& summary);
+  void adopt_state(const wire::SupervisorState& peer_state);
+  void handle_grant(const wire::JoinGrant& grant);
+  void force_recovery(const StartEvidence& evidence);
+  void request_missing_map(const StartEvidence& evidence);
+  void store_state(const wire::SupervisorState& state);
+  [[nodiscard]] bool is_serving() const;
+  [[nodiscard]] bool is_member_leader() const;
+  // Completes `done` with kUnavailable and returns true unless the map may be served.
+  template <typename T>
+  bool refuse_unless_serving(Completion<T>& done);
+
+  const ProcessConfig& config_;
+  const PeerId id_;
+  std::unique_ptr<MemberDirectory> directory_;
+  Runtime& runtime_;
+  Transport& transport_;
+  EtcdClient client_;
+  MapStore store_;
+  EvidenceCollector collector_;
+  MembershipManager membership_;
+
+  std::optional<RunningMember> member_;
+  uint64_t attempt_id_;
+  wire::EtcdLogEntry last_log_entry_;
+  StartDecision decision_;
+  Time decided_at_;
+  Time next_start_at_{};
+  Duration backoff_{};
+  std::vector<uint64_t> confirmed_attempts_;
+  Time confirmation_expires_at_{};
+  Time leader_controller_seen_at_{};
+  bool is_substitute_leader_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore
