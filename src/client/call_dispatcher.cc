@@ -134,11 +134,12 @@ void CallDispatcher::send_attempt(const CallPointer& call, Endpoint& endpoint) {
   const Attempt attempt{&endpoint, runtime_.now()};
   const Duration timeout = std::max<Duration>(call->deadline - attempt.start_time, 1ms);
   HttpRequest request{.target = call->request.target, .body = call->request.body};
-  request.headers.reserve(5);
+  request.headers.reserve(6);
   request.headers.emplace_back("authorization", authorization_);
   request.headers.emplace_back("content-type", get_content_type(Codec::kProtobuf));
   request.headers.emplace_back("connect-protocol-version", "1");
   request.headers.emplace_back("connect-timeout-ms", std::to_string(timeout / 1ms));
+  if (!config_.office.empty()) request.headers.emplace_back("twinstore-office", config_.office);
   if (call->priority) request.headers.emplace_back("twinstore-priority", get_priority_name(*call->priority));
   statistics_.attempt_count += call->is_background ? 0 : 1;
   call->attempts_in_flight.push_back(attempt);

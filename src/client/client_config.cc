@@ -36,25 +36,28 @@ Result<ClientConfig> parse_client_config(std::string_view text) {
                       error ? error.message() : "wrong type");
   }
   ClientConfig config;
-  const std::map<std::string_view, std::string*> text_fields = {
-      {"ca_file", &config.ca_file}, {"token", &config.token}, {"home_site", &config.home_site}};
+  const std::map<std::string_view, std::string*> text_fields = {{"ca_file", &config.ca_file},
+                                                                {"token", &config.token},
+                                                                {"home_site", &config.home_site},
+                                                                {"office", &config.office}};
   for (const auto& [name, value] : document.get_object()) {
     if (name == "sites") {
       if (auto parsed = parse_sites(value, config); !parsed) return tl::unexpected(parsed.error());
     } else if (text_fields.contains(name) && value.is_string()) {
       *text_fields.at(name) = value.get_string().subview();
     } else if (name != "version" || value != 1) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "field {} is invalid; expected sites, version 1, or the strings ca_file, token and home_site",
-          quote_text(name));
+      return make_error(ErrorCode::kInvalidArgument,
+                        "field {} is invalid; expected sites, version 1, or the strings ca_file, token, "
+                        "home_site and office",
+                        quote_text(name));
     }
   }
   if (config.sites.empty() || config.ca_file.empty() || config.token.empty()) {
     return make_error(ErrorCode::kInvalidArgument, R"("sites", "ca_file" and "token" are required)");
   }
-  if (std::ranges::any_of(config.token, [](char character) { return character <= ' '; })) {
-    return make_error(ErrorCode::kInvalidArgument, R"("token" must be printable ASCII without spaces)");
+  if (std::ranges::any_of(config.token + config.office, [](char character) { return character <= ' '; })) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      R"("token" and "office" must be printable ASCII without spaces)");
   }
   if (!config.home_site.empty() && !config.sites.contains(config.home_site)) {
     return make_error(ErrorCode::kInvalidArgument, R"("home_site" is {}, which is not in "sites")",

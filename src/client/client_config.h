@@ -17,6 +17,8 @@ struct ClientConfig {
   std::string token;
   // The site to prefer when a request has no reachable owner. Empty: any.
   std::string home_site;
+  // Sent as Twinstore-Office, by which an overloaded node shares its capacity if the token names no office.
+  std::string office;
 };
 
 // A relative `ca_file` is resolved against the directory of `path`.

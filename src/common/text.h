@@ -3,9 +3,15 @@
 #include <string>
 #include <string_view>
 
+#include "common/result.h"
+
 namespace twinstore {
 
 bool is_valid_utf8(std::string_view text);
+std::string_view strip_byte_order_mark(std::string_view text);
+
+// Accepts decimal digits with an optional sign and surrounding spaces.
+Result<int64_t> parse_integer(std::string_view text);
 
 // Quotes user input for an error message: escapes control characters and invalid UTF-8, and truncates it
 // to 100 bytes.

@@ -1,0 +1,76 @@
+#include "cli/client_command.h"
+
+#include <absl/strings/ascii.h>
+
+#include "common/text.h"
+
+namespace twinstore {
+
+CallOptions ClientArguments::get_call_options() const {
+  CallOptions options;
+  if (!priority.empty()) options.priority = *parse_priority(priority);
+  options.timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
+  return options;
+}
+
+Result<std::unique_ptr<BlockingClient>> ClientArguments::create_client(ClientOptions options) const {
+  Result<ClientConfig> config = read_client_config(config_path);
+  if (!config) return tl::unexpected(config.error());
+  if (!home_site.empty()) {
+    if (!config->sites.contains(home_site)) {
+      return make_error(ErrorCode::kInvalidArgument, "--home-site is {}, which is not a site in {}",
+                        quote_text(home_site), config_path);
+    }
+    config->home_site = home_site;
+  }
+  return BlockingClient::create(std::move(*config), options);
+}
+
+std::shared_ptr<ClientArguments> add_client_options(CLI::App& command, ClientArguments defaults) {
+  auto arguments = std::make_shared<ClientArguments>(std::move(defaults));
+  command.add_option("--config", arguments->config_path, "The client.json with node URLs, CA file and token")
+      ->envname("TWINSTORE_CONFIG")
+      ->required();
+  command.add_option("--home-site", arguments->home_site, "The site to try first");
+  command.add_option("--priority", arguments->priority, "Request priority; if unset, the token's highest")
+      ->check(CLI::IsMember({"counter", "batch", "report"}))
+      ->capture_default_str();
+  command.add_option("--timeout", arguments->timeout_seconds, "Seconds per request, retries included")
+      ->check(CLI::Range(0.001, 86400.0))
+      ->capture_default_str();
+  command.add_flag("--json", arguments->is_json, "Print the result as JSON");
+  return arguments;
+}
+
+void add_range_options(CLI::App& command, v1::ScanRequest& request) {
+  command.add_option("PREFIX", *request.mutable_prefix(), "Only keys with this prefix, such as north/");
+  command.add_option("--start", *request.mutable_start_key(), "Only keys from this one on");
+  command.add_option("--end", *request.mutable_end_key(), "Only keys before this one");
+}
+
+void print_json(const google::protobuf::Message& message) {
+  fmt::print("{}\n", encode_message(message, Codec::kJson));
+}
+
+void print_table(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths;
+  for (const auto& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column)
+      widths[column] = std::max(widths[column], row[column].size());
+  }
+  for (const auto& row : rows) {
+    std::string line;
+    for (size_t column = 0; column < row.size(); ++column)
+      line += fmt::format("{:{}}  ", row[column], widths[column]);
+    absl::StripTrailingAsciiWhitespace(&line);
+    fmt::print("{}\n", line);
+  }
+}
+
+int report_write_error(const Error& error) {
+  fmt::print(stderr, "twinstore: {}\n", error.message);
+  return is_outcome_unknown(error) ? kExitOutcomeUnknown : 1;
+}
+
+}  // namespace twinstore

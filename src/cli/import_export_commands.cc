@@ -1,0 +1,206 @@
+// twinstore import and export.
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <unistd.h>
+
+#include <set>
+#include <thread>
+
+#include "cli/client_command.h"
+#include "cli/command.h"
+#include "client/importer.h"
+#include "client/record_file.h"
+#include "common/files.h"
+#include "common/keys.h"
+
+namespace twinstore {
+namespace {
+
+struct FileArguments {
+  std::shared_ptr<ClientArguments> client;
+  std::string path;
+  std::string format_name;
+  std::string delimiter = ",";
+  bool should_overwrite = false;
+
+  [[nodiscard]] RecordFormat get_format() const {
+    const bool has_csv_name = absl::AsciiStrToLower(path).ends_with(".csv");
+    return {format_name.empty() ? has_csv_name : format_name == "csv",
+            delimiter == "tab" ? '\t' : delimiter[0]};
+  }
+};
+
+// Prints a line to stderr at most once a second.
+class ProgressPrinter {
+ public:
+  template <typename... Args>
+  void print_progress(fmt::format_string<Args...> format, Args&&... args) {
+    const auto now = std::chrono::steady_clock::now();
+    if (now - last_print_time_ < 1s) return;
+    last_print_time_ = now;
+    fmt::print(stderr, "{}\n", fmt::format(format, std::forward<Args>(args)...));
+  }
+
+ private:
+  std::chrono::steady_clock::time_point last_print_time_ = std::chrono::steady_clock::now();
+};
+
+// Checks every row, and has the cluster check each keyspace. Returns the row count.
+Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& client) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(arguments.path, error)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file; import reads its input twice",
+                      arguments.path);
+  }
+  ProgressPrinter progress;
+  uint64_t row_count = 0;
+  std::set<std::string, std::less<>> keyspaces;
+  const auto validate_row = [&](uint64_t line_number, const v1::Record& record) -> Result<> {
+    progress.print_progress("checked {} rows", ++row_count);
+    if (!keyspaces.emplace(get_keyspace_name(record.key())).second) return {};
+    v1::GetRequest request;
+    request.add_keys(record.key());
+    const auto response = client.get(request, arguments.client->get_call_options());
+    if (response) return {};
+    return make_error(response.error().code, "{}:{}: {}", arguments.path, line_number,
+                      response.error().message);
+  };
+  return read_record_file(arguments.path, arguments.get_format(), validate_row).map([&] {
+    return row_count;
+  });
+}
+
+Result<int> import_file(const FileArguments& arguments) {
+  const auto client = arguments.client->create_client({});
+  if (!client) return tl::unexpected(client.error());
+  const Result<uint64_t> row_count = validate_file(arguments, **client);
+  if (!row_count)
+    return make_error(row_count.error().code, "{}\nNothing was imported.", row_count.error().message);
+
+  Importer importer(**client, arguments.client->get_call_options(), arguments.should_overwrite);
+  const ImportCounts& counts = importer.get_counts();
+  ProgressPrinter progress;
+  const auto import_row = [&](uint64_t line_number, v1::Record record) {
+    progress.print_progress("imported {} of {} rows",
+                            counts.written_count + counts.unchanged_count + counts.conflict_count,
+                            *row_count);
+    return importer.add_row(line_number, std::move(record));
+  };
+  const Result<> imported =
+      read_record_file(arguments.path, arguments.get_format(), import_row).and_then([&] {
+        return importer.finish_import();
+      });
+  if (!imported) {
+    fmt::print(stderr, "twinstore: {}\nThe import may be partial. Run it again; no row is applied twice.\n",
+               imported.error().message);
+    return kExitOutcomeUnknown;
+  }
+  if (arguments.client->is_json) {
+    fmt::print("{{\"rowCount\":{},\"writtenCount\":{},\"unchangedCount\":{},\"conflictCount\":{}}}\n",
+               *row_count, counts.written_count, counts.unchanged_count, counts.conflict_count);
+  } else {
+    fmt::print("{} rows: {} written, {} unchanged, {} in conflict\n", *row_count, counts.written_count,
+               counts.unchanged_count, counts.conflict_count);
+  }
+  if (counts.conflict_count == 0) return 0;
+  fmt::print(
+      stderr,
+      "twinstore: {}:{}: skipped, because the key has another value in the cluster or in an earlier row; "
+      "--overwrite replaces such records\n",
+      arguments.path, counts.first_conflict_line);
+  return kExitConditionFailed;
+}
+
+// Returns the record count.
+Result<uint64_t> write_records(const FileArguments& arguments, v1::ScanRequest request, std::FILE* output) {
+  constexpr uint32_t kPageSize = 10000;
+  const auto client = arguments.client->create_client({});
+  if (!client) return tl::unexpected(client.error());
+  ProgressPrinter progress;
+  uint64_t record_count = 0;
+  const RecordFormat format = arguments.get_format();
+  std::string text = format_file_header(format);
+  const auto write_page = [&](const v1::ScanResponse& page) -> Result<> {
+    for (const v1::Record& record : page.records()) append_record(record, format, text);
+    if (std::fwrite(text.data(), 1, text.size(), output) != text.size() || std::fflush(output) != 0) {
+      return make_error(ErrorCode::kInternal, "cannot write the export: {}", get_errno_message());
+    }
+    text.clear();
+    request.set_page_token(page.next_page_token());
+    progress.print_progress("exported {} records", record_count += page.records_size());
+    return {};
+  };
+  request.set_limit(kPageSize);
+  while (true) {
+    const Result<> scanned = (*client)->scan(request, write_page, arguments.client->get_call_options());
+    if (scanned || scanned.error().code != ErrorCode::kResourceExhausted)
+      return scanned.map([&] { return record_count; });
+    progress.print_progress("the cluster is busy; waiting after {} records", record_count);
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::max(scanned.error().retry_after_ms, 100U)));
+  }
+}
+
+// The output file appears only when it is complete, with mode 0600.
+Result<int> export_records(const FileArguments& arguments, const v1::ScanRequest& request) {
+  if (arguments.path.empty())
+    return write_records(arguments, request, stdout).map([](uint64_t) { return 0; });
+  std::error_code error;
+  if (std::filesystem::exists(arguments.path, error) &&
+      !(arguments.should_overwrite && std::filesystem::is_regular_file(arguments.path, error))) {
+    return make_error(ErrorCode::kAlreadyExists, "{} exists; --overwrite replaces a regular file",
+                      arguments.path);
+  }
+  std::string temporary_path = arguments.path + ".partial-XXXXXX";
+  const int descriptor = mkstemp(temporary_path.data());
+  std::FILE* output = descriptor < 0 ? nullptr : fdopen(descriptor, "w");
+  if (output == nullptr)
+    return make_error(ErrorCode::kInternal, "cannot create {}: {}", arguments.path, get_errno_message());
+  const absl::Cleanup remove_temporary_file = [&] {
+    std::fclose(output);
+    unlink(temporary_path.c_str());
+  };
+  const Result<uint64_t> record_count = write_records(arguments, request, output);
+  if (!record_count) return tl::unexpected(record_count.error());
+  if (fsync(descriptor) != 0 || std::rename(temporary_path.c_str(), arguments.path.c_str()) != 0) {
+    return make_error(ErrorCode::kInternal, "cannot write {}: {}", arguments.path, get_errno_message());
+  }
+  fmt::print(fmt::runtime(arguments.client->is_json ? "{{\"recordCount\":{}}}\n" : "{} records exported\n"),
+             *record_count);
+  return 0;
+}
+
+std::shared_ptr<FileArguments> add_file_options(CLI::App& command, const char* overwrite_help) {
+  auto arguments = std::make_shared<FileArguments>();
+  command.add_option("--format", arguments->format_name, "If unset, csv for a .csv file and jsonl otherwise")
+      ->check(CLI::IsMember({"jsonl", "csv"}));
+  command.add_option("--delimiter", arguments->delimiter, "The CSV field separator")
+      ->check(CLI::IsMember({",", ";", "|", "tab"}))
+      ->capture_default_str();
+  command.add_flag("--overwrite", arguments->should_overwrite, overwrite_help);
+  arguments->client = add_client_options(command, {.priority = "batch", .timeout_seconds = 60});
+  return arguments;
+}
+
+void add_import_export_commands(CLI::App& app) {
+  CLI::App* import_command = app.add_subcommand("import", "Write the records of a JSON Lines or CSV file");
+  import_command->footer(
+      "Exit codes: 0 done, 1 nothing imported, 2 conflicting rows skipped, 3 interrupted.");
+  const auto import_arguments = add_file_options(*import_command, "Replace records that have another value");
+  import_command->add_option("FILE", import_arguments->path, "The input file")->required();
+  set_action(*import_command, [=] { return import_file(*import_arguments); });
+
+  CLI::App* export_command =
+      app.add_subcommand("export", "Write one snapshot of records as JSON Lines or CSV");
+  auto request = std::make_shared<v1::ScanRequest>();
+  add_range_options(*export_command, *request);
+  const auto export_arguments = add_file_options(*export_command, "Replace the output file if it exists");
+  export_command->add_option("--output", export_arguments->path,
+                             "The output file; if unset, standard output");
+  set_action(*export_command, [=] { return export_records(*export_arguments, *request); });
+}
+
+const CommandRegistration kRegistration(add_import_export_commands);
+
+}  // namespace
+}  // namespace twinstore

@@ -1,0 +1,218 @@
+// twinstore get, scan, put, delete and commit.
+
+#include <absl/strings/escaping.h>
+
+#include "cli/client_command.h"
+#include "cli/command.h"
+#include "common/files.h"
+#include "common/keys.h"
+#include "common/text.h"
+
+namespace twinstore {
+namespace {
+
+struct WriteArguments {
+  std::shared_ptr<ClientArguments> client;
+  std::string transaction_id;
+  std::string key;
+  std::optional<uint64_t> expected_version;
+  std::optional<std::string> text;
+  std::optional<std::string> integer;
+  std::string path;
+};
+
+// Control characters are escaped, so that a record cannot drive the terminal.
+void print_record(const v1::Record& record) {
+  std::string value = "(absent)";
+  if (record.value().has_text()) value = fmt::format("\"{}\"", absl::Utf8SafeCEscape(record.value().text()));
+  if (record.value().has_data()) value = fmt::format("({} bytes)", record.value().data().size());
+  if (record.value().has_integer()) value = std::to_string(record.value().integer());
+  fmt::print("{}\t{}\t{}\n", absl::Utf8SafeCEscape(record.key()), record.version(), value);
+}
+
+Result<std::string> read_input(const std::string& path, size_t max_bytes) {
+  return read_file(path == "-" ? "/dev/stdin" : path, max_bytes);
+}
+
+Result<int> get_records(const ClientArguments& arguments, const std::vector<std::string>& keys, bool is_raw) {
+  if (is_raw && keys.size() != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "--raw takes one KEY, not {}", keys.size());
+  }
+  v1::GetRequest request;
+  request.mutable_keys()->Add(keys.begin(), keys.end());
+  const auto response = arguments.create_client().and_then(
+      [&](const auto& client) { return client->get(request, arguments.get_call_options()); });
+  if (!response) return tl::unexpected(response.error());
+  if (arguments.is_json) print_json(*response);
+  int exit_code = 0;
+  for (const v1::Record& record : response->records()) {
+    const v1::Value& value = record.value();
+    if (record.version() == 0) exit_code = kExitConditionFailed;
+    if (is_raw) {
+      fmt::print("{}{}{}", value.text(), value.data(),
+                 value.has_integer() ? std::to_string(value.integer()) : "");
+    } else if (!arguments.is_json) {
+      print_record(record);
+    }
+  }
+  return exit_code;
+}
+
+Result<int> scan_records(const ClientArguments& arguments, v1::ScanRequest request, uint64_t max_count) {
+  constexpr uint64_t kPageSize = 1000;
+  const auto client = arguments.create_client({});
+  if (!client) return tl::unexpected(client.error());
+  request.set_limit(std::min(max_count, kPageSize));
+  uint64_t count = 0;
+  const auto print_page = [&](const v1::ScanResponse& page) -> Result<> {
+    for (const v1::Record& record : page.records()) {
+      arguments.is_json ? print_json(record) : print_record(record);
+      if (++count == max_count) return make_error(ErrorCode::kAborted, "--limit reached");
+    }
+    return {};
+  };
+  const Result<> scanned = (*client)->scan(request, print_page, arguments.get_call_options());
+  if (!scanned && count < max_count) return tl::unexpected(scanned.error());
+  return 0;
+}
+
+Result<int> commit_request(const WriteArguments& arguments, v1::CommitRequest request) {
+  const auto client = arguments.client->create_client();
+  if (!client) return tl::unexpected(client.error());
+  if (!arguments.transaction_id.empty()) request.set_transaction_id(arguments.transaction_id);
+  if (request.transaction_id().empty()) request.set_transaction_id((*client)->generate_transaction_id());
+  auto response = (*client)->commit(request, arguments.client->get_call_options());
+  if (!response) {
+    if (is_outcome_unknown(response.error())) {
+      response.error().message +=
+          fmt::format("\nRun the command again with --transaction-id {}; it applies at most once.",
+                      request.transaction_id());
+    }
+    return report_write_error(response.error());
+  }
+  const bool is_committed = response->outcome() == v1::OUTCOME_COMMITTED;
+  if (arguments.client->is_json) {
+    print_json(*response);
+  } else if (!is_committed) {
+    fmt::print("condition failed; the current records are:\n");
+    for (const v1::Record& record : response->conflicts()) print_record(record);
+  } else if (request.mutations().empty()) {
+    fmt::print("all conditions hold\n");
+  } else {
+    fmt::print(
+        "committed version {} on {}\n", response->version(),
+        response->durability() == v1::DURABILITY_TWO_SITES ? "two sites" : "two disk groups of one site");
+    for (const auto& result : response->results()) {
+      fmt::print("{}\t{}\n", absl::Utf8SafeCEscape(result.key()), result.value());
+    }
+  }
+  return is_committed ? 0 : kExitConditionFailed;
+}
+
+Result<int> commit_mutation(const WriteArguments& arguments, v1::Mutation mutation) {
+  v1::CommitRequest request;
+  mutation.set_key(arguments.key);
+  *request.add_mutations() = std::move(mutation);
+  if (arguments.expected_version) {
+    v1::Condition* condition = request.add_conditions();
+    condition->set_key(arguments.key);
+    condition->set_version(*arguments.expected_version);
+  }
+  return commit_request(arguments, std::move(request));
+}
+
+Result<int> put_record(const WriteArguments& arguments) {
+  v1::Mutation mutation;
+  v1::Value& value = *mutation.mutable_put();
+  if (int{arguments.text.has_value()} + int{arguments.integer.has_value()} + int{!arguments.path.empty()} !=
+      1) {
+    return make_error(ErrorCode::kInvalidArgument, "give exactly one of TEXT, --integer and --file");
+  }
+  if (arguments.text) {
+    value.set_text(*arguments.text);
+  } else if (arguments.integer) {
+    const Result<int64_t> integer = parse_integer(*arguments.integer);
+    if (!integer) return make_error(integer.error().code, "--integer: {}", integer.error().message);
+    value.set_integer(*integer);
+  } else {
+    Result<std::string> data = read_input(arguments.path, kMaxValueBytes);
+    if (!data) return tl::unexpected(data.error());
+    value.set_data(std::move(*data));
+  }
+  return commit_mutation(arguments, std::move(mutation));
+}
+
+Result<int> commit_file(const WriteArguments& arguments) {
+  const Result<std::string> json = read_input(arguments.path, 2 * kMaxRequestBytes);
+  if (!json) return tl::unexpected(json.error());
+  v1::CommitRequest request;
+  if (const Result<> decoded = decode_message(strip_byte_order_mark(*json), Codec::kJson, request);
+      !decoded) {
+    return make_error(decoded.error().code, "{}: {}", arguments.path, decoded.error().message);
+  }
+  return commit_request(arguments, std::move(request));
+}
+
+std::shared_ptr<WriteArguments> add_write_options(CLI::App& command, bool has_key) {
+  auto arguments = std::make_shared<WriteArguments>();
+  if (has_key) {
+    command.add_option("KEY", arguments->key, "KEYSPACE/NAME")->required();
+    command
+        .add_option("--if-version", arguments->expected_version,
+                    "Only if the record has this version; 0 means absent")
+        ->check(CLI::NonNegativeNumber);
+  }
+  command.add_option("--transaction-id", arguments->transaction_id, "Applies at most once; random if unset");
+  command.footer(
+      "Exit codes: 0 committed, 1 error with nothing applied, 2 condition failed, 3 outcome unknown.");
+  arguments->client = add_client_options(command);
+  return arguments;
+}
+
+void add_read_commands(CLI::App& app) {
+  CLI::App* get = app.add_subcommand("get", "Print records; exit code 2 if one is absent");
+  auto keys = std::make_shared<std::vector<std::string>>();
+  get->add_option("KEY", *keys, "KEYSPACE/NAME")->required();
+  const auto get_arguments = add_client_options(*get);
+  CLI::Option* raw =
+      get->add_flag("--raw")->description("Write only the value, byte for byte")->excludes("--json");
+  set_action(*get, [=] { return get_records(*get_arguments, *keys, raw->count() > 0); });
+
+  CLI::App* scan = app.add_subcommand("scan", "Print records in key order from one snapshot");
+  auto request = std::make_shared<v1::ScanRequest>();
+  add_range_options(*scan, *request);
+  auto max_count = std::make_shared<uint64_t>(UINT64_MAX);
+  scan->add_option("--limit", *max_count, "Stop after this many records")->check(CLI::PositiveNumber);
+  set_action(*scan, [=, arguments = add_client_options(*scan)] {
+    return scan_records(*arguments, *request, *max_count);
+  });
+}
+
+void add_record_commands(CLI::App& app) {
+  add_read_commands(app);
+
+  CLI::App* put = app.add_subcommand("put", "Write one record");
+  const auto put_arguments = add_write_options(*put, true);
+  put->add_option_function<std::string>(
+      "TEXT", [=](const std::string& text) { put_arguments->text = text; }, "A text value");
+  put->add_option("--integer", put_arguments->integer, "An integer value");
+  put->add_option("--file", put_arguments->path, "A data value from this file; - is standard input");
+  set_action(*put, [=] { return put_record(*put_arguments); });
+
+  CLI::App* remove = app.add_subcommand("delete", "Delete one record");
+  set_action(*remove, [arguments = add_write_options(*remove, true)] {
+    v1::Mutation mutation;
+    mutation.mutable_delete_();
+    return commit_mutation(*arguments, std::move(mutation));
+  });
+
+  CLI::App* commit = app.add_subcommand("commit", "Commit a transaction given as a JSON CommitRequest");
+  const auto commit_arguments = add_write_options(*commit, false);
+  commit->add_option("FILE", commit_arguments->path, "The request; - is standard input")->required();
+  set_action(*commit, [=] { return commit_file(*commit_arguments); });
+}
+
+const CommandRegistration kRegistration(add_record_commands);
+
+}  // namespace
+}  // namespace twinstore

@@ -1,0 +1,114 @@
+#include "client/importer.h"
+
+#include <thread>
+
+#include "common/keys.h"
+
+namespace twinstore {
+namespace {
+
+// Small enough that a counter transaction never waits long behind one batch.
+constexpr size_t kMaxBatchRows = 500;
+constexpr size_t kMaxBatchBytes = size_t{512} << 10;
+
+bool is_same_value(const v1::Value& left, const v1::Value& right) {
+  return left.kind_case() == right.kind_case() && left.text() == right.text() &&
+         left.data() == right.data() && left.integer() == right.integer();
+}
+
+}  // namespace
+
+void ImportCounts::add_counts(const ImportCounts& other) {
+  written_count += other.written_count;
+  unchanged_count += other.unchanged_count;
+  conflict_count += other.conflict_count;
+  first_conflict_line = std::min(first_conflict_line, other.first_conflict_line);
+}
+
+Importer::Importer(BlockingClient& client, CallOptions options, bool should_overwrite)
+    : client_(client), options_(options), should_overwrite_(should_overwrite) {}
+
+Result<> Importer::add_row(uint64_t line_number, v1::Record record) {
+  // The volume hash keeps each batch within few volumes.
+  Partition& partition = partitions_[get_volume_index(record.key(), partitions_.size())];
+  const size_t size = record.ByteSizeLong();
+  if (partition.rows.size() == kMaxBatchRows || partition.byte_count + size > kMaxBatchBytes ||
+      partition.keys.contains(record.key())) {
+    if (auto started = start_batch(partition); !started) return started;
+  }
+  partition.byte_count += size;
+  partition.keys.insert(record.key());
+  partition.rows.push_back({line_number, std::move(record)});
+  return {};
+}
+
+Result<> Importer::finish_import() {
+  for (Partition& partition : partitions_) {
+    if (auto started = start_batch(partition); !started) return started;
+  }
+  for (Partition& partition : partitions_) {
+    if (auto finished = wait_for_batch(partition); !finished) return finished;
+  }
+  return {};
+}
+
+Result<> Importer::wait_for_batch(Partition& partition) {
+  if (!partition.batch_in_flight.valid()) return {};
+  return partition.batch_in_flight.get().map(
+      [this](const ImportCounts& counts) { counts_.add_counts(counts); });
+}
+
+Result<> Importer::start_batch(Partition& partition) {
+  if (auto finished = wait_for_batch(partition); !finished || partition.rows.empty()) return finished;
+  partition.batch_in_flight = std::async(
+      std::launch::async, [this, rows = std::exchange(partition.rows, {})] { return write_batch(rows); });
+  partition.keys.clear();
+  partition.byte_count = 0;
+  return {};
+}
+
+Result<ImportCounts> Importer::write_batch(std::span<const Row> rows) const {
+  Result<ImportCounts> counts = commit_rows(rows);
+  while (!counts && counts.error().code == ErrorCode::kResourceExhausted) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::max(counts.error().retry_after_ms, 100U)));
+    counts = commit_rows(rows);
+  }
+  if (counts) return counts;
+  if (counts.error().code != ErrorCode::kInvalidArgument || rows.size() == 1) {
+    return make_error(counts.error().code, "the batch from line {}: {}", rows.front().line_number,
+                      counts.error().message);
+  }
+  // The stored values may exceed the size of one Get; otherwise this finds the refused row.
+  counts = write_batch(rows.first(rows.size() / 2));
+  if (!counts) return counts;
+  return write_batch(rows.subspan(rows.size() / 2)).map([&](ImportCounts second_half) {
+    second_half.add_counts(*counts);
+    return second_half;
+  });
+}
+
+Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) const {
+  ImportCounts counts;
+  Transaction transaction;
+  for (const Row& row : rows) transaction.keys.push_back(row.record.key());
+  transaction.build_mutations = [&](const v1::GetResponse& stored, v1::CommitRequest& request) -> Result<> {
+    counts = {};
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const v1::Record& record = stored.records().at(static_cast<int>(index));
+      if (is_same_value(record.value(), rows[index].record.value())) {
+        ++counts.unchanged_count;
+      } else if (record.version() != 0 && !should_overwrite_) {
+        counts.add_counts({.conflict_count = 1, .first_conflict_line = rows[index].line_number});
+      } else {
+        ++counts.written_count;
+        v1::Mutation* mutation = request.add_mutations();
+        mutation->set_key(record.key());
+        *mutation->mutable_put() = rows[index].record.value();
+      }
+    }
+    return {};
+  };
+  return client_.run_transaction(std::move(transaction), options_).map([&](const auto&) { return counts; });
+}
+
+}  // namespace twinstore

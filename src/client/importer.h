@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <future>
+#include <span>
+#include <string>
+#include <unordered_set>
+#include <vector>
+
+#include "client/blocking_client.h"
+
+namespace twinstore {
+
+struct ImportCounts {
+  uint64_t written_count = 0;
+  // Rows whose record already had the same value.
+  uint64_t unchanged_count = 0;
+  // Rows skipped because their record has another value, and the lowest line number among them.
+  uint64_t conflict_count = 0;
+  uint64_t first_conflict_line = UINT64_MAX;
+
+  void add_counts(const ImportCounts& other);
+};
+
+// Writes rows in parallel batches. Each batch is one transaction that compares its rows with the stored
+// records, so importing the same rows again writes nothing. Rows with the same key are handled in order.
+class Importer {
+ public:
+  // `options.timeout` limits how long one batch may fail for reasons other than a busy cluster.
+  Importer(BlockingClient& client, CallOptions options, bool should_overwrite);
+
+  // Blocks while the row's partition has a full batch and another in flight.
+  Result<> add_row(uint64_t line_number, v1::Record record);
+  // Writes the remaining rows and waits for all batches.
+  Result<> finish_import();
+  // Of the batches that have been waited for.
+  [[nodiscard]] const ImportCounts& get_counts() const { return counts_; }
+
+ private:
+  struct Row {
+    uint64_t line_number = 0;
+    v1::Record record;
+  };
+  struct Partition {
+    std::vector<Row> rows;
+    std::unordered_set<std::string> keys;
+    size_t byte_count = 0;
+    std::future<Result<ImportCounts>> batch_in_flight;
+  };
+
+  Result<> wait_for_batch(Partition& partition);
+  Result<> start_batch(Partition& partition);
+  [[nodiscard]] Result<ImportCounts> write_batch(std::span<const Row> rows) const;
+  [[nodiscard]] Result<ImportCounts> commit_rows(std::span<const Row> rows) const;
+
+  BlockingClient& client_;
+  CallOptions options_;
+  bool should_overwrite_;
+  ImportCounts counts_;
+  // Last, because destroying it waits for the batches in flight.
+  std::array<Partition, 32> partitions_;
+};
+
+}  // namespace twinstore
