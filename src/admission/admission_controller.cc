@@ -12,6 +12,7 @@ constexpr Duration kCounterTarget = 30ms;
 
 // One cost unit is a record operation or this many bytes.
 constexpr double kBytesPerUnit = 2048;
+constexpr double kCostDecay = 0.98;
 constexpr double kMinimumRate = 200;
 constexpr double kInitialRate = 20000;
 constexpr size_t kMaxDeferrableCount = 64;
@@ -38,7 +39,10 @@ Duration get_target(WorkClass priority) {
 }  // namespace
 
 AdmissionController::Ticket::Ticket(AdmissionController& controller, WorkClass priority, std::string office)
-    : controller_(controller.self_), priority_(priority), office_(std::move(office)) {
+    : controller_(controller.self_),
+      priority_(priority),
+      office_(std::move(office)),
+      start_time_(controller.runtime_.now()) {
   ++controller.counts_.at(static_cast<size_t>(priority)).active_count;
   if (priority == WorkClass::kCounter) ++controller.active_by_office_[office_];
 }
@@ -47,18 +51,20 @@ AdmissionController::Ticket::~Ticket() {
   const auto self = controller_.lock();
   if (!self) return;
   AdmissionController& controller = **self;
-  --controller.counts_[static_cast<size_t>(priority_)].active_count;
+  ClassCounts& counts = controller.counts_[static_cast<size_t>(priority_)];
+  --counts.active_count;
+  counts.latencies.add_sample(controller.runtime_.now() - start_time_);
   if (priority_ != WorkClass::kCounter) return;
   const auto office = controller.active_by_office_.find(office_);
   if (--office->second == 0) controller.active_by_office_.erase(office);
 }
 
 void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
-  if (priority_ == WorkClass::kCounter) return;
-  if (const auto self = controller_.lock()) {
-    (*self)->get_budget(priority_).charge(static_cast<double>(operation_count) +
-                                          static_cast<double>(bytes) / kBytesPerUnit);
-  }
+  const auto self = controller_.lock();
+  if (!self) return;
+  const double cost = static_cast<double>(operation_count) + static_cast<double>(bytes) / kBytesPerUnit;
+  (*self)->counts_.at(static_cast<size_t>(priority_)).recent_cost += cost;
+  if (priority_ != WorkClass::kCounter) (*self)->get_budget(priority_).charge(cost);
 }
 
 AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, LoadMonitor& load)
@@ -123,6 +129,13 @@ void AdmissionController::adjust() {
     get_budget(priority).adjust(load_.get_cluster_delay(), load_.relax_target(get_target(priority)));
   }
   adjust_counter_limit();
+  for (ClassCounts& counts : counts_) counts.recent_cost *= kCostDecay;
+}
+
+double AdmissionController::get_counter_share() const {
+  double total = 0;
+  for (const ClassCounts& counts : counts_) total += counts.recent_cost;
+  return total < 1 ? 1 : get_counts(WorkClass::kCounter).recent_cost / total;
 }
 
 void AdmissionController::adjust_counter_limit() {

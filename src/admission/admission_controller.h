@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 
+#include "admission/latency_counts.h"
 #include "admission/load_monitor.h"
 #include "admission/rate_budget.h"
 #include "common/control_options.h"
@@ -37,12 +38,16 @@ class AdmissionController {
     const std::weak_ptr<AdmissionController*> controller_;
     const WorkClass priority_;
     const std::string office_;
+    const Time start_time_;
   };
 
   struct ClassCounts {
     uint64_t admitted_count = 0;
     uint64_t refused_count = 0;
     size_t active_count = 0;
+    LatencyCounts latencies;
+    // In cost units, decaying over a few seconds.
+    double recent_cost = 0;
   };
 
   AdmissionController(AdmissionLaw law, Runtime& runtime, LoadMonitor& load);
@@ -55,7 +60,8 @@ class AdmissionController {
   [[nodiscard]] const ClassCounts& get_counts(WorkClass priority) const {
     return counts_.at(static_cast<size_t>(priority));
   }
-  [[nodiscard]] double get_counter_limit() const { return counter_limit_; }
+  // The counters' fraction of recently admitted work; 1 if there was none.
+  [[nodiscard]] double get_counter_share() const;
 
  private:
   // These return how long the client should wait; zero admits.

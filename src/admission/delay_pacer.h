@@ -21,6 +21,8 @@ class DelayPacer final : public ResyncPacer {
   void send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) override;
 
   [[nodiscard]] LinkSender& get_link_sender() { return link_sender_; }
+  [[nodiscard]] const LinkSender& get_link_sender() const { return link_sender_; }
+  [[nodiscard]] bool is_waiting_for_budget() const { return grant_time_ > runtime_.now(); }
   [[nodiscard]] uint64_t get_fetched_bytes() const { return fetched_bytes_; }
   // Call after each sample of the load monitor.
   void adjust();

@@ -1,1 +1,2 @@
-add_twinstore_library(node twinstore_transaction twinstore_admission)
+find_package(prometheus-cpp REQUIRED)
+add_twinstore_library(node twinstore_transaction twinstore_admission prometheus-cpp::core)

@@ -4,6 +4,8 @@
 #include <charconv>
 
 #include "common/text.h"
+#include "node/dashboard.h"
+#include "node/metrics.h"
 #include "node/request_validation.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -115,10 +117,16 @@ v1::GetRoutesResponse list_owners(const ClusterMap& map) {
 }  // namespace
 
 ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
-                       AdmissionController& admission)
-    : runtime_(runtime), backend_(backend), admin_forwarder_(admin_forwarder), admission_(admission) {
-  const auto add_route = [this](const protobuf::MethodDescriptor* method, Handler handler, wire::Role role) {
-    routes_[fmt::format("/{}/{}", method->service()->full_name(), method->name())] = {method, handler, role};
+                       AdmissionController& admission, StatisticsSource& statistics)
+    : runtime_(runtime),
+      backend_(backend),
+      admin_forwarder_(admin_forwarder),
+      admission_(admission),
+      statistics_(statistics) {
+  const auto add_route = [this](const protobuf::MethodDescriptor* method, Handler handler, wire::Role role,
+                                bool needs_admission) {
+    routes_[fmt::format("/{}/{}", method->service()->full_name(), method->name())] = {method, handler, role,
+                                                                                      needs_admission};
   };
   const auto* records = v1::GetRequest::descriptor()->file()->FindServiceByName("RecordService");
   for (const auto& [name, handler] : std::initializer_list<std::pair<const char*, Handler>>{
@@ -128,13 +136,17 @@ ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder&
            {"GetTransaction", &ApiService::handle_get_transaction},
            {"GetRoutes", &ApiService::handle_get_routes},
        }) {
-    add_route(records->FindMethodByName(name), handler, wire::ROLE_READER);
+    add_route(records->FindMethodByName(name), handler, wire::ROLE_READER,
+              handler != &ApiService::handle_get_routes);
   }
+  const auto* monitor = v1::GetStatisticsRequest::descriptor()->file()->FindServiceByName("MonitorService");
+  add_route(monitor->FindMethodByName("GetStatistics"), &ApiService::handle_get_statistics, wire::ROLE_READER,
+            false);
   const auto* admin = v1::GetStatusRequest::descriptor()->file()->FindServiceByName("AdminService");
   for (int index = 0; index < admin->method_count(); ++index) {
     const bool is_read_only = is_read_only_admin_method(admin->method(index)->name());
     add_route(admin->method(index), &ApiService::handle_admin_call,
-              is_read_only ? wire::ROLE_READER : wire::ROLE_ADMIN);
+              is_read_only ? wire::ROLE_READER : wire::ROLE_ADMIN, false);
   }
 }
 
@@ -142,6 +154,7 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
   const std::string_view path = std::string_view(head.target).substr(0, head.target.find('?'));
   const auto route = routes_.find(absl::string_view(path.data(), path.size()));
   if (route == routes_.end()) {
+    if (path == "/metrics") return accept_metrics_request(head);
     HttpResponse page = serve_page(head, path);
     if (page.status != 200) return tl::unexpected(std::move(page));
     return [page = std::move(page)](const std::string&, const HttpResponder& respond) { respond(page); };
@@ -170,13 +183,35 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
   };
 }
 
-// Answers every path that is not an RPC.
+tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_request(
+    const HttpRequest& head) {
+  if (head.method != "GET") return tl::unexpected(make_method_refusal(head, "GET"));
+  const auto credential = authenticator_.authenticate(head.headers, backend_.get_map());
+  if (!credential) return tl::unexpected(make_error_response(credential.error()));
+  return [this](const std::string&, HttpResponder respond) {
+    wire::AdminCall call;
+    call.set_method("GetStatus");
+    admin_forwarder_.forward_call(
+        std::move(call), runtime_.now() + kDefaultTimeout,
+        [this, respond = std::move(respond)](const Result<std::string>& reply) {
+          // An empty status has HEALTH_UNKNOWN.
+          v1::GetStatusResponse status;
+          if (!reply || !status.ParseFromString(*reply)) status.Clear();
+          respond({.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
+                   .body = format_metrics(statistics_.describe_node(), status)});
+        });
+  };
+}
+
+// Answers the paths that need no token.
 HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view path) const {
-  if (path != kHealthPath) {
+  std::optional<HttpResponse> file = find_dashboard_file(path);
+  if (!file && path != kHealthPath) {
     return make_http_refusal(404,
                              {ErrorCode::kUnimplemented, fmt::format("unknown path {}", quote_text(path))});
   }
   if (head.method != "GET") return make_method_refusal(head, "GET");
+  if (file) return std::move(*file);
   const bool has_map = backend_.get_map().get_revision() > 0;
   return {.status = has_map ? 200 : 503,
           .headers = {{"content-type", "text/plain; charset=utf-8"}},
@@ -202,8 +237,7 @@ Result<ApiService::Call> ApiService::parse_call(const HttpRequest& head, const R
 }
 
 Result<ApiService::Call> ApiService::admit_call(const HttpRequest& head, const Route& route, Call call) {
-  if (route.handler == &ApiService::handle_admin_call || route.handler == &ApiService::handle_get_routes)
-    return call;
+  if (!route.needs_admission) return call;
   AdmissionRequest request{.priority = call.context.priority,
                            .office = call.credential->office(),
                            .is_commit = route.handler == &ApiService::handle_commit};
@@ -262,6 +296,13 @@ Result<> ApiService::handle_get_routes(const Call& call, std::string_view body, 
   if (auto decoded = decode_message(body, call.codec, request); !decoded) return decoded;
   if (owners_.revision() != backend_.get_map().get_revision()) owners_ = list_owners(backend_.get_map());
   respond(make_success_response(call.codec, encode_message(owners_, call.codec)));
+  return {};
+}
+
+Result<> ApiService::handle_get_statistics(const Call& call, std::string_view body, HttpResponder& respond) {
+  v1::GetStatisticsRequest request;
+  if (auto decoded = decode_message(body, call.codec, request); !decoded) return decoded;
+  statistics_.collect(make_completion<v1::GetStatisticsResponse>(call.codec, call.ticket, respond));
   return {};
 }
 

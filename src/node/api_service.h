@@ -13,6 +13,7 @@
 #include "node/admin_forwarder.h"
 #include "node/authenticator.h"
 #include "node/record_backend.h"
+#include "node/statistics_source.h"
 
 namespace twinstore {
 
@@ -21,7 +22,7 @@ namespace twinstore {
 class ApiService : public HttpHandler {
  public:
   ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
-             AdmissionController& admission);
+             AdmissionController& admission, StatisticsSource& statistics);
 
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override;
 
@@ -32,7 +33,7 @@ class ApiService : public HttpHandler {
     Codec codec = Codec::kProtobuf;
     RequestContext context;
     std::shared_ptr<const Credential> credential;
-    // Null for administration and routing calls, which are never shed.
+    // Null unless the route needs admission.
     std::shared_ptr<AdmissionController::Ticket> ticket;
   };
   // A handler either fails, or takes the responder.
@@ -41,9 +42,12 @@ class ApiService : public HttpHandler {
     const google::protobuf::MethodDescriptor* method = nullptr;
     Handler handler = nullptr;
     wire::Role required_role = wire::ROLE_ADMIN;
+    // Administration, monitoring and routing calls are never shed.
+    bool needs_admission = false;
   };
 
   [[nodiscard]] HttpResponse serve_page(const HttpRequest& head, std::string_view path) const;
+  tl::expected<BodyHandler, HttpResponse> accept_metrics_request(const HttpRequest& head);
   Result<Call> parse_call(const HttpRequest& head, const Route& route, Codec codec);
   Result<Call> admit_call(const HttpRequest& head, const Route& route, Call call);
 
@@ -52,12 +56,14 @@ class ApiService : public HttpHandler {
   Result<> handle_scan(const Call& call, std::string_view body, HttpResponder& respond);
   Result<> handle_get_transaction(const Call& call, std::string_view body, HttpResponder& respond);
   Result<> handle_get_routes(const Call& call, std::string_view body, HttpResponder& respond);
+  Result<> handle_get_statistics(const Call& call, std::string_view body, HttpResponder& respond);
   Result<> handle_admin_call(const Call& call, std::string_view body, HttpResponder& respond);
 
   Runtime& runtime_;
   RecordBackend& backend_;
   AdminForwarder& admin_forwarder_;
   AdmissionController& admission_;
+  StatisticsSource& statistics_;
   Authenticator authenticator_;
   // By request path.
   absl::flat_hash_map<std::string, Route> routes_;

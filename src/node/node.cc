@@ -22,8 +22,9 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       reads_(context_),
       commits_(context_, clock_, reads_),
       scans_(context_),
+      statistics_(context_, load_, admission_, pacer_),
       admin_forwarder_(runtime, transport, context_.map, options_.controllers),
-      api_service_(runtime, *this, admin_forwarder_, admission_) {
+      api_service_(runtime, *this, admin_forwarder_, admission_, statistics_) {
   repeat(kTickInterval, &Node::tick);
   repeat(options_.timing.heartbeat_interval, &Node::adjust_to_load);
   repeat(options_.timing.heartbeat_interval, &Node::send_heartbeats);
@@ -78,6 +79,10 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return scans_.handle_read_reply(*message.mutable_scan_read_reply());
     case wire::PeerMessage::kFragmentAck:
       return pacer_.get_link_sender().handle_ack(sender, message.fragment_ack());
+    case wire::PeerMessage::kStatisticsRequest:
+      return statistics_.handle_request(sender, message.statistics_request());
+    case wire::PeerMessage::kStatisticsReply:
+      return statistics_.handle_reply(sender, message.statistics_reply());
     case wire::PeerMessage::kWound:
       return commits_.handle_wound(message.wound());
     case wire::PeerMessage::kVote:

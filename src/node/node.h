@@ -7,6 +7,7 @@
 #include "cluster/map_follower.h"
 #include "common/timing.h"
 #include "node/api_service.h"
+#include "node/statistics_collector.h"
 #include "node/volume_host.h"
 #include "transaction/commit_coordinator.h"
 #include "transaction/scan_coordinator.h"
@@ -67,6 +68,7 @@ class Node final : public PeerHandler, private RecordBackend {
   ReadCoordinator reads_;
   CommitCoordinator commits_;
   ScanCoordinator scans_;
+  StatisticsCollector statistics_;
   AdminForwarder admin_forwarder_;
   ApiService api_service_;
   // Messages that need a later map revision.

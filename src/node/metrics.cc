@@ -1,0 +1,137 @@
+#include "node/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <limits>
+#include <map>
+#include <set>
+
+#include "admission/latency_counts.h"
+
+namespace twinstore {
+namespace {
+
+using prometheus::MetricType;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class MetricSet {
+ public:
+  void add_gauge(const std::string& name, const char* help, double value, Labels labels = {}) {
+    add_metric(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
+  }
+
+  void add_counter(const std::string& name, const char* help, uint64_t value, Labels labels = {}) {
+    add_metric(name, help, MetricType::Counter, std::move(labels)).counter.value = static_cast<double>(value);
+  }
+
+  prometheus::ClientMetric& add_metric(const std::string& name, const char* help, MetricType type,
+                                       Labels labels) {
+    const auto [index, is_new] = indexes_.try_emplace(name, families_.size());
+    if (is_new) families_.push_back({"twinstore_" + name, help, type, {}});
+    prometheus::ClientMetric& metric = families_[index->second].metric.emplace_back();
+    metric.label = std::move(labels);
+    return metric;
+  }
+
+  [[nodiscard]] std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+  std::map<std::string, size_t> indexes_;
+};
+
+void add_requests(const v1::PriorityStatistics& requests, MetricSet& metrics) {
+  const Labels labels{{"priority", requests.priority()}};
+  metrics.add_counter("requests_admitted_total", "Requests admitted.", requests.admitted_count(), labels);
+  metrics.add_counter("requests_refused_total", "Requests refused as busy.", requests.refused_count(),
+                      labels);
+  metrics.add_gauge("requests_active", "Requests in progress.", requests.active_count(), labels);
+  auto& histogram = metrics
+                        .add_metric("request_duration_seconds", "Time from admission to reply.",
+                                    MetricType::Histogram, labels)
+                        .histogram;
+  histogram.sample_sum = requests.latency_sum_ms() / 1000;
+  for (const uint64_t count : requests.latency_counts()) {
+    const size_t index = histogram.bucket.size();
+    histogram.sample_count += count;
+    histogram.bucket.push_back({histogram.sample_count, index < LatencyCounts::kBoundsMs.size()
+                                                            ? LatencyCounts::kBoundsMs[index] / 1000
+                                                            : std::numeric_limits<double>::infinity()});
+  }
+}
+
+void add_node(const v1::NodeStatistics& node, MetricSet& metrics) {
+  for (const v1::PriorityStatistics& requests : node.priorities()) add_requests(requests, metrics);
+  metrics.add_gauge("cpu_utilization", "Busy fraction of the event loop.", node.cpu_utilization());
+  for (const auto& [resource, delay_ms] :
+       {std::pair("cpu", node.cpu_delay_ms()), std::pair("disk", node.disk_delay_ms()),
+        std::pair("link", node.link_delay_ms())}) {
+    metrics.add_gauge("queueing_delay_seconds", "How long work waits.", delay_ms / 1000,
+                      {{"resource", resource}});
+  }
+  metrics.add_counter("resync_fetched_bytes_total", "Bytes fetched to close gaps.",
+                      node.resync_fetched_bytes());
+  metrics.add_counter("resync_link_sent_bytes_total", "Repair bytes sent to the other site.",
+                      node.resync_link_sent_bytes());
+}
+
+// Each node exports only the volumes and disks that it holds, so that the series do not multiply.
+void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& status, MetricSet& metrics) {
+  std::set<std::string> local_disks;
+  for (const v1::DiskStatus& disk : status.disks()) {
+    if (disk.node() != node) continue;
+    local_disks.insert(disk.name());
+    const Labels labels{{"disk", disk.name()}};
+    metrics.add_gauge("disk_used_bytes", "Bytes in use.", static_cast<double>(disk.used_bytes()), labels);
+    metrics.add_gauge("disk_capacity_bytes", "Bytes in all.", static_cast<double>(disk.capacity_bytes()),
+                      labels);
+    metrics.add_gauge("disk_sync_seconds", "Mean log sync time.", disk.sync_latency_us() / 1e6, labels);
+  }
+  for (const v1::VolumeStatus& volume : status.volumes()) {
+    if (!local_disks.contains(volume.owner_disk())) continue;
+    const Labels labels{{"volume", std::to_string(volume.id())}, {"keyspace", volume.keyspace()}};
+    metrics.add_gauge("volume_healthy_copies", "Full copies with current evidence.", volume.healthy_copies(),
+                      labels);
+    metrics.add_gauge("volume_write_domains", "Disk groups that take new writes.",
+                      volume.write_domain_count(), labels);
+    metrics.add_gauge("volume_degraded_seconds", "Time below the target of copies.",
+                      static_cast<double>(volume.degraded_seconds()), labels);
+  }
+}
+
+void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
+  metrics.add_gauge("health", "0 unknown, 1 ok, 2 degraded, 3 critical.", status.health());
+  // Without a controller's evidence, counts would look like facts.
+  if (status.health() == v1::HEALTH_UNKNOWN) return;
+  metrics.add_gauge("failover_ready", "1 if either site could fail now.", status.is_failover_ready() ? 1 : 0);
+  std::map<std::string, v1::Health> findings;
+  for (const v1::HealthFinding& finding : status.findings()) {
+    findings[finding.code()] = std::max(findings[finding.code()], finding.health());
+  }
+  for (const auto& [code, health] : findings)
+    metrics.add_gauge("finding", "A health code, valued as twinstore_health.", health, {{"code", code}});
+  const v1::VolumeSummary& summary = status.summary();
+  for (int copies = 0; copies < summary.count_by_healthy_copies_size(); ++copies) {
+    metrics.add_gauge("volumes", "Volumes by healthy copies.", summary.count_by_healthy_copies(copies),
+                      {{"healthy_copies", std::to_string(copies)}});
+  }
+  metrics.add_gauge("volumes_unavailable", "Volumes that cannot take writes.", summary.unavailable_count());
+  metrics.add_gauge("replicas_syncing", "Copies that are closing a gap.", summary.syncing_replica_count());
+  for (const v1::SiteStatus& site : status.sites()) {
+    metrics.add_gauge("disks_not_up", "Disks that are down, failed or unknown.",
+                      site.disk_count() - site.up_disk_count(), {{"site", site.name()}});
+  }
+}
+
+}  // namespace
+
+std::string format_metrics(const v1::NodeStatistics& node, const v1::GetStatusResponse& status) {
+  MetricSet metrics;
+  add_node(node, metrics);
+  add_cluster(status, metrics);
+  if (status.health() != v1::HEALTH_UNKNOWN) add_local_redundancy(node.name(), status, metrics);
+  return metrics.format_text();
+}
+
+}  // namespace twinstore
