@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BIN := build/release/bin
 
-.PHONY: all packages demo test unit-test lint format clean
+.PHONY: all package packages demo test unit-test lint format clean
 
 all: packages
 	cmake --preset release
@@ -23,6 +23,9 @@ lint: all
 
 format:
 	scripts/lint --fix-format
+
+package: all
+	cpack --config build/release/CPackConfig.cmake -B build/package
 
 clean:
 	rm -rf build

@@ -14,6 +14,7 @@ namespace twinstore {
 inline constexpr std::string_view kTopologyFileName = "topology.toml";
 inline constexpr std::string_view kCaFileName = "ca.pem";
 inline constexpr std::string_view kConfigFileName = "config.toml";
+inline constexpr std::string_view kStateFileName = "state";
 
 // The config.toml of one node or controller, with the topology.toml beside it.
 struct ProcessConfig {

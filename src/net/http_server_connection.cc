@@ -66,7 +66,10 @@ bool HttpServerConnection::has_timed_out(Time now) {
   const uint64_t progress =
       stream_->get_received_bytes() + stream_->get_sent_bytes() - transferred_bytes_at_deadline_;
   const bool is_transferring = phase_ == Phase::kBody || stream_->get_unsent_bytes() > 0;
-  if (is_transferring && progress >= kProgressBytes) enter_phase(phase_, server_.options.progress_timeout);
+  // A handshake that waits for this process is not the client's fault.
+  if ((is_transferring && progress >= kProgressBytes) || stream_->is_handshake_queued()) {
+    enter_phase(phase_, server_.options.progress_timeout);
+  }
   return now > deadline_;
 }
 

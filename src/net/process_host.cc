@@ -51,7 +51,7 @@ Result<std::unique_ptr<ProcessHost>> ProcessHost::start(const ProcessConfig& con
     host->transport_->set_peer_address(peer->id, peer->peer_address);
   }
 
-  auto state_file = open_state_file(config.directory / "state");
+  auto state_file = open_state_file(config.directory / kStateFileName);
   if (!state_file) return tl::unexpected(state_file.error());
   host->state_file_ = std::move(*state_file);
   return host;

@@ -7,7 +7,7 @@ namespace {
 
 using boost::asio::ip::tcp;
 
-constexpr int kAcceptsPerTurn = 32;
+constexpr int kAcceptsPerTurn = 128;
 constexpr Duration kAcceptRetryDelay = 250ms;
 
 }  // namespace

@@ -22,7 +22,9 @@ constexpr size_t kRecordBytes = size_t{16} << 10;
 // One connection reads and writes at most this much per turn, so that it cannot delay the others.
 constexpr size_t kTurnBytes = size_t{256} << 10;
 constexpr size_t kChunkBytes = size_t{64} << 10;
-constexpr Duration kHandshakeTimePerTurn = 500us;
+// Handshakes get a quarter of the time that the rest of the turn took, within these bounds.
+constexpr Duration kMinHandshakeTime = 500us;
+constexpr Duration kMaxHandshakeTime = 20ms;
 
 TlsSession copy_session(const SSL_SESSION* session) { return {SSL_SESSION_dup(session), SSL_SESSION_free}; }
 
@@ -35,18 +37,25 @@ void clear_openssl_errors() {
 
 void HandshakeQueue::push_task(Task task) {
   tasks_.push_back(std::move(task));
-  if (!std::exchange(is_scheduled_, true)) loop_.post(lifetime_.bind([this] { run_tasks(); }));
+  if (!is_scheduled_) schedule_tasks();
 }
 
-void HandshakeQueue::run_tasks() {
-  const Time deadline = loop_.now() + kHandshakeTimePerTurn;
+void HandshakeQueue::schedule_tasks() {
+  is_scheduled_ = true;
+  loop_.post(lifetime_.bind([this, post_time = loop_.now()] {
+    run_tasks(std::clamp((loop_.now() - post_time) / 4, kMinHandshakeTime, kMaxHandshakeTime));
+  }));
+}
+
+void HandshakeQueue::run_tasks(Duration budget) {
+  const Time deadline = loop_.now() + budget;
   do {
     const Task task = std::move(tasks_.front());
     tasks_.pop_front();
     task();
   } while (!tasks_.empty() && loop_.now() < deadline);
-  is_scheduled_ = !tasks_.empty();
-  if (is_scheduled_) loop_.post(lifetime_.bind([this] { run_tasks(); }));
+  is_scheduled_ = false;
+  if (!tasks_.empty()) schedule_tasks();
 }
 
 TlsStream::TlsStream(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket, Observer& observer)

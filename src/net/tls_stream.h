@@ -19,7 +19,7 @@ namespace twinstore {
 using TcpSocket = boost::asio::ip::tcp::socket;
 using TlsSession = std::shared_ptr<ssl_session_st>;
 
-// Limits the handshake work in one loop turn, so that new connections cannot starve established ones.
+// Limits the handshake work in one loop turn, so that new and established connections both make progress.
 // It holds at most one task per connection.
 class HandshakeQueue {
  public:
@@ -28,7 +28,8 @@ class HandshakeQueue {
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
  private:
-  void run_tasks();
+  void schedule_tasks();
+  void run_tasks(Duration budget);
 
   EventLoop& loop_;
   std::deque<Task> tasks_;

@@ -1,0 +1,6 @@
+add_executable(network_benchmark main.cc)
+target_link_libraries(network_benchmark PRIVATE twinstore_net)
+if(NOT TWINSTORE_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(network_benchmark PRIVATE PkgConfig::jemalloc)
+endif()

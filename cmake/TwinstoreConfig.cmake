@@ -1,0 +1,13 @@
+include(CMakeFindDependencyMacro)
+find_dependency(absl)
+find_dependency(Boost 1.81 COMPONENTS json)
+find_dependency(fmt)
+find_dependency(OpenSSL)
+find_dependency(PkgConfig)
+find_dependency(Protobuf)
+find_dependency(spdlog)
+find_dependency(Threads)
+find_dependency(tomlplusplus)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+
+include(${CMAKE_CURRENT_LIST_DIR}/TwinstoreTargets.cmake)

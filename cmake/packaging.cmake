@@ -1,0 +1,40 @@
+include(CMakePackageConfigHelpers)
+
+# Component `server` is the Debian package.
+install(TARGETS twinstore RUNTIME DESTINATION bin COMPONENT server)
+install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system COMPONENT server)
+install(FILES deploy/twinstore.sysusers DESTINATION lib/sysusers.d RENAME twinstore.conf COMPONENT server)
+install(DIRECTORY deploy/ DESTINATION share/twinstore COMPONENT server
+  FILES_MATCHING PATTERN "*.toml" PATTERN "*.yml" PATTERN debian EXCLUDE PATTERN systemd EXCLUDE)
+install(DIRECTORY docs/ DESTINATION share/doc/twinstore COMPONENT server)
+install(DIRECTORY proto/twinstore/v1 DESTINATION share/twinstore/proto/twinstore COMPONENT server)
+
+# Component `client` provides find_package(Twinstore) and the target Twinstore::client.
+foreach(name client net common proto)
+  set_target_properties(twinstore_${name} PROPERTIES EXPORT_NAME ${name})
+  target_compile_features(twinstore_${name} PUBLIC cxx_std_20)
+  install(TARGETS twinstore_${name} EXPORT TwinstoreTargets
+    ARCHIVE DESTINATION lib COMPONENT client INCLUDES DESTINATION include/twinstore)
+endforeach()
+install(DIRECTORY src/client src/common src/net ${PROJECT_BINARY_DIR}/proto/twinstore
+  DESTINATION include/twinstore COMPONENT client FILES_MATCHING PATTERN "*.h")
+install(EXPORT TwinstoreTargets NAMESPACE Twinstore:: DESTINATION lib/cmake/Twinstore COMPONENT client)
+write_basic_package_version_file(TwinstoreConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(FILES cmake/TwinstoreConfig.cmake ${PROJECT_BINARY_DIR}/TwinstoreConfigVersion.cmake
+  DESTINATION lib/cmake/Twinstore COMPONENT client)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_NAME twinstore)
+set(CPACK_PACKAGE_CONTACT "Twinstore project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Transactional record store mirrored across two sites")
+set(CPACK_PACKAGE_DESCRIPTION "Storage node, controller and command-line client, with systemd units.")
+set(CPACK_INSTALL_CMAKE_PROJECTS "${PROJECT_BINARY_DIR};Twinstore;server;/")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")
+# Only controllers need etcd.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

@@ -1,0 +1,84 @@
+#include "net/event_loop.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <thread>
+
+namespace twinstore {
+namespace {
+
+TEST(EventLoop, RunsPostedTasksThenEndOfTurnTasksThenNextTurn) {
+  EventLoop loop;
+  std::string order;
+  loop.schedule(0s, [&] {
+    loop.post_at_end_of_turn([&] { order += 'e'; });
+    loop.post([&] {
+      order += 'a';
+      loop.post([&] { order += 'n'; });
+    });
+    loop.post([&] { order += 'b'; });
+  });
+  ASSERT_TRUE(loop.run_until([&] { return order.size() == 4; }, 60s));
+  EXPECT_EQ(order, "aben");
+}
+
+TEST(EventLoop, TimersNeverFireEarlyEvenWhileATaskRepostsItself) {
+  EventLoop loop;
+  const Task repost = [&] { loop.post(repost); };
+  loop.post(repost);
+  int fired_count = 0;
+  for (const Duration delay : {30ms, 1ms, 15ms}) {
+    loop.schedule(delay, [&, deadline = loop.now() + delay] {
+      EXPECT_GE(loop.now(), deadline);
+      if (++fired_count == 3) loop.stop();
+    });
+  }
+  loop.run();
+  EXPECT_EQ(fired_count, 3);
+}
+
+TEST(EventLoop, ForeignPostsKeepTheirOrderAcrossStops) {
+  constexpr int kTaskCount = 50000;
+  EventLoop loop;
+  std::array<int, 4> counts{};
+  std::vector<std::jthread> threads;
+  threads.reserve(counts.size());
+  for (int& count : counts) {
+    threads.emplace_back([&] {
+      for (int index = 0; index < kTaskCount; ++index) loop.post([&, index] { EXPECT_EQ(count++, index); });
+    });
+  }
+  loop.post([&] { loop.stop(); });
+  loop.run();
+  threads.clear();
+  loop.post([&] { loop.stop(); });
+  loop.run();
+  EXPECT_THAT(counts, testing::Each(kTaskCount));
+}
+
+TEST(EventLoop, HandlesRepeatedSignals) {
+  EventLoop loop;
+  int signal_count = 0;
+  loop.handle_signal(SIGUSR1, [&] { ++signal_count; });
+  for (const int expected : {1, 2}) {
+    std::raise(SIGUSR1);
+    EXPECT_TRUE(loop.run_until([&] { return signal_count == expected; }, 60s));
+  }
+}
+
+TEST(EventLoop, LoadReflectsLongTasks) {
+  EventLoop loop;
+  const Task spin = [&] {
+    const Time end = loop.now() + 50ms;
+    while (loop.now() < end) continue;
+    loop.post(spin);
+  };
+  EXPECT_EQ(loop.get_load().queueing_delay, 0s);
+  loop.post(spin);
+  EXPECT_TRUE(loop.run_until(
+      [&] { return loop.get_load().queueing_delay > 30ms && loop.get_load().busy_fraction > 0.05; }, 60s));
+}
+
+}  // namespace
+}  // namespace twinstore

@@ -1,0 +1,261 @@
+#include "net/http_client.h"
+#include "net/http_server.h"
+#include "net/tls_stream.h"
+#include "tests/net/cluster_fixture.h"
+
+namespace twinstore {
+namespace {
+
+using testing::EndsWith;
+using testing::StartsWith;
+
+// Echoes the body. It refuses /refuse, and leaves the response to /hold to the test.
+struct EchoHandler : HttpHandler {
+  tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override {
+    if (head.target == "/refuse") return tl::unexpected(HttpResponse{429, {}, "refused"});
+    return [this, target = head.target](std::string body, HttpResponder respond) {
+      if (target == "/hold") return held_responders.push_back(std::move(respond));
+      respond({200, {{"x-text", "a\r\nb"}}, std::move(body)});
+    };
+  }
+
+  std::vector<HttpResponder> held_responders;
+};
+
+// A TLS connection on which the test writes HTTP by hand.
+struct RawConnection : TlsStream::Observer {
+  ~RawConnection() override { stream->close(); }
+  void handle_data(std::string_view data) override { received += data; }
+  void handle_close(const std::string&) override { is_closed = true; }
+
+  std::shared_ptr<TlsStream> stream;
+  std::string received;
+  bool is_closed = false;
+};
+
+std::string format_post(const std::string& target, const std::string& body) {
+  return fmt::format("POST {} HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", target, body.size(), body);
+}
+
+class HttpTest : public ClusterFixture {
+ protected:
+  HttpTest() { start_server({}); }
+
+  void start_server(HttpServerOptions options) {
+    options.listen_address = "127.0.0.1:0";
+    server = HttpServer::start(loop, load_tls(TlsRole::kHttpServer, "north-01"), options, handler).value();
+    origin = fmt::format("https://127.0.0.1:{}", server->get_port());
+  }
+
+  Result<HttpResponse> send_request(const std::string& target, std::string body = "",
+                                    Duration timeout = 60s) {
+    std::optional<Result<HttpResponse>> result;
+    client->send(origin, {.target = target, .body = std::move(body)}, timeout,
+                 [&](Result<HttpResponse> response) { result = std::move(response); });
+    EXPECT_FALSE(result);
+    loop.run_until([&] { return result.has_value(); }, 2 * timeout + 60s);
+    return result.value();
+  }
+
+  std::unique_ptr<RawConnection> send_raw(std::string text, TlsSession session = nullptr) {
+    auto connection = std::make_unique<RawConnection>();
+    connection->stream = TlsStream::dial(
+        queue, *client_tls, {.address = {"127.0.0.1", server->get_port()}, .session = session}, *connection);
+    connection->stream->write(std::move(text));
+    return connection;
+  }
+
+  std::string read_until_closed(std::string text) {
+    const auto connection = send_raw(std::move(text));
+    EXPECT_TRUE(wait_until([&] { return connection->is_closed; }));
+    return connection->received;
+  }
+
+  [[nodiscard]] bool wait_for_suffix(const RawConnection& connection, std::string_view suffix) {
+    return wait_until([&] { return connection.received.ends_with(suffix); });
+  }
+
+  EchoHandler handler;
+  std::unique_ptr<HttpServer> server;
+  std::string origin;
+  HandshakeQueue queue{loop};
+  std::shared_ptr<TlsContext> client_tls =
+      TlsContext::load(TlsRole::kHttpClient, {.ca_file = root / "ca/ca.pem"}).value();
+  std::unique_ptr<HttpClient> client = make_http_client(loop, client_tls);
+};
+
+TEST_F(HttpTest, EchoesBodiesUpToTheLimitOnOneConnection) {
+  for (const size_t size : {size_t{0}, size_t{1}, size_t{16384}, size_t{300000}, kMaxRequestBytes}) {
+    const std::string body(size, 'b');
+    const HttpResponse response = send_request("/", body).value();
+    EXPECT_TRUE(response.body == body) << size;
+    EXPECT_EQ(find_header(response.headers, "x-text"), "a  b");
+  }
+  EXPECT_EQ(server->get_connection_count(), 1);
+}
+
+TEST_F(HttpTest, OversizedBodyGetsAnErrorThatNamesTheLimit) {
+  EXPECT_EQ(
+      send_request("/", std::string(kMaxRequestBytes + 1, 'b')).value().body,
+      R"({"code":"invalid_argument","message":"the request body exceeds the limit of 16777216 bytes"})");
+  EXPECT_EQ(send_request("/", "next").value().body, "next");
+
+  start_server({.max_body_bytes = 4});
+  EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nhello\r\n"),
+              HasSubstr("limit of 4 bytes"));
+}
+
+TEST_F(HttpTest, ParsesChunkedAndPipelinedRequestsSplitAtEveryByte) {
+  const std::string text =
+      "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n3\r\none\r\n2;x=y\r\n-a\r\n0\r\nT: v\r\n\r\n" +
+      format_post("/refuse", "skipped") + format_post("/", "last");
+  const auto whole = send_raw(text);
+  ASSERT_TRUE(wait_for_suffix(*whole, "last"));
+  EXPECT_THAT(whole->received, testing::ContainsRegex("one-aHTTP/1.1 429.*refusedHTTP/1.1 200"));
+
+  const auto split = send_raw("");
+  for (const char byte : text) {
+    split->stream->write({byte});
+    run_for(1ms);
+  }
+  ASSERT_TRUE(wait_for_suffix(*split, "last"));
+  EXPECT_EQ(split->received, whole->received);
+}
+
+TEST_F(HttpTest, PipelinedRequestsWaitForTheCurrentResponse) {
+  std::string text = format_post("/hold", "");
+  for (int index = 0; index < 300; ++index) text += format_post("/", std::string(1000, 'x'));
+  const auto connection = send_raw(text + format_post("/", "last"));
+  ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));
+  run_for(20ms);
+  handler.held_responders[0]({.status = 204});
+  ASSERT_TRUE(wait_for_suffix(*connection, "last"));
+  EXPECT_THAT(connection->received, StartsWith("HTTP/1.1 204"));
+}
+
+TEST_F(HttpTest, SendsContinueOnlyForAnAcceptedRequest) {
+  const std::string fields = " HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
+  const auto connection = send_raw("POST /" + fields);
+  ASSERT_TRUE(wait_for_suffix(*connection, "100 Continue\r\n\r\n"));
+  connection->stream->write("ok");
+  EXPECT_TRUE(wait_for_suffix(*connection, "ok"));
+  EXPECT_THAT(read_until_closed("POST /refuse" + fields), StartsWith("HTTP/1.1 429"));
+}
+
+TEST_F(HttpTest, RefusesMalformedRequests) {
+  for (const char* text : {"hello\r\n\r\n", "POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
+                           "POST / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n",
+                           "POST / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
+                           "POST / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n"}) {
+    EXPECT_THAT(read_until_closed(text), StartsWith("HTTP/1.1 400")) << text;
+  }
+  EXPECT_THAT(read_until_closed("GET / HTTP/1.1\r\nx: " + std::string(20000, 'h')), HasSubstr("16384 bytes"));
+  EXPECT_THAT(
+      read_until_closed("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" + std::string(20000, 'h')),
+      HasSubstr("16384 bytes"));
+}
+
+TEST_F(HttpTest, HeadResponseHasNoBody) {
+  EXPECT_THAT(read_until_closed("HEAD /refuse HTTP/1.0\r\n\r\n"), EndsWith("content-length: 7\r\n\r\n"));
+}
+
+TEST_F(HttpTest, LargeBodiesCannotUseAllBufferSpace) {
+  start_server({.max_buffered_bytes = 400000});
+  const auto connection = send_raw(format_post("/hold", std::string(290000, 'b')));
+  ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));
+  EXPECT_EQ(send_request("/", std::string(100000, 'b')).value().status, 429);
+  EXPECT_EQ(send_request("/", std::string(60000, 'b')).value().status, 200);
+  handler.held_responders[0]({200, {}, "done"});
+  ASSERT_TRUE(wait_for_suffix(*connection, "done"));
+  EXPECT_EQ(send_request("/", std::string(100000, 'b')).value().status, 200);
+}
+
+TEST_F(HttpTest, ClosesIdleAndSlowConnections) {
+  start_server({.idle_timeout = 300ms, .progress_timeout = 300ms});
+  for (const char* text :
+       {"", "POST / HT", "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\nx", "GET / HTTP/1.1\r\n\r\n"}) {
+    read_until_closed(text);
+    EXPECT_EQ(server->get_connection_count(), 0);
+  }
+}
+
+TEST_F(HttpTest, NewConnectionReplacesAnIdleOneButNotABusyOne) {
+  start_server({.max_connections = 2});
+  const auto busy = send_raw(format_post("/hold", ""));
+  ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));
+  const auto idle = send_raw(format_post("/", "idle"));
+  ASSERT_TRUE(wait_for_suffix(*idle, "idle"));
+  EXPECT_EQ(send_request("/", "new").value().body, "new");
+  EXPECT_TRUE(wait_until([&] { return idle->is_closed; }));
+  EXPECT_FALSE(busy->is_closed);
+}
+
+TEST_F(HttpTest, ResumesSessions) {
+  const auto full = send_raw(format_post("/", "ok"));
+  ASSERT_TRUE(wait_for_suffix(*full, "ok"));
+  const TlsSession session = full->stream->get_session();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const auto resumed = send_raw(format_post("/", "ok"), session);
+    ASSERT_TRUE(wait_for_suffix(*resumed, "ok"));
+    // A resumed handshake carries no certificate.
+    EXPECT_LT(resumed->stream->get_received_bytes() + 400, full->stream->get_received_bytes());
+  }
+}
+
+TEST_F(HttpTest, ClientQueuesRequestsBeyondItsConnectionLimit) {
+  client = make_http_client(loop, client_tls,
+                            {.max_connections_per_origin = 20, .max_waiting_requests_per_origin = 80});
+  std::map<bool, int> counts;
+  for (int index = 0; index < 110; ++index) {
+    client->send(origin, {.target = "/", .body = std::to_string(index)}, 60s,
+                 [&, index](Result<HttpResponse> response) {
+                   ++counts[response && response->body == std::to_string(index)];
+                 });
+  }
+  ASSERT_TRUE(wait_until([&] { return counts[true] + counts[false] == 110; }));
+  EXPECT_EQ(counts[true], 100);
+  EXPECT_EQ(server->get_connection_count(), 20);
+}
+
+TEST_F(HttpTest, ClientReportsUnavailableOnlyIfNothingWasSent) {
+  ASSERT_TRUE(send_request("/"));
+  EXPECT_EQ(send_request("/hold", "", 200ms).error().code, ErrorCode::kDeadlineExceeded);
+
+  handler.held_responders.clear();
+  std::optional<ErrorCode> code;
+  client->send(origin, {.target = "/hold"}, 60s,
+               [&](Result<HttpResponse> response) { code = response.error().code; });
+  ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));
+  server.reset();
+  handler.held_responders.back()({});
+  ASSERT_TRUE(wait_until([&] { return code.has_value(); }));
+  EXPECT_EQ(code, ErrorCode::kUnknown);
+  EXPECT_EQ(send_request("/").error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(HttpTest, ClientVerifiesHostAndAuthority) {
+  origin = fmt::format("https://localhost:{}", server->get_port());
+  EXPECT_THAT(send_request("/").error().message, HasSubstr("hostname mismatch"));
+
+  server = HttpServer::start(loop, load_foreign_tls(TlsRole::kHttpServer, "north-01"),
+                             {.listen_address = "127.0.0.1:0"}, handler)
+               .value();
+  origin = fmt::format("https://127.0.0.1:{}", server->get_port());
+  EXPECT_THAT(send_request("/").error().message, HasSubstr("certificate verify failed"));
+
+  server = HttpServer::start(loop, load_tls(TlsRole::kHttpServer, "north-01"),
+                             {.listen_address = "127.0.0.2:0"}, handler)
+               .value();
+  origin = fmt::format("https://127.0.0.2:{}", server->get_port());
+  EXPECT_THAT(send_request("/").error().message, HasSubstr("IP address mismatch"));
+}
+
+TEST_F(HttpTest, CompletionMayDestroyTheClient) {
+  for (int index = 0; index < 5; ++index) {
+    client->send(origin, {.target = "/"}, 60s, [&](Result<HttpResponse>) { client.reset(); });
+  }
+  EXPECT_TRUE(wait_until([&] { return !client && server->get_connection_count() == 0; }));
+}
+
+}  // namespace
+}  // namespace twinstore
