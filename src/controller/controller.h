@@ -1,10 +1,20 @@
 #pragma once
 
+#include <deque>
+#include <map>
+
+#include "cluster/map_follower.h"
+#include "cluster/status.h"
 #include "common/runtime.h"
 #include "common/state_file.h"
 #include "common/timing.h"
 #include "common/transport.h"
+#include "controller/controller_peers.h"
+#include "controller/failure_detector.h"
+#include "controller/map_writer.h"
 #include "controller/metadata_store.h"
+#include "controller/report_table.h"
+#include "controller/revision_planner.h"
 
 namespace twinstore {
 
@@ -23,6 +33,55 @@ class Controller : public PeerHandler {
              StateFile& state_file);
 
   void handle_message(PeerId sender, wire::PeerMessage& message) override;
+
+  [[nodiscard]] const ClusterMap& get_map() const { return follower_.get_map(); }
+  [[nodiscard]] bool is_active() const { return writer_.is_active(); }
+  // This controller's own view, whether or not it is active.
+  [[nodiscard]] v1::GetStatusResponse get_status(const v1::GetStatusRequest& request) const;
+
+ private:
+  [[nodiscard]] const wire::ClusterSettings& get_settings() const;
+
+  void tick();
+  void send_controller_report();
+  void handle_node_report(PeerId sender, wire::PeerMessage& message);
+  void handle_map_change(const wire::MapUpdate& update);
+  void update_lagging_node(const wire::NodeReport& report);
+
+  // Assesses the cluster and, if this controller is active, commits what that calls for.
+  void decide();
+  [[nodiscard]] bool is_behind_nodes() const;
+  [[nodiscard]] VolumeReports collect_volume_reports() const;
+  void commit(wire::MapUpdate update, Completion<> done);
+  void transfer_leadership_if_due();
+
+  void handle_admin_call(PeerId sender, wire::AdminCall& call);
+  void send_admin_reply(PeerId sender, const wire::AdminCall& call, Result<std::string> response);
+
+  ControllerOptions options_;
+  Runtime& runtime_;
+  Transport& transport_;
+  MetadataStore& store_;
+  MapFollower follower_;
+  MapWriter writer_;
+  ReportTable reports_;
+  FailureDetector detector_;
+  ControllerPeers peers_;
+
+  // No decision is made before this time, while reports catch up after a start or a pause.
+  Time resume_time_;
+  Time last_tick_time_;
+  Time last_disk_change_time_;
+  Time next_report_time_;
+  Time next_plan_time_;
+  Time next_checkpoint_time_;
+  Time next_rebalance_time_;
+  Time next_transfer_time_;
+  // The condition and incarnation of each disk when a revision was last planned.
+  std::vector<std::pair<DiskCondition, Incarnation>> planned_disks_;
+  // When each node that is behind this controller's map gets the missing updates.
+  std::map<NodeId, Time> map_send_times_;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinstore

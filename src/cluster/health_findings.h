@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/status.h"
+
+namespace twinstore {
+
+// Sets the findings and the overall health of `status`, whose other fields are complete.
+void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
+                         v1::GetStatusResponse& status);
+
+// The first few of `names` and the number of others, such as "a, b, c and 7 more".
+std::string summarize_names(const std::vector<std::string>& names);
+
+}  // namespace twinstore

@@ -1,0 +1,120 @@
+#include "cluster/placement.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace twinstore {
+namespace {
+
+// More sets per disk give a rebuild more sources; fewer make it less likely that simultaneous failures
+// cover a whole set. See journal/placement.md.
+constexpr size_t kReplicaSetsPerDisk = 12;
+
+uint64_t hash_pair(VolumeId volume, DiskId disk) {
+  const uint64_t pair = (uint64_t{volume} << 32) | disk;
+  return XXH3_64bits(&pair, sizeof(pair));
+}
+
+}  // namespace
+
+Placement::Placement(const ClusterMap& map) {
+  std::map<std::string_view, uint32_t> groups;
+  slots_.resize(map.get_disks().empty() ? 0 : map.get_disks().rbegin()->first + 1);
+  for (const auto& [id, disk] : map.get_disks()) {
+    const auto group = groups.try_emplace(disk.group(), groups.size()).first;
+    slots_[id] = {.site = map.get_disk_site(id), .node = disk.node(), .group = group->second};
+    site_disks_[slots_[id].site].push_back(id);
+  }
+  for (const auto& [id, volume] : map.get_volumes()) count_config(volume.config(), 1);
+}
+
+void Placement::count_config(const wire::VolumeConfig& config, int sign) {
+  for (const wire::Member& member : config.members()) {
+    DiskSlot& slot = slots_[member.disk()];
+    (member.is_leaving() ? slot.leaving_count : slot.replica_count) += sign;
+    if (member.disk() == config.owner()) slot.owned_count += sign;
+  }
+}
+
+bool Placement::is_independent(DiskId disk, std::span<const DiskId> others) const {
+  return std::ranges::none_of(others, [&](DiskId other) {
+    return slots_[other].group == slots_[disk].group || slots_[other].node == slots_[disk].node;
+  });
+}
+
+size_t Placement::count_groups(std::span<const DiskId> disks) const {
+  size_t count = 0;
+  for (size_t index = 0; index < disks.size(); ++index) {
+    count += std::ranges::none_of(
+        disks.first(index), [&](DiskId other) { return slots_[other].group == slots_[disks[index]].group; });
+  }
+  return count;
+}
+
+DiskId Placement::choose_disk(SiteId site, VolumeId volume, const CostFunction& get_cost) const {
+  DiskId best = 0;
+  std::tuple<int, int32_t, uint64_t> best_rank;
+  for (const DiskId disk : site_disks_[site]) {
+    const int cost = get_cost(disk);
+    if (cost < 0) continue;
+    const std::tuple rank(cost, slots_[disk].replica_count, hash_pair(volume, disk));
+    if (best != 0 && rank >= best_rank) continue;
+    best = disk;
+    best_rank = rank;
+  }
+  return best;
+}
+
+DiskList Placement::choose_site_copies(SiteId site, VolumeId volume, size_t copy_count,
+                                       const CostFunction& get_cost) const {
+  // In an irregular topology the first choice can conflict with every other disk.
+  constexpr size_t kMaxAttemptCount = 4;
+  DiskList best;
+  DiskList excluded;
+  while (best.size() < copy_count && excluded.size() < kMaxAttemptCount) {
+    DiskList copies;
+    while (copies.size() < copy_count) {
+      const DiskId disk = choose_disk(site, volume, [&](DiskId candidate) {
+        const bool is_allowed =
+            is_independent(candidate, copies) && std::ranges::count(excluded, candidate) == 0;
+        return is_allowed ? get_cost(candidate) : -1;
+      });
+      if (disk == 0) break;
+      copies.push_back(disk);
+    }
+    if (copies.empty()) break;
+    excluded.push_back(copies.front());
+    if (copies.size() > best.size()) best = copies;
+  }
+  return best;
+}
+
+std::vector<wire::VolumeConfig> Placement::place_volumes(const ClusterMap& map,
+                                                         std::span<const VolumeId> volumes,
+                                                         const CostFunction& get_cost) {
+  const size_t copy_count = std::max(1U, map.get_settings().copies_per_site());
+  const size_t site_disk_count = std::max(site_disks_[0].size(), site_disks_[1].size());
+  const size_t max_set_count = std::max<size_t>(1, site_disk_count * kReplicaSetsPerDisk / copy_count);
+  std::vector<DiskList> sets;
+  std::vector<wire::VolumeConfig> configs;
+  for (const VolumeId volume : volumes) {
+    if (sets.size() < max_set_count) {
+      DiskList& set = sets.emplace_back(choose_site_copies(0, volume, copy_count, get_cost));
+      for (const DiskId disk : choose_site_copies(1, volume, copy_count, get_cost)) set.push_back(disk);
+    }
+    // The sets were chosen least loaded first, so every prefix of them is balanced.
+    const DiskList& set = sets[configs.size() % max_set_count];
+    wire::VolumeConfig& config = configs.emplace_back();
+    for (const DiskId disk : set) config.add_members()->set_disk(disk);
+    const auto owner = std::ranges::min_element(set, {}, [&, home = map.get_home_site(volume)](DiskId disk) {
+      return std::pair(slots_[disk].site != home, slots_[disk].owned_count);
+    });
+    if (owner != set.end()) config.set_owner(*owner);
+    count_config(config, 1);
+  }
+  return configs;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+
+namespace twinstore {
+
+using DiskList = absl::InlinedVector<DiskId, 6>;
+
+// Where a disk is, and how much the map has put on it.
+struct DiskSlot {
+  SiteId site = 0;
+  NodeId node = 0;
+  // Equal for the disks of one disk group.
+  uint32_t group = 0;
+  int32_t replica_count = 0;
+  int32_t owned_count = 0;
+  int32_t leaving_count = 0;
+};
+
+// The failure domains and loads of a map's disks, and the choice of disks for new copies.
+class Placement {
+ public:
+  // Returns the cost of adding a copy to a disk, which ranks before its load; negative excludes the disk.
+  using CostFunction = std::function<int(DiskId)>;
+
+  explicit Placement(const ClusterMap& map);
+
+  [[nodiscard]] const DiskSlot& get_slot(DiskId disk) const { return slots_[disk]; }
+  [[nodiscard]] const std::vector<DiskId>& get_site_disks(SiteId site) const { return site_disks_[site]; }
+
+  // Adds (`sign` 1) or removes (-1) the load of `config`.
+  void count_config(const wire::VolumeConfig& config, int sign);
+
+  // Whether `disk` shares neither a disk group nor a node with any of `others`.
+  [[nodiscard]] bool is_independent(DiskId disk, std::span<const DiskId> others) const;
+  [[nodiscard]] size_t count_groups(std::span<const DiskId> disks) const;
+
+  // The cheapest and least loaded disk of `site`, or 0. Ties break differently for each volume, which
+  // spreads a disk's volumes over many peers.
+  [[nodiscard]] DiskId choose_disk(SiteId site, VolumeId volume, const CostFunction& get_cost) const;
+
+  // Chooses the members and owner of each of `volumes`, and counts their load. Copies in a site are
+  // independent. Each disk joins a bounded number of distinct replica sets. A volume gets fewer than
+  // copies_per_site copies in a site that has too few eligible disks.
+  std::vector<wire::VolumeConfig> place_volumes(const ClusterMap& map, std::span<const VolumeId> volumes,
+                                                const CostFunction& get_cost);
+
+ private:
+  [[nodiscard]] DiskList choose_site_copies(SiteId site, VolumeId volume, size_t copy_count,
+                                            const CostFunction& get_cost) const;
+
+  std::vector<DiskSlot> slots_;
+  std::array<std::vector<DiskId>, 2> site_disks_;
+};
+
+}  // namespace twinstore

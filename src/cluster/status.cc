@@ -1,0 +1,325 @@
+#include "cluster/status.h"
+
+#include <algorithm>
+
+#include "cluster/health_findings.h"
+#include "cluster/placement.h"
+
+namespace twinstore {
+namespace {
+
+// A disk with a longer stall is no evidence of a working copy, even if it has not been evicted.
+constexpr uint32_t kMaxHealthyStallMicros = 1'000'000;
+
+class StatusBuilder {
+ public:
+  StatusBuilder(const ClusterMap& map, const StatusEvidence& evidence)
+      : map_(map), evidence_(evidence), placement_(map) {
+    for (const auto& [node, report] : evidence.node_reports) {
+      for (const auto& disk : report->disks()) disk_reports_[disk.id()] = &disk;
+      for (const auto& volume : report->volumes()) {
+        if (map.find_owner_node(volume.id()) == node) volume_reports_[volume.id()] = &volume;
+      }
+    }
+  }
+
+  v1::GetStatusResponse build() {
+    status_.set_map_revision(map_.get_revision());
+    const wire::ClusterSettings& settings = map_.get_settings();
+    status_.set_cluster_id(settings.cluster_id());
+    if (settings.has_winner_site()) status_.set_winner_site(get_site_name(map_, settings.winner_site()));
+    for (const auto& [id, volume] : map_.get_volumes()) add_volume(volume);
+    for (const auto& [id, disk] : map_.get_disks()) add_disk(disk);
+    for (const auto& [id, node] : map_.get_nodes()) add_node(node);
+    if (map_.get_revision() > 0) {
+      add_site(0);
+      add_site(1);
+    }
+    add_controllers();
+    add_health_findings(map_, evidence_, status_);
+    return std::move(status_);
+  }
+
+ private:
+  [[nodiscard]] const wire::DiskReport* find_disk_report(DiskId disk) const {
+    const auto report = disk_reports_.find(disk);
+    return report == disk_reports_.end() ? nullptr : report->second;
+  }
+
+  // Whether the disk works in `incarnation`.
+  [[nodiscard]] v1::ComponentState get_incarnation_state(DiskId disk, Incarnation incarnation) const {
+    const wire::DiskReport* report = find_disk_report(disk);
+    if (report == nullptr) {
+      const bool is_known =
+          evidence_.active_controller != 0 && map_.get_disk(disk).state() != wire::DISK_STATE_UP;
+      return is_known ? v1::COMPONENT_STATE_DOWN : v1::COMPONENT_STATE_UNKNOWN;
+    }
+    if (report->is_failed()) return v1::COMPONENT_STATE_FAILED;
+    const bool is_working = incarnation != 0 && report->incarnation() == incarnation &&
+                            report->stall_us() < kMaxHealthyStallMicros;
+    return is_working ? v1::COMPONENT_STATE_UP : v1::COMPONENT_STATE_DOWN;
+  }
+
+  [[nodiscard]] v1::ComponentState get_disk_state(const wire::DiskInfo& disk) const {
+    const v1::ComponentState state = get_incarnation_state(disk.id(), disk.incarnation());
+    if (state == v1::COMPONENT_STATE_UNKNOWN) return state;
+    if (disk.state() == wire::DISK_STATE_FAILED) return v1::COMPONENT_STATE_FAILED;
+    return state == v1::COMPONENT_STATE_UP && disk.state() != wire::DISK_STATE_UP ? v1::COMPONENT_STATE_DOWN
+                                                                                  : state;
+  }
+
+  v1::ReplicaStatus& add_replica(v1::VolumeStatus& volume, DiskId disk, v1::ReplicaState state) const {
+    v1::ReplicaStatus& replica = *volume.add_replicas();
+    replica.set_disk(map_.get_disk(disk).name());
+    replica.set_site(get_site_name(map_, map_.get_disk_site(disk)));
+    replica.set_disk_group(map_.get_disk(disk).group());
+    replica.set_state(state);
+    return replica;
+  }
+
+  void add_awaited_disks(const wire::VolumeInfo& volume, v1::VolumeStatus& status,
+                         bool has_live_owner) const {
+    if (!has_live_owner) {
+      for (const wire::Member& member : volume.config().members()) {
+        const wire::DiskInfo& disk = map_.get_disk(member.disk());
+        if (get_disk_state(disk) != v1::COMPONENT_STATE_UP) status.add_awaited_disks(disk.name());
+      }
+      return;
+    }
+    const auto report = volume_reports_.find(volume.id());
+    if (report == volume_reports_.end()) return;
+    for (const DiskId id : report->second->awaited_disks()) {
+      if (const auto* disk = map_.find_disk(id)) status.add_awaited_disks(disk->name());
+    }
+  }
+
+  void add_volume(const wire::VolumeInfo& volume) {
+    const wire::VolumeConfig& config = volume.config();
+    v1::VolumeStatus& status = *status_.add_volumes();
+    v1::VolumeSummary& summary = *status_.mutable_summary();
+    status.set_id(volume.id());
+    if (const auto* keyspace = map_.find_volume_keyspace(volume.id())) status.set_keyspace(keyspace->name());
+    status.set_epoch(config.epoch());
+    status.set_is_activated(volume.activated_epoch() == config.epoch());
+    status.set_target_copies(2 * map_.get_settings().copies_per_site());
+    if (config.owner() != 0) {
+      status.set_owner_disk(map_.get_disk(config.owner()).name());
+      status.set_owner_site(get_site_name(map_, map_.get_disk_site(config.owner())));
+      status.set_is_owner_home(map_.get_disk_site(config.owner()) == map_.get_home_site(volume.id()));
+    }
+    const uint64_t now_seconds = evidence_.wall_micros / 1'000'000;
+    if (volume.degraded_since_seconds() != 0 && now_seconds > volume.degraded_since_seconds()) {
+      status.set_degraded_seconds(now_seconds - volume.degraded_since_seconds());
+    }
+
+    DiskList healthy;
+    DiskList writable;
+    std::array<uint32_t, 2> site_copy_counts{};
+    bool has_unknown_member = false;
+    for (const wire::Member& member : config.members()) {
+      const v1::ComponentState disk_state = get_incarnation_state(member.disk(), member.incarnation());
+      v1::ReplicaState state = v1::REPLICA_STATE_STALE;
+      if (disk_state == v1::COMPONENT_STATE_UNKNOWN) {
+        state = v1::REPLICA_STATE_UNKNOWN;
+        has_unknown_member = true;
+      } else if (disk_state == v1::COMPONENT_STATE_UP) {
+        state = member.is_in_sync() ? v1::REPLICA_STATE_IN_SYNC : v1::REPLICA_STATE_SYNCING;
+        writable.push_back(member.disk());
+      }
+      if (state == v1::REPLICA_STATE_IN_SYNC) {
+        healthy.push_back(member.disk());
+        ++site_copy_counts[map_.get_disk_site(member.disk())];
+      }
+      summary.set_syncing_replica_count(summary.syncing_replica_count() + (member.is_in_sync() ? 0 : 1));
+      add_replica(status, member.disk(), state).set_is_log_only(member.is_log_only());
+    }
+    for (const wire::StaleCopy& copy : volume.stale())
+      add_replica(status, copy.disk(), v1::REPLICA_STATE_STALE);
+
+    status.set_healthy_copies(healthy.size());
+    status.set_domain_count(placement_.count_groups(healthy));
+    status.set_site_count(std::ranges::count_if(site_copy_counts, [](uint32_t count) { return count > 0; }));
+    status.set_write_domain_count(placement_.count_groups(writable));
+    status.set_survivable_failure_count(std::max(1U, status.domain_count()) - 1);
+    if (healthy.empty() && !has_unknown_member) {
+      add_awaited_disks(volume, status, std::ranges::count(writable, config.owner()) > 0);
+    }
+
+    const bool can_write = !healthy.empty() && status.write_domain_count() >= 2;
+    if (has_unknown_member) {
+      status.set_health(v1::HEALTH_UNKNOWN);
+      summary.set_unknown_count(summary.unknown_count() + 1);
+    } else if (healthy.size() <= 1 || !can_write) {
+      status.set_health(v1::HEALTH_CRITICAL);
+      summary.set_critical_count(summary.critical_count() + 1);
+      summary.set_unavailable_count(summary.unavailable_count() + (can_write ? 0 : 1));
+    } else if (std::ranges::min(site_copy_counts) < map_.get_settings().copies_per_site() ||
+               !status.is_activated() || std::ssize(writable) < config.members_size()) {
+      status.set_health(v1::HEALTH_DEGRADED);
+      summary.set_degraded_count(summary.degraded_count() + 1);
+    } else {
+      status.set_health(v1::HEALTH_OK);
+      summary.set_healthy_count(summary.healthy_count() + 1);
+    }
+    summary.set_volume_count(summary.volume_count() + 1);
+    summary.set_away_owner_count(summary.away_owner_count() + (status.is_owner_home() ? 0 : 1));
+    auto& histogram = *summary.mutable_count_by_healthy_copies();
+    const int bucket_count = static_cast<int>(std::max(status.healthy_copies(), status.target_copies())) + 1;
+    if (histogram.size() < bucket_count) histogram.Resize(bucket_count, 0);
+    ++histogram[static_cast<int>(healthy.size())];
+  }
+
+  void add_disk(const wire::DiskInfo& disk) {
+    const DiskSlot& slot = placement_.get_slot(disk.id());
+    v1::DiskStatus& status = *status_.add_disks();
+    status.set_name(disk.name());
+    status.set_node(map_.get_node(disk.node()).name());
+    status.set_site(get_site_name(map_, slot.site));
+    status.set_disk_group(disk.group());
+    status.set_state(get_disk_state(disk));
+    status.set_reason(disk.state_reason());
+    status.set_replica_count(slot.replica_count + slot.leaving_count);
+    status.set_owned_volume_count(slot.owned_count);
+    status.set_is_draining(disk.is_draining());
+    if (const wire::DiskReport* report = find_disk_report(disk.id())) {
+      status.set_used_bytes(report->used_bytes());
+      status.set_capacity_bytes(report->capacity_bytes());
+      status.set_sync_latency_us(report->sync_latency_us());
+    }
+    node_totals_[disk.node()].owned_count += slot.owned_count;
+    node_totals_[disk.node()].has_up_disk |= disk.state() == wire::DISK_STATE_UP;
+  }
+
+  void add_node(const wire::NodeInfo& node) {
+    v1::NodeStatus& status = *status_.add_nodes();
+    status.set_name(node.name());
+    status.set_site(get_site_name(map_, node.site()));
+    status.set_client_url(node.client_url());
+    status.set_owned_volume_count(node_totals_[node.id()].owned_count);
+    const bool has_up_disk = node_totals_[node.id()].has_up_disk;
+    const auto report = evidence_.node_reports.find(node.id());
+    if (report == evidence_.node_reports.end()) {
+      if (!has_up_disk && evidence_.active_controller != 0) status.set_state(v1::COMPONENT_STATE_DOWN);
+      return;
+    }
+    status.set_map_revision(report->second->map_revision());
+    status.set_unreachable_node_count(report->second->unreachable_nodes_size());
+    const bool is_cut_off = !has_up_disk && status.unreachable_node_count() > 0;
+    status.set_state(is_cut_off ? v1::COMPONENT_STATE_DOWN : v1::COMPONENT_STATE_UP);
+  }
+
+  void add_site(SiteId site) {
+    v1::SiteStatus& status = *status_.add_sites();
+    status.set_name(get_site_name(map_, site));
+    status.set_is_drained(map_.get_settings().has_drained_site() &&
+                          map_.get_settings().drained_site() == site);
+    std::set<std::string_view> groups;
+    std::map<std::string_view, uint64_t> up_group_capacities;
+    bool has_unknown_disk = false;
+    for (const v1::DiskStatus& disk : status_.disks()) {
+      if (disk.site() != status.name()) continue;
+      groups.insert(disk.disk_group());
+      status.set_disk_count(status.disk_count() + 1);
+      status.set_owned_volume_count(status.owned_volume_count() + disk.owned_volume_count());
+      has_unknown_disk |= disk.state() == v1::COMPONENT_STATE_UNKNOWN;
+      if (disk.state() != v1::COMPONENT_STATE_UP) continue;
+      up_group_capacities[disk.disk_group()] += disk.capacity_bytes();
+      status.set_up_disk_count(status.up_disk_count() + 1);
+      status.set_used_bytes(status.used_bytes() + disk.used_bytes());
+      status.set_capacity_bytes(status.capacity_bytes() + disk.capacity_bytes());
+    }
+    status.set_disk_group_count(groups.size());
+    status.set_up_disk_group_count(up_group_capacities.size());
+    uint64_t largest_capacity = 0;
+    for (const auto& [group, bytes] : up_group_capacities)
+      largest_capacity = std::max(largest_capacity, bytes);
+    status.set_has_rebuild_room(up_group_capacities.size() > map_.get_settings().copies_per_site() &&
+                                static_cast<double>(status.used_bytes()) <=
+                                    kFillingFraction *
+                                        static_cast<double>(status.capacity_bytes() - largest_capacity));
+    if (!is_site_impaired(up_group_capacities.size(), groups.size())) {
+      status.set_state(v1::COMPONENT_STATE_UP);
+    } else if (!has_unknown_disk) {
+      status.set_state(up_group_capacities.empty() ? v1::COMPONENT_STATE_DOWN : v1::COMPONENT_STATE_IMPAIRED);
+    }
+  }
+
+  void add_controllers() {
+    std::array<int, 3> live_counts{};
+    for (const wire::NodeInfo& controller : map_.get_settings().controllers()) {
+      v1::ControllerStatus& status = *status_.add_controllers();
+      status.set_name(controller.name());
+      status.set_site(get_site_name(map_, controller.site()));
+      status.set_is_active(controller.id() == evidence_.active_controller);
+      if (evidence_.live_controllers.contains(controller.id())) {
+        status.set_state(v1::COMPONENT_STATE_UP);
+        ++live_counts[std::min(controller.site(), kWitnessSite)];
+      } else if (!evidence_.live_controllers.empty()) {
+        status.set_state(v1::COMPONENT_STATE_DOWN);
+      }
+    }
+    const int surviving_count = std::min(live_counts[0], live_counts[1]) + live_counts[kWitnessSite];
+    const auto has_two_groups = [](const auto& site) { return site.up_disk_group_count() >= 2; };
+    const auto has_both_sites = [](const auto& volume) { return volume.site_count() == 2; };
+    status_.set_is_failover_ready(evidence_.active_controller != 0 && !status_.volumes().empty() &&
+                                  2 * surviving_count > status_.controllers_size() &&
+                                  std::ranges::all_of(status_.sites(), has_two_groups) &&
+                                  std::ranges::all_of(status_.volumes(), has_both_sites));
+  }
+
+  struct NodeTotals {
+    uint32_t owned_count = 0;
+    bool has_up_disk = false;
+  };
+
+  const ClusterMap& map_;
+  const StatusEvidence& evidence_;
+  const Placement placement_;
+  std::map<DiskId, const wire::DiskReport*> disk_reports_;
+  std::map<VolumeId, const wire::VolumeReport*> volume_reports_;
+  std::map<NodeId, NodeTotals> node_totals_;
+  v1::GetStatusResponse status_;
+};
+
+}  // namespace
+
+bool is_filled_above(const wire::DiskReport& report, double fraction) {
+  return report.capacity_bytes() > 0 &&
+         static_cast<double>(report.used_bytes()) > fraction * static_cast<double>(report.capacity_bytes());
+}
+
+v1::GetStatusResponse build_status(const ClusterMap& map, const StatusEvidence& evidence,
+                                   const v1::GetStatusRequest& request) {
+  v1::GetStatusResponse status = StatusBuilder(map, evidence).build();
+  if (request.omit_volumes()) status.clear_volumes();
+  return status;
+}
+
+v1::GetStatusResponse build_status(const ClusterMap& map, const v1::GetStatusRequest& request) {
+  return build_status(map, StatusEvidence{}, request);
+}
+
+v1::ListEventsResponse list_events(const ClusterMap& map, const v1::ListEventsRequest& request) {
+  v1::ListEventsResponse response;
+  for (const wire::Event& event : map.get_events()) {
+    if (event.revision() <= request.after_revision()) continue;
+    if (request.is_audit_only() && event.token_name().empty()) continue;
+    v1::Event& listed = *response.add_events();
+    listed.set_map_revision(event.revision());
+    listed.set_time_micros(event.wall_micros());
+    listed.set_code(event.code());
+    listed.set_message(event.message());
+    listed.set_token_name(event.token_name());
+  }
+  if (request.limit() != 0 && request.limit() < static_cast<uint32_t>(response.events_size())) {
+    response.mutable_events()->DeleteSubrange(0, response.events_size() - static_cast<int>(request.limit()));
+  }
+  return response;
+}
+
+std::string get_site_name(const ClusterMap& map, SiteId site) {
+  const auto& names = map.get_settings().site_names();
+  return site < static_cast<SiteId>(names.size()) ? names[static_cast<int>(site)] : "witness";
+}
+
+}  // namespace twinstore

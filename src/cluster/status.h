@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "cluster/cluster_map.h"
+#include "twinstore/v1/admin.pb.h"
+
+namespace twinstore {
+
+// A disk is filling above this fraction of its capacity: it takes no new copies and sheds volumes.
+inline constexpr double kFillingFraction = 0.85;
+
+bool is_filled_above(const wire::DiskReport& report, double fraction);
+
+// What a controller knows now, beyond the map. The reports must outlive this object.
+struct StatusEvidence {
+  // Only current reports.
+  std::map<NodeId, const wire::NodeReport*> node_reports;
+  std::set<PeerId> live_controllers;
+  // 0 if none is known: the map cannot change, and may be outdated.
+  PeerId active_controller = 0;
+  bool has_map_conflict = false;
+  uint64_t wall_micros = 0;
+};
+
+// The redundancy ledger. A copy is healthy only if the map lists it as in sync and a current report shows
+// its disk working in the same incarnation.
+v1::GetStatusResponse build_status(const ClusterMap& map, const StatusEvidence& evidence,
+                                   const v1::GetStatusRequest& request);
+
+// For a process that reaches no controller: the map's layout, with every state unknown.
+v1::GetStatusResponse build_status(const ClusterMap& map, const v1::GetStatusRequest& request);
+
+v1::ListEventsResponse list_events(const ClusterMap& map, const v1::ListEventsRequest& request);
+
+// Whether a site with `up_count` of `group_count` disk groups working hands over its volumes.
+constexpr bool is_site_impaired(size_t up_count, size_t group_count) { return up_count * 2 <= group_count; }
+
+// "witness" for the witness's site.
+std::string get_site_name(const ClusterMap& map, SiteId site);
+
+}  // namespace twinstore

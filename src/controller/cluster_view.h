@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "twinstore/wire/cluster.pb.h"
+
+namespace twinstore {
+
+enum class DiskCondition : uint8_t {
+  // Unreachable, hung or not open.
+  kDown,
+  kFailed,
+  // Working, in a site that lost a link cut. It serves only volumes that have no other current copy.
+  kCutOff,
+  // Working, but slow or flapping. It is a member only where a volume has no alternative.
+  kSuspect,
+  kUp
+};
+
+// The failure detector's verdict on one disk.
+struct DiskView {
+  DiskCondition condition = DiskCondition::kDown;
+  std::string reason;
+  // The incarnation that the next revision registers.
+  Incarnation incarnation = 0;
+  // The next revision registers the disk as emptied or rolled back.
+  bool is_reset = false;
+  // Out of service for so short a time that its copies are expected back (C13).
+  bool is_expected_back = false;
+  // Up for long enough to take ownership back.
+  bool is_stable = false;
+  bool is_filling = false;
+  // Has room for copies that other disks shed.
+  bool has_room = true;
+  // The node's current report, or null. Valid until the next report arrives.
+  const wire::DiskReport* report = nullptr;
+};
+
+struct ClusterView {
+  // Indexed by DiskId.
+  std::vector<DiskView> disks;
+  // More than half of the site's nodes are dead or cut off.
+  std::array<bool, 2> is_site_lost{};
+  std::array<bool, 2> is_site_impaired{};
+};
+
+inline wire::DiskState get_disk_state(DiskCondition condition) {
+  if (condition == DiskCondition::kUp) return wire::DISK_STATE_UP;
+  return condition == DiskCondition::kFailed ? wire::DISK_STATE_FAILED : wire::DISK_STATE_DOWN;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,283 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+// Activations, promotions and failbacks share one revision per interval. Failures do not wait for it.
+constexpr Duration kPlanInterval = 200ms;
+constexpr Duration kCheckpointInterval = 5s;
+// Volumes are created without the missing disks once no disk has changed for this long.
+constexpr Duration kCreationDelay = 10s;
+constexpr Duration kRebalanceDelay = 60s;
+constexpr Duration kRebalanceInterval = 2s;
+constexpr Duration kTransferInterval = 10s;
+constexpr Duration kMapResendInterval = 500ms;
+
+template <typename Request>
+Result<std::string> serve_request(const wire::AdminCall& call, const auto& serve) {
+  Request request;
+  if (!request.ParseFromString(call.request())) {
+    return make_error(ErrorCode::kInvalidArgument, "the request of {} is malformed", call.method());
+  }
+  return serve(request).SerializeAsString();
+}
+
+}  // namespace
+
+Controller::Controller(ControllerOptions options, Runtime& runtime, Transport& transport,
+                       MetadataStore& store, StateFile& state_file)
+    : options_(std::move(options)),
+      runtime_(runtime),
+      transport_(transport),
+      store_(store),
+      follower_(runtime, transport, state_file,
+                [this](const wire::MapUpdate& update) { handle_map_change(update); }),
+      writer_(runtime, store, follower_),
+      reports_(options_.timing),
+      detector_(options_.timing),
+      peers_(options_.id, options_.timing),
+      resume_time_(runtime.now() + options_.timing.suspicion_timeout),
+      last_tick_time_(runtime.now()),
+      last_disk_change_time_(runtime.now()),
+      next_report_time_(runtime.now()),
+      next_plan_time_(runtime.now()),
+      next_checkpoint_time_(runtime.now()),
+      next_rebalance_time_(runtime.now()),
+      next_transfer_time_(runtime.now()) {
+  set_peer_addresses(transport_, options_.initial_map);
+  runtime_.post(lifetime_.bind([this] { tick(); }));
+}
+
+const wire::ClusterSettings& Controller::get_settings() const {
+  return get_map().get_revision() > 0 ? get_map().get_settings() : options_.initial_map.settings();
+}
+
+void Controller::tick() {
+  writer_.tick();
+  decide();
+  if (runtime_.now() >= next_report_time_) send_controller_report();
+  transfer_leadership_if_due();
+  last_tick_time_ = runtime_.now();
+  const Duration interval = options_.timing.heartbeat_interval / (store_.is_leader() ? 3 : 1);
+  runtime_.schedule(interval, lifetime_.bind([this] { tick(); }));
+}
+
+void Controller::send_controller_report() {
+  next_report_time_ = runtime_.now() + options_.timing.heartbeat_interval * 9 / 10;
+  wire::PeerMessage message;
+  *message.mutable_controller_report() = peers_.make_report(get_map(), reports_, runtime_.now());
+  message.mutable_controller_report()->set_is_active(is_active());
+  for (const wire::NodeInfo& controller : get_settings().controllers()) {
+    if (controller.id() != options_.id) transport_.send(controller.id(), Lane::kControl, message);
+  }
+}
+
+void Controller::handle_message(PeerId sender, wire::PeerMessage& message) {
+  switch (message.kind_case()) {
+    case wire::PeerMessage::kNodeReport:
+      return handle_node_report(sender, message);
+    case wire::PeerMessage::kControllerReport:
+      if (!is_controller(sender)) return;
+      peers_.add_report(sender, message.controller_report(), runtime_.now());
+      return follower_.observe_revision(sender, message.controller_report().map_revision());
+    case wire::PeerMessage::kMapUpdate:
+      return follower_.handle_update(sender, message.map_update());
+    case wire::PeerMessage::kMapRequest:
+      return follower_.handle_request(sender, message.map_request());
+    case wire::PeerMessage::kAdminCall:
+      return handle_admin_call(sender, *message.mutable_admin_call());
+    case wire::PeerMessage::kAdminReply:
+      if (const PeerId peer = message.admin_reply().reply_peer(); peer != 0 && !is_controller(peer)) {
+        transport_.send(peer, Lane::kData, std::move(message));
+      }
+      return;
+    default:
+      return;
+  }
+}
+
+void Controller::handle_node_report(PeerId sender, wire::PeerMessage& message) {
+  const wire::NodeReport& report = message.node_report();
+  const NodeId node = report.node();
+  const bool is_direct = sender == node;
+  if (node == 0 || is_controller(node) || !reports_.add_report(report, is_direct, runtime_.now())) return;
+  follower_.observe_revision(sender, report.map_revision());
+  if (is_direct) update_lagging_node(report);
+  const bool has_new_failure = std::ranges::any_of(report.disks(), [&](const wire::DiskReport& disk) {
+    const wire::DiskInfo* row = get_map().find_disk(disk.id());
+    return disk.is_failed() && row != nullptr && row->state() == wire::DISK_STATE_UP;
+  });
+  if (has_new_failure && writer_.can_commit()) decide();
+  if (const PeerId target = peers_.find_relay_target(node, runtime_.now());
+      target != 0 && !is_controller(sender)) {
+    TWINSTORE_PROBE("controller.relay_report");
+    transport_.send(target, Lane::kControl, std::move(message));
+  }
+}
+
+void Controller::update_lagging_node(const wire::NodeReport& report) {
+  if (report.map_revision() >= get_map().get_revision())
+    return static_cast<void>(map_send_times_.erase(report.node()));
+  // The active controller's push is usually in flight, and it gets the first chance to repeat it.
+  const Time now = runtime_.now();
+  const Duration active_delay = report.map_revision() == 0 ? 0ns : 2 * options_.timing.heartbeat_interval;
+  const Duration delay = is_active() ? active_delay : options_.timing.suspicion_timeout / 2;
+  Time& send_time = map_send_times_.try_emplace(report.node(), now + delay).first->second;
+  if (now < send_time) return;
+  send_time = now + kMapResendInterval;
+  follower_.send_updates(report.node(), report.map_revision());
+}
+
+void Controller::handle_map_change(const wire::MapUpdate& update) {
+  const auto is_change = [](const wire::Event& event) { return event.code().starts_with("DISKS_"); };
+  if (update.is_complete() || std::ranges::any_of(update.events(), is_change))
+    last_disk_change_time_ = runtime_.now();
+}
+
+bool Controller::is_behind_nodes() const {
+  return get_map().get_revision() < follower_.get_persisted_revision() ||
+         std::ranges::any_of(
+             reports_.get_records(),
+             [&](const auto& entry) {
+               const wire::NodeReport& report = entry.second.report;
+               return reports_.find_current_record(entry.first, runtime_.now()) != nullptr &&
+                      std::max(report.map_revision(), report.persisted_map_revision()) >
+                          get_map().get_revision();
+             });
+}
+
+VolumeReports Controller::collect_volume_reports() const {
+  VolumeReports volumes;
+  for (const auto& [node, record] : reports_.get_records()) {
+    for (const wire::VolumeReport& report : record.report.volumes()) {
+      // A former owner's activation still counts, until the current owner reports a later epoch.
+      const wire::VolumeInfo* volume = get_map().find_volume(report.id());
+      if (volume == nullptr || report.epoch() > volume->config().epoch()) continue;
+      if (report.epoch() == volume->config().epoch() && get_map().find_owner_node(report.id()) != node)
+        continue;
+      const wire::VolumeReport*& latest = volumes[report.id()];
+      if (latest == nullptr || latest->epoch() < report.epoch()) latest = &report;
+    }
+  }
+  return volumes;
+}
+
+void Controller::decide() {
+  const Time now = runtime_.now();
+  const Timing& timing = options_.timing;
+  if (now - last_tick_time_ > timing.suspicion_timeout / 2) {
+    // The silence of the nodes may be this process's own pause.
+    TWINSTORE_PROBE("controller.resume_after_pause");
+    resume_time_ = std::max(resume_time_, now + 2 * timing.heartbeat_interval);
+  }
+  if (now < resume_time_) return;
+  const ClusterView view = detector_.assess_cluster(get_map(), reports_, now);
+  if (!writer_.can_commit() || is_behind_nodes()) return;
+  if (get_map().get_revision() == 0) {
+    wire::MapUpdate update = options_.initial_map;
+    update.set_is_complete(true);
+    add_event(update, "CLUSTER_CREATED", fmt::format("Created a cluster of {} nodes", update.nodes_size()));
+    return commit(std::move(update), [](Result<>) {});
+  }
+
+  std::vector<std::pair<DiskCondition, Incarnation>> disks;
+  disks.reserve(view.disks.size());
+  for (const DiskView& disk : view.disks) disks.emplace_back(disk.condition, disk.incarnation);
+  const bool is_routine_due = now >= next_plan_time_;
+  if (!is_routine_due && disks == planned_disks_) return;
+  planned_disks_ = std::move(disks);
+  const Duration calm_time = now - last_disk_change_time_;
+  const PlanOptions plan{
+      .wall_micros = runtime_.get_wall_micros(),
+      .may_move = is_routine_due,
+      .may_rebalance = is_routine_due && calm_time >= kRebalanceDelay && now >= next_rebalance_time_,
+      .should_checkpoint = now >= next_checkpoint_time_,
+      .may_create_without_all_disks = calm_time >= kCreationDelay};
+  next_plan_time_ = now + kPlanInterval;
+  if (plan.should_checkpoint) next_checkpoint_time_ = now + kCheckpointInterval;
+  if (plan.may_rebalance) next_rebalance_time_ = now + kRebalanceInterval;
+  wire::MapUpdate update = plan_revision(get_map(), view, collect_volume_reports(), plan);
+  if (update.ByteSizeLong() > 0) commit(std::move(update), [](Result<>) {});
+}
+
+void Controller::commit(wire::MapUpdate update, Completion<> done) {
+  writer_.commit(std::move(update),
+                 [this, base = get_map().get_revision(), done = std::move(done)](Result<> result) {
+                   if (!result) {
+                     planned_disks_.clear();
+                     return done(std::move(result));
+                   }
+                   for (const auto& [id, node] : get_map().get_nodes()) {
+                     // A node that only relays reach gets the update from its peers.
+                     if (reports_.find_current_record(id, runtime_.now()) != nullptr)
+                       follower_.send_updates(id, base);
+                   }
+                   for (const wire::NodeInfo& controller : get_settings().controllers()) {
+                     if (controller.id() != options_.id) follower_.send_updates(controller.id(), base);
+                   }
+                   done({});
+                 });
+}
+
+void Controller::transfer_leadership_if_due() {
+  const Time now = runtime_.now();
+  if (!writer_.can_commit() || now < next_transfer_time_) return;
+  const PeerId target = peers_.choose_better_leader(get_map(), now);
+  if (target == 0) return;
+  TWINSTORE_PROBE("controller.transfer_leadership");
+  spdlog::info("handing leadership to controller {}", target);
+  next_transfer_time_ = now + kTransferInterval;
+  store_.transfer_leadership(target);
+}
+
+v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request) const {
+  const Time now = runtime_.now();
+  StatusEvidence evidence{.live_controllers = peers_.get_live_controllers(now),
+                          .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
+                          .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
+                          .wall_micros = runtime_.get_wall_micros()};
+  for (const auto& [id, node] : get_map().get_nodes()) {
+    if (const NodeRecord* record = reports_.find_current_record(id, now))
+      evidence.node_reports[id] = &record->report;
+  }
+  return build_status(get_map(), evidence, request);
+}
+
+void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
+  const PeerId active = peers_.find_active_controller(runtime_.now());
+  if (!is_active() && active != 0 && !is_controller(sender)) {
+    wire::PeerMessage message;
+    call.set_reply_peer(sender);
+    *message.mutable_admin_call() = std::move(call);
+    return transport_.send(active, Lane::kControl, std::move(message));
+  }
+  if (call.method() == "GetStatus") {
+    const auto serve = [&](const auto& request) { return get_status(request); };
+    return send_admin_reply(sender, call, serve_request<v1::GetStatusRequest>(call, serve));
+  }
+  if (call.method() == "ListEvents") {
+    const auto serve = [&](const auto& request) { return list_events(get_map(), request); };
+    return send_admin_reply(sender, call, serve_request<v1::ListEventsRequest>(call, serve));
+  }
+  send_admin_reply(sender, call, make_error(ErrorCode::kUnimplemented, "AdminService has no such method"));
+}
+
+void Controller::send_admin_reply(PeerId sender, const wire::AdminCall& call, Result<std::string> response) {
+  wire::PeerMessage message;
+  wire::AdminReply& reply = *message.mutable_admin_reply();
+  reply.set_call_id(call.call_id());
+  reply.set_reply_peer(call.reply_peer());
+  if (response) {
+    reply.set_response(std::move(*response));
+  } else {
+    reply.set_error_code(static_cast<uint32_t>(response.error().code));
+    reply.set_error_message(response.error().message);
+  }
+  transport_.send(sender, Lane::kData, std::move(message));
+}
+
+}  // namespace twinstore

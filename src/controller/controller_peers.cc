@@ -1,0 +1,84 @@
+#include "controller/controller_peers.h"
+
+#include <algorithm>
+#include <array>
+
+namespace twinstore {
+namespace {
+
+// How long a controller must reach, or fail to reach, both sites before leadership follows.
+constexpr Duration kReachPeriod = 2s;
+
+}  // namespace
+
+void ControllerPeers::add_report(PeerId sender, const wire::ControllerReport& report, Time now) {
+  peers_[sender] = {report, now};
+}
+
+wire::ControllerReport ControllerPeers::make_report(const ClusterMap& map, const ReportTable& reports,
+                                                    Time now) {
+  wire::ControllerReport report;
+  report.set_map_revision(map.get_revision());
+  std::array<bool, 2> is_site_reached{};
+  for (const auto& [id, node] : map.get_nodes()) {
+    const NodeRecord* record = reports.find_current_record(id, now);
+    const Duration silence = record == nullptr ? Duration::max() : now - record->direct_receive_time;
+    if (silence > 3 * timing_.heartbeat_interval) report.add_unheard_nodes(id);
+    is_site_reached[node.site()] |= silence < timing_.suspicion_timeout;
+  }
+  for (const PeerId controller : get_live_controllers(now)) report.add_heard_controllers(controller);
+  const bool reaches_both_sites = is_site_reached[0] && is_site_reached[1];
+  if (!reach_change_time_ || reaches_both_sites != reaches_both_sites_) reach_change_time_ = now;
+  reaches_both_sites_ = reaches_both_sites;
+  report.set_is_well_connected(reaches_both_sites && now - *reach_change_time_ >= kReachPeriod);
+  return report;
+}
+
+const wire::ControllerReport* ControllerPeers::find_current_report(PeerId controller, Time now) const {
+  const auto peer = peers_.find(controller);
+  const bool is_current =
+      peer != peers_.end() && now - peer->second.receive_time < 2 * timing_.suspicion_timeout;
+  return is_current ? &peer->second.report : nullptr;
+}
+
+std::set<PeerId> ControllerPeers::get_live_controllers(Time now) const {
+  std::set<PeerId> controllers{self_};
+  for (const auto& [id, peer] : peers_) {
+    if (find_current_report(id, now) != nullptr) controllers.insert(id);
+  }
+  return controllers;
+}
+
+PeerId ControllerPeers::find_active_controller(Time now) const {
+  PeerId active = 0;
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.report.is_active() || find_current_report(id, now) == nullptr) continue;
+    if (active == 0 || peer.receive_time > peers_.at(active).receive_time) active = id;
+  }
+  return active;
+}
+
+PeerId ControllerPeers::find_relay_target(NodeId node, Time now) const {
+  const PeerId active = find_active_controller(now);
+  return active != 0 && std::ranges::count(peers_.at(active).report.unheard_nodes(), node) > 0 ? active : 0;
+}
+
+PeerId ControllerPeers::choose_better_leader(const ClusterMap& map, Time now) const {
+  const auto& controllers = map.get_settings().controllers();
+  const bool is_poorly_connected =
+      !reaches_both_sites_ && reach_change_time_ && now - *reach_change_time_ >= kReachPeriod;
+  PeerId choice = 0;
+  for (const wire::NodeInfo& controller : controllers) {
+    const wire::ControllerReport* report = find_current_report(controller.id(), now);
+    if (report == nullptr || !report->is_well_connected() ||
+        2 * report->heard_controllers_size() <= controllers.size() ||
+        std::ranges::count(report->heard_controllers(), self_) == 0) {
+      continue;
+    }
+    if (controller.site() == kWitnessSite) return controller.id();
+    if (is_poorly_connected) choice = controller.id();
+  }
+  return choice;
+}
+
+}  // namespace twinstore

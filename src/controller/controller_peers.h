@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "cluster/cluster_map.h"
+#include "controller/report_table.h"
+
+namespace twinstore {
+
+// What one controller knows of the others: which are alive, which is active, and which should lead.
+class ControllerPeers {
+ public:
+  ControllerPeers(PeerId self, const Timing& timing) : self_(self), timing_(timing) {}
+
+  void add_report(PeerId sender, const wire::ControllerReport& report, Time now);
+  // Call once per heartbeat interval. The caller sets is_active.
+  wire::ControllerReport make_report(const ClusterMap& map, const ReportTable& reports, Time now);
+
+  // Includes this controller.
+  [[nodiscard]] std::set<PeerId> get_live_controllers(Time now) const;
+  // Another controller that reports itself active, or 0.
+  [[nodiscard]] PeerId find_active_controller(Time now) const;
+  // The active controller, if it does not receive `node`'s reports directly; else 0 (C9).
+  [[nodiscard]] PeerId find_relay_target(NodeId node, Time now) const;
+  // The controller to which this one should hand leadership, or 0. The witness leads while it reliably
+  // reaches both sites, so that the loss of a site needs no election.
+  [[nodiscard]] PeerId choose_better_leader(const ClusterMap& map, Time now) const;
+
+ private:
+  struct PeerRecord {
+    wire::ControllerReport report;
+    Time receive_time{};
+  };
+
+  [[nodiscard]] const wire::ControllerReport* find_current_report(PeerId controller, Time now) const;
+
+  PeerId self_;
+  Timing timing_;
+  std::map<PeerId, PeerRecord> peers_;
+  bool reaches_both_sites_ = false;
+  std::optional<Time> reach_change_time_;
+};
+
+}  // namespace twinstore

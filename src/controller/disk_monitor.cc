@@ -1,0 +1,95 @@
+#include "controller/disk_monitor.h"
+
+#include <algorithm>
+#include <array>
+
+namespace twinstore {
+namespace {
+
+// journal/failure-detection.md explains these values.
+constexpr int kPeerLatencyFactor = 8;
+constexpr Duration kMinSlowLatency = 30ms;
+// A whole site is slow only above this latency, because a resync target is always somewhat slower.
+constexpr Duration kMinSlowSiteLatency = 250ms;
+constexpr Duration kSlowPeriod = 2s;
+// Within this time every idle disk has been probed, so a peer without a stall is working.
+constexpr Duration kProbePeriod = 1s;
+
+Duration get_stall(const DiskSample& sample) { return std::chrono::microseconds(sample.report->stall_us()); }
+
+Duration get_latency(const DiskSample& sample) {
+  return std::chrono::microseconds(sample.report->sync_latency_us());
+}
+
+// The lower median.
+Duration get_median(std::vector<Duration>& values) {
+  if (values.empty()) return {};
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::nth_element(values.begin(), middle, values.end());
+  return *middle;
+}
+
+// Returns whether `is_true` has held for `period`.
+bool update_condition(std::optional<Time>& since, bool is_true, Time now, Duration period) {
+  if (!is_true) {
+    since.reset();
+  } else if (!since) {
+    since = now;
+  }
+  return since && now - *since >= period;
+}
+
+}  // namespace
+
+bool DiskMonitor::is_stalled_alone(const DiskSample& sample, const std::vector<DiskSample>& samples) const {
+  const Duration stall = get_stall(sample);
+  const Time stall_start = sample.receive_time - stall;
+  size_t working_count = 0;
+  size_t stalled_count = 0;
+  for (const DiskSample& peer : samples) {
+    if (&peer == &sample) continue;
+    if (get_stall(peer) > std::min(stall, kProbePeriod) / 3) {
+      ++stalled_count;
+    } else if (stall >= kProbePeriod ||
+               disks_.at(peer.report->id()).progress_time > stall_start + stall / 4) {
+      ++working_count;
+    }
+  }
+  // Half of all disks hang when a site's storage does. A very long stall needs only one working peer.
+  return working_count > 0 && (stalled_count <= 2 * working_count || stall >= 5 * kProbePeriod);
+}
+
+void DiskMonitor::add_samples(const std::vector<DiskSample>& samples) {
+  std::array<std::vector<Duration>, 2> site_latencies;
+  for (const DiskSample& sample : samples) {
+    const auto [entry, is_first] = disks_.try_emplace(sample.report->id());
+    DiskHistory& disk = entry->second;
+    if (!is_first && sample.report->write_counter() != disk.write_counter)
+      disk.progress_time = disk.receive_time;
+    disk.write_counter = sample.report->write_counter();
+    disk.receive_time = sample.receive_time;
+    if (sample.report->sync_latency_us() > 0) site_latencies[sample.site].push_back(get_latency(sample));
+  }
+  const std::array medians{get_median(site_latencies[0]), get_median(site_latencies[1])};
+
+  for (const DiskSample& sample : samples) {
+    DiskHistory& disk = disks_[sample.report->id()];
+    const Duration site_limit = kPeerLatencyFactor * medians[sample.site];
+    const Duration remote_limit = kPeerLatencyFactor * medians[1 - sample.site];
+    const bool is_stalled = get_stall(sample) >= 3 * timing_.heartbeat_interval;
+    // A later report must confirm the stall: when a shared stall ends, some reports show that first.
+    const bool is_hang =
+        is_stalled && (disk.is_hung || (get_stall(sample) >= std::min(site_limit, kProbePeriod) &&
+                                        is_stalled_alone(sample, samples)));
+    disk.is_hung =
+        update_condition(disk.hung_since, is_hang, sample.receive_time, timing_.heartbeat_interval * 4 / 5);
+
+    // A disk that is already slow must get twice as fast to count as recovered.
+    const Duration latency = get_latency(sample) * (disk.is_slow ? 2 : 1);
+    const bool is_slow = latency >= std::max(kMinSlowLatency, site_limit) ||
+                         (remote_limit > 0ns && latency >= std::max(kMinSlowSiteLatency, remote_limit));
+    disk.is_slow = update_condition(disk.slow_since, is_slow, sample.receive_time, kSlowPeriod);
+  }
+}
+
+}  // namespace twinstore

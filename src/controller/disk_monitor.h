@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/timing.h"
+#include "twinstore/wire/cluster.pb.h"
+
+namespace twinstore {
+
+// The current report of an open disk.
+struct DiskSample {
+  const wire::DiskReport* report = nullptr;
+  SiteId site = 0;
+  Time receive_time{};
+};
+
+// Finds disks that are hung or slow relative to their peers. When all disks stall or slow down together
+// it finds none (C13).
+class DiskMonitor {
+ public:
+  explicit DiskMonitor(const Timing& timing) : timing_(timing) {}
+
+  // Call at least once per heartbeat interval, with every open disk that has a current report.
+  void add_samples(const std::vector<DiskSample>& samples);
+
+  [[nodiscard]] bool is_hung(DiskId disk) const { return disks_.at(disk).is_hung; }
+  [[nodiscard]] bool is_slow(DiskId disk) const { return disks_.at(disk).is_slow; }
+
+ private:
+  struct DiskHistory {
+    uint64_t write_counter = 0;
+    Time receive_time{};
+    // A sync finished after this time.
+    Time progress_time = Time::min();
+    std::optional<Time> hung_since;
+    std::optional<Time> slow_since;
+    bool is_hung = false;
+    bool is_slow = false;
+  };
+
+  [[nodiscard]] bool is_stalled_alone(const DiskSample& sample, const std::vector<DiskSample>& samples) const;
+
+  Timing timing_;
+  std::map<DiskId, DiskHistory> disks_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,188 @@
+#include "controller/failure_detector.h"
+
+#include <algorithm>
+
+#include "cluster/status.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kPersistentCutAge = 3s;
+constexpr Duration kBaseHoldTime = 250ms;
+constexpr int kMaxFlapCount = 7;
+// Each such period in service forgives one eviction.
+constexpr Duration kFlapDecayPeriod = 20s;
+constexpr Duration kStablePeriod = 2s;
+constexpr double kRoomFraction = 0.75;
+
+// The site that should win a link cut: current copies first, then capacity, then the configured preference.
+SiteId choose_favoured_site(const ClusterMap& map) {
+  const wire::ClusterSettings& settings = map.get_settings();
+  if (settings.has_winner_site()) return settings.winner_site();
+  std::array<size_t, 2> volume_counts{};
+  for (const auto& [id, volume] : map.get_volumes()) {
+    std::array<bool, 2> has_copy{};
+    for (const wire::Member& member : volume.config().members()) {
+      if (member.is_in_sync()) has_copy[map.get_disk_site(member.disk())] = true;
+    }
+    for (const SiteId site : {0U, 1U}) volume_counts[site] += has_copy[site] ? 1 : 0;
+  }
+  std::array<size_t, 2> disk_counts{};
+  for (const auto& [id, disk] : map.get_disks()) {
+    if (disk.state() == wire::DISK_STATE_UP) ++disk_counts[map.get_disk_site(id)];
+  }
+  const auto rank = [&](SiteId site) {
+    const bool is_drained = settings.has_drained_site() && settings.drained_site() == site;
+    return std::tuple(volume_counts[site], !is_drained, disk_counts[site], settings.preferred_site() == site);
+  };
+  return rank(1) > rank(0) ? 1 : 0;
+}
+
+void assess_sites(const ClusterMap& map, const Reachability& reachability, ClusterView& view) {
+  for (const SiteId site : {0U, 1U}) {
+    size_t node_count = 0;
+    size_t connected_count = 0;
+    for (const auto& [id, node] : map.get_nodes()) {
+      if (node.site() != site) continue;
+      ++node_count;
+      connected_count += reachability.connected.count(id);
+    }
+    view.is_site_lost[site] = 2 * connected_count < node_count;
+    std::map<std::string_view, bool> groups;
+    for (const auto& [id, disk] : map.get_disks()) {
+      if (map.get_disk_site(id) == site)
+        groups[disk.group()] |= view.disks[id].condition == DiskCondition::kUp;
+    }
+    const size_t up_count = std::ranges::count_if(groups, [](const auto& group) { return group.second; });
+    view.is_site_impaired[site] = is_site_impaired(up_count, groups.size());
+  }
+}
+
+}  // namespace
+
+ReachabilityGraph FailureDetector::build_graph(const ClusterMap& map, const ReportTable& reports,
+                                               Time now) const {
+  ReachabilityGraph graph;
+  for (const auto& [id, node] : map.get_nodes()) {
+    const NodeRecord* record = reports.find_current_record(id, now);
+    // A node without a map has no peers to report on.
+    const bool is_reporting = record != nullptr && record->report.map_revision() > 0;
+    graph.nodes[id] = {.site = node.site(), .is_reporting = is_reporting};
+    if (!is_reporting) continue;
+    for (const auto& [target, since] : record->unreachable_since) {
+      if (target == id || map.find_node(target) == nullptr) continue;
+      const Duration age = record->receive_time - since;
+      const CutAge recent_age = age >= timing_.heartbeat_interval * 3 / 2 ? CutAge::kConfirmed : CutAge::kNew;
+      graph.cuts.push_back({id, target, age >= kPersistentCutAge ? CutAge::kPersistent : recent_age});
+    }
+  }
+  for (const auto& [id, disk] : map.get_disks()) {
+    graph.nodes[disk.node()].is_in_service |= disk.state() == wire::DISK_STATE_UP;
+  }
+  graph.has_winner = map.get_settings().has_winner_site();
+  if (!graph.cuts.empty()) graph.favoured_site = choose_favoured_site(map);
+  return graph;
+}
+
+void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability& reachability,
+                                  DiskView& view) const {
+  const auto set_condition = [&](DiskCondition condition, std::string_view reason) {
+    view.condition = condition;
+    view.reason = reason;
+  };
+  const wire::DiskReport* report = view.report;
+  const bool is_open = report != nullptr && !report->is_failed() && report->incarnation() != 0;
+  view.incarnation = is_open ? report->incarnation() : disk.incarnation();
+  if (view.incarnation != disk.incarnation() && disk.incarnation() != 0) {
+    view.is_reset =
+        report->uuid() != disk.uuid() || report->write_counter_at_open() < disk.write_checkpoint();
+  }
+  if (is_open) {
+    view.is_filling = is_filled_above(*report, kFillingFraction);
+    view.has_room = !is_filled_above(*report, kRoomFraction);
+  }
+  const bool is_connected = reachability.connected.contains(disk.node());
+  constexpr size_t kMaxReasonBytes = 200;
+  if (report != nullptr && report->is_failed()) {
+    // Keeps the first error, so that reopen attempts do not change the map.
+    std::string error = report->error().substr(0, kMaxReasonBytes);
+    std::erase_if(error, [](char character) { return character < ' ' || character > '~'; });
+    set_condition(DiskCondition::kFailed,
+                  disk.state() == wire::DISK_STATE_FAILED ? disk.state_reason() : error);
+  } else if (!is_open && disk.state() == wire::DISK_STATE_FAILED) {
+    set_condition(DiskCondition::kFailed, disk.state_reason());
+  } else if (!is_connected && !reachability.cut_off.contains(disk.node())) {
+    set_condition(DiskCondition::kDown, "its node is unreachable");
+  } else if (report == nullptr) {
+    // Only this controller misses the node.
+    set_condition(disk.state() == wire::DISK_STATE_UP ? DiskCondition::kUp : DiskCondition::kDown,
+                  disk.state_reason());
+  } else if (!is_open) {
+    set_condition(DiskCondition::kDown, "not open");
+  } else if (monitor_.is_hung(disk.id())) {
+    set_condition(DiskCondition::kDown, "hung");
+  } else if (!is_connected) {
+    set_condition(DiskCondition::kCutOff, "its site is cut off");
+  } else if (monitor_.is_slow(disk.id())) {
+    set_condition(DiskCondition::kSuspect, "slow");
+  } else {
+    set_condition(DiskCondition::kUp, "");
+  }
+}
+
+void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view) {
+  const bool is_up = disk.state() == wire::DISK_STATE_UP;
+  DiskTimers& timers =
+      timers_.try_emplace(disk.id(), DiskTimers{.is_up = is_up, .change_time = now}).first->second;
+  if (timers.is_up != is_up) {
+    if (!is_up) {
+      const int64_t forgiven_count =
+          std::min<int64_t>((now - timers.change_time) / kFlapDecayPeriod, timers.flap_count);
+      timers.flap_count = std::min(kMaxFlapCount, timers.flap_count - static_cast<int>(forgiven_count) + 1);
+    }
+    timers.is_up = is_up;
+    timers.change_time = now;
+  }
+  if (view.condition != DiskCondition::kUp) {
+    timers.working_since.reset();
+  } else if (!timers.working_since) {
+    timers.working_since = now;
+  }
+  const Duration hold_time = timers.flap_count <= 1 ? 0ns : kBaseHoldTime * (1 << (timers.flap_count - 2));
+  if (!is_up && timers.working_since && now - *timers.working_since < hold_time) {
+    TWINSTORE_PROBE("controller.damp_flapping_disk");
+    view.condition = DiskCondition::kSuspect;
+    view.reason = "flapping";
+  }
+  const bool is_out = view.condition != DiskCondition::kUp;
+  view.is_stable = is_up && !is_out && now - timers.change_time >= kStablePeriod;
+  view.is_expected_back = is_out && view.condition != DiskCondition::kFailed &&
+                          (is_up || now - timers.change_time < kRebuildDelay);
+}
+
+ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now) {
+  ClusterView view;
+  view.disks.resize(map.get_disks().empty() ? 0 : map.get_disks().rbegin()->first + 1);
+  std::vector<DiskSample> samples;
+  for (const auto& [id, node] : map.get_nodes()) {
+    const NodeRecord* record = reports.find_current_record(id, now);
+    if (record == nullptr) continue;
+    for (const wire::DiskReport& report : record->report.disks()) {
+      const wire::DiskInfo* disk = map.find_disk(report.id());
+      if (disk == nullptr || disk->node() != id) continue;
+      view.disks[report.id()].report = &report;
+      if (!report.is_failed() && report.incarnation() != 0)
+        samples.push_back({&report, node.site(), record->receive_time});
+    }
+  }
+  monitor_.add_samples(samples);
+  const Reachability reachability = resolve_cuts(build_graph(map, reports, now));
+  for (const auto& [id, disk] : map.get_disks()) {
+    assess_disk(disk, reachability, view.disks[id]);
+    apply_timers(disk, now, view.disks[id]);
+  }
+  assess_sites(map, reachability, view);
+  return view;
+}
+
+}  // namespace twinstore

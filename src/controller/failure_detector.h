@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/cluster_map.h"
+#include "controller/cluster_view.h"
+#include "controller/disk_monitor.h"
+#include "controller/reachability.h"
+#include "controller/report_table.h"
+
+namespace twinstore {
+
+// How long the copies on an unreachable disk are expected back before they are rebuilt (C13).
+inline constexpr Duration kRebuildDelay = 10min;
+
+// Turns the nodes' reports into a verdict on every disk. Standby controllers run it too, so that its
+// timers are current at a takeover.
+class FailureDetector {
+ public:
+  explicit FailureDetector(const Timing& timing) : timing_(timing), monitor_(timing) {}
+
+  // Call at least once per heartbeat interval.
+  ClusterView assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now);
+
+ private:
+  // The changes of a disk's state in the map.
+  struct DiskTimers {
+    bool is_up = false;
+    Time change_time{};
+    // Recent evictions. Each one doubles the time for which the disk must work before it is used again.
+    int flap_count = 0;
+    std::optional<Time> working_since;
+  };
+
+  [[nodiscard]] ReachabilityGraph build_graph(const ClusterMap& map, const ReportTable& reports,
+                                              Time now) const;
+  void assess_disk(const wire::DiskInfo& disk, const Reachability& reachability, DiskView& view) const;
+  void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);
+
+  Timing timing_;
+  DiskMonitor monitor_;
+  std::map<DiskId, DiskTimers> timers_;
+};
+
+}  // namespace twinstore

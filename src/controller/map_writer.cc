@@ -1,0 +1,97 @@
+#include "controller/map_writer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kLoadInterval = 1s;
+constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kConfirmationTimeout = 4s;
+constexpr Revision kCompactionRevisionCount = 128;
+constexpr size_t kCompactionBytes = size_t{8} << 20;
+
+}  // namespace
+
+bool MapWriter::is_active() const {
+  return store_.is_leader() && confirmation_time_ &&
+         runtime_.now() - *confirmation_time_ < kConfirmationTimeout;
+}
+
+void MapWriter::tick() {
+  if (!store_.is_leader()) {
+    confirmation_time_.reset();
+    needs_load_ = true;
+  }
+  const bool is_urgent = store_.is_leader() && needs_load_;
+  const Time now = runtime_.now();
+  const bool is_due = now + (is_urgent ? kLoadInterval - kRetryInterval : 0ns) >= next_load_time_;
+  if (is_due && !is_loading_ && !is_committing_) load();
+}
+
+void MapWriter::load() {
+  is_loading_ = true;
+  next_load_time_ = runtime_.now() + kLoadInterval;
+  const Revision known = follower_.get_map().get_revision();
+  store_.load(known, lifetime_.bind([this, known, was_leader = store_.is_leader()](
+                                        Result<std::vector<wire::MapUpdate>> updates) {
+    is_loading_ = false;
+    if (!updates) return;
+    if (known == 0 && !updates->empty() && updates->front().revision() < follower_.get_persisted_revision()) {
+      // The follower refuses the revisions below its persisted one, so it gets only the result.
+      ClusterMap latest;
+      for (const wire::MapUpdate& update : *updates) {
+        if (!latest.apply(update)) break;
+      }
+      *updates = {latest.make_complete_update()};
+    }
+    for (const wire::MapUpdate& update : *updates) follower_.handle_update(0, update);
+    if (!updates->empty() && follower_.get_map().get_revision() >= updates->back().revision())
+      refusal_count_ = 0;
+    if (!was_leader) return;
+    needs_load_ = false;
+    confirmation_time_ = runtime_.now();
+  }));
+}
+
+void MapWriter::commit(wire::MapUpdate update, Completion<> done) {
+  TWINSTORE_CHECK(!is_committing_);
+  const ClusterMap& map = follower_.get_map();
+  for (wire::Event& event : *update.mutable_events()) {
+    event.set_revision(map.get_revision() + 1);
+    event.set_wall_micros(runtime_.get_wall_micros());
+  }
+  map.stamp_update(update);
+  is_committing_ = true;
+  const auto committed = std::make_shared<wire::MapUpdate>(update);
+  store_.commit(std::move(update), lifetime_.bind([this, committed, done = std::move(done)](Result<> result) {
+    is_committing_ = false;
+    if (!result) {
+      TWINSTORE_PROBE("controller.commit_failed");
+      spdlog::warn("map revision {} is not confirmed: {}", committed->revision(), result.error().message);
+      needs_load_ = true;
+      if (result.error().code == ErrorCode::kAborted) ++refusal_count_;
+      return done(std::move(result));
+    }
+    refusal_count_ = 0;
+    confirmation_time_ = runtime_.now();
+    follower_.handle_update(0, *committed);
+    done({});
+    for (const wire::Event& event : committed->events()) {
+      spdlog::info("map revision {}: {}: {}", event.revision(), event.code(), event.message());
+    }
+    compact_if_due(committed->ByteSizeLong());
+  }));
+}
+
+void MapWriter::compact_if_due(size_t update_bytes) {
+  uncompacted_bytes_ += update_bytes;
+  const ClusterMap& map = follower_.get_map();
+  if (map.get_revision() % kCompactionRevisionCount != 0 && uncompacted_bytes_ < kCompactionBytes) return;
+  uncompacted_bytes_ = 0;
+  store_.compact(map.make_complete_update(), [](Result<> result) {
+    if (!result) spdlog::warn("the stored map was not compacted: {}", result.error().message);
+  });
+}
+
+}  // namespace twinstore

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/map_follower.h"
+#include "controller/metadata_store.h"
+
+namespace twinstore {
+
+// Keeps a MapFollower level with the metadata store, and commits revisions one at a time.
+class MapWriter {
+ public:
+  MapWriter(Runtime& runtime, MetadataStore& store, MapFollower& follower)
+      : runtime_(runtime), store_(store), follower_(follower) {}
+
+  // Call frequently. Loads from the store when due.
+  void tick();
+
+  // This controller leads, and the store has recently confirmed that the follower's map is the latest.
+  [[nodiscard]] bool is_active() const;
+  [[nodiscard]] bool can_commit() const { return is_active() && !is_committing_ && !needs_load_; }
+  // The store keeps refusing commits although it holds no later revision.
+  [[nodiscard]] bool has_conflict() const { return refusal_count_ >= kMaxRefusalCount; }
+
+  // Stores `update` as the next revision and applies it to the follower. Requires can_commit().
+  void commit(wire::MapUpdate update, Completion<> done);
+
+ private:
+  static constexpr int kMaxRefusalCount = 5;
+
+  void load();
+  void compact_if_due(size_t update_bytes);
+
+  Runtime& runtime_;
+  MetadataStore& store_;
+  MapFollower& follower_;
+  bool is_loading_ = false;
+  bool is_committing_ = false;
+  bool needs_load_ = true;
+  Time next_load_time_ = Time::min();
+  // When the store last answered while this controller led.
+  std::optional<Time> confirmation_time_;
+  int refusal_count_ = 0;
+  size_t uncompacted_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

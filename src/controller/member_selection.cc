@@ -1,0 +1,203 @@
+#include "controller/member_selection.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace twinstore {
+namespace {
+
+constexpr int32_t kMaxLeavingCopiesPerDisk = 2;
+
+DiskList get_disks(const CopyList& copies) {
+  DiskList disks;
+  for (const Copy& copy : copies) disks.push_back(copy.disk);
+  return disks;
+}
+
+bool contains_disk(const CopyList& copies, DiskId disk) {
+  return std::ranges::find(copies, disk, &Copy::disk) != copies.end();
+}
+
+class MemberSelector {
+ public:
+  MemberSelector(PlanContext& context, const wire::VolumeInfo& volume, const CopyList& copies,
+                 DiskCondition service)
+      : context_(context),
+        volume_(volume),
+        copies_(copies),
+        service_(service),
+        copies_per_site_(context.map.get_settings().copies_per_site()) {
+    // The copy that needs the least data comes first. A returning copy displaces its replacement.
+    std::ranges::sort(copies_, {}, [&](const Copy& copy) {
+      const bool is_owner = copy.disk == volume.config().owner();
+      return std::tuple(!copy.is_in_sync, !is_owner, copy.last_full_epoch == 0, !copy.is_member,
+                        copy.is_log_only, ~copy.last_full_epoch, copy.disk);
+    });
+  }
+
+  CopyList select() {
+    select_site(0, copies_per_site_);
+    select_site(1, copies_per_site_);
+    const bool has_target =
+        members_.size() == 2 * copies_per_site_ && std::ranges::all_of(members_, &Copy::is_in_sync);
+    const bool is_settled = has_target && volume_.activated_epoch() == volume_.config().epoch();
+    const bool has_surplus = std::ranges::any_of(
+        copies_, [&](const Copy& copy) { return copy.is_member && !contains_disk(members_, copy.disk); });
+    if (is_settled && !has_surplus) start_move();
+    if (!is_settled) keep_full_copies();
+    if (count_domains() < 2) add_second_domain();
+    set_log_only_flags();
+    return std::move(members_);
+  }
+
+ private:
+  [[nodiscard]] const DiskView& get_view(DiskId disk) const { return context_.view.disks[disk]; }
+  [[nodiscard]] const DiskSlot& get_slot(DiskId disk) const { return context_.placement.get_slot(disk); }
+  [[nodiscard]] bool is_in_service(DiskId disk) const { return get_view(disk).condition == service_; }
+  [[nodiscard]] bool is_draining(DiskId disk) const { return context_.map.get_disk(disk).is_draining(); }
+  [[nodiscard]] size_t count_domains() const { return context_.placement.count_groups(get_disks(members_)); }
+
+  // A disk with no copy of the volume that is independent of `others`, or 0.
+  [[nodiscard]] DiskId choose_new_disk(SiteId site, const DiskList& others) const {
+    return context_.placement.choose_disk(site, volume_.id(), [&](DiskId disk) {
+      if (!is_in_service(disk) || !context_.placement.is_independent(disk, others) || is_draining(disk) ||
+          contains_disk(copies_, disk)) {
+        return -1;
+      }
+      const DiskView& view = get_view(disk);
+      return (view.is_filling ? 2 : 0) + (view.has_room ? 0 : 1);
+    });
+  }
+
+  void select_site(SiteId site, size_t target_count) {
+    DiskList chosen;
+    const auto add_copies = [&](const auto& is_eligible) {
+      for (Copy copy : copies_) {
+        if (chosen.size() == target_count || get_slot(copy.disk).site != site || !is_in_service(copy.disk) ||
+            !is_eligible(copy) || !context_.placement.is_independent(copy.disk, chosen)) {
+          continue;
+        }
+        copy.is_leaving = false;
+        members_.push_back(copy);
+        chosen.push_back(copy.disk);
+      }
+    };
+    add_copies([&](const Copy& copy) {
+      return !copy.is_leaving && (copy.is_in_sync || copy.last_full_epoch != 0 || !is_draining(copy.disk));
+    });
+    while (chosen.size() < target_count) {
+      const DiskId disk = choose_new_disk(site, chosen);
+      if (disk == 0) break;
+      members_.push_back({.disk = disk});
+      chosen.push_back(disk);
+    }
+    add_copies([](const Copy&) { return true; });
+  }
+
+  // Keeps in-sync members beyond the target, and suspect disks if they hold the only full copies.
+  void keep_full_copies() {
+    for (const Copy& copy : copies_) {
+      if (copy.is_in_sync && is_in_service(copy.disk) && !contains_disk(members_, copy.disk))
+        members_.push_back(copy);
+    }
+    if (service_ != DiskCondition::kUp || std::ranges::any_of(members_, &Copy::is_in_sync)) return;
+    const bool is_recovering = std::ranges::none_of(copies_, [&](const Copy& copy) {
+      return copy.is_in_sync && get_view(copy.disk).condition == DiskCondition::kSuspect;
+    });
+    for (const Copy& copy : copies_) {
+      // A recovering owner stays, so that its recovery does not start again.
+      const bool is_owner = is_recovering && copy.is_member && copy.disk == volume_.config().owner();
+      const bool is_needed = copy.is_in_sync || is_owner || (is_recovering && members_.empty());
+      if (is_needed && get_view(copy.disk).condition >= DiskCondition::kSuspect &&
+          !contains_disk(members_, copy.disk)) {
+        TWINSTORE_PROBE("controller.keep_last_resort_copy");
+        members_.push_back(copy);
+      }
+    }
+  }
+
+  // Nothing commits in one disk group (C11), so any working disk of another group is better than none.
+  void add_second_domain() {
+    if (members_.empty()) return;
+    const DiskSlot& first = get_slot(members_.front().disk);
+    const auto get_cost = [&](DiskId disk) {
+      const bool is_suspect =
+          service_ == DiskCondition::kUp && get_view(disk).condition == DiskCondition::kSuspect;
+      if (get_slot(disk).group == first.group || (!is_in_service(disk) && !is_suspect)) return -1;
+      const auto copy = std::ranges::find(copies_, disk, &Copy::disk);
+      const int data_cost = copy == copies_.end() ? (get_view(disk).is_filling || is_draining(disk) ? 3 : 2)
+                                                  : (copy->is_member ? 0 : 1);
+      return (is_suspect ? 8 : 0) + (get_slot(disk).node == first.node ? 4 : 0) + data_cost;
+    };
+    for (const SiteId site : {first.site, 1 - first.site}) {
+      const DiskId disk = context_.placement.choose_disk(site, volume_.id(), get_cost);
+      if (disk == 0) continue;
+      const auto copy = std::ranges::find(copies_, disk, &Copy::disk);
+      members_.push_back(copy == copies_.end() ? Copy{.disk = disk} : *copy);
+      return;
+    }
+  }
+
+  // Starts to move one copy off a disk that is draining, filling or overloaded.
+  void start_move() {
+    if (context_.copy_move_budget == 0) return;
+    for (Copy& member : members_) {
+      const DiskSlot& slot = get_slot(member.disk);
+      const bool must_leave = is_draining(member.disk);
+      const bool is_filling = get_view(member.disk).is_filling;
+      if (!must_leave && !is_filling && !context_.may_rebalance) continue;
+      // A filling disk frees its space late, so it sheds one copy at a time.
+      if (slot.leaving_count >= (must_leave ? kMaxLeavingCopiesPerDisk : 1)) continue;
+      DiskList others = get_disks(members_);
+      others.erase(std::ranges::find(others, member.disk));
+      const DiskId target = choose_new_disk(slot.site, others);
+      if (target == 0 || !get_view(target).is_stable) continue;
+      const bool is_unbalanced = 3 * slot.replica_count > 4 * get_slot(target).replica_count + 6;
+      const bool has_room = must_leave ? !get_view(target).is_filling : get_view(target).has_room;
+      if (!has_room || !(must_leave || is_filling || is_unbalanced)) continue;
+      TWINSTORE_PROBE("controller.move_copy");
+      --context_.copy_move_budget;
+      member.is_leaving = true;
+      members_.push_back({.disk = target});
+      return;
+    }
+  }
+
+  // A replacement takes only the log while the copy that it replaces is expected back (C13).
+  void set_log_only_flags() {
+    std::array<size_t, 2> covered_counts{};
+    for (const Copy& copy : copies_) {
+      const bool is_expected = copy.last_full_epoch != 0 && get_view(copy.disk).is_expected_back;
+      if (is_expected && !contains_disk(members_, copy.disk)) ++covered_counts[get_slot(copy.disk).site];
+    }
+    const auto is_replacement = [](const Copy& copy) {
+      return copy.is_member ? copy.is_log_only : copy.last_full_epoch == 0;
+    };
+    for (const Copy& member : members_) {
+      if (!is_replacement(member) && !member.is_leaving) ++covered_counts[get_slot(member.disk).site];
+    }
+    const bool is_last_copy = std::ranges::count_if(members_, &Copy::is_in_sync) <= 1;
+    for (Copy& member : members_) {
+      if (!is_replacement(member)) continue;
+      size_t& covered_count = covered_counts[get_slot(member.disk).site];
+      member.is_log_only = !is_last_copy && covered_count >= copies_per_site_;
+      if (!member.is_log_only) ++covered_count;
+    }
+  }
+
+  PlanContext& context_;
+  const wire::VolumeInfo& volume_;
+  CopyList copies_;
+  DiskCondition service_;
+  size_t copies_per_site_;
+  CopyList members_;
+};
+
+}  // namespace
+
+CopyList select_members(PlanContext& context, const wire::VolumeInfo& volume, const CopyList& copies,
+                        DiskCondition service) {
+  return MemberSelector(context, volume, copies, service).select();
+}
+
+}  // namespace twinstore

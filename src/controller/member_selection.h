@@ -1,0 +1,27 @@
+#pragma once
+
+#include "controller/volume_planner.h"
+
+namespace twinstore {
+
+// A disk that holds, or is to hold, a copy of one volume.
+struct Copy {
+  DiskId disk = 0;
+  // In the current write set, in the disk's current incarnation.
+  bool is_member = false;
+  bool is_in_sync = false;
+  bool is_log_only = false;
+  bool is_leaving = false;
+  // The last epoch in which the disk was in sync; 0 if it never was, or has lost its data.
+  Epoch last_full_epoch = 0;
+};
+
+using CopyList = absl::InlinedVector<Copy, 8>;
+
+// Chooses the next write set from `copies`, the volume's members and stale copies, and from other disks.
+// `service` is the condition of the disks that the volume uses: kUp, or kCutOff in a site that lost a cut.
+// An in-sync member on a working disk leaves only when both sites have their target without it.
+CopyList select_members(PlanContext& context, const wire::VolumeInfo& volume, const CopyList& copies,
+                        DiskCondition service);
+
+}  // namespace twinstore

@@ -1,0 +1,141 @@
+#include "controller/reachability.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+using NodeSet = std::set<NodeId>;
+// Undirected: a one-way cut stops mirroring as a two-way cut does.
+using Adjacency = std::map<NodeId, NodeSet>;
+
+Adjacency build_adjacency(const ReachabilityGraph& graph, const NodeSet& nodes, CutAge minimum_age) {
+  Adjacency adjacency;
+  for (const Cut& cut : graph.cuts) {
+    if (cut.age < minimum_age || !nodes.contains(cut.reporter) || !nodes.contains(cut.target)) continue;
+    adjacency[cut.reporter].insert(cut.target);
+    adjacency[cut.target].insert(cut.reporter);
+  }
+  return adjacency;
+}
+
+size_t count_site_nodes(const ReachabilityGraph& graph, const NodeSet& nodes, SiteId site) {
+  return std::ranges::count_if(nodes, [&](NodeId node) { return graph.nodes.at(node).site == site; });
+}
+
+// Greedy vertex cover: removes from `adjacency` the eligible node with the most cuts, until none is eligible.
+NodeSet remove_worst_nodes(const ReachabilityGraph& graph, Adjacency& adjacency, const auto& is_eligible) {
+  NodeSet removed;
+  while (true) {
+    NodeId worst = 0;
+    std::tuple<size_t, bool, bool, bool> worst_rank;
+    for (const auto& [id, peers] : adjacency) {
+      if (peers.empty() || !is_eligible(id, peers)) continue;
+      const auto& node = graph.nodes.at(id);
+      const std::tuple rank(peers.size(), !node.is_reporting, !node.is_in_service,
+                            node.site != graph.favoured_site);
+      if (worst != 0 && rank < worst_rank) continue;
+      worst = id;
+      worst_rank = rank;
+    }
+    if (worst == 0) return removed;
+    for (const NodeId peer : adjacency[worst]) adjacency[peer].erase(worst);
+    adjacency.erase(worst);
+    removed.insert(worst);
+  }
+}
+
+NodeSet remove_local_cuts(const ReachabilityGraph& graph, Adjacency& adjacency) {
+  return remove_worst_nodes(graph, adjacency, [&](NodeId node, const NodeSet& peers) {
+    return count_site_nodes(graph, peers, graph.nodes.at(node).site) > 0;
+  });
+}
+
+// Returns a subset of `nodes` with no cut inside.
+NodeSet select_connected(const ReachabilityGraph& graph, NodeSet nodes, CutAge minimum_age) {
+  Adjacency adjacency = build_adjacency(graph, nodes, minimum_age);
+  for (const NodeId node : remove_local_cuts(graph, adjacency)) nodes.erase(node);
+
+  // Only cuts between the sites remain.
+  NodeSet losing_side;
+  for (const auto& [node, peers] : adjacency) {
+    if (!peers.empty() && graph.nodes.at(node).site != graph.favoured_site) losing_side.insert(node);
+  }
+  const NodeSet cover = remove_worst_nodes(graph, adjacency, [](NodeId, const NodeSet&) { return true; });
+  const bool is_link_cut = graph.has_winner || cover.size() >= losing_side.size() ||
+                           2 * count_site_nodes(graph, cover, graph.favoured_site) >
+                               count_site_nodes(graph, nodes, graph.favoured_site);
+  for (const NodeId node : is_link_cut ? losing_side : cover) nodes.erase(node);
+  return nodes;
+}
+
+// The nodes in service, without those that stopped reporting and that most reporting nodes cannot reach.
+NodeSet select_live_in_service(const ReachabilityGraph& graph, size_t reporting_count) {
+  std::map<NodeId, size_t> accuser_counts;
+  bool is_confirmed = false;
+  for (const Cut& cut : graph.cuts) {
+    const auto& target = graph.nodes.at(cut.target);
+    if (target.is_reporting || !target.is_in_service) continue;
+    ++accuser_counts[cut.target];
+    is_confirmed |= cut.age != CutAge::kNew;
+  }
+  NodeSet nodes;
+  for (const auto& [id, node] : graph.nodes) {
+    const bool is_dead = is_confirmed && 2 * accuser_counts[id] > reporting_count;
+    if (node.is_in_service && !is_dead) nodes.insert(id);
+  }
+  return nodes;
+}
+
+}  // namespace
+
+Reachability resolve_cuts(const ReachabilityGraph& graph) {
+  NodeSet reporting;
+  NodeSet all;
+  for (const auto& [id, node] : graph.nodes) {
+    all.insert(id);
+    if (node.is_reporting) reporting.insert(id);
+  }
+  Reachability result;
+  NodeSet& connected = result.connected;
+  connected = select_live_in_service(graph, reporting.size());
+  // One confirmed cut releases the decision for all of them, so that a failure takes one revision.
+  if (!build_adjacency(graph, connected, CutAge::kConfirmed).empty()) {
+    connected = select_connected(graph, connected, CutAge::kNew);
+  }
+
+  Adjacency adjacency = build_adjacency(graph, all, CutAge::kNew);
+  NodeSet returning;
+  for (const NodeId node : reporting) {
+    const bool is_blocked =
+        std::ranges::any_of(adjacency[node], [&](NodeId peer) { return connected.contains(peer); });
+    if (!graph.nodes.at(node).is_in_service && !is_blocked) returning.insert(node);
+  }
+  connected.merge(select_connected(graph, returning, CutAge::kNew));
+
+  // A few nodes in service must not keep out a larger set, or the winner, for as long as a cut lasts.
+  if (connected.size() < reporting.size()) {
+    const NodeSet alternative = select_connected(graph, reporting, CutAge::kPersistent);
+    const auto rank = [&](const NodeSet& nodes) {
+      return std::pair(graph.has_winner && count_site_nodes(graph, nodes, graph.favoured_site) > 0,
+                       nodes.size());
+    };
+    if (rank(alternative) > rank(connected) && build_adjacency(graph, alternative, CutAge::kNew).empty()) {
+      TWINSTORE_PROBE("controller.replace_connected_set");
+      connected = alternative;
+    }
+  }
+
+  for (const SiteId site : {0U, 1U}) {
+    if (connected.empty() || count_site_nodes(graph, connected, site) > 0) continue;
+    NodeSet site_nodes = reporting;
+    std::erase_if(site_nodes, [&](NodeId node) { return graph.nodes.at(node).site != site; });
+    result.cut_off = select_connected(graph, site_nodes, CutAge::kNew);
+  }
+  return result;
+}
+
+}  // namespace twinstore

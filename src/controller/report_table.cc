@@ -1,0 +1,54 @@
+#include "controller/report_table.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kMaxFormerProcessCount = 8;
+
+}  // namespace
+
+bool ReportTable::add_report(const wire::NodeReport& report, bool is_direct, Time now) {
+  const auto [entry, is_first] = records_.try_emplace(report.node());
+  NodeRecord& record = entry->second;
+  if (is_direct) record.direct_receive_time = now;
+  if (!is_first && report.process_id() == record.report.process_id()) {
+    if (report.sequence() <= record.report.sequence()) return false;
+  } else if (!is_first) {
+    // Process ids have no order. The current process keeps the record while it reports. A former one
+    // needs a long silence, which only happens if a delayed report displaced it.
+    const bool is_former = std::ranges::count(record.former_process_ids, report.process_id()) > 0;
+    const Duration required_silence =
+        is_former ? 10 * timing_.suspicion_timeout : 2 * timing_.heartbeat_interval;
+    if (now - record.receive_time < required_silence ||
+        (is_former && now - record.former_report_time > timing_.suspicion_timeout)) {
+      TWINSTORE_PROBE("controller.ignore_other_process");
+      if (is_former) record.former_report_time = now;
+      return false;
+    }
+    record.former_process_ids.push_back(record.report.process_id());
+    if (record.former_process_ids.size() > kMaxFormerProcessCount) record.former_process_ids.pop_front();
+    record.unreachable_since.clear();
+  }
+  std::map<NodeId, Time> unreachable_since;
+  for (const NodeId node : report.unreachable_nodes()) {
+    const auto known = record.unreachable_since.find(node);
+    unreachable_since[node] = known == record.unreachable_since.end() ? now : known->second;
+  }
+  record.unreachable_since = std::move(unreachable_since);
+  record.report = report;
+  record.receive_time = now;
+  return true;
+}
+
+const NodeRecord* ReportTable::find_current_record(NodeId node, Time now) const {
+  const auto entry = records_.find(node);
+  const bool is_current =
+      entry != records_.end() && now - entry->second.receive_time < timing_.suspicion_timeout;
+  return is_current ? &entry->second : nullptr;
+}
+
+}  // namespace twinstore

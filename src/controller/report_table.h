@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "common/ids.h"
+#include "common/timing.h"
+#include "twinstore/wire/cluster.pb.h"
+
+namespace twinstore {
+
+// The latest report of one node.
+struct NodeRecord {
+  wire::NodeReport report;
+  Time receive_time{};
+  // When a report last came from the node itself, not through a relay.
+  Time direct_receive_time{};
+  // When each node in report.unreachable_nodes was first listed.
+  std::map<NodeId, Time> unreachable_since;
+  std::deque<uint64_t> former_process_ids;
+  Time former_report_time{};
+};
+
+// Keeps each node's latest report, and ignores reordered reports and those of a former process.
+class ReportTable {
+ public:
+  explicit ReportTable(const Timing& timing) : timing_(timing) {}
+
+  // Returns whether the report became the node's latest.
+  bool add_report(const wire::NodeReport& report, bool is_direct, Time now);
+
+  [[nodiscard]] const std::map<NodeId, NodeRecord>& get_records() const { return records_; }
+  // Null unless a report arrived within the suspicion timeout.
+  [[nodiscard]] const NodeRecord* find_current_record(NodeId node, Time now) const;
+
+ private:
+  Timing timing_;
+  std::map<NodeId, NodeRecord> records_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,195 @@
+#include "controller/revision_planner.h"
+
+#include <algorithm>
+
+#include "cluster/health_findings.h"
+#include "cluster/status.h"
+#include "controller/volume_planner.h"
+
+namespace twinstore {
+namespace {
+
+// One batch moves this share of all volumes, so failback takes about as long at any size.
+constexpr size_t kMoveBatchDivisor = 32;
+constexpr size_t kMinMoveBatchCount = 4;
+
+// Collects the rows that an event concerns, so that a revision has one event of each kind.
+class EventBatch {
+ public:
+  void add_name(const char* code, std::string description, std::string name) {
+    names_[{code, std::move(description)}].push_back(std::move(name));
+  }
+  void add_events(wire::MapUpdate& update) const {
+    for (const auto& [kind, names] : names_) {
+      add_event(update, kind.first,
+                fmt::format("{} ({}): {}", kind.second, names.size(), summarize_names(names)));
+    }
+  }
+
+ private:
+  std::map<std::pair<std::string_view, std::string>, std::vector<std::string>> names_;
+};
+
+void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView& view,
+               bool should_checkpoint, wire::MapUpdate& update, EventBatch& events) {
+  const wire::DiskState state = get_disk_state(view.condition);
+  const bool is_reopened = view.incarnation != disk.incarnation();
+  const bool has_counter =
+      view.report != nullptr && view.incarnation != 0 && view.report->incarnation() == view.incarnation;
+  const uint64_t counter =
+      has_counter ? std::max(view.report->write_counter(), view.report->write_counter_at_open()) : 0;
+  const bool is_changed =
+      state != disk.state() || (view.reason != disk.state_reason() && view.incarnation != 0);
+  if (!is_reopened && !is_changed && !(should_checkpoint && counter > disk.write_checkpoint())) return;
+
+  wire::DiskInfo& row = *update.add_disks() = disk;
+  row.set_state(state);
+  row.set_state_reason(view.reason);
+  row.set_write_checkpoint(view.is_reset ? counter : std::max(counter, disk.write_checkpoint()));
+  if (is_reopened) {
+    row.set_incarnation(view.incarnation);
+    row.set_uuid(view.report->uuid());
+  }
+  if (view.is_reset) {
+    TWINSTORE_PROBE("controller.register_reset_disk");
+    row.set_trusted_since_revision(map.get_revision() + 1);
+    events.add_name("DISKS_RESET", "Disks that returned empty or rolled back", disk.name());
+  }
+  if (state == disk.state()) return;
+  if (state == wire::DISK_STATE_UP) {
+    events.add_name("DISKS_UP", "Disks up", disk.name());
+  } else if (state == wire::DISK_STATE_FAILED) {
+    events.add_name("DISKS_FAILED", "Disks failed", disk.name());
+  } else {
+    events.add_name("DISKS_DOWN", "Disks down, " + view.reason, disk.name());
+  }
+}
+
+// The number of volumes with an in-sync copy on a disk of `site` that is up.
+size_t count_current_volumes(const ClusterMap& map, const ClusterView& view, SiteId site) {
+  return std::ranges::count_if(map.get_volumes(), [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.config().members(), [&](const wire::Member& member) {
+      const DiskView& disk = view.disks[member.disk()];
+      return member.is_in_sync() && disk.condition == DiskCondition::kUp &&
+             disk.incarnation == member.incarnation() && map.get_disk_site(member.disk()) == site;
+    });
+  });
+}
+
+// Records the winner in the revision that evicts the other site, until that site has caught up (C5).
+void plan_winner(const ClusterMap& map, const ClusterView& view, wire::MapUpdate& update) {
+  const wire::ClusterSettings& settings = map.get_settings();
+  const size_t volume_count = map.get_volumes().size();
+  if (volume_count == 0) return;
+  if (view.is_site_lost[0] != view.is_site_lost[1]) {
+    const SiteId survivor = view.is_site_lost[0] ? 1 : 0;
+    // The former loser takes over from a lost winner only if it holds most of the current data.
+    if (settings.has_winner_site() && (settings.winner_site() == survivor ||
+                                       2 * count_current_volumes(map, view, survivor) <= volume_count)) {
+      return;
+    }
+    (*update.mutable_settings() = settings).set_winner_site(survivor);
+    add_event(update, "WINNER_SET",
+              fmt::format("Site {} is down or cut off; site {} keeps serving",
+                          get_site_name(map, 1 - survivor), get_site_name(map, survivor)));
+  } else if (settings.has_winner_site() &&
+             count_current_volumes(map, view, 1 - settings.winner_site()) == volume_count) {
+    (*update.mutable_settings() = settings).clear_winner_site();
+    add_event(update, "WINNER_CLEARED",
+              fmt::format("Site {} has caught up", get_site_name(map, 1 - settings.winner_site())));
+  }
+}
+
+void create_volumes(PlanContext& context, const PlanOptions& options, wire::MapUpdate& update) {
+  const ClusterMap& map = context.map;
+  std::vector<VolumeId> missing;
+  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
+    if (map.find_volume(keyspace.first_volume()) != nullptr) continue;
+    for (uint32_t index = 0; index < keyspace.volume_count(); ++index)
+      missing.push_back(keyspace.first_volume() + index);
+  }
+  const auto is_up = [&](const auto& entry) {
+    return context.view.disks[entry.first].condition == DiskCondition::kUp;
+  };
+  if (missing.empty() ||
+      !(options.may_create_without_all_disks || std::ranges::all_of(map.get_disks(), is_up)))
+    return;
+
+  std::vector<wire::VolumeConfig> configs = context.placement.place_volumes(map, missing, [&](DiskId disk) {
+    const DiskView& view = context.view.disks[disk];
+    if (view.condition != DiskCondition::kUp || map.get_disk(disk).is_draining()) return -1;
+    return view.is_filling ? 1 : 0;
+  });
+  if (std::ranges::any_of(configs, [](const auto& config) { return config.members_size() < 2; })) return;
+  for (size_t index = 0; index < missing.size(); ++index) {
+    wire::VolumeInfo& volume = *update.add_volumes();
+    volume.set_id(missing[index]);
+    wire::VolumeConfig& config = *volume.mutable_config() = std::move(configs[index]);
+    config.set_epoch(1);
+    config.set_owner_since_epoch(1);
+    config.set_revision(map.get_revision() + 1);
+    for (wire::Member& member : *config.mutable_members()) {
+      member.set_incarnation(context.view.disks[member.disk()].incarnation);
+      member.set_is_in_sync(true);
+    }
+  }
+  add_event(update, "VOLUMES_CREATED", fmt::format("Created {} volumes", missing.size()));
+}
+
+void add_volume_events(const ClusterView& view, const wire::VolumeInfo& before, const wire::VolumeInfo& after,
+                       const wire::VolumeReport* report, EventBatch& events) {
+  const std::string name = std::to_string(after.id());
+  const wire::VolumeConfig& config = after.config();
+  if (config.epoch() != before.config().epoch() && config.owner_since_epoch() == config.epoch()) {
+    if (!find_member(config, config.owner())->is_in_sync()) {
+      events.add_name("RECOVERY_STARTED", "Volumes that recover without an in-sync member", name);
+    } else if (view.disks[before.config().owner()].condition != DiskCondition::kUp) {
+      events.add_name("OWNERS_FAILED_OVER", "Volumes with a new owner after a failure", name);
+    }
+  }
+  if (report != nullptr && report->used_single_survivor() &&
+      after.activated_epoch() > before.activated_epoch()) {
+    events.add_name("SINGLE_SURVIVOR_RECOVERY", "Volumes recovered from one reopened disk", name);
+  }
+}
+
+}  // namespace
+
+wire::Event& add_event(wire::MapUpdate& update, std::string_view code, std::string message) {
+  wire::Event& event = *update.add_events();
+  event.set_code(std::string(code));
+  event.set_message(std::move(message));
+  return event;
+}
+
+wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, const VolumeReports& reports,
+                              const PlanOptions& options) {
+  wire::MapUpdate update;
+  EventBatch events;
+  for (const auto& [id, disk] : map.get_disks())
+    plan_disk(map, disk, view.disks[id], options.should_checkpoint, update, events);
+  plan_winner(map, view, update);
+
+  const size_t budget =
+      options.may_move ? std::max(kMinMoveBatchCount, map.get_volumes().size() / kMoveBatchDivisor) : 0;
+  PlanContext context{map, view, Placement(map), options.wall_micros, budget, budget, options.may_rebalance};
+  bool was_degraded = false;
+  bool is_degraded = false;
+  for (const auto& [id, volume] : map.get_volumes()) {
+    const auto entry = reports.find(id);
+    const wire::VolumeReport* report = entry == reports.end() ? nullptr : entry->second;
+    std::optional<wire::VolumeInfo> row = plan_volume(context, volume, report);
+    was_degraded |= volume.degraded_since_seconds() != 0;
+    is_degraded |= (row ? *row : volume).degraded_since_seconds() != 0;
+    if (!row) continue;
+    add_volume_events(view, volume, *row, report, events);
+    *update.add_volumes() = std::move(*row);
+  }
+  create_volumes(context, options, update);
+  events.add_events(update);
+  if (was_degraded && !is_degraded)
+    add_event(update, "REDUNDANCY_RESTORED", "Every volume has its target of copies");
+  return update;
+}
+
+}  // namespace twinstore

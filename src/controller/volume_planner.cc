@@ -1,0 +1,250 @@
+#include "controller/volume_planner.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "controller/member_selection.h"
+
+namespace twinstore {
+namespace {
+
+// A waiting volume with this many configurations changes only when all of them have evidence.
+constexpr int kMaxWaitingHistoryCount = 32;
+
+bool is_reachable(const PlanContext& context, DiskId disk) {
+  return context.view.disks[disk].condition >= DiskCondition::kSuspect;
+}
+
+// Whether the disk has kept its data since `config` was created.
+bool is_trusted(const PlanContext& context, DiskId disk, const wire::VolumeConfig& config) {
+  return !context.view.disks[disk].is_reset &&
+         context.map.get_disk(disk).trusted_since_revision() <= config.revision();
+}
+
+// The members and stale copies of `volume`, with the promotions in `report` applied.
+CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
+                     const wire::VolumeReport* report) {
+  const wire::VolumeConfig& config = volume.config();
+  CopyList copies;
+  for (const wire::Member& member : config.members()) {
+    Copy copy{.disk = member.disk()};
+    const bool is_full = member.is_in_sync() ||
+                         (report != nullptr && std::ranges::count(report->caught_up_disks(), copy.disk) > 0);
+    if (is_trusted(context, copy.disk, config))
+      copy.last_full_epoch = is_full ? config.epoch() : member.last_full_epoch();
+    if (member.incarnation() == context.view.disks[copy.disk].incarnation) {
+      copy.is_member = true;
+      copy.is_in_sync = is_full;
+      copy.is_log_only = member.is_log_only() && !is_full;
+      copy.is_leaving = member.is_leaving();
+    }
+    copies.push_back(copy);
+  }
+  for (const wire::StaleCopy& stale : volume.stale()) {
+    const bool is_reset = context.view.disks[stale.disk()].is_reset;
+    copies.push_back({.disk = stale.disk(), .last_full_epoch = is_reset ? 0 : stale.last_full_epoch()});
+  }
+  return copies;
+}
+
+// Whether a recovery could find enough evidence. If not, a new configuration would only add to the
+// history, and would evict members that may return in sync. The recovering owner applies the exact rule.
+bool is_recovery_possible(const PlanContext& context, const wire::VolumeInfo& volume) {
+  const bool is_history_full = volume.history_size() >= kMaxWaitingHistoryCount;
+  for (int index = volume.history_size(); index >= 0; --index) {
+    const wire::VolumeConfig& config =
+        index == volume.history_size() ? volume.config() : volume.history(index);
+    DiskList disks;
+    size_t witness_count = 0;
+    bool is_any_awaited = false;
+    for (const wire::Member& member : config.members()) {
+      const DiskView& view = context.view.disks[member.disk()];
+      disks.push_back(member.disk());
+      if (!is_trusted(context, member.disk(), config)) continue;
+      if (is_reachable(context, member.disk())) {
+        witness_count += member.incarnation() == view.incarnation ? 2 : 1;
+      } else {
+        is_any_awaited |= view.condition != DiskCondition::kFailed;
+      }
+    }
+    // A configuration in one disk group committed nothing (C11).
+    if (context.placement.count_groups(disks) < 2) continue;
+    if (witness_count < (is_any_awaited ? 2 : 1)) return false;
+    if (!is_history_full) return true;
+  }
+  return true;
+}
+
+// The site that should own the volume now.
+SiteId get_owner_site(const PlanContext& context, VolumeId volume) {
+  const wire::ClusterSettings& settings = context.map.get_settings();
+  const auto rank = [&](SiteId site) {
+    const bool is_drained = settings.has_drained_site() && settings.drained_site() == site;
+    return std::tuple(!is_drained, !context.view.is_site_impaired[site],
+                      context.map.get_home_site(volume) == site);
+  };
+  return rank(1) > rank(0) ? 1 : 0;
+}
+
+DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const CopyList& members) {
+  const auto current = std::ranges::find_if(
+      members, [&](const Copy& copy) { return copy.is_member && copy.disk == volume.config().owner(); });
+  const auto get_slot = [&](const Copy& copy) { return context.placement.get_slot(copy.disk); };
+  const SiteId site = get_owner_site(context, volume.id());
+  const Copy& best = *std::ranges::min_element(members, {}, [&](const Copy& copy) {
+    const bool is_suspect = context.view.disks[copy.disk].condition == DiskCondition::kSuspect;
+    const Epoch staleness = copy.is_in_sync ? 0 : ~copy.last_full_epoch;
+    return std::tuple(!copy.is_in_sync, staleness, is_suspect, get_slot(copy).site != site,
+                      copy.is_leaving || context.map.get_disk(copy.disk).is_draining(),
+                      get_slot(copy).owned_count);
+  });
+  if (current == members.end() || (best.is_in_sync && !current->is_in_sync)) return best.disk;
+  if (!best.is_in_sync || best.disk == current->disk) return current->disk;
+
+  const SiteId current_site = get_slot(*current).site;
+  const bool is_toward_site = current_site != site && get_slot(best).site == site;
+  if (is_toward_site && context.view.is_site_impaired[current_site] && !context.view.is_site_impaired[site]) {
+    return best.disk;
+  }
+  const bool is_unbalanced = 2 * get_slot(*current).owned_count > 3 * get_slot(best).owned_count + 4;
+  const bool is_settled =
+      volume.activated_epoch() == volume.config().epoch() && context.view.disks[best.disk].is_stable;
+  if (context.owner_move_budget == 0 || !is_settled || !(is_toward_site || is_unbalanced))
+    return current->disk;
+  --context.owner_move_budget;
+  return best.disk;
+}
+
+bool is_same_config(const wire::VolumeConfig& config, const CopyList& members, DiskId owner) {
+  return owner == config.owner() && std::ssize(members) == config.members_size() &&
+         std::ranges::all_of(members, [&](const Copy& copy) {
+           const wire::Member* member = find_member(config, copy.disk);
+           return copy.is_member && member->is_in_sync() == copy.is_in_sync &&
+                  member->is_log_only() == copy.is_log_only && member->is_leaving() == copy.is_leaving;
+         });
+}
+
+size_t count_min_site_copies(const PlanContext& context, const wire::VolumeConfig& config) {
+  std::array<size_t, 2> counts{};
+  for (const wire::Member& member : config.members()) {
+    const DiskView& view = context.view.disks[member.disk()];
+    const bool is_working =
+        view.condition >= DiskCondition::kCutOff && view.incarnation == member.incarnation();
+    if (member.is_in_sync() && is_working) ++counts[context.placement.get_slot(member.disk()).site];
+  }
+  return std::min(counts[0], counts[1]);
+}
+
+bool has_target_copies(const PlanContext& context, const wire::VolumeConfig& config) {
+  return count_min_site_copies(context, config) >= context.map.get_settings().copies_per_site();
+}
+
+// Replaces the configuration in `row`. Every other disk in `copies` becomes a stale copy (C12).
+void start_epoch(PlanContext& context, wire::VolumeInfo& row, const CopyList& copies, CopyList members,
+                 DiskId owner) {
+  wire::VolumeConfig& previous = *row.add_history();
+  previous.Swap(row.mutable_config());
+  wire::VolumeConfig& config = *row.mutable_config();
+  config.set_epoch(previous.epoch() + 1);
+  config.set_revision(context.map.get_revision() + 1);
+  config.set_owner(owner);
+  config.set_owner_since_epoch(config.epoch());
+  std::ranges::sort(members, {}, &Copy::disk);
+  for (const Copy& copy : members) {
+    wire::Member& member = *config.add_members();
+    member.set_disk(copy.disk);
+    member.set_incarnation(context.view.disks[copy.disk].incarnation);
+    member.set_is_in_sync(copy.is_in_sync);
+    member.set_is_log_only(copy.is_log_only);
+    member.set_is_leaving(copy.is_leaving);
+    if (!copy.is_in_sync) member.set_last_full_epoch(copy.last_full_epoch);
+    if (copy.is_member && copy.disk == owner && owner == previous.owner()) {
+      config.set_owner_since_epoch(previous.owner_since_epoch());
+    }
+  }
+  row.clear_stale();
+  for (const Copy& copy : copies) {
+    if (find_member(config, copy.disk) != nullptr) continue;
+    wire::StaleCopy& stale = *row.add_stale();
+    stale.set_disk(copy.disk);
+    stale.set_last_full_epoch(copy.last_full_epoch);
+  }
+  context.placement.count_config(previous, -1);
+  context.placement.count_config(config, 1);
+}
+
+// Holds a copy of the row only once it changes.
+class RowEditor {
+ public:
+  explicit RowEditor(const wire::VolumeInfo& original) : original_(original) {}
+  [[nodiscard]] const wire::VolumeInfo& get() const { return changed_ ? *changed_ : original_; }
+  wire::VolumeInfo& edit() { return changed_ ? *changed_ : changed_.emplace(original_); }
+  std::optional<wire::VolumeInfo> take_change() { return std::move(changed_); }
+
+ private:
+  const wire::VolumeInfo& original_;
+  std::optional<wire::VolumeInfo> changed_;
+};
+
+// The changes that need no new epoch.
+void record_progress(const PlanContext& context, RowEditor& row, const wire::VolumeReport* report) {
+  if (report != nullptr && report->is_activated() && report->epoch() > row.get().activated_epoch() &&
+      report->epoch() <= row.get().config().epoch()) {
+    row.edit().set_activated_epoch(report->epoch());
+    auto& history = *row.edit().mutable_history();
+    history.erase(history.begin(), std::ranges::find_if(history, [&](const auto& config) {
+                    return config.epoch() >= report->epoch();
+                  }));
+  }
+  if (!row.get().stale().empty() && row.get().history().empty() &&
+      has_target_copies(context, row.get().config())) {
+    row.edit().clear_stale();
+  }
+  for (int index = 0; index < row.get().stale_size(); ++index) {
+    const wire::StaleCopy& stale = row.get().stale(index);
+    if (stale.last_full_epoch() != 0 && context.view.disks[stale.disk()].is_reset) {
+      row.edit().mutable_stale(index)->clear_last_full_epoch();
+    }
+  }
+}
+
+void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport* report) {
+  const wire::VolumeInfo& volume = row.get();
+  const CopyList copies = list_copies(context, volume, report);
+  DiskCondition best_condition = DiskCondition::kDown;
+  bool has_owner = false;
+  for (const Copy& copy : copies) {
+    if (copy.is_in_sync) best_condition = std::max(best_condition, context.view.disks[copy.disk].condition);
+    has_owner |= copy.is_member && copy.disk == volume.config().owner() && is_reachable(context, copy.disk);
+  }
+  if (best_condition < DiskCondition::kCutOff) {
+    const bool is_owner_waiting = has_owner && report != nullptr && !report->awaited_disks().empty();
+    if (is_owner_waiting || !is_recovery_possible(context, volume))
+      return TWINSTORE_PROBE("controller.volume_waits");
+  }
+  const DiskCondition service =
+      best_condition == DiskCondition::kCutOff ? best_condition : DiskCondition::kUp;
+  const CopyList members = select_members(context, volume, copies, service);
+  if (members.empty()) return;
+  const DiskId owner = choose_owner(context, volume, members);
+  if (!is_same_config(volume.config(), members, owner))
+    start_epoch(context, row.edit(), copies, members, owner);
+}
+
+}  // namespace
+
+std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::VolumeInfo& volume,
+                                            const wire::VolumeReport* report) {
+  RowEditor row(volume);
+  record_progress(context, row, report);
+  reconfigure(context, row,
+              report != nullptr && report->epoch() == volume.config().epoch() ? report : nullptr);
+  const bool is_degraded = !has_target_copies(context, row.get().config());
+  if (is_degraded != (row.get().degraded_since_seconds() != 0)) {
+    row.edit().set_degraded_since_seconds(is_degraded ? std::max<uint64_t>(1, context.wall_micros / 1'000'000)
+                                                      : 0);
+  }
+  return row.take_change();
+}
+
+}  // namespace twinstore

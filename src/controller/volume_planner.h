@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/cluster_map.h"
+#include "cluster/placement.h"
+#include "controller/cluster_view.h"
+
+namespace twinstore {
+
+// The inputs of one revision, shared by all volumes.
+struct PlanContext {
+  const ClusterMap& map;
+  const ClusterView& view;
+  // Includes the changes planned so far.
+  Placement placement;
+  uint64_t wall_micros = 0;
+  // How many more volumes may change owner, or start to move a copy, without a failure that forces it.
+  size_t owner_move_budget = 0;
+  size_t copy_move_budget = 0;
+  // Whether copies may move only to even out the number per disk.
+  bool may_rebalance = false;
+};
+
+// Returns the next row of `volume`, or nothing if it stays as it is. `report` is the latest report of its
+// owner, or null. docs/failover.md states the rules.
+std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::VolumeInfo& volume,
+                                            const wire::VolumeReport* report);
+
+}  // namespace twinstore
