@@ -27,6 +27,7 @@ foreach(directory common disk storage cluster replication transaction admission 
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(lab)
+add_subdirectory(bench)
 add_subdirectory(sim)
 add_subdirectory(tests)
 add_subdirectory(bench/network)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "net/event_loop.h"
+
+namespace twinstore {
+
+struct BenchRecord {
+  uint32_t key = 0;
+  std::string value;
+};
+
+// One thread's connections to the system under test. Call from the event loop; completions never run inline.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  // A linearizable read in one round trip. Returns the values in the order of `keys`; an absent one is empty.
+  virtual void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<std::string>> done) = 0;
+  // Durably and atomically stores `records`, which are in key order, and adds `ledger_delta` to the ledger
+  // record unless it is 0.
+  virtual void write_records(std::vector<BenchRecord> records, int64_t ledger_delta, Completion<> done) = 0;
+  virtual void read_ledger(Completion<int64_t> done) = 0;
+};
+
+struct BackendOptions {
+  // Twinstore: the path of a client.json. PostgreSQL: a libpq connection string. etcd: the leader's host:port.
+  std::string target;
+  // etcd only.
+  std::string ca_file;
+  // Twinstore only.
+  std::string keyspace = "north";
+  // PostgreSQL only.
+  size_t connections_per_thread = 16;
+};
+
+inline constexpr Duration kBenchCallTimeout = 10s;
+
+Result<std::unique_ptr<Backend>> create_twinstore_backend(EventLoop& loop, const BackendOptions& options);
+// Needs the tables that bench/systems.py creates.
+Result<std::unique_ptr<Backend>> create_postgresql_backend(EventLoop& loop, const BackendOptions& options);
+// etcd has no atomic add, so ledger calls fail with kUnimplemented.
+Result<std::unique_ptr<Backend>> create_etcd_backend(EventLoop& loop, const BackendOptions& options);
+
+}  // namespace twinstore

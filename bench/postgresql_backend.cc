@@ -1,0 +1,180 @@
+#include <fmt/ranges.h>
+#include <libpq-fe.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/endian/conversion.hpp>
+#include <deque>
+#include <map>
+
+#include "bench/backend.h"
+
+namespace twinstore {
+namespace {
+
+using QueryResult = std::shared_ptr<PGresult>;
+
+template <typename Integer>
+std::string encode_integer(Integer value) {
+  boost::endian::native_to_big_inplace(value);
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+const unsigned char* get_bytes(const QueryResult& result, int row, int column) {
+  return reinterpret_cast<const unsigned char*>(PQgetvalue(result.get(), row, column));
+}
+
+// Each call is one prepared statement in autocommit mode, with binary parameters and results.
+class PostgresqlBackend final : public Backend {
+ public:
+  explicit PostgresqlBackend(EventLoop& loop) : loop_(loop) {}
+
+  Result<> add_connection(const std::string& target) {
+    const std::shared_ptr<PGconn> handle(PQconnectdb(target.c_str()), PQfinish);
+    if (PQstatus(handle.get()) != CONNECTION_OK) return make_error(ErrorCode::kUnavailable, "{}", PQerrorMessage(handle.get()));
+    connections_.push_back({.handle = handle, .socket = {loop_.get_io_context(), dup(PQsocket(handle.get()))}});
+    idle_connections_.push_back(&connections_.back());
+    return {};
+  }
+
+  void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<std::string>> done) override {
+    Query query{.name = fmt::format("read{}", keys.size())};
+    query.make_sql = [count = keys.size()] {
+      std::vector<std::string> parameters;
+      for (size_t index = 1; index <= count; ++index) parameters.push_back(fmt::format("${}", index));
+      return fmt::format("select k, v from kv where k in ({})", fmt::join(parameters, ","));
+    };
+    for (const uint32_t key : keys) query.parameters.push_back(encode_integer(key));
+    query.done = [keys, done = std::move(done)](const Result<QueryResult>& reply) {
+      done(reply.map([&](const QueryResult& result) {
+        std::vector<std::string> values(keys.size());
+        for (int row = 0; row < PQntuples(result.get()); ++row) {
+          const auto key = std::ranges::find(keys, boost::endian::load_big_u32(get_bytes(result, row, 0)));
+          values.at(key - keys.begin()).assign(PQgetvalue(result.get(), row, 1), PQgetlength(result.get(), row, 1));
+        }
+        return values;
+      }));
+    };
+    submit_query(std::move(query));
+  }
+
+  void write_records(std::vector<BenchRecord> records, int64_t ledger_delta, Completion<> done) override {
+    Query query{.name = fmt::format("write{}{}", records.size(), ledger_delta == 0 ? "" : "ledger")};
+    query.make_sql = [count = records.size(), ledger_delta] {
+      std::vector<std::string> rows;
+      for (size_t index = 0; index < count; ++index) rows.push_back(fmt::format("(${},${})", 2 * index + 1, 2 * index + 2));
+      // A data-modifying CTE that nothing reads runs after the main statement, so the hot row is locked last.
+      return fmt::format("{}insert into kv values {} on conflict (k) do update set v = excluded.v",
+                         ledger_delta == 0 ? "" : fmt::format("with l as (update ledger set total = total + ${}) ", 2 * count + 1),
+                         fmt::join(rows, ","));
+    };
+    for (BenchRecord& record : records) {
+      query.parameters.push_back(encode_integer(record.key));
+      query.parameters.push_back(std::move(record.value));
+    }
+    if (ledger_delta != 0) query.parameters.push_back(encode_integer(ledger_delta));
+    query.done = [done = std::move(done)](const Result<QueryResult>& reply) { done(reply.map([](const auto&) {})); };
+    submit_query(std::move(query));
+  }
+
+  void read_ledger(Completion<int64_t> done) override {
+    submit_query({.name = "ledger",
+                  .make_sql = [] { return "select coalesce(max(total), 0) from ledger"; },
+                  .done = [done = std::move(done)](const Result<QueryResult>& reply) {
+                    done(reply.map([](const QueryResult& result) { return boost::endian::load_big_s64(get_bytes(result, 0, 0)); }));
+                  }});
+  }
+
+ private:
+  struct Query {
+    std::string name;
+    std::function<std::string()> make_sql;
+    std::vector<std::string> parameters;
+    Completion<QueryResult> done;
+  };
+
+  struct Connection {
+    std::shared_ptr<PGconn> handle;
+    boost::asio::posix::stream_descriptor socket;
+    // By statement name.
+    std::map<std::string, QueryResult> prepared_statements;
+    Completion<QueryResult> done;
+    QueryResult result;
+  };
+
+  void submit_query(Query query) {
+    waiting_queries_.push_back(std::move(query));
+    dispatch_query();
+  }
+
+  void dispatch_query() {
+    if (waiting_queries_.empty() || idle_connections_.empty()) return;
+    // The most recently used connection has the warmest caches.
+    Connection& connection = *idle_connections_.back();
+    idle_connections_.pop_back();
+    Query query = std::move(waiting_queries_.front());
+    waiting_queries_.pop_front();
+
+    PGconn* handle = connection.handle.get();
+    if (QueryResult& prepared = connection.prepared_statements[query.name]; !prepared) {
+      prepared = {PQprepare(handle, query.name.c_str(), query.make_sql().c_str(), 0, nullptr), PQclear};
+    }
+    std::vector<const char*> values;
+    std::vector<int> lengths;
+    for (const std::string& parameter : query.parameters) {
+      values.push_back(parameter.data());
+      lengths.push_back(static_cast<int>(parameter.size()));
+    }
+    const std::vector<int> binary_formats(values.size(), 1);
+    connection.done = std::move(query.done);
+    if (PQsendQueryPrepared(handle, query.name.c_str(), static_cast<int>(values.size()), values.data(), lengths.data(),
+                            binary_formats.data(), /*resultFormat=*/1) == 0) {
+      return loop_.post([this, &connection] { finish_query(connection); });
+    }
+    wait_for_reply(connection);
+  }
+
+  void wait_for_reply(Connection& connection) {
+    connection.socket.async_wait(boost::asio::posix::descriptor_base::wait_read, [this, &connection](auto error) {
+      if (error) return;
+      PGconn* handle = connection.handle.get();
+      if (PQconsumeInput(handle) == 0) return finish_query(connection);
+      while (PQisBusy(handle) == 0) {
+        PGresult* result = PQgetResult(handle);
+        if (result == nullptr) return finish_query(connection);
+        connection.result = {result, PQclear};
+      }
+      wait_for_reply(connection);
+    });
+  }
+
+  void finish_query(Connection& connection) {
+    Result<QueryResult> reply = std::exchange(connection.result, nullptr);
+    if (const auto status = PQresultStatus(reply->get()); status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
+      reply = make_error(ErrorCode::kUnknown, "PostgreSQL: {}", PQerrorMessage(connection.handle.get()));
+    }
+    const auto done = std::exchange(connection.done, nullptr);
+    idle_connections_.push_back(&connection);
+    dispatch_query();
+    done(std::move(reply));
+  }
+
+  EventLoop& loop_;
+  std::deque<Connection> connections_;
+  std::vector<Connection*> idle_connections_;
+  // Bounded by the generator's limit on transactions in flight.
+  std::deque<Query> waiting_queries_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Backend>> create_postgresql_backend(EventLoop& loop, const BackendOptions& options) {
+  auto backend = std::make_unique<PostgresqlBackend>(loop);
+  for (size_t index = 0; index < options.connections_per_thread; ++index) {
+    if (const auto result = backend->add_connection(options.target); !result) return tl::unexpected(result.error());
+  }
+  return backend;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,199 @@
+#!/usr/bin/env python3
+"""Runs Twinstore, PostgreSQL and etcd alternately on the same cores, with the same transactions.
+
+The last line of output is one figure: the first system's median, or with --ratio its ratio to the second's.
+"""
+
+import argparse
+import json
+import math
+import os
+import resource
+import shlex
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from processes import BenchError, measure_cpu_seconds, measure_steal_seconds, pin_command
+from systems import STARTERS, Deployment, Environment
+
+Figures = dict[str, float]
+
+P99_LIMIT_MS = 50
+# The search for the highest rate ends when its bounds are within this ratio.
+SEARCH_RESOLUTION = 1.07
+MIN_RATE = 50
+KEY_ARGUMENTS = {"uniform": [], "zipf": ["--zipf-exponent", "0.9"], "ledger": ["--ledger"]}
+STEP_FIGURES = ["rate", "p50_ms", "p99_ms", "commit_p50_ms", "commit_p99_ms", "cpu_us", "generator_cpu_us", "steal_cores"]
+
+
+def format_figures(figures: Figures) -> str:
+    return " ".join(f"{name}={value:.6g}" if value > 1000 else f"{name}={value:.3g}" for name, value in figures.items())
+
+
+class LoadGenerator:
+    """A `twinstore-bench load` process that has preloaded the keys."""
+
+    def __init__(self, stack: ExitStack, command: list[str], deployment: Deployment) -> None:
+        self.server_pids = deployment.server_pids
+        self.process = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        stack.callback(self.process.kill)
+        self.read_line()
+
+    def read_line(self) -> str:
+        assert self.process.stdout is not None
+        line: str = self.process.stdout.readline()
+        if not line:
+            raise BenchError(f"the load generator exited with code {self.process.wait()}")
+        return line
+
+    def sample_counters(self) -> list[float]:
+        return [measure_cpu_seconds(self.server_pids), measure_cpu_seconds([self.process.pid]), measure_steal_seconds(), time.monotonic()]
+
+    def run_step(self, label: str, rate: float, duration_s: float) -> Figures:
+        """Offer `rate` transactions per second, and return the STEP_FIGURES."""
+        before = self.sample_counters()
+        print(rate, round(duration_s * 1000), file=self.process.stdin, flush=True)
+        reply = json.loads(self.read_line())
+        server_s, generator_s, steal_s, elapsed_s = (end - start for start, end in zip(before, self.sample_counters(), strict=True))
+        if reply["wrong_answer_count"] > 0:
+            raise BenchError(f"{reply['wrong_answer_count']} wrong answers at {rate:.0f} tx/s")
+        count = reply["succeeded_count"]
+        figures = {"rate": count / duration_s}
+        figures |= {name: math.inf if value is None else value for name, value in reply.items() if name.endswith("_ms")}
+        figures["cpu_us"] = 1e6 * server_s / max(count, 1)
+        figures["generator_cpu_us"] = 1e6 * generator_s / max(count, 1)
+        figures["steal_cores"] = steal_s / elapsed_s
+        print(f"  {label} offered={rate:.0f} {format_figures(figures)} failed={reply['failed_count']} {reply['last_error']}", flush=True)
+        return figures
+
+    def find_highest_rate(self, start_rate: float, step_s: float) -> Figures:
+        """Return the figures of the highest rate with p99 under the limit: double the rate, then bisect."""
+        best = dict.fromkeys(STEP_FIGURES, math.nan) | {"rate": 0.0}
+        passed_rate, failed_rate, rate = 0.0, math.inf, start_rate
+        while failed_rate > passed_rate * SEARCH_RESOLUTION and rate >= MIN_RATE:
+            figures = self.run_step("search", rate, step_s)
+            # One stall of a shared machine would end the search, so a step that kept up gets a second try.
+            if figures["p50_ms"] < P99_LIMIT_MS <= figures["p99_ms"]:
+                figures = self.run_step("repeat", rate, step_s)
+            if figures["p99_ms"] < P99_LIMIT_MS:
+                passed_rate, best = rate, figures
+            else:
+                failed_rate = rate
+            rate = min(2 * rate, math.sqrt(passed_rate * failed_rate) or rate / 2)
+        return best
+
+
+def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Figures:
+    """Start `system` with empty storage, preload it, measure it and remove it."""
+    cores = sorted(os.sched_getaffinity(0))
+    generator_count = min(arguments.generator_cores or max(1, len(cores) // 4), len(cores))
+    link_count = max(1, len(cores) // 8)
+    environment = Environment(
+        binary_directory=arguments.bin.resolve(),
+        postgresql_directory=arguments.postgresql_bin.resolve(),
+        server_cores=cores[generator_count + link_count :] or cores,
+        link_cores=cores[generator_count : generator_count + link_count] or cores,
+        link_rtt_ms=arguments.link_rtt_ms,
+        copy_count=arguments.copies,
+        lab_arguments=shlex.split(arguments.lab_arguments),
+        wal_segment_count=8 if arguments.quick else 40,
+    )
+    step_s = arguments.step_s or (2 if arguments.quick else 10)
+    with ExitStack() as stack:
+        directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="twinstore-bench-", dir=arguments.data_directory))
+        deployment = STARTERS[system](stack, Path(directory).resolve(), environment)
+        command = [environment.binary_directory / "twinstore-bench", "load", system, *deployment.load_arguments]
+        command += [*KEY_ARGUMENTS[arguments.keys], f"--seed={seed}", f"--threads={generator_count}"]
+        command += [f"--key-count={arguments.key_count or (200_000 if arguments.quick else 2_000_000)}"]
+        command += [f"--connections-per-thread={max(1, arguments.postgresql_connections // generator_count)}"]
+        command += [f"--keyspace={arguments.keyspace}"]
+        generator = LoadGenerator(stack, pin_command(cores[:generator_count], command), deployment)
+        deployment.finish_preload()
+        os.sync()
+
+        generator.run_step("warm-up", arguments.start_rate, step_s)
+        results = {}
+        if arguments.measure != "fixed":
+            best = generator.find_highest_rate(arguments.start_rate, step_s)
+            results |= {f"max_{name}": value for name, value in best.items()}
+        if arguments.measure != "max":
+            fixed = generator.run_step("fixed", arguments.fixed_rate, 3 * step_s)
+            results |= {f"fixed_{name}": value for name, value in fixed.items()}
+        return results
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add_option = parser.add_argument
+    add_option("systems", nargs="+", choices=list(STARTERS), help="the systems to alternate")
+    add_option("--keys", choices=list(KEY_ARGUMENTS), default="uniform", help="ledger is uniform plus one statewide add")
+    add_option("--copies", type=int, choices=[2, 4], default=2, help="of Twinstore and PostgreSQL; etcd has 3")
+    add_option("--link-rtt-ms", type=float, default=0, help="the round trip time between the sites")
+    add_option("--measure", choices=["max", "fixed", "both"], default="both", help="the highest rate, --fixed-rate, or both")
+    add_option("--quick", action="store_true", help="one round, 200,000 keys and 2 s steps, unless set otherwise")
+    add_option("--rounds", type=int, help="runs of each system; 3 if unset")
+    add_option("--key-count", type=int, help="2,000,000 if unset")
+    add_option("--step-s", type=float, help="the length of a search step, 10 if unset; the fixed rate runs 3 times as long")
+    add_option("--start-rate", type=float, default=4000, help="the rate of the warm-up and the first search step")
+    add_option("--fixed-rate", type=float, default=2000, help="transactions per second")
+    add_option("--figure", help="the figure on the last line, such as max_cpu_us; max_rate or fixed_p99_ms if unset")
+    add_option("--ratio", action="store_true", help="divide the last line's figure by the second system's")
+    add_option("--output", type=Path, help="write every round's figures to this JSON file")
+    add_option("--data-directory", type=Path, default=Path("/var/tmp"), help="on the disk to measure")
+    add_option("--bin", type=Path, default=Path(__file__).parent.parent / "build/release/bin", help="Twinstore's programs")
+    add_option("--lab-arguments", default="", help="more arguments for twinstore-lab up")
+    add_option("--keyspace", default="north", help="Twinstore's keyspace; state spreads the owners over both sites")
+    add_option("--postgresql-bin", type=Path, default=Path("/var/tmp/postgresql/bin"), help="PostgreSQL's programs")
+    add_option("--postgresql-connections", type=int, default=192, help="the size of the connection pool")
+    add_option("--generator-cores", type=int, help="a quarter if unset; the link gets an eighth, the servers the rest")
+    arguments = parser.parse_args()
+
+    prefixes = ["max", "fixed"] if arguments.measure == "both" else [arguments.measure]
+    figure_names = [f"{prefix}_{name}" for prefix in prefixes for name in STEP_FIGURES]
+    arguments.figure = arguments.figure or ("fixed_p99_ms" if arguments.measure == "fixed" else "max_rate")
+    if arguments.figure not in figure_names:
+        parser.error(f"--figure must be one of {', '.join(figure_names)}")
+    if arguments.ratio and len(arguments.systems) < 2:
+        parser.error("--ratio needs two systems")
+    if arguments.keys == "ledger" and "etcd" in arguments.systems:
+        parser.error("--keys ledger needs an atomic add, which etcd lacks")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+
+    rounds: dict[str, list[Figures]] = {system: [] for system in arguments.systems}
+    for round_number in range(1, 1 + (arguments.rounds or (1 if arguments.quick else 3))):
+        for system, results in rounds.items():
+            print(f"{system}, round {round_number}", flush=True)
+            results.append(measure_system(system, round_number, arguments))
+    if arguments.output:
+        report = {"format_version": 1, "arguments": vars(arguments), "rounds": rounds}
+        arguments.output.write_text(json.dumps(report, default=str, indent=1))
+
+    medians = []
+    for system, results in rounds.items():
+        for round_number, figures in enumerate(results, 1):
+            print(f"{system} round={round_number} {format_figures(figures)}")
+        medians.append(statistics.median(figures[arguments.figure] for figures in results))
+    if arguments.ratio:
+        print(f"{arguments.figure}_ratio {medians[0] / medians[1] if medians[1] else math.inf:.3f}")
+    else:
+        print(f"{arguments.figure} {medians[0]:.3f}")
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except BenchError as error:
+        sys.exit(f"error: {error}")

@@ -1,0 +1,77 @@
+#include "bench/backend.h"
+#include "client/client.h"
+#include "net/http_client.h"
+
+namespace twinstore {
+namespace {
+
+constexpr CallOptions kCallOptions{.timeout = kBenchCallTimeout};
+
+class TwinstoreBackend final : public Backend {
+ public:
+  TwinstoreBackend(EventLoop& loop, std::shared_ptr<TlsContext> tls, ClientConfig config, std::string keyspace)
+      : keyspace_(std::move(keyspace)),
+        http_client_(make_http_client(loop, std::move(tls))),
+        client_(loop, *http_client_, std::move(config)) {}
+
+  void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<std::string>> done) override {
+    v1::GetRequest request;
+    for (const uint32_t key : keys) request.add_keys(make_key(key));
+    client_.get(request, kCallOptions, [done = std::move(done)](Result<v1::GetResponse> reply) {
+      done(reply.map([](v1::GetResponse& response) {
+        std::vector<std::string> values;
+        for (auto& record : *response.mutable_records()) values.push_back(std::move(*record.mutable_value()->mutable_data()));
+        return values;
+      }));
+    });
+  }
+
+  void write_records(std::vector<BenchRecord> records, int64_t ledger_delta, Completion<> done) override {
+    v1::CommitRequest request;
+    request.set_transaction_id(client_.generate_transaction_id());
+    for (BenchRecord& record : records) {
+      v1::Mutation& mutation = *request.add_mutations();
+      mutation.set_key(make_key(record.key));
+      mutation.mutable_put()->set_data(std::move(record.value));
+    }
+    if (ledger_delta != 0) {
+      v1::Mutation& mutation = *request.add_mutations();
+      mutation.set_key(make_key("ledger"));
+      mutation.mutable_add()->set_delta(ledger_delta);
+    }
+    client_.commit(request, kCallOptions, [done = std::move(done)](const Result<v1::CommitResponse>& reply) {
+      done(reply.and_then([](const v1::CommitResponse& response) -> Result<> {
+        // A commit on one site is cheaper than what the peers do, so it does not count.
+        if (response.outcome() == v1::OUTCOME_COMMITTED && response.durability() == v1::DURABILITY_TWO_SITES) return {};
+        return make_error(ErrorCode::kUnknown, "the commit is not durable at two sites: {}", response.ShortDebugString());
+      }));
+    });
+  }
+
+  void read_ledger(Completion<int64_t> done) override {
+    v1::GetRequest request;
+    request.add_keys(make_key("ledger"));
+    client_.get(request, kCallOptions, [done = std::move(done)](const Result<v1::GetResponse>& reply) {
+      done(reply.map([](const v1::GetResponse& response) { return response.records().at(0).value().integer(); }));
+    });
+  }
+
+ private:
+  [[nodiscard]] std::string make_key(const auto& name) const { return fmt::format("{}/bench/{}", keyspace_, name); }
+
+  std::string keyspace_;
+  std::unique_ptr<HttpClient> http_client_;
+  Client client_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Backend>> create_twinstore_backend(EventLoop& loop, const BackendOptions& options) {
+  const auto config = read_client_config(options.target);
+  if (!config) return tl::unexpected(config.error());
+  const auto tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = config->ca_file});
+  if (!tls) return tl::unexpected(tls.error());
+  return std::make_unique<TwinstoreBackend>(loop, *tls, *config, options.keyspace);
+}
+
+}  // namespace twinstore
