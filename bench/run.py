@@ -149,7 +149,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--bin", type=Path, default=Path(__file__).parent.parent / "build/release/bin", help="Twinstore's programs")
     add_option("--lab-arguments", default="", help="more arguments for twinstore-lab up")
     add_option("--keyspace", default="north", help="Twinstore's keyspace; state spreads the owners over both sites")
-    add_option("--postgresql-bin", type=Path, default=Path("/var/tmp/postgresql/bin"), help="PostgreSQL's programs")
+    add_option("--postgresql-bin", type=Path, default=Path("/opt/postgresql/bin"), help="PostgreSQL's programs")
     add_option("--postgresql-connections", type=int, default=192, help="the size of the connection pool")
     add_option("--generator-cores", type=int, help="a quarter if unset; the link gets an eighth, the servers the rest")
     arguments = parser.parse_args()

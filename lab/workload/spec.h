@@ -72,6 +72,8 @@ struct WorkloadSpec {
   std::string run_id;
   // A history takes about 1 KB of memory per counter transaction. read_back() requires it.
   bool records_history = true;
+
+  bool operator==(const WorkloadSpec&) const = default;
 };
 
 // Fails with a message that names the field that is out of range.
