@@ -28,7 +28,8 @@ class Backend {
 };
 
 struct BackendOptions {
-  // Twinstore: the path of a client.json. PostgreSQL: a libpq connection string. etcd: the leader's host:port.
+  // Twinstore: the path of a client.json. PostgreSQL: a libpq connection string. etcd: the leader's
+  // host:port.
   std::string target;
   // etcd only.
   std::string ca_file;

@@ -11,18 +11,21 @@ namespace {
 
 class EtcdBackend final : public Backend {
  public:
-  EtcdBackend(EventLoop& loop, std::shared_ptr<grpc::Channel> channel) : loop_(loop), stub_(std::move(channel)) {}
+  EtcdBackend(EventLoop& loop, std::shared_ptr<grpc::Channel> channel)
+      : loop_(loop), stub_(std::move(channel)) {}
 
   void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<std::string>> done) override {
     bench::EtcdTxnRequest request;
     for (const uint32_t key : keys) request.add_success()->mutable_range()->set_key(std::to_string(key));
-    send_transaction(std::move(request), [done = std::move(done)](const Result<bench::EtcdTxnResponse>& reply) {
-      done(reply.map([](const bench::EtcdTxnResponse& response) {
-        std::vector<std::string> values;
-        for (const auto& result : response.responses()) values.push_back(result.range().kvs().empty() ? "" : result.range().kvs(0).value());
-        return values;
-      }));
-    });
+    send_transaction(
+        std::move(request), [done = std::move(done)](const Result<bench::EtcdTxnResponse>& reply) {
+          done(reply.map([](const bench::EtcdTxnResponse& response) {
+            std::vector<std::string> values;
+            for (const auto& result : response.responses())
+              values.push_back(result.range().kvs().empty() ? "" : result.range().kvs(0).value());
+            return values;
+          }));
+        });
   }
 
   void write_records(std::vector<BenchRecord> records, int64_t ledger_delta, Completion<> done) override {
@@ -33,7 +36,8 @@ class EtcdBackend final : public Backend {
       put.set_key(std::to_string(record.key));
       put.set_value(std::move(record.value));
     }
-    send_transaction(std::move(request), [done = std::move(done)](const auto& reply) { done(reply.map([](const auto&) {})); });
+    send_transaction(std::move(request),
+                     [done = std::move(done)](const auto& reply) { done(reply.map([](const auto&) {})); });
   }
 
   void read_ledger(Completion<int64_t> done) override { refuse_ledger_call(std::move(done)); }
@@ -79,7 +83,8 @@ Result<std::unique_ptr<Backend>> create_etcd_backend(EventLoop& loop, const Back
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   return std::make_unique<EtcdBackend>(
-      loop, grpc::CreateCustomChannel(options.target, grpc::SslCredentials({.pem_root_certs = *certificates}), arguments));
+      loop, grpc::CreateCustomChannel(options.target, grpc::SslCredentials({.pem_root_certs = *certificates}),
+                                      arguments));
 }
 
 }  // namespace twinstore

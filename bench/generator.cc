@@ -26,7 +26,8 @@ void write_keys(Backend& backend, ValueChecker& checker, Runtime& runtime, std::
   std::ranges::sort(keys);
   const uint64_t write_id = checker.begin_write();
   std::vector<BenchRecord> records(keys.size());
-  for (size_t index = 0; index < keys.size(); ++index) records[index] = {keys[index], checker.make_value(keys[index], write_id)};
+  for (size_t index = 0; index < keys.size(); ++index)
+    records[index] = {keys[index], checker.make_value(keys[index], write_id)};
   backend.write_records(std::move(records), ledger_delta,
                         [&checker, &runtime, write_id, start = runtime.now(), keys = std::move(keys),
                          done = std::move(done)](const Result<>& result) {
@@ -79,15 +80,18 @@ class Generator::Stream {
       if (const uint32_t key = draw_key(); std::ranges::find(keys, key) == keys.end()) keys.push_back(key);
     }
     std::array<Time, kReadCount> bounds{};
-    for (size_t index = 0; index < kReadCount; ++index) bounds[index] = generator_.checker_.get_freshness_bound(keys[index]);
-    backend_.read_values({keys.begin(), keys.begin() + kReadCount}, [=, this](const Result<std::vector<std::string>>& values) {
-      if (!values) return fail_transaction(values.error());
-      for (size_t index = 0; index < kReadCount; ++index) {
-        results_.wrong_answer_count += values->size() != kReadCount ||
-                                       !generator_.checker_.is_valid_value(keys[index], (*values)[index], bounds[index]);
-      }
-      commit_transaction(keys, scheduled_start);
-    });
+    for (size_t index = 0; index < kReadCount; ++index)
+      bounds[index] = generator_.checker_.get_freshness_bound(keys[index]);
+    backend_.read_values(
+        {keys.begin(), keys.begin() + kReadCount}, [=, this](const Result<std::vector<std::string>>& values) {
+          if (!values) return fail_transaction(values.error());
+          for (size_t index = 0; index < kReadCount; ++index) {
+            results_.wrong_answer_count +=
+                values->size() != kReadCount ||
+                !generator_.checker_.is_valid_value(keys[index], (*values)[index], bounds[index]);
+          }
+          commit_transaction(keys, scheduled_start);
+        });
   }
 
   void commit_transaction(const std::vector<uint32_t>& keys, Time scheduled_start) {
@@ -134,7 +138,8 @@ Generator::Generator(const GeneratorOptions& options)
       next_seed_(options.seed << 32) {
   if (options.zipf_exponent == 0) return;
   double total = 0;
-  for (uint32_t rank = 1; rank <= options.key_count; ++rank) cumulative_weights_.push_back(total += std::pow(rank, -options.zipf_exponent));
+  for (uint32_t rank = 1; rank <= options.key_count; ++rank)
+    cumulative_weights_.push_back(total += std::pow(rank, -options.zipf_exponent));
 }
 
 Generator::~Generator() {
@@ -153,21 +158,24 @@ Result<> Generator::connect_backends(const BackendFactory& create_backend) {
 
 Result<> Generator::preload_keys() {
   const size_t chunk_count = (options_.key_count + kPreloadChunkRecords - 1) / kPreloadChunkRecords;
-  return run_jobs(threads_, chunk_count, kPreloadConcurrency, 3 * kBenchCallTimeout,
-                  [&](size_t thread_index, size_t chunk_index, Completion<> done) {
-                    const uint32_t first_key = chunk_index * kPreloadChunkRecords;
-                    std::vector<uint32_t> keys(std::min(kPreloadChunkRecords, options_.key_count - first_key));
-                    std::iota(keys.begin(), keys.end(), first_key);
-                    write_keys(*backends_[thread_index], checker_, threads_[thread_index].get_loop(), std::move(keys), 0, std::move(done));
-                  });
+  return run_jobs(
+      threads_, chunk_count, kPreloadConcurrency, 3 * kBenchCallTimeout,
+      [&](size_t thread_index, size_t chunk_index, Completion<> done) {
+        const uint32_t first_key = chunk_index * kPreloadChunkRecords;
+        std::vector<uint32_t> keys(std::min(kPreloadChunkRecords, options_.key_count - first_key));
+        std::iota(keys.begin(), keys.end(), first_key);
+        write_keys(*backends_[thread_index], checker_, threads_[thread_index].get_loop(), std::move(keys), 0,
+                   std::move(done));
+      });
 }
 
 Result<int64_t> Generator::read_ledger() {
   int64_t total = 0;
   return run_jobs(threads_, options_.uses_ledger ? 1 : 0, 1, kBenchCallTimeout,
                   [&](size_t thread_index, size_t, const Completion<>& done) {
-                    backends_[thread_index]->read_ledger(
-                        [&total, done](const Result<int64_t>& reply) { done(reply.map([&](int64_t value) { total = value; })); });
+                    backends_[thread_index]->read_ledger([&total, done](const Result<int64_t>& reply) {
+                      done(reply.map([&](int64_t value) { total = value; }));
+                    });
                   })
       .map([&] { return total; });
 }
@@ -195,7 +203,8 @@ Result<StepResults> Generator::run_step(double rate, Duration duration) {
   // A write that failed, in this step or an earlier one, may have been applied.
   failed_count_ += total.transactions.error_count;
   return read_ledger().map([&](int64_t ledger_after) {
-    const int64_t excess = ledger_after - *ledger_before - static_cast<int64_t>(total.transactions.succeeded_count);
+    const int64_t excess =
+        ledger_after - *ledger_before - static_cast<int64_t>(total.transactions.succeeded_count);
     total.wrong_answer_count += excess < 0 || std::cmp_greater(excess, failed_count_);
     return total;
   });

@@ -28,7 +28,8 @@ struct StepResults {
   std::string last_error;
 };
 
-// The benchmark transaction: draw six distinct keys, read three in one round trip, then write all six atomically.
+// The benchmark transaction: draw six distinct keys, read three in one round trip, then write all six
+// atomically.
 class Generator {
  public:
   using BackendFactory = std::function<Result<std::unique_ptr<Backend>>(EventLoop&)>;

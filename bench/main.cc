@@ -13,7 +13,9 @@ namespace twinstore {
 namespace {
 
 const std::map<std::string, decltype(&create_etcd_backend)> kBackendFactories = {
-    {"twinstore", create_twinstore_backend}, {"postgresql", create_postgresql_backend}, {"etcd", create_etcd_backend}};
+    {"twinstore", create_twinstore_backend},
+    {"postgresql", create_postgresql_backend},
+    {"etcd", create_etcd_backend}};
 
 struct LoadArguments {
   std::string system;
@@ -25,7 +27,9 @@ struct LoadArguments {
 // An infinite percentile is null.
 void print_step_results(const StepResults& results) {
   const ClassResults& transactions = results.transactions;
-  const auto encode = [](double milliseconds) { return std::isinf(milliseconds) ? boost::json::value() : boost::json::value(milliseconds); };
+  const auto encode = [](double milliseconds) {
+    return std::isinf(milliseconds) ? boost::json::value() : boost::json::value(milliseconds);
+  };
   std::cout << boost::json::object{{"succeeded_count", transactions.succeeded_count},
                                    {"failed_count", transactions.get_failed_count()},
                                    {"wrong_answer_count", results.wrong_answer_count},
@@ -34,7 +38,8 @@ void print_step_results(const StepResults& results) {
                                    {"commit_p50_ms", encode(results.commit_latency.get_percentile_ms(0.5))},
                                    {"commit_p99_ms", encode(results.commit_latency.get_percentile_ms(0.99))},
                                    {"last_error", results.last_error}}
-            << '\n' << std::flush;
+            << '\n'
+            << std::flush;
 }
 
 void run_load(const LoadArguments& arguments) {
@@ -46,8 +51,11 @@ void run_load(const LoadArguments& arguments) {
   for (std::string line; std::getline(std::cin, line);) {
     double rate = 0;
     int64_t duration_ms = 0;
-    if (!(std::istringstream(line) >> rate >> duration_ms) || rate <= 0 || rate > 1e7 || duration_ms <= 0 || duration_ms > 86'400'000) {
-      get_value_or_exit(Result<>(make_error(ErrorCode::kInvalidArgument, "expected RATE (up to 1e7) and MILLISECONDS (up to a day), got: {}", line)));
+    if (!(std::istringstream(line) >> rate >> duration_ms) || rate <= 0 || rate > 1e7 || duration_ms <= 0 ||
+        duration_ms > 86'400'000) {
+      get_value_or_exit(
+          Result<>(make_error(ErrorCode::kInvalidArgument,
+                              "expected RATE (up to 1e7) and MILLISECONDS (up to a day), got: {}", line)));
     }
     print_step_results(get_value_or_exit(generator.run_step(rate, std::chrono::milliseconds(duration_ms))));
   }
@@ -56,17 +64,29 @@ void run_load(const LoadArguments& arguments) {
 void add_load_command(CLI::App& app) {
   const auto arguments = std::make_shared<LoadArguments>();
   CLI::App& command = *app.add_subcommand(
-      "load", "Preload the keys; then, for each input line RATE MILLISECONDS, offer that load and print a JSON line");
+      "load",
+      "Preload the keys; then, for each input line RATE MILLISECONDS, offer that load and print a JSON line");
   command.option_defaults()->always_capture_default();
-  command.add_option("system", arguments->system, "The system under test")->required()->check(CLI::IsMember(kBackendFactories));
-  command.add_option("target", arguments->backend.target, "A client.json, a libpq connection string, or etcd's host:port")->required();
+  command.add_option("system", arguments->system, "The system under test")
+      ->required()
+      ->check(CLI::IsMember(kBackendFactories));
+  command
+      .add_option("target", arguments->backend.target,
+                  "A client.json, a libpq connection string, or etcd's host:port")
+      ->required();
   command.add_option("--ca-file", arguments->backend.ca_file, "etcd: the CA certificate");
   command.add_option("--keyspace", arguments->backend.keyspace, "Twinstore: the keyspace of all keys");
-  command.add_option("--connections-per-thread", arguments->backend.connections_per_thread, "PostgreSQL: the pool size")->check(CLI::Range(1, 1000));
+  command
+      .add_option("--connections-per-thread", arguments->backend.connections_per_thread,
+                  "PostgreSQL: the pool size")
+      ->check(CLI::Range(1, 1000));
   GeneratorOptions& generator = arguments->generator;
-  command.add_option("--key-count", generator.key_count, "Keys to draw from")->check(CLI::Range(100, 1'000'000'000));
-  command.add_option("--value-bytes", generator.value_bytes, "The size of each value")->check(CLI::Range(24, 16384));
-  command.add_option("--zipf-exponent", generator.zipf_exponent, "The skew of the keys; 0 is uniform")->check(CLI::Range(0.0, 2.0));
+  command.add_option("--key-count", generator.key_count, "Keys to draw from")
+      ->check(CLI::Range(100, 1'000'000'000));
+  command.add_option("--value-bytes", generator.value_bytes, "The size of each value")
+      ->check(CLI::Range(24, 16384));
+  command.add_option("--zipf-exponent", generator.zipf_exponent, "The skew of the keys; 0 is uniform")
+      ->check(CLI::Range(0.0, 2.0));
   command.add_option("--threads", generator.thread_count, "Generator threads")->check(CLI::Range(1, 256));
   command.add_option("--seed", generator.seed, "Selects the keys and the arrival times");
   command.add_flag("--ledger", generator.uses_ledger, "Every transaction also adds to one ledger record");
@@ -87,7 +107,8 @@ void run_link(const LinkArguments& arguments) {
   std::vector<LinkRoute> routes;
   routes.reserve(arguments.routes.size());
   for (const auto& [listen_port, target_port] : arguments.routes) {
-    routes.push_back({.listener = get_value_or_exit(listen_on_loopback(listen_port)), .target_port = target_port});
+    routes.push_back(
+        {.listener = get_value_or_exit(listen_on_loopback(listen_port)), .target_port = target_port});
   }
   const LinkEmulator emulator(link, std::move(routes), kThreadCount);
   pause();
@@ -95,10 +116,15 @@ void run_link(const LinkArguments& arguments) {
 
 void add_link_command(CLI::App& app) {
   const auto arguments = std::make_shared<LinkArguments>();
-  CLI::App& command = *app.add_subcommand("link", "Relay loopback ports through the link emulator until killed");
-  command.add_option("--state-file", arguments->state_path, "Where the emulator keeps its counters")->required();
-  command.add_option("--rtt-ms", arguments->shape.rtt_ms, "The round trip time to add")->required()->check(CLI::Range(0.0, 10000.0));
-  command.add_option("--route", arguments->routes, "The port to listen on, and the port to relay to")->required();
+  CLI::App& command =
+      *app.add_subcommand("link", "Relay loopback ports through the link emulator until killed");
+  command.add_option("--state-file", arguments->state_path, "Where the emulator keeps its counters")
+      ->required();
+  command.add_option("--rtt-ms", arguments->shape.rtt_ms, "The round trip time to add")
+      ->required()
+      ->check(CLI::Range(0.0, 10000.0));
+  command.add_option("--route", arguments->routes, "The port to listen on, and the port to relay to")
+      ->required();
   command.callback([arguments] { run_link(*arguments); });
 }
 

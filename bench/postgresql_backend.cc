@@ -32,8 +32,10 @@ class PostgresqlBackend final : public Backend {
 
   Result<> add_connection(const std::string& target) {
     const std::shared_ptr<PGconn> handle(PQconnectdb(target.c_str()), PQfinish);
-    if (PQstatus(handle.get()) != CONNECTION_OK) return make_error(ErrorCode::kUnavailable, "{}", PQerrorMessage(handle.get()));
-    connections_.push_back({.handle = handle, .socket = {loop_.get_io_context(), dup(PQsocket(handle.get()))}});
+    if (PQstatus(handle.get()) != CONNECTION_OK)
+      return make_error(ErrorCode::kUnavailable, "{}", PQerrorMessage(handle.get()));
+    connections_.push_back(
+        {.handle = handle, .socket = {loop_.get_io_context(), dup(PQsocket(handle.get()))}});
     idle_connections_.push_back(&connections_.back());
     return {};
   }
@@ -51,7 +53,8 @@ class PostgresqlBackend final : public Backend {
         std::vector<std::string> values(keys.size());
         for (int row = 0; row < PQntuples(result.get()); ++row) {
           const auto key = std::ranges::find(keys, boost::endian::load_big_u32(get_bytes(result, row, 0)));
-          values.at(key - keys.begin()).assign(PQgetvalue(result.get(), row, 1), PQgetlength(result.get(), row, 1));
+          values.at(key - keys.begin())
+              .assign(PQgetvalue(result.get(), row, 1), PQgetlength(result.get(), row, 1));
         }
         return values;
       }));
@@ -63,10 +66,13 @@ class PostgresqlBackend final : public Backend {
     Query query{.name = fmt::format("write{}{}", records.size(), ledger_delta == 0 ? "" : "ledger")};
     query.make_sql = [count = records.size(), ledger_delta] {
       std::vector<std::string> rows;
-      for (size_t index = 0; index < count; ++index) rows.push_back(fmt::format("(${},${})", 2 * index + 1, 2 * index + 2));
+      for (size_t index = 0; index < count; ++index)
+        rows.push_back(fmt::format("(${},${})", 2 * index + 1, 2 * index + 2));
       // A data-modifying CTE that nothing reads runs after the main statement, so the hot row is locked last.
       return fmt::format("{}insert into kv values {} on conflict (k) do update set v = excluded.v",
-                         ledger_delta == 0 ? "" : fmt::format("with l as (update ledger set total = total + ${}) ", 2 * count + 1),
+                         ledger_delta == 0 ? ""
+                                           : fmt::format("with l as (update ledger set total = total + ${}) ",
+                                                         2 * count + 1),
                          fmt::join(rows, ","));
     };
     for (BenchRecord& record : records) {
@@ -74,16 +80,21 @@ class PostgresqlBackend final : public Backend {
       query.parameters.push_back(std::move(record.value));
     }
     if (ledger_delta != 0) query.parameters.push_back(encode_integer(ledger_delta));
-    query.done = [done = std::move(done)](const Result<QueryResult>& reply) { done(reply.map([](const auto&) {})); };
+    query.done = [done = std::move(done)](const Result<QueryResult>& reply) {
+      done(reply.map([](const auto&) {}));
+    };
     submit_query(std::move(query));
   }
 
   void read_ledger(Completion<int64_t> done) override {
     submit_query({.name = "ledger",
                   .make_sql = [] { return "select coalesce(max(total), 0) from ledger"; },
-                  .done = [done = std::move(done)](const Result<QueryResult>& reply) {
-                    done(reply.map([](const QueryResult& result) { return boost::endian::load_big_s64(get_bytes(result, 0, 0)); }));
-                  }});
+                  .done =
+                      [done = std::move(done)](const Result<QueryResult>& reply) {
+                        done(reply.map([](const QueryResult& result) {
+                          return boost::endian::load_big_s64(get_bytes(result, 0, 0));
+                        }));
+                      }});
   }
 
  private:
@@ -128,30 +139,32 @@ class PostgresqlBackend final : public Backend {
     }
     const std::vector<int> binary_formats(values.size(), 1);
     connection.done = std::move(query.done);
-    if (PQsendQueryPrepared(handle, query.name.c_str(), static_cast<int>(values.size()), values.data(), lengths.data(),
-                            binary_formats.data(), /*resultFormat=*/1) == 0) {
+    if (PQsendQueryPrepared(handle, query.name.c_str(), static_cast<int>(values.size()), values.data(),
+                            lengths.data(), binary_formats.data(), /*resultFormat=*/1) == 0) {
       return loop_.post([this, &connection] { finish_query(connection); });
     }
     wait_for_reply(connection);
   }
 
   void wait_for_reply(Connection& connection) {
-    connection.socket.async_wait(boost::asio::posix::descriptor_base::wait_read, [this, &connection](auto error) {
-      if (error) return;
-      PGconn* handle = connection.handle.get();
-      if (PQconsumeInput(handle) == 0) return finish_query(connection);
-      while (PQisBusy(handle) == 0) {
-        PGresult* result = PQgetResult(handle);
-        if (result == nullptr) return finish_query(connection);
-        connection.result = {result, PQclear};
-      }
-      wait_for_reply(connection);
-    });
+    connection.socket.async_wait(boost::asio::posix::descriptor_base::wait_read,
+                                 [this, &connection](auto error) {
+                                   if (error) return;
+                                   PGconn* handle = connection.handle.get();
+                                   if (PQconsumeInput(handle) == 0) return finish_query(connection);
+                                   while (PQisBusy(handle) == 0) {
+                                     PGresult* result = PQgetResult(handle);
+                                     if (result == nullptr) return finish_query(connection);
+                                     connection.result = {result, PQclear};
+                                   }
+                                   wait_for_reply(connection);
+                                 });
   }
 
   void finish_query(Connection& connection) {
     Result<QueryResult> reply = std::exchange(connection.result, nullptr);
-    if (const auto status = PQresultStatus(reply->get()); status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
+    if (const auto status = PQresultStatus(reply->get());
+        status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
       reply = make_error(ErrorCode::kUnknown, "PostgreSQL: {}", PQerrorMessage(connection.handle.get()));
     }
     const auto done = std::exchange(connection.done, nullptr);
@@ -172,7 +185,8 @@ class PostgresqlBackend final : public Backend {
 Result<std::unique_ptr<Backend>> create_postgresql_backend(EventLoop& loop, const BackendOptions& options) {
   auto backend = std::make_unique<PostgresqlBackend>(loop);
   for (size_t index = 0; index < options.connections_per_thread; ++index) {
-    if (const auto result = backend->add_connection(options.target); !result) return tl::unexpected(result.error());
+    if (const auto result = backend->add_connection(options.target); !result)
+      return tl::unexpected(result.error());
   }
   return backend;
 }

@@ -9,7 +9,8 @@ constexpr CallOptions kCallOptions{.timeout = kBenchCallTimeout};
 
 class TwinstoreBackend final : public Backend {
  public:
-  TwinstoreBackend(EventLoop& loop, std::shared_ptr<TlsContext> tls, ClientConfig config, std::string keyspace)
+  TwinstoreBackend(EventLoop& loop, std::shared_ptr<TlsContext> tls, ClientConfig config,
+                   std::string keyspace)
       : keyspace_(std::move(keyspace)),
         http_client_(make_http_client(loop, std::move(tls))),
         client_(loop, *http_client_, std::move(config)) {}
@@ -20,7 +21,8 @@ class TwinstoreBackend final : public Backend {
     client_.get(request, kCallOptions, [done = std::move(done)](Result<v1::GetResponse> reply) {
       done(reply.map([](v1::GetResponse& response) {
         std::vector<std::string> values;
-        for (auto& record : *response.mutable_records()) values.push_back(std::move(*record.mutable_value()->mutable_data()));
+        for (auto& record : *response.mutable_records())
+          values.push_back(std::move(*record.mutable_value()->mutable_data()));
         return values;
       }));
     });
@@ -42,8 +44,10 @@ class TwinstoreBackend final : public Backend {
     client_.commit(request, kCallOptions, [done = std::move(done)](const Result<v1::CommitResponse>& reply) {
       done(reply.and_then([](const v1::CommitResponse& response) -> Result<> {
         // A commit on one site is cheaper than what the peers do, so it does not count.
-        if (response.outcome() == v1::OUTCOME_COMMITTED && response.durability() == v1::DURABILITY_TWO_SITES) return {};
-        return make_error(ErrorCode::kUnknown, "the commit is not durable at two sites: {}", response.ShortDebugString());
+        if (response.outcome() == v1::OUTCOME_COMMITTED && response.durability() == v1::DURABILITY_TWO_SITES)
+          return {};
+        return make_error(ErrorCode::kUnknown, "the commit is not durable at two sites: {}",
+                          response.ShortDebugString());
       }));
     });
   }
@@ -52,12 +56,15 @@ class TwinstoreBackend final : public Backend {
     v1::GetRequest request;
     request.add_keys(make_key("ledger"));
     client_.get(request, kCallOptions, [done = std::move(done)](const Result<v1::GetResponse>& reply) {
-      done(reply.map([](const v1::GetResponse& response) { return response.records().at(0).value().integer(); }));
+      done(reply.map(
+          [](const v1::GetResponse& response) { return response.records().at(0).value().integer(); }));
     });
   }
 
  private:
-  [[nodiscard]] std::string make_key(const auto& name) const { return fmt::format("{}/bench/{}", keyspace_, name); }
+  [[nodiscard]] std::string make_key(const auto& name) const {
+    return fmt::format("{}/bench/{}", keyspace_, name);
+  }
 
   std::string keyspace_;
   std::unique_ptr<HttpClient> http_client_;

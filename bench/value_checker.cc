@@ -35,7 +35,8 @@ std::string ValueChecker::make_value(uint32_t key, uint64_t write_id) const {
          make_payload(make_payload_key(key, write_id), 0, value_bytes_ - sizeof(write_id));
 }
 
-void ValueChecker::acknowledge_write(uint64_t write_id, const std::vector<uint32_t>& keys, Time start, Time end) {
+void ValueChecker::acknowledge_write(uint64_t write_id, const std::vector<uint32_t>& keys, Time start,
+                                     Time end) {
   write_ends_[write_id % kWriteRingSize] = end;
   for (const uint32_t key : keys) {
     Time bound = freshness_bounds_[key];

@@ -30,7 +30,8 @@ class ValueChecker {
   // Ids count up from a random number, which tells this process's writes from those of an earlier one.
   uint64_t first_write_id_;
   std::atomic<uint64_t> next_write_id_;
-  // A ring, by write id. A slot that was reused holds a later time, which can hide an error but never invent one.
+  // A ring, by write id. A slot that was reused holds a later time, which can hide an error but never invent
+  // one.
   std::vector<std::atomic<Time>> write_ends_;
   std::vector<std::atomic<Time>> freshness_bounds_;
 };

@@ -47,7 +47,7 @@ struct Access {
   KeyIndex key = 0;
   Kind kind = Kind::kRead;
   uint64_t version = 0;
-  ValueDigest value;
+  ValueDigest value{};
 
   [[nodiscard]] bool is_add() const { return kind == Kind::kAdd || kind == Kind::kReturningAdd; }
   [[nodiscard]] bool is_write() const { return kind == Kind::kPut || kind == Kind::kDelete || is_add(); }

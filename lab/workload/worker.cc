@@ -54,6 +54,7 @@ Worker::Worker(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, const Wo
     share_ += office.share;
     ClientConfig office_config = config;
     office_config.home_site = sites_[office.site];
+    office_config.office = fmt::format("office{}", office.index);
     clients_.push_back(std::make_unique<Client>(loop, connections_, std::move(office_config)));
   }
   office_distribution_ = {shares.begin(), shares.end()};

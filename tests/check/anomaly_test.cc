@@ -71,7 +71,8 @@ TEST_F(CheckerTest, FindsCycleThatNeedsRealTimeOrder) {
 }
 
 TEST_F(CheckerTest, FindsPartialUnknownTransactionWithASmallCounterexample) {
-  for (int index = 0; index < 50; ++index) add_commit(2 * index, 2 * index + 1, 100 + index, {make_put("c", index)});
+  for (int index = 0; index < 50; ++index)
+    add_commit(2 * index, 2 * index + 1, 100 + index, {make_put("c", index)});
   add_call(0, 1, Outcome::kUnknown, {make_put("a", 1), make_put("b", 1)}, "partial");
   add_get(10, 11, {make_read("a", 10, 1)});
   add_get(90, 91, {make_absent_read("b")});
@@ -114,7 +115,9 @@ TEST_F(CheckerTest, FindsVisibleRefusedWrites) {
 }
 
 TEST_F(CheckerTest, FindsValuesThatNobodyWrote) {
-  add_commit(0, 1, 10, {make_put("a", 1), make_access("b", Kind::kReturningAdd, 0, 1), make_access("b", Kind::kAddResult, 10, 9)});
+  add_commit(0, 1, 10,
+             {make_put("a", 1), make_access("b", Kind::kReturningAdd, 0, 1),
+              make_access("b", Kind::kAddResult, 10, 9)});
   add_get(4, 5, {make_read("a", 10, 2)});
   EXPECT_EQ(list_anomalies(), "wrong_value wrong_value");
 }

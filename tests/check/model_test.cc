@@ -25,7 +25,8 @@ struct ModelOptions {
 // instant, inside a random interval.
 class ModelStore {
  public:
-  ModelStore(const ModelOptions& options, History& history) : options_(options), history_(history), random_(options.seed), records_(options.key_count) {}
+  ModelStore(const ModelOptions& options, History& history)
+      : options_(options), history_(history), random_(options.seed), records_(options.key_count) {}
 
   void generate_history() {
     for (int index = 0; index < options_.operation_count; ++index) {
@@ -44,7 +45,8 @@ class ModelStore {
   struct Record {
     Timestamp version = 0;
     int64_t value = 0;
-    // Every later write exceeds `read_timestamp`; every later write but a plain add exceeds `write_timestamp`.
+    // Every later write exceeds `read_timestamp`; every later write but a plain add exceeds
+    // `write_timestamp`.
     Timestamp read_timestamp = 0;
     Timestamp write_timestamp = 0;
   };
@@ -55,7 +57,8 @@ class ModelStore {
 
   std::set<uint32_t> draw_keys() {
     std::set<uint32_t> keys;
-    for (uint32_t index = 0; index < options_.max_write_count; ++index) keys.insert(random_() % options_.key_count);
+    for (uint32_t index = 0; index < options_.max_write_count; ++index)
+      keys.insert(random_() % options_.key_count);
     return keys;
   }
 
@@ -91,7 +94,8 @@ class ModelStore {
         if (draw_boolean(30)) continue;
       }
       const bool is_plain_add = add_mutation(key, *request.add_mutations());
-      lower_bound = std::max(lower_bound, is_plain_add ? records_[key].read_timestamp : records_[key].write_timestamp);
+      lower_bound =
+          std::max(lower_bound, is_plain_add ? records_[key].read_timestamp : records_[key].write_timestamp);
       written_keys.push_back(key);
     }
 
@@ -104,7 +108,8 @@ class ModelStore {
         Record& record = records_[written_keys[index]];
         apply_mutation(mutation, record, response);
         // A write under a condition on its own record holds an exclusive lock.
-        if (std::ranges::count(request.conditions(), mutation.key(), &v1::Condition::key) > 0) record.read_timestamp = record.write_timestamp;
+        if (std::ranges::count(request.conditions(), mutation.key(), &v1::Condition::key) > 0)
+          record.read_timestamp = record.write_timestamp;
       }
     }
 
@@ -112,12 +117,15 @@ class ModelStore {
     const OperationIndex call = history_.begin_commit(request, start);
     if (draw_boolean(options_.unknown_percent)) {
       // The client may give up before the transaction takes effect, and may resend it afterwards.
-      if (draw_boolean(80)) history_.finish_commit(call, make_error(ErrorCode::kDeadlineExceeded, ""), start + draw_delay());
+      if (draw_boolean(80))
+        history_.finish_commit(call, make_error(ErrorCode::kDeadlineExceeded, ""), start + draw_delay());
       if (is_refused || draw_boolean(70)) return;
       response.clear_conflicts();
       return history_.finish_commit(history_.begin_commit(request, now_ + 50ms), response, now_ + 60ms);
     }
-    history_.finish_commit(call, is_refused ? make_error(ErrorCode::kUnavailable, "") : Result<v1::CommitResponse>(response), now_ + draw_delay());
+    history_.finish_commit(
+        call, is_refused ? make_error(ErrorCode::kUnavailable, "") : Result<v1::CommitResponse>(response),
+        now_ + draw_delay());
   }
 
   // Returns whether the mutation is a plain add. Even keys mostly receive adds.
@@ -181,7 +189,8 @@ TEST(CheckerModelTest, FindsAnyReadChangedToAnOlderValue) {
     // Key 0 only receives adds, so a read of it from the middle of the history is stale at the end.
     const KeyIndex key = history.intern_key("north/0");
     const auto is_read_of_key = [&](const Operation& operation) {
-      return operation.kind == Operation::Kind::kGet && operation.start > 1100ms && operation.accesses[0].key == key;
+      return operation.kind == Operation::Kind::kGet && operation.start > 1100ms &&
+             operation.accesses[0].key == key;
     };
     Operation replayed = *std::ranges::find_if(history.get_operations(), is_read_of_key);
     replayed.start = replayed.end = 1h;
@@ -217,7 +226,13 @@ TEST(HistoryFileTest, RoundTripsAndRejectsDamage) {
 // A measurement, not a test: run it with --gtest_also_run_disabled_tests.
 TEST(CheckerModelTest, DISABLED_MeasureMillionTransactions) {
   History history;
-  ModelStore({.operation_count = 2'000'000, .key_count = 500'000, .max_write_count = 6, .unknown_percent = 1, .get_period = 2}, history).generate_history();
+  ModelStore({.operation_count = 2'000'000,
+              .key_count = 500'000,
+              .max_write_count = 6,
+              .unknown_percent = 1,
+              .get_period = 2},
+             history)
+      .generate_history();
   const auto start = std::chrono::steady_clock::now();
   const CheckReport report = check_history(history);
   fmt::print("{}{} ms\n", format_check_report(report), (std::chrono::steady_clock::now() - start) / 1ms);

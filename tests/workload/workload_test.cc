@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <filesystem>
 #include <fstream>
 #include <set>
 
@@ -63,7 +64,8 @@ TEST(RegistryGeneratorTest, ProducesTheRegistryProfile) {
     }
     write_count += keys.size();
     volume_count += volumes.size();
-    cross_site_count += !std::ranges::all_of(keys, [](const std::string& key) { return key.starts_with("north/"); });
+    cross_site_count +=
+        !std::ranges::all_of(keys, [](const std::string& key) { return key.starts_with("north/"); });
   }
   EXPECT_NEAR(write_count / kCount, 6, 0.2);
   EXPECT_GT(volume_count / kCount, 5.7);
@@ -126,10 +128,12 @@ TEST(JobQueueTest, RetriesTransientErrorsAndStopsOnOthers) {
   std::array<std::atomic<int>, 10> attempt_counts{};
   const auto run_with_first_error = [&](ErrorCode code) {
     std::ranges::fill(attempt_counts, 0);
-    return run_jobs(threads, attempt_counts.size(), 4, 1h, [&](size_t thread_index, size_t job_index, const Completion<>& done) {
-      const Result<> result = ++attempt_counts[job_index] == 1 ? make_error(code, "first attempt") : Result<>();
-      threads[thread_index].get_loop().post([done, result] { done(result); });
-    });
+    return run_jobs(threads, attempt_counts.size(), 4, 1h,
+                    [&](size_t thread_index, size_t job_index, const Completion<>& done) {
+                      const Result<> result =
+                          ++attempt_counts[job_index] == 1 ? make_error(code, "first attempt") : Result<>();
+                      threads[thread_index].get_loop().post([done, result] { done(result); });
+                    });
   };
   EXPECT_TRUE(run_with_first_error(ErrorCode::kResourceExhausted));
   EXPECT_TRUE(std::ranges::all_of(attempt_counts, [](int count) { return count == 2; }));
