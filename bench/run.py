@@ -105,13 +105,14 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
         wal_segment_count=8 if arguments.quick else 40,
     )
     step_s = arguments.step_s or (2 if arguments.quick else 10)
+    connection_count = arguments.postgresql_connections or (192 if arguments.keys == "uniform" else 16)
     with ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="twinstore-bench-", dir=arguments.data_directory))
         deployment = STARTERS[system](stack, Path(directory).resolve(), environment)
         command = [environment.binary_directory / "twinstore-bench", "load", system, *deployment.load_arguments]
         command += [*KEY_ARGUMENTS[arguments.keys], f"--seed={seed}", f"--threads={generator_count}"]
         command += [f"--key-count={arguments.key_count or (200_000 if arguments.quick else 2_000_000)}"]
-        command += [f"--connections-per-thread={max(1, arguments.postgresql_connections // generator_count)}"]
+        command += [f"--connections-per-thread={max(1, connection_count // generator_count)}"]
         command += [f"--keyspace={arguments.keyspace}"]
         generator = LoadGenerator(stack, pin_command(cores[:generator_count], command), deployment)
         deployment.finish_preload()
@@ -150,7 +151,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--lab-arguments", default="", help="more arguments for twinstore-lab up")
     add_option("--keyspace", default="north", help="Twinstore's keyspace; state spreads the owners over both sites")
     add_option("--postgresql-bin", type=Path, default=Path("/opt/postgresql/bin"), help="PostgreSQL's programs")
-    add_option("--postgresql-connections", type=int, default=192, help="the size of the connection pool")
+    add_option("--postgresql-connections", type=int, help="the pool size; 192 if unset, or 16 with contended keys")
     add_option("--generator-cores", type=int, help="a quarter if unset; the link gets an eighth, the servers the rest")
     arguments = parser.parse_args()
 

@@ -119,7 +119,8 @@ class ModelStore {
       // The client may give up before the transaction takes effect, and may resend it afterwards.
       if (draw_boolean(80))
         history_.finish_commit(call, make_error(ErrorCode::kDeadlineExceeded, ""), start + draw_delay());
-      if (is_refused || draw_boolean(70)) return;
+      // A commit without mutations has no stored outcome for a resend to return.
+      if (is_refused || written_keys.empty() || draw_boolean(70)) return;
       response.clear_conflicts();
       return history_.finish_commit(history_.begin_commit(request, now_ + 50ms), response, now_ + 60ms);
     }
