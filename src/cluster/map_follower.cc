@@ -1,18 +1,17 @@
 #include "cluster/map_follower.h"
 
 #include <spdlog/spdlog.h>
-#include <zstd.h>
 
 #include <algorithm>
 #include <sstream>
 #include <utility>
 
+#include "cluster/update_codec.h"
+
 namespace twinstore {
 namespace {
 
 constexpr int kStateVersion = 1;
-constexpr size_t kMinCompressedBytes = 2048;
-constexpr size_t kMaxUpdateBytes = size_t{256} << 20;
 constexpr size_t kMaxDeltaCount = 256;
 constexpr size_t kMaxDeltaBytes = size_t{1} << 20;
 constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
@@ -20,33 +19,6 @@ constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 constexpr Duration kRequestDelay = 15ms;
 constexpr Duration kRequestInterval = 100ms;
 constexpr Duration kConflictPeriod = 5s;
-
-wire::MapUpdate pack_update(const wire::MapUpdate& update) {
-  if (update.ByteSizeLong() < kMinCompressedBytes) return update;
-  const std::string bytes = update.SerializeAsString();
-  wire::MapUpdate packed;
-  packed.set_revision(update.revision());
-  std::string& frame = *packed.mutable_compressed();
-  frame.resize(ZSTD_compressBound(bytes.size()));
-  const size_t size = ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), 3);
-  TWINSTORE_CHECK(ZSTD_isError(size) == 0);
-  frame.resize(size);
-  frame.shrink_to_fit();
-  return packed;
-}
-
-std::optional<wire::MapUpdate> unpack_update(const std::string& frame) {
-  // The error values of this function exceed any size.
-  const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (size > kMaxUpdateBytes) return std::nullopt;
-  std::string bytes(size, '\0');
-  wire::MapUpdate update;
-  if (ZSTD_decompress(bytes.data(), size, frame.data(), frame.size()) != size ||
-      !update.ParseFromString(bytes)) {
-    return std::nullopt;
-  }
-  return update;
-}
 
 }  // namespace
 

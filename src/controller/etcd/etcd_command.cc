@@ -69,8 +69,8 @@ ChildProcessOptions make_etcd_command(const ProcessConfig& config,
       "--max-wals=2",
       // A peer's source address may be that of a proxy or NAT; its certificate identifies it.
       "--experimental-peer-skip-client-san-verification",
-      // Nodes have certificates from the same CA, without this name.
-      fmt::format("--client-cert-allowed-hostname={}", kControllerDnsName),
+      // Nodes have certificates from the same CA, without this name. The same option for the client port
+      // breaks the JSON gateway's connection to its own member, so that port belongs on loopback.
       fmt::format("--peer-cert-allowed-hostname={}", kControllerDnsName),
       "--logger=zap",
       "--log-outputs=stderr",

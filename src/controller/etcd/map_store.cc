@@ -2,8 +2,8 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <zstd.h>
 
+#include "cluster/update_codec.h"
 #include "common/check.h"
 
 namespace twinstore {
@@ -17,7 +17,6 @@ constexpr const char* kWinnerKey = "twinstore/v1/summary/winner";
 constexpr const char* kUpdatesEnd = "twinstore/v1/update0";
 
 constexpr size_t kMaxValueBytes = kMaxEtcdRequestBytes - 4096;
-constexpr size_t kMaxUpdateBytes = size_t{256} << 20;
 // A page of maximum-size values stays below the HTTP client's response limit.
 constexpr int kPageSize = 16;
 // etcd drops a proposal silently when its leader fails. By this time a new leader has been elected.
@@ -48,29 +47,16 @@ EtcdTransaction make_head_transaction(Revision revision, uint64_t hash, const wi
 EtcdKeyRange make_range_before(Revision revision) { return {make_update_key(0), make_update_key(revision)}; }
 
 Result<std::string> encode_update(const wire::MapUpdate& update) {
-  const std::string plain = update.SerializeAsString();
-  std::string value(ZSTD_compressBound(plain.size()), '\0');
-  const size_t size = ZSTD_compress(value.data(), value.size(), plain.data(), plain.size(), 1);
-  TWINSTORE_CHECK(!ZSTD_isError(size));
-  if (size > kMaxValueBytes || plain.size() > kMaxUpdateBytes) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "map revision {} has {} bytes, {} compressed; the limits are {} and {}",
-                      update.revision(), plain.size(), size, kMaxUpdateBytes, kMaxValueBytes);
-  }
-  value.resize(size);
-  return value;
+  std::string value = pack_update(update).SerializeAsString();
+  if (value.size() <= kMaxValueBytes) return value;
+  return make_error(ErrorCode::kInvalidArgument, "map revision {} has {} bytes when compressed; the limit is {}",
+                    update.revision(), value.size(), kMaxValueBytes);
 }
 
 Result<wire::MapUpdate> decode_update(const EtcdKeyValue& entry) {
-  // zstd's error values exceed the limit too.
-  const uint64_t size = ZSTD_getFrameContentSize(entry.value.data(), entry.value.size());
-  if (size <= kMaxUpdateBytes) {
-    std::string plain(size, '\0');
-    wire::MapUpdate update;
-    if (ZSTD_decompress(plain.data(), size, entry.value.data(), entry.value.size()) == size &&
-        update.ParseFromString(plain) && make_update_key(update.revision()) == entry.key) {
-      return update;
-    }
+  wire::MapUpdate packed;
+  if (packed.ParseFromString(entry.value) && make_update_key(packed.revision()) == entry.key) {
+    if (std::optional<wire::MapUpdate> update = unpack_if_compressed(packed)) return *std::move(update);
   }
   return make_error(ErrorCode::kDataLoss, "etcd key {} does not hold its map update", entry.key);
 }

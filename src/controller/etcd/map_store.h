@@ -23,7 +23,7 @@ struct MapSummary {
 //
 //   twinstore/v1/summary/head       "REVISION HASH" of the latest update: what commit() compares
 //   twinstore/v1/summary/winner     the winner site, or empty
-//   twinstore/v1/update/REVISION    a zstd-compressed MapUpdate; the first one is complete
+//   twinstore/v1/update/REVISION    a MapUpdate from pack_update(); the first one is complete
 class MapStore {
  public:
   MapStore(Runtime& runtime, EtcdClient& client) : runtime_(runtime), client_(client) {}

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cluster/update_codec.h"
 #include "common/check.h"
 
 namespace twinstore {
@@ -308,12 +309,8 @@ void EtcdSupervisor::handle_message(PeerId sender, wire::PeerMessage& message) {
     adopt_state(message.supervisor_status().state());
   } else if (message.has_join_grant() && is_controller(sender)) {
     handle_grant(message.join_grant());
-  } else if (message.has_map_update() && directory_->get_state().is_recovering() && member_ &&
-             member_->phase == wire::MEMBER_PHASE_VERIFIED && message.map_update().is_complete() &&
-             message.map_update().revision() > member_->summary.revision) {
-    store_.restore_map(member_->summary, message.map_update(), [](const Result<>& result) {
-      if (!result) spdlog::warn("cannot restore the map from a node: {}", result.error().message);
-    });
+  } else if (message.has_map_update() && directory_->get_state().is_recovering()) {
+    restore_missing_map(message.map_update());
   }
 }
 
@@ -407,6 +404,15 @@ void EtcdSupervisor::request_missing_map(const StartEvidence& evidence) {
   wire::PeerMessage message;
   message.mutable_map_request()->set_revision(0);
   transport_.send(evidence.loaded_node, Lane::kControl, std::move(message));
+}
+
+void EtcdSupervisor::restore_missing_map(const wire::MapUpdate& packed) {
+  if (!member_ || member_->phase != wire::MEMBER_PHASE_VERIFIED) return;
+  const std::optional<wire::MapUpdate> update = unpack_if_compressed(packed);
+  if (!update || !update->is_complete() || update->revision() <= member_->summary.revision) return;
+  store_.restore_map(member_->summary, *update, [](const Result<>& result) {
+    if (!result) spdlog::warn("cannot restore the map from a node: {}", result.error().message);
+  });
 }
 
 }  // namespace twinstore

@@ -67,6 +67,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void handle_grant(const wire::JoinGrant& grant);
   void force_recovery(const StartEvidence& evidence);
   void request_missing_map(const StartEvidence& evidence);
+  void restore_missing_map(const wire::MapUpdate& packed);
   void store_state(const wire::SupervisorState& state);
   [[nodiscard]] bool is_serving() const;
   [[nodiscard]] bool is_member_leader() const;

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "twinstore/wire/cluster.pb.h"
+
+namespace twinstore {
+
+// The form in which an update travels and is stored: itself if it is small, else MapUpdate.compressed.
+wire::MapUpdate pack_update(const wire::MapUpdate& update);
+
+// These return nothing if the Zstandard frame is malformed.
+std::optional<wire::MapUpdate> unpack_update(const std::string& frame);
+std::optional<wire::MapUpdate> unpack_if_compressed(const wire::MapUpdate& packed);
+
+}  // namespace twinstore
