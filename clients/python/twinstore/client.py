@@ -1,0 +1,127 @@
+"""The record and admin calls."""
+
+import itertools
+import random
+import time
+import uuid
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Self
+
+from .dispatcher import ClientConfig, Dispatcher, Priority
+from .errors import TwinstoreError
+from .records import CommitResult, JsonObject, Mutation, Record, decode_commit_result, decode_record, encode_mutation
+
+
+class Client:
+    """A thread-safe, blocking client. Each call fails over and retries for `timeout` seconds.
+
+    A failed call raises TwinstoreError, whose `is_outcome_unknown` says whether it may have been applied.
+    """
+
+    def __init__(self, config: ClientConfig, *, priority: Priority | None = None, timeout: float = 3) -> None:
+        self._dispatcher = Dispatcher(config, priority)
+        self._timeout = timeout
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._dispatcher.pool.close()
+
+    def get(self, keys: Sequence[str], *, timeout: float | None = None) -> list[Record]:
+        """Returns one record per key, in order."""
+        if isinstance(keys, str):
+            raise TypeError("keys is a str; expected a sequence of keys")
+        response = self._call_record_method("Get", {"keys": list(keys)}, timeout)
+        return [decode_record(record) for record in response["records"]]
+
+    def commit(
+        self,
+        mutations: Sequence[Mutation],
+        conditions: Mapping[str, int] | None = None,
+        *,
+        transaction_id: str | None = None,
+        timeout: float | None = None,
+    ) -> CommitResult:
+        """Applies `mutations` if each key in `conditions` has that version; at most once per `transaction_id`."""
+        transaction_id = transaction_id or uuid.uuid4().hex
+        request = {
+            "transactionId": transaction_id,
+            "conditions": [{"key": key, "version": str(version)} for key, version in (conditions or {}).items()],
+            "mutations": [encode_mutation(mutation) for mutation in mutations],
+        }
+        try:
+            return decode_commit_result(self._call_record_method("Commit", request, timeout))
+        except TwinstoreError as error:
+            error.transaction_id = transaction_id
+            raise
+
+    def get_transaction(self, transaction_id: str, first_mutation_key: str) -> CommitResult | None:
+        """Returns the stored outcome, or None if there is none yet."""
+        request = {"transactionId": transaction_id, "key": first_mutation_key}
+        response = self._call_record_method("GetTransaction", request)
+        return None if response["outcome"] == "OUTCOME_NOT_FOUND" else decode_commit_result(response)
+
+    def scan(
+        self, prefix: str = "", *, start_key: str = "", end_key: str = "", page_size: int = 1000
+    ) -> Iterator[Record]:
+        """Yields the records of one snapshot in key order, and fetches pages as needed."""
+        request = {"prefix": prefix, "startKey": start_key, "endKey": end_key, "limit": page_size}
+        while True:
+            page = self._call_record_method("Scan", request)
+            yield from map(decode_record, page["records"])
+            if not page["nextPageToken"]:
+                return
+            request["pageToken"] = page["nextPageToken"]
+
+    def run_transaction(
+        self,
+        keys: Sequence[str],
+        build_mutations: Callable[[list[Record]], Sequence[Mutation]],
+        *,
+        transaction_id: str | None = None,
+    ) -> CommitResult:
+        """Reads `keys`, commits `build_mutations(records)` if none has changed, and otherwise starts again.
+
+        `build_mutations` runs once per round, so it must have no side effects. Round N commits with the id
+        "<transaction_id>.<N>". The client's timeout covers all rounds.
+        """
+        transaction_id = transaction_id or uuid.uuid4().hex
+        deadline = time.monotonic() + self._timeout
+        for round_number in itertools.count(1):
+            try:
+                records = self.get(keys, timeout=deadline - time.monotonic())
+            except TwinstoreError as error:
+                if error.is_outcome_unknown:
+                    raise TwinstoreError("unavailable", error.message) from error
+                raise
+            result = self.commit(
+                build_mutations(records),
+                {record.key: record.version for record in records},
+                transaction_id=f"{transaction_id}.{round_number}",
+                timeout=deadline - time.monotonic(),
+            )
+            if result.is_committed:
+                return result
+            time.sleep(random.uniform(0, 0.001 * 2 ** min(round_number, 7)))
+            if time.monotonic() >= deadline:
+                break
+        raise TwinstoreError("aborted", f"a condition failed in each of {round_number} rounds")
+
+    def call_admin(self, method: str, request: JsonObject | None = None) -> JsonObject:
+        """Calls an AdminService method, such as "GetStatus", with its JSON messages."""
+        is_read_only = method.startswith(("Get", "List"))
+        return self._dispatcher.call_method(
+            f"AdminService/{method}", request or {}, self._timeout, is_read_only=is_read_only, is_idempotent=is_read_only
+        )
+
+    def _call_record_method(self, method: str, request: JsonObject, timeout: float | None = None) -> JsonObject:
+        return self._dispatcher.call_method(
+            f"RecordService/{method}",
+            request,
+            self._timeout if timeout is None else timeout,
+            is_read_only=not request.get("mutations"),
+        )

@@ -1,0 +1,85 @@
+"""Single Connect requests over pooled HTTPS connections."""
+
+import http.client
+import json
+import select
+import ssl
+import threading
+import time
+from collections import defaultdict
+from urllib.parse import urlsplit
+
+from .errors import TwinstoreError
+from .records import JsonObject
+
+MAX_IDLE_CONNECTIONS_PER_NODE = 16
+
+
+def decode_response(response: http.client.HTTPResponse, body: bytes) -> JsonObject:
+    document: JsonObject = json.loads(body)
+    if response.status == 200:
+        return document
+    seconds = response.getheader("Retry-After", "")
+    milliseconds = response.getheader("Twinstore-Retry-After-Ms", "")
+    delay = int(milliseconds) / 1000 if milliseconds.isdigit() else int(seconds) if seconds.isdigit() else 0
+    raise TwinstoreError(document["code"], document.get("message", ""), delay)
+
+
+class ConnectionPool:
+    """Thread-safe."""
+
+    def __init__(self, ca_file: str) -> None:
+        self._context = ssl.create_default_context(cafile=ca_file)
+        self._lock = threading.Lock()
+        self._idle: dict[str, list[http.client.HTTPSConnection]] = defaultdict(list)
+        self._is_closed = False
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            for connections in self._idle.values():
+                while connections:
+                    connections.pop().close()
+
+    def send_request(self, url: str, path: str, headers: dict[str, str], body: bytes, deadline: float) -> JsonObject:
+        """Raises TwinstoreError; its code is "unavailable" if no connection could be made."""
+        try:
+            connection = self._take_connection(url, deadline)
+        except OSError as error:
+            raise TwinstoreError("unavailable", f"{url}: {error}") from error
+        try:
+            timeout = max(deadline - time.monotonic(), 0.001)
+            connection.sock.settimeout(timeout)
+            connection.request("POST", path, body, {**headers, "Connect-Timeout-Ms": str(int(timeout * 1000))})
+            response = connection.getresponse()
+            response_body = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            raise TwinstoreError("unknown", f"{url}: {error}") from error
+        self._release_connection(url, connection)
+        try:
+            return decode_response(response, response_body)
+        except (ValueError, KeyError, TypeError) as error:
+            raise TwinstoreError("unknown", f"{url}: HTTP status {response.status} without a Connect body") from error
+
+    def _take_connection(self, url: str, deadline: float) -> http.client.HTTPSConnection:
+        with self._lock:
+            while self._idle[url]:
+                connection = self._idle[url].pop()
+                # An idle connection is readable only if the node has closed it.
+                poller = select.poll()
+                poller.register(connection.sock, select.POLLIN)
+                if not poller.poll(0):
+                    return connection
+                connection.close()
+        timeout = max(deadline - time.monotonic(), 0.001)
+        connection = http.client.HTTPSConnection(urlsplit(url).netloc, timeout=timeout, context=self._context)
+        connection.connect()
+        return connection
+
+    def _release_connection(self, url: str, connection: http.client.HTTPSConnection) -> None:
+        with self._lock:
+            if connection.sock and not self._is_closed and len(self._idle[url]) < MAX_IDLE_CONNECTIONS_PER_NODE:
+                self._idle[url].append(connection)
+            else:
+                connection.close()

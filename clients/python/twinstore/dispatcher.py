@@ -1,0 +1,180 @@
+"""Turns a call into attempts: site failover, hedging, backoff and the retry budget."""
+
+import json
+import math
+import queue
+import random
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from .connection_pool import ConnectionPool
+from .errors import TwinstoreError
+from .records import JsonObject
+
+Priority = Literal["counter", "batch", "report"]
+
+MIN_HEDGE_DELAY_SECONDS = 0.3
+HEDGE_BYTES_PER_SECOND = 10e6
+SUSPICION_SECONDS = 5
+MAX_ATTEMPTS_IN_FLIGHT = 3
+RETRY_RATIO = 0.1
+MAX_RETRY_TOKENS = 20.0
+
+
+@dataclass(frozen=True)
+class ClientConfig:
+    """The contents of client.json."""
+
+    sites: dict[str, list[str]]
+    ca_file: str
+    token: str = ""
+    home_site: str = ""
+    office: str = ""
+
+    def __post_init__(self) -> None:
+        if not self.sites or not all(self.sites.values()):
+            raise ValueError("sites must map each site to at least one URL")
+        if self.home_site and self.home_site not in self.sites:
+            raise ValueError(f"home_site is {self.home_site!r}; expected one of {list(self.sites)}")
+        if not self.token or not all("!" <= character <= "~" for character in self.token + self.office):
+            raise ValueError("token is required, and token and office must be printable ASCII without spaces")
+
+    def __repr__(self) -> str:
+        return f"ClientConfig(sites={self.sites}, home_site={self.home_site!r})"
+
+    @classmethod
+    def read_file(cls, path: str | Path) -> "ClientConfig":
+        fields = json.loads(Path(path).read_bytes())
+        fields.pop("version", None)
+        return cls(**{**fields, "ca_file": str(Path(path).parent / fields["ca_file"])})
+
+
+@dataclass
+class Site:
+    urls: list[str]
+    # Requests go to one node until it fails.
+    node_index: int
+    suspect_until: float = -math.inf
+
+
+@dataclass(frozen=True)
+class Attempt:
+    site: Site
+    url: str
+    start_time: float
+
+
+class Dispatcher:
+    """Thread-safe. Each attempt runs on its own thread, so that a silent node delays no other attempt."""
+
+    def __init__(self, config: ClientConfig, priority: Priority | None) -> None:
+        self.pool = ConnectionPool(config.ca_file)
+        names = sorted(config.sites, key=lambda name: (name != config.home_site, random.random()))
+        self._sites = [Site(config.sites[name], random.randrange(len(config.sites[name]))) for name in names]
+        headers = {
+            "Authorization": f"Bearer {config.token}",
+            "Content-Type": "application/json",
+            "Connect-Protocol-Version": "1",
+            "Twinstore-Priority": priority,
+            "Twinstore-Office": config.office,
+        }
+        self._headers = {name: value for name, value in headers.items() if value}
+        self._lock = threading.Lock()
+        self._retry_tokens = MAX_RETRY_TOKENS
+        self._mean_latency = 0.0
+
+    def call_method(
+        self, method: str, request: JsonObject, timeout: float, *, is_read_only: bool, is_idempotent: bool = True
+    ) -> JsonObject:
+        """`method` is such as "RecordService/Get". Retries until `timeout` seconds have passed."""
+        body = json.dumps(request, ensure_ascii=False).encode()
+        deadline = time.monotonic() + timeout
+        replies: queue.SimpleQueue[tuple[Attempt, JsonObject | TwinstoreError]] = queue.SimpleQueue()
+        with self._lock:
+            self._retry_tokens = min(self._retry_tokens + RETRY_RATIO, MAX_RETRY_TOKENS)
+            hedge_delay = max(MIN_HEDGE_DELAY_SECONDS, 4 * self._mean_latency) + len(body) / HEDGE_BYTES_PER_SECOND
+        in_flight: list[Attempt] = []
+        error = TwinstoreError("unavailable", "the timeout elapsed before the request was sent")
+        is_ambiguous = is_stopped = False
+        failure_count = 0
+        next_attempt_time = -math.inf
+
+        def run_attempt(attempt: Attempt) -> None:
+            path = f"/twinstore.v1.{method}"
+            try:
+                replies.put((attempt, self.pool.send_request(attempt.url, path, self._headers, body, deadline)))
+            except TwinstoreError as failure:
+                replies.put((attempt, failure))
+
+        while (now := time.monotonic()) < deadline and (in_flight or next_attempt_time < deadline):
+            if now >= next_attempt_time:
+                # The first hedge is failover, which the budget never blocks.
+                if len(in_flight) < 2 or (len(in_flight) < MAX_ATTEMPTS_IN_FLIGHT and self._take_retry_token()):
+                    in_flight.append(self._select_node(in_flight))
+                    threading.Thread(target=run_attempt, args=(in_flight[-1],), daemon=True).start()
+                next_attempt_time = now + hedge_delay * len(in_flight) if is_idempotent else math.inf
+            try:
+                attempt, reply = replies.get(timeout=min(next_attempt_time, deadline) - now)
+            except queue.Empty:
+                continue
+            in_flight.remove(attempt)
+            if not isinstance(reply, TwinstoreError):
+                self._record_success(attempt, in_flight)
+                return reply
+            error = reply
+            is_ambiguous = is_ambiguous or error.is_outcome_unknown
+            failure_count += 1
+            delay = self._plan_retry(attempt, error, failure_count, is_idempotent)
+            is_stopped = is_stopped or delay == math.inf
+            next_attempt_time = math.inf if is_stopped else time.monotonic() + delay
+
+        if in_flight:
+            error = TwinstoreError("deadline_exceeded", f"{in_flight[0].url} did not reply within {timeout:g} s")
+        if is_ambiguous and not is_read_only and not error.is_outcome_unknown:
+            error = TwinstoreError("unknown", f"an earlier attempt may have been applied; then {error}")
+        raise error
+
+    def _plan_retry(self, attempt: Attempt, error: TwinstoreError, failure_count: int, is_idempotent: bool) -> float:
+        """Returns the seconds until the next attempt; infinite for none."""
+        backoff = min(0.01 * 2.0 ** min(failure_count, 10), 0.15)
+        if error.code == "resource_exhausted":
+            delay = max(backoff, error.retry_after_seconds) * random.uniform(1, 1.5)
+            return delay if self._take_retry_token() else math.inf
+        is_lost = error.code in ("unknown", "deadline_exceeded")
+        if error.code in ("unavailable", "aborted") or (is_lost and is_idempotent):
+            self._suspect_node(attempt)
+            return 0 if failure_count == 1 else backoff * random.uniform(1, 1.5)
+        return math.inf
+
+    def _select_node(self, in_flight: list[Attempt]) -> Attempt:
+        now = time.monotonic()
+        with self._lock:
+            site = min(
+                self._sites,
+                key=lambda site: (sum(attempt.site is site for attempt in in_flight), max(site.suspect_until, now)),
+            )
+            index = site.node_index + sum(attempt.site is site for attempt in in_flight)
+            return Attempt(site, site.urls[index % len(site.urls)], now)
+
+    def _record_success(self, attempt: Attempt, in_flight: list[Attempt]) -> None:
+        for overtaken in in_flight:
+            if overtaken.start_time < attempt.start_time:
+                self._suspect_node(overtaken)
+        with self._lock:
+            attempt.site.suspect_until = -math.inf
+            self._mean_latency += (time.monotonic() - attempt.start_time - self._mean_latency) / 16
+
+    def _suspect_node(self, attempt: Attempt) -> None:
+        with self._lock:
+            attempt.site.suspect_until = time.monotonic() + SUSPICION_SECONDS
+            attempt.site.node_index = attempt.site.urls.index(attempt.url) + 1
+
+    def _take_retry_token(self) -> bool:
+        with self._lock:
+            if self._retry_tokens < 1:
+                return False
+            self._retry_tokens -= 1
+            return True

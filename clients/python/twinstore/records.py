@@ -1,0 +1,92 @@
+"""Records, mutations and their JSON encoding."""
+
+import base64
+from dataclasses import dataclass
+from typing import Any
+
+Value = str | bytes | int
+JsonObject = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Record:
+    """An absent record has version 0 and value None."""
+
+    key: str
+    version: int
+    value: Value | None
+
+
+@dataclass(frozen=True)
+class Put:
+    key: str
+    value: Value
+
+
+@dataclass(frozen=True)
+class Add:
+    """Adds to an integer record. With `return_value`, the sum is in CommitResult.results."""
+
+    key: str
+    delta: int
+    return_value: bool = False
+
+
+@dataclass(frozen=True)
+class Delete:
+    key: str
+
+
+Mutation = Put | Add | Delete
+
+
+@dataclass(frozen=True)
+class CommitResult:
+    """`is_committed` is False if a condition failed; `conflicts` then holds current records."""
+
+    is_committed: bool
+    version: int
+    durability: str
+    conflicts: list[Record]
+    results: dict[str, int]
+
+
+def encode_value(value: Value) -> JsonObject:
+    if isinstance(value, str):
+        return {"text": value}
+    if isinstance(value, bytes):
+        return {"data": base64.b64encode(value).decode()}
+    if isinstance(value, int) and not isinstance(value, bool):
+        return {"integer": str(value)}
+    raise TypeError(f"value has type {type(value).__name__}; expected str, bytes or int")
+
+
+def encode_mutation(mutation: Mutation) -> JsonObject:
+    match mutation:
+        case Put(key, value):
+            return {"key": key, "put": encode_value(value)}
+        case Add(key, delta, return_value):
+            return {"key": key, "add": {"delta": str(delta), "returnValue": return_value}}
+        case Delete(key):
+            return {"key": key, "delete": {}}
+    raise TypeError(f"mutation has type {type(mutation).__name__}; expected Put, Add or Delete")
+
+
+def decode_record(record: JsonObject) -> Record:
+    encoded = record.get("value", {})
+    value: Value | None = encoded.get("text")
+    if "data" in encoded:
+        value = base64.b64decode(encoded["data"])
+    if "integer" in encoded:
+        value = int(encoded["integer"])
+    return Record(record["key"], int(record["version"]), value)
+
+
+def decode_commit_result(response: JsonObject) -> CommitResult:
+    return CommitResult(
+        is_committed=response["outcome"] == "OUTCOME_COMMITTED",
+        version=int(response["version"]),
+        durability=response["durability"],
+        conflicts=[decode_record(record) for record in response["conflicts"]],
+        results={result["key"]: int(result["value"]) for result in response["results"]},
+    )

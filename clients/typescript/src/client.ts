@@ -1,0 +1,112 @@
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { create, type DescMessage, type DescMethodUnary, type MessageInitShape, type MessageShape, toBinary } from "@bufbuild/protobuf";
+import { Code, ConnectError } from "@connectrpc/connect";
+
+import type { ClientConfig } from "./config.js";
+import { Dispatcher, isOutcomeUnknown } from "./dispatcher.js";
+import {
+  type CommitRequestSchema,
+  type CommitResponse,
+  type MutationSchema,
+  Outcome,
+  type Record,
+  RecordService,
+  type ScanRequestSchema,
+} from "./generated/twinstore/v1/record_pb.js";
+
+export interface ClientOptions {
+  /** By default the token's highest. */
+  priority?: "counter" | "batch" | "report";
+  /** Covers all attempts of a call; by default 3000. */
+  timeoutMs?: number;
+}
+
+type Mutations = MessageInitShape<typeof MutationSchema>[];
+
+/** Each call fails over and retries until its timeout. It throws a ConnectError; see isOutcomeUnknown. */
+export class Client {
+  private readonly dispatcher: Dispatcher;
+  private readonly timeoutMs: number;
+
+  constructor(config: ClientConfig, options: ClientOptions = {}) {
+    this.dispatcher = new Dispatcher(config, options.priority);
+    this.timeoutMs = options.timeoutMs ?? 3000;
+  }
+
+  close(): void {
+    this.dispatcher.close();
+  }
+
+  /** Returns one record per key, in order. An absent record has version 0. */
+  async get(keys: string[], timeoutMs?: number): Promise<Record[]> {
+    return (await this.callMethod(RecordService.method.get, { keys }, timeoutMs)).records;
+  }
+
+  /** After an unknown outcome, call again with the same request; its transactionId applies at most once. */
+  commit(request: MessageInitShape<typeof CommitRequestSchema>, timeoutMs?: number): Promise<CommitResponse> {
+    return this.callMethod(RecordService.method.commit, request, timeoutMs);
+  }
+
+  getTransaction(transactionId: string, firstMutationKey: string): Promise<CommitResponse> {
+    return this.callMethod(RecordService.method.getTransaction, { transactionId, key: firstMutationKey });
+  }
+
+  /** Yields the records of one snapshot in key order, and fetches pages of `range.limit` as needed. */
+  async *scan(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
+    let pageToken = "";
+    do {
+      const page = await this.callMethod(RecordService.method.scan, { ...range, pageToken });
+      yield* page.records;
+      pageToken = page.nextPageToken;
+    } while (pageToken !== "");
+  }
+
+  /**
+   * Reads `keys`, commits `buildMutations(records)` if none has changed, and otherwise starts again.
+   * `buildMutations` runs once per round, so it must have no side effects. Round N commits with the id
+   * "<transactionId>.<N>". The client's timeout covers all rounds.
+   */
+  async runTransaction(
+    keys: string[],
+    buildMutations: (records: Record[]) => Mutations | Promise<Mutations>,
+    transactionId: string = randomUUID(),
+  ): Promise<CommitResponse> {
+    const deadline = performance.now() + this.timeoutMs;
+    for (let round = 1; ; round++) {
+      const records = await this.get(keys, deadline - performance.now()).catch((error: unknown) => {
+        throw isOutcomeUnknown(error) ? new ConnectError(ConnectError.from(error).rawMessage, Code.Unavailable) : error;
+      });
+      const request = {
+        transactionId: `${transactionId}.${round}`,
+        conditions: records.map(({ key, version }) => ({ key, version })),
+        mutations: await buildMutations(records),
+      };
+      const response = await this.commit(request, deadline - performance.now());
+      if (response.outcome === Outcome.COMMITTED) return response;
+      await sleep(Math.random() * 2 ** Math.min(round, 7));
+      if (performance.now() >= deadline) {
+        throw new ConnectError(`a condition failed in each of ${round} rounds`, Code.Aborted);
+      }
+    }
+  }
+
+  /** Calls any method, such as AdminService.method.getStatus. */
+  async callMethod<Input extends DescMessage, Output extends DescMessage>(
+    method: DescMethodUnary<Input, Output>,
+    request: MessageInitShape<Input>,
+    timeoutMs = this.timeoutMs,
+  ): Promise<MessageShape<Output>> {
+    const isReadOnly = /^(Get|List|Scan$)/.test(method.name);
+    const requestBytes = toBinary(method.input, create(method.input, request)).length;
+    return await this.dispatcher.dispatchCall({
+      send: async (transport, options) =>
+        (await transport.unary(method, options.signal, options.timeoutMs, options.headers, request)).message,
+      timeoutMs,
+      isReadOnly,
+      isIdempotent: isReadOnly || method.parent === RecordService,
+      requestBytes,
+    });
+  }
+}

@@ -1,0 +1,19 @@
+import { readFileSync } from "node:fs";
+import { dirname, resolve } from "node:path";
+
+/** The contents of client.json. */
+export interface ClientConfig {
+  sites: Record<string, string[]>;
+  ca_file: string;
+  token: string;
+  home_site?: string;
+  office?: string;
+}
+
+/** A relative `ca_file` is resolved against the directory of `path`. */
+export function readClientConfig(path: string): ClientConfig {
+  const config = JSON.parse(readFileSync(path, "utf8")) as Partial<ClientConfig>;
+  const { sites, ca_file, token } = config;
+  if (!sites || !ca_file || !token) throw new Error(`${path}: sites, ca_file and token are required`);
+  return { ...config, sites, token, ca_file: resolve(dirname(path), ca_file) };
+}

@@ -1,0 +1,191 @@
+// Turns a call into attempts: site failover, hedging, backoff and the retry budget.
+
+import { readFileSync } from "node:fs";
+import { Agent } from "node:https";
+
+import { type CallOptions, Code, ConnectError, type Transport } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-node";
+
+import type { ClientConfig } from "./config.js";
+
+const minHedgeDelayMs = 300;
+const suspicionMs = 5000;
+const maxAttemptsInFlight = 3;
+const retryRatio = 0.1;
+const maxRetryTokens = 20;
+
+interface Site {
+  transports: Transport[];
+  /** Requests go to one node until it fails. */
+  nodeIndex: number;
+  suspectUntil: number;
+}
+
+interface Attempt {
+  site: Site;
+  nodeIndex: number;
+  startTime: number;
+}
+
+export interface Call<Response> {
+  send: (transport: Transport, options: CallOptions) => Promise<Response>;
+  timeoutMs: number;
+  isReadOnly: boolean;
+  isIdempotent: boolean;
+  /** Lengthens the delay before a hedge, for a large request. */
+  requestBytes?: number;
+}
+
+/** False if the call that threw `error` certainly applied nothing. */
+export function isOutcomeUnknown(error: unknown): boolean {
+  const codes = [Code.Unknown, Code.DeadlineExceeded, Code.Internal, Code.DataLoss];
+  return error instanceof ConnectError && codes.includes(error.code);
+}
+
+/** Connect reports a broken connection or a proxy's 503 with codes that, from a node, mean "not applied". */
+function classifyError(reason: unknown): ConnectError {
+  const error = ConnectError.from(reason);
+  if (error.metadata.get("content-type") === "application/json") return error;
+  const cause = error.cause as NodeJS.ErrnoException | undefined;
+  const isUnsent = /^(connect|getaddrinfo)$/.test(cause?.syscall ?? "") || /CERT|VERIFY/.test(cause?.code ?? "");
+  const code = isUnsent ? Code.Unavailable : error.code === Code.DeadlineExceeded ? error.code : Code.Unknown;
+  return new ConnectError(error.rawMessage, code, undefined, undefined, error);
+}
+
+export class Dispatcher {
+  private readonly agent: Agent;
+  private readonly sites: Site[];
+  private readonly headers: Record<string, string>;
+  private retryTokens = maxRetryTokens;
+  private meanLatencyMs = 0;
+
+  constructor(config: ClientConfig, priority?: string) {
+    const sites = Object.entries(config.sites);
+    if (sites.length === 0 || sites.some(([, urls]) => urls.length === 0)) {
+      throw new Error("sites must map each site to at least one URL");
+    }
+    if (config.home_site && !(config.home_site in config.sites)) {
+      throw new Error(`home_site is "${config.home_site}", which is not in sites`);
+    }
+    if (Math.random() < 0.5) sites.reverse();
+    sites.sort(([left], [right]) => Number(right === config.home_site) - Number(left === config.home_site));
+    this.agent = new Agent({ ca: readFileSync(config.ca_file), keepAlive: true });
+    this.sites = sites.map(([, urls]) => ({
+      transports: urls.map((baseUrl) =>
+        createConnectTransport({ baseUrl, httpVersion: "1.1", nodeOptions: { agent: this.agent } }),
+      ),
+      nodeIndex: Math.floor(Math.random() * urls.length),
+      suspectUntil: 0,
+    }));
+    this.headers = { authorization: `Bearer ${config.token}` };
+    if (priority) this.headers["twinstore-priority"] = priority;
+    if (config.office) this.headers["twinstore-office"] = config.office;
+  }
+
+  close(): void {
+    this.agent.destroy();
+  }
+
+  dispatchCall<Response>(call: Call<Response>): Promise<Response> {
+    this.retryTokens = Math.min(this.retryTokens + retryRatio, maxRetryTokens);
+    const deadline = performance.now() + call.timeoutMs;
+    const hedgeDelayMs = Math.max(minHedgeDelayMs, 4 * this.meanLatencyMs) + (call.requestBytes ?? 0) / 10_000;
+    const inFlight = new Set<Attempt>();
+    const cancellation = new AbortController();
+    let lastError = new ConnectError("the timeout elapsed before the request was sent", Code.Unavailable);
+    let isAmbiguous = false;
+    let isStopped = false;
+    let failureCount = 0;
+    let timer: NodeJS.Timeout | undefined;
+
+    return new Promise<Response>((resolve, reject) => {
+      // Every attempt ends by the deadline and then comes here, so a call needs no deadline timer.
+      const scheduleAttempt = (delayMs: number): void => {
+        clearTimeout(timer);
+        if (!isStopped && performance.now() + delayMs < deadline) {
+          timer = setTimeout(startAttempt, delayMs);
+        } else if (inFlight.size === 0) {
+          const isMisleading = isAmbiguous && !call.isReadOnly && !isOutcomeUnknown(lastError);
+          const message = `an earlier attempt may have been applied; then ${lastError.message}`;
+          reject(isMisleading ? new ConnectError(message, Code.Unknown) : lastError);
+        }
+      };
+      const handleFailure = (attempt: Attempt, reason: unknown): void => {
+        if (cancellation.signal.aborted) return;
+        inFlight.delete(attempt);
+        lastError = classifyError(reason);
+        isAmbiguous ||= isOutcomeUnknown(lastError);
+        const delayMs = this.planRetry(attempt, lastError, ++failureCount, call.isIdempotent);
+        isStopped ||= delayMs === Infinity;
+        scheduleAttempt(delayMs);
+      };
+      const startAttempt = (): void => {
+        const timeoutMs = Math.floor(deadline - performance.now());
+        if (timeoutMs < 1) return scheduleAttempt(Infinity);
+        // The first hedge is failover, which the budget never blocks.
+        if (inFlight.size < 2 || (inFlight.size < maxAttemptsInFlight && this.takeRetryToken())) {
+          const attempt = this.selectNode([...inFlight]);
+          inFlight.add(attempt);
+          const options = { headers: this.headers, timeoutMs, signal: cancellation.signal };
+          call.send(attempt.site.transports[attempt.nodeIndex], options).then(
+            (response) => {
+              clearTimeout(timer);
+              inFlight.delete(attempt);
+              if (inFlight.size > 0) cancellation.abort();
+              this.recordSuccess(attempt, inFlight);
+              resolve(response);
+            },
+            (reason) => handleFailure(attempt, reason),
+          );
+        }
+        scheduleAttempt(call.isIdempotent ? hedgeDelayMs * inFlight.size : Infinity);
+      };
+      startAttempt();
+    });
+  }
+
+  /** Returns the milliseconds until the next attempt; infinite for none. */
+  private planRetry(attempt: Attempt, error: ConnectError, failureCount: number, isIdempotent: boolean): number {
+    const backoffMs = Math.min(10 * 2 ** failureCount, 150);
+    const jitter = 1 + Math.random() / 2;
+    if (error.code === Code.ResourceExhausted) {
+      const retryAfterMs =
+        Number(error.metadata.get("twinstore-retry-after-ms")) || 1000 * Number(error.metadata.get("retry-after"));
+      return this.takeRetryToken() ? Math.max(backoffMs, retryAfterMs || 0) * jitter : Infinity;
+    }
+    const isLost = error.code === Code.Unknown || error.code === Code.DeadlineExceeded;
+    if (error.code !== Code.Unavailable && error.code !== Code.Aborted && !(isLost && isIdempotent)) return Infinity;
+    this.suspectNode(attempt);
+    return failureCount === 1 ? 0 : backoffMs * jitter;
+  }
+
+  private selectNode(inFlight: Attempt[]): Attempt {
+    const now = performance.now();
+    const countAttempts = (site: Site): number => inFlight.filter((attempt) => attempt.site === site).length;
+    const [site] = [...this.sites].sort(
+      (left, right) =>
+        countAttempts(left) - countAttempts(right) ||
+        Math.max(left.suspectUntil, now) - Math.max(right.suspectUntil, now),
+    );
+    return { site, nodeIndex: (site.nodeIndex + countAttempts(site)) % site.transports.length, startTime: now };
+  }
+
+  private recordSuccess(attempt: Attempt, inFlight: Set<Attempt>): void {
+    for (const overtaken of inFlight) {
+      if (overtaken.startTime < attempt.startTime) this.suspectNode(overtaken);
+    }
+    attempt.site.suspectUntil = 0;
+    this.meanLatencyMs += (performance.now() - attempt.startTime - this.meanLatencyMs) / 16;
+  }
+
+  private suspectNode(attempt: Attempt): void {
+    attempt.site.suspectUntil = performance.now() + suspicionMs;
+    attempt.site.nodeIndex = attempt.nodeIndex + 1;
+  }
+
+  private takeRetryToken(): boolean {
+    if (this.retryTokens < 1) return false;
+    this.retryTokens -= 1;
+    return true;
+  }
+}

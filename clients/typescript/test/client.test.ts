@@ -1,0 +1,88 @@
+// Runs against the lab cluster in TWINSTORE_LAB_DIRECTORY; tests/api/test_clients.py starts it.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, test } from "node:test";
+
+import { Code, ConnectError } from "@connectrpc/connect";
+
+import { AdminService, Client, Durability, isOutcomeUnknown, Outcome, readClientConfig } from "../src/index.js";
+
+const labDirectory = process.env.TWINSTORE_LAB_DIRECTORY ?? assert.fail("TWINSTORE_LAB_DIRECTORY is not set");
+const config = { ...readClientConfig(`${labDirectory}/client.json`), home_site: "north" };
+const client = new Client(config, { timeoutMs: 30_000 });
+after(() => client.close());
+
+function injectFault(action: string, target: string): void {
+  execFileSync("twinstore-lab", ["fault", action, target, "--dir", labDirectory]);
+}
+
+function makeAddRequest(transactionId: string, key: string) {
+  return { transactionId, mutations: [{ key, operation: { case: "add" as const, value: { delta: 5n } } }] };
+}
+
+async function getValue(key: string): Promise<unknown> {
+  return (await client.get([key]))[0].value?.kind.value;
+}
+
+void test("a resent commit applies once", async () => {
+  const request = makeAddRequest("typescript-resend", "south/typescript/resend");
+  const first = await client.commit(request);
+  assert.equal(first.durability, Durability.TWO_SITES);
+  assert.equal((await client.commit(request)).version, first.version);
+  assert.equal(await getValue("south/typescript/resend"), 5n);
+  assert.equal((await client.getTransaction("typescript-resend", "south/typescript/resend")).outcome, Outcome.COMMITTED);
+});
+
+void test("concurrent transactions reread on conflict", async () => {
+  const key = "state/typescript/count";
+  const increment = () =>
+    client.runTransaction([key], ([record]) => {
+      const count = record.value?.kind.case === "integer" ? record.value.kind.value : 0n;
+      return [{ key, operation: { case: "put", value: { kind: { case: "integer", value: count + 1n } } } }];
+    });
+  await Promise.all(Array.from({ length: 10 }, increment));
+  assert.equal(await getValue(key), 10n);
+});
+
+void test("a scan reads every page in key order", async () => {
+  const keys = Array.from({ length: 25 }, (_, index) => `north/typescript/scan/${100 + index}`);
+  await Promise.all(keys.map((key) => client.commit(makeAddRequest(key, key))));
+  const scanned = [];
+  for await (const record of client.scan({ prefix: "north/typescript/scan/", limit: 10 })) scanned.push(record.key);
+  assert.deepEqual(scanned, keys);
+});
+
+void test("the official Connect client decodes errors and admin replies", async () => {
+  await assert.rejects(
+    client.get(["west/key"]),
+    (error) => error instanceof ConnectError && error.code === Code.InvalidArgument && /keys\[0\]/.test(error.message),
+  );
+  assert.equal((await client.callMethod(AdminService.method.getStatus, {})).sites.length, 2);
+});
+
+void test("a refused connection is not an unknown outcome", async () => {
+  const url = config.sites.south[0];
+  const singleNodeClient = new Client({ ...config, home_site: "south", sites: { south: [url] } }, { timeoutMs: 30_000 });
+  const { nodes } = await singleNodeClient.callMethod(AdminService.method.getStatus, {});
+  const target = `node:${nodes.find((node) => node.clientUrl === url)?.name}`;
+  singleNodeClient.close();
+  injectFault("kill", target);
+  await assert.rejects(
+    singleNodeClient.commit(makeAddRequest("typescript-refused", "north/typescript/refused"), 2000),
+    (error) => !isOutcomeUnknown(error),
+  );
+  injectFault("start", target);
+});
+
+void test("a commit fails over from a paused site and applies once", async () => {
+  await client.get(["north/typescript/failover"]);
+  injectFault("pause", "site:north");
+  try {
+    const response = await client.commit(makeAddRequest("typescript-failover", "north/typescript/failover"));
+    assert.equal(response.outcome, Outcome.COMMITTED);
+  } finally {
+    injectFault("resume", "site:north");
+  }
+  assert.equal(await getValue("north/typescript/failover"), 5n);
+});
