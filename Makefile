@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BIN := build/release/bin
 
-.PHONY: all package packages demo test unit-test lint format clean
+.PHONY: all clients package packages demo test unit-test lint format clean
 
 all: packages
 	cmake --preset release
@@ -10,19 +10,32 @@ all: packages
 packages:
 	scripts/install-packages scripts/packages.txt
 
+# Builds the TypeScript client, and installs the tools that the clients' tests and lints need.
+clients: packages
+	scripts/install-packages scripts/test-packages.txt
+	command -v npm >/dev/null || echo npm | scripts/install-packages -
+	$(MAKE) scripts/ruff/node_modules clients/typescript/node_modules
+	npm --prefix clients/typescript run --silent build
+
+%/node_modules: %/package-lock.json
+	npm --prefix $* ci --no-audit --no-fund
+	touch $@
+
 demo: all
 	$(BIN)/twinstore-lab demo
 
 test: lint unit-test
 
-unit-test: all
+unit-test: all clients
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
 
-lint: all
+lint: all clients
 	scripts/lint
+	scripts/lint-clients
 
-format:
+format: clients
 	scripts/lint --fix-format
+	scripts/lint-clients --fix-format
 
 package: all
 	cpack --config build/release/CPackConfig.cmake -B build/package

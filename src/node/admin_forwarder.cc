@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/status.h"
 #include "common/connect_protocol.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -32,9 +33,11 @@ void AdminForwarder::forward_call(wire::AdminCall call, Time deadline, Completio
   }
   if (call.method() == "GetStatus") {
     deadline = std::min(deadline, runtime_.now() + kMaxStatusWait);
-    done = [done = std::move(done)](Result<std::string> reply) {
+    v1::GetStatusRequest request;
+    request.ParseFromString(call.request());
+    done = [this, request, done = std::move(done)](Result<std::string> reply) {
       if (!reply && reply.error().code == ErrorCode::kUnavailable) {
-        reply = v1::GetStatusResponse().SerializeAsString();
+        reply = build_status(map_, request).SerializeAsString();
       }
       done(std::move(reply));
     };

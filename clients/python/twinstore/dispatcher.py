@@ -49,7 +49,8 @@ class ClientConfig:
     def read_file(cls, path: str | Path) -> "ClientConfig":
         fields = json.loads(Path(path).read_bytes())
         fields.pop("version", None)
-        return cls(**{**fields, "ca_file": str(Path(path).parent / fields["ca_file"])})
+        fields["ca_file"] = str(Path(path).parent / fields["ca_file"])
+        return cls(**fields)
 
 
 @dataclass

@@ -1,0 +1,247 @@
+#include "node/api_service.h"
+
+#include <gmock/gmock.h>
+
+#include "common/keys.h"
+#include "common/token.h"
+#include "tests/api/manual_runtime.h"
+#include "twinstore/v1/admin.pb.h"
+
+namespace twinstore {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kGetBody = R"({"keys": ["north/a"]})";
+constexpr const char* kPutBody =
+    R"({"transactionId": "t", "mutations": [{"key": "north/a", "put": {"text": ""}}]})";
+
+class ApiServiceTest : public testing::Test, public RecordBackend, public Transport, public StatisticsSource {
+ protected:
+  ApiServiceTest() {
+    wire::MapUpdate update;
+    update.set_revision(1);
+    update.set_is_complete(true);
+    wire::ClusterSettings& settings = *update.mutable_settings();
+    for (const char* site : {"north", "south"}) settings.add_site_names(site);
+    settings.add_keyspaces()->set_name("north");
+    for (const auto& [name, role] : {std::pair{"reader", wire::ROLE_READER}, {"writer", wire::ROLE_WRITER}}) {
+      wire::TokenInfo* token = settings.add_tokens();
+      token->set_name(name);
+      token->set_hash(hash_token(name));
+      token->set_role(role);
+      token->set_highest_priority(role == wire::ROLE_READER ? 1 : 0);
+    }
+    EXPECT_TRUE(map.apply(update));
+  }
+
+  [[nodiscard]] const ClusterMap& get_map() const override { return map; }
+  void get(RequestContext context, v1::GetRequest, Completion<v1::GetResponse> done) override {
+    contexts.push_back(context);
+    done(get_result);
+  }
+  void commit(RequestContext context, v1::CommitRequest, Completion<v1::CommitResponse> done) override {
+    contexts.push_back(context);
+    done(v1::CommitResponse());
+  }
+  void scan(RequestContext, v1::ScanRequest, Completion<v1::ScanResponse>) override { FAIL(); }
+  void get_transaction(RequestContext, v1::GetTransactionRequest, Completion<v1::CommitResponse>) override {
+    FAIL();
+  }
+
+  void set_peer_address(PeerId, const std::string&) override {}
+  void send(PeerId peer, Lane, wire::PeerMessage message) override {
+    admin_calls.emplace_back(peer, message.admin_call());
+  }
+  [[nodiscard]] size_t get_queued_bytes(PeerId, Lane) const override { return 0; }
+
+  [[nodiscard]] v1::NodeStatistics describe_node() const override { return {}; }
+  void collect(Completion<v1::GetStatisticsResponse>) override { FAIL(); }
+
+  // `headers` take precedence over the defaults.
+  HttpResponse call_method(const std::string& method, std::string body, HttpHeaders headers = {}) {
+    headers.insert(headers.end(), {{"authorization", "Bearer writer"}, {"content-type", "application/json"}});
+    auto handler = service.accept_request({.target = "/twinstore.v1." + method, .headers = headers});
+    if (!handler) return handler.error();
+    HttpResponse response{.status = 0};
+    (*handler)(std::move(body), [&](HttpResponse reply) { response = std::move(reply); });
+    if (response.status == 0) runtime.advance_time(3s);
+    return response;
+  }
+
+  void expect_refusal(const HttpResponse& response, int status, const std::string& message) {
+    EXPECT_EQ(response.status, status) << message;
+    EXPECT_THAT(parse_error_response(response).message, HasSubstr(message));
+    EXPECT_TRUE(contexts.empty());
+  }
+
+  void reply_to_last_admin_call() {
+    wire::AdminReply reply;
+    reply.set_call_id(admin_calls.back().second.call_id());
+    forwarder.handle_reply(admin_calls.back().first, reply);
+  }
+
+  ManualRuntime runtime;
+  ClusterMap map;
+  LeaseTable leases{1, {}, runtime, *this, map};
+  LoadMonitor load{1, runtime, map, leases};
+  AdmissionController admission{AdmissionLaw::kOff, runtime, load};
+  AdminForwarder forwarder{runtime, *this, map, {kFirstControllerId, kFirstControllerId + 1}};
+  ApiService service{runtime, *this, forwarder, admission, *this};
+  Result<v1::GetResponse> get_result;
+  std::vector<RequestContext> contexts;
+  std::vector<std::pair<PeerId, wire::AdminCall>> admin_calls;
+};
+
+TEST_F(ApiServiceTest, RefusesInvalidRequestsByFieldName) {
+  const auto make_commit = [](const std::string& mutations) {
+    return R"({"transactionId": "t", "mutations": [)" + mutations + "]}";
+  };
+  const std::string removal = R"({"key": "north/a", "delete": {}})";
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"Get", "{}", "has 0 keys"},
+      {"Get", "{", "invalid JSON"},
+      {"Get", R"({"keyz": []})", "keyz"},
+      {"Get", "{\"keys\": [\"north/\xff\"]}", "UTF-8"},
+      {"Get", R"({"keys": ["north/a", "plain"]})", R"(keys[1] is "plain")"},
+      {"Get", R"({"keys": ["west/a"]})", R"(unknown keyspace "west"; the keyspaces are north)"},
+      {"Get", R"({"keys": ["north/)" + std::string(1019, 'a') + "\"]}", "1025 bytes; the limit is 1024"},
+      {"Get", "{\"keys\": [" + std::string(1 << 20, ','), "the limit is 10000 operations"},
+      {"Commit", R"({"mutations": [)" + removal + "]}", "transactionId is required"},
+      {"Commit", R"({"conditions": [{"key": "north/a", "version": "-1"}]})", "version"},
+      {"Commit", R"({"conditions": [{}], "transactionId": ")" + std::string(129, 'a') + "\"}",
+       "limit is 128"},
+      {"Commit", make_commit(R"({"key": "north/a"})"), "mutations[0] has no operation"},
+      {"Commit", make_commit(R"({"key": "north/a", "put": {}})"), "mutations[0].put has no value"},
+      {"Commit", make_commit(R"({"key": "north/a", "put": {"text": "", "integer": 1}})"), "oneof"},
+      {"Commit", make_commit(R"({"key": "north/a", "add": {"delta": 1.5}})"), "delta"},
+      {"Commit", make_commit(removal + "," + removal),
+       R"(mutations[1].key repeats "north/a" from mutations[0])"},
+      {"Commit",
+       make_commit(R"({"key": "north/a", "put": {"text": ")" + std::string(kMaxValueBytes + 1, 'a') + "\"}}"),
+       "8388609 bytes"},
+      {"GetTransaction", R"({"key": "north/a"})", "transactionId is required"},
+  };
+  for (const auto& [method, body, message] : cases)
+    expect_refusal(call_method("RecordService/" + method, body), 400, message);
+}
+
+TEST_F(ApiServiceTest, ChecksProtobufRequestsAtTheLimits) {
+  const auto send_request = [&](const v1::GetRequest& request) {
+    return call_method("RecordService/Get", request.SerializeAsString(),
+                       {{"content-type", "application/proto"}});
+  };
+  v1::GetRequest request;
+  for (size_t index = 0; index <= kMaxOperationCount; ++index)
+    request.add_keys("north/" + std::string(1018, 'a'));
+  expect_refusal(send_request(request), 400, "has 10001 keys");
+  request.mutable_keys()->RemoveLast();
+  request.set_keys(7, "north/\xc3");
+  expect_refusal(send_request(request), 400, "keys[7] is not valid UTF-8");
+  request.set_keys(7, "north/\xc3\xa9");
+  EXPECT_EQ(find_header(send_request(request).headers, "content-type"), "application/proto");
+}
+
+TEST_F(ApiServiceTest, RefusesInvalidHeaders) {
+  const std::vector<std::tuple<std::string, std::string, int, std::string>> cases = {
+      {"authorization", "", 401, "Bearer TOKEN"},
+      {"authorization", "Bearer other", 401, "unknown or revoked"},
+      {"content-type", "application/grpc", 415, "application/grpc"},
+      {"content-type", "application/json; charset=latin1", 415, "latin1"},
+      {"content-encoding", "gzip", 501, "identity"},
+      {"connect-protocol-version", "2", 400, "expected 1"},
+      {"connect-timeout-ms", "-1", 400, "positive integer"},
+      {"connect-timeout-ms", "12345678901", 400, "10 digits"},
+      {"twinstore-priority", "resync", 400, "counter, batch or report"},
+  };
+  for (const auto& [name, value, status, message] : cases) {
+    expect_refusal(call_method("RecordService/Get", kGetBody, {{name, value}}), status, message);
+  }
+  expect_refusal(call_method("RecordService/Other", "{}"), 404, "unknown path");
+  EXPECT_EQ(
+      service.accept_request({.method = "GET", .target = "/twinstore.v1.RecordService/Get"}).error().status,
+      405);
+}
+
+TEST_F(ApiServiceTest, TokenLimitsRoleAndPriority) {
+  const std::pair<std::string, std::string> reader{"authorization", "bearer reader"};
+  expect_refusal(call_method("RecordService/Commit", kPutBody, {reader}), 403, "writer role");
+  expect_refusal(call_method("RecordService/Get", kGetBody, {reader, {"twinstore-priority", "counter"}}), 403,
+                 "limited to batch");
+  expect_refusal(call_method("AdminService/CreateToken", "{}"), 403, "admin role");
+  EXPECT_EQ(call_method("RecordService/Commit", R"({"conditions": [{"key": "north/a"}]})", {reader}).status,
+            200);
+  EXPECT_EQ(contexts.back().priority, WorkClass::kBatch);
+}
+
+TEST_F(ApiServiceTest, RevocationTakesEffectWithTheNextMap) {
+  ASSERT_EQ(call_method("RecordService/Commit", kPutBody).status, 200);
+  wire::MapUpdate update = map.make_complete_update();
+  update.set_revision(2);
+  update.mutable_settings()->mutable_tokens()->RemoveLast();
+  ASSERT_TRUE(map.apply(update));
+  EXPECT_EQ(call_method("RecordService/Commit", kPutBody).status, 401);
+}
+
+TEST_F(ApiServiceTest, DeadlineHasADefaultACapAndAMargin) {
+  call_method("RecordService/Get", kGetBody, {{"content-type", "Application/JSON; charset=UTF-8"}});
+  call_method("RecordService/Get", kGetBody, {{"connect-timeout-ms", "9999999999"}});
+  EXPECT_EQ(contexts.at(0).deadline - runtime.now(), 2950ms);
+  EXPECT_EQ(contexts.at(1).deadline - runtime.now(), 59950ms);
+}
+
+TEST_F(ApiServiceTest, BusyReplyCarriesRetryAfter) {
+  get_result = tl::unexpected(Error{ErrorCode::kResourceExhausted, "busy", 1200});
+  const HttpResponse response = call_method("RecordService/Get", kGetBody);
+  EXPECT_EQ(response.status, 429);
+  EXPECT_EQ(response.body, R"({"code":"resource_exhausted","message":"busy"})");
+  EXPECT_EQ(find_header(response.headers, "retry-after"), "2");
+  EXPECT_EQ(parse_error_response(response).retry_after_ms, 1200);
+}
+
+TEST_F(ApiServiceTest, GetReplyIsBounded) {
+  for (const int expected_status : {200, 200, 400}) {
+    get_result->add_records()->mutable_value()->set_text(std::string(kMaxValueBytes, 'a'));
+    EXPECT_EQ(call_method("RecordService/Get", kGetBody).status, expected_status);
+  }
+}
+
+TEST_F(ApiServiceTest, StatusIsUnknownWhenNoControllerAnswers) {
+  EXPECT_THAT(call_method("AdminService/GetStatus", "{}").body, HasSubstr(R"("health":"HEALTH_UNKNOWN")"));
+  EXPECT_NE(admin_calls.at(0).first, admin_calls.at(1).first);
+  EXPECT_EQ(admin_calls[0].second.token_name(), "writer");
+}
+
+TEST_F(ApiServiceTest, MutatingAdminCallGoesOnceToAControllerThatAnswered) {
+  wire::AdminCall call;
+  call.set_method("DrainDisk");
+  Result<std::string> result;
+  const auto forward_call = [&] {
+    forwarder.forward_call(call, runtime.now() + 3s, [&](auto reply) { result = reply; });
+  };
+  const auto count_sent_calls = [&] {
+    return std::ranges::count(admin_calls, "DrainDisk",
+                              [](const auto& sent) { return sent.second.method(); });
+  };
+  forward_call();
+  runtime.advance_time(3s);
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(count_sent_calls(), 0);
+
+  forward_call();
+  runtime.advance_time(400ms);
+  const PeerId live_controller = admin_calls.back().first;
+  reply_to_last_admin_call();
+  runtime.advance_time(3s);
+  EXPECT_EQ(admin_calls.back().first, live_controller);
+  EXPECT_EQ(count_sent_calls(), 1);
+  EXPECT_TRUE(is_outcome_unknown(result.error()));
+}
+
+TEST(ConnectProtocolTest, ProxyErrorLeavesTheOutcomeUnknown) {
+  EXPECT_TRUE(is_outcome_unknown(parse_error_response({.status = 503, .body = "<html>"})));
+  EXPECT_EQ(parse_error_response({.status = 429, .headers = {{"retry-after", "2"}}}).retry_after_ms, 2000);
+}
+
+}  // namespace
+}  // namespace twinstore

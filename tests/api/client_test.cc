@@ -1,0 +1,257 @@
+#include "client/client.h"
+
+#include <gmock/gmock.h>
+
+#include "client/transaction.h"
+#include "tests/api/manual_runtime.h"
+#include "twinstore/v1/admin.pb.h"
+
+namespace twinstore {
+namespace {
+
+using testing::ElementsAre;
+
+struct FakeNode {
+  // Accepts requests and never answers, like a paused process or a cut network.
+  bool is_silent = false;
+  bool is_refusing_connections = false;
+  // Of record and admin calls; routes and health checks take 1 ms.
+  Duration latency = 1ms;
+  std::optional<Error> error;
+};
+
+// Two sites of 24 nodes. North's third node owns every key.
+class ClientTest : public testing::Test, public HttpClient {
+ protected:
+  static constexpr const char* kOwner = "https://north-2";
+
+  ClientTest() {
+    for (const char* site : {"north", "south"}) {
+      for (int index = 0; index < 24; ++index) {
+        auto* node = routes.add_nodes();
+        node->set_site(site);
+        node->set_url(fmt::format("https://{}-{}", site, index));
+        config.sites[site].push_back(node->url());
+      }
+    }
+    routes.set_revision(1);
+    routes.add_keyspaces()->set_name("north");
+    routes.mutable_keyspaces(0)->add_owners(2);
+    request.set_transaction_id("id");
+    request.add_mutations()->set_key("north/key");
+    connect_client();
+  }
+
+  void connect_client() {
+    client = std::make_unique<Client>(runtime, *this, config);
+    EXPECT_TRUE(commit());
+    calls.clear();
+  }
+
+  void send(const std::string& origin, HttpRequest http_request, Duration timeout,
+            Completion<HttpResponse> done) override {
+    const FakeNode& node = nodes[origin];
+    const bool is_routes = http_request.target.ends_with("GetRoutes");
+    const bool is_call = !is_routes && http_request.target != kHealthPath;
+    if (is_call) calls.emplace_back(origin, http_request);
+    Duration latency = is_call ? node.latency : 1ms;
+    Result<HttpResponse> response = HttpResponse{.body = is_routes ? routes.SerializeAsString() : ""};
+    if (is_call)
+      response =
+          node.error ? make_error_response(*node.error) : HttpResponse{.body = build_body(http_request)};
+    if (node.is_refusing_connections) {
+      response = make_error(ErrorCode::kUnavailable, "connection refused");
+    } else if (node.is_silent || latency > timeout) {
+      latency = timeout;
+      response = make_error(ErrorCode::kDeadlineExceeded, "timeout");
+    }
+    runtime.schedule(latency, [done, response] { done(response); });
+  }
+
+  void set_site(const std::string& site, const FakeNode& behavior) {
+    for (int index = 0; index < 24; ++index) nodes[fmt::format("https://{}-{}", site, index)] = behavior;
+  }
+
+  void set_both_sites(const FakeNode& behavior) {
+    for (const char* site : {"north", "south"}) set_site(site, behavior);
+  }
+
+  template <typename Response>
+  Completion<Response> store_result(Result<Response>& result) {
+    return [&, start = runtime.now()](Result<Response> value) {
+      result = std::move(value);
+      last_latency = runtime.now() - start;
+      ++completion_count;
+    };
+  }
+
+  Result<v1::CommitResponse> commit() {
+    Result<v1::CommitResponse> result;
+    const int expected_count = completion_count + 1;
+    client->commit(request, {}, store_result(result));
+    runtime.advance_time(3001ms);
+    EXPECT_EQ(completion_count, expected_count);
+    return result;
+  }
+
+  // Starts one commit per millisecond. Returns the longest latency; a failure counts as infinite.
+  Duration run_load(int call_count) {
+    Duration longest{};
+    for (int index = 0; index < call_count; ++index) {
+      client->commit(request, {}, [&, start = runtime.now()](const auto& result) {
+        longest = std::max(longest, result ? runtime.now() - start : Duration::max());
+      });
+      runtime.advance_time(1ms);
+    }
+    runtime.advance_time(4s);
+    return longest;
+  }
+
+  ManualRuntime runtime;
+  ClientConfig config{.token = "secret", .home_site = "north", .office = "office17"};
+  v1::GetRoutesResponse routes;
+  v1::CommitRequest request;
+  std::map<std::string, FakeNode> nodes;
+  std::function<std::string(const HttpRequest&)> build_body = [](const HttpRequest&) { return ""; };
+  std::vector<std::pair<std::string, HttpRequest>> calls;
+  std::unique_ptr<Client> client;
+  Duration last_latency{};
+  int completion_count = 0;
+};
+
+TEST_F(ClientTest, SendsOneAttemptToTheOwner) {
+  ASSERT_TRUE(commit());
+  ASSERT_EQ(calls.size(), 1);
+  EXPECT_EQ(calls[0].first, kOwner);
+  EXPECT_EQ(find_header(calls[0].second.headers, "authorization"), "Bearer secret");
+  EXPECT_EQ(find_header(calls[0].second.headers, "connect-timeout-ms"), "3000");
+  EXPECT_EQ(find_header(calls[0].second.headers, "twinstore-office"), "office17");
+}
+
+TEST_F(ClientTest, ContactsOnlyConfiguredSites) {
+  config.sites.erase("north");
+  connect_client();
+  ASSERT_TRUE(commit());
+  EXPECT_THAT(calls[0].first, testing::StartsWith("https://south"));
+}
+
+TEST_F(ClientTest, FailsOverFromASilentSiteWithAnEmptyBudget) {
+  client = std::make_unique<Client>(runtime, *this, config, ClientOptions{.max_retry_tokens = 0});
+  ASSERT_TRUE(commit());
+  set_site("north", {.is_silent = true});
+  calls.clear();
+  EXPECT_LT(run_load(3000), 350ms);
+  EXPECT_LT(calls.size(), 3000 + 350);
+  for (const auto& call : calls) ASSERT_EQ(call.second.body, request.SerializeAsString());
+}
+
+TEST_F(ClientTest, ReturnsToAnOwnerThatRecovers) {
+  nodes[kOwner].is_silent = true;
+  ASSERT_TRUE(commit());
+  nodes[kOwner].is_silent = false;
+  run_load(100);
+  EXPECT_EQ(calls.back().first, kOwner);
+}
+
+TEST_F(ClientTest, HedgesAwayFromALiveSiteThatCannotCommit) {
+  set_site("north", {.latency = 1h});
+  EXPECT_LT(run_load(1000), 400ms);
+}
+
+TEST_F(ClientTest, FollowsOwnershipAfterUnavailable) {
+  set_site("north", {.error = Error{.code = ErrorCode::kUnavailable}});
+  routes.set_revision(2);
+  routes.mutable_keyspaces(0)->set_owners(0, 30);
+  EXPECT_LT(run_load(500), 10ms);
+  EXPECT_EQ(calls.back().first, "https://south-6");
+}
+
+TEST_F(ClientTest, AdaptsToASlowClusterWithoutDoublingItsLoad) {
+  set_both_sites({.latency = 800ms});
+  EXPECT_EQ(run_load(10000), 800ms);
+  EXPECT_LT(calls.size(), 10000 * 1.07);
+}
+
+TEST_F(ClientTest, BudgetLimitsRetriesAfterBusyReplies) {
+  set_both_sites({.error = Error{ErrorCode::kResourceExhausted, "busy", 20}});
+  run_load(5000);
+  EXPECT_GT(calls.size(), 5000);
+  EXPECT_LE(calls.size(), 5000 * 1.1 + 20);
+  EXPECT_EQ(commit().error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(ClientTest, HonoursRetryAfter) {
+  nodes[kOwner].error = Error{ErrorCode::kResourceExhausted, "busy", 700};
+  runtime.schedule(10ms, [&] { nodes[kOwner].error.reset(); });
+  ASSERT_TRUE(commit());
+  EXPECT_GT(last_latency, 700ms);
+  EXPECT_EQ(calls.size(), 2);
+
+  nodes[kOwner].error = Error{ErrorCode::kResourceExhausted, "busy", 5000};
+  EXPECT_EQ(commit().error().retry_after_ms, 5000);
+  EXPECT_EQ(last_latency, 1ms);
+}
+
+TEST_F(ClientTest, RefusedConnectionsApplyNothing) {
+  set_both_sites({.is_refusing_connections = true});
+  EXPECT_EQ(commit().error().code, ErrorCode::kUnavailable);
+  EXPECT_LT(calls.size(), 30);
+}
+
+TEST_F(ClientTest, AnyAmbiguousAttemptMakesTheOutcomeUnknown) {
+  for (const ErrorCode later :
+       {ErrorCode::kUnavailable, ErrorCode::kResourceExhausted, ErrorCode::kUnauthenticated}) {
+    for (const FakeNode& owner :
+         {FakeNode{.is_silent = true}, FakeNode{.error = Error{.code = ErrorCode::kUnknown}}}) {
+      nodes.clear();
+      connect_client();
+      set_both_sites({.error = Error{.code = later}});
+      nodes[kOwner] = owner;
+      EXPECT_TRUE(is_outcome_unknown(commit().error())) << get_error_code_name(later);
+    }
+  }
+}
+
+TEST_F(ClientTest, DoesNotRetryARefusal) {
+  nodes[kOwner].error = Error{ErrorCode::kInvalidArgument, "bad key"};
+  EXPECT_EQ(commit().error().message, "bad key");
+  EXPECT_EQ(calls.size(), 1);
+}
+
+TEST_F(ClientTest, ResendsOnlyReadOnlyAdminCalls) {
+  set_site("north", {.is_silent = true});
+  Result<v1::GetStatusResponse> result;
+  client->call_admin("DrainDisk", v1::GetStatusRequest(), {}, store_result(result));
+  runtime.advance_time(4s);
+  EXPECT_TRUE(is_outcome_unknown(result.error()));
+  EXPECT_EQ(calls.size(), 1);
+  client->call_admin("GetStatus", v1::GetStatusRequest(), {}, store_result(result));
+  runtime.advance_time(4s);
+  EXPECT_TRUE(result);
+}
+
+TEST_F(ClientTest, TransactionRereadsWithANewIdAfterAConflict) {
+  uint64_t version = 0;
+  std::vector<std::string> commits;
+  build_body = [&](const HttpRequest& http_request) {
+    if (http_request.target.ends_with("/Get")) {
+      v1::GetResponse response;
+      response.add_records()->set_version(++version);
+      return response.SerializeAsString();
+    }
+    EXPECT_TRUE(request.ParseFromString(http_request.body));
+    commits.push_back(fmt::format("{} at {}", request.transaction_id(), request.conditions(0).version()));
+    v1::CommitResponse response;
+    response.set_outcome(version < 2 ? v1::OUTCOME_CONDITION_FAILED : v1::OUTCOME_COMMITTED);
+    return response.SerializeAsString();
+  };
+  Result<v1::CommitResponse> result;
+  run_transaction(*client, {"renewal", {"north/key"}, [](const auto&, auto&) { return Result<>(); }}, {},
+                  store_result(result));
+  runtime.advance_time(4s);
+  EXPECT_EQ(result->outcome(), v1::OUTCOME_COMMITTED);
+  EXPECT_THAT(commits, ElementsAre("renewal.1 at 1", "renewal.2 at 2"));
+}
+
+}  // namespace
+}  // namespace twinstore

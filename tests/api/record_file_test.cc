@@ -1,0 +1,92 @@
+#include "client/record_file.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "client/client_config.h"
+#include "common/files.h"
+
+namespace twinstore {
+namespace {
+
+using testing::HasSubstr;
+
+class RecordFileTest : public testing::Test {
+ protected:
+  ~RecordFileTest() override { std::filesystem::remove(path); }
+
+  // Returns the records in the JSON Lines format, or the error message.
+  std::string read_records(const std::string& contents, RecordFormat format) {
+    EXPECT_TRUE(write_file_atomically(path, contents));
+    std::string output;
+    const Result<> result = read_record_file(path, format, [&](uint64_t, const v1::Record& record) {
+      append_record(record, {}, output);
+      return Result<>();
+    });
+    return result ? output : result.error().message;
+  }
+
+  const std::filesystem::path path = testing::TempDir() + fmt::format("records-{}", getpid());
+};
+
+TEST_F(RecordFileTest, EveryValueSurvivesARoundTrip) {
+  std::vector<v1::Record> records;
+  for (const std::string& text :
+       std::vector<std::string>{"", " a ", "=1+1", "'x", "\"\r\n\n,;", "é", {"\0", 1}, "007"}) {
+    records.emplace_back().mutable_value()->set_text(text);
+  }
+  records.emplace_back().mutable_value()->set_data(std::string("\xf8\0\xff", 3));
+  records.emplace_back().mutable_value()->set_data("");
+  records.emplace_back().mutable_value()->set_integer(INT64_MIN);
+  for (const RecordFormat format : {RecordFormat{}, {.is_csv = true}, {.is_csv = true, .delimiter = '\t'}}) {
+    std::string expected;
+    std::string contents = format_file_header(format);
+    for (v1::Record& record : records) {
+      record.set_key("north/\"é\",\n");
+      append_record(record, format, contents);
+      append_record(record, {}, expected);
+    }
+    EXPECT_EQ(read_records(contents, format), expected);
+    if (format.is_csv) EXPECT_THAT(contents, HasSubstr("\"'=1+1\""));
+  }
+}
+
+TEST_F(RecordFileTest, ReadsASpreadsheetFile) {
+  EXPECT_EQ(read_records("\xEF\xBB\xBF Value ,KEY,\r\n\r\n,,\r\n007,north/a,", {.is_csv = true}),
+            "{\"key\":\"north/a\",\"version\":\"0\",\"value\":{\"text\":\"007\"}}\n");
+}
+
+TEST_F(RecordFileTest, NamesTheLineOfABadRow) {
+  const std::string csv = "key,type,value\n\nnorth/a,text,\"two\nlines\"\n";
+  for (const auto& [row, message] : std::vector<std::pair<std::string, std::string>>{
+           {"north/b,integer,1.5", ":5: value \"1.5\" is not"},
+           {"north/b,text,a,b", ":5: field 4 has no column name"},
+           {"north/b,text", ":5: the row has 2 fields"},
+           {"north/b,text,\"a\n\nb", ":5: a quoted field is never closed"},
+           {"north/b,text,a\"b", ":5: misplaced quote"},
+           {"north/b,text,\xe9", ":5: the row is not valid UTF-8"},
+           {"north/b,data,***", ":5: the data value is not valid base64"},
+           {"b,text,a", ":5: key is \"b\""}}) {
+    EXPECT_THAT(read_records(csv + row, {.is_csv = true}), HasSubstr(message));
+  }
+  EXPECT_THAT(read_records("key;value\n", {.is_csv = true}), HasSubstr("--delimiter"));
+  EXPECT_THAT(read_records("\n{\"key\": \"north/a\"}\n", {}), HasSubstr(":2: expected"));
+  EXPECT_THAT(read_records(R"({"key": "north/a", "value": {"integer": 9223372036854775808}})", {}),
+              HasSubstr(":1: value"));
+}
+
+TEST_F(RecordFileTest, ClientConfigErrorNamesTheField) {
+  const auto read_config = [&](const std::string& extra_field) {
+    EXPECT_TRUE(write_file_atomically(
+        path, R"({"sites": {"north": ["https://host:1/"]}, "ca_file": "ca.pem", "token": "t")" + extra_field +
+                  "}"));
+    return read_client_config(path);
+  };
+  EXPECT_EQ(read_config("")->ca_file, path.parent_path() / "ca.pem");
+  EXPECT_EQ(read_config("")->sites.at("north").at(0), "https://host:1");
+  EXPECT_THAT(read_config(R"(, "home": "north")").error().message, HasSubstr("\"home\""));
+  EXPECT_THAT(read_config(R"(, "home_site": "west")").error().message, HasSubstr("\"west\""));
+}
+
+}  // namespace
+}  // namespace twinstore

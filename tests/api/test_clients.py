@@ -1,0 +1,77 @@
+"""The Python and TypeScript clients and the example application, on a lab cluster."""
+
+import dataclasses
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from lab_test_case import REPOSITORY, LabTestCase
+from twinstore import Add, Client, ClientConfig, Delete, Put, TwinstoreError, Value
+
+
+class PythonClientTest(LabTestCase):
+    def setUp(self) -> None:
+        self.config = dataclasses.replace(ClientConfig.read_file(self.config_path), home_site="north")
+        self.client = self.enterContext(Client(self.config, timeout=30))
+
+    def get_value(self, key: str) -> Value | None:
+        return self.client.get([key])[0].value
+
+    def test_values_round_trip(self) -> None:
+        values: dict[str, Value] = {"north/a": "Zoë 🚗", "south/b": b"\0\xff", "state/c": -(2**63), "state/d": ""}
+        self.assertTrue(self.client.commit([Put(*item) for item in values.items()]).is_committed)
+        self.assertEqual({record.key: record.value for record in self.client.get(list(values))}, values)
+        self.assertEqual(self.client.commit([Delete("north/a")], {"state/c": 0}).conflicts[0].value, -(2**63))
+
+    def test_resend_applies_once(self) -> None:
+        self.assertIsNone(self.client.get_transaction("resend", "north/sum"))
+        results = [self.client.commit([Add("north/sum", 5, True)], transaction_id="resend") for _ in range(2)]
+        self.assertEqual(results[0].results, {"north/sum": 5})
+        self.assertEqual(results, [self.client.get_transaction("resend", "north/sum")] * 2)
+
+    def test_transactions_reread_on_conflict(self) -> None:
+        def increment_count(_: int) -> None:
+            self.client.run_transaction(["state/n"], lambda records: [Put("state/n", int(records[0].value or 0) + 1)])
+
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(increment_count, range(40)))
+        self.assertEqual(self.get_value("state/n"), 40)
+
+    def test_scan_reads_every_page(self) -> None:
+        keys = [f"south/scan/{index:02}" for index in range(25)]
+        self.client.commit([Put(key, 1) for key in keys])
+        self.assertEqual([record.key for record in self.client.scan("south/scan/", page_size=10)], keys)
+
+    def test_wrong_token_applies_nothing(self) -> None:
+        with Client(dataclasses.replace(self.config, token="wrong")) as client, self.assertRaises(TwinstoreError) as raised:
+            client.commit([Put("north/refused", 1)])
+        self.assertEqual(raised.exception.code, "unauthenticated")
+        self.assertIsNone(self.get_value("north/refused"))
+
+    def test_example_application(self) -> None:
+        command = [sys.executable, str(REPOSITORY / "clients/python/register_vehicle.py"), "--config", "lab/client.json"]
+        for _ in range(2):
+            self.run_program(*command, "north", "office17", "VIN1", "7ABC123")
+        self.assertIn("another vehicle", self.run_program(*command, "south", "office9", "VIN2", "7ABC123", exit_code=1))
+        self.assertEqual(self.get_value("north/ledger/office17"), 4500)
+
+
+class FailoverTest(LabTestCase):
+    def test_commits_fail_over_from_a_paused_site(self) -> None:
+        config = dataclasses.replace(ClientConfig.read_file(self.config_path), home_site="north")
+        client = self.enterContext(Client(config, timeout=30))
+        client.commit([Add("north/sum", 1)])
+        self.run_lab("fault", "pause", "site:north")
+        self.assertEqual(client.commit([Add("north/sum", 1)]).durability, "DURABILITY_TWO_DISK_GROUPS")
+        self.run_program("twinstore", "put", "north/cli", "text", "--home-site", "north", "--timeout", "30")
+        self.run_lab("fault", "resume", "site:north")
+        self.assertEqual(client.get(["north/sum"])[0].value, 2)
+
+
+class TypeScriptClientTest(LabTestCase):
+    def test_node_suite(self) -> None:
+        self.run_program("node", REPOSITORY / "clients/typescript/dist/test/client.test.js")
+
+
+if __name__ == "__main__":
+    unittest.main()

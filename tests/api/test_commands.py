@@ -1,0 +1,85 @@
+"""The record, status, import and export commands, and the curl examples of docs/api.md."""
+
+import json
+import re
+import unittest
+
+from lab_test_case import REPOSITORY, LabTestCase
+
+
+class CommandTest(LabTestCase):
+    def run_command(self, line: str, exit_code: int = 0, stdin: str = "") -> str:
+        return self.run_program("twinstore", *line.split(), exit_code=exit_code, stdin=stdin)
+
+    def test_put_get_and_delete(self) -> None:
+        version = json.loads(self.run_command("put north/cli/a Zoë --if-version 0 --json"))["version"]
+        self.assertEqual(self.run_command("get north/cli/a --home-site south"), f'north/cli/a\t{version}\t"Zoë"\n')
+        self.assertIn("Zoë", self.run_command("put north/cli/a other --if-version 0", exit_code=2))
+        self.run_command(f"delete north/cli/a --if-version {version}")
+        self.assertIn("absent", self.run_command("get north/cli/a", exit_code=2))
+
+    def test_largest_value(self) -> None:
+        value = "x" * (8 << 20)
+        self.run_command("put south/cli/large --file - --timeout 60", stdin=value)
+        self.assertTrue(self.run_command("get south/cli/large --raw --timeout 60") == value)
+        self.assertIn("8388608", self.run_command("put south/cli/large --file -", exit_code=1, stdin=value + "x"))
+
+    def test_commit_applies_once_per_id(self) -> None:
+        request = json.dumps({"mutations": [{"key": "state/cli/sum", "add": {"delta": "7"}}]})
+        outputs = {self.run_command("commit - --transaction-id cli-once", stdin=request) for _ in range(2)}
+        self.assertEqual(len(outputs), 1)
+        self.assertEqual(self.run_command("get state/cli/sum --raw"), "7")
+
+    def test_errors_name_the_cause(self) -> None:
+        self.assertIn('unknown keyspace "west"', self.run_command("put west/a text", exit_code=1))
+        self.assertIn("mutatons", self.run_command("commit -", exit_code=1, stdin='{"mutatons": []}'))
+        self.assertIn("missing.json", self.run_command("status --config missing.json", exit_code=3))
+
+    def test_import_is_repeatable_and_matches_export(self) -> None:
+        records = [{"key": f"state/bulk/{index:05}", "value": {"text": f"=é,\n{index}"}} for index in range(12000)]
+        (self.directory / "input.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
+        self.assertIn("12000 written", self.run_command("import input.jsonl"))
+        exported = self.run_command("export state/bulk/")
+        rows = [json.loads(line) for line in exported.splitlines()]
+        self.assertTrue([{"key": row["key"], "value": row["value"]} for row in rows] == records)
+
+        self.run_command("export state/bulk/ --output bulk.csv")
+        self.assertEqual((self.directory / "bulk.csv").stat().st_mode & 0o777, 0o600)
+        self.assertIn("--overwrite", self.run_command("export state/bulk/ --output bulk.csv", exit_code=1))
+        self.assertIn("0 written, 12000 unchanged", self.run_command("import bulk.csv"))
+        self.assertTrue(self.run_command("export state/bulk/") == exported)
+        self.assertEqual(len(self.run_command("scan state/bulk/ --limit 1500").splitlines()), 1500)
+
+    def test_import_keeps_existing_records(self) -> None:
+        self.run_command("put north/kept/b edited")
+        (self.directory / "kept.csv").write_text("key,value\nnorth/kept/a,new\nnorth/kept/b,old\n")
+        self.assertIn("kept.csv:3", self.run_command("import kept.csv", exit_code=2))
+        self.assertEqual(self.run_command("get north/kept/b --raw"), "edited")
+        self.assertIn("1 written, 1 unchanged", self.run_command("import kept.csv --overwrite"))
+
+    def test_bad_row_stops_import_before_any_write(self) -> None:
+        (self.directory / "bad.csv").write_text("key,value\nnorth/bad/a,1\nwest/bad/b,2\n")
+        self.assertIn("bad.csv:3", self.run_command("import bad.csv", exit_code=1))
+        self.run_command("get north/bad/a", exit_code=2)
+
+    def test_a_healthy_status(self) -> None:
+        self.assertRegex(self.run_command("status"), r"Health: +ok")
+        self.assertTrue(json.loads(self.run_command("status --json"))["volumes"])
+
+    def test_documented_curl_examples(self) -> None:
+        """Runs the sh blocks in one shell. A json block is a subset of what the block before it prints."""
+        blocks = re.findall(r"```(sh|json)\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL)
+        script = "\n".join(text if language == "sh" else "echo" for language, text in blocks)
+        replies = [json.loads(line) for line in self.run_program("bash", "-euc", script).splitlines()]
+        expected_replies = [json.loads(text) for language, text in blocks if language == "json"]
+        self.assertGreater(len(expected_replies), 4)
+        for reply, expected in zip(replies, expected_replies, strict=True):
+            self.assertEqual(mask_versions({name: reply.get(name) for name in expected}), mask_versions(expected))
+
+
+def mask_versions(document: object) -> str:
+    return re.sub(r'"version": "[1-9]\d*"', '"version": "N"', json.dumps(document, sort_keys=True))
+
+
+if __name__ == "__main__":
+    unittest.main()
