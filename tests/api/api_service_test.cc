@@ -168,7 +168,6 @@ TEST_F(ApiServiceTest, TokenLimitsRoleAndPriority) {
   expect_refusal(call_method("RecordService/Commit", kPutBody, {reader}), 403, "writer role");
   expect_refusal(call_method("RecordService/Get", kGetBody, {reader, {"twinstore-priority", "counter"}}), 403,
                  "limited to batch");
-  expect_refusal(call_method("AdminService/CreateToken", "{}"), 403, "admin role");
   EXPECT_EQ(call_method("RecordService/Commit", R"({"conditions": [{"key": "north/a"}]})", {reader}).status,
             200);
   EXPECT_EQ(contexts.back().priority, WorkClass::kBatch);

@@ -43,13 +43,21 @@ class PythonClientTest(LabTestCase):
         self.assertEqual([record.key for record in self.client.scan("south/scan/", page_size=10)], keys)
 
     def test_wrong_token_applies_nothing(self) -> None:
-        with Client(dataclasses.replace(self.config, token="wrong")) as client, self.assertRaises(TwinstoreError) as raised:
+        with (
+            Client(dataclasses.replace(self.config, token="wrong")) as client,
+            self.assertRaises(TwinstoreError) as raised,
+        ):
             client.commit([Put("north/refused", 1)])
         self.assertEqual(raised.exception.code, "unauthenticated")
         self.assertIsNone(self.get_value("north/refused"))
 
     def test_example_application(self) -> None:
-        command = [sys.executable, str(REPOSITORY / "clients/python/register_vehicle.py"), "--config", "lab/client.json"]
+        command = [
+            sys.executable,
+            str(REPOSITORY / "clients/python/register_vehicle.py"),
+            "--config",
+            "lab/client.json",
+        ]
         for _ in range(2):
             self.run_program(*command, "north", "office17", "VIN1", "7ABC123")
         self.assertIn("another vehicle", self.run_program(*command, "south", "office9", "VIN2", "7ABC123", exit_code=1))

@@ -115,7 +115,11 @@ class Client:
         """Calls an AdminService method, such as "GetStatus", with its JSON messages."""
         is_read_only = method.startswith(("Get", "List"))
         return self._dispatcher.call_method(
-            f"AdminService/{method}", request or {}, self._timeout, is_read_only=is_read_only, is_idempotent=is_read_only
+            f"AdminService/{method}",
+            request or {},
+            self._timeout,
+            is_read_only=is_read_only,
+            is_idempotent=is_read_only,
         )
 
     def _call_record_method(self, method: str, request: JsonObject, timeout: float | None = None) -> JsonObject:
