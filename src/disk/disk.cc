@@ -1,0 +1,230 @@
+#include "disk/disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace twinstore {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Long transfers are split, so that a log write waits for at most one part.
+constexpr size_t kMaxTransferBytes = size_t{256} << 10;
+
+tl::unexpected<Error> make_io_error(std::string_view verb, const std::string& path, int number = errno) {
+  return make_error(number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "cannot {} {}: {}",
+                    verb, path, std::generic_category().message(number));
+}
+
+int get_open_flags(FileAccess access) {
+  switch (access) {
+    case FileAccess::kRead:
+      return O_RDONLY;
+    case FileAccess::kReadDirect:
+      return O_RDONLY | O_DIRECT;
+    case FileAccess::kCreate:
+      return O_WRONLY | O_CREAT | O_TRUNC;
+    case FileAccess::kCreateDirect:
+      return O_WRONLY | O_CREAT | O_TRUNC | O_DIRECT;
+    case FileAccess::kUpdateDirect:
+      return O_RDWR | O_DIRECT | O_DSYNC;
+    case FileAccess::kDirectory:
+      break;
+  }
+  return O_RDONLY | O_DIRECTORY;
+}
+
+int64_t get_size_or_zero(const fs::path& path) {
+  std::error_code error;
+  const uint64_t size = fs::file_size(path, error);
+  return error ? 0 : static_cast<int64_t>(size);
+}
+
+}  // namespace
+
+DiskFile::DiskFile(Disk& disk, std::string path, int descriptor)
+    : disk_(disk), path_(std::move(path)), descriptor_(descriptor), size_(get_size_or_zero(path_)) {}
+
+DiskFile::~DiskFile() { ::close(descriptor_); }
+
+Result<size_t> DiskFile::read(uint64_t offset, std::span<char> buffer) const {
+  size_t total = 0;
+  bool is_at_end = false;
+  while (total < buffer.size() && !is_at_end) {
+    const size_t size = std::min(kMaxTransferBytes, buffer.size() - total);
+    TWINSTORE_TRY_IO(disk_.scheduler_.perform(IoKind::kRead, size, [&]() -> Result<> {
+      const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_, &buffer[total], size, offset + total));
+      if (count < 0) return make_io_error("read", path_);
+      total += count;
+      is_at_end = count == 0 || (static_cast<size_t>(count) < size && offset + total >= size_);
+      return {};
+    }));
+  }
+  if (disk_.enable_fault_injection_) disk_.scheduler_.inject_bit_flip(buffer.first(total));
+  return total;
+}
+
+Result<> DiskFile::write(IoKind kind, uint64_t offset, std::string_view data) {
+  const uint64_t growth = std::max(size_, offset + data.size()) - size_;
+  if (growth != 0 && disk_.enable_fault_injection_) {
+    const uint64_t capacity = disk_.get_faults().capacity_bytes;
+    if (capacity != 0 && disk_.get_used_bytes() + growth > capacity) {
+      return make_io_error("write", path_, ENOSPC);
+    }
+  }
+  return disk_.scheduler_.perform(kind, data.size(), [&]() -> Result<> {
+    while (!data.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(::pwrite(descriptor_, data.data(), data.size(), offset));
+      if (count < 0) return make_io_error("write", path_);
+      data.remove_prefix(count);
+      offset += count;
+    }
+    size_ += growth;
+    disk_.used_bytes_ += static_cast<int64_t>(growth);
+    return {};
+  });
+}
+
+Result<> DiskFile::append(std::string_view data) {
+  if (disk_.enable_fault_injection_) disk_.unsynced_writes_.add_append(path_, size_);
+  for (size_t position = 0; position < data.size(); position += kMaxTransferBytes) {
+    TWINSTORE_TRY_IO(write(IoKind::kWrite, size_, data.substr(position, kMaxTransferBytes)));
+  }
+  return {};
+}
+
+Result<> DiskFile::start_writeback(uint64_t offset, uint64_t size) {
+  if (disk_.mode_ != DiskMode::kReal) return {};
+  return disk_.scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+    if (::sync_file_range(descriptor_, offset, size, SYNC_FILE_RANGE_WRITE) == 0) return {};
+    return make_io_error("write back", path_);
+  });
+}
+
+Result<> DiskFile::sync() {
+  TWINSTORE_TRY_IO(disk_.scheduler_.perform(IoKind::kSync, 0, [&]() -> Result<> {
+    if (disk_.mode_ != DiskMode::kReal || ::fsync(descriptor_) == 0) return {};
+    return make_io_error("sync", path_);
+  }));
+  return disk_.unsynced_writes_.remove_file(path_);
+}
+
+Result<> DiskFile::write_synced(uint64_t offset, std::string_view data) {
+  if (!disk_.enable_fault_injection_) return write(IoKind::kSync, offset, data);
+  disk_.unsynced_writes_.add_overwrite(path_, offset, data);
+  Result<> result = write(IoKind::kSync, offset, data);
+  TWINSTORE_TRY_IO(disk_.unsynced_writes_.remove_file(path_));
+  return result;
+}
+
+Result<> DiskFile::lock_exclusively() {
+  if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return {};
+  if (errno != EWOULDBLOCK) return make_io_error("lock", path_);
+  return make_error(ErrorCode::kFailedPrecondition, "{} is in use by another process or disk id", path_);
+}
+
+Disk::Disk(fs::path directory, DiskMode mode, bool enable_fault_injection)
+    : directory_(std::move(directory)),
+      mode_(mode),
+      enable_fault_injection_(enable_fault_injection),
+      scheduler_(mode) {}
+
+Result<std::unique_ptr<DiskFile>> Disk::open_file(const std::string& path, FileAccess access) {
+  int flags = get_open_flags(access) | O_CLOEXEC;
+  if (mode_ != DiskMode::kReal) flags &= ~(O_DIRECT | O_DSYNC);
+  const bool is_truncated = (flags & O_TRUNC) != 0;
+  std::unique_ptr<DiskFile> file;
+  TWINSTORE_TRY_IO(scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+    if (is_truncated) used_bytes_ -= get_size_or_zero(path);
+    int descriptor = ::open(path.c_str(), flags, S_IRUSR | S_IWUSR);
+    // tmpfs before Linux 6.6 rejects O_DIRECT. Durability depends only on O_DSYNC.
+    if (descriptor < 0 && errno == EINVAL) {
+      descriptor = ::open(path.c_str(), flags & ~O_DIRECT, S_IRUSR | S_IWUSR);
+    }
+    if (descriptor < 0) return make_io_error("open", path);
+    file = std::make_unique<DiskFile>(*this, path, descriptor);
+    return {};
+  }));
+  if (is_truncated) TWINSTORE_TRY_IO(unsynced_writes_.remove_file(path));
+  return file;
+}
+
+Result<> Disk::access_metadata(std::string_view verb, const std::string& path,
+                               absl::FunctionRef<void(std::error_code&)> operation) {
+  return scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+    std::error_code error;
+    operation(error);
+    if (error) return make_io_error(verb, path, error.value());
+    return {};
+  });
+}
+
+Result<> Disk::remove_file(const std::string& path) {
+  TWINSTORE_TRY_IO(access_metadata("remove", path, [&](std::error_code& error) {
+    const int64_t size = get_size_or_zero(path);
+    if (fs::remove(path, error)) used_bytes_ -= size;
+  }));
+  return unsynced_writes_.remove_file(path);
+}
+
+Result<> Disk::rename_file(const std::string& source, const std::string& target) {
+  TWINSTORE_TRY_IO(access_metadata("rename", source, [&](std::error_code& error) {
+    used_bytes_ -= get_size_or_zero(target);
+    fs::rename(source, target, error);
+  }));
+  unsynced_writes_.rename_file(source, target);
+  return {};
+}
+
+Result<> Disk::replace_file(const fs::path& path, std::string_view contents) {
+  const std::string temporary_path = path.string() + ".tmp";
+  const auto file = open_file(temporary_path, FileAccess::kCreate);
+  TWINSTORE_TRY_IO(file);
+  TWINSTORE_TRY_IO((*file)->append(contents));
+  TWINSTORE_TRY_IO((*file)->sync());
+  TWINSTORE_TRY_IO(rename_file(temporary_path, path));
+  return sync_directory(path.parent_path());
+}
+
+Result<> Disk::create_directory(const fs::path& path) {
+  bool is_created = false;
+  TWINSTORE_TRY_IO(access_metadata("create directory", path, [&](std::error_code& error) {
+    is_created = fs::create_directories(path, error);
+    if (is_created) fs::permissions(path, fs::perms::owner_all, error);
+  }));
+  return is_created ? sync_directory(path / "..") : Result<>();
+}
+
+Result<> Disk::remove_directory(const std::string& path) {
+  return access_metadata("remove", path, [&](std::error_code& error) { fs::remove_all(path, error); });
+}
+
+Result<> Disk::sync_directory(const std::string& path) {
+  return open_file(path, FileAccess::kDirectory).and_then([](const auto& file) { return file->sync(); });
+}
+
+Result<std::vector<std::string>> Disk::list_directory(const std::string& path) {
+  std::vector<std::string> names;
+  TWINSTORE_TRY_IO(access_metadata("list", path, [&](std::error_code& error) {
+    for (fs::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+  }));
+  return names;
+}
+
+Result<uint64_t> Disk::measure_usage() {
+  uint64_t file_system_bytes = 0;
+  TWINSTORE_TRY_IO(access_metadata("measure", directory_, [&](std::error_code& error) {
+    int64_t total = 0;
+    fs::recursive_directory_iterator entry(directory_, fs::directory_options::skip_permission_denied, error);
+    for (; !error && entry != end(entry); entry.increment(error)) total += get_size_or_zero(entry->path());
+    used_bytes_ = total;
+    if (!error) file_system_bytes = fs::space(directory_, error).capacity;
+  }));
+  return file_system_bytes;
+}
+
+}  // namespace twinstore

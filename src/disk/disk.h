@@ -1,0 +1,110 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "disk/io_scheduler.h"
+#include "disk/unsynced_writes.h"
+
+// Returns the error of a Result, if it has one.
+#define TWINSTORE_TRY_IO(expression)                                         \
+  do {                                                                       \
+    if (const auto& io_result = (expression); !io_result) {                  \
+      return ::tl::unexpected<::twinstore::Error>(io_result.error());        \
+    }                                                                        \
+  } while (false)
+
+namespace twinstore {
+
+// The direct modes bypass the page cache, and need addresses, offsets and sizes aligned to kBlockBytes.
+enum class FileAccess : uint8_t {
+  kRead,
+  kReadDirect,
+  // Creates or truncates the file, for append().
+  kCreate,
+  kCreateDirect,
+  // An existing file, for read() and write_synced().
+  kUpdateDirect,
+  kDirectory,
+};
+
+class Disk;
+
+// An open file, which must not outlive its Disk. Only read() is thread-safe.
+class DiskFile {
+ public:
+  DiskFile(Disk& disk, std::string path, int descriptor);
+  DiskFile(const DiskFile&) = delete;
+  DiskFile& operator=(const DiskFile&) = delete;
+  ~DiskFile();
+
+  // Returns the number of bytes read, which is short only at the end of the file.
+  Result<size_t> read(uint64_t offset, std::span<char> buffer) const;
+  Result<> append(std::string_view data);
+  // Starts writing a range to the device, which shortens the next sync().
+  Result<> start_writeback(uint64_t offset, uint64_t size);
+  Result<> sync();
+  // The data is durable on return.
+  Result<> write_synced(uint64_t offset, std::string_view data);
+  // Excludes other processes until the file is closed; fails if one holds the lock.
+  Result<> lock_exclusively();
+
+  // The size when the file was opened, plus this object's writes.
+  [[nodiscard]] uint64_t get_size() const { return size_; }
+
+ private:
+  Result<> write(IoKind kind, uint64_t offset, std::string_view data);
+
+  Disk& disk_;
+  std::string path_;
+  int descriptor_;
+  uint64_t size_ = 0;
+};
+
+// The path to one disk's files: every operation is scheduled, and subject to injected faults. All
+// methods are thread-safe, and all but the getters and set_faults() block. A missing file is kNotFound.
+class Disk {
+ public:
+  Disk(std::filesystem::path directory, DiskMode mode, bool enable_fault_injection);
+
+  Result<std::unique_ptr<DiskFile>> open_file(const std::string& path, FileAccess access);
+  Result<> remove_file(const std::string& path);
+  Result<> rename_file(const std::string& source, const std::string& target);
+  // Atomic, and durable on return.
+  Result<> replace_file(const std::filesystem::path& path, std::string_view contents);
+
+  // Creates the directory durably, with access for the owner only, unless it exists.
+  Result<> create_directory(const std::filesystem::path& path);
+  Result<> remove_directory(const std::string& path);
+  Result<> sync_directory(const std::string& path);
+  Result<std::vector<std::string>> list_directory(const std::string& path);
+  // Recounts get_used_bytes(), and returns the size of the file system.
+  Result<uint64_t> measure_usage();
+
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  [[nodiscard]] uint64_t get_used_bytes() const { return std::max<int64_t>(0, used_bytes_); }
+  [[nodiscard]] DiskFaults get_faults() const { return scheduler_.get_faults(); }
+  void set_faults(const DiskFaults& faults) { scheduler_.set_faults(faults); }
+  // Afterwards every operation fails.
+  void discard_unsynced_writes() { unsynced_writes_.discard(scheduler_); }
+
+ private:
+  friend class DiskFile;
+
+  Result<> access_metadata(std::string_view verb, const std::string& path,
+                           absl::FunctionRef<void(std::error_code&)> operation);
+
+  const std::filesystem::path directory_;
+  const DiskMode mode_;
+  const bool enable_fault_injection_;
+  IoScheduler scheduler_;
+  UnsyncedWrites unsynced_writes_;
+  std::atomic<int64_t> used_bytes_ = 0;
+};
+
+}  // namespace twinstore

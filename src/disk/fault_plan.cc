@@ -1,0 +1,117 @@
+#include "disk/fault_plan.h"
+
+#include <absl/strings/numbers.h>
+
+#include <boost/json.hpp>
+#include <fstream>
+#include <sstream>
+
+namespace twinstore {
+namespace {
+
+namespace json = boost::json;
+
+constexpr int kFaultPlanVersion = 1;
+constexpr double kMaxLatencyMs = 3'600'000;
+constexpr double kMaxSlowdown = 1'000'000;
+
+template <typename Faults, typename Visitor>
+void visit_fields(Faults& faults, Visitor visit) {
+  visit("is_failed", faults.is_failed);
+  visit("is_hung", faults.is_hung);
+  visit("error_probability", faults.error_probability);
+  visit("bit_flip_probability", faults.bit_flip_probability);
+  visit("latency_ms", faults.latency_ms);
+  visit("slowdown", faults.slowdown);
+  visit("bytes_per_second", faults.bytes_per_second);
+  visit("operations_per_second", faults.operations_per_second);
+  visit("capacity_bytes", faults.capacity_bytes);
+}
+
+Result<DiskFaults> parse_disk_faults(DiskId disk, json::object fields) {
+  DiskFaults faults;
+  std::string problem;
+  visit_fields(faults, [&]<typename T>(const char* name, T& field) {
+    const json::value* value = fields.if_contains(name);
+    if (value == nullptr) return;
+    if (const auto parsed = json::try_value_to<T>(*value)) {
+      field = *parsed;
+    } else {
+      problem = fmt::format("{} has invalid value {}", name, json::serialize(*value));
+    }
+    fields.erase(name);
+  });
+  if (!fields.empty()) problem = fmt::format("unknown field '{}'", std::string(fields.begin()->key()));
+  const auto check_range = [&](const char* name, double value, double minimum, double maximum) {
+    if (value < minimum || value > maximum) {
+      problem = fmt::format("{} is {}, expected {} to {}", name, value, minimum, maximum);
+    }
+  };
+  check_range("error_probability", faults.error_probability, 0, 1);
+  check_range("bit_flip_probability", faults.bit_flip_probability, 0, 1);
+  check_range("latency_ms", faults.latency_ms, 0, kMaxLatencyMs);
+  check_range("slowdown", faults.slowdown, 1, kMaxSlowdown);
+  if (problem.empty()) return faults;
+  return make_error(ErrorCode::kInvalidArgument, "fault plan, disk {}: {}", disk, problem);
+}
+
+}  // namespace
+
+Result<FaultPlan> parse_fault_plan(std::string_view text) {
+  json::error_code error;
+  const json::value root = json::parse(text, error);
+  if (error) return make_error(ErrorCode::kInvalidArgument, "fault plan is not JSON: {}", error.message());
+  const json::object* fields = root.if_object();
+  if (fields == nullptr || fields->size() != 2 || !fields->contains("version") ||
+      fields->at("version") != kFaultPlanVersion || !fields->contains("disks") ||
+      !fields->at("disks").is_object()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "fault plan must have exactly the fields \"version\": {} and \"disks\": an object",
+                      kFaultPlanVersion);
+  }
+  FaultPlan plan;
+  for (const auto& member : fields->at("disks").as_object()) {
+    const std::string name(member.key());
+    DiskId disk = 0;
+    if (!absl::SimpleAtoi(name, &disk) || !member.value().is_object()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "fault plan: '{}' must be a disk id whose value is an object", name);
+    }
+    const auto faults = parse_disk_faults(disk, member.value().as_object());
+    if (!faults) return tl::unexpected(faults.error());
+    plan.disks[disk] = *faults;
+  }
+  return plan;
+}
+
+std::string format_fault_plan(const FaultPlan& plan) {
+  json::object disks;
+  for (const auto& [disk, faults] : plan.disks) {
+    json::object& fields = disks[std::to_string(disk)].emplace_object();
+    visit_fields(faults, [&](const char* name, auto field) { fields[name] = field; });
+  }
+  return json::serialize(json::object{{"version", kFaultPlanVersion}, {"disks", disks}}) + "\n";
+}
+
+Result<FaultPlan> read_fault_plan(const std::filesystem::path& path) {
+  std::error_code error;
+  if (!std::filesystem::exists(path, error) && !error) return FaultPlan{};
+  const std::ifstream file(path);
+  if (!file) return make_error(ErrorCode::kUnavailable, "cannot read fault plan {}", path.string());
+  std::ostringstream text;
+  text << file.rdbuf();
+  return parse_fault_plan(text.str());
+}
+
+Result<> write_fault_plan(const std::filesystem::path& path, const FaultPlan& plan) {
+  const std::string temporary_path = path.string() + ".tmp";
+  std::ofstream file(temporary_path);
+  file << format_fault_plan(plan);
+  file.close();
+  std::error_code error;
+  if (file) std::filesystem::rename(temporary_path, path, error);
+  if (!file || error) return make_error(ErrorCode::kUnavailable, "cannot write fault plan {}", path.string());
+  return {};
+}
+
+}  // namespace twinstore

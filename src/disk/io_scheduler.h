@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <random>
+#include <span>
+
+#include "disk/disk_mode.h"
+#include "disk/fault_plan.h"
+#include "disk/work_class.h"
+
+namespace twinstore {
+
+enum class IoKind : uint8_t { kMetadata, kRead, kWrite, kSync };
+
+// Admits one disk's operations in the order of their thread's class, and applies the disk's modelled
+// service times and injected faults. Thread-safe.
+class IoScheduler {
+ public:
+  explicit IoScheduler(DiskMode mode) : mode_(mode) {}
+
+  // Blocks until the disk can serve `operation`, and runs it unless an error is injected.
+  Result<> perform(IoKind kind, size_t byte_count, absl::FunctionRef<Result<>()> operation);
+  void inject_bit_flip(std::span<char> data);
+
+  void set_faults(const DiskFaults& faults);
+  [[nodiscard]] DiskFaults get_faults() const;
+  // Fails all waiting and later operations, and waits briefly for those inside a system call.
+  void power_off();
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  struct Waiter {
+    bool is_background = false;
+    bool is_admitted = false;
+    std::condition_variable wakeup;
+  };
+
+  bool try_admit(bool is_background);
+  void acquire_slot(Lock& lock, bool is_background);
+  void admit_waiters();
+  void wait_for_service(Lock& lock, IoKind kind, size_t byte_count);
+  void sleep_until(Lock& lock, SteadyClock::time_point deadline);
+  bool draw_event(double probability);
+
+  const DiskMode mode_;
+  mutable std::mutex mutex_;
+  std::condition_variable state_changed_;
+  DiskFaults faults_;
+  std::multimap<SteadyClock::time_point, Waiter*> waiters_;
+  int admitted_count_ = 0;
+  int background_count_ = 0;
+  int system_call_count_ = 0;
+  // When the bandwidth that admitted operations reserved is used up.
+  SteadyClock::time_point transfer_end_;
+  bool is_powered_off_ = false;
+  std::minstd_rand random_{std::random_device{}()};
+};
+
+}  // namespace twinstore

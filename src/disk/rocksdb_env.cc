@@ -1,0 +1,175 @@
+#include "disk/rocksdb_env.h"
+
+#include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
+
+namespace twinstore {
+namespace {
+
+using rocksdb::FileOptions;
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+using rocksdb::Slice;
+
+// A full disk is a plain I/O error, so that RocksDB does not try to resume by itself.
+template <typename T>
+IOStatus convert_result(const Result<T>& result) {
+  if (result) return IOStatus::OK();
+  if (result.error().code == ErrorCode::kNotFound) return IOStatus::PathNotFound(result.error().message);
+  return IOStatus::IOError(result.error().message);
+}
+
+IOStatus read_slice(const DiskFile& file, uint64_t offset, std::span<char> buffer, Slice* slice) {
+  const Result<size_t> size = file.read(offset, buffer);
+  *slice = Slice(buffer.data(), size.value_or(0));
+  return convert_result(size);
+}
+
+class SequentialFile final : public rocksdb::FSSequentialFile {
+ public:
+  explicit SequentialFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
+
+  IOStatus Read(size_t size, const IOOptions&, Slice* result, char* scratch, IODebugContext*) override {
+    IOStatus status = read_slice(*file_, offset_, {scratch, size}, result);
+    offset_ += result->size();
+    return status;
+  }
+  IOStatus Skip(uint64_t size) override {
+    offset_ += size;
+    return IOStatus::OK();
+  }
+
+ private:
+  std::unique_ptr<DiskFile> file_;
+  uint64_t offset_ = 0;
+};
+
+class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
+ public:
+  explicit RandomAccessFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* result, char* scratch,
+                IODebugContext*) const override {
+    return read_slice(*file_, offset, {scratch, size}, result);
+  }
+
+ private:
+  std::unique_ptr<DiskFile> file_;
+};
+
+class WritableFile final : public rocksdb::FSWritableFile {
+ public:
+  explicit WritableFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
+
+  using FSWritableFile::Append;
+  IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
+    return convert_result(file_->append(data.ToStringView()));
+  }
+  IOStatus RangeSync(uint64_t offset, uint64_t size, const IOOptions&, IODebugContext*) override {
+    return convert_result(file_->start_writeback(offset, size));
+  }
+  IOStatus Sync(const IOOptions&, IODebugContext*) override { return convert_result(file_->sync()); }
+  IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return file_->get_size(); }
+
+ private:
+  std::unique_ptr<DiskFile> file_;
+};
+
+class Directory final : public rocksdb::FSDirectory {
+ public:
+  explicit Directory(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
+
+  IOStatus Fsync(const IOOptions&, IODebugContext*) override { return convert_result(file_->sync()); }
+  IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+
+ private:
+  std::unique_ptr<DiskFile> file_;
+};
+
+// Look-ups of names and sizes are not scheduled: RocksDB makes some while it holds the mutex that a
+// read on the event loop can need.
+class DiskFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  explicit DiskFileSystem(Disk& disk) : FileSystemWrapper(FileSystem::Default()), disk_(disk) {}
+
+  [[nodiscard]] const char* Name() const override { return "TwinstoreFileSystem"; }
+
+  IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
+                             std::unique_ptr<rocksdb::FSSequentialFile>* file, IODebugContext*) override {
+    return open_file<SequentialFile>(path, FileAccess::kRead, *file);
+  }
+  IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
+                               std::unique_ptr<rocksdb::FSRandomAccessFile>* file, IODebugContext*) override {
+    return open_file<RandomAccessFile>(path, FileAccess::kRead, *file);
+  }
+  IOStatus NewWritableFile(const std::string& path, const FileOptions&,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext*) override {
+    return open_file<WritableFile>(path, FileAccess::kCreate, *file);
+  }
+  IOStatus NewDirectory(const std::string& path, const IOOptions&,
+                        std::unique_ptr<rocksdb::FSDirectory>* directory, IODebugContext*) override {
+    return open_file<Directory>(path, FileAccess::kDirectory, *directory);
+  }
+  IOStatus DeleteFile(const std::string& path, const IOOptions&, IODebugContext*) override {
+    return convert_result(disk_.remove_file(path));
+  }
+  IOStatus RenameFile(const std::string& source, const std::string& target, const IOOptions&,
+                      IODebugContext*) override {
+    return convert_result(disk_.rename_file(source, target));
+  }
+
+ private:
+  template <typename Adapter, typename Interface>
+  IOStatus open_file(const std::string& path, FileAccess access, std::unique_ptr<Interface>& adapter) {
+    auto file = disk_.open_file(path, access);
+    if (file) adapter = std::make_unique<Adapter>(std::move(*file));
+    return convert_result(file);
+  }
+
+  Disk& disk_;
+};
+
+class DiskEnv final : public rocksdb::EnvWrapper {
+ public:
+  DiskEnv(Disk& disk, const std::shared_ptr<ThreadPool>& pool)
+      : EnvWrapper(rocksdb::NewCompositeEnv(std::make_shared<DiskFileSystem>(disk))),
+        flush_queue_(pool, 1),
+        compaction_queue_(pool, 1) {
+    // RocksDB reads this member, which EnvWrapper leaves pointing at an adapter of the wrapper itself.
+    file_system_ = target()->GetFileSystem();
+  }
+  ~DiskEnv() override {
+    flush_queue_.wait_until_idle();
+    compaction_queue_.wait_until_idle();
+  }
+
+  [[nodiscard]] const char* Name() const override { return "TwinstoreEnv"; }
+
+  void Schedule(void (*function)(void*), void* argument, Priority priority, void*, void (*)(void*)) override {
+    const auto job = [=] { function(argument); };
+    if (priority == HIGH) {
+      flush_queue_.submit(WorkClass::kBatch, job);
+    } else {
+      compaction_queue_.submit(WorkClass::kResync, job);
+    }
+  }
+  // Jobs are never cancelled: one that starts during shutdown returns at once.
+  int UnSchedule(void*, Priority) override { return 0; }
+  int GetBackgroundThreads(Priority priority) override { return priority == BOTTOM ? 0 : 1; }
+  void IncBackgroundThreadsIfNeeded(int, Priority) override {}
+
+ private:
+  WorkQueue flush_queue_;
+  WorkQueue compaction_queue_;
+};
+
+}  // namespace
+
+std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool) {
+  return std::make_unique<DiskEnv>(disk, pool);
+}
+
+}  // namespace twinstore

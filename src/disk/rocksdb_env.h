@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+
+#include "disk/disk.h"
+#include "disk/thread_pool.h"
+
+namespace rocksdb {
+class Env;
+}
+
+namespace twinstore {
+
+// An environment for one RocksDB instance. Its file I/O goes through `disk`, and it runs one flush and
+// one compaction at a time on `pool`. Its destructor waits for those jobs.
+std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool);
+
+}  // namespace twinstore

@@ -1,0 +1,222 @@
+#include "storage/cell_database.h"
+
+#include <rocksdb/db.h>
+
+#include "disk/rocksdb_env.h"
+#include "storage/disk_layout.h"
+#include "storage/encoding.h"
+#include "storage/rocksdb_options.h"
+
+namespace twinstore {
+namespace {
+
+constexpr char kHeaderKeyTag = 'h';
+
+std::string encode_volume_key(char tag, VolumeId volume) {
+  std::string key(1, tag);
+  append_integer(key, volume);
+  return key;
+}
+
+std::string encode_cell_key(CellSpace space, std::string_view key) {
+  std::string result = encode_volume_key(kCellKeyTag, space.volume);
+  append_integer(result, space.generation);
+  return result.append(key);
+}
+
+// The first key after all keys with `prefix`, whose first byte is a tag.
+std::string get_prefix_end(std::string prefix) {
+  while (prefix.back() == '\xff') prefix.pop_back();
+  prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
+  return prefix;
+}
+
+Result<> convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  const bool is_data_lost = status.IsCorruption() || status.IsPathNotFound();
+  return make_error(is_data_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable, "RocksDB: {}",
+                    status.ToString());
+}
+
+// Builds one atomic write. Only the last header of each volume is written.
+class BatchBuilder {
+ public:
+  void operator()(const StoreBatch& batch) {
+    if (batch.dropped_generation) {
+      delete_prefix(encode_cell_key({batch.space.volume, *batch.dropped_generation}, {}));
+    }
+    headers_[batch.space.volume] = &batch;
+    if (!batch.cells) return;
+    std::string encoded_key = encode_cell_key(batch.space, {});
+    for (const auto& [key, value] : *batch.cells) {
+      encoded_key.replace(kCellKeyPrefixBytes, std::string::npos, key);
+      TWINSTORE_CHECK((value ? batch_.Put(encoded_key, *value) : batch_.Delete(encoded_key)).ok());
+    }
+  }
+
+  void operator()(const VolumeRemoval& removal) {
+    delete_prefix(encode_volume_key(kCellKeyTag, removal.volume));
+    TWINSTORE_CHECK(batch_.Delete(encode_volume_key(kHeaderKeyTag, removal.volume)).ok());
+    headers_.erase(removal.volume);
+  }
+
+  rocksdb::WriteBatch& finish() {
+    for (const auto& [volume, batch] : headers_) {
+      std::string value;
+      append_integer(value, batch->applied_index);
+      TWINSTORE_CHECK(batch_.Put(encode_volume_key(kHeaderKeyTag, volume), value + batch->header).ok());
+    }
+    return batch_;
+  }
+
+ private:
+  void delete_prefix(const std::string& prefix) {
+    TWINSTORE_CHECK(batch_.DeleteRange(prefix, get_prefix_end(prefix)).ok());
+  }
+
+  rocksdb::WriteBatch batch_;
+  std::map<VolumeId, const StoreBatch*> headers_;
+};
+
+rocksdb::ReadOptions create_scan_options() {
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;
+  return options;
+}
+
+}  // namespace
+
+CellDatabase::CellDatabase(Disk& disk, CellDatabaseOptions options)
+    : disk_(disk), options_(std::move(options)), expiry_filter_(create_expiry_filter(wall_micros_)) {}
+
+CellDatabase::~CellDatabase() { close(); }
+
+Result<> CellDatabase::open(CellOpenMode mode) {
+  const std::string directory = get_cell_directory(disk_);
+  if (mode == CellOpenMode::kCreate) {
+    TWINSTORE_TRY_IO(disk_.create_directory(directory));
+  } else if (const auto current = disk_.open_file(directory + "/CURRENT", FileAccess::kRead); !current) {
+    if (current.error().code != ErrorCode::kNotFound) return tl::unexpected(current.error());
+    return make_error(ErrorCode::kDataLoss, "{}", current.error().message);
+  }
+  env_ = create_rocksdb_env(disk_, options_.pool);
+  rocksdb::Options options = create_rocksdb_options(options_, [this](const rocksdb::Status& status) {
+    if (const Result<> result = check_status(status); !result) options_.on_background_error(result.error());
+  });
+  options.env = env_.get();
+  options.compaction_filter = expiry_filter_.get();
+  options.create_if_missing = mode == CellOpenMode::kCreate;
+  rocksdb::DB* database = nullptr;
+  const rocksdb::Status status = mode == CellOpenMode::kReadOnly
+                                     ? rocksdb::DB::OpenForReadOnly(options, directory, &database)
+                                     : rocksdb::DB::Open(options, directory, &database);
+  database_.reset(database);
+  return convert_status(status);
+}
+
+void CellDatabase::close() {
+  {
+    const std::lock_guard lock(snapshot_mutex_);
+    for (const rocksdb::Snapshot* snapshot : std::exchange(snapshots_, {})) database_->ReleaseSnapshot(snapshot);
+  }
+  database_.reset();
+  env_.reset();
+}
+
+Result<> CellDatabase::verify_checksums() {
+  TWINSTORE_TRY_IO(convert_status(database_->VerifyChecksum()));
+  // VerifyChecksum() does not read blob files; an iterator does.
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(create_scan_options()));
+  iterator->SeekToFirst();
+  while (iterator->Valid()) iterator->Next();
+  return convert_status(iterator->status());
+}
+
+Result<std::map<VolumeId, VolumeHeader>> CellDatabase::read_headers() {
+  std::map<VolumeId, VolumeHeader> headers;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(create_scan_options()));
+  for (iterator->Seek(encode_volume_key(kHeaderKeyTag, 0)); iterator->Valid(); iterator->Next()) {
+    ByteReader value(iterator->value().ToStringView());
+    headers[ByteReader(iterator->key().ToStringView().substr(1)).read_integer<VolumeId>()] = {
+        .applied_index = value.read_integer<LogIndex>(), .header = std::string(value.get_remainder())};
+  }
+  TWINSTORE_TRY_IO(convert_status(iterator->status()));
+  return headers;
+}
+
+Result<> CellDatabase::write(std::span<const CellMutation> mutations) {
+  BatchBuilder builder;
+  for (const CellMutation& mutation : mutations) std::visit(builder, mutation);
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  return check_status(database_->Write(options, &builder.finish()));
+}
+
+Result<> CellDatabase::flush() {
+  rocksdb::FlushOptions options;
+  options.allow_write_stall = true;
+  return check_status(database_->Flush(options));
+}
+
+const rocksdb::Snapshot* CellDatabase::create_snapshot() {
+  const std::lock_guard lock(snapshot_mutex_);
+  return *snapshots_.insert(database_->GetSnapshot()).first;
+}
+
+void CellDatabase::release_snapshot(const rocksdb::Snapshot* snapshot) {
+  const std::lock_guard lock(snapshot_mutex_);
+  if (snapshots_.erase(snapshot) != 0) database_->ReleaseSnapshot(snapshot);
+}
+
+bool CellDatabase::try_read(CellSpace space, std::string_view key, CellValue& value) {
+  rocksdb::ReadOptions options;
+  options.read_tier = rocksdb::kBlockCacheTier;
+  const rocksdb::Status status = database_->Get(options, encode_cell_key(space, key), &value.emplace());
+  if (status.IsNotFound()) {
+    value.reset();
+    return true;
+  }
+  // On some paths RocksDB reports "may exist, needs I/O" as success with an empty value.
+  return status.ok() && !value->empty();
+}
+
+Result<CellValue> CellDatabase::read(CellSpace space, std::string_view key) {
+  std::string value;
+  const rocksdb::Status status = database_->Get({}, encode_cell_key(space, key), &value);
+  if (status.IsNotFound()) return CellValue();
+  TWINSTORE_TRY_IO(check_status(status));
+  return CellValue(std::move(value));
+}
+
+Result<CellPage> CellDatabase::scan(const CellScan& scan, const rocksdb::Snapshot* snapshot) {
+  const std::string start_key = encode_cell_key(scan.space, scan.start_key);
+  std::string end_key = encode_cell_key(scan.space, scan.end_key);
+  if (scan.end_key.empty()) end_key = get_prefix_end(std::move(end_key));
+  if (start_key >= end_key) return CellPage{.is_last = true};
+  const rocksdb::Slice upper_bound(end_key);
+  rocksdb::ReadOptions options = create_scan_options();
+  options.snapshot = snapshot;
+  options.iterate_upper_bound = &upper_bound;
+
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+  CellPage page;
+  size_t total_bytes = 0;
+  bool is_full = false;
+  for (iterator->Seek(start_key); iterator->Valid() && !is_full; iterator->Next()) {
+    const auto& [key, value] = page.cells.emplace_back(
+        iterator->key().ToStringView().substr(kCellKeyPrefixBytes), iterator->value().ToStringView());
+    total_bytes += key.size() + value.size();
+    is_full = total_bytes >= scan.max_bytes || page.cells.size() >= scan.max_count;
+  }
+  TWINSTORE_TRY_IO(check_status(iterator->status()));
+  page.is_last = !iterator->Valid();
+  return page;
+}
+
+Result<> CellDatabase::check_status(const rocksdb::Status& status) {
+  Result<> result = convert_status(status);
+  if (result || result.error().code != ErrorCode::kDataLoss) return result;
+  return report_corruption(disk_, get_cell_directory(disk_), result.error().message);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <set>
+#include <span>
+#include <variant>
+
+#include "disk/disk.h"
+#include "disk/thread_pool.h"
+#include "storage/disk_store.h"
+
+namespace rocksdb {
+class Cache;
+class CompactionFilter;
+class DB;
+class Env;
+class Snapshot;
+class Status;
+}  // namespace rocksdb
+
+namespace twinstore {
+
+struct VolumeRemoval {
+  VolumeId volume = 0;
+};
+using CellMutation = std::variant<StoreBatch, VolumeRemoval>;
+
+struct VolumeHeader {
+  LogIndex applied_index = 0;
+  std::string header;
+};
+
+enum class CellOpenMode : uint8_t { kCreate, kExisting, kReadOnly };
+
+struct CellDatabaseOptions {
+  std::shared_ptr<ThreadPool> pool;
+  std::shared_ptr<rocksdb::Cache> block_cache;
+  // For this disk's memtables together.
+  uint64_t write_buffer_bytes = 0;
+  // Called from any thread when a flush or compaction fails.
+  std::function<void(const Error&)> on_background_error;
+};
+
+std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes);
+
+// One disk's cells and volume headers in RocksDB, without a write-ahead log. Thread-safe. All methods
+// but try_read() and set_wall_micros() block. A checksum mismatch is kDataLoss.
+class CellDatabase {
+ public:
+  CellDatabase(Disk& disk, CellDatabaseOptions options);
+  ~CellDatabase();
+
+  // Fails with kDataLoss if files are missing or damaged. May be called again after close().
+  Result<> open(CellOpenMode mode);
+  // Loses the writes since the last flush. Only release_snapshot() may run concurrently or afterwards.
+  void close();
+  // Reads everything, checking all checksums.
+  Result<> verify_checksums();
+  Result<std::map<VolumeId, VolumeHeader>> read_headers();
+
+  // Applies all of `mutations` atomically.
+  Result<> write(std::span<const CellMutation> mutations);
+  Result<> flush();
+
+  const rocksdb::Snapshot* create_snapshot();
+  void release_snapshot(const rocksdb::Snapshot* snapshot);
+
+  // Returns false if the answer is not in memory, or on any error.
+  bool try_read(CellSpace space, std::string_view key, CellValue& value);
+  Result<CellValue> read(CellSpace space, std::string_view key);
+  Result<CellPage> scan(const CellScan& scan, const rocksdb::Snapshot* snapshot);
+
+  // Sets the time before which expiring cells may be dropped.
+  void set_wall_micros(uint64_t wall_micros) { wall_micros_ = wall_micros; }
+
+ private:
+  // Also marks the database suspect if `status` is a checksum mismatch.
+  Result<> check_status(const rocksdb::Status& status);
+
+  Disk& disk_;
+  CellDatabaseOptions options_;
+  std::atomic<uint64_t> wall_micros_ = 0;
+  std::unique_ptr<rocksdb::Env> env_;
+  std::unique_ptr<rocksdb::CompactionFilter> expiry_filter_;
+  std::unique_ptr<rocksdb::DB> database_;
+  std::mutex snapshot_mutex_;
+  std::set<const rocksdb::Snapshot*> snapshots_;
+};
+
+}  // namespace twinstore

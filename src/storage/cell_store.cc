@@ -1,0 +1,179 @@
+#include "storage/cell_store.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+constexpr int kCounterReadConcurrency = 8;
+constexpr int kBackgroundReadConcurrency = 2;
+constexpr size_t kMaxGroupBytes = size_t{1} << 20;
+constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
+
+class CellSnapshot final : public StoreSnapshot {
+ public:
+  CellSnapshot(const std::shared_ptr<CellDatabase>& database, WorkQueue release_queue)
+      : database_(database), release_queue_(std::move(release_queue)), handle_(database->create_snapshot()) {}
+  CellSnapshot(const CellSnapshot&) = delete;
+  CellSnapshot& operator=(const CellSnapshot&) = delete;
+
+  // Releasing takes RocksDB's mutex, so it does not run on the caller's thread.
+  ~CellSnapshot() override {
+    if (database_.expired()) return;
+    release_queue_.submit(WorkClass::kCounter, [weak_database = database_, handle = handle_] {
+      if (const auto database = weak_database.lock()) database->release_snapshot(handle);
+    });
+  }
+
+  [[nodiscard]] const rocksdb::Snapshot* get_handle(const std::shared_ptr<CellDatabase>& database) const {
+    TWINSTORE_CHECK(database_.lock() == database);
+    return handle_;
+  }
+
+ private:
+  std::weak_ptr<CellDatabase> database_;
+  WorkQueue release_queue_;
+  const rocksdb::Snapshot* handle_;
+};
+
+}  // namespace
+
+CellStore::CellStore(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool,
+                     std::shared_ptr<CellDatabase> database, const std::map<VolumeId, VolumeHeader>& headers)
+    : executor_(executor),
+      database_(std::move(database)),
+      write_queue_(pool, 1),
+      flush_queue_(pool, 1),
+      counter_read_queue_(pool, kCounterReadConcurrency),
+      background_read_queue_(pool, kBackgroundReadConcurrency) {
+  for (const auto& [volume, header] : headers) {
+    applied_indexes_[volume] = {header.applied_index, header.applied_index, header.applied_index};
+  }
+}
+
+void CellStore::write(StoreBatch batch, Task on_visible) {
+  size_t byte_count = sizeof(batch) + batch.header.size();
+  if (batch.cells) {
+    for (const auto& [key, value] : *batch.cells) byte_count += key.size() + (value ? value->size() : 0);
+  }
+  if (backlog_bytes_ + byte_count > kMaxBacklogBytes) {
+    return executor_.get_session().fail(fmt::format("cell write backlog exceeds {} bytes", kMaxBacklogBytes));
+  }
+  backlog_bytes_ += byte_count;
+  AppliedIndexes& indexes = applied_indexes_[batch.space.volume];
+  indexes = {.written = batch.applied_index,
+             .flushing = std::min(indexes.flushing, batch.applied_index),
+             .durable = std::min(indexes.durable, batch.applied_index)};
+  WriteGroup& group = get_open_group();
+  group.byte_count += byte_count;
+  group.mutations.emplace_back(std::move(batch));
+  group.callbacks.push_back(std::move(on_visible));
+}
+
+void CellStore::remove_volume(VolumeId volume) {
+  applied_indexes_.erase(volume);
+  get_open_group().mutations.emplace_back(VolumeRemoval{volume});
+}
+
+void CellStore::create_snapshot(std::function<void(SnapshotHandle)> done) {
+  WriteGroup& group = get_open_group();
+  group.snapshot = std::make_shared<SnapshotHandle>();
+  group.callbacks.emplace_back([snapshot = group.snapshot, done = std::move(done)] { done(*snapshot); });
+}
+
+CellStore::WriteGroup& CellStore::get_open_group() {
+  if (groups_.empty()) executor_.post([this] { start_write(); });
+  if (groups_.size() == (is_writing_ ? 1 : 0) || groups_.back().snapshot ||
+      groups_.back().byte_count >= kMaxGroupBytes) {
+    groups_.push_back({.start_time = executor_.get_runtime().now()});
+  }
+  return groups_.back();
+}
+
+void CellStore::start_write() {
+  is_writing_ = true;
+  WriteGroup& group = groups_.front();
+  // The loop keeps a reference, so that it frees the memory that it allocated.
+  const auto mutations = std::make_shared<const std::vector<CellMutation>>(std::move(group.mutations));
+  executor_.execute(
+      write_queue_, WorkClass::kCounter,
+      [database = database_, mutations,
+       release_queue = group.snapshot ? std::optional(write_queue_) : std::nullopt]() -> Result<SnapshotHandle> {
+        if (!mutations->empty()) TWINSTORE_TRY_IO(database->write(*mutations));
+        return release_queue ? std::make_shared<CellSnapshot>(database, *release_queue) : nullptr;
+      },
+      [this, mutations](SnapshotHandle snapshot) {
+        WriteGroup finished = std::move(groups_.front());
+        groups_.pop_front();
+        is_writing_ = false;
+        backlog_bytes_ -= finished.byte_count;
+        if (finished.snapshot) *finished.snapshot = std::move(snapshot);
+        if (!groups_.empty()) start_write();
+        executor_.get_session().run_callbacks(std::move(finished.callbacks));
+      });
+}
+
+void CellStore::flush(Task on_durable) {
+  flush_waiters_.push_back(std::move(on_durable));
+  if (std::exchange(is_flushing_, true)) return;
+  executor_.post([this] { start_flush(); });
+}
+
+void CellStore::start_flush() {
+  for (auto& [volume, indexes] : applied_indexes_) indexes.flushing = indexes.written;
+  const auto on_flushed = [this, waiters = std::exchange(flush_waiters_, {})] {
+    for (auto& [volume, indexes] : applied_indexes_) indexes.durable = indexes.flushing;
+    is_flushing_ = !flush_waiters_.empty();
+    if (is_flushing_) start_flush();
+    executor_.get_session().run_callbacks(waiters);
+  };
+  get_open_group().callbacks.emplace_back([this, on_flushed] {
+    executor_.execute(
+        flush_queue_, WorkClass::kBatch, [database = database_] { return database->flush(); }, on_flushed);
+  });
+}
+
+void CellStore::read(CellSpace space, std::string key, WorkClass work_class,
+                     std::function<void(CellValue)> done) {
+  executor_.execute(
+      get_read_queue(work_class), work_class,
+      [database = database_, space, key = std::move(key)] { return database->read(space, key); },
+      std::move(done));
+}
+
+void CellStore::scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) {
+  const rocksdb::Snapshot* handle =
+      scan.snapshot ? dynamic_cast<const CellSnapshot&>(*scan.snapshot).get_handle(database_) : nullptr;
+  executor_.execute(
+      get_read_queue(work_class), work_class,
+      [database = database_, scan = std::move(scan), handle] { return database->scan(scan, handle); },
+      std::move(done));
+}
+
+WorkQueue& CellStore::get_read_queue(WorkClass work_class) {
+  return work_class == WorkClass::kCounter ? counter_read_queue_ : background_read_queue_;
+}
+
+AppliedIndexes CellStore::get_applied_indexes(VolumeId volume) const {
+  const auto found = applied_indexes_.find(volume);
+  return found == applied_indexes_.end() ? AppliedIndexes{} : found->second;
+}
+
+Duration CellStore::get_queue_delay() const {
+  const Duration write_delay =
+      groups_.empty() ? Duration{} : executor_.get_runtime().now() - groups_.front().start_time;
+  return std::max(write_delay, counter_read_queue_.get_delay());
+}
+
+Task CellStore::create_close_task() const {
+  return [database = database_,
+          queues = std::vector{write_queue_, flush_queue_, counter_read_queue_, background_read_queue_}] {
+    for (const WorkQueue& queue : queues) queue.wait_until_idle();
+    database->close();
+  };
+}
+
+}  // namespace twinstore

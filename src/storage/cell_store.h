@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/cell_database.h"
+#include "storage/disk_session.h"
+
+namespace twinstore {
+
+// A volume's applied index as of the last write, of the running flush, and of the last finished flush.
+// A write with a lower index lowers all three.
+struct AppliedIndexes {
+  LogIndex written = 0;
+  LogIndex flushing = 0;
+  LogIndex durable = 0;
+};
+
+// The event loop's side of one disk's cells. The methods that DiskStore also has follow its contract.
+class CellStore {
+ public:
+  CellStore(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool,
+            std::shared_ptr<CellDatabase> database, const std::map<VolumeId, VolumeHeader>& headers);
+
+  void write(StoreBatch batch, Task on_visible);
+  void remove_volume(VolumeId volume);
+  void flush(Task on_durable);
+  void create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done);
+  void read(CellSpace space, std::string key, WorkClass work_class, std::function<void(CellValue)> done);
+  void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done);
+
+  [[nodiscard]] CellDatabase& get_database() const { return *database_; }
+  [[nodiscard]] AppliedIndexes get_applied_indexes(VolumeId volume) const;
+  // The longer of the age of the oldest unapplied write and the wait of the oldest counter read.
+  [[nodiscard]] Duration get_queue_delay() const;
+  // Returns a blocking task that waits for running work and closes the database. Close the session first.
+  [[nodiscard]] Task create_close_task() const;
+
+ private:
+  using SnapshotHandle = std::shared_ptr<const StoreSnapshot>;
+
+  // Mutations that are applied by one RocksDB write, optionally followed by a snapshot.
+  struct WriteGroup {
+    Time start_time{};
+    size_t byte_count = 0;
+    std::vector<CellMutation> mutations;
+    std::vector<Task> callbacks;
+    // Receives the snapshot before the callbacks run.
+    std::shared_ptr<SnapshotHandle> snapshot;
+  };
+
+  WriteGroup& get_open_group();
+  void start_write();
+  void start_flush();
+  WorkQueue& get_read_queue(WorkClass work_class);
+
+  AsyncExecutor& executor_;
+  std::shared_ptr<CellDatabase> database_;
+  WorkQueue write_queue_;
+  WorkQueue flush_queue_;
+  WorkQueue counter_read_queue_;
+  WorkQueue background_read_queue_;
+  // The first group is running if `is_writing_`.
+  std::deque<WriteGroup> groups_;
+  bool is_writing_ = false;
+  size_t backlog_bytes_ = 0;
+  std::vector<Task> flush_waiters_;
+  bool is_flushing_ = false;
+  std::map<VolumeId, AppliedIndexes> applied_indexes_;
+};
+
+}  // namespace twinstore

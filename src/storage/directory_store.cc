@@ -1,0 +1,125 @@
+#include "storage/directory_store.h"
+
+#include <algorithm>
+
+#include "storage/cell_store.h"
+#include "storage/disk_log.h"
+
+namespace twinstore {
+namespace {
+
+// An idle disk is probed at this interval, and a disk that stops being written within twice as long.
+constexpr Duration kMaintenanceInterval = 200ms;
+// Bounds the size of the manifest.
+constexpr uint64_t kMaxDefaultRetentionBytes = uint64_t{64} << 30;
+
+class DirectoryStore final : public DiskStore {
+ public:
+  DirectoryStore(Runtime& runtime, DirectoryStoreOptions options, RecoveredDisk recovered)
+      : options_(std::move(options)),
+        directory_lock_(std::move(recovered.directory_lock)),
+        executor_(runtime, options_.session),
+        cells_(executor_, options_.pool, std::move(recovered.database), recovered.headers),
+        log_(executor_, options_.pool, *options_.disk, cells_, std::move(recovered.catalog),
+             std::move(recovered.writer)) {
+    if (options_.capacity_bytes == 0) options_.capacity_bytes = recovered.file_system_bytes;
+    run_maintenance();
+  }
+
+  ~DirectoryStore() override {
+    options_.session->close();
+    options_.close_queue.submit(WorkClass::kCounter,
+                                [disk = options_.disk, lock = std::move(directory_lock_),
+                                 close_log = log_.create_close_task(), close_cells = cells_.create_close_task()] {
+                                  close_log();
+                                  close_cells();
+                                });
+  }
+
+  [[nodiscard]] DiskHealth get_health() const override {
+    DiskHealth health = log_.get_health();
+    health.error = options_.session->get_error();
+    health.queue_delay = std::max(health.queue_delay, cells_.get_queue_delay());
+    health.used_bytes = options_.disk->get_used_bytes();
+    health.capacity_bytes = get_capacity_bytes();
+    return health;
+  }
+
+  void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) override {
+    if (is_running()) log_.append(volume, std::move(entries), std::move(on_synced));
+  }
+  void write_metadata(VolumeId volume, std::string metadata) override {
+    if (is_running()) log_.write_metadata(volume, std::move(metadata));
+  }
+  [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const override { return log_.get_runs(volume); }
+  void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
+                std::function<void(std::vector<LogEntry>)> done) override {
+    if (is_running()) log_.read_log(volume, run, max_bytes, work_class, std::move(done));
+  }
+
+  void write(StoreBatch batch, Task on_visible) override {
+    if (is_running()) cells_.write(std::move(batch), std::move(on_visible));
+  }
+  void flush(Task on_durable) override {
+    if (is_running()) cells_.flush(std::move(on_durable));
+  }
+  void create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done) override {
+    if (is_running()) cells_.create_snapshot(std::move(done));
+  }
+
+  bool try_read(CellSpace space, std::string_view key, CellValue& value) override {
+    return is_running() && cells_.get_database().try_read(space, key, value);
+  }
+  void read(CellSpace space, std::string key, WorkClass work_class,
+            std::function<void(CellValue)> done) override {
+    if (is_running()) cells_.read(space, std::move(key), work_class, std::move(done));
+  }
+  void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) override {
+    if (is_running()) cells_.scan(std::move(scan), work_class, std::move(done));
+  }
+
+  void remove_volume(VolumeId volume) override {
+    if (!is_running()) return;
+    cells_.remove_volume(volume);
+    log_.remove_volume(volume);
+  }
+
+ private:
+  [[nodiscard]] bool is_running() const { return !options_.session->is_stopped(); }
+
+  [[nodiscard]] uint64_t get_capacity_bytes() const {
+    const uint64_t injected = options_.disk->get_faults().capacity_bytes;
+    return injected == 0 ? options_.capacity_bytes : std::min(injected, options_.capacity_bytes);
+  }
+
+  void run_maintenance() {
+    cells_.get_database().set_wall_micros(executor_.get_runtime().get_wall_micros());
+    log_.run_maintenance(options_.log_retention_bytes != 0
+                             ? options_.log_retention_bytes
+                             : std::min(get_capacity_bytes() / 10, kMaxDefaultRetentionBytes));
+    executor_.schedule(kMaintenanceInterval, [this] { run_maintenance(); });
+  }
+
+  DirectoryStoreOptions options_;
+  std::shared_ptr<DiskFile> directory_lock_;
+  AsyncExecutor executor_;
+  CellStore cells_;
+  DiskLog log_;
+};
+
+}  // namespace
+
+OpenedDisk create_directory_store(Runtime& runtime, DirectoryStoreOptions options, RecoveredDisk recovered) {
+  std::map<VolumeId, StoredVolume> volumes;
+  for (const auto& [id, volume] : recovered.catalog.volumes) volumes[id].metadata = volume.metadata;
+  for (const auto& [id, header] : recovered.headers) volumes[id].header = header.header;
+  OpenedDisk opened{.uuid = recovered.catalog.uuid};
+  for (auto& [id, volume] : volumes) {
+    volume.id = id;
+    opened.volumes.push_back(std::move(volume));
+  }
+  opened.store = std::make_unique<DirectoryStore>(runtime, std::move(options), std::move(recovered));
+  return opened;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "storage/disk_recovery.h"
+#include "storage/disk_session.h"
+
+namespace twinstore {
+
+struct DirectoryStoreOptions {
+  std::shared_ptr<ThreadPool> pool;
+  std::shared_ptr<Disk> disk;
+  std::shared_ptr<DiskSession> session;
+  // As in StorageOptions.
+  uint64_t capacity_bytes = 0;
+  uint64_t log_retention_bytes = 0;
+  // Runs the blocking task that closes the disk, which the store's destructor passes to it.
+  WorkQueue close_queue;
+};
+
+// Call from the event loop.
+OpenedDisk create_directory_store(Runtime& runtime, DirectoryStoreOptions options, RecoveredDisk recovered);
+
+}  // namespace twinstore

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/cell_store.h"
+#include "storage/disk_session.h"
+#include "storage/log_catalog.h"
+#include "storage/segment_reader.h"
+#include "storage/segment_writer.h"
+
+namespace twinstore {
+
+// The event loop's side of one disk's log: group commit, segment rotation, checkpoints and trimming.
+// The methods that DiskStore also has follow its contract.
+class DiskLog {
+ public:
+  // `cells` decides which entries may be trimmed. `writer` continues the catalog's last segment.
+  DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk, CellStore& cells,
+          LogCatalog catalog, std::shared_ptr<SegmentWriter> writer);
+
+  void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced);
+  void write_metadata(VolumeId volume, std::string metadata);
+  void remove_volume(VolumeId volume);
+  [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const;
+  void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
+                std::function<void(std::vector<LogEntry>)> done);
+
+  // Call periodically. Probes the device if the log was idle since the last call, and trims.
+  void run_maintenance(uint64_t retention_bytes);
+  // Sets the write counter, stall, sync latency and the log's queue delay.
+  [[nodiscard]] DiskHealth get_health() const;
+  // Returns a blocking task that waits for running work. Close the session first.
+  [[nodiscard]] Task create_close_task() const;
+
+ private:
+  struct Group {
+    Time start_time{};
+    size_t byte_count = 0;
+    std::vector<LogRecord> records;
+    // Own the records' payloads.
+    std::vector<Payload> payloads;
+    std::vector<Task> callbacks;
+  };
+
+  Group& get_open_group();
+  void add_record(LogRecord record, Payload payload);
+  void start_write();
+  void finish_write();
+  void rotate_segment();
+  void probe_device();
+  std::set<SegmentId> select_trimmed_segments();
+  void write_checkpoint();
+
+  AsyncExecutor& executor_;
+  Disk& disk_;
+  CellStore& cells_;
+  LogCatalog catalog_;
+  WorkQueue write_queue_;
+  WorkQueue read_queue_;
+  WorkQueue maintenance_queue_;
+  std::shared_ptr<SegmentWriter> writer_;
+  std::shared_ptr<SegmentWriter> spare_writer_;
+  std::shared_ptr<SegmentReader> reader_;
+
+  // The first group is being written if `write_start_` is set.
+  std::deque<Group> groups_;
+  size_t backlog_bytes_ = 0;
+  std::optional<Time> write_start_;
+  std::optional<Time> probe_start_;
+  std::optional<Time> last_read_time_;
+  Duration sync_latency_{};
+  // One element for each removal that is not synced yet.
+  std::multiset<VolumeId> pending_removals_;
+
+  uint64_t retention_bytes_ = UINT64_MAX;
+  uint64_t marked_sequence_;
+  uint64_t last_maintenance_sequence_;
+  SegmentId checkpoint_segment_;
+  bool is_creating_spare_ = false;
+  bool is_writing_checkpoint_ = false;
+  bool is_awaiting_flush_ = false;
+};
+
+}  // namespace twinstore

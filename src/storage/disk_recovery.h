@@ -1,0 +1,25 @@
+#pragma once
+
+#include "storage/cell_database.h"
+#include "storage/log_catalog.h"
+#include "storage/segment_writer.h"
+
+namespace twinstore {
+
+// The files of an open disk. Destroying it releases the directory's lock.
+struct RecoveredDisk {
+  std::unique_ptr<DiskFile> directory_lock;
+  LogCatalog catalog;
+  std::shared_ptr<SegmentWriter> writer;
+  std::shared_ptr<CellDatabase> database;
+  std::map<VolumeId, VolumeHeader> headers;
+  uint64_t file_system_bytes = 0;
+};
+
+// Fails if another process has the disk open.
+Result<std::unique_ptr<DiskFile>> lock_disk(Disk& disk);
+
+// Formats or recovers the disk, and renews its UUID if synced data is lost. Blocks.
+Result<RecoveredDisk> recover_disk(Disk& disk, CellDatabaseOptions options);
+
+}  // namespace twinstore

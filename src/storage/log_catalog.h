@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "storage/log_format.h"
+
+namespace twinstore {
+
+struct SegmentRun {
+  SegmentId segment = 0;
+  LogRun run;
+};
+
+struct VolumeLog {
+  std::string metadata;
+  // By segment. Runs may overlap.
+  std::vector<SegmentRun> runs;
+};
+
+// What the synced log holds. Its size depends on the number of segments and volumes, not of entries.
+// The manifest file is a checkpoint of it.
+struct LogCatalog {
+  std::string uuid;
+  // Of the last frame.
+  uint64_t sequence = 0;
+  // The end offset of each segment's last frame. The last segment is the one being written.
+  std::map<SegmentId, uint64_t> segment_ends;
+  std::map<VolumeId, VolumeLog> volumes;
+
+  void apply_frame(SegmentId segment, const LogFrame& frame);
+  void remove_segments(const std::set<SegmentId>& segments);
+
+  // Maximal runs, by (epoch, first).
+  [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const;
+  // The longest prefix of `run` that one segment's run holds.
+  [[nodiscard]] std::optional<SegmentRun> find_prefix(VolumeId volume, LogRun run) const;
+};
+
+// Adds one entry to `runs`, extending a recent run if possible.
+void add_entry_to_runs(std::vector<SegmentRun>& runs, SegmentId segment, Epoch epoch, LogIndex index);
+
+std::string encode_manifest(const LogCatalog& catalog);
+// Fails as decode_envelope() does.
+Result<LogCatalog> decode_manifest(std::string_view data);
+
+}  // namespace twinstore

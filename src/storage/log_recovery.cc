@@ -1,0 +1,164 @@
+#include "storage/log_recovery.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "storage/disk_layout.h"
+#include "storage/segment_reader.h"
+
+namespace twinstore {
+namespace {
+
+class LogRecovery {
+ public:
+  explicit LogRecovery(Disk& disk) : disk_(disk) {}
+
+  Result<RecoveredLog> recover(LogVerification verification) {
+    TWINSTORE_TRY_IO(list_files());
+    TWINSTORE_TRY_IO(load_manifest());
+    const std::map<SegmentId, uint64_t> checkpoint = catalog_.segment_ends;
+    for (const auto& [segment, end_offset] : checkpoint) {
+      if (!segments_.contains(segment)) {
+        log_.damage.push_back(fmt::format("log segment {} is missing", segment));
+        catalog_.remove_segments({segment});
+      } else if (verification == LogVerification::kAllSegments ||
+                 names_.contains(get_suspect_path(get_segment_name(segment)))) {
+        TWINSTORE_TRY_IO(verify_segment(segment, end_offset));
+      }
+    }
+    const SegmentId first_replayed = checkpoint.empty() ? 0 : checkpoint.rbegin()->first;
+    for (auto segment = segments_.lower_bound(first_replayed); segment != segments_.end(); ++segment) {
+      const auto start = checkpoint.find(*segment);
+      TWINSTORE_TRY_IO(replay_segment(*segment, start == checkpoint.end() ? kFirstFrameOffset : start->second));
+    }
+    if (marked_sequence_ > catalog_.sequence) {
+      report_lost_frames(marked_sequence_);
+      catalog_.sequence = marked_sequence_;
+    }
+    log_.is_last_segment_usable = log_.damage.empty() && !catalog_.segment_ends.empty();
+    for (const auto& [segment, end_offset] : catalog_.segment_ends) names_.erase(get_segment_name(segment));
+    for (const std::string& name : names_) log_.obsolete_paths.push_back(get_log_directory(disk_) / name);
+    return std::move(log_);
+  }
+
+ private:
+  Result<> list_files() {
+    const auto names = disk_.list_directory(get_log_directory(disk_));
+    if (!names && names.error().code == ErrorCode::kNotFound) return {};
+    TWINSTORE_TRY_IO(names);
+    for (const std::string& name : *names) {
+      SegmentId segment = 0;
+      std::from_chars(name.data(), name.data() + name.size(), segment);
+      // Files that the log did not create are left alone.
+      if (!name.starts_with(get_segment_name(segment))) continue;
+      names_.insert(name);
+      if (name == get_segment_name(segment)) segments_.insert(segment);
+    }
+    return {};
+  }
+
+  Result<> load_manifest() {
+    auto catalog = disk_.open_file(get_manifest_path(disk_), FileAccess::kRead)
+                       .and_then([](const auto& file) { return read_range_twice(*file, 0, file->get_size()); })
+                       .and_then(decode_manifest);
+    if (catalog) {
+      catalog_ = std::move(*catalog);
+      return {};
+    }
+    if (catalog.error().code == ErrorCode::kNotFound && segments_.empty()) return {};
+    return report_damage("manifest", catalog.error());
+  }
+
+  // Passes on any error other than lost data.
+  Result<> report_damage(std::string_view subject, const Error& error) {
+    if (error.code != ErrorCode::kDataLoss && error.code != ErrorCode::kNotFound) return tl::unexpected(error);
+    log_.damage.push_back(fmt::format("{}: {}", subject, error.message));
+    return {};
+  }
+
+  void report_lost_frames(uint64_t last_sequence) {
+    log_.damage.push_back(
+        fmt::format("synced log frames {} to {} are lost", catalog_.sequence + 1, last_sequence));
+  }
+
+  // Visits the frames in [begin, end) and reads the sync mark. A segment whose header is damaged is dropped.
+  Result<> scan_segment(SegmentId segment, uint64_t begin, uint64_t end,
+                        absl::FunctionRef<void(const LogFrame&)> visit) {
+    const auto file = disk_.open_file(get_segment_path(disk_, segment), FileAccess::kReadDirect);
+    TWINSTORE_TRY_IO(file);
+    const auto salt = read_segment_salt(**file, segment);
+    if (!salt) {
+      catalog_.remove_segments({segment});
+      return report_damage(fmt::format("header of log segment {}", segment), salt.error());
+    }
+    if ((*file)->get_size() < begin) log_.damage.push_back(fmt::format("log segment {} is truncated", segment));
+    const auto mark = read_range_twice(**file, kSyncMarkOffset, kFirstFrameOffset);
+    TWINSTORE_TRY_IO(mark);
+    scan_frames(*mark, *salt, kSyncMarkOffset,
+                [&](const LogFrame& frame) { marked_sequence_ = std::max(marked_sequence_, frame.sequence); });
+    const auto data = read_range_twice(**file, begin, std::min(end, (*file)->get_size()));
+    TWINSTORE_TRY_IO(data);
+    scan_frames(*data, *salt, begin, visit);
+    return {};
+  }
+
+  // A frame is written only after its predecessor is synced, so a gap in the sequence is damage, and
+  // an invalid last frame is a torn tail.
+  Result<> replay_segment(SegmentId segment, uint64_t offset) {
+    return scan_segment(segment, offset, UINT64_MAX, [&](const LogFrame& frame) {
+      if (frame.sequence <= catalog_.sequence) {
+        log_.damage.push_back(fmt::format("log frame {} follows frame {}", frame.sequence, catalog_.sequence));
+        return;
+      }
+      if (frame.sequence != catalog_.sequence + 1) report_lost_frames(frame.sequence - 1);
+      catalog_.apply_frame(segment, frame);
+      if (log_.replayed_segments.empty() || log_.replayed_segments.back() != segment) {
+        log_.replayed_segments.push_back(segment);
+      }
+    });
+  }
+
+  // Removes from the catalog those entries of `segment` that no valid frame holds.
+  Result<> verify_segment(SegmentId segment, uint64_t end_offset) {
+    LogCatalog readable;
+    TWINSTORE_TRY_IO(scan_segment(segment, kFirstFrameOffset, end_offset,
+                                  [&](const LogFrame& frame) { readable.apply_frame(segment, frame); }));
+    for (auto& [id, volume] : catalog_.volumes) {
+      const std::vector<LogRun> readable_runs = readable.get_runs(id);
+      std::vector<SegmentRun> kept;
+      for (const SegmentRun& item : volume.runs) {
+        if (item.segment != segment) {
+          kept.push_back(item);
+          continue;
+        }
+        bool is_complete = false;
+        for (const LogRun& run : readable_runs) {
+          const LogRun overlap{run.epoch, std::max(run.first, item.run.first), std::min(run.last, item.run.last)};
+          if (run.epoch != item.run.epoch || overlap.first > overlap.last) continue;
+          kept.push_back({segment, overlap});
+          is_complete = overlap.first == item.run.first && overlap.last == item.run.last;
+        }
+        if (!is_complete) {
+          log_.damage.push_back(fmt::format("log segment {} lost entries of volume {}", segment, id));
+        }
+      }
+      volume.runs = std::move(kept);
+    }
+    return {};
+  }
+
+  Disk& disk_;
+  RecoveredLog log_;
+  LogCatalog& catalog_ = log_.catalog;
+  std::set<std::string> names_;
+  std::set<SegmentId> segments_;
+  uint64_t marked_sequence_ = 0;
+};
+
+}  // namespace
+
+Result<RecoveredLog> recover_log(Disk& disk, LogVerification verification) {
+  return LogRecovery(disk).recover(verification);
+}
+
+}  // namespace twinstore

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "disk/disk.h"
+#include "storage/log_catalog.h"
+
+namespace twinstore {
+
+struct RecoveredLog {
+  // The UUID is empty if the disk has no valid manifest.
+  LogCatalog catalog;
+  // One description for each loss of synced data. A torn tail is not a loss.
+  std::vector<std::string> damage;
+  // The segments that were read past the manifest's checkpoint; their frames may not be synced yet.
+  std::vector<SegmentId> replayed_segments;
+  // Whether frames can be appended to the catalog's last segment.
+  bool is_last_segment_usable = false;
+  // Paths in the log directory that the catalog does not need.
+  std::vector<std::string> obsolete_paths;
+};
+
+enum class LogVerification : uint8_t { kSuspectSegments, kAllSegments };
+
+// Reads the manifest and the frames after its checkpoint, and changes nothing. Blocks.
+Result<RecoveredLog> recover_log(Disk& disk, LogVerification verification);
+
+}  // namespace twinstore

@@ -1,0 +1,136 @@
+#include "storage/rocksdb_options.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/env.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "storage/encoding.h"
+
+namespace twinstore {
+namespace {
+
+constexpr uint64_t kKibibyte = 1024;
+constexpr uint64_t kMebibyte = 1024 * kKibibyte;
+
+class ExpiryFilter final : public rocksdb::CompactionFilter {
+ public:
+  explicit ExpiryFilter(const std::atomic<uint64_t>& wall_micros) : wall_micros_(wall_micros) {}
+
+  [[nodiscard]] const char* Name() const override { return "TwinstoreExpiryFilter"; }
+
+  bool Filter(int, const rocksdb::Slice& key, const rocksdb::Slice& value, std::string*, bool*) const override {
+    if (!is_expiring(key)) return false;
+    ByteReader reader(value.ToStringView());
+    return reader.read_integer<uint64_t>() < wall_micros_ && reader.is_valid();
+  }
+
+  // Saves reading the large values that cannot expire.
+  Decision FilterBlobByKey(int, const rocksdb::Slice& key, std::string*, std::string*) const override {
+    return is_expiring(key) ? Decision::kUndetermined : Decision::kKeep;
+  }
+
+ private:
+  static bool is_expiring(const rocksdb::Slice& key) {
+    return key.size() > kCellKeyPrefixBytes && key[0] == kCellKeyTag &&
+           key[kCellKeyPrefixBytes] == kExpiringKeyPrefix;
+  }
+
+  const std::atomic<uint64_t>& wall_micros_;
+};
+
+class ErrorListener final : public rocksdb::EventListener {
+ public:
+  explicit ErrorListener(std::function<void(const rocksdb::Status&)> on_error) : on_error_(std::move(on_error)) {}
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
+    on_error_(*status);
+  }
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status, bool* auto_recovery) override {
+    *auto_recovery = false;
+  }
+
+ private:
+  std::function<void(const rocksdb::Status&)> on_error_;
+};
+
+// Replaces RocksDB's log file, which it writes while holding its mutex.
+class WarningLogger final : public rocksdb::Logger {
+ public:
+  WarningLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  void LogHeader(const char*, va_list) override {}
+  void Logv(const char*, va_list) override {}
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level < rocksdb::WARN_LEVEL || level == rocksdb::HEADER_LEVEL) return;
+    std::array<char, 512> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    spdlog::debug("rocksdb: {}", text.data());
+  }
+};
+
+}  // namespace
+
+std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes) {
+  // Few shards, so that each can hold whole filter blocks.
+  constexpr int kShardBits = 3;
+  return rocksdb::NewLRUCache(capacity_bytes, kShardBits);
+}
+
+std::unique_ptr<rocksdb::CompactionFilter> create_expiry_filter(const std::atomic<uint64_t>& wall_micros) {
+  return std::make_unique<ExpiryFilter>(wall_micros);
+}
+
+rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options,
+                                        std::function<void(const rocksdb::Status&)> on_background_error) {
+  rocksdb::Options result;
+  result.info_log = std::make_shared<WarningLogger>();
+  result.listeners.push_back(std::make_shared<ErrorListener>(std::move(on_background_error)));
+  result.max_bgerror_resume_count = 0;
+  result.stats_dump_period_sec = 0;
+  result.stats_persist_period_sec = 0;
+  result.max_file_opening_threads = 1;
+  result.skip_stats_update_on_db_open = true;
+  result.avoid_flush_during_shutdown = true;
+  result.avoid_unnecessary_blocking_io = true;
+  result.allow_fallocate = false;
+  result.max_manifest_file_size = 16 * kMebibyte;
+  result.bytes_per_sync = kMebibyte;
+  result.compaction_readahead_size = 256 * kKibibyte;
+
+  // Each disk has a fixed share of the node's write buffer. With a shared WriteBufferManager, the
+  // memtables of a hung disk would force the others to flush early.
+  result.max_write_buffer_number = 2;
+  result.write_buffer_size = std::clamp(options.write_buffer_bytes / 2, 256 * kKibibyte, 64 * kMebibyte);
+  result.allow_concurrent_memtable_write = false;
+  result.memtable_whole_key_filtering = true;
+  result.memtable_prefix_bloom_size_ratio = 0.02;
+
+  result.level_compaction_dynamic_level_bytes = true;
+  result.max_bytes_for_level_base = 8 * result.write_buffer_size;
+  result.target_file_size_base = 32 * kMebibyte;
+  result.compression_per_level = {rocksdb::kNoCompression, rocksdb::kLZ4Compression};
+
+  result.enable_blob_files = true;
+  result.min_blob_size = 8 * kKibibyte;
+  result.enable_blob_garbage_collection = true;
+  result.blob_garbage_collection_force_threshold = 0.5;
+
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = options.block_cache;
+  table.checksum = rocksdb::kXXH3;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.cache_index_and_filter_blocks = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
+  // Recently written cells stay readable without I/O after a flush.
+  table.prepopulate_block_cache = rocksdb::BlockBasedTableOptions::PrepopulateBlockCache::kFlushOnly;
+  result.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return result;
+}
+
+}  // namespace twinstore

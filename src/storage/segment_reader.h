@@ -1,0 +1,57 @@
+#pragma once
+
+#include <list>
+
+#include "disk/disk.h"
+#include "storage/log_catalog.h"
+
+namespace twinstore {
+
+// Reads [begin, end), or less at the end of the file. Neither offset needs to be aligned.
+Result<std::string> read_range(const DiskFile& file, uint64_t begin, uint64_t end);
+// Fails unless two reads agree, so that a transient read error is never taken for the stored bytes.
+Result<std::string> read_range_twice(const DiskFile& file, uint64_t begin, uint64_t end);
+// Fails with kDataLoss if the segment's header is damaged.
+Result<uint64_t> read_segment_salt(const DiskFile& file, SegmentId segment);
+
+// Reads log entries. It finds their offsets by scanning a segment on first use, and caches the offsets
+// of a few segments. All methods block; use it from one thread at a time.
+class SegmentReader {
+ public:
+  explicit SegmentReader(Disk& disk) : disk_(disk) {}
+
+  // Reads `location.run` from its start, stopping after the entry that reaches `max_bytes`. The entries
+  // must be stored before `end_offset`; one that is missing or corrupt is an error.
+  Result<std::vector<LogEntry>> read_entries(VolumeId volume, SegmentRun location, uint64_t end_offset,
+                                             size_t max_bytes);
+  Result<> remove_segment(SegmentId segment);
+  void clear_cache() { indexes_.clear(); }
+
+ private:
+  struct EntryLocation {
+    std::tuple<VolumeId, Epoch, LogIndex> key;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    uint64_t checksum = 0;
+  };
+
+  struct SegmentIndex {
+    SegmentId segment = 0;
+    std::unique_ptr<DiskFile> file;
+    uint64_t salt = 0;
+    uint64_t end_offset = kFirstFrameOffset;
+    // Sorted by key.
+    std::vector<EntryLocation> entries;
+  };
+
+  Result<SegmentIndex*> load_index(SegmentId segment);
+  static Result<> extend_index(SegmentIndex& index, uint64_t end_offset);
+  static Result<std::vector<LogEntry>> read_payloads(const DiskFile& file,
+                                                     std::span<const EntryLocation> locations);
+
+  Disk& disk_;
+  // Most recently used first.
+  std::list<SegmentIndex> indexes_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,75 @@
+#include "storage/segment_writer.h"
+
+#include <algorithm>
+#include <random>
+
+#include "storage/disk_layout.h"
+#include "storage/segment_reader.h"
+
+namespace twinstore {
+
+Result<std::shared_ptr<SegmentWriter>> SegmentWriter::create(Disk& disk, SegmentId segment, uint64_t size) {
+  const std::string path = get_segment_path(disk, segment);
+  const std::string temporary_path = path + ".tmp";
+  const auto file = disk.open_file(temporary_path, FileAccess::kCreateDirect);
+  TWINSTORE_TRY_IO(file);
+  std::random_device random;
+  const std::string header = encode_segment_header(segment, std::uniform_int_distribution<uint64_t>()(random));
+  const AlignedBuffer buffer(kMinSegmentBytes);
+  std::ranges::fill(buffer.get_span(), 0);
+  std::ranges::copy(header, buffer.data());
+  while ((*file)->get_size() < size) {
+    TWINSTORE_TRY_IO((*file)->append({buffer.data(), buffer.size()}));
+    std::fill_n(buffer.data(), header.size(), 0);
+  }
+  TWINSTORE_TRY_IO((*file)->sync());
+  TWINSTORE_TRY_IO(disk.rename_file(temporary_path, path));
+  TWINSTORE_TRY_IO(disk.sync_directory(get_log_directory(disk)));
+  return open(disk, segment, kFirstFrameOffset);
+}
+
+Result<std::shared_ptr<SegmentWriter>> SegmentWriter::open(Disk& disk, SegmentId segment,
+                                                           uint64_t end_offset) {
+  auto file = disk.open_file(get_segment_path(disk, segment), FileAccess::kUpdateDirect);
+  TWINSTORE_TRY_IO(file);
+  const auto salt = read_segment_salt(**file, segment);
+  TWINSTORE_TRY_IO(salt);
+  auto tail = read_range_twice(**file, align_down(end_offset), end_offset);
+  TWINSTORE_TRY_IO(tail);
+  tail->resize(end_offset % kBlockBytes);
+
+  auto writer = std::make_shared<SegmentWriter>();
+  writer->id_ = segment;
+  writer->initial_size_ = (*file)->get_size();
+  writer->file_ = std::move(*file);
+  writer->salt_ = *salt;
+  writer->end_offset_ = end_offset;
+  writer->tail_ = std::move(*tail);
+  return writer;
+}
+
+Result<uint64_t> SegmentWriter::write_frame(uint64_t sequence, std::span<const LogRecord> records) {
+  const size_t used_size = tail_.size() + get_frame_size(records);
+  const AlignedBuffer buffer(used_size);
+  encode_frame(std::ranges::copy(tail_, buffer.data()).out, salt_, end_offset_, sequence, records);
+  std::ranges::fill(buffer.get_span().subspan(used_size), 0);
+  const uint64_t offset = align_down(end_offset_);
+  TWINSTORE_TRY_IO(file_->write_synced(offset, {buffer.data(), buffer.size()}));
+  end_offset_ = offset + used_size;
+  tail_.assign(buffer.data() + align_down(used_size), used_size % kBlockBytes);
+  return end_offset_;
+}
+
+Result<> SegmentWriter::write_sync_mark(uint64_t sequence) {
+  const AlignedBuffer buffer;
+  std::ranges::fill(buffer.get_span(), 0);
+  encode_frame(buffer.data(), salt_, kSyncMarkOffset, sequence, {});
+  return file_->write_synced(kSyncMarkOffset, {buffer.data(), buffer.size()});
+}
+
+Result<> SegmentWriter::probe_device() const {
+  TWINSTORE_TRY_IO(read_range(*file_, 0, kBlockBytes));
+  return {};
+}
+
+}  // namespace twinstore

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "disk/disk.h"
+#include "storage/log_format.h"
+
+namespace twinstore {
+
+inline constexpr uint64_t kMinSegmentBytes = uint64_t{256} << 10;
+inline constexpr uint64_t kMaxSegmentBytes = uint64_t{32} << 20;
+
+// Appends frames to one segment. All methods block; use it from one thread at a time.
+class SegmentWriter {
+ public:
+  // Creates the segment durably and fills it with zeros, so that a later sync changes no file metadata.
+  static Result<std::shared_ptr<SegmentWriter>> create(Disk& disk, SegmentId segment, uint64_t size);
+  // Continues an existing segment after the frame that ends at `end_offset`.
+  static Result<std::shared_ptr<SegmentWriter>> open(Disk& disk, SegmentId segment, uint64_t end_offset);
+
+  // Writes and syncs one frame, growing the file if necessary. Returns the frame's end offset.
+  Result<uint64_t> write_frame(uint64_t sequence, std::span<const LogRecord> records);
+  // Lets recovery tell damage to frames up to `sequence` from a torn tail.
+  Result<> write_sync_mark(uint64_t sequence);
+  // Reads one block from the device.
+  Result<> probe_device() const;
+
+  // These two are thread-safe and do not block.
+  [[nodiscard]] SegmentId get_id() const { return id_; }
+  [[nodiscard]] uint64_t get_initial_size() const { return initial_size_; }
+
+ private:
+  SegmentId id_ = 0;
+  uint64_t initial_size_ = 0;
+  std::unique_ptr<DiskFile> file_;
+  uint64_t salt_ = 0;
+  uint64_t end_offset_ = 0;
+  // The bytes of the last, partly filled block, which the next write repeats unchanged.
+  std::string tail_;
+};
+
+}  // namespace twinstore
