@@ -12,11 +12,11 @@
 #include "disk/unsynced_writes.h"
 
 // Returns the error of a Result, if it has one.
-#define TWINSTORE_TRY_IO(expression)                                         \
-  do {                                                                       \
-    if (const auto& io_result = (expression); !io_result) {                  \
-      return ::tl::unexpected<::twinstore::Error>(io_result.error());        \
-    }                                                                        \
+#define TWINSTORE_TRY_IO(expression)                                  \
+  do {                                                                \
+    if (const auto& io_result = (expression); !io_result) {           \
+      return ::tl::unexpected<::twinstore::Error>(io_result.error()); \
+    }                                                                 \
   } while (false)
 
 namespace twinstore {

@@ -72,7 +72,7 @@ void WorkQueue::wait_until_idle() const {
 Duration WorkQueue::get_delay() const {
   const std::lock_guard lock(state_->mutex);
   if (state_->tasks.empty()) return {};
-  return std::max<Duration>({}, SteadyClock::now() - state_->tasks.begin()->first);
+  return std::max<Duration>(Duration::zero(), SteadyClock::now() - state_->tasks.begin()->first);
 }
 
 void WorkQueue::run_tasks(State& state) {

@@ -117,7 +117,8 @@ Result<> CellDatabase::open(CellOpenMode mode) {
 void CellDatabase::close() {
   {
     const std::lock_guard lock(snapshot_mutex_);
-    for (const rocksdb::Snapshot* snapshot : std::exchange(snapshots_, {})) database_->ReleaseSnapshot(snapshot);
+    for (const rocksdb::Snapshot* snapshot : std::exchange(snapshots_, {}))
+      database_->ReleaseSnapshot(snapshot);
   }
   database_.reset();
   env_.reset();

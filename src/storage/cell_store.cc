@@ -101,7 +101,8 @@ void CellStore::start_write() {
   executor_.execute(
       write_queue_, WorkClass::kCounter,
       [database = database_, mutations,
-       release_queue = group.snapshot ? std::optional(write_queue_) : std::nullopt]() -> Result<SnapshotHandle> {
+       release_queue =
+           group.snapshot ? std::optional(write_queue_) : std::nullopt]() -> Result<SnapshotHandle> {
         if (!mutations->empty()) TWINSTORE_TRY_IO(database->write(*mutations));
         return release_queue ? std::make_shared<CellSnapshot>(database, *release_queue) : nullptr;
       },

@@ -48,11 +48,12 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
         .block_cache = block_cache_,
         .write_buffer_bytes = options_.write_buffer_bytes / slots_.size(),
         .on_background_error = [session](const Error& error) { session->fail(error.message); }};
-    slot->second.queue.submit(WorkClass::kCounter, [result, cell_options, channel = channel_,
-                                                    finish = lifetime_.bind([this, id] { finish_open(id); })] {
-      result->recovered = recover_disk(*result->disk, cell_options);
-      channel->post(finish);
-    });
+    slot->second.queue.submit(
+        WorkClass::kCounter,
+        [result, cell_options, channel = channel_, finish = lifetime_.bind([this, id] { finish_open(id); })] {
+          result->recovered = recover_disk(*result->disk, cell_options);
+          channel->post(finish);
+        });
   }
 
   Result<> set_fault_plan(const FaultPlan& plan) override {

@@ -28,12 +28,12 @@ class DirectoryStore final : public DiskStore {
 
   ~DirectoryStore() override {
     options_.session->close();
-    options_.close_queue.submit(WorkClass::kCounter,
-                                [disk = options_.disk, lock = std::move(directory_lock_),
-                                 close_log = log_.create_close_task(), close_cells = cells_.create_close_task()] {
-                                  close_log();
-                                  close_cells();
-                                });
+    options_.close_queue.submit(WorkClass::kCounter, [disk = options_.disk, lock = std::move(directory_lock_),
+                                                      close_log = log_.create_close_task(),
+                                                      close_cells = cells_.create_close_task()] {
+      close_log();
+      close_cells();
+    });
   }
 
   [[nodiscard]] DiskHealth get_health() const override {

@@ -20,8 +20,8 @@ struct FrameWrite {
 
 }  // namespace
 
-DiskLog::DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk, CellStore& cells,
-                 LogCatalog catalog, std::shared_ptr<SegmentWriter> writer)
+DiskLog::DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk,
+                 CellStore& cells, LogCatalog catalog, std::shared_ptr<SegmentWriter> writer)
     : executor_(executor),
       disk_(disk),
       cells_(cells),
@@ -88,9 +88,8 @@ void DiskLog::start_write() {
       write_queue_, WorkClass::kCounter,
       [writer = writer_, shared] {
         const auto start = SteadyClock::now();
-        return writer->write_frame(shared->first.sequence, shared->first.records).map([&](uint64_t end_offset) {
-          return FrameWrite{end_offset, SteadyClock::now() - start};
-        });
+        return writer->write_frame(shared->first.sequence, shared->first.records)
+            .map([&](uint64_t end_offset) { return FrameWrite{end_offset, SteadyClock::now() - start}; });
       },
       [this, shared](FrameWrite write) {
         LogFrame& frame = shared->first;
@@ -231,8 +230,8 @@ void DiskLog::write_checkpoint() {
         // The lowest class runs after every read that is already queued and may need these files.
         for (const SegmentId segment : trimmed) {
           executor_.execute(
-              read_queue_, WorkClass::kScrub, [reader = reader_, segment] { return reader->remove_segment(segment); },
-              [] {});
+              read_queue_, WorkClass::kScrub,
+              [reader = reader_, segment] { return reader->remove_segment(segment); }, [] {});
         }
       });
 }
@@ -240,10 +239,11 @@ void DiskLog::write_checkpoint() {
 DiskHealth DiskLog::get_health() const {
   const Time now = executor_.get_runtime().now();
   const size_t first_waiting = write_start_ ? 1 : 0;
-  return {.write_counter = catalog_.sequence,
-          .stall = now - std::min(write_start_.value_or(now), probe_start_.value_or(now)),
-          .sync_latency = sync_latency_,
-          .queue_delay = groups_.size() > first_waiting ? now - groups_[first_waiting].start_time : Duration{}};
+  return {
+      .write_counter = catalog_.sequence,
+      .stall = now - std::min(write_start_.value_or(now), probe_start_.value_or(now)),
+      .sync_latency = sync_latency_,
+      .queue_delay = groups_.size() > first_waiting ? now - groups_[first_waiting].start_time : Duration{}};
 }
 
 Task DiskLog::create_close_task() const {

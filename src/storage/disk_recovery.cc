@@ -45,8 +45,10 @@ Result<> replace_cells(Disk& disk, CellDatabase& database) {
 // with the new UUID is written first.
 Result<> write_manifest(Disk& disk, RecoveredLog& log) {
   for (const SegmentId segment : log.replayed_segments) {
-    TWINSTORE_TRY_IO(disk.open_file(get_segment_path(disk, segment), FileAccess::kRead)
-                         .and_then([](const auto& file) { return file->sync(); }));
+    TWINSTORE_TRY_IO(
+        disk.open_file(get_segment_path(disk, segment), FileAccess::kRead).and_then([](const auto& file) {
+          return file->sync();
+        }));
   }
   if (log.catalog.uuid.empty() || !log.damage.empty()) {
     log.catalog.uuid = to_string(boost::uuids::random_generator()());

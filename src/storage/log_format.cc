@@ -65,8 +65,8 @@ Result<std::string_view> decode_envelope(std::string_view magic, std::string_vie
     return make_error(ErrorCode::kDataLoss, "checksum mismatch");
   }
   if (version != kDiskFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "disk format version is {}; this build reads version {}",
-                      version, kDiskFormatVersion);
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "disk format version is {}; this build reads version {}", version, kDiskFormatVersion);
   }
   return body;
 }

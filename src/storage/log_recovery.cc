@@ -29,7 +29,8 @@ class LogRecovery {
     const SegmentId first_replayed = checkpoint.empty() ? 0 : checkpoint.rbegin()->first;
     for (auto segment = segments_.lower_bound(first_replayed); segment != segments_.end(); ++segment) {
       const auto start = checkpoint.find(*segment);
-      TWINSTORE_TRY_IO(replay_segment(*segment, start == checkpoint.end() ? kFirstFrameOffset : start->second));
+      TWINSTORE_TRY_IO(
+          replay_segment(*segment, start == checkpoint.end() ? kFirstFrameOffset : start->second));
     }
     if (marked_sequence_ > catalog_.sequence) {
       report_lost_frames(marked_sequence_);
@@ -58,9 +59,10 @@ class LogRecovery {
   }
 
   Result<> load_manifest() {
-    auto catalog = disk_.open_file(get_manifest_path(disk_), FileAccess::kRead)
-                       .and_then([](const auto& file) { return read_range_twice(*file, 0, file->get_size()); })
-                       .and_then(decode_manifest);
+    auto catalog =
+        disk_.open_file(get_manifest_path(disk_), FileAccess::kRead)
+            .and_then([](const auto& file) { return read_range_twice(*file, 0, file->get_size()); })
+            .and_then(decode_manifest);
     if (catalog) {
       catalog_ = std::move(*catalog);
       return {};
@@ -71,7 +73,8 @@ class LogRecovery {
 
   // Passes on any error other than lost data.
   Result<> report_damage(std::string_view subject, const Error& error) {
-    if (error.code != ErrorCode::kDataLoss && error.code != ErrorCode::kNotFound) return tl::unexpected(error);
+    if (error.code != ErrorCode::kDataLoss && error.code != ErrorCode::kNotFound)
+      return tl::unexpected(error);
     log_.damage.push_back(fmt::format("{}: {}", subject, error.message));
     return {};
   }
@@ -91,11 +94,13 @@ class LogRecovery {
       catalog_.remove_segments({segment});
       return report_damage(fmt::format("header of log segment {}", segment), salt.error());
     }
-    if ((*file)->get_size() < begin) log_.damage.push_back(fmt::format("log segment {} is truncated", segment));
+    if ((*file)->get_size() < begin)
+      log_.damage.push_back(fmt::format("log segment {} is truncated", segment));
     const auto mark = read_range_twice(**file, kSyncMarkOffset, kFirstFrameOffset);
     TWINSTORE_TRY_IO(mark);
-    scan_frames(*mark, *salt, kSyncMarkOffset,
-                [&](const LogFrame& frame) { marked_sequence_ = std::max(marked_sequence_, frame.sequence); });
+    scan_frames(*mark, *salt, kSyncMarkOffset, [&](const LogFrame& frame) {
+      marked_sequence_ = std::max(marked_sequence_, frame.sequence);
+    });
     const auto data = read_range_twice(**file, begin, std::min(end, (*file)->get_size()));
     TWINSTORE_TRY_IO(data);
     scan_frames(*data, *salt, begin, visit);
@@ -107,7 +112,8 @@ class LogRecovery {
   Result<> replay_segment(SegmentId segment, uint64_t offset) {
     return scan_segment(segment, offset, UINT64_MAX, [&](const LogFrame& frame) {
       if (frame.sequence <= catalog_.sequence) {
-        log_.damage.push_back(fmt::format("log frame {} follows frame {}", frame.sequence, catalog_.sequence));
+        log_.damage.push_back(
+            fmt::format("log frame {} follows frame {}", frame.sequence, catalog_.sequence));
         return;
       }
       if (frame.sequence != catalog_.sequence + 1) report_lost_frames(frame.sequence - 1);
@@ -133,7 +139,8 @@ class LogRecovery {
         }
         bool is_complete = false;
         for (const LogRun& run : readable_runs) {
-          const LogRun overlap{run.epoch, std::max(run.first, item.run.first), std::min(run.last, item.run.last)};
+          const LogRun overlap{run.epoch, std::max(run.first, item.run.first),
+                               std::min(run.last, item.run.last)};
           if (run.epoch != item.run.epoch || overlap.first > overlap.last) continue;
           kept.push_back({segment, overlap});
           is_complete = overlap.first == item.run.first && overlap.last == item.run.last;

@@ -24,7 +24,8 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
 
   [[nodiscard]] const char* Name() const override { return "TwinstoreExpiryFilter"; }
 
-  bool Filter(int, const rocksdb::Slice& key, const rocksdb::Slice& value, std::string*, bool*) const override {
+  bool Filter(int, const rocksdb::Slice& key, const rocksdb::Slice& value, std::string*,
+              bool*) const override {
     if (!is_expiring(key)) return false;
     ByteReader reader(value.ToStringView());
     return reader.read_integer<uint64_t>() < wall_micros_ && reader.is_valid();
@@ -46,7 +47,8 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
 
 class ErrorListener final : public rocksdb::EventListener {
  public:
-  explicit ErrorListener(std::function<void(const rocksdb::Status&)> on_error) : on_error_(std::move(on_error)) {}
+  explicit ErrorListener(std::function<void(const rocksdb::Status&)> on_error)
+      : on_error_(std::move(on_error)) {}
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
     on_error_(*status);

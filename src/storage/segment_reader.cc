@@ -31,7 +31,8 @@ Result<std::string> read_range_twice(const DiskFile& file, uint64_t begin, uint6
   const auto second = read_range(file, begin, end);
   TWINSTORE_TRY_IO(second);
   if (*first != *second) {
-    return make_error(ErrorCode::kUnavailable, "two reads of bytes {} to {} of a log file differ", begin, end);
+    return make_error(ErrorCode::kUnavailable, "two reads of bytes {} to {} of a log file differ", begin,
+                      end);
   }
   return first;
 }
@@ -44,27 +45,28 @@ Result<uint64_t> read_segment_salt(const DiskFile& file, SegmentId segment) {
 
 Result<std::vector<LogEntry>> SegmentReader::read_entries(VolumeId volume, SegmentRun location,
                                                           uint64_t end_offset, size_t max_bytes) {
-  auto entries = load_index(location.segment).and_then([&](SegmentIndex* index) -> Result<std::vector<LogEntry>> {
-    const auto find_entry = [&](LogIndex log_index) -> const EntryLocation* {
-      const std::tuple key(volume, location.run.epoch, log_index);
-      const auto found = std::ranges::lower_bound(index->entries, key, {}, &EntryLocation::key);
-      return found != index->entries.end() && found->key == key ? &*found : nullptr;
-    };
-    TWINSTORE_TRY_IO(extend_index(*index, end_offset));
-    std::vector<EntryLocation> selected;
-    size_t total_bytes = 0;
-    for (LogIndex log_index = location.run.first;; ++log_index) {
-      const EntryLocation* entry = find_entry(log_index);
-      if (entry == nullptr) {
-        return make_error(ErrorCode::kDataLoss, "no valid frame holds volume {}, epoch {}, index {}", volume,
-                          location.run.epoch, log_index);
-      }
-      selected.push_back(*entry);
-      total_bytes += entry->size;
-      if (total_bytes >= max_bytes || log_index == location.run.last) break;
-    }
-    return read_payloads(*index->file, selected);
-  });
+  auto entries =
+      load_index(location.segment).and_then([&](SegmentIndex* index) -> Result<std::vector<LogEntry>> {
+        const auto find_entry = [&](LogIndex log_index) -> const EntryLocation* {
+          const std::tuple key(volume, location.run.epoch, log_index);
+          const auto found = std::ranges::lower_bound(index->entries, key, {}, &EntryLocation::key);
+          return found != index->entries.end() && found->key == key ? &*found : nullptr;
+        };
+        TWINSTORE_TRY_IO(extend_index(*index, end_offset));
+        std::vector<EntryLocation> selected;
+        size_t total_bytes = 0;
+        for (LogIndex log_index = location.run.first;; ++log_index) {
+          const EntryLocation* entry = find_entry(log_index);
+          if (entry == nullptr) {
+            return make_error(ErrorCode::kDataLoss, "no valid frame holds volume {}, epoch {}, index {}",
+                              volume, location.run.epoch, log_index);
+          }
+          selected.push_back(*entry);
+          total_bytes += entry->size;
+          if (total_bytes >= max_bytes || log_index == location.run.last) break;
+        }
+        return read_payloads(*index->file, selected);
+      });
   if (entries || entries.error().code != ErrorCode::kDataLoss) return entries;
   return report_corruption(disk_, get_segment_path(disk_, location.segment), entries.error().message);
 }
@@ -75,7 +77,8 @@ Result<> SegmentReader::remove_segment(SegmentId segment) {
 }
 
 Result<SegmentReader::SegmentIndex*> SegmentReader::load_index(SegmentId segment) {
-  if (const auto found = std::ranges::find(indexes_, segment, &SegmentIndex::segment); found != indexes_.end()) {
+  if (const auto found = std::ranges::find(indexes_, segment, &SegmentIndex::segment);
+      found != indexes_.end()) {
     indexes_.splice(indexes_.begin(), indexes_, found);
     return &indexes_.front();
   }

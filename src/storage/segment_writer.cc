@@ -14,7 +14,8 @@ Result<std::shared_ptr<SegmentWriter>> SegmentWriter::create(Disk& disk, Segment
   const auto file = disk.open_file(temporary_path, FileAccess::kCreateDirect);
   TWINSTORE_TRY_IO(file);
   std::random_device random;
-  const std::string header = encode_segment_header(segment, std::uniform_int_distribution<uint64_t>()(random));
+  const std::string header =
+      encode_segment_header(segment, std::uniform_int_distribution<uint64_t>()(random));
   const AlignedBuffer buffer(kMinSegmentBytes);
   std::ranges::fill(buffer.get_span(), 0);
   std::ranges::copy(header, buffer.data());
