@@ -1,0 +1,1 @@
+add_twinstore_test(storage twinstore_storage twinstore_net)
