@@ -1,0 +1,225 @@
+#include "tests/controller/controller_fixture.h"
+
+namespace twinstore {
+namespace {
+
+class SiteLossTest : public ControllerTest, public testing::WithParamInterface<ClusterShape> {};
+
+TEST_P(SiteLossTest, FailsOverInOneRevisionAndFailsBack) {
+  start_cluster(GetParam());
+  EXPECT_EQ(cluster->leader, ModelCluster::kWitness);
+  EXPECT_TRUE(cluster->get_status().is_failover_ready());
+  isolate_peers([&](PeerId peer) { return cluster->get_site(peer) == 0; });
+  const Duration delay = cluster->wait_until([&] { return !get_evicted_nodes().empty(); });
+  EXPECT_LT(delay, 700ms);
+  EXPECT_EQ(get_evicted_nodes().size(), GetParam().nodes_per_site);
+  EXPECT_EQ(get_map().get_settings().winner_site(), 1);
+  EXPECT_EQ(count_members([](const auto&) { return true; }), 2 * GetParam().volume_count);
+  EXPECT_EQ(count_members([&](const auto& member) { return !is_up(member.disk()) || member.is_log_only(); }),
+            0);
+  cluster->runtime.run_for(1s);
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_DEGRADED);
+  heal_and_settle();
+  cluster->runtime.run_for(1s);
+  EXPECT_EQ(count_members([](const auto&) { return true; }),
+            2 * GetParam().copies_per_site * GetParam().volume_count);
+  RecordProperty("eviction_ms", static_cast<int>(delay / 1ms));
+  RecordProperty("largest_delta_bytes", static_cast<int>(cluster->largest_delta_bytes));
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, SiteLossTest,
+                         testing::Values(ClusterShape{2, 1, 1, 8}, ClusterShape{2, 1, 2, 8},
+                                         ClusterShape{4, 2, 1, 32}, ClusterShape{4, 2, 2, 32},
+                                         ClusterShape{24, 12, 2, 4096}));
+
+TEST_F(ControllerTest, LinkCutHasOneWinner) {
+  start_cluster();
+  cut_link();
+  cluster->runtime.run_for(700ms);
+  EXPECT_EQ(get_evicted_nodes(), (std::set<NodeId>{5, 6, 7, 8}));
+  cluster->runtime.run_for(10s);
+  EXPECT_EQ(get_evicted_nodes(), (std::set<NodeId>{5, 6, 7, 8}));
+  EXPECT_EQ(cluster->get_status().winner_site(), "north");
+  heal_and_settle();
+}
+
+TEST_F(ControllerTest, LoserKeepsVolumesWhoseOnlyCopyItHolds) {
+  start_cluster({.copies_per_site = 1});
+  cluster->is_resync_enabled = false;
+  cluster->disks[1].set_is_failed(true);
+  cluster->disks[9].set_is_failed(true);
+  cluster->runtime.run_for(1s);
+  cut_link();
+  cluster->runtime.run_for(2s);
+  const SiteId loser = 1 - get_map().get_settings().winner_site();
+  size_t loser_volume_count = 0;
+  for (const auto& [id, volume] : get_map().get_volumes()) {
+    const SiteId site = get_map().get_disk_site(volume.config().owner());
+    if (cluster->disks[volume.config().owner()].is_failed()) continue;
+    loser_volume_count += site == loser ? 1 : 0;
+    EXPECT_EQ(volume.config().members_size(), 2);
+    for (const auto& member : volume.config().members())
+      EXPECT_EQ(get_map().get_disk_site(member.disk()), site);
+  }
+  EXPECT_GT(loser_volume_count, 0);
+}
+
+TEST_F(ControllerTest, OneWayCutsEvictOnlyTheCommonNode) {
+  start_cluster();
+  cluster->is_cut = [](PeerId from, PeerId to) { return from == 2 && (to == 3 || to == 6); };
+  cluster->runtime.run_for(5s);
+  EXPECT_EQ(get_evicted_nodes(), std::set<NodeId>{2});
+  heal_and_settle();
+}
+
+TEST_F(ControllerTest, PoorWitnessLinkEvictsNothingAndLosesLeadership) {
+  start_cluster();
+  cluster->is_cut = [&](PeerId from, PeerId to) {
+    return std::max(from, to) == ModelCluster::kWitness && cluster->get_site(std::min(from, to)) == 0;
+  };
+  cluster->runtime.run_for(1s);
+  EXPECT_TRUE(get_evicted_nodes().empty());
+  cluster->disks[1].set_is_failed(true);
+  EXPECT_LT(cluster->wait_until([&] { return !is_up(1); }), 200ms) << "a relay carries the report (C9)";
+  EXPECT_LT(cluster->wait_until([&] { return cluster->leader != ModelCluster::kWitness; }), 5s);
+}
+
+TEST_F(ControllerTest, FailedDiskIsRebuiltAtOnce) {
+  start_cluster();
+  cluster->disks[1].set_is_failed(true);
+  EXPECT_LT(cluster->wait_until([&] { return count_disk_members(1) == 0; }), 100ms);
+  EXPECT_EQ(count_members([](const auto& member) { return member.is_log_only(); }), 0);
+  EXPECT_LT(cluster->wait_until_settled(), 2s);
+}
+
+TEST_F(ControllerTest, HungDiskIsReplacedLogOnlyAndReturns) {
+  start_cluster();
+  const size_t member_count = count_disk_members(1);
+  cluster->hung_disks = {1};
+  EXPECT_LT(cluster->wait_until([&] { return count_disk_members(1) == 0; }), 300ms);
+  cluster->runtime.run_for(5s);
+  EXPECT_EQ(count_members([](const auto& member) { return member.is_log_only(); }), member_count);
+  heal_and_settle();
+  EXPECT_EQ(count_disk_members(1), member_count);
+}
+
+TEST_F(ControllerTest, AbsentDiskIsRebuiltAfterTenMinutes) {
+  start_cluster({.nodes_per_site = 3, .disks_per_node = 1, .volume_count = 4});
+  cluster->hung_disks = {1};
+  cluster->runtime.run_for(kRebuildDelay - 1s);
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_DEGRADED);
+  EXPECT_LT(cluster->wait_until_settled(), 5s);
+}
+
+TEST_F(ControllerTest, SharedStallOrSlowdownEvictsNothing) {
+  start_cluster();
+  for (const auto& [id, disk] : cluster->disks) cluster->hung_disks.insert(id);
+  cluster->runtime.run_for(3s);
+  cluster->hung_disks.clear();
+  for (auto& [id, disk] : cluster->disks) disk.set_sync_latency_us(400'000);
+  cluster->runtime.run_for(5s);
+  for (const auto& [id, volume] : get_map().get_volumes()) EXPECT_EQ(volume.config().epoch(), 1);
+}
+
+TEST_F(ControllerTest, SlowDiskAndHungSiteAreEvicted) {
+  start_cluster();
+  cluster->disks[1].set_sync_latency_us(100'000);
+  EXPECT_LT(cluster->wait_until([&] { return count_disk_members(1) == 0; }), 3s);
+  cluster->hung_disks = {1, 2, 3, 4, 5, 6, 7, 8};
+  EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes().size() == 4; }), 300ms);
+}
+
+TEST_F(ControllerTest, ImpairedSiteHandsOverEverything) {
+  start_cluster();
+  for (const DiskId disk : {1, 2, 3, 4}) cluster->disks[disk].set_is_failed(true);
+  cluster->runtime.run_for(200ms);
+  EXPECT_EQ(cluster->get_status().sites(0).state(), v1::COMPONENT_STATE_IMPAIRED);
+  EXPECT_EQ(cluster->get_status().sites(0).owned_volume_count(), 0);
+}
+
+TEST_F(ControllerTest, RolledBackDiskIsDistrustedInItsRegistrationRevision) {
+  start_cluster();
+  cluster->runtime.run_for(6s);
+  cluster->disks[1].set_write_counter(1);
+  cluster->restart_node(1);
+  ASSERT_LT(cluster->wait_until(
+                [&] { return get_map().get_disk(1).incarnation() == cluster->disks[1].incarnation(); }),
+            1s);
+  EXPECT_EQ(get_map().get_disk(1).trusted_since_revision(), get_map().get_revision());
+  EXPECT_EQ(get_map().get_disk(2).trusted_since_revision(), 0);
+  EXPECT_EQ(count_members([](const auto& member) { return member.disk() <= 2 && member.is_in_sync(); }), 0);
+  EXPECT_EQ(
+      count_members([](const auto& member) { return member.disk() == 1 && member.last_full_epoch() != 0; }),
+      0);
+  heal_and_settle();
+}
+
+TEST_F(ControllerTest, VolumeWithoutEvidenceWaitsUnchangedThenRecovers) {
+  start_cluster({.copies_per_site = 1});
+  const wire::VolumeConfig config = get_map().get_volume(1).config();
+  std::set<NodeId> nodes;
+  for (const auto& member : config.members()) nodes.insert(get_map().get_disk(member.disk()).node());
+  isolate_peers([&](PeerId peer) { return nodes.contains(peer); });
+  cluster->runtime.run_for(5s);
+  EXPECT_EQ(get_map().get_volume(1).config().epoch(), config.epoch());
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_CRITICAL);
+  EXPECT_EQ(cluster->get_status().volumes(0).healthy_copies(), 0);
+  EXPECT_EQ(cluster->get_status().volumes(0).awaited_disks_size(), 2);
+
+  for (const NodeId node : nodes) cluster->restart_node(node);
+  nodes.clear();
+  ASSERT_LT(cluster->wait_until([&] { return get_map().get_volume(1).config().epoch() > config.epoch(); }),
+            2s);
+  const wire::VolumeConfig& recovery = get_map().get_volume(1).config();
+  EXPECT_FALSE(find_member(recovery, recovery.owner())->is_in_sync());
+  EXPECT_EQ(find_member(recovery, recovery.owner())->last_full_epoch(), config.epoch());
+  EXPECT_EQ(get_map().get_volume(1).history_size(), 1);
+  heal_and_settle();
+}
+
+TEST_F(ControllerTest, StaleCopyIsKeptUntilTargetIsReached) {
+  start_cluster();
+  const DiskId disk = get_map().get_volume(1).config().owner();
+  cluster->is_resync_enabled = false;
+  cluster->disks[disk].set_is_failed(true);
+  cluster->runtime.run_for(5s);
+  EXPECT_EQ(get_map().get_volume(1).stale_size(), 1);
+  heal_and_settle();
+  EXPECT_EQ(get_map().get_volume(1).stale_size(), 0);
+}
+
+TEST_F(ControllerTest, FillingDiskShedsVolumes) {
+  start_cluster();
+  const size_t member_count = count_disk_members(1);
+  cluster->disks[1].set_used_bytes(900);
+  EXPECT_LT(cluster->wait_until([&] { return count_disk_members(1) < member_count; }), 5s);
+}
+
+TEST_F(ControllerTest, SilentNodesAreUnknownNotHealthy) {
+  start_cluster();
+  isolate_peers([](PeerId peer) { return !is_controller(peer); });
+  cluster->runtime.run_for(1s);
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_UNKNOWN);
+  EXPECT_EQ(cluster->get_status().volumes(0).healthy_copies(), 0);
+  EXPECT_TRUE(get_evicted_nodes().empty());
+}
+
+TEST(ReportTableTest, IgnoresReorderedAndFormerProcessReports) {
+  ReportTable table{Timing{}};
+  const auto add_report = [&](uint64_t process_id, uint64_t sequence, Time now) {
+    wire::NodeReport report;
+    report.set_node(1);
+    report.set_process_id(process_id);
+    report.set_sequence(sequence);
+    return table.add_report(report, true, now);
+  };
+  EXPECT_TRUE(add_report(7, 5, 1s));
+  EXPECT_FALSE(add_report(7, 4, 1010ms));
+  EXPECT_TRUE(add_report(8, 1, 2s));
+  EXPECT_FALSE(add_report(7, 6, 3s));
+  EXPECT_FALSE(add_report(7, 7, 60s));
+  EXPECT_TRUE(add_report(7, 8, 60050ms)) << "a process that keeps reporting is alive";
+}
+
+}  // namespace
+}  // namespace twinstore

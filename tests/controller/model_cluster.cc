@@ -1,0 +1,186 @@
+#include "tests/controller/model_cluster.h"
+
+#include <spdlog/spdlog.h>
+
+namespace twinstore {
+
+class ModelCluster::Store : public MetadataStore {
+ public:
+  Store(ModelCluster& cluster, PeerId id) : cluster_(cluster), id_(id) {}
+  [[nodiscard]] bool is_leader() const override { return cluster_.leader == id_; }
+  void transfer_leadership(PeerId controller) override { cluster_.leader = controller; }
+  void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) override {
+    const std::vector updates(cluster_.updates_.begin() + static_cast<ptrdiff_t>(known),
+                              cluster_.updates_.end());
+    cluster_.runtime.schedule(5ms, [=] { done(updates); });
+  }
+  void commit(wire::MapUpdate update, Completion<> done) override {
+    cluster_.runtime.schedule(10ms, [this, update = std::move(update), done = std::move(done)] {
+      if (update.revision() != cluster_.map_.get_revision() + 1)
+        return done(make_error(ErrorCode::kAborted, "lost"));
+      TWINSTORE_CHECK(cluster_.map_.apply(update).has_value());
+      cluster_.updates_.push_back(update);
+      done({});
+    });
+  }
+  void compact(wire::MapUpdate, Completion<> done) override {
+    cluster_.runtime.post([done] { done({}); });
+  }
+
+ private:
+  ModelCluster& cluster_;
+  PeerId id_;
+};
+
+struct ModelCluster::Process {
+  CallbackTransport transport;
+  MemoryStateFile file;
+  std::unique_ptr<Store> store;
+  std::unique_ptr<Controller> controller;
+  std::unique_ptr<MapFollower> follower;
+  uint64_t process_id = 0;
+  uint64_t sequence = 0;
+  std::map<NodeId, Time> contact_times;
+};
+
+ModelCluster::ModelCluster(const ClusterShape& shape) : initial_map_(make_test_map(shape)) {
+  spdlog::set_level(spdlog::level::warn);
+  for (const wire::NodeInfo& controller : initial_map_.settings().controllers()) {
+    Process& process = add_process(controller.id());
+    process.store = std::make_unique<Store>(*this, controller.id());
+    process.controller =
+        std::make_unique<Controller>(ControllerOptions{controller.id(), initial_map_, {}}, runtime,
+                                     process.transport, *process.store, process.file);
+  }
+  for (const wire::DiskInfo& disk : initial_map_.disks()) {
+    wire::DiskReport& report = disks[disk.id()];
+    report.set_id(disk.id());
+    report.set_uuid(disk.name());
+    report.set_sync_latency_us(1000);
+    report.set_capacity_bytes(1000);
+  }
+  for (const wire::NodeInfo& node : initial_map_.nodes()) {
+    Process& process = add_process(node.id());
+    process.follower =
+        std::make_unique<MapFollower>(runtime, process.transport, process.file, [](const auto&) {});
+    restart_node(node.id());
+    runtime.schedule(1ms * (runtime.generate_random() % 50), [this, id = node.id()] { send_report(id); });
+  }
+}
+
+ModelCluster::~ModelCluster() = default;
+
+ModelCluster::Process& ModelCluster::add_process(PeerId id) {
+  Process& process = *(processes_[id] = std::make_unique<Process>());
+  process.transport.deliver = [this, id](PeerId peer, wire::PeerMessage message) {
+    if (is_cut(id, peer)) return;
+    runtime.schedule(2ms, [this, id, peer, message = std::move(message)]() mutable {
+      deliver(id, *processes_.at(peer), message);
+    });
+  };
+  return process;
+}
+
+void ModelCluster::deliver(PeerId sender, Process& receiver, wire::PeerMessage& message) {
+  if (receiver.controller) return receiver.controller->handle_message(sender, message);
+  if (message.has_admin_reply()) admin_reply_ = message.admin_reply();
+  if (message.has_map_request()) receiver.follower->handle_request(sender, message.map_request());
+  if (!message.has_map_update()) return;
+  largest_delta_bytes = std::max(largest_delta_bytes, message.ByteSizeLong());
+  receiver.follower->handle_update(sender, message.map_update());
+}
+
+SiteId ModelCluster::get_site(PeerId peer) const {
+  return is_controller(peer) ? (peer - kFirstControllerId) / 2
+                             : initial_map_.nodes(static_cast<int>(peer) - 1).site();
+}
+
+void ModelCluster::restart_node(NodeId node) {
+  processes_.at(node)->process_id = runtime.generate_random();
+  for (const wire::DiskInfo& disk : initial_map_.disks()) {
+    if (disk.node() != node) continue;
+    disks[disk.id()].set_incarnation(runtime.generate_random());
+    disks[disk.id()].set_write_counter_at_open(disks[disk.id()].write_counter());
+  }
+}
+
+void ModelCluster::send_report(NodeId node) {
+  const Timing timing;
+  runtime.schedule(timing.heartbeat_interval, [this, node] { send_report(node); });
+  Process& process = *processes_.at(node);
+  const ClusterMap& map = process.follower->get_map();
+  wire::PeerMessage message;
+  wire::NodeReport& report = *message.mutable_node_report();
+  report.set_node(node);
+  report.set_process_id(process.process_id);
+  report.set_sequence(++process.sequence);
+  report.set_map_revision(map.get_revision());
+  for (const auto& [peer, row] : map.get_nodes()) {
+    Time& contact_time = process.contact_times.try_emplace(peer, runtime.now()).first->second;
+    if (peer == node || (!is_cut(node, peer) && !is_cut(peer, node))) contact_time = runtime.now();
+    if (runtime.now() - contact_time >= timing.suspicion_timeout) report.add_unreachable_nodes(peer);
+  }
+  for (const auto& [id, row] : map.get_disks()) {
+    if (row.node() != node) continue;
+    wire::DiskReport& disk = disks[id];
+    const bool is_hung = hung_disks.contains(id);
+    disk.set_stall_us(is_hung ? disk.stall_us() + timing.heartbeat_interval / 1us : 0);
+    disk.set_write_counter(disk.write_counter() + (is_hung ? 0 : 1));
+    *report.add_disks() = disk;
+  }
+  add_volume_reports(map, report);
+  for (const auto& controller : initial_map_.settings().controllers())
+    process.transport.deliver(controller.id(), message);
+}
+
+void ModelCluster::add_volume_reports(const ClusterMap& map, wire::NodeReport& report) const {
+  for (const auto& [id, volume] : map.get_volumes()) {
+    if (map.find_owner_node(id) != report.node()) continue;
+    wire::VolumeReport progress;
+    progress.set_id(id);
+    progress.set_epoch(volume.config().epoch());
+    progress.set_is_activated(true);
+    for (const wire::Member& member : volume.config().members()) {
+      if (!member.is_in_sync() && !member.is_log_only() && is_resync_enabled)
+        progress.add_caught_up_disks(member.disk());
+    }
+    if (volume.activated_epoch() < progress.epoch() || !progress.caught_up_disks().empty())
+      *report.add_volumes() = progress;
+  }
+}
+
+v1::GetStatusResponse ModelCluster::get_status() const {
+  return processes_.at(leader)->controller->get_status({});
+}
+
+Duration ModelCluster::wait_until(const std::function<bool()>& condition, Duration poll_interval) {
+  for (Duration elapsed{}; elapsed <= 30s; elapsed += poll_interval) {
+    if (condition()) return elapsed;
+    runtime.run_for(poll_interval);
+  }
+  return Duration::max();
+}
+
+Duration ModelCluster::wait_until_settled() {
+  return wait_until(
+      [&] {
+        const v1::GetStatusResponse status = get_status();
+        return status.health() == v1::HEALTH_OK && status.summary().away_owner_count() == 0 &&
+               status.winner_site().empty() && status.summary().syncing_replica_count() == 0;
+      },
+      250ms);
+}
+
+wire::AdminReply ModelCluster::call_admin(const std::string& method,
+                                          const google::protobuf::Message& request) {
+  wire::PeerMessage message;
+  message.mutable_admin_call()->set_method(method);
+  message.mutable_admin_call()->set_request(request.SerializeAsString());
+  message.mutable_admin_call()->set_token_name("operator");
+  admin_reply_.reset();
+  processes_.at(1)->transport.deliver(kFirstControllerId + 1, message);
+  wait_until([&] { return admin_reply_.has_value(); });
+  return admin_reply_.value();
+}
+
+}  // namespace twinstore

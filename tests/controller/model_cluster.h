@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <set>
+
+#include "controller/controller.h"
+#include "tests/cluster/cluster_fakes.h"
+
+namespace twinstore {
+
+// Five real controllers, and nodes that hold no data and only send the reports that real nodes would.
+class ModelCluster {
+ public:
+  static constexpr PeerId kWitness = kFirstControllerId + 4;
+
+  explicit ModelCluster(const ClusterShape& shape = {});
+  ~ModelCluster();
+
+  // The latest committed revision.
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] v1::GetStatusResponse get_status() const;
+  // Returns the elapsed time, or Duration::max() after 30 seconds.
+  Duration wait_until(const std::function<bool()>& condition, Duration poll_interval = 10ms);
+  // Waits for full health with every owner at home.
+  Duration wait_until_settled();
+
+  // Starts the node again, with new incarnations.
+  void restart_node(NodeId node);
+  // Calls AdminService through a standby controller.
+  wire::AdminReply call_admin(const std::string& method, const google::protobuf::Message& request);
+  [[nodiscard]] SiteId get_site(PeerId peer) const;
+
+  ManualRuntime runtime;
+  // Tests change these to inject faults.
+  std::map<DiskId, wire::DiskReport> disks;
+  std::set<DiskId> hung_disks;
+  std::function<bool(PeerId from, PeerId to)> is_cut = [](PeerId, PeerId) { return false; };
+  bool is_resync_enabled = true;
+  PeerId leader = kFirstControllerId;
+  size_t largest_delta_bytes = 0;
+
+ private:
+  struct Process;
+  class Store;
+
+  Process& add_process(PeerId id);
+  void deliver(PeerId sender, Process& receiver, wire::PeerMessage& message);
+  void send_report(NodeId node);
+  void add_volume_reports(const ClusterMap& map, wire::NodeReport& report) const;
+
+  wire::MapUpdate initial_map_;
+  ClusterMap map_;
+  std::vector<wire::MapUpdate> updates_;
+  std::map<PeerId, std::unique_ptr<Process>> processes_;
+  std::optional<wire::AdminReply> admin_reply_;
+};
+
+}  // namespace twinstore
