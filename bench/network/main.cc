@@ -160,8 +160,9 @@ void measure_http(Benchmark& benchmark, size_t connection_count) {
       return [](const std::string&, const HttpResponder& respond) { respond({.body = "ok"}); };
     }
   } handler;
+  // One thread does both ends of every handshake, so the timeouts are longer than the defaults.
   const auto server = HttpServer::start(benchmark.loop, benchmark.load_tls(TlsRole::kHttpServer, "north-01"),
-                                        {.listen_address = "127.0.0.1:0"}, handler)
+                                        {.listen_address = "127.0.0.1:0", .progress_timeout = 60s}, handler)
                           .value();
   const auto client = make_http_client(benchmark.loop, benchmark.load_tls(TlsRole::kHttpClient, "north-02"),
                                        {.connect_timeout = 60s});

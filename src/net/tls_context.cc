@@ -17,6 +17,8 @@ void configure_protocol(SSL_CTX* context, TlsRole role) {
       SSL_CTX_set_ciphersuites(
           context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") &&
       SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20"));
+  // With OpenSSL 3.0 a P-384 key exchange costs over 20 times as much as X25519, so it comes last.
+  TWINSTORE_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384") == 1);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_CIPHER_SERVER_PREFERENCE);
   // An idle connection holds no record buffers. Peers already have the CA certificate, so it is not sent.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
