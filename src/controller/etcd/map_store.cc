@@ -49,8 +49,9 @@ EtcdKeyRange make_range_before(Revision revision) { return {make_update_key(0), 
 Result<std::string> encode_update(const wire::MapUpdate& update) {
   std::string value = pack_update(update).SerializeAsString();
   if (value.size() <= kMaxValueBytes) return value;
-  return make_error(ErrorCode::kInvalidArgument, "map revision {} has {} bytes when compressed; the limit is {}",
-                    update.revision(), value.size(), kMaxValueBytes);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "map revision {} has {} bytes when compressed; the limit is {}", update.revision(),
+                    value.size(), kMaxValueBytes);
 }
 
 Result<wire::MapUpdate> decode_update(const EtcdKeyValue& entry) {

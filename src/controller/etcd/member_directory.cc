@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kStateFileName = "supervisor.state";
+constexpr const char* kRecoveryMapFileName = "recovery.map";
 constexpr uint32_t kFormatVersion = 1;
 
 // From etcd's wal/wal.go and wal/decoder.go.
@@ -117,6 +118,19 @@ wire::EtcdLogEntry MemberDirectory::read_last_log_entry() const {
     if (wire::EtcdLogEntry entry = read_last_segment_entry(segment); entry.index() > 0) return entry;
   }
   return {};
+}
+
+Result<> MemberDirectory::write_recovery_map(const wire::MapUpdate& complete) {
+  return write_file_atomically(path_ / kRecoveryMapFileName, complete.SerializeAsString());
+}
+
+Result<wire::MapUpdate> MemberDirectory::read_recovery_map() const {
+  const fs::path path = path_ / kRecoveryMapFileName;
+  const Result<std::string> bytes = read_file(path);
+  if (!bytes && bytes.error().code != ErrorCode::kNotFound) return tl::unexpected(bytes.error());
+  wire::MapUpdate complete;
+  if (complete.ParseFromString(bytes.value_or(""))) return complete;
+  return make_error(ErrorCode::kDataLoss, "{} is damaged", path.string());
 }
 
 Result<> MemberDirectory::retire_data() {

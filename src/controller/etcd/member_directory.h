@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/result.h"
+#include "twinstore/wire/cluster.pb.h"
 #include "twinstore/wire/etcd.pb.h"
 
 namespace twinstore {
@@ -14,6 +15,7 @@ namespace twinstore {
 //   etcd/               the member's data
 //   etcd.retired/       the data of the member that was replaced last
 //   etcd.fenced-N/      the data that generation N fenced; never deleted
+//   recovery.map        the map that the latest forced recovery read from the former member
 //   supervisor.state    a SupervisorState
 class MemberDirectory {
  public:
@@ -36,6 +38,10 @@ class MemberDirectory {
   [[nodiscard]] wire::EtcdLogEntry read_last_log_entry() const;
   // Moves the member's data aside. etcd must not be running.
   Result<> retire_data();
+
+  Result<> write_recovery_map(const wire::MapUpdate& complete);
+  // Has revision 0 if there is none.
+  [[nodiscard]] Result<wire::MapUpdate> read_recovery_map() const;
 
  private:
   MemberDirectory(std::filesystem::path path, int lock_descriptor)

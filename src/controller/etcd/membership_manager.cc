@@ -11,6 +11,8 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kRetryDelay = 300ms;
+// Well below the delay after which a stopped member may resume.
+constexpr Duration kQuorumTimeout = 500ms;
 
 // The name identifies a member whose controller has moved to another address.
 const EtcdMember* find_etcd_member(const std::vector<EtcdMember>& members, const ControllerSpec& controller) {
@@ -23,17 +25,26 @@ const EtcdMember* find_etcd_member(const std::vector<EtcdMember>& members, const
 }  // namespace
 
 void MembershipManager::advance_replacement(const StartEvidence& evidence) {
-  evidence_ = evidence;
   const bool has_work = learner_ || std::ranges::any_of(evidence.present, [](const auto& controller) {
                           return controller.second.is_join_requested() ||
                                  controller.second.phase() == wire::MEMBER_PHASE_JOINING;
                         });
   if (!has_work || is_busy_ || runtime_.now() < next_step_at_) return;
   is_busy_ = true;
-  client_.list_members(lifetime_.bind([this](const Result<std::vector<EtcdMember>>& members) {
-    is_busy_ = false;
-    if (members) handle_members(*members);
-  }));
+  // The read proves a quorum without the members in `evidence` that are stopped. Without that proof, a
+  // removal could wait in the leader's log, commit with the vote of the resumed member itself, and end the
+  // quorum.
+  client_.read_range(
+      {"quorum", "quorum0"}, 1, kQuorumTimeout,
+      lifetime_.bind([this, evidence](const Result<EtcdPage>& page) {
+        is_busy_ = page.has_value();
+        if (!page) return;
+        client_.list_members(lifetime_.bind([this, evidence](const Result<std::vector<EtcdMember>>& members) {
+          is_busy_ = false;
+          evidence_ = evidence;
+          if (members) handle_members(*members);
+        }));
+      }));
 }
 
 void MembershipManager::handle_members(const std::vector<EtcdMember>& members) {

@@ -11,9 +11,7 @@ using Status = wire::SupervisorStatus;
 
 bool is_verified(const Status* status) { return status->phase() == wire::MEMBER_PHASE_VERIFIED; }
 
-bool is_stalled(const Status* status) {
-  return status->phase() == wire::MEMBER_PHASE_RESUMING && status->phase_duration_ms() >= kResumeStallMillis;
-}
+bool is_stalled(const Status* status) { return status->resume_duration_ms() >= kResumeStallMillis; }
 
 // The member's log is known to reach this index.
 uint64_t get_progress(const Status* status) {
@@ -101,6 +99,15 @@ const char* find_resume_rule(const StartEvidence& evidence, const Census& census
   return is_confirmed(evidence) ? "an operator confirmed the restart" : nullptr;
 }
 
+// Whether a quorum of `voters` lacks entries that another of them holds. South wins a link cut, and the
+// witness is rolled back: all five are present, yet North and the witness would fork the map.
+bool can_elect_stale_leader(const std::vector<const Status*>& voters, size_t quorum) {
+  const uint64_t highest = get_progress(std::ranges::max(voters, {}, get_progress));
+  const size_t lagging_count =
+      std::ranges::count_if(voters, [&](const Status* status) { return get_progress(status) < highest; });
+  return lagging_count >= quorum;
+}
+
 // The members that run during a resumption: those that never stopped, then the restarted ones with the
 // latest logs, up to exactly a quorum. A leader then needs the vote of the latest log. If all started
 // together, a rolled-back member and two lagging ones could elect a leader that lacks committed entries.
@@ -110,20 +117,12 @@ std::vector<const Status*> select_voters(const Census& census) {
     return std::tuple(is_verified(status), status->log_term(), status->log_index());
   });
   // A selected member may have been removed from etcd's membership just before it stopped.
-  if (std::ranges::any_of(voters, is_stalled)) return voters;
+  if (std::ranges::any_of(voters, is_stalled) && !can_elect_stale_leader(voters, census.quorum))
+    return voters;
   // Running members that are a quorum by count are partitioned from each other, and need one more.
   const size_t running_count = std::ranges::count_if(voters, is_verified);
   voters.resize(std::min(voters.size(), std::max(census.quorum, running_count + 1)));
   return voters;
-}
-
-// Whether a quorum of `voters` lacks entries that another of them holds. South wins a link cut, and the
-// witness is rolled back: all five are present, yet North and the witness would fork the map.
-bool can_elect_stale_leader(const std::vector<const Status*>& voters, size_t quorum) {
-  const uint64_t highest = get_progress(std::ranges::max(voters, {}, get_progress));
-  const size_t lagging_count =
-      std::ranges::count_if(voters, [&](const Status* status) { return get_progress(status) < highest; });
-  return lagging_count >= quorum;
 }
 
 Result<> check_quorum_is_lost(const Census& census) {

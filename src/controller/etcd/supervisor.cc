@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "cluster/update_codec.h"
 #include "common/check.h"
 
 namespace twinstore {
@@ -26,9 +25,7 @@ constexpr Duration kVerificationTimeout = 10s;
 constexpr Duration kJoinTimeout = 90s;
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
-constexpr Duration kConfirmationValidity = 30s;
 constexpr Duration kSubstituteDelay = 500ms;
-constexpr Duration kMapRequestInterval = 1s;
 
 bool add_admitted_controller(wire::SupervisorState& state, PeerId controller) {
   if (std::ranges::count(state.admitted_controllers(), controller) > 0) return false;
@@ -131,6 +128,7 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
   *status.mutable_state() = directory_->get_state();
   status.set_log_term(last_log_entry_.term());
   status.set_log_index(last_log_entry_.index());
+  if (first_resumed_at_) status.set_resume_duration_ms((now - *first_resumed_at_) / 1ms);
   if (now < confirmation_expires_at_) {
     status.mutable_confirmed_attempts()->Add(confirmed_attempts_.begin(), confirmed_attempts_.end());
   }
@@ -140,7 +138,6 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
     return status;
   }
   status.set_phase(member_->phase);
-  status.set_phase_duration_ms((now - member_->started_at) / 1ms);
   status.set_has_quorum(is_serving() && now < member_->quorum_expires_at);
   status.set_member_id(member_->status.member_id);
   status.set_applied_index(member_->status.applied_index);
@@ -165,7 +162,7 @@ void EtcdSupervisor::run_tick() {
   } else if (member_->phase != wire::MEMBER_PHASE_VERIFIED) {
     supervise_unverified_member(evidence);
   } else if (directory_->get_state().is_recovering()) {
-    request_missing_map(evidence);
+    advance_recovery(evidence);
   } else if (has_quorum && is_member_leader()) {
     membership_.advance_replacement(evidence);
   }
@@ -211,7 +208,8 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
     launch.is_new_cluster = true;
     start_member(wire::MEMBER_PHASE_BOOTSTRAPPING, launch);
   } else if (state.is_recovering()) {
-    launch.is_new_cluster = launch.is_forced = true;
+    launch.is_new_cluster = true;
+    launch.is_forced = state.is_extracting();
     start_member(wire::MEMBER_PHASE_RESUMING, launch);
   } else if (decision_.action == StartAction::kResume && now - decided_at_ >= kResumeDelay) {
     start_member(wire::MEMBER_PHASE_RESUMING, launch);
@@ -224,6 +222,11 @@ void EtcdSupervisor::start_member(wire::MemberPhase phase, EtcdLaunch launch) {
   if (!process) return stop_member(process.error().message);
   spdlog::info("etcd member started as process {} in phase {}", (*process)->get_pid(),
                wire::MemberPhase_Name(phase));
+  if (phase != wire::MEMBER_PHASE_RESUMING) {
+    first_resumed_at_.reset();
+  } else if (!first_resumed_at_) {
+    first_resumed_at_ = runtime_.now();
+  }
   member_.emplace();
   member_->process = std::move(*process);
   member_->phase = phase;
@@ -271,6 +274,7 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
   if (member_->phase != wire::MEMBER_PHASE_VERIFIED) {
     spdlog::info("etcd member is in the quorum, at map revision {}", summary.revision);
     member_->phase = wire::MEMBER_PHASE_VERIFIED;
+    first_resumed_at_.reset();
   }
 
   wire::SupervisorState state = directory_->get_state();
@@ -284,7 +288,8 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
       add_admitted_controller(state, controller.id);
     }
     store_state(state);
-  } else if (state.is_recovering() && summary.revision >= state.required_map_revision()) {
+  } else if (state.is_recovering() && !state.is_extracting() &&
+             summary.revision >= state.required_map_revision()) {
     state.set_is_recovering(false);
     store_state(state);
     spdlog::warn("forced recovery finished at map revision {}", summary.revision);
@@ -343,76 +348,6 @@ void EtcdSupervisor::handle_grant(const wire::JoinGrant& grant) {
   add_admitted_controller(state, id_);
   store_state(state);
   start_member(wire::MEMBER_PHASE_JOINING, {.initial_cluster = grant.initial_cluster()});
-}
-
-wire::ControlReply EtcdSupervisor::handle_control_request(const wire::ControlRequest& request) {
-  const StartEvidence evidence = collector_.collect_evidence(runtime_.now(), make_status());
-  wire::ControlReply reply;
-  for (const auto& [id, status] : evidence.present) *reply.add_controllers() = status;
-  reply.set_reporting_node_count(evidence.reporting_node_count);
-  reply.set_highest_node_revision(evidence.highest_node_revision);
-  reply.set_evidence_code(make_evidence_code(evidence));
-
-  const auto is_approved = [&](const Result<>& precondition) {
-    if (!precondition) {
-      reply.set_refusal(precondition.error().message);
-    } else if (!request.evidence_code().empty() && request.evidence_code() != reply.evidence_code()) {
-      reply.set_refusal("the confirmation code does not match the current evidence; review it again");
-    }
-    return reply.refusal().empty() && !request.evidence_code().empty();
-  };
-  if (request.action() == wire::ControlRequest::ACTION_CONFIRM_RESTART &&
-      is_approved(check_restart_confirmation(evidence))) {
-    spdlog::warn("an operator confirmed the restart of the reachable etcd members");
-    confirmed_attempts_.clear();
-    for (const auto& [id, status] : evidence.present) confirmed_attempts_.push_back(status.attempt_id());
-    confirmation_expires_at_ = runtime_.now() + kConfirmationValidity;
-  } else if (request.action() == wire::ControlRequest::ACTION_RECOVER &&
-             is_approved(check_forced_recovery(evidence))) {
-    force_recovery(evidence);
-  } else if (request.action() == wire::ControlRequest::ACTION_REPLACE &&
-             is_approved(check_replacement(evidence))) {
-    stop_member("an operator asked for its replacement");
-  }
-  return reply;
-}
-
-void EtcdSupervisor::force_recovery(const StartEvidence& evidence) {
-  const bool has_data = has_current_data(evidence, evidence.present.at(id_));
-  stop_member("an operator forced a recovery");
-  if (!has_data) {
-    if (const Result<> retired = directory_->retire_data(); !retired)
-      return spdlog::error(retired.error().message);
-  }
-  // The clock orders this generation after one that only unreachable controllers know.
-  wire::SupervisorState state;
-  state.set_generation(
-      std::max(directory_->get_state().generation() + 2, runtime_.get_wall_micros() / 1'000'000));
-  state.add_admitted_controllers(id_);
-  state.set_is_recovering(true);
-  state.set_required_map_revision(evidence.highest_node_revision);
-  store_state(state);
-}
-
-// The lost members may have committed revisions that nodes applied and no survivor holds.
-void EtcdSupervisor::request_missing_map(const StartEvidence& evidence) {
-  if (runtime_.now() < member_->next_map_request_at) return;
-  member_->next_map_request_at = runtime_.now() + kMapRequestInterval;
-  spdlog::warn("forced recovery has map revision {}, and needs revision {} from a running node",
-               member_->summary.revision, directory_->get_state().required_map_revision());
-  if (evidence.loaded_node_revision <= member_->summary.revision) return;
-  wire::PeerMessage message;
-  message.mutable_map_request()->set_revision(0);
-  transport_.send(evidence.loaded_node, Lane::kControl, std::move(message));
-}
-
-void EtcdSupervisor::restore_missing_map(const wire::MapUpdate& packed) {
-  if (!member_ || member_->phase != wire::MEMBER_PHASE_VERIFIED) return;
-  const std::optional<wire::MapUpdate> update = unpack_if_compressed(packed);
-  if (!update || !update->is_complete() || update->revision() <= member_->summary.revision) return;
-  store_.restore_map(member_->summary, *update, [](const Result<>& result) {
-    if (!result) spdlog::warn("cannot restore the map from a node: {}", result.error().message);
-  });
 }
 
 }  // namespace twinstore

@@ -50,7 +50,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
     Time status_expires_at{};
     Time quorum_expires_at{};
     MapSummary summary;
-    Time next_map_request_at{};
+    Time next_recovery_step_at{};
     bool is_transferring = false;
     Lifetime lifetime;
   };
@@ -65,9 +65,12 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void handle_summary(const MapSummary& summary);
   void adopt_state(const wire::SupervisorState& peer_state);
   void handle_grant(const wire::JoinGrant& grant);
+  // These are in supervisor_recovery.cc, with handle_control_request().
   void force_recovery(const StartEvidence& evidence);
-  void request_missing_map(const StartEvidence& evidence);
+  void advance_recovery(const StartEvidence& evidence);
+  Result<> finish_extraction(const std::vector<wire::MapUpdate>& updates);
   void restore_missing_map(const wire::MapUpdate& packed);
+
   void store_state(const wire::SupervisorState& state);
   [[nodiscard]] bool is_serving() const;
   [[nodiscard]] bool is_member_leader() const;
@@ -91,6 +94,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   StartDecision decision_;
   Time decided_at_;
   Time next_start_at_{};
+  std::optional<Time> first_resumed_at_;
   Duration backoff_{};
   std::vector<uint64_t> confirmed_attempts_;
   Time confirmation_expires_at_{};

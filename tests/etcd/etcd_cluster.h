@@ -1,0 +1,97 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <atomic>
+
+#include "common/check.h"
+#include "controller/etcd/supervisor.h"
+#include "lab/link/link_emulator.h"
+#include "net/event_loop.h"
+
+namespace twinstore {
+
+// Indexes of the controllers.
+enum ControllerIndex : uint8_t { kNorth1, kNorth2, kSouth1, kSouth2, kWitness };
+inline constexpr std::array kAllControllers = {kNorth1, kNorth2, kSouth1, kSouth2, kWitness};
+inline constexpr SiteId kSouthSite = 1;
+
+// Five supervisors on one event loop, each with a real etcd process. etcd's traffic between the sites crosses
+// the link emulator. The supervisors' messages and the nodes are simulated.
+class EtcdClusterTest : public testing::Test {
+ protected:
+  EtcdClusterTest();
+  ~EtcdClusterTest() override;
+
+  void start_controllers(const std::vector<ControllerIndex>& indexes);
+  void kill_controllers(const std::vector<ControllerIndex>& indexes);
+  void start_cluster();
+  // These act on the data directory of a controller that is not running, except that save_image() pauses it.
+  void wipe_controller(ControllerIndex index);
+  void save_image(ControllerIndex index);
+  void restore_image(ControllerIndex index);
+  void set_link_cut(bool is_cut);
+
+  EtcdSupervisor& get_supervisor(ControllerIndex index) { return *controllers_[index].supervisor; }
+  [[nodiscard]] const ProcessConfig& get_config(ControllerIndex index) const {
+    return controllers_[index].config;
+  }
+  std::unique_ptr<HttpClient> make_client(const TlsFiles& files);
+
+  [[nodiscard]] bool wait_until(const std::function<bool()>& is_done, Duration timeout = 120s);
+  [[nodiscard]] bool wait_for_quorum(const std::vector<ControllerIndex>& indexes);
+  // Fails the test if one of these members starts within several seconds.
+  void expect_stopped(const std::vector<ControllerIndex>& indexes, const std::string& reason);
+
+  // Starts an asynchronous operation and waits for its result.
+  template <typename T = void>
+  Result<T> await_result(const auto& start) {
+    std::optional<Result<T>> result;
+    start([&](Result<T> value) { result = std::move(value); });
+    TWINSTORE_CHECK(wait_until([&] { return result.has_value(); }));
+    return *std::move(result);
+  }
+
+  // The update that follows `revision`.
+  [[nodiscard]] wire::MapUpdate make_next_update() const;
+  Result<> commit_update(ControllerIndex index, const wire::MapUpdate& update);
+  // Commits the next revision, retrying while the outcome is unknown, and increments `revision`.
+  void commit_next(ControllerIndex index, std::optional<SiteId> winner_site = {});
+  std::vector<wire::MapUpdate> load_updates(ControllerIndex index, Revision known);
+  // Reviews the evidence and confirms it. Returns the refusal, which is empty on success.
+  std::string confirm_action(ControllerIndex index, wire::ControlRequest::Action action);
+
+  std::filesystem::path root;
+  EventLoop loop;
+  // The last revision that the test has committed.
+  Revision revision = 0;
+  // What every node reports and serves.
+  wire::MapUpdate node_map;
+  // Drops the messages of this supervisor, as if it hung.
+  std::optional<ControllerIndex> silent_controller;
+
+ private:
+  class LocalTransport;
+  struct ControllerProcess {
+    ProcessConfig config;
+    std::unique_ptr<Transport> transport;
+    std::unique_ptr<HttpClient> http;
+    std::unique_ptr<EtcdSupervisor> supervisor;
+    // For the link emulator's thread.
+    std::atomic<pid_t> etcd_pid = 0;
+  };
+
+  uint16_t reserve_port();
+  void deliver_message(PeerId sender, PeerId receiver, wire::PeerMessage message);
+  void send_node_reports();
+  [[nodiscard]] bool is_from_site(SiteId site, int socket) const;
+
+  std::vector<Descriptor> reserved_ports_;
+  std::array<ControllerProcess, kAllControllers.size()> controllers_;
+  std::shared_ptr<LinkState> link_;
+  std::unique_ptr<LinkEmulator> emulator_;
+};
+
+}  // namespace twinstore

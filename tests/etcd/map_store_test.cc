@@ -1,0 +1,119 @@
+#include <random>
+
+#include "tests/etcd/etcd_cluster.h"
+
+namespace twinstore {
+namespace {
+
+class MapStoreTest : public EtcdClusterTest {
+ protected:
+  void SetUp() override { start_cluster(); }
+
+  Result<> compact_map(Revision compacted_revision) {
+    wire::MapUpdate complete;
+    complete.set_revision(compacted_revision);
+    complete.set_is_complete(true);
+    return await_result(
+        [&](Completion<> done) { get_supervisor(kWitness).compact(complete, std::move(done)); });
+  }
+
+  Result<HttpResponse> send_request(const TlsFiles& files, const std::string& origin,
+                                    const HttpRequest& request) {
+    const std::unique_ptr<HttpClient> http = make_client(files);
+    return await_result<HttpResponse>([&](auto done) { http->send(origin, request, 30s, std::move(done)); });
+  }
+
+  wire::MapUpdate make_incompressible_update(size_t byte_count) {
+    wire::MapUpdate update = make_next_update();
+    std::string& bytes = *update.mutable_settings()->add_tokens()->mutable_hash();
+    std::generate_n(std::back_inserter(bytes), byte_count, std::mt19937(1));
+    return update;
+  }
+};
+
+TEST_F(MapStoreTest, CommitsOnlyTheSuccessorOfTheHead) {
+  wire::MapUpdate forked = make_next_update();
+  forked.set_previous_hash(1);
+  EXPECT_EQ(commit_update(kNorth1, forked).error().code, ErrorCode::kAborted);
+  wire::MapUpdate second_first;
+  second_first.set_revision(1);
+  EXPECT_EQ(commit_update(kNorth1, second_first).error().code, ErrorCode::kAborted);
+
+  std::vector<uint64_t> committed_hashes;
+  size_t completed_count = 0;
+  for (const ControllerIndex index : kAllControllers) {
+    wire::MapUpdate update = make_next_update();
+    update.set_hash(index);
+    get_supervisor(index).commit(update, [&, index](const Result<>& result) {
+      if (result) committed_hashes.push_back(index);
+      ++completed_count;
+    });
+  }
+  ASSERT_TRUE(wait_until([&] { return completed_count == kAllControllers.size(); }));
+  const std::vector<wire::MapUpdate> updates = load_updates(kSouth2, 1);
+  ASSERT_EQ(updates.size(), 1);
+  EXPECT_LE(committed_hashes.size(), 1);
+  EXPECT_THAT(committed_hashes, testing::Each(updates[0].hash()));
+}
+
+TEST_F(MapStoreTest, CompactionDiscardsUpdatesAndEtcdHistory) {
+  while (revision < 40) ASSERT_NO_FATAL_FAILURE(commit_next(kWitness));
+  EXPECT_EQ(load_updates(kNorth1, 0).size(), 40);
+  EXPECT_THAT(load_updates(kNorth1, 40), testing::IsEmpty());
+
+  ASSERT_TRUE(compact_map(38));
+  ASSERT_TRUE(compact_map(20));
+  const std::vector<wire::MapUpdate> updates = load_updates(kNorth1, 3);
+  ASSERT_EQ(updates.size(), 3);
+  EXPECT_TRUE(updates[0].is_complete());
+  EXPECT_EQ(updates[0].revision(), 38);
+  commit_next(kSouth1);
+
+  const auto old_value =
+      send_request(get_tls_files(get_config(kWitness).directory),
+                   get_etcd_client_url(get_controller_spec(get_config(kWitness))),
+                   {.target = "/v3/kv/range", .body = R"({"key": "YQ==", "revision": "30"})"});
+  EXPECT_THAT(old_value.value().body, testing::HasSubstr("compacted"));
+}
+
+TEST_F(MapStoreTest, StoresLargeUpdatesAndRefusesOversizedOnes) {
+  EXPECT_EQ(commit_update(kWitness, make_incompressible_update(kMaxEtcdRequestBytes)).error().code,
+            ErrorCode::kInvalidArgument);
+  const wire::MapUpdate update = make_incompressible_update(kMaxEtcdRequestBytes - 8192);
+  const Result<> result = commit_update(kWitness, update);
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_TRUE(load_updates(kNorth1, revision).at(0).SerializeAsString() == update.SerializeAsString());
+}
+
+TEST_F(MapStoreTest, EtcdRequiresACertificateAndRefusesNodesAsPeers) {
+  const ControllerSpec& witness = get_controller_spec(get_config(kWitness));
+  const auto is_accepted = [&](const TlsFiles& files, const std::string& origin) {
+    return send_request(files, origin, {.method = "GET", .target = "/version"}).has_value();
+  };
+  const TlsFiles controller = get_tls_files(get_config(kNorth1).directory);
+  EXPECT_TRUE(is_accepted(controller, get_etcd_client_url(witness)));
+  EXPECT_FALSE(is_accepted({.ca_file = controller.ca_file}, get_etcd_client_url(witness)));
+  EXPECT_TRUE(is_accepted(controller, get_etcd_peer_url(witness)));
+  EXPECT_FALSE(is_accepted(get_tls_files(root / "node-0"), get_etcd_peer_url(witness)));
+}
+
+TEST_F(MapStoreTest, LeadershipMovesAndASubstituteActsForASilentController) {
+  const auto is_only_leader = [&](ControllerIndex expected) {
+    return std::ranges::all_of(kAllControllers, [&](ControllerIndex index) {
+      return get_supervisor(index).is_leader() == (index == expected);
+    });
+  };
+  for (const ControllerIndex target : {kWitness, kNorth2}) {
+    ASSERT_TRUE(wait_until([&] {
+      for (const ControllerIndex index : kAllControllers) {
+        get_supervisor(index).transfer_leadership(kFirstControllerId + target);
+      }
+      return is_only_leader(target);
+    }));
+  }
+  silent_controller = kNorth2;
+  EXPECT_TRUE(wait_until([&] { return get_supervisor(kWitness).is_leader(); }));
+}
+
+}  // namespace
+}  // namespace twinstore

@@ -1,0 +1,183 @@
+#include <csignal>
+
+#include "controller/etcd/control_socket.h"
+#include "tests/etcd/etcd_cluster.h"
+
+namespace twinstore {
+namespace {
+
+using testing::HasSubstr;
+using Request = wire::ControlRequest;
+
+const std::vector kAll(kAllControllers.begin(), kAllControllers.end());
+
+class RestartTest : public EtcdClusterTest {
+ protected:
+  void SetUp() override { start_cluster(); }
+
+  // These members serve every committed revision, and accept the next one.
+  void expect_map_survives(const std::vector<ControllerIndex>& indexes) {
+    ASSERT_TRUE(wait_for_quorum(indexes));
+    for (const ControllerIndex index : indexes) EXPECT_EQ(load_updates(index, 0).back().revision(), revision);
+    commit_next(indexes.back());
+  }
+
+  uint64_t get_member_id(ControllerIndex index) { return get_supervisor(index).make_status().member_id(); }
+};
+
+TEST_F(RestartTest, LiveQuorumReplacesKilledEmptiedAndRolledBackMembers) {
+  const uint64_t old_member_id = get_member_id(kNorth1);
+  ASSERT_EQ(kill(get_supervisor(kNorth1).get_member_pid(), SIGKILL), 0);
+  ASSERT_TRUE(wait_until([&] { return get_member_id(kNorth1) != old_member_id; }));
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  EXPECT_NE(get_member_id(kNorth1), old_member_id);
+
+  save_image(kSouth1);
+  commit_next(kSouth1);
+  kill_controllers({kSouth1, kWitness});
+  restore_image(kSouth1);
+  wipe_controller(kWitness);
+  commit_next(kNorth1);
+  start_controllers({kSouth1});
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1}));
+  start_controllers({kWitness});
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+
+  // The three replacements are voters: they are a quorum by themselves.
+  kill_controllers({kNorth2, kSouth2});
+  commit_next(kWitness);
+}
+
+TEST_F(RestartTest, WitnessResumesWhileTheMapRecordsASiteAsDown) {
+  kill_controllers({kNorth1, kNorth2});
+  commit_next(kWitness, kSouthSite);
+  ASSERT_TRUE(wait_for_quorum({kSouth1, kSouth2, kWitness}));
+  kill_controllers({kWitness});
+  start_controllers({kWitness});
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1, kSouth2, kWitness}));
+  start_controllers({kNorth1, kNorth2});
+  expect_map_survives(kAll);
+}
+
+TEST_F(RestartTest, BlackoutLosesNothingWithOneRolledBackAndTwoLaggingMembers) {
+  save_image(kWitness);
+  kill_controllers({kNorth1, kNorth2});
+  commit_next(kWitness);
+  kill_controllers(kAll);
+  restore_image(kWitness);
+  start_controllers({kNorth1, kNorth2, kWitness});
+  expect_stopped({kNorth1, kNorth2, kWitness}, "confirm-restart");
+  start_controllers({kSouth2});
+  expect_map_survives({kNorth1, kNorth2, kWitness, kSouth2});
+}
+
+TEST_F(RestartTest, RestartedMajorityResumesAfterConfirmation) {
+  kill_controllers(kAll);
+  start_controllers({kNorth1, kNorth2, kSouth1});
+  expect_stopped({kNorth1, kNorth2, kSouth1}, "confirm-restart");
+  Request request;
+  request.set_action(Request::ACTION_CONFIRM_RESTART);
+  request.set_evidence_code("00000000");
+  EXPECT_THAT(get_supervisor(kNorth1).handle_control_request(request).refusal(), HasSubstr("does not match"));
+  EXPECT_THAT(confirm_action(kNorth1, Request::ACTION_RECOVER), HasSubstr("confirm-restart"));
+  ASSERT_EQ(confirm_action(kNorth1, Request::ACTION_CONFIRM_RESTART), "");
+  expect_map_survives({kNorth1, kNorth2, kSouth1});
+}
+
+TEST_F(RestartTest, RolledBackWitnessDoesNotForkTheMapDuringALinkCut) {
+  save_image(kWitness);
+  // South must lead: North's members then receive nothing during the cut.
+  ASSERT_TRUE(wait_until([&] {
+    for (const ControllerIndex index : kAll)
+      get_supervisor(index).transfer_leadership(kFirstControllerId + kSouth1);
+    return get_supervisor(kSouth1).is_leader();
+  }));
+  set_link_cut(true);
+  commit_next(kSouth1, kSouthSite);
+  ASSERT_TRUE(wait_for_quorum({kSouth1, kSouth2, kWitness}));
+  kill_controllers({kWitness});
+  restore_image(kWitness);
+  start_controllers({kWitness});
+  expect_stopped({kWitness}, "lacks log entries");
+  set_link_cut(false);
+  expect_map_survives(kAll);
+}
+
+TEST_F(RestartTest, WitnessRestartsDuringALinkCut) {
+  set_link_cut(true);
+  commit_next(kWitness, kSouthSite);
+  kill_controllers({kWitness});
+  start_controllers({kWitness});
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives({kWitness}));
+  set_link_cut(false);
+  expect_map_survives(kAll);
+}
+
+TEST_F(RestartTest, EmptiedControllersRecoverTheMapFromNodesInsteadOfBootstrapping) {
+  commit_next(kWitness);
+  node_map = load_updates(kWitness, 0).back();
+  node_map.set_is_complete(true);
+  node_map.mutable_settings()->set_cluster_id(std::string(10000, 'a'));
+  kill_controllers(kAll);
+  for (const ControllerIndex index : kAll) wipe_controller(index);
+  start_controllers(kAll);
+  expect_stopped(kAll, "nodes hold map revision 2");
+  ASSERT_EQ(confirm_action(kSouth1, Request::ACTION_RECOVER), "");
+  expect_map_survives(kAll);
+}
+
+TEST_F(RestartTest, ForcedRecoveryFencesTheLostMembers) {
+  EXPECT_THAT(confirm_action(kSouth1, Request::ACTION_RECOVER), HasSubstr("quorum is alive"));
+  commit_next(kSouth1);
+  // No node supplies the last revision here, and etcd persists a commit index only with a later entry.
+  const wire::MapUpdate first = load_updates(kSouth1, 0).front();
+  ASSERT_TRUE(
+      await_result([&](Completion<> done) { get_supervisor(kSouth1).compact(first, std::move(done)); }));
+  ASSERT_TRUE(wait_for_quorum(kAll));
+  kill_controllers({kNorth1, kNorth2, kWitness, kSouth2});
+  start_controllers({kSouth2});
+  expect_stopped({kSouth2}, "recover");
+  // Only the survivor with the latest log accepts.
+  ASSERT_TRUE(confirm_action(kSouth1, Request::ACTION_RECOVER).empty() ||
+              confirm_action(kSouth2, Request::ACTION_RECOVER).empty());
+  ASSERT_TRUE(wait_until([&] { return get_supervisor(kSouth2).make_status().state().generation() > 1; }));
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1, kSouth2}));
+
+  // The two survivors are the whole cluster now, and resume without an operator.
+  kill_controllers({kSouth1, kSouth2});
+  start_controllers({kSouth1, kSouth2});
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1, kSouth2}));
+
+  start_controllers({kNorth1, kNorth2, kWitness});
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  const uint64_t generation = get_supervisor(kNorth1).make_status().state().generation();
+  EXPECT_TRUE(exists(get_data_directory(get_config(kNorth1)) / fmt::format("etcd.fenced-{}", generation)));
+}
+
+TEST_F(RestartTest, OperatorReplacesAMemberThroughTheControlSocket) {
+  const std::filesystem::path directory = get_data_directory(get_config(kNorth1));
+  EXPECT_THAT(MemberDirectory::open(directory).error().message, HasSubstr("another controller"));
+  EXPECT_EQ(send_control_request(directory, {}).error().code, ErrorCode::kUnavailable);
+  const auto server = ControlServer::start(
+      loop, directory, std::bind_front(&EtcdSupervisor::handle_control_request, &get_supervisor(kNorth1)));
+  Request request;
+  request.set_action(Request::ACTION_REPLACE);
+  const auto send_request = [&] {
+    auto reply = std::async(std::launch::async, send_control_request, directory, request);
+    EXPECT_TRUE(wait_until([&] { return reply.wait_for(0s) == std::future_status::ready; }));
+    return reply.get().value();
+  };
+
+  // The other supervisors' statuses arrive periodically.
+  ASSERT_TRUE(
+      wait_until([&] { return get_supervisor(kNorth1).handle_control_request(request).refusal().empty(); }));
+  const uint64_t old_member_id = get_member_id(kNorth1);
+  request.set_evidence_code(send_request().evidence_code());
+  EXPECT_EQ(get_member_id(kNorth1), old_member_id);
+  ASSERT_EQ(send_request().refusal(), "");
+  expect_map_survives(kAll);
+  EXPECT_NE(get_member_id(kNorth1), old_member_id);
+}
+
+}  // namespace
+}  // namespace twinstore

@@ -1,0 +1,145 @@
+#include "controller/etcd/start_policy.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+
+namespace twinstore {
+namespace {
+
+// Controllers 0 and 1 are in site 0, 2 and 3 in site 1, and 4 is the witness.
+constexpr PeerId kControllerCount = 5;
+constexpr PeerId kWitnessId = 4;
+
+enum Condition : uint8_t {
+  kAbsent,
+  kEmpty,
+  kRestartedBehind,
+  kRestarted,
+  kRunningBehind,
+  kRunning,
+  kConditionCount
+};
+using Conditions = std::array<Condition, kControllerCount>;
+
+StartEvidence make_evidence(const Conditions& conditions, std::optional<SiteId> winner = {}) {
+  StartEvidence evidence{.node_count = 4, .reporting_node_count = 4};
+  for (PeerId id = 0; id < kControllerCount; ++id) {
+    evidence.controller_sites[id] = id / 2;
+    if (conditions[id] == kAbsent) continue;
+    wire::SupervisorStatus& status = evidence.present[id];
+    status.set_controller(id);
+    status.set_attempt_id(id + 100);
+    if (conditions[id] == kEmpty) continue;
+    status.mutable_state()->set_generation(1);
+    for (PeerId admitted = 0; admitted < kControllerCount; ++admitted) {
+      status.mutable_state()->add_admitted_controllers(admitted);
+    }
+    if (winner) status.mutable_state()->set_winner_site(*winner);
+    const uint64_t index = conditions[id] == kRestarted || conditions[id] == kRunning ? 20 : 10;
+    if (conditions[id] >= kRunningBehind) {
+      status.set_phase(wire::MEMBER_PHASE_VERIFIED);
+      status.set_applied_index(index);
+    } else {
+      status.set_log_index(index);
+    }
+  }
+  return evidence;
+}
+
+StartAction decide_action(StartEvidence evidence, PeerId self) {
+  evidence.self = self;
+  return decide_start(evidence).action;
+}
+
+// C10 as docs/controllers.md states it.
+bool is_resumption_allowed(const Conditions& conditions, std::optional<SiteId> winner) {
+  const auto has_data = [](Condition condition) { return condition > kEmpty; };
+  const auto data_count = std::ranges::count_if(conditions, has_data);
+  const bool is_winner_present = winner && has_data(conditions[2 * *winner]) &&
+                                 has_data(conditions[2 * *winner + 1]) && has_data(conditions[kWitnessId]);
+  return data_count >= 4 || is_winner_present ||
+         (data_count == 3 && conditions[kWitnessId] >= kRunningBehind);
+}
+
+void check_conditions(const Conditions& conditions, std::optional<SiteId> winner) {
+  StartEvidence evidence = make_evidence(conditions, winner);
+  evidence.highest_node_revision = 1;
+  int running_count = 0;
+  int resumed_count = 0;
+  int behind_count = 0;
+  for (const auto& [id, status] : evidence.present) {
+    const bool is_running = conditions[id] >= kRunningBehind;
+    const StartAction action = is_running ? StartAction::kWait : decide_action(evidence, id);
+    ASSERT_TRUE(action == StartAction::kWait || (action == StartAction::kResume && conditions[id] != kEmpty));
+    running_count += is_running ? 1 : 0;
+    resumed_count += action == StartAction::kResume ? 1 : 0;
+    if (is_running || action == StartAction::kResume) {
+      behind_count += conditions[id] == kRestartedBehind || conditions[id] == kRunningBehind ? 1 : 0;
+    }
+  }
+  if (!is_resumption_allowed(conditions, winner)) {
+    ASSERT_EQ(resumed_count, 0);
+  } else if (running_count < 3) {
+    ASSERT_EQ(running_count + resumed_count, 3);
+  }
+  const bool has_latest_log =
+      std::ranges::count(conditions, kRestarted) + std::ranges::count(conditions, kRunning) > 0;
+  if (resumed_count > 0 && has_latest_log)
+    ASSERT_LT(behind_count, 3) << "members that are behind form a quorum";
+
+  // With a live quorum, no stopped member ever starts on its own data.
+  if (running_count == 0) return;
+  for (auto& [id, status] : evidence.present) status.set_has_quorum(conditions[id] >= kRunningBehind);
+  for (const auto& [id, status] : evidence.present)
+    ASSERT_EQ(decide_action(evidence, id), StartAction::kJoin);
+}
+
+TEST(StartPolicyTest, FollowsTheRestartRulesInEveryCombination) {
+  for (int combination = 0; combination < 6 * 6 * 6 * 6 * 6; ++combination) {
+    Conditions conditions{};
+    int digits = combination;
+    for (Condition& condition : conditions) {
+      condition = static_cast<Condition>(digits % kConditionCount);
+      digits /= kConditionCount;
+    }
+    for (const std::optional<SiteId> winner : {std::optional<SiteId>(), {0}, {1}}) {
+      ASSERT_NO_FATAL_FAILURE(check_conditions(conditions, winner))
+          << testing::PrintToString(conditions) << " winner " << testing::PrintToString(winner);
+    }
+  }
+}
+
+TEST(StartPolicyTest, BootstrapsOnlyWithEveryControllerAndAMajorityOfNodesWithoutAMap) {
+  StartEvidence evidence = make_evidence({kEmpty, kEmpty, kEmpty, kEmpty, kEmpty});
+  EXPECT_EQ(decide_action(evidence, 0), StartAction::kBootstrap);
+  evidence.reporting_node_count = 2;
+  EXPECT_EQ(decide_action(evidence, 0), StartAction::kWait);
+  EXPECT_EQ(decide_action(make_evidence({kEmpty, kEmpty, kEmpty, kEmpty, kAbsent}), 0), StartAction::kWait);
+  EXPECT_EQ(decide_action(make_evidence({kEmpty, kEmpty, kEmpty, kEmpty, kRestarted}), 0),
+            StartAction::kWait);
+}
+
+TEST(StartPolicyTest, IgnoresTheWinnerInARolledBackMap) {
+  StartEvidence evidence = make_evidence({kRestarted, kRestarted, kAbsent, kAbsent, kRestartedBehind}, 0);
+  evidence.present[0].mutable_state()->set_map_revision(9);
+  evidence.present[0].mutable_state()->clear_winner_site();
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
+}
+
+TEST(StartPolicyTest, ConfirmationAppliesOnlyToTheNamedAttempts) {
+  StartEvidence evidence = make_evidence({kRestarted, kRestarted, kRestarted, kAbsent, kAbsent});
+  evidence.present[0].add_confirmed_attempts(101);
+  EXPECT_EQ(decide_action(evidence, 1), StartAction::kResume);
+  EXPECT_EQ(decide_action(evidence, 2), StartAction::kWait);
+}
+
+TEST(StartPolicyTest, MembersOfAnEarlierGenerationNeverResume) {
+  StartEvidence evidence = make_evidence({kRestarted, kRestarted, kRestarted, kRestarted, kRestarted});
+  evidence.present[2].mutable_state()->set_generation(7);
+  for (const PeerId id : {0, 1, 3, 4}) EXPECT_EQ(decide_action(evidence, id), StartAction::kWait);
+}
+
+}  // namespace
+}  // namespace twinstore
