@@ -17,6 +17,8 @@ constexpr Duration kHedgeDelayPerByte = 100ns;
 constexpr Duration kOverloadPeriod = 1s;
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 100ms;
+// A retry with less time left would probably just turn a refusal into an unknown outcome.
+constexpr Duration kMinRetryTimeout = 50ms;
 constexpr Duration kMaxRoutesAge = 2s;
 constexpr Duration kMaxRoutesAgeAfterFailure = 200ms;
 
@@ -49,6 +51,18 @@ void CallDispatcher::start_call(CallRequest request, CallOptions options, Comple
     call->last_error = {ErrorCode::kUnavailable, "the timeout elapsed before the request was sent"};
     return schedule_advance(call, Duration::zero());
   }
+  if (!call->request.is_idempotent) {
+    // This call cannot fail over once sent, so it goes to a node that has just answered.
+    return request_routes(options.timeout / 2, nullptr, [this, call](Result<std::string> routes) {
+      call->preferred = endpoints_.get_last_responder();
+      if (!routes) {
+        call->last_error = std::move(routes.error());
+        if (is_outcome_unknown(call->last_error)) call->last_error.code = ErrorCode::kUnavailable;
+        return fail_call(*call);
+      }
+      send_attempt(call, *call->preferred);
+    });
+  }
   const bool is_owner_suspect = owner != nullptr && owner->is_suspect;
   refresh_routes(is_owner_suspect ? kMaxRoutesAgeAfterFailure : kMaxRoutesAge,
                  is_owner_suspect ? owner : nullptr);
@@ -72,7 +86,8 @@ CallDispatcher::CallPointer CallDispatcher::create_call(CallRequest request, Cal
 // needs no deadline timer.
 void CallDispatcher::advance_call(const CallPointer& call) {
   const Time now = runtime_.now();
-  if (std::max(now, call->next_attempt_time) >= call->deadline) {
+  const Time last_start_time = call->deadline - (call->failure_count > 0 ? kMinRetryTimeout : 0ms);
+  if (std::max(now, call->next_attempt_time) >= last_start_time) {
     if (call->attempts_in_flight.empty()) fail_call(*call);
   } else if (now < call->next_attempt_time) {
     schedule_advance(call, call->next_attempt_time - now);
@@ -244,13 +259,16 @@ void CallDispatcher::refresh_routes(Duration max_age, const Endpoint* avoided) {
   if (routes_request_time_ && now - *routes_request_time_ < max_age) return;
   routes_request_time_ = now;
   is_refreshing_routes_ = true;
+  request_routes(1s, avoided, [this](Result<std::string> body) {
+    is_refreshing_routes_ = false;
+    v1::GetRoutesResponse routes;
+    if (body && routes.ParseFromString(*body)) endpoints_.update_routes(routes);
+  });
+}
+
+void CallDispatcher::request_routes(Duration timeout, const Endpoint* avoided, Completion<std::string> done) {
   const CallPointer call = create_call({.target = fmt::format("{}GetRoutes", kRecordServicePath)},
-                                       {.timeout = 1s}, [this](Result<std::string> body) {
-                                         is_refreshing_routes_ = false;
-                                         v1::GetRoutesResponse routes;
-                                         if (body && routes.ParseFromString(*body))
-                                           endpoints_.update_routes(routes);
-                                       });
+                                       {.timeout = timeout}, std::move(done));
   call->is_background = true;
   call->avoided = avoided;
   advance_call(call);

@@ -80,6 +80,7 @@ class CallDispatcher {
   LatencyEstimate& get_latency_estimate(const Call& call);
   bool take_retry_token();
   void refresh_routes(Duration max_age, const Endpoint* avoided);
+  void request_routes(Duration timeout, const Endpoint* avoided, Completion<std::string> done);
 
   Runtime& runtime_;
   HttpClient& http_client_;

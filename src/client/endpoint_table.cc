@@ -70,6 +70,7 @@ Endpoint* EndpointTable::select_endpoint(const Endpoint* avoided,
 }
 
 void EndpointTable::record_reply(Endpoint& endpoint) {
+  last_responder_ = &endpoint;
   endpoint.is_suspect = false;
   endpoint.last_reply_time = runtime_.now();
 }

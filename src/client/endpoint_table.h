@@ -40,6 +40,8 @@ class EndpointTable {
   Endpoint* select_endpoint(const Endpoint* avoided, const std::function<bool(const Endpoint&)>& is_excluded);
 
   void record_reply(Endpoint& endpoint);
+  // Null before the first reply.
+  [[nodiscard]] Endpoint* get_last_responder() const { return last_responder_; }
   // Requests /healthz unless the endpoint has just replied or been probed. A node that is merely slow still
   // answers that at once, so a missed probe justifies a resend and a slow call does not.
   void probe_if_silent(Endpoint& endpoint);
@@ -51,6 +53,7 @@ class EndpointTable {
   HttpClient& http_client_;
   const ClientConfig& config_;
   std::deque<Endpoint> endpoints_;
+  Endpoint* last_responder_ = nullptr;
   uint64_t revision_ = 0;
   // By keyspace, the owner of each volume.
   std::map<std::string, std::vector<Endpoint*>, std::less<>> owners_;

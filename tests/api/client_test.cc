@@ -219,7 +219,7 @@ TEST_F(ClientTest, DoesNotRetryARefusal) {
 }
 
 TEST_F(ClientTest, ResendsOnlyReadOnlyAdminCalls) {
-  set_site("north", {.is_silent = true});
+  set_site("north", {.error = Error{.code = ErrorCode::kUnknown}});
   Result<v1::GetStatusResponse> result;
   client->call_admin("DrainDisk", v1::GetStatusRequest(), {}, store_result(result));
   runtime.advance_time(4s);
@@ -228,6 +228,21 @@ TEST_F(ClientTest, ResendsOnlyReadOnlyAdminCalls) {
   client->call_admin("GetStatus", v1::GetStatusRequest(), {}, store_result(result));
   runtime.advance_time(4s);
   EXPECT_TRUE(result);
+}
+
+TEST_F(ClientTest, MutatingAdminCallAvoidsASilentSite) {
+  Result<v1::GetStatusResponse> result;
+  const auto call_admin = [&] {
+    client->call_admin("DrainDisk", v1::GetStatusRequest(), {}, store_result(result));
+    runtime.advance_time(4s);
+  };
+  set_site("north", {.is_silent = true});
+  call_admin();
+  EXPECT_TRUE(result);
+  set_site("south", {.is_silent = true});
+  call_admin();
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(calls.size(), 1);
 }
 
 TEST_F(ClientTest, TransactionRereadsWithANewIdAfterAConflict) {
