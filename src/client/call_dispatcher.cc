@@ -207,7 +207,7 @@ void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& err
   const Duration backoff = std::min(kMinBackoff * (1 << std::min(call.failure_count, 10)),
                                     kMaxBackoff + (now - call.start_time) / 16);
   ++call.failure_count;
-  const bool is_transient = error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kAborted;
+  const bool is_transient = error.code == ErrorCode::kUnavailable;
   const bool is_lost = error.code == ErrorCode::kUnknown || error.code == ErrorCode::kDeadlineExceeded;
 
   if (error.code == ErrorCode::kResourceExhausted) {

@@ -145,7 +145,7 @@ class Dispatcher:
             delay = max(backoff, error.retry_after_seconds) * random.uniform(1, 1.5)
             return delay if self._take_retry_token() else math.inf
         is_lost = error.code in ("unknown", "deadline_exceeded")
-        if error.code in ("unavailable", "aborted") or (is_lost and is_idempotent):
+        if error.code == "unavailable" or (is_lost and is_idempotent):
             self._suspect_node(attempt)
             return 0 if failure_count == 1 else backoff * random.uniform(1, 1.5)
         return math.inf

@@ -154,7 +154,7 @@ export class Dispatcher {
       return this.takeRetryToken() ? Math.max(backoffMs, retryAfterMs || 0) * jitter : Infinity;
     }
     const isLost = error.code === Code.Unknown || error.code === Code.DeadlineExceeded;
-    if (error.code !== Code.Unavailable && error.code !== Code.Aborted && !(isLost && isIdempotent)) return Infinity;
+    if (error.code !== Code.Unavailable && !(isLost && isIdempotent)) return Infinity;
     this.suspectNode(attempt);
     return failureCount === 1 ? 0 : backoffMs * jitter;
   }

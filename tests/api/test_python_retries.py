@@ -1,0 +1,43 @@
+"""The Python client's retry rules, against a mock connection pool."""
+
+import unittest
+from unittest import mock
+
+from twinstore import Add, Client, ClientConfig, TwinstoreError
+
+CONFIG = ClientConfig({"north": ["https://north"], "south": ["https://south"]}, "ca.pem", "token", home_site="north")
+
+
+class RetryTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.send_request = self.enterContext(mock.patch("twinstore.dispatcher.ConnectionPool"))().send_request
+        self.client = Client(CONFIG, timeout=60)
+
+    def commit_with_errors(self, *errors: TwinstoreError) -> TwinstoreError:
+        self.send_request.reset_mock()
+        self.send_request.side_effect = errors
+        with self.assertRaises(TwinstoreError) as raised:
+            self.client.commit([Add("north/sum", 1)])
+        self.assertEqual(self.send_request.call_count, len(errors))
+        return raised.exception
+
+    def test_refusal_after_an_ambiguous_attempt_is_unknown(self) -> None:
+        error = self.commit_with_errors(TwinstoreError("unknown", ""), TwinstoreError("unauthenticated", ""))
+        self.assertTrue(error.is_outcome_unknown)
+        first, second = (call.args for call in self.send_request.call_args_list)
+        self.assertEqual((first[0], second[0]), ("https://north", "https://south"))
+        self.assertEqual(first[3], second[3])
+        self.assertIn(str(error.transaction_id), first[3].decode())
+
+    def test_retry_after_beyond_the_timeout_ends_the_call(self) -> None:
+        self.assertFalse(self.commit_with_errors(TwinstoreError("resource_exhausted", "", 61)).is_outcome_unknown)
+
+    def test_empty_budget_stops_busy_retries_but_not_failover(self) -> None:
+        busy = TwinstoreError("resource_exhausted", "")
+        self.commit_with_errors(*[busy] * 21)
+        self.commit_with_errors(busy)
+        self.assertEqual(self.commit_with_errors(TwinstoreError("unavailable", ""), busy).code, "resource_exhausted")
+
+
+if __name__ == "__main__":
+    unittest.main()
