@@ -1,0 +1,114 @@
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+#include "net/http_server.h"
+#include "net/process_host.h"
+#include "node/node.h"
+#include "storage/directory_opener.h"
+
+namespace twinstore {
+namespace {
+
+struct NodeArguments {
+  std::string config_file;
+  // Lets drills fail disks and simulate power loss. Off by default, because a signal can then discard
+  // unsynced writes; turn it on only in a test cluster (journal/network-configuration.md).
+  bool enable_fault_injection = false;
+};
+
+StorageOptions make_storage_options(const ProcessConfig& config, const NodeSpec& node, DiskMode mode) {
+  const StorageSpec& storage = config.topology.storage;
+  StorageOptions options{.mode = mode,
+                         .block_cache_bytes = storage.cache_bytes,
+                         .write_buffer_bytes = storage.write_buffer_bytes,
+                         .capacity_bytes = storage.capacity_bytes,
+                         .log_retention_bytes = storage.log_retention_bytes};
+  for (const DiskSpec& disk : node.disks) options.directories[disk.id] = config.directory / disk.directory;
+  return options;
+}
+
+NodeOptions make_node_options(const Topology& topology, const NodeSpec& node) {
+  NodeOptions options{.id = node.id, .timing = topology.timing, .control = topology.control};
+  for (const DiskSpec& disk : node.disks) options.disks.push_back(disk.id);
+  for (const ControllerSpec& controller : topology.controllers) options.controllers.push_back(controller.id);
+  return options;
+}
+
+Result<> start_fault_injection(EventLoop& loop, DirectoryOpener& opener, const ProcessConfig& config) {
+  const auto load_plan = [&opener, path = config.directory / kFaultPlanFileName] {
+    return read_fault_plan(path).and_then([&](const FaultPlan& plan) { return opener.set_fault_plan(plan); });
+  };
+  loop.handle_signal(SIGUSR1, [load_plan] {
+    if (const Result<> result = load_plan(); !result) {
+      spdlog::error("keeping the previous fault plan: {}", result.error().message);
+    }
+  });
+  loop.handle_signal(SIGUSR2, [&opener] {
+    opener.discard_unsynced_writes();
+    std::raise(SIGKILL);
+  });
+  spdlog::warn("fault injection is enabled");
+  return load_plan();
+}
+
+Result<int> run_node(const NodeArguments& arguments) {
+  // Until their handlers are installed, if ever, these signals must not end the process.
+  for (const int signal_number : {SIGHUP, SIGUSR1, SIGUSR2}) std::signal(signal_number, SIG_IGN);
+  const Result<ProcessConfig> config = load_process_config(arguments.config_file);
+  if (!config) return tl::unexpected(config.error());
+  const NodeSpec* spec = config->topology.find_node(config->name);
+  if (!spec) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is a controller; use `twinstore controller run`",
+                      config->name);
+  }
+  const Result<DiskMode> mode = parse_disk_mode(config->topology.storage.disk_mode);
+  if (!mode) return tl::unexpected(mode.error());
+  if (*mode != DiskMode::kReal && !arguments.enable_fault_injection) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "storage.disk_mode {:?} syncs nothing to a device, so it requires --enable-fault-injection",
+        config->topology.storage.disk_mode);
+  }
+
+  const auto host = ProcessHost::start(*config);
+  if (!host) return tl::unexpected(host.error());
+  EventLoop& loop = (*host)->get_loop();
+
+  StorageOptions storage_options = make_storage_options(*config, *spec, *mode);
+  storage_options.enable_fault_injection = arguments.enable_fault_injection;
+  const auto opener = create_directory_opener(loop, std::move(storage_options));
+  if (arguments.enable_fault_injection) {
+    if (const Result<> result = start_fault_injection(loop, *opener, *config); !result) {
+      return tl::unexpected(result.error());
+    }
+  }
+
+  Node node(make_node_options(config->topology, *spec), loop, (*host)->get_transport(), *opener,
+            (*host)->get_state_file());
+  const auto server = (*host)->load_tls_context(TlsRole::kHttpServer).and_then([&](const auto& tls) {
+    return HttpServer::start(loop, tls, {.listen_address = config->get_listen_address(spec->client_address)},
+                             node.get_http_handler());
+  });
+  if (!server) return tl::unexpected(server.error());
+  spdlog::info("node {} serves https://{} with {} disks", spec->id, spec->client_address, spec->disks.size());
+  (*host)->run(node);
+  return 0;
+}
+
+void add_node_run_command(CLI::App& app) {
+  auto arguments = std::make_shared<NodeArguments>();
+  CLI::App* command = get_command_group(app, "node", "Run and manage storage nodes")
+                          .add_subcommand("run", "Run a storage node until SIGTERM");
+  command->add_option("--config", arguments->config_file, "The node's config.toml, written by init")
+      ->required();
+  command->add_flag("--enable-fault-injection", arguments->enable_fault_injection,
+                    "For tests only: apply faults.json on SIGUSR1, and simulate power loss on SIGUSR2");
+  set_action(*command, [arguments] { return run_node(*arguments); });
+}
+
+const CommandRegistration kRegistration(add_node_run_command);
+
+}  // namespace
+}  // namespace twinstore
