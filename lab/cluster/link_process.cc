@@ -1,0 +1,100 @@
+#include "lab/cluster/link_process.h"
+
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "lab/cluster/lab_layout.h"
+#include "lab/cluster/process_group.h"
+#include "lab/link/link_emulator.h"
+
+namespace twinstore {
+namespace {
+
+// The inode of the other end of the loopback connection `socket`, from sock_diag(7); 0 if it is closed.
+uint32_t find_peer_inode(int socket) {
+  sockaddr_in local{};
+  sockaddr_in peer{};
+  socklen_t size = sizeof(local);
+  getsockname(socket, reinterpret_cast<sockaddr*>(&local), &size);
+  getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size);
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request = {
+      .header = {.nlmsg_len = sizeof(request), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
+      .body = {.sdiag_family = AF_INET,
+               .sdiag_protocol = IPPROTO_TCP,
+               .idiag_states = ~0U,
+               .id = {.idiag_sport = peer.sin_port,
+                      .idiag_dport = local.sin_port,
+                      .idiag_src = {peer.sin_addr.s_addr},
+                      .idiag_dst = {local.sin_addr.s_addr},
+                      .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  struct {
+    nlmsghdr header;
+    inet_diag_msg body;
+  } reply{};
+  const Descriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  if (send(netlink.get(), &request, sizeof(request), 0) < 0 || recv(netlink.get(), &reply, sizeof(reply), 0) < 0) {
+    spdlog::error(make_errno_error("query sock_diag").value().message);
+  }
+  return reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY ? reply.body.idiag_inode : 0;
+}
+
+// A dialer that cannot be identified counts as remote, so that nothing leaks through a cut.
+bool is_dialed_across_link(const LabLayout& layout, SiteId target_site, int socket) {
+  const std::string socket_name = fmt::format("socket:[{}]", find_peer_inode(socket));
+  return std::ranges::none_of(layout.topology.controllers, [&](const ControllerSpec& controller) {
+    if (controller.site != target_site && controller.site != kWitnessSite) return false;
+    const std::optional<ProcessGroup> group = ProcessGroup::find(layout.get_pid_path(controller.name));
+    return group && std::ranges::count(group->list_open_files(), socket_name) > 0;
+  });
+}
+
+Result<std::vector<LinkRoute>> open_routes(const LabLayout& layout) {
+  std::vector<LinkRoute> routes;
+  for (const LabRoute& route : layout.list_routes()) {
+    Result<Descriptor> listener = listen_on_loopback(route.link_port);
+    if (!listener) return tl::unexpected(listener.error());
+    const SiteId site = route.process->site;
+    routes.push_back({.listener = *std::move(listener), .target_port = route.target_port, .target_site = site});
+    if (route.is_etcd_peer) {
+      routes.back().is_from_other_site = [&layout, site](int socket) { return is_dialed_across_link(layout, site, socket); };
+    }
+  }
+  return routes;
+}
+
+}  // namespace
+
+Result<> run_link_process(const std::filesystem::path& directory, pid_t owner_pid) {
+  const Result<LabLayout> layout = LabLayout::load(directory);
+  if (!layout) return tl::unexpected(layout.error());
+  const Result<std::shared_ptr<LinkState>> link = LinkState::open(layout->get_link_state_path());
+  if (!link) return tl::unexpected(link.error());
+  Result<std::vector<LinkRoute>> routes = open_routes(*layout);
+  if (!routes) return tl::unexpected(routes.error());
+  const size_t cpu_count = parse_cpu_list({})->size();
+  const LinkEmulator emulator(*link, *std::move(routes), std::clamp<size_t>(cpu_count / 4, 1, 8));
+
+  while (owner_pid == 0) pause();
+  const Descriptor owner = open_pidfd(owner_pid);
+  if (getppid() == owner_pid) wait_for_pidfd(owner, -1s);
+  spdlog::warn("the lab's owner, process {}, has exited; destroying the lab", owner_pid);
+  for (const ProcessSpec* process : layout->topology.list_processes()) {
+    if (const std::optional<ProcessGroup> group = ProcessGroup::find(layout->get_pid_path(process->name))) {
+      group->signal_all(SIGKILL);
+      std::ignore = group->wait_for_exit(10s);
+    }
+  }
+  layout->remove_data();
+  return {};
+}
+
+}  // namespace twinstore
