@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "lab/command.h"
+#include "lab/cluster/commands.h"
 
 namespace {
 
@@ -25,6 +25,7 @@ int main(int argc, char** argv) {
 
   CLI::App app("Runs a two-site Twinstore cluster on this machine, with load and faults.", "twinstore-lab");
   app.require_subcommand(1);
+  twinstore::add_cluster_commands(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

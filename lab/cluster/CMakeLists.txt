@@ -1,1 +1,1 @@
-add_twinstore_library(lab_cluster twinstore_lab_link twinstore_client)
+add_twinstore_library(lab_cluster twinstore_lab_link twinstore_client twinstore_disk Boost::json)

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "lab/cluster/fault_actions.h"
-#include "net/process_host.h"
+#include "common/process_config.h"
 
 namespace twinstore {
 namespace {

@@ -147,7 +147,9 @@ Result<> update_disk_faults(LabCluster& cluster, const FaultTarget::NodeDisks& e
   std::erase_if(plan.disks, [](const auto& disk) { return disk.second == DiskFaults{}; });
   if (plan == *old_plan) return {};
   return write_fault_plan(path, plan).map([&] {
-    if (const auto group = cluster.find_process(entry.node->name)) group->signal_leader(SIGUSR1);
+    // A node that has no handler yet has not read the plan yet.
+    const std::optional<ProcessGroup> group = cluster.find_process(entry.node->name);
+    if (group && group->is_signal_handled(SIGUSR1)) group->signal_leader(SIGUSR1);
   });
 }
 

@@ -27,9 +27,9 @@ std::string format_loopback_address(uint32_t port) { return fmt::format("127.0.0
 std::string format_topology(const LabLayout& layout) {
   const LabOptions& options = layout.manifest.options;
   std::string text = fmt::format(
-      "version = 1\nsites = [\"north\", \"south\"]\ncopies_per_site = {}\ndisk_groups_per_site = {}\n\n"
+      "version = 1\nsites = [\"north\", \"south\"]\ncopies_per_site = {}\ndisk_groups_per_site = {}\npreferred_site = {:?}\n\n"
       "[storage]\ndisk_mode = {:?}\ncache_mib = {}\nwrite_buffer_mib = {}\nlog_retention_mib = {}\n",
-      options.copies_per_site, options.disk_groups, options.disk_mode, options.cache_mib, options.write_buffer_mib,
+      options.copies_per_site, options.disk_groups, options.preferred_site, options.disk_mode, options.cache_mib, options.write_buffer_mib,
       options.log_retention_mib);
   uint32_t next_port = layout.manifest.first_port;
   const auto append_process = [&](std::string_view table, const std::string& name, std::string_view site,
@@ -41,7 +41,7 @@ std::string format_topology(const LabLayout& layout) {
   };
   const auto append_controller = [&](const std::string& name, std::string_view site) {
     append_process("controllers", name, site, {"peer", "etcd_client", "etcd_peer"});
-    text += fmt::format("data_directory = {:?}\n", (layout.directory / name / "data").string());
+    text += fmt::format("data_directory = {:?}\n", (layout.directory / name / "etcd").string());
   };
   for (const std::string_view site : kSiteNames) {
     for (uint32_t node_number = 1; node_number <= options.nodes_per_site; ++node_number) {
@@ -159,7 +159,7 @@ void LabLayout::remove_data() const {
   std::error_code error;
   for (const char* name : {"disks", "snapshots"}) fs::remove_all(get_storage_directory() / name, error);
   if (!manifest.memory_directory.empty()) fs::remove(manifest.memory_directory, error);
-  for (const ControllerSpec& controller : topology.controllers) fs::remove_all(directory / controller.name / "data", error);
+  for (const ControllerSpec& controller : topology.controllers) fs::remove_all(controller.data_directory, error);
   fs::remove(directory / kManifestFileName, error);
 }
 

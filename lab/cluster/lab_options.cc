@@ -28,6 +28,7 @@ void visit_options(Visitor visit) {
   visit(OptionInfo{"disks-per-node", "Disks of each node"}, &LabOptions::disks_per_node);
   visit(OptionInfo{"disk-groups", "Disk groups at each site"}, &LabOptions::disk_groups);
   visit(OptionInfo{"copies-per-site", "Copies of each volume at each site: 1 or 2"}, &LabOptions::copies_per_site);
+  visit(OptionInfo{"preferred-site", "The site that wins a link cut between equals"}, &LabOptions::preferred_site);
   visit(OptionInfo{"volumes", "Volumes in each of the three keyspaces; 0 chooses by disk count"}, &LabOptions::volume_count);
   visit(OptionInfo{"disk-mode", "real, modelled (SSD service times, files in /dev/shm) or modelled-hdd"}, &LabOptions::disk_mode);
   visit(OptionInfo{"cache-mib", "Block cache of each node"}, &LabOptions::cache_mib);

@@ -169,6 +169,15 @@ bool ProcessGroup::is_stopped() const {
   return true;
 }
 
+bool ProcessGroup::is_signal_handled(int signal_number) const {
+  std::ifstream status(fmt::format("/proc/{}/status", members_.front().pid));
+  for (std::string word; status >> word;) {
+    uint64_t mask = 0;
+    if (word == "SigCgt:" && status >> std::hex >> mask) return (mask >> (signal_number - 1) & 1) != 0;
+  }
+  return false;
+}
+
 std::vector<std::string> ProcessGroup::list_open_files() const {
   std::vector<std::string> targets;
   for (const Member& member : members_) {

@@ -33,6 +33,8 @@ class ProcessGroup {
   [[nodiscard]] bool wait_for_exit(Duration timeout) const;
   // True when SIGSTOP has taken effect on every thread.
   [[nodiscard]] bool is_stopped() const;
+  // True when the leader catches `signal_number`. Until then the signal would kill it.
+  [[nodiscard]] bool is_signal_handled(int signal_number) const;
   // The link targets under /proc/PID/fd: paths, and "socket:[INODE]".
   [[nodiscard]] std::vector<std::string> list_open_files() const;
 
