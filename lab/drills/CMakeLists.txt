@@ -1,1 +1,1 @@
-add_twinstore_library(lab_drills twinstore_lab_cluster)
+add_twinstore_library(lab_drills twinstore_lab_cluster twinstore_workload)

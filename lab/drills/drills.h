@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "lab/command.h"
+#include "lab/drills/drill.h"
+
+namespace twinstore {
+
+struct DrillDefinition {
+  struct NamedScenario {
+    std::string name;
+    Drill::Scenario run;
+  };
+
+  std::string name;
+  std::string description;
+  // Each runs on a cluster of its own.
+  std::vector<NamedScenario> scenarios;
+  // The command line overrides these.
+  DrillOptions defaults;
+};
+
+// Each drill has one file. To add one, declare it here and list it in drill_command.cc.
+DrillDefinition define_site_failover_drill();
+DrillDefinition define_chaos_drill();
+
+void add_drill_command(CLI::App& app);
+void add_demo_command(CLI::App& app);
+
+}  // namespace twinstore
