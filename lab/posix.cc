@@ -2,13 +2,12 @@
 
 #include <sys/socket.h>
 
-#include <cerrno>
-#include <system_error>
+#include "common/files.h"
 
 namespace twinstore {
 
 tl::unexpected<Error> make_errno_error(std::string_view operation) {
-  return make_error(ErrorCode::kInternal, "cannot {}: {}", operation, std::generic_category().message(errno));
+  return make_error(ErrorCode::kInternal, "cannot {}: {}", operation, get_errno_message());
 }
 
 sockaddr_in make_loopback_address(uint16_t port) {

@@ -1,1 +1,1 @@
-add_twinstore_library(lab_cluster twinstore_lab_link twinstore_client twinstore_disk Boost::json)
+add_twinstore_library(lab_cluster twinstore_lab_link twinstore_client twinstore_net twinstore_disk Boost::json)

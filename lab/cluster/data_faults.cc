@@ -3,8 +3,8 @@
 #include <fstream>
 #include <random>
 
-#include "lab/cluster/fault_actions.h"
 #include "common/process_config.h"
+#include "lab/cluster/fault_actions.h"
 
 namespace twinstore {
 namespace {
@@ -35,7 +35,8 @@ std::vector<DataUnit> list_data_units(const Fault& fault) {
   }
   if (fault.target.is_disks_only) return units;
   for (const ProcessSpec* process : fault.target.list_processes()) {
-    units.push_back({process, layout.directory / process->name / kStateFileName, snapshots / (process->name + ".state"), true});
+    units.push_back({process, layout.directory / process->name / kStateFileName,
+                     snapshots / (process->name + ".state"), true});
   }
   return units;
 }
@@ -48,7 +49,8 @@ Result<> replace_path(const fs::path& destination, const fs::path& source) {
     fs::create_directories(destination.parent_path(), error);
     if (!error) fs::copy(source, destination, fs::copy_options::recursive, error);
   }
-  if (error) return make_error(ErrorCode::kInternal, "cannot replace {}: {}", destination.string(), error.message());
+  if (error)
+    return make_error(ErrorCode::kInternal, "cannot replace {}: {}", destination.string(), error.message());
   return {};
 }
 
@@ -56,11 +58,12 @@ Result<> wait_for_closed_files(const Fault& fault, const DataUnit& unit) {
   const std::optional<ProcessGroup> group = fault.cluster.find_process(unit.process->name);
   const std::string prefix = unit.path.string() + "/";
   const auto are_files_closed = [&] {
-    return std::ranges::none_of(group->list_open_files(), [&](const std::string& path) { return path.starts_with(prefix); });
+    return std::ranges::none_of(group->list_open_files(),
+                                [&](const std::string& path) { return path.starts_with(prefix); });
   };
   if (!group || wait_until(are_files_closed, kQuiesceTimeout)) return {};
-  return make_error(ErrorCode::kDeadlineExceeded, "{} did not close {} within {} s; is it paused?", unit.process->name,
-                    unit.path.string(), kQuiesceTimeout / 1s);
+  return make_error(ErrorCode::kDeadlineExceeded, "{} did not close {} within {} s; is it paused?",
+                    unit.process->name, unit.path.string(), kQuiesceTimeout / 1s);
 }
 
 Result<> replace_units(const Fault& fault, bool uses_snapshot) {
@@ -96,7 +99,8 @@ Result<> replace_disks(const Fault& fault, bool uses_snapshot) {
 // Whole machines: processes that are running are killed, and started again on the replaced data.
 Result<> replace_machines(const Fault& fault, bool uses_snapshot) {
   std::vector<const ProcessSpec*> running = fault.target.list_processes();
-  std::erase_if(running, [&](const ProcessSpec* process) { return !fault.cluster.find_process(process->name); });
+  std::erase_if(running,
+                [&](const ProcessSpec* process) { return !fault.cluster.find_process(process->name); });
   Result<> result = kill_processes(fault).and_then([&] { return replace_units(fault, uses_snapshot); });
   for (const ProcessSpec* process : running) {
     if (result) result = fault.cluster.start_process(*process);
@@ -105,7 +109,8 @@ Result<> replace_machines(const Fault& fault, bool uses_snapshot) {
 }
 
 Result<> replace_data(const Fault& fault, bool uses_snapshot) {
-  return fault.target.is_disks_only ? replace_disks(fault, uses_snapshot) : replace_machines(fault, uses_snapshot);
+  return fault.target.is_disks_only ? replace_disks(fault, uses_snapshot)
+                                    : replace_machines(fault, uses_snapshot);
 }
 
 // Returns the number of bits inverted.
@@ -113,7 +118,8 @@ size_t corrupt_file(const fs::path& path, std::mt19937_64& random) {
   std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary | std::ios::ate);
   const uint64_t block_count = file ? static_cast<uint64_t>(file.tellg()) / kCorruptionBlockBytes : 0;
   for (uint64_t block = 0; block < block_count; ++block) {
-    const auto offset = static_cast<std::streamoff>(block * kCorruptionBlockBytes + random() % kCorruptionBlockBytes);
+    const auto offset =
+        static_cast<std::streamoff>(block * kCorruptionBlockBytes + random() % kCorruptionBlockBytes);
     const int byte = file.seekg(offset).get();
     file.seekp(offset).put(static_cast<char>(byte ^ (1 << (random() % 8))));
   }
@@ -127,12 +133,14 @@ Result<> corrupt_data(const Fault& fault) {
   size_t bit_count = 0;
   for (const DataUnit& unit : list_data_units(fault)) {
     std::error_code error;
-    for (fs::recursive_directory_iterator entry(unit.path, error), end; !error && entry != end; entry.increment(error)) {
+    for (fs::recursive_directory_iterator entry(unit.path, error), end; !error && entry != end;
+         entry.increment(error)) {
       bit_count += corrupt_file(entry->path(), random);
     }
   }
   if (bit_count > 0) return {};
-  return make_error(ErrorCode::kFailedPrecondition, "the target has no file of at least {} bytes", kCorruptionBlockBytes);
+  return make_error(ErrorCode::kFailedPrecondition, "the target has no file of at least {} bytes",
+                    kCorruptionBlockBytes);
 }
 
 Result<> wipe_data(const Fault& fault) { return replace_data(fault, false); }
@@ -146,7 +154,8 @@ Result<> snapshot_data(const Fault& fault) {
     if (group && group->is_stopped()) group.reset();
     if (group) group->signal_all(SIGSTOP);
     if (group && !wait_until([&] { return group->is_stopped(); }, kQuiesceTimeout, 1ms)) {
-      result = make_error(ErrorCode::kDeadlineExceeded, "{} did not pause within {} s", process->name, kQuiesceTimeout / 1s);
+      result = make_error(ErrorCode::kDeadlineExceeded, "{} did not pause within {} s", process->name,
+                          kQuiesceTimeout / 1s);
     }
     for (const DataUnit& unit : units) {
       if (result && unit.process == process) result = replace_path(unit.snapshot_path, unit.path);

@@ -26,12 +26,14 @@ Result<FaultTarget> parse_fault_target(const Topology& topology, std::string_vie
     const bool is_whole_node = is_site_named(node.site) || is_named("node", node.name);
     FaultTarget::NodeDisks entry{.node = &node};
     for (const DiskSpec& disk : node.disks) {
-      if (is_whole_node || is_named("group", disk.group) || is_named("disk", disk.name)) entry.disks.push_back(&disk);
+      if (is_whole_node || is_named("group", disk.group) || is_named("disk", disk.name))
+        entry.disks.push_back(&disk);
     }
     if (!entry.disks.empty()) target.nodes.push_back(std::move(entry));
   }
   for (const ControllerSpec& controller : topology.controllers) {
-    if (is_site_named(controller.site) || is_named("controller", controller.name)) target.controllers.push_back(&controller);
+    if (is_site_named(controller.site) || is_named("controller", controller.name))
+      target.controllers.push_back(&controller);
   }
   for (const SiteId site : {0, 1}) {
     if (text == "link" || is_site_named(0) || is_site_named(1) ||
@@ -43,11 +45,12 @@ Result<FaultTarget> parse_fault_target(const Topology& topology, std::string_vie
   if (!target.list_processes().empty() || !target.link_directions.empty()) return target;
   if (targets_of_kind.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "unknown target {:?}; expected all, site:NAME, node:NAME, group:NAME, disk:NAME, controller:NAME, link or link:FROM-TO",
+                      "unknown target {:?}; expected all, site:NAME, node:NAME, group:NAME, disk:NAME, "
+                      "controller:NAME, link or link:FROM-TO",
                       text);
   }
-  return make_error(ErrorCode::kInvalidArgument, "unknown target {:?}; expected one of the {} from {} to {}", text,
-                    targets_of_kind.size(), *targets_of_kind.begin(), *targets_of_kind.rbegin());
+  return make_error(ErrorCode::kInvalidArgument, "unknown target {:?}; expected one of the {} from {} to {}",
+                    text, targets_of_kind.size(), *targets_of_kind.begin(), *targets_of_kind.rbegin());
 }
 
 }  // namespace twinstore

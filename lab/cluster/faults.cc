@@ -34,7 +34,8 @@ Result<> end_processes(const Fault& fault, int node_signal) {
   for (const auto& [spec, group] : processes) {
     if (group.wait_for_exit(kExitTimeout)) continue;
     group.signal_all(SIGKILL);
-    result = make_error(ErrorCode::kDeadlineExceeded, "{} did not exit within {} s", spec->name, kExitTimeout / 1s);
+    result = make_error(ErrorCode::kDeadlineExceeded, "{} did not exit within {} s", spec->name,
+                        kExitTimeout / 1s);
   }
   return result;
 }
@@ -56,7 +57,8 @@ Result<> signal_processes(const Fault& fault) {
 
 Result<> update_target_disks(const Fault& fault, const std::function<void(DiskFaults&)>& update) {
   for (const FaultTarget::NodeDisks& entry : fault.target.nodes) {
-    Result<> updated = update_disk_faults(fault.cluster, entry, [&](DiskId, DiskFaults& faults) { update(faults); });
+    Result<> updated =
+        update_disk_faults(fault.cluster, entry, [&](DiskId, DiskFaults& faults) { update(faults); });
     if (!updated) return updated;
   }
   return {};
@@ -102,7 +104,8 @@ Result<> heal_target(const Fault& fault) {
   LinkState& link = fault.cluster.get_link();
   const LabOptions& lab = fault.cluster.get_layout().manifest.options;
   for (const SiteId source : fault.target.link_directions) link.set_cut(source, false);
-  if (fault.target.link_directions.size() == 2) link.set_shape({lab.link_mbit, lab.link_rtt_ms, lab.link_buffer_ms});
+  if (fault.target.link_directions.size() == 2)
+    link.set_shape({lab.link_mbit, lab.link_rtt_ms, lab.link_buffer_ms});
   return update_target_disks(fault, [](DiskFaults& faults) { faults = {}; });
 }
 
@@ -153,17 +156,20 @@ Result<> update_disk_faults(LabCluster& cluster, const FaultTarget::NodeDisks& e
   });
 }
 
-Result<> inject_fault(LabCluster& cluster, std::string_view action_name, std::string_view target_text, const FaultOptions& options) {
+Result<> inject_fault(LabCluster& cluster, std::string_view action_name, std::string_view target_text,
+                      const FaultOptions& options) {
   const auto* action = std::ranges::find(kActions, action_name, &Action::name);
   if (action == kActions.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "unknown action {:?}; expected one of:\n{}", action_name, describe_fault_actions());
+    return make_error(ErrorCode::kInvalidArgument, "unknown action {:?}; expected one of:\n{}", action_name,
+                      describe_fault_actions());
   }
   const Result<FaultTarget> target = parse_fault_target(cluster.get_topology(), target_text);
   if (!target) return tl::unexpected(target.error());
   const int parts = (target->nodes.empty() ? 0 : kNodes) | (target->controllers.empty() ? 0 : kControllers) |
                     (target->link_directions.empty() ? 0 : kLink);
   if ((parts & action->parts) == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "{} ({}) does not apply to {}", action->name, action->description, target_text);
+    return make_error(ErrorCode::kInvalidArgument, "{} ({}) does not apply to {}", action->name,
+                      action->description, target_text);
   }
   return action->apply({cluster, *target, options});
 }

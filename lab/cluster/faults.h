@@ -21,7 +21,8 @@ struct FaultOptions {
 
 // Applies `action` to `target` (see parse_fault_target), as `twinstore-lab fault` does. Processes that it
 // ends have exited when it returns. A node applies a disk fault a few milliseconds later.
-Result<> inject_fault(LabCluster& cluster, std::string_view action, std::string_view target, const FaultOptions& options = {});
+Result<> inject_fault(LabCluster& cluster, std::string_view action, std::string_view target,
+                      const FaultOptions& options = {});
 
 // One line per action, for help texts.
 std::string describe_fault_actions();

@@ -51,9 +51,10 @@ Result<std::unique_ptr<LabCluster>> LabCluster::open_layout(Result<LabLayout> la
   Result<std::shared_ptr<LinkState>> link = LinkState::open(cluster->layout_.get_link_state_path());
   if (!link) return tl::unexpected(link.error());
   cluster->link_ = *std::move(link);
-  auto client = read_client_config(cluster->layout_.get_client_config_path()).and_then([](ClientConfig config) {
-    return BlockingClient::create(std::move(config));
-  });
+  auto client =
+      read_client_config(cluster->layout_.get_client_config_path()).and_then([](ClientConfig config) {
+        return BlockingClient::create(std::move(config));
+      });
   if (!client) return tl::unexpected(client.error());
   cluster->client_ = *std::move(client);
   return cluster;
@@ -63,7 +64,8 @@ Result<std::unique_ptr<LabCluster>> LabCluster::open(const fs::path& directory) 
   return open_layout(LabLayout::load(directory));
 }
 
-Result<std::unique_ptr<LabCluster>> LabCluster::start_temporary(const LabOptions& options, fs::path directory) {
+Result<std::unique_ptr<LabCluster>> LabCluster::start_temporary(const LabOptions& options,
+                                                                fs::path directory) {
   if (const Result<> valid = validate_lab_options(options); !valid) return tl::unexpected(valid.error());
   if (directory.empty()) {
     std::string path = fs::temp_directory_path() / "twinstore-lab-XXXXXX";
@@ -83,7 +85,8 @@ Result<std::unique_ptr<LabCluster>> LabCluster::start_temporary(const LabOptions
   return cluster;
 }
 
-Result<std::unique_ptr<LabCluster>> LabCluster::start(const LabOptions& options, const fs::path& directory, Duration timeout) {
+Result<std::unique_ptr<LabCluster>> LabCluster::start(const LabOptions& options, const fs::path& directory,
+                                                      Duration timeout) {
   if (const Result<> valid = validate_lab_options(options); !valid) return tl::unexpected(valid.error());
   Result<LabLayout> layout = LabLayout::load(directory);
   if (layout) {
@@ -142,7 +145,8 @@ Result<> LabCluster::start_process(const ProcessSpec& process) {
   return start_program(process.name, arguments, is_node ? process.id : 0);
 }
 
-Result<> LabCluster::start_program(std::string_view name, const std::vector<std::string>& arguments, NodeId node) {
+Result<> LabCluster::start_program(std::string_view name, const std::vector<std::string>& arguments,
+                                   NodeId node) {
   if (find_process(name)) return {};
   const LabOptions& options = layout_.manifest.options;
   Result<std::vector<int>> cpus = parse_cpu_list(options);
@@ -182,7 +186,8 @@ Result<> LabCluster::stop(Duration grace_period) {
     if (name == kLinkProcessName || !group.wait_for_exit(remaining)) group.signal_all(SIGKILL);
   }
   for (const auto& [name, group] : groups) {
-    if (!group.wait_for_exit(60s)) return make_error(ErrorCode::kDeadlineExceeded, "{} is running 60 s after SIGKILL", name);
+    if (!group.wait_for_exit(60s))
+      return make_error(ErrorCode::kDeadlineExceeded, "{} is running 60 s after SIGKILL", name);
   }
   for (const std::string& name : list_process_names()) unlink(layout_.get_pid_path(name).c_str());
   return {};
@@ -193,8 +198,8 @@ Result<> LabCluster::check_processes() const {
     const fs::path pid_path = layout_.get_pid_path(name);
     if (ProcessGroup::is_running(pid_path) || !fs::exists(pid_path)) continue;
     const fs::path log_path = layout_.get_log_path(name);
-    return make_error(ErrorCode::kInternal, "{} exited unexpectedly; {} ends with:\n{}", name, log_path.string(),
-                      read_last_lines(log_path));
+    return make_error(ErrorCode::kInternal, "{} exited unexpectedly; {} ends with:\n{}", name,
+                      log_path.string(), read_last_lines(log_path));
   }
   return {};
 }
@@ -205,7 +210,8 @@ Result<v1::GetStatusResponse> LabCluster::get_status(bool include_volumes) {
   return client_->call_admin<v1::GetStatusResponse>("GetStatus", request, {.timeout = 2s});
 }
 
-Result<v1::GetStatusResponse> LabCluster::wait_for_status(std::string_view condition, const StatusPredicate& predicate,
+Result<v1::GetStatusResponse> LabCluster::wait_for_status(std::string_view condition,
+                                                          const StatusPredicate& predicate,
                                                           Duration timeout) {
   Result<v1::GetStatusResponse> status;
   Result<> processes;
@@ -216,15 +222,17 @@ Result<v1::GetStatusResponse> LabCluster::wait_for_status(std::string_view condi
     return status && predicate(*status);
   };
   if (!wait_until(is_finished, timeout, 200ms)) {
-    return make_error(ErrorCode::kDeadlineExceeded, "timed out after {} s waiting for {}: {} (logs: {}/*/log)", timeout / 1s,
-                      condition, describe_status(status), layout_.directory.string());
+    return make_error(ErrorCode::kDeadlineExceeded,
+                      "timed out after {} s waiting for {}: {} (logs: {}/*/log)", timeout / 1s, condition,
+                      describe_status(status), layout_.directory.string());
   }
   if (!processes) return tl::unexpected(processes.error());
   return status;
 }
 
 Result<v1::GetStatusResponse> LabCluster::wait_until_healthy(Duration timeout) {
-  return wait_for_status("HEALTH_OK", [](const auto& status) { return status.health() == v1::HEALTH_OK; }, timeout);
+  return wait_for_status(
+      "HEALTH_OK", [](const auto& status) { return status.health() == v1::HEALTH_OK; }, timeout);
 }
 
 }  // namespace twinstore

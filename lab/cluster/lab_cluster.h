@@ -27,11 +27,12 @@ class LabCluster {
 
   // Creates a lab in `directory` (empty: a new directory under $TMPDIR) and returns when it is healthy. The
   // destructor kills its processes and deletes its data, as a watchdog does if this process dies.
-  static Result<std::unique_ptr<LabCluster>> start_temporary(const LabOptions& options, std::filesystem::path directory = {});
+  static Result<std::unique_ptr<LabCluster>> start_temporary(const LabOptions& options,
+                                                             std::filesystem::path directory = {});
   // Creates a lab in `directory`, or restarts the one there with its faults cleared, and returns when it is
   // healthy. Its processes outlive this object. On failure they are stopped.
-  static Result<std::unique_ptr<LabCluster>> start(const LabOptions& options, const std::filesystem::path& directory,
-                                                   Duration timeout);
+  static Result<std::unique_ptr<LabCluster>> start(const LabOptions& options,
+                                                   const std::filesystem::path& directory, Duration timeout);
   // Opens an existing lab, running or not.
   static Result<std::unique_ptr<LabCluster>> open(const std::filesystem::path& directory);
   ~LabCluster();
@@ -51,7 +52,8 @@ class LabCluster {
   Result<v1::GetStatusResponse> get_status(bool include_volumes = true);
   // Polls the status until `predicate` accepts it. Fails on timeout, naming `condition` and the findings, or
   // as soon as check_processes() fails.
-  Result<v1::GetStatusResponse> wait_for_status(std::string_view condition, const StatusPredicate& predicate, Duration timeout);
+  Result<v1::GetStatusResponse> wait_for_status(std::string_view condition, const StatusPredicate& predicate,
+                                                Duration timeout);
   // Waits for HEALTH_OK.
   Result<v1::GetStatusResponse> wait_until_healthy(Duration timeout);
 

@@ -4,11 +4,11 @@
 #include <fstream>
 
 #include "common/address.h"
-#include "common/child_process.h"
 #include "common/files.h"
 #include "common/process_config.h"
 #include "lab/cluster/ports.h"
 #include "lab/posix.h"
+#include "net/cluster_directory.h"
 
 namespace twinstore {
 namespace {
@@ -20,17 +20,20 @@ constexpr std::array<std::string_view, 2> kSiteNames = {"north", "south"};
 constexpr uint32_t kControllerCount = 5;
 
 // The topology uses this many ports. Each has a second port, this much higher, for its link route.
-uint32_t count_topology_ports(const LabOptions& options) { return 4 * options.nodes_per_site + 3 * kControllerCount; }
+uint32_t count_topology_ports(const LabOptions& options) {
+  return 4 * options.nodes_per_site + 3 * kControllerCount;
+}
 
 std::string format_loopback_address(uint32_t port) { return fmt::format("127.0.0.1:{}", port); }
 
 std::string format_topology(const LabLayout& layout) {
   const LabOptions& options = layout.manifest.options;
   std::string text = fmt::format(
-      "version = 1\nsites = [\"north\", \"south\"]\ncopies_per_site = {}\ndisk_groups_per_site = {}\npreferred_site = {:?}\n\n"
+      "version = 1\nsites = [\"north\", \"south\"]\ncopies_per_site = {}\ndisk_groups_per_site = "
+      "{}\npreferred_site = {:?}\n\n"
       "[storage]\ndisk_mode = {:?}\ncache_mib = {}\nwrite_buffer_mib = {}\nlog_retention_mib = {}\n",
-      options.copies_per_site, options.disk_groups, options.preferred_site, options.disk_mode, options.cache_mib, options.write_buffer_mib,
-      options.log_retention_mib);
+      options.copies_per_site, options.disk_groups, options.preferred_site, options.disk_mode,
+      options.cache_mib, options.write_buffer_mib, options.log_retention_mib);
   uint32_t next_port = layout.manifest.first_port;
   const auto append_process = [&](std::string_view table, const std::string& name, std::string_view site,
                                   std::initializer_list<std::string_view> listeners) {
@@ -49,7 +52,9 @@ std::string format_topology(const LabLayout& layout) {
       append_process("nodes", name, site, {"peer", "client"});
       text += "disks = [\n";
       for (uint32_t disk_number = 1; disk_number <= options.disks_per_node; ++disk_number) {
-        text += fmt::format("  {:?},\n", (layout.get_storage_directory() / "disks" / name / fmt::format("d{:02}", disk_number)).string());
+        text += fmt::format(
+            "  {:?},\n",
+            (layout.get_storage_directory() / "disks" / name / fmt::format("d{:02}", disk_number)).string());
       }
       text += "]\n";
     }
@@ -58,20 +63,12 @@ std::string format_topology(const LabLayout& layout) {
   append_controller(std::string(kWitnessSiteName), kWitnessSiteName);
   if (options.volume_count > 0) {
     for (const std::string_view site : kSiteNames) {
-      text += fmt::format("\n[[keyspaces]]\nname = {0:?}\nhome_site = {0:?}\nvolume_count = {1}\n", site, options.volume_count);
+      text += fmt::format("\n[[keyspaces]]\nname = {0:?}\nhome_site = {0:?}\nvolume_count = {1}\n", site,
+                          options.volume_count);
     }
     text += fmt::format("\n[[keyspaces]]\nname = \"state\"\nvolume_count = {}\n", options.volume_count);
   }
   return text;
-}
-
-Result<> run_init_command(const fs::path& directory) {
-  const fs::path log_path = directory / "init.log";
-  const auto child = ChildProcess::start({.arguments = {get_program_path("twinstore"), "init", directory / kTopologyFileName, "--output", directory},
-                                          .log_path = log_path});
-  if (!child) return tl::unexpected(child.error());
-  if ((*child)->wait_for_exit() == 0) return {};
-  return make_error(ErrorCode::kInternal, "twinstore init failed: {}", read_file(log_path).value_or(""));
 }
 
 Result<> route_through_link(const LabLayout& layout, const ProcessSpec& process) {
@@ -106,7 +103,8 @@ Result<> write_lab_files(LabLayout& layout) {
   layout.topology = *std::move(topology);
 
   Result<> result = write_file_atomically(layout.directory / kTopologyFileName, topology_text).and_then([&] {
-    return run_init_command(layout.directory);
+    return create_cluster_directory(layout.directory / kTopologyFileName, layout.directory)
+        .map([](const auto&) {});
   });
   for (const ProcessSpec* process : layout.topology.list_processes()) {
     if (result) result = route_through_link(layout, *process);
@@ -130,7 +128,8 @@ Result<LabLayout> LabLayout::create(const fs::path& directory, const LabOptions&
   std::ofstream(layout.directory / kManifestFileName).close();
   if (const Result<> written = write_lab_files(layout); !written) {
     layout.remove_data();
-    for (const fs::directory_entry& entry : fs::directory_iterator(layout.directory, error)) fs::remove_all(entry, error);
+    for (const fs::directory_entry& entry : fs::directory_iterator(layout.directory, error))
+      fs::remove_all(entry, error);
     return tl::unexpected(written.error());
   }
   return layout;
@@ -139,7 +138,8 @@ Result<LabLayout> LabLayout::create(const fs::path& directory, const LabOptions&
 Result<LabLayout> LabLayout::load(const fs::path& directory) {
   std::error_code error;
   if (!fs::exists(directory / kManifestFileName, error)) {
-    return make_error(ErrorCode::kNotFound, "{} holds no lab; create one with twinstore-lab up", directory.string());
+    return make_error(ErrorCode::kNotFound, "{} holds no lab; create one with twinstore-lab up",
+                      directory.string());
   }
   Result<LabManifest> manifest = read_file(directory / kManifestFileName).and_then(parse_lab_manifest);
   if (!manifest) return tl::unexpected(manifest.error());
@@ -159,7 +159,8 @@ void LabLayout::remove_data() const {
   std::error_code error;
   for (const char* name : {"disks", "snapshots"}) fs::remove_all(get_storage_directory() / name, error);
   if (!manifest.memory_directory.empty()) fs::remove(manifest.memory_directory, error);
-  for (const ControllerSpec& controller : topology.controllers) fs::remove_all(controller.data_directory, error);
+  for (const ControllerSpec& controller : topology.controllers)
+    fs::remove_all(controller.data_directory, error);
   fs::remove(directory / kManifestFileName, error);
 }
 
@@ -178,7 +179,8 @@ std::vector<LabRoute> LabLayout::list_routes() const {
                       .target_port = is_etcd_peer ? second_port : port,
                       .is_etcd_peer = is_etcd_peer});
   };
-  for (const ProcessSpec* process : topology.list_processes()) add_route(*process, process->peer_address, false);
+  for (const ProcessSpec* process : topology.list_processes())
+    add_route(*process, process->peer_address, false);
   for (const ControllerSpec& controller : topology.controllers) {
     add_route(controller, controller.etcd_client_address, false);
     add_route(controller, controller.etcd_peer_address, true);
@@ -186,6 +188,8 @@ std::vector<LabRoute> LabLayout::list_routes() const {
   return routes;
 }
 
-fs::path get_program_path(std::string_view name) { return fs::read_symlink("/proc/self/exe").parent_path() / name; }
+fs::path get_program_path(std::string_view name) {
+  return fs::read_symlink("/proc/self/exe").parent_path() / name;
+}
 
 }  // namespace twinstore

@@ -45,9 +45,15 @@ struct LabLayout {
 
   [[nodiscard]] std::filesystem::path get_storage_directory() const;
   [[nodiscard]] std::filesystem::path get_client_config_path() const { return directory / "client.json"; }
-  [[nodiscard]] std::filesystem::path get_link_state_path() const { return directory / kLinkProcessName / "state"; }
-  [[nodiscard]] std::filesystem::path get_pid_path(std::string_view process) const { return directory / process / "pid"; }
-  [[nodiscard]] std::filesystem::path get_log_path(std::string_view process) const { return directory / process / "log"; }
+  [[nodiscard]] std::filesystem::path get_link_state_path() const {
+    return directory / kLinkProcessName / "state";
+  }
+  [[nodiscard]] std::filesystem::path get_pid_path(std::string_view process) const {
+    return directory / process / "pid";
+  }
+  [[nodiscard]] std::filesystem::path get_log_path(std::string_view process) const {
+    return directory / process / "log";
+  }
   // Empty if the link is bypassed. The routes point into `topology`.
   [[nodiscard]] std::vector<LabRoute> list_routes() const;
 };

@@ -27,19 +27,28 @@ void visit_options(Visitor visit) {
   visit(OptionInfo{"nodes-per-site", "Storage nodes at each site"}, &LabOptions::nodes_per_site);
   visit(OptionInfo{"disks-per-node", "Disks of each node"}, &LabOptions::disks_per_node);
   visit(OptionInfo{"disk-groups", "Disk groups at each site"}, &LabOptions::disk_groups);
-  visit(OptionInfo{"copies-per-site", "Copies of each volume at each site: 1 or 2"}, &LabOptions::copies_per_site);
-  visit(OptionInfo{"preferred-site", "The site that wins a link cut between equals"}, &LabOptions::preferred_site);
-  visit(OptionInfo{"volumes", "Volumes in each of the three keyspaces; 0 chooses by disk count"}, &LabOptions::volume_count);
-  visit(OptionInfo{"disk-mode", "real, modelled (SSD service times, files in /dev/shm) or modelled-hdd"}, &LabOptions::disk_mode);
+  visit(OptionInfo{"copies-per-site", "Copies of each volume at each site: 1 or 2"},
+        &LabOptions::copies_per_site);
+  visit(OptionInfo{"preferred-site", "The site that wins a link cut between equals"},
+        &LabOptions::preferred_site);
+  visit(OptionInfo{"volumes", "Volumes in each of the three keyspaces; 0 chooses by disk count"},
+        &LabOptions::volume_count);
+  visit(OptionInfo{"disk-mode", "real, modelled (SSD service times, files in /dev/shm) or modelled-hdd"},
+        &LabOptions::disk_mode);
   visit(OptionInfo{"cache-mib", "Block cache of each node"}, &LabOptions::cache_mib);
   visit(OptionInfo{"write-buffer-mib", "Write buffers of each node"}, &LabOptions::write_buffer_mib);
-  visit(OptionInfo{"log-retention-mib", "Log that each disk keeps for resynchronization"}, &LabOptions::log_retention_mib);
-  visit(OptionInfo{"bypass-link", "Connect the sites directly; the link cannot be shaped or cut"}, &LabOptions::bypass_link);
-  visit(OptionInfo{"link-mbit", "Rate of each direction of the link; 0 is unlimited", true}, &LabOptions::link_mbit);
+  visit(OptionInfo{"log-retention-mib", "Log that each disk keeps for resynchronization"},
+        &LabOptions::log_retention_mib);
+  visit(OptionInfo{"bypass-link", "Connect the sites directly; the link cannot be shaped or cut"},
+        &LabOptions::bypass_link);
+  visit(OptionInfo{"link-mbit", "Rate of each direction of the link; 0 is unlimited", true},
+        &LabOptions::link_mbit);
   visit(OptionInfo{"link-rtt-ms", "Round trip time of the link", true}, &LabOptions::link_rtt_ms);
-  visit(OptionInfo{"link-buffer-ms", "Buffer of the link, as the time that it takes to drain", true}, &LabOptions::link_buffer_ms);
+  visit(OptionInfo{"link-buffer-ms", "Buffer of the link, as the time that it takes to drain", true},
+        &LabOptions::link_buffer_ms);
   visit(OptionInfo{"cpus", "Pin all processes to these CPUs, such as 0-7,16", true}, &LabOptions::cpus);
-  visit(OptionInfo{"cpus-per-node", "Pin each node to this many of the CPUs; 0 is all", true}, &LabOptions::cpus_per_node);
+  visit(OptionInfo{"cpus-per-node", "Pin each node to this many of the CPUs; 0 is all", true},
+        &LabOptions::cpus_per_node);
 }
 
 }  // namespace
@@ -65,7 +74,8 @@ Result<> validate_lab_options(const LabOptions& options) {
   Result<> result;
   const auto check_range = [&](std::string_view name, double value, double minimum, double maximum) {
     if (value >= minimum && value <= maximum) return;
-    result = make_error(ErrorCode::kInvalidArgument, "--{} is {}; expected {} to {}", name, value, minimum, maximum);
+    result = make_error(ErrorCode::kInvalidArgument, "--{} is {}; expected {} to {}", name, value, minimum,
+                        maximum);
   };
   check_range("nodes-per-site", options.nodes_per_site, 1, 99);
   check_range("disks-per-node", options.disks_per_node, 1, 99);
@@ -75,7 +85,8 @@ Result<> validate_lab_options(const LabOptions& options) {
   if (options.bypass_link && (options.link_mbit > 0 || options.link_rtt_ms > 0)) {
     return make_error(ErrorCode::kInvalidArgument, "--bypass-link excludes --link-mbit and --link-rtt-ms");
   }
-  if (const Result<DiskMode> mode = parse_disk_mode(options.disk_mode); !mode) return tl::unexpected(mode.error());
+  if (const Result<DiskMode> mode = parse_disk_mode(options.disk_mode); !mode)
+    return tl::unexpected(mode.error());
   const Result<std::vector<int>> cpus = parse_cpu_list(options);
   if (!cpus) return tl::unexpected(cpus.error());
   check_range("cpus-per-node", options.cpus_per_node, 0, static_cast<double>(cpus->size()));
@@ -86,8 +97,9 @@ Result<> check_restart_options(const LabOptions& stored, const LabOptions& reque
   Result<> result;
   visit_options([&](const OptionInfo& info, auto field) {
     if (info.is_changeable || stored.*field == requested.*field) return;
-    result = make_error(ErrorCode::kFailedPrecondition, "--{} is {}, but the existing lab was created with {}; use another --dir",
-                        info.name, requested.*field, stored.*field);
+    result = make_error(ErrorCode::kFailedPrecondition,
+                        "--{} is {}, but the existing lab was created with {}; use another --dir", info.name,
+                        requested.*field, stored.*field);
   });
   return result;
 }
@@ -106,8 +118,10 @@ Result<std::vector<int>> parse_cpu_list(const LabOptions& options) {
     const std::vector<std::string> bounds = absl::StrSplit(range, absl::MaxSplits('-', 1));
     int first = 0;
     int last = 0;
-    if (!absl::SimpleAtoi(bounds.front(), &first) || !absl::SimpleAtoi(bounds.back(), &last) || first > last || last >= CPU_SETSIZE) {
-      return make_error(ErrorCode::kInvalidArgument, "--cpus is \"{}\"; expected a list such as 0-7,16", options.cpus);
+    if (!absl::SimpleAtoi(bounds.front(), &first) || !absl::SimpleAtoi(bounds.back(), &last) ||
+        first > last || last >= CPU_SETSIZE) {
+      return make_error(ErrorCode::kInvalidArgument, "--cpus is \"{}\"; expected a list such as 0-7,16",
+                        options.cpus);
     }
     for (int cpu = first; cpu <= last; ++cpu) cpus.push_back(cpu);
   }
@@ -127,7 +141,8 @@ Result<LabManifest> parse_lab_manifest(const std::string& json) {
   try {
     const boost::json::object object = boost::json::parse(json).as_object();
     if (const int version = value_to<int>(object.at("version")); version != kManifestVersion) {
-      return make_error(ErrorCode::kFailedPrecondition, "lab.json has version {}; expected {}", version, kManifestVersion);
+      return make_error(ErrorCode::kFailedPrecondition, "lab.json has version {}; expected {}", version,
+                        kManifestVersion);
     }
     LabManifest manifest{.first_port = value_to<uint32_t>(object.at("first-port")),
                          .memory_directory = value_to<std::string>(object.at("memory-directory"))};

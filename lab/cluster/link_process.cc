@@ -26,22 +26,24 @@ uint32_t find_peer_inode(int socket) {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
-  } request = {
-      .header = {.nlmsg_len = sizeof(request), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
-      .body = {.sdiag_family = AF_INET,
-               .sdiag_protocol = IPPROTO_TCP,
-               .idiag_states = ~0U,
-               .id = {.idiag_sport = peer.sin_port,
-                      .idiag_dport = local.sin_port,
-                      .idiag_src = {peer.sin_addr.s_addr},
-                      .idiag_dst = {local.sin_addr.s_addr},
-                      .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  } request = {.header = {.nlmsg_len = sizeof(request),
+                          .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+                          .nlmsg_flags = NLM_F_REQUEST},
+               .body = {.sdiag_family = AF_INET,
+                        .sdiag_protocol = IPPROTO_TCP,
+                        .idiag_states = ~0U,
+                        .id = {.idiag_sport = peer.sin_port,
+                               .idiag_dport = local.sin_port,
+                               .idiag_src = {peer.sin_addr.s_addr},
+                               .idiag_dst = {local.sin_addr.s_addr},
+                               .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
   struct {
     nlmsghdr header;
     inet_diag_msg body;
   } reply{};
   const Descriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-  if (send(netlink.get(), &request, sizeof(request), 0) < 0 || recv(netlink.get(), &reply, sizeof(reply), 0) < 0) {
+  if (send(netlink.get(), &request, sizeof(request), 0) < 0 ||
+      recv(netlink.get(), &reply, sizeof(reply), 0) < 0) {
     spdlog::error(make_errno_error("query sock_diag").value().message);
   }
   return reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY ? reply.body.idiag_inode : 0;
@@ -63,9 +65,12 @@ Result<std::vector<LinkRoute>> open_routes(const LabLayout& layout) {
     Result<Descriptor> listener = listen_on_loopback(route.link_port);
     if (!listener) return tl::unexpected(listener.error());
     const SiteId site = route.process->site;
-    routes.push_back({.listener = *std::move(listener), .target_port = route.target_port, .target_site = site});
+    routes.push_back(
+        {.listener = *std::move(listener), .target_port = route.target_port, .target_site = site});
     if (route.is_etcd_peer) {
-      routes.back().is_from_other_site = [&layout, site](int socket) { return is_dialed_across_link(layout, site, socket); };
+      routes.back().is_from_other_site = [&layout, site](int socket) {
+        return is_dialed_across_link(layout, site, socket);
+      };
     }
   }
   return routes;

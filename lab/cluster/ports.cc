@@ -40,8 +40,9 @@ Result<uint16_t> reserve_ports(uint32_t port_count, const fs::path& owner_file) 
 
   uint32_t first_ephemeral_port = 0;
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral_port;
-  const uint32_t candidate_count =
-      first_ephemeral_port > kLowestPort + port_count ? (first_ephemeral_port - kLowestPort - port_count) / kBlockSize : 0;
+  const uint32_t candidate_count = first_ephemeral_port > kLowestPort + port_count
+                                       ? (first_ephemeral_port - kLowestPort - port_count) / kBlockSize
+                                       : 0;
   // A random start makes a collision with another user's stopped lab unlikely.
   const uint32_t first_candidate = std::random_device()() % (candidate_count + 1);
   for (uint32_t index = 0; index < candidate_count; ++index) {
@@ -50,12 +51,14 @@ Result<uint16_t> reserve_ports(uint32_t port_count, const fs::path& owner_file) 
     for (uint32_t port = first_port; port < first_port + port_count; port += kBlockSize) {
       const fs::path reservation = get_reservation_path(registry, port);
       fs::remove(reservation, error);
-      if (symlink(owner_file.c_str(), reservation.c_str()) != 0) return make_errno_error("create " + reservation.string());
+      if (symlink(owner_file.c_str(), reservation.c_str()) != 0)
+        return make_errno_error("create " + reservation.string());
     }
     return first_port;
   }
   return make_error(ErrorCode::kResourceExhausted,
-                    "no {} consecutive ports are free between {} and the ephemeral range at {}; {} lists the labs that hold ports",
+                    "no {} consecutive ports are free between {} and the ephemeral range at {}; {} lists the "
+                    "labs that hold ports",
                     port_count, kLowestPort, first_ephemeral_port, registry.string());
 }
 

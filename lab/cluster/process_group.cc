@@ -60,7 +60,8 @@ Result<pid_t> spawn_gated(const std::vector<std::string>& arguments, int gate, c
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, gate, STDIN_FILENO);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0640);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND,
+                                   0640);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
@@ -72,7 +73,8 @@ Result<pid_t> spawn_gated(const std::vector<std::string>& arguments, int gate, c
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   errno = error_number;
-  if (error_number != 0) return make_errno_error(fmt::format("start {} with log {}", arguments[0], log_file.string()));
+  if (error_number != 0)
+    return make_errno_error(fmt::format("start {} with log {}", arguments[0], log_file.string()));
   return pid;
 }
 
@@ -118,7 +120,8 @@ std::optional<ProcessGroup::Member> ProcessGroup::find_leader(const fs::path& pi
   if (!(std::ifstream(pid_file) >> leader >> identity)) return std::nullopt;
   // Each pidfd is opened before its process is verified, so it refers to the verified process.
   Descriptor leader_pidfd = open_pidfd(leader);
-  if (!leader_pidfd.is_open() || get_process_identity(leader) != identity || wait_for_pidfd(leader_pidfd, 0s)) {
+  if (!leader_pidfd.is_open() || get_process_identity(leader) != identity ||
+      wait_for_pidfd(leader_pidfd, 0s)) {
     return std::nullopt;
   }
   return Member{leader, std::move(leader_pidfd)};
@@ -156,7 +159,8 @@ void ProcessGroup::signal_all(int signal_number) const {
 }
 
 bool ProcessGroup::wait_for_exit(Duration timeout) const {
-  return std::ranges::all_of(members_, [&](const Member& member) { return wait_for_pidfd(member.pidfd, timeout); });
+  return std::ranges::all_of(members_,
+                             [&](const Member& member) { return wait_for_pidfd(member.pidfd, timeout); });
 }
 
 bool ProcessGroup::is_stopped() const {

@@ -8,7 +8,8 @@ namespace {
 // serve again before the next episode. Its rebuild may still be running.
 void wait_for_service(Drill& drill) {
   drill.wait_for_status("every volume to serve", [](const v1::GetStatusResponse& status) {
-    return status.summary().volume_count() > 0 && status.summary().unavailable_count() == 0 && status.summary().unknown_count() == 0;
+    return status.summary().volume_count() > 0 && status.summary().unavailable_count() == 0 &&
+           status.summary().unknown_count() == 0;
   });
 }
 
@@ -27,11 +28,13 @@ void run_chaos(Drill& drill) {
   drill.begin_phase("chaos");
   const Time deadline = drill.get_workload().now() + options.duration;
   size_t episode_count = 0;
-  for (; episode_count < ChaosPlan::kRequiredEpisodeCount || drill.get_workload().now() < deadline; ++episode_count) {
+  for (; episode_count < ChaosPlan::kRequiredEpisodeCount || drill.get_workload().now() < deadline;
+       ++episode_count) {
     const ChaosEpisode episode = plan.generate_episode();
     if (episode.is_destructive) wait_for_recovery(drill);
     for (const ChaosStep& step : episode.steps) {
-      drill.inject(step.action, step.target, {.link_rtt_ms = 50, .seed = options.workload.seed + episode_count});
+      drill.inject(step.action, step.target,
+                   {.link_rtt_ms = 50, .seed = options.workload.seed + episode_count});
       drill.run_for(step.delay);
     }
     if (episode.is_destructive) wait_for_recovery(drill);
@@ -47,15 +50,19 @@ void run_chaos(Drill& drill) {
 
 DrillDefinition define_chaos_drill() {
   // Few photos and an unlimited link keep the rebuilds short as a long run accumulates data.
-  return {.name = "chaos",
-          .description = "Random faults under load, on nodes, disks, the link and etcd members, with a blackout",
-          .scenarios = {{"chaos", run_chaos}},
-          .defaults = {.lab = {.link_rtt_ms = 2},
-                       .workload = {.connection_count = 200, .customer_count = 20000, .rates = {500, 500, 0, 0},
-                                    .photo_fraction = 0.003, .preload_bytes = 30'000'000},
-                       .phase_duration = 3s,
-                       .max_service_gap = 30s,
-                       .min_success_fraction = 0.5}};
+  return {
+      .name = "chaos",
+      .description = "Random faults under load, on nodes, disks, the link and etcd members, with a blackout",
+      .scenarios = {{"chaos", run_chaos}},
+      .defaults = {.lab = {.link_rtt_ms = 2},
+                   .workload = {.connection_count = 200,
+                                .customer_count = 20000,
+                                .rates = {500, 500, 0, 0},
+                                .photo_fraction = 0.003,
+                                .preload_bytes = 30'000'000},
+                   .phase_duration = 3s,
+                   .max_service_gap = 30s,
+                   .min_success_fraction = 0.5}};
 }
 
 }  // namespace twinstore

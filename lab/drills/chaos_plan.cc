@@ -11,8 +11,9 @@ struct ChaosPlan::FaultKind {
 };
 
 ChaosPlan::ChaosPlan(const Topology& topology, uint64_t seed) : topology_(topology), random_(seed) {
-  for (const FaultKind& kind : {FaultKind{{"power-loss", "start"}, {"all"}}, FaultKind{{"kill", "start"}, {"controller"}},
-                                FaultKind{{"wipe"}, {"controller"}}, FaultKind{{"snapshot", "rollback"}, {"controller"}}}) {
+  for (const FaultKind& kind :
+       {FaultKind{{"power-loss", "start"}, {"all"}}, FaultKind{{"kill", "start"}, {"controller"}},
+        FaultKind{{"wipe"}, {"controller"}}, FaultKind{{"snapshot", "rollback"}, {"controller"}}}) {
     required_episodes_.push_back(make_episode(kind));
   }
   std::vector<ChaosEpisode> episodes = std::exchange(required_episodes_, {});
@@ -67,7 +68,8 @@ std::string ChaosPlan::pick_target(std::string_view kind) {
   if (kind == "node") return "node:" + node.name;
   if (kind == "site") return "site:" + site;
   if (kind == "direction") return "link:" + site + "-" + topology_.site_names[1 - node.site];
-  if (kind == "controller") return "controller:" + topology_.controllers[pick_index(topology_.controllers.size())].name;
+  if (kind == "controller")
+    return "controller:" + topology_.controllers[pick_index(topology_.controllers.size())].name;
   return std::string(kind);
 }
 

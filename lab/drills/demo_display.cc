@@ -20,7 +20,8 @@ constexpr uint32_t kBarWidth = 10;
 DemoDisplay::DemoDisplay() : is_terminal_(isatty(STDOUT_FILENO) != 0) {}
 
 std::string DemoDisplay::apply_style(int code, const std::string& text) const {
-  return is_terminal_ && std::getenv("NO_COLOR") == nullptr ? fmt::format("\033[{}m{}\033[0m", code, text) : text;
+  return is_terminal_ && std::getenv("NO_COLOR") == nullptr ? fmt::format("\033[{}m{}\033[0m", code, text)
+                                                            : text;
 }
 
 void DemoDisplay::clear_live_row() const {
@@ -35,7 +36,8 @@ void DemoDisplay::print_heading(const std::string& text) {
 }
 
 void DemoDisplay::report_step(const std::string& description) {
-  if (description == "phase healthy") print_heading("1. Both sites serve their offices. Each transaction is saved at both.");
+  if (description == "phase healthy")
+    print_heading("1. Both sites serve their offices. Each transaction is saved at both.");
   if (description.starts_with("phase ")) return;
   clear_live_row();
   fmt::print("{}\n", apply_style(kDim, "  > " + description));
@@ -45,23 +47,28 @@ void DemoDisplay::report_step(const std::string& description) {
 DemoDisplay::Sample DemoDisplay::take_sample(Drill& drill) {
   const WorkloadResults results = drill.get_workload().get_results();
   const LinkState& link = drill.get_cluster().get_link();
-  return {drill.get_workload().now(), results.get_total(TrafficClass::kCounter), results.site_transaction_counts,
-          link.get_byte_count(0) + link.get_byte_count(1)};
+  return {drill.get_workload().now(), results.get_total(TrafficClass::kCounter),
+          results.site_transaction_counts, link.get_byte_count(0) + link.get_byte_count(1)};
 }
 
 std::string DemoDisplay::format_traffic(const Sample& sample) const {
   const double seconds = convert_to_seconds(sample.time - previous_.time);
   const auto get_site_rate = [&](const std::string& site) {
-    const auto get_count = [&](const Sample& source) { return source.site_counts.contains(site) ? source.site_counts.at(site) : 0; };
+    const auto get_count = [&](const Sample& source) {
+      return source.site_counts.contains(site) ? source.site_counts.at(site) : 0;
+    };
     return static_cast<double>(get_count(sample) - get_count(previous_)) / seconds;
   };
   LatencyHistogram latency = sample.counters.latency;
   latency.subtract(previous_.counters.latency);
   const bool has_two_sites = sample.counters.two_sites_count > previous_.counters.two_sites_count;
-  const bool has_two_groups = sample.counters.two_disk_groups_count > previous_.counters.two_disk_groups_count;
-  const char* durability = has_two_sites ? (has_two_groups ? "mixed" : "2 sites") : (has_two_groups ? "2 groups" : "-");
-  return fmt::format("{:>4.0f} {:>5.0f} {:>5.0f} {:>6.0f} {:>6} {:>5.0f}  {}", convert_to_seconds(sample.time - *start_time_),
-                     get_site_rate("north"), get_site_rate("south"), latency.get_percentile_ms(0.99),
+  const bool has_two_groups =
+      sample.counters.two_disk_groups_count > previous_.counters.two_disk_groups_count;
+  const char* durability =
+      has_two_sites ? (has_two_groups ? "mixed" : "2 sites") : (has_two_groups ? "2 groups" : "-");
+  return fmt::format("{:>4.0f} {:>5.0f} {:>5.0f} {:>6.0f} {:>6} {:>5.0f}  {}",
+                     convert_to_seconds(sample.time - *start_time_), get_site_rate("north"),
+                     get_site_rate("south"), latency.get_percentile_ms(0.99),
                      sample.counters.get_failed_count() - previous_.counters.get_failed_count(),
                      static_cast<double>(sample.link_bytes - previous_.link_bytes) * 8e-6 / seconds,
                      apply_style(has_two_groups ? kYellow : kGreen, fmt::format("{:<8}", durability)));
@@ -78,9 +85,10 @@ std::string DemoDisplay::format_redundancy(const Result<v1::GetStatusResponse>& 
     ++owner_counts[volume.owner_site()];
   }
   const std::string bar(kBarWidth * healthy_copies / std::max(target_copies, 1U), '#');
-  return fmt::format("{:>5} {:>5} {}", owner_counts["north"], owner_counts["south"],
-                     apply_style(healthy_copies == target_copies ? kGreen : kYellow,
-                                 fmt::format("[{:.<{}}] {}/{}", bar, kBarWidth, healthy_copies, target_copies)));
+  return fmt::format(
+      "{:>5} {:>5} {}", owner_counts["north"], owner_counts["south"],
+      apply_style(healthy_copies == target_copies ? kGreen : kYellow,
+                  fmt::format("[{:.<{}}] {}/{}", bar, kBarWidth, healthy_copies, target_copies)));
 }
 
 void DemoDisplay::report_progress(Drill& drill) {
@@ -96,9 +104,10 @@ void DemoDisplay::report_progress(Drill& drill) {
   const std::string row = format_traffic(sample) + "  " + format_redundancy(drill.get_cluster().get_status());
   clear_live_row();
   if (std::exchange(needs_column_names_, false)) {
-    fmt::print("{}\n", apply_style(kDim,
-                                   "     office tx/s    p99         link  saved     vol. owned\n"
-                                   "   s north south     ms failed  Mb/s  on        north south healthy copies"));
+    fmt::print("{}\n",
+               apply_style(kDim,
+                           "     office tx/s    p99         link  saved     vol. owned\n"
+                           "   s north south     ms failed  Mb/s  on        north south healthy copies"));
   }
   fmt::print("{}{}", row, is_row_complete ? "\n" : "");
   std::fflush(stdout);

@@ -23,16 +23,18 @@ struct HistoryPromise {
 const std::array<HistoryPromise, 4> kHistoryPromises = {{
     {"no acknowledged transaction is lost", {AnomalyKind::kLostWrite}},
     {"each record is linearizable", {AnomalyKind::kNotLinearizable, AnomalyKind::kWrongValue}},
-    {"transactions are atomic and strictly serializable", {AnomalyKind::kNotAtomic, AnomalyKind::kNotSerializable}},
-    {"a transaction applies at most once, and not if refused", {AnomalyKind::kNotExactlyOnce, AnomalyKind::kRefusedWriteVisible}},
+    {"transactions are atomic and strictly serializable",
+     {AnomalyKind::kNotAtomic, AnomalyKind::kNotSerializable}},
+    {"a transaction applies at most once, and not if refused",
+     {AnomalyKind::kNotExactlyOnce, AnomalyKind::kRefusedWriteVisible}},
 }};
 
 }  // namespace
 
 void DrillObserver::report_step(const std::string& description) { spdlog::info(description); }
 
-ScenarioReport Drill::run_scenario(const std::string& name, const DrillOptions& options, const Scenario& scenario,
-                                   DrillObserver& observer) {
+ScenarioReport Drill::run_scenario(const std::string& name, const DrillOptions& options,
+                                   const Scenario& scenario, DrillObserver& observer) {
   Drill drill(options, observer);
   drill.report_.name = name;
   drill.describe_setup();
@@ -42,11 +44,13 @@ ScenarioReport Drill::run_scenario(const std::string& name, const DrillOptions& 
     drill.record_link_usage();
     drill.workload_->stop();
     drill.report_step("reading back every key written");
-    const size_t key_count = get_value_or_throw(drill.workload_->read_back(options.wait_timeout, drill.read_back_site_));
+    const size_t key_count =
+        get_value_or_throw(drill.workload_->read_back(options.wait_timeout, drill.read_back_site_));
     get_value_or_throw(drill.cluster_->check_processes());
-    drill.report_promise("the scenario completes and no process crashes", true,
-                         fmt::format("{} keys read back from {}", key_count,
-                                     drill.read_back_site_.empty() ? "both sites" : drill.read_back_site_ + " alone"));
+    drill.report_promise(
+        "the scenario completes and no process crashes", true,
+        fmt::format("{} keys read back from {}", key_count,
+                    drill.read_back_site_.empty() ? "both sites" : drill.read_back_site_ + " alone"));
   } catch (const DrillError& error) {
     drill.report_promise("the scenario completes and no process crashes", false, error.what());
   }
@@ -63,7 +67,8 @@ ScenarioReport Drill::run_scenario(const std::string& name, const DrillOptions& 
     drill.cluster_->keep_logs();
     drill.report_.log_directory = directory;
     Result<> saved = save_history(drill.workload_->get_history(), directory / "history");
-    if (saved && last_status) saved = write_file_atomically(directory / "status.txt", last_status->DebugString());
+    if (saved && last_status)
+      saved = write_file_atomically(directory / "status.txt", last_status->DebugString());
     if (!saved) spdlog::error(saved.error().message);
   }
   return std::move(drill.report_);
@@ -89,16 +94,18 @@ void Drill::describe_setup() {
   report_.setup = fmt::format(
       "{} nodes, {} {} disks, copies per site {}; {} tx/s on {} connections, seed {}\n"
       "data scale {} ({} MB preloaded), time compression {}, link rate {}, round trip {} ms",
-      2 * lab.nodes_per_site, 2 * lab.nodes_per_site * lab.disks_per_node, lab.disk_mode, lab.copies_per_site, rate,
-      spec.connection_count, spec.seed, data_scale > 0 ? fmt::format("1/{:.0f}", 1 / data_scale) : "0",
-      spec.preload_bytes / 1'000'000, time_compression > 0 ? fmt::format("{:.0f}", time_compression) : "unbounded",
+      2 * lab.nodes_per_site, 2 * lab.nodes_per_site * lab.disks_per_node, lab.disk_mode, lab.copies_per_site,
+      rate, spec.connection_count, spec.seed, data_scale > 0 ? fmt::format("1/{:.0f}", 1 / data_scale) : "0",
+      spec.preload_bytes / 1'000'000,
+      time_compression > 0 ? fmt::format("{:.0f}", time_compression) : "unbounded",
       lab.link_mbit > 0 ? fmt::format("{} Mb/s", lab.link_mbit) : "unlimited", lab.link_rtt_ms);
 }
 
 void Drill::start() {
   report_step(fmt::format("starting a cluster of {} nodes", 2 * options_.lab.nodes_per_site));
   cluster_ = get_value_or_throw(LabCluster::start_temporary(options_.lab, options_.directory));
-  workload_ = get_value_or_throw(Workload::create(options_.workload, cluster_->get_layout().get_client_config_path()));
+  workload_ = get_value_or_throw(
+      Workload::create(options_.workload, cluster_->get_layout().get_client_config_path()));
 
   // The preload stands for data that was mirrored long ago, so the link's rate does not apply to it.
   report_step(fmt::format("preloading {} MB", options_.workload.preload_bytes / 1'000'000));
@@ -120,7 +127,8 @@ void Drill::record_link_usage() {
   const Time now = workload_->now();
   for (const SiteId site : {0, 1}) {
     const uint64_t byte_count = cluster_->get_link().get_byte_count(site);
-    const auto phase_bytes = static_cast<double>(byte_count - std::exchange(phase_start_link_bytes_[site], byte_count));
+    const auto phase_bytes =
+        static_cast<double>(byte_count - std::exchange(phase_start_link_bytes_[site], byte_count));
     if (phase_name_ != "healthy" && phase_name_ != "rebuild") continue;
     report_figure(fmt::format("{}_link_from_{}_mbit", phase_name_, cluster_->get_topology().site_names[site]),
                   phase_bytes * 8e-6 / convert_to_seconds(now - phase_start_));
@@ -163,9 +171,10 @@ Duration Drill::wait_for_status(std::string_view condition, const LabCluster::St
 
 Duration Drill::wait_for_full_redundancy() {
   return wait_for_status("full redundancy", [](const v1::GetStatusResponse& status) {
-    return !status.volumes().empty() && std::ranges::all_of(status.volumes(), [](const v1::VolumeStatus& volume) {
-      return volume.health() == v1::HEALTH_OK;
-    });
+    return !status.volumes().empty() &&
+           std::ranges::all_of(status.volumes(), [](const v1::VolumeStatus& volume) {
+             return volume.health() == v1::HEALTH_OK;
+           });
   });
 }
 
@@ -178,7 +187,9 @@ void Drill::report_promise(std::string promise, bool holds, std::string evidence
   report_.promises.push_back({std::move(promise), holds, std::move(evidence)});
 }
 
-ClassResults Drill::get_counter_totals() const { return workload_->get_results().get_total(TrafficClass::kCounter); }
+ClassResults Drill::get_counter_totals() const {
+  return workload_->get_results().get_total(TrafficClass::kCounter);
+}
 
 void Drill::report_history() {
   const CheckReport check = check_history(workload_->get_history());
@@ -188,19 +199,24 @@ void Drill::report_history() {
       report_promise(promise.text, false, anomaly->description);
     } else if (promise.violations.front() == AnomalyKind::kLostWrite) {
       report_promise(promise.text, check.committed_count > 0 && check.unverified_key_count == 0,
-                     fmt::format("{} acknowledged, {} keys not read back", check.committed_count, check.unverified_key_count));
+                     fmt::format("{} acknowledged, {} keys not read back", check.committed_count,
+                                 check.unverified_key_count));
     } else {
-      report_promise(promise.text, true, fmt::format("no violation in {} operations", workload_->get_history().get_operations().size()));
+      report_promise(
+          promise.text, true,
+          fmt::format("no violation in {} operations", workload_->get_history().get_operations().size()));
     }
   }
   const WorkloadResults& results = report_.workload;
-  report_promise("every reply is well formed", results.wrong_answer_count == 0 ,
-                 fmt::format("{} wrong answers{}{}", results.wrong_answer_count, results.messages.empty() ? "" : "; first messages: ",
-                             fmt::join(results.messages, "; ")));
+  report_promise(
+      "every reply is well formed", results.wrong_answer_count == 0,
+      fmt::format("{} wrong answers{}{}", results.wrong_answer_count,
+                  results.messages.empty() ? "" : "; first messages: ", fmt::join(results.messages, "; ")));
 }
 
 void Drill::report_availability() {
-  const std::vector<ServiceGap> gaps = measure_service_gaps(workload_->get_history(), Time::min(), availability_end_);
+  const std::vector<ServiceGap> gaps =
+      measure_service_gaps(workload_->get_history(), Time::min(), availability_end_);
   ClassResults counters;
   std::string gap_phase;
   for (const PhaseResults& phase : report_.workload.phases) {
@@ -209,14 +225,18 @@ void Drill::report_availability() {
   }
   if (!gaps.empty()) {
     report_figure("longest_service_gap_s", convert_to_seconds(gaps[0].length));
-    report_promise(fmt::format("no volume's service gap exceeds {} s", convert_to_seconds(options_.max_service_gap)),
-                   gaps[0].length <= options_.max_service_gap,
-                   fmt::format("{:.2f} s, on volume {} in phase {}", convert_to_seconds(gaps[0].length), gaps[0].volume, gap_phase));
+    report_promise(
+        fmt::format("no volume's service gap exceeds {} s", convert_to_seconds(options_.max_service_gap)),
+        gaps[0].length <= options_.max_service_gap,
+        fmt::format("{:.2f} s, on volume {} in phase {}", convert_to_seconds(gaps[0].length), gaps[0].volume,
+                    gap_phase));
   }
-  report_promise(fmt::format("at least {:g}% of counter transactions succeed", 100 * options_.min_success_fraction),
-                 counters.succeeded_count > 0 && static_cast<double>(counters.succeeded_count) >=
-                                                     options_.min_success_fraction * static_cast<double>(counters.scheduled_count),
-                 fmt::format("{} of {}", counters.succeeded_count, counters.scheduled_count));
+  report_promise(
+      fmt::format("at least {:g}% of counter transactions succeed", 100 * options_.min_success_fraction),
+      counters.succeeded_count > 0 &&
+          static_cast<double>(counters.succeeded_count) >=
+              options_.min_success_fraction * static_cast<double>(counters.scheduled_count),
+      fmt::format("{} of {}", counters.succeeded_count, counters.scheduled_count));
 }
 
 }  // namespace twinstore

@@ -61,8 +61,8 @@ class Drill {
   // Starts a temporary cluster, preloads it, runs the workload for phase "healthy" and calls `scenario`.
   // Then it stops the workload, reads back every key written, and adds the promises that all drills share:
   // the history checker's, the service gap, the success rate, and that no process crashed.
-  static ScenarioReport run_scenario(const std::string& name, const DrillOptions& options, const Scenario& scenario,
-                                     DrillObserver& observer);
+  static ScenarioReport run_scenario(const std::string& name, const DrillOptions& options,
+                                     const Scenario& scenario, DrillObserver& observer);
 
   void inject(std::string_view action, std::string_view target, const FaultOptions& options = {});
   // Later arrivals count toward the phase `name`, which is also the label of its latency figures.
@@ -111,6 +111,8 @@ class Drill {
   std::array<uint64_t, 2> phase_start_link_bytes_{};
 };
 
-inline double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+inline double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
 
 }  // namespace twinstore

@@ -11,7 +11,8 @@ struct DrillArguments {
   bool prints_json = false;
 };
 
-void add_seconds_option(CLI::App& command, const std::string& name, Duration& value, const std::string& description) {
+void add_seconds_option(CLI::App& command, const std::string& name, Duration& value,
+                        const std::string& description) {
   const auto set_value = [&value](double seconds) { value = Duration(static_cast<int64_t>(seconds * 1e9)); };
   command.add_option_function<double>(name, set_value, description)
       ->check(CLI::Range(0.0, 1e6))
@@ -22,13 +23,18 @@ void add_workload_options(CLI::App& command, WorkloadSpec& spec) {
   double& counter_rate = spec.rates[static_cast<size_t>(TrafficClass::kCounter)];
   double& lookup_rate = spec.rates[static_cast<size_t>(TrafficClass::kLookup)];
   command.add_option("--seed", spec.seed, "Seeds the workload and the faults")->capture_default_str();
-  command.add_option_function<double>("--rate", [&](double rate) { counter_rate = lookup_rate = rate; },
-                                      "Counter transactions per second, with as many lookups")
+  command
+      .add_option_function<double>(
+          "--rate", [&](double rate) { counter_rate = lookup_rate = rate; },
+          "Counter transactions per second, with as many lookups")
       ->default_str(fmt::to_string(counter_rate));
   command.add_option("--connections", spec.connection_count, "Service counters")->capture_default_str();
-  command.add_option("--workload-threads", spec.thread_count, "Threads that generate the load")->capture_default_str();
-  command.add_option_function<uint32_t>("--data-mb", [&spec](uint32_t megabytes) { spec.preload_bytes = megabytes * uint64_t{1'000'000}; },
-                                        "Records to preload; 3000 is data scale 1/10,000")
+  command.add_option("--workload-threads", spec.thread_count, "Threads that generate the load")
+      ->capture_default_str();
+  command
+      .add_option_function<uint32_t>(
+          "--data-mb", [&spec](uint32_t megabytes) { spec.preload_bytes = megabytes * uint64_t{1'000'000}; },
+          "Records to preload; 3000 is data scale 1/10,000")
       ->default_str(fmt::to_string(spec.preload_bytes / 1'000'000));
 }
 
@@ -50,7 +56,8 @@ void run_drill(const DrillArguments& arguments, const CLI::App& command) {
   DrillObserver observer;
   std::vector<ScenarioReport> reports;
   for (const auto& [name, scenario] : arguments.drill.scenarios) {
-    if (!arguments.scenario_names.empty() && std::ranges::count(arguments.scenario_names, name) == 0) continue;
+    if (!arguments.scenario_names.empty() && std::ranges::count(arguments.scenario_names, name) == 0)
+      continue;
     if (!arguments.options.directory.empty()) options.directory = arguments.options.directory / name;
     observer.report_step("scenario " + name);
     reports.push_back(Drill::run_scenario(name, options, scenario, observer));
@@ -70,22 +77,31 @@ void add_drill(CLI::App& parent, DrillDefinition drill) {
   auto arguments = std::make_shared<DrillArguments>();
   CLI::App& command = *parent.add_subcommand(drill.name, drill.description);
   std::vector<std::string> scenario_names;
-  std::ranges::transform(drill.scenarios, std::back_inserter(scenario_names), &DrillDefinition::NamedScenario::name);
+  std::ranges::transform(drill.scenarios, std::back_inserter(scenario_names),
+                         &DrillDefinition::NamedScenario::name);
   DrillOptions& options = arguments->options = drill.defaults;
   arguments->drill = std::move(drill);
 
   command.add_option("--scenario", arguments->scenario_names, "Run only these; the default is all")
       ->delimiter(',')
       ->check(CLI::IsMember(scenario_names));
-  command.add_option("--dir", options.directory, "Holds one subdirectory per scenario; the default is temporary");
+  command.add_option("--dir", options.directory,
+                     "Holds one subdirectory per scenario; the default is temporary");
   command.add_flag("--json", arguments->prints_json, "Print the report as JSON");
-  command.add_flag("--keep-logs", options.keeps_logs, "Keep the logs and the history even if every promise holds");
-  command.add_flag("--full-topology", arguments->is_full_topology, "48 nodes, 576 modelled disks and 3,800 connections");
+  command.add_flag("--keep-logs", options.keeps_logs,
+                   "Keep the logs and the history even if every promise holds");
+  command.add_flag("--full-topology", arguments->is_full_topology,
+                   "48 nodes, 576 modelled disks and 3,800 connections");
   add_seconds_option(command, "--phase-duration", options.phase_duration, "Seconds of each steady phase");
-  add_seconds_option(command, "--duration", options.duration, "Seconds of a scenario that has no natural end, as in chaos");
-  add_seconds_option(command, "--wait-timeout", options.wait_timeout, "Seconds that each wait for a cluster state may take");
-  add_seconds_option(command, "--max-gap", options.max_service_gap, "Seconds that a volume may go without a commit");
-  command.add_option("--min-success", options.min_success_fraction, "The share of counter transactions that must succeed")
+  add_seconds_option(command, "--duration", options.duration,
+                     "Seconds of a scenario that has no natural end, as in chaos");
+  add_seconds_option(command, "--wait-timeout", options.wait_timeout,
+                     "Seconds that each wait for a cluster state may take");
+  add_seconds_option(command, "--max-gap", options.max_service_gap,
+                     "Seconds that a volume may go without a commit");
+  command
+      .add_option("--min-success", options.min_success_fraction,
+                  "The share of counter transactions that must succeed")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
   add_workload_options(command, options.workload);
@@ -96,9 +112,11 @@ void add_drill(CLI::App& parent, DrillDefinition drill) {
 }  // namespace
 
 void add_drill_command(CLI::App& app) {
-  CLI::App* command = app.add_subcommand("drill", "Run a fault scenario under load; exit 0 only if every promise holds");
+  CLI::App* command =
+      app.add_subcommand("drill", "Run a fault scenario under load; exit 0 only if every promise holds");
   command->require_subcommand(1);
-  for (const auto define_drill : {define_site_failover_drill, define_chaos_drill}) add_drill(*command, define_drill());
+  for (const auto define_drill : {define_site_failover_drill, define_chaos_drill})
+    add_drill(*command, define_drill());
 }
 
 }  // namespace twinstore

@@ -21,7 +21,8 @@ std::string format_promises(const ScenarioReport& report) {
 }
 
 std::string format_scenario_report(const ScenarioReport& report) {
-  std::string text = fmt::format("== {} ==\n{}\n\n{}\n", report.name, report.setup, format_workload_results(report.workload));
+  std::string text = fmt::format("== {} ==\n{}\n\n{}\n", report.name, report.setup,
+                                 format_workload_results(report.workload));
   for (const auto& [name, value] : report.figures) text += fmt::format("{:<32}{:>10.2f}\n", name, value);
   return text + "\n" + format_promises(report);
 }
@@ -32,7 +33,8 @@ std::string format_drill_json(const std::string& drill_name, const std::vector<S
   for (const ScenarioReport& report : reports) {
     json::array promises;
     for (const PromiseResult& result : report.promises) {
-      promises.push_back({{"promise", result.promise}, {"holds", result.holds}, {"evidence", result.evidence}});
+      promises.push_back(
+          {{"promise", result.promise}, {"holds", result.holds}, {"evidence", result.evidence}});
     }
     scenarios.push_back({{"name", report.name},
                          {"passed", report.has_passed()},

@@ -30,9 +30,10 @@ void run_empty_disks_scenario(Drill& drill) {
   rebuild_north(drill, "start");
   run_restored(drill);
   drill.begin_phase("failback");
-  const Duration failback_time = drill.wait_for_status("every owner to return home", [](const v1::GetStatusResponse& status) {
-    return std::ranges::all_of(status.volumes(), &v1::VolumeStatus::is_owner_home);
-  });
+  const Duration failback_time =
+      drill.wait_for_status("every owner to return home", [](const v1::GetStatusResponse& status) {
+        return std::ranges::all_of(status.volumes(), &v1::VolumeStatus::is_owner_home);
+      });
   drill.report_figure("failback_wait_s", convert_to_seconds(failback_time));
   destroy_south(drill);
 }
@@ -56,7 +57,8 @@ class ProbeRecord {
  public:
   explicit ProbeRecord(size_t index) : key_(fmt::format("north/drill-probe/{}", index)) {}
 
-  Result<v1::CommitResponse> put(BlockingClient& client, const std::string& text, uint64_t expected_version, Duration timeout) const {
+  Result<v1::CommitResponse> put(BlockingClient& client, const std::string& text, uint64_t expected_version,
+                                 Duration timeout) const {
     v1::CommitRequest request;
     request.set_transaction_id(key_ + "/" + text);
     v1::Condition* condition = request.add_conditions();
@@ -86,18 +88,22 @@ void run_paused_owner_scenario(Drill& drill) {
   constexpr Duration kCallTimeout = 30s;
   constexpr Duration kProbeTimeout = 2s;
   BlockingClient& client = drill.get_cluster().get_client();
-  ClientConfig north_config = get_value_or_throw(read_client_config(drill.get_cluster().get_layout().get_client_config_path()));
+  ClientConfig north_config =
+      get_value_or_throw(read_client_config(drill.get_cluster().get_layout().get_client_config_path()));
   north_config.sites.erase("south");
   const auto north_client = get_value_or_throw(BlockingClient::create(north_config));
 
   std::vector<uint64_t> old_versions(kProbeKeyCount);
   for (size_t index = 0; index < kProbeKeyCount; ++index) {
-    old_versions[index] = get_value_or_throw(ProbeRecord(index).put(*north_client, "old", 0, kCallTimeout)).version();
+    old_versions[index] =
+        get_value_or_throw(ProbeRecord(index).put(*north_client, "old", 0, kCallTimeout)).version();
   }
   fail_north(drill, "pause");
   for (size_t index = 0; index < kProbeKeyCount; ++index) {
-    const auto reply = get_value_or_throw(ProbeRecord(index).put(client, "new", old_versions[index], kCallTimeout));
-    if (reply.outcome() != v1::OUTCOME_COMMITTED) throw DrillError(fmt::format("South lacks the old version of probe {}", index));
+    const auto reply =
+        get_value_or_throw(ProbeRecord(index).put(client, "new", old_versions[index], kCallTimeout));
+    if (reply.outcome() != v1::OUTCOME_COMMITTED)
+      throw DrillError(fmt::format("South lacks the old version of probe {}", index));
   }
   run_outage(drill);
 
@@ -129,9 +135,10 @@ void run_paused_owner_scenario(Drill& drill) {
   }
   drill.report_promise("a paused former owner serves no stale read", stale_count == 0,
                        fmt::format("{} of {} reads sent to it were stale", stale_count, kProbeKeyCount));
-  drill.report_promise("a paused former owner's writes are rejected", accepted_count == 0 && overwritten_count == 0,
-                       fmt::format("of {} writes sent to it, {} were acknowledged and {} took effect", kProbeKeyCount,
-                                   accepted_count, overwritten_count));
+  drill.report_promise("a paused former owner's writes are rejected",
+                       accepted_count == 0 && overwritten_count == 0,
+                       fmt::format("of {} writes sent to it, {} were acknowledged and {} took effect",
+                                   kProbeKeyCount, accepted_count, overwritten_count));
 }
 
 }  // namespace

@@ -9,9 +9,10 @@ constexpr Duration kFailoverDuration = 5s;
 void run_failover(Drill& drill, const std::string& surviving_site) {
   drill.run_for(kFailoverDuration);
   drill.wait_for_status(surviving_site + " to serve every volume", [&](const v1::GetStatusResponse& status) {
-    return !status.volumes().empty() && std::ranges::all_of(status.volumes(), [&](const v1::VolumeStatus& volume) {
-      return volume.owner_site() == surviving_site && volume.is_activated();
-    });
+    return !status.volumes().empty() &&
+           std::ranges::all_of(status.volumes(), [&](const v1::VolumeStatus& volume) {
+             return volume.owner_site() == surviving_site && volume.is_activated();
+           });
   });
 }
 
@@ -19,7 +20,8 @@ void run_failover(Drill& drill, const std::string& surviving_site) {
 std::pair<uint64_t, uint64_t> count_durabilities(Drill& drill, const std::string& phase_name) {
   drill.begin_phase(phase_name);
   drill.run_for(drill.get_options().phase_duration);
-  const ClassResults counters = drill.get_workload().get_results().phases.back().get_class(TrafficClass::kCounter);
+  const ClassResults counters =
+      drill.get_workload().get_results().phases.back().get_class(TrafficClass::kCounter);
   return {counters.two_sites_count, counters.two_disk_groups_count};
 }
 
@@ -33,7 +35,8 @@ void fail_north(Drill& drill, std::string_view action) {
 
 void run_outage(Drill& drill) {
   const auto [site_count, group_count] = count_durabilities(drill, "outage");
-  drill.report_promise("while North is down, replies say DURABILITY_TWO_DISK_GROUPS", group_count > 0 && site_count == 0,
+  drill.report_promise("while North is down, replies say DURABILITY_TWO_DISK_GROUPS",
+                       group_count > 0 && site_count == 0,
                        fmt::format("{} of {} commits", group_count, group_count + site_count));
   const v1::GetStatusResponse status = get_value_or_throw(drill.get_cluster().get_status());
   const auto reduced_count = std::ranges::count_if(status.volumes(), [](const v1::VolumeStatus& volume) {
@@ -52,7 +55,8 @@ void rebuild_north(Drill& drill, std::string_view action) {
 
 void run_restored(Drill& drill) {
   const auto [site_count, group_count] = count_durabilities(drill, "restored");
-  drill.report_promise("after the rebuild under load, replies say DURABILITY_TWO_SITES", site_count > 0 && group_count == 0,
+  drill.report_promise("after the rebuild under load, replies say DURABILITY_TWO_SITES",
+                       site_count > 0 && group_count == 0,
                        fmt::format("{} of {} commits", site_count, site_count + group_count));
 }
 

@@ -1,0 +1,25 @@
+add_twinstore_test(lab twinstore_lab_drills)
+add_dependencies(lab_test twinstore twinstore-lab)
+
+# Short drills check correctness only: the gap bound is the 30 s that the product promises, and the load
+# follows the machine's size.
+include(ProcessorCount)
+ProcessorCount(cpu_count)
+math(EXPR drill_rate "25 * ${cpu_count}")
+if(drill_rate GREATER 400)
+  set(drill_rate 400)
+endif()
+
+function(add_drill_test name)
+  add_test(NAME Drill.${name} COMMAND twinstore-lab drill ${ARGN}
+    --rate ${drill_rate} --connections 40 --workload-threads 1 --data-mb 5 --volumes 4
+    --nodes-per-site 3 --disk-groups 3 --phase-duration 2 --max-gap 30 --min-success 0.5 --wait-timeout 180)
+  set_tests_properties(Drill.${name} PROPERTIES PROCESSORS 4 TIMEOUT 900 LABELS drill)
+endfunction()
+
+foreach(copies 1 2)
+  foreach(scenario kill power-loss disk-failure link-cut group-loss paused-owner empty-disks)
+    add_drill_test(${scenario}.copies${copies} site-failover --scenario ${scenario} --copies-per-site ${copies})
+  endforeach()
+  add_drill_test(chaos.copies${copies} chaos --seed ${copies} --duration 20 --copies-per-site ${copies})
+endforeach()
