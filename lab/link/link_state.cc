@@ -57,7 +57,7 @@ size_t LinkState::get_burst_limit(SiteId source, size_t max_bytes) const {
   return std::min(segment_count * kSegmentPayloadBytes, max_bytes);
 }
 
-LinkState::Transmission LinkState::transmit(SiteId source, size_t payload_bytes) {
+LinkState::Transmission LinkState::transmit(SiteId source, size_t payload_bytes, Duration age) {
   Direction& direction = directions_.at(source);
   const size_t segment_count =
       std::max<size_t>(1, (payload_bytes + kSegmentPayloadBytes - 1) / kSegmentPayloadBytes);
@@ -67,11 +67,11 @@ LinkState::Transmission LinkState::transmit(SiteId source, size_t payload_bytes)
   const LinkShape shape = get_shape();
   const Duration send_time =
       shape.mbit > 0 ? convert_millis(static_cast<double>(wire_bytes) * 8e-3 / shape.mbit) : Duration::zero();
-  const Time now = get_time();
+  const Time sent_at = get_time() - age;
   Time idle_at = direction.idle_at;
   Time departure{};
   do {
-    departure = std::max(idle_at, now) + send_time;
+    departure = std::max(idle_at, sent_at) + send_time;
   } while (!direction.idle_at.compare_exchange_weak(idle_at, departure));
   return {.arrival = departure + convert_millis(shape.rtt_ms / 2),
           .buffered_at = departure - convert_millis(shape.buffer_ms)};

@@ -47,8 +47,8 @@ class LinkState {
 
   // The most bytes, up to `max_bytes`, that one connection may pass to transmit() at once.
   [[nodiscard]] size_t get_burst_limit(SiteId source, size_t max_bytes) const;
-  // Appends `payload_bytes` to the direction's FIFO queue.
-  Transmission transmit(SiteId source, size_t payload_bytes);
+  // Appends `payload_bytes`, which their sender wrote `age` ago, to the direction's FIFO queue.
+  Transmission transmit(SiteId source, size_t payload_bytes, Duration age);
 
  private:
   struct alignas(64) Direction {

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
 #include <span>
 
 #include "common/check.h"
@@ -22,6 +23,26 @@ constexpr size_t kMaxUnsentBytes = 256 << 10;
 constexpr int kReceiveBufferBytes = 128 << 10;
 // Another process heals the link by a store to shared memory, so a cut is polled.
 constexpr Duration kCutPollInterval = 5ms;
+// The emulator's own latency must not add to the link's delay (journal/lab.md). So the delay counts from the
+// kernel's receive timestamp, if that is at most kMaxAge old, and a delivery starts kDeliveryLead early.
+constexpr Duration kMaxAge = 1ms;
+constexpr Duration kDeliveryLead = 100us;
+
+// As recv(). Sets `age` to the time since the sender wrote the last of the bytes.
+ssize_t receive_with_age(int socket, std::span<char> buffer, Duration& age) {
+  iovec vector{.iov_base = buffer.data(), .iov_len = buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t byte_count = recvmsg(socket, &message, 0);
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  if (byte_count > 0 && header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS) {
+    timespec stamp{};
+    std::memcpy(&stamp, CMSG_DATA(header), sizeof(stamp));
+    const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+    age = std::clamp(wall_time - stamp.tv_sec * 1s - Duration(stamp.tv_nsec), Duration::zero(), kMaxAge);
+  }
+  return byte_count;
+}
 
 }  // namespace
 
@@ -128,6 +149,7 @@ void LinkWorker::watch_socket(Endpoint& endpoint) {
   const int socket = endpoint.socket.get();
   const int enabled = 1;
   setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
+  setsockopt(socket, SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof(enabled));
   setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &kReceiveBufferBytes, sizeof(kReceiveBufferBytes));
   epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &endpoint}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket, &event) != 0) close_connection(*endpoint.connection);
@@ -161,7 +183,8 @@ void LinkWorker::read_endpoint(const EndpointPointer& endpoint) {
   }
 
   const size_t limit = endpoint->site ? link_.get_burst_limit(*endpoint->site, kMaxReadBytes) : kMaxReadBytes;
-  const ssize_t byte_count = recv(endpoint->socket.get(), read_buffer_.data(), limit, 0);
+  Duration age{};
+  const ssize_t byte_count = receive_with_age(endpoint->socket.get(), std::span(read_buffer_).first(limit), age);
   if (byte_count < 0 && errno == EAGAIN) {
     endpoint->is_readable = endpoint->is_scheduled = false;
     return;
@@ -172,7 +195,7 @@ void LinkWorker::read_endpoint(const EndpointPointer& endpoint) {
   }
   const std::string_view bytes(read_buffer_.data(), byte_count);
   endpoint->is_readable = bytes.size() == limit || endpoint->has_hung_up;
-  const Time resume_at = send_packet(*endpoint, Packet::Kind::kData, bytes);
+  const Time resume_at = send_packet(*endpoint, Packet::Kind::kData, bytes, age);
   if (resume_at > LinkState::get_time()) {
     throttled_.emplace(resume_at, endpoint);
   } else {
@@ -181,14 +204,14 @@ void LinkWorker::read_endpoint(const EndpointPointer& endpoint) {
   }
 }
 
-Time LinkWorker::send_packet(Endpoint& source, Packet::Kind kind, std::string_view bytes) {
+Time LinkWorker::send_packet(Endpoint& source, Packet::Kind kind, std::string_view bytes, Duration age) {
   Packet packet{.kind = kind, .destination = share_endpoint(*source.peer), .bytes = std::string(bytes)};
   if (!source.site) {
     deliver_packet(packet);
     return {};
   }
-  const LinkState::Transmission transmission = link_.transmit(*source.site, bytes.size());
-  packet.arrival = transmission.arrival;
+  const LinkState::Transmission transmission = link_.transmit(*source.site, bytes.size(), age);
+  packet.arrival = transmission.arrival - kDeliveryLead;
   in_flight_[*source.site].push_back(std::move(packet));
   return transmission.buffered_at;
 }

@@ -72,7 +72,7 @@ class LinkWorker {
   void read_endpoint(const EndpointPointer& endpoint);
   [[nodiscard]] bool is_cut_off(const Endpoint& endpoint) const;
   // Returns the time at which `source` may send again.
-  Time send_packet(Endpoint& source, Packet::Kind kind, std::string_view bytes = {});
+  Time send_packet(Endpoint& source, Packet::Kind kind, std::string_view bytes = {}, Duration age = {});
   void deliver_packet(Packet& packet);
   void connect_target(Connection& connection);
   void flush_endpoint(Endpoint& endpoint);

@@ -16,6 +16,7 @@ namespace {
 
 constexpr SiteId kDialerSite = 0;
 constexpr SiteId kTargetSite = 1;
+constexpr Duration kPrecision = 100us;
 
 uint16_t get_port(const Descriptor& listener) {
   sockaddr_in address{};
@@ -100,10 +101,10 @@ TEST_F(LinkTest, DelaysEachDirectionByHalfTheRoundTrip) {
   const Time start = LinkState::get_time();
   send_text(sockets.dialer, "ping");
   EXPECT_EQ(receive_text(sockets.target, 4), "ping");
-  EXPECT_GE(LinkState::get_time() - start, 50ms);
+  EXPECT_GE(LinkState::get_time() - start, 50ms - kPrecision);
   send_text(sockets.target, "pong");
   EXPECT_EQ(receive_text(sockets.dialer, 4), "pong");
-  EXPECT_GE(LinkState::get_time() - start, 100ms);
+  EXPECT_GE(LinkState::get_time() - start, 100ms - 2 * kPrecision);
 }
 
 TEST_F(LinkTest, BulkTrafficDelaysAnotherConnection) {
