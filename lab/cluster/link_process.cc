@@ -88,7 +88,9 @@ Result<> run_link_process(const std::filesystem::path& directory, pid_t owner_pi
   const size_t cpu_count = parse_cpu_list({})->size();
   const LinkEmulator emulator(*link, *std::move(routes), std::clamp<size_t>(cpu_count / 4, 1, 8));
 
-  while (owner_pid == 0) pause();
+  if (owner_pid == 0) {
+    for (;;) pause();
+  }
   const Descriptor owner = open_pidfd(owner_pid);
   if (getppid() == owner_pid) wait_for_pidfd(owner, -1s);
   spdlog::warn("the lab's owner, process {}, has exited; destroying the lab", owner_pid);
