@@ -32,7 +32,8 @@ constexpr Duration kDeliveryLead = 100us;
 ssize_t receive_with_age(int socket, std::span<char> buffer, Duration& age) {
   iovec vector{.iov_base = buffer.data(), .iov_len = buffer.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
-  msghdr message{.msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  msghdr message{
+      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
   const ssize_t byte_count = recvmsg(socket, &message, 0);
   const cmsghdr* header = CMSG_FIRSTHDR(&message);
   if (byte_count > 0 && header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS) {
@@ -184,7 +185,8 @@ void LinkWorker::read_endpoint(const EndpointPointer& endpoint) {
 
   const size_t limit = endpoint->site ? link_.get_burst_limit(*endpoint->site, kMaxReadBytes) : kMaxReadBytes;
   Duration age{};
-  const ssize_t byte_count = receive_with_age(endpoint->socket.get(), std::span(read_buffer_).first(limit), age);
+  const ssize_t byte_count =
+      receive_with_age(endpoint->socket.get(), std::span(read_buffer_).first(limit), age);
   if (byte_count < 0 && errno == EAGAIN) {
     endpoint->is_readable = endpoint->is_scheduled = false;
     return;
