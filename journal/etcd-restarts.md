@@ -1,0 +1,53 @@
+# When an etcd member may vote after a restart
+
+## Problem
+
+Raft assumes that a member never forgets what it synced. A disk restored from an image breaks that, and the
+member cannot tell: its data is consistent, only old. C10 gives the two constraints: a witness restart during
+a site outage must not need an operator, and a restored witness must not give North a second quorum.
+
+## Options
+
+1. **Detect the rollback, and restart the member if there is none.** Not built. It needs a record, outside
+   the disk, of everything the member acknowledged, votes included. etcd 3.4 also cannot run a voter that
+   does not vote, and it serves no client request, not even its status, until it has reached a quorum.
+2. **Replace every restarted member while a quorum lives.** Chosen. Killed, emptied and rolled-back members
+   take one path, so ordinary restarts exercise it. From the controller's start to a verified voter took 584,
+   631, 635, 1,425 and 1,503 ms (five runs, one machine, load average about 14, about 3 MB of updates). The
+   cost is four voters for that time. etcd's `--strict-reconfig-check` refuses a learner while any voter is
+   down, so it is off.
+
+Without a quorum the supervisors exchange statuses, and `decide_start` applies the rules. A stopped member's
+log position comes from reading etcd's write-ahead log.
+
+## "Four of five" is not enough by itself
+
+Both cases were found on paper, and both are tests on real members now.
+
+- An entry is on A, B and E. A is rolled back, and E is absent. If A, B, C and D all start, then A, C and D
+  can elect a leader without the entry. So exactly three start, the latest logs first: a leader needs all
+  three votes. The other member is then replaced.
+- South wins a link cut, and the witness is rolled back. All five are present, four never restarted, and
+  North plus the witness is a quorum. So a member waits if a quorum of the running members would be behind
+  another running member. The cost: an honest witness that was down during the last commits before a cut
+  also waits if one site missed them, until the link heals or an operator confirms.
+
+## What the tests found
+
+- **A removal outlived its quorum.** North was down, and the witness restarted. South's leader still counted
+  a read from the last second as a quorum, and proposed the witness's removal. The proposal waited in its
+  log, and committed with the resumed witness's own vote. That left two live members of four, permanently.
+  Now every membership step follows a linearizable read made after the member was seen stopped. A third
+  member can still fail between that read and the commit; the quorum then needs that member back.
+- **`--force-new-cluster` diverged.** After a forced recovery the survivor served map revision 1, and the
+  learner that joined it served revision 0. Our reading of etcd's source: it truncates the log at the last
+  commit index on disk, the database can be ahead of that, and the learner replays the log. Now the forced
+  member runs only so that its map can be read, and the map seeds a new cluster. The new cluster id also
+  makes etcd refuse the old members.
+- **`--client-cert-allowed-hostname` disables the JSON gateway.** The gateway dials its own member without
+  verifying the chain, and the name check then finds no chain. Only the peer port checks the name.
+
+## First start
+
+A marker file from `init` would come back with a redeployed directory. The nodes are the only independent
+evidence, so the first start waits until a majority of them report that they have never had a map.
