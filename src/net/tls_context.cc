@@ -47,7 +47,7 @@ Result<> load_credentials(SSL_CTX* context, const TlsFiles& files) {
   }
   // A certificate that every peer would refuse must not replace a working one.
   STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(context, &intermediates);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
   TWINSTORE_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
                                       SSL_CTX_get0_certificate(context), intermediates) == 1);

@@ -348,7 +348,7 @@ void TlsStream::close() {
   observer_ = nullptr;
   resolver_.reset();
   error_code ignored;
-  socket_.close(ignored);
+  socket_.close(ignored);  // NOLINT(bugprone-unused-return-value): returns `ignored` again.
 }
 
 std::optional<PeerId> TlsStream::get_peer_id() const {

@@ -1,0 +1,51 @@
+# Peer transport
+
+## Problem
+
+A transaction needs about 40 small peer messages, so at 40,000 tx/s a cluster moves 1.6 million a second. A cut link
+can also leave a connection open and silent, and TCP's retransmission backoff then delays recovery long after the heal.
+
+## Cost per message
+
+`bench/network` runs both ends on one thread over loopback, so each figure is the CPU time of sender plus receiver,
+kernel included, without wake-ups. Three runs on a busy 32-core AMD EPYC virtual machine, OpenSSL 3.0.19, in µs:
+
+| Bytes per write | Plain TCP (floor) | Asio `ssl::stream` | `TlsStream` |
+|---|---|---|---|
+| 300 | 6.8, 7.7, 7.9 | 10.8, 12.9, 14.3 | 10.5, 11.3, 12.6 |
+| 4,800 | 7.6, 7.2, 8.5 | 18.2, 15.4, 18.6 | 15.7, 14.6, 17.6 |
+| 262,144 | 84, 69, 81 | 362, 414, 389 | 356, 302, 330 |
+
+| 300-byte `PeerMessage`s per write | 1 | 4 | 16 | 64 |
+|---|---|---|---|---|
+| µs per message | 12.5, 11.7, 13.3 | 3.7, 3.2, 3.8 | 1.5, 1.1, 1.1 | 0.8, 0.7, 0.6 |
+
+The guess that `ssl::stream` is slow was mostly wrong: driving OpenSSL directly saves only 3 to 13% on small writes, which
+is near the noise. A profile of the small-message cases gave the kernel 53% and OpenSSL 27%. With glibc's allocator
+`TlsStream` was slower than `ssl::stream` on 256 KiB writes (601 against 432 µs, one run); the table uses jemalloc, as
+the server does. `TlsStream` stays because it frees its buffers when idle, and bounds the bytes and the handshake time
+of one loop turn. `ssl::stream` remains in the benchmark.
+
+The gain is in batching: a write costs about 11 µs whatever it carries, so everything queued in one loop turn goes out in one
+write. With 47 peers per node, batches will be small until a node is busy; at one message per write, 40 messages cost
+0.5 ms per transaction. Fewer messages are the remaining lever. Kernel TLS and io_uring were not tried.
+
+## Connections
+
+Each peer has up to three connections (control, data, bulk). Both directions share one, so replies carry the TCP
+acknowledgements; if both ends dial at once, each keeps its own, which needs no tie-break. Not measured separately.
+
+`TCP_USER_TIMEOUT` cannot detect a stall behind a proxy, which acknowledges bytes that it never delivers. So a receiver that
+has nothing to send answers with an empty frame within 100 ms, and a sender that hears nothing for 1 s (3 s on the bulk
+lane) dials again. Silence is counted in ticks, so a paused process does not drop its connections when it resumes.
+
+## Handshakes
+
+- A fixed 500 µs of handshake work per turn protected established connections, but with 3,800 connections opening on a saturated
+  loop, the benchmark failed. Handshakes now get a quarter of the time of the rest of the turn, from 0.5 to 20 ms.
+  That alone did not fix the benchmark; the next item was the larger cause.
+- Opening 3,800 connections took 27 to 31 s. The machine's OpenSSL configuration listed P-384 first, which does 931 key exchanges
+  a second against 23,250 for X25519. With X25519 first it takes 4.4 to 5.5 s, both ends on one thread.
+
+An HTTP call with a 2 KB body costs 21 to 27 µs for both ends with 32 connections, and 53 to 79 µs with 3,800. A
+connection end holds 35 to 38 KiB, measured after a burst of handshakes.
