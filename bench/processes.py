@@ -56,7 +56,8 @@ def allocate_ports(count: int) -> list[int]:
     """Return `count` distinct loopback ports that are free now."""
     with ExitStack() as stack:
         listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [listener.getsockname()[1] for listener in listeners]
+        ports = [listener.getsockname()[1] for listener in listeners]
+    return ports
 
 
 def read_process_files(name: str) -> dict[int, str]:

@@ -29,7 +29,16 @@ P99_LIMIT_MS = 50
 SEARCH_RESOLUTION = 1.07
 MIN_RATE = 50
 KEY_ARGUMENTS = {"uniform": [], "zipf": ["--zipf-exponent", "0.9"], "ledger": ["--ledger"]}
-STEP_FIGURES = ["rate", "p50_ms", "p99_ms", "commit_p50_ms", "commit_p99_ms", "cpu_us", "generator_cpu_us", "steal_cores"]
+STEP_FIGURES = [
+    "rate",
+    "p50_ms",
+    "p99_ms",
+    "commit_p50_ms",
+    "commit_p99_ms",
+    "cpu_us",
+    "generator_cpu_us",
+    "steal_cores",
+]
 
 
 def format_figures(figures: Figures) -> str:
@@ -41,7 +50,9 @@ class LoadGenerator:
 
     def __init__(self, stack: ExitStack, command: list[str], deployment: Deployment) -> None:
         self.server_pids = deployment.server_pids
-        self.process = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        self.process = stack.enter_context(
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        )
         stack.callback(self.process.kill)
         self.read_line()
 
@@ -53,14 +64,21 @@ class LoadGenerator:
         return line
 
     def sample_counters(self) -> list[float]:
-        return [measure_cpu_seconds(self.server_pids), measure_cpu_seconds([self.process.pid]), measure_steal_seconds(), time.monotonic()]
+        return [
+            measure_cpu_seconds(self.server_pids),
+            measure_cpu_seconds([self.process.pid]),
+            measure_steal_seconds(),
+            time.monotonic(),
+        ]
 
     def run_step(self, label: str, rate: float, duration_s: float) -> Figures:
         """Offer `rate` transactions per second, and return the STEP_FIGURES."""
         before = self.sample_counters()
         print(rate, round(duration_s * 1000), file=self.process.stdin, flush=True)
         reply = json.loads(self.read_line())
-        server_s, generator_s, steal_s, elapsed_s = (end - start for start, end in zip(before, self.sample_counters(), strict=True))
+        server_s, generator_s, steal_s, elapsed_s = (
+            end - start for start, end in zip(before, self.sample_counters(), strict=True)
+        )
         if reply["wrong_answer_count"] > 0:
             raise BenchError(f"{reply['wrong_answer_count']} wrong answers at {rate:.0f} tx/s")
         count = reply["succeeded_count"]
@@ -69,7 +87,10 @@ class LoadGenerator:
         figures["cpu_us"] = 1e6 * server_s / max(count, 1)
         figures["generator_cpu_us"] = 1e6 * generator_s / max(count, 1)
         figures["steal_cores"] = steal_s / elapsed_s
-        print(f"  {label} offered={rate:.0f} {format_figures(figures)} failed={reply['failed_count']} {reply['last_error']}", flush=True)
+        print(
+            f"  {label} offered={rate:.0f} {format_figures(figures)} failed={reply['failed_count']} {reply['last_error']}",
+            flush=True,
+        )
         return figures
 
     def find_highest_rate(self, start_rate: float, step_s: float) -> Figures:
@@ -107,9 +128,16 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
     step_s = arguments.step_s or (2 if arguments.quick else 10)
     connection_count = arguments.postgresql_connections or (192 if arguments.keys == "uniform" else 16)
     with ExitStack() as stack:
-        directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="twinstore-bench-", dir=arguments.data_directory))
+        directory = stack.enter_context(
+            tempfile.TemporaryDirectory(prefix="twinstore-bench-", dir=arguments.data_directory)
+        )
         deployment = STARTERS[system](stack, Path(directory).resolve(), environment)
-        command = [environment.binary_directory / "twinstore-bench", "load", system, *deployment.load_arguments]
+        command: list[object] = [
+            environment.binary_directory / "twinstore-bench",
+            "load",
+            system,
+            *deployment.load_arguments,
+        ]
         command += [*KEY_ARGUMENTS[arguments.keys], f"--seed={seed}", f"--threads={generator_count}"]
         command += [f"--key-count={arguments.key_count or (200_000 if arguments.quick else 2_000_000)}"]
         command += [f"--connections-per-thread={max(1, connection_count // generator_count)}"]
@@ -119,35 +147,43 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
         os.sync()
 
         generator.run_step("warm-up", arguments.start_rate, step_s)
-        results = {}
+        results: Figures = {}
         if arguments.measure != "fixed":
             best = generator.find_highest_rate(arguments.start_rate, step_s)
             results |= {f"max_{name}": value for name, value in best.items()}
         if arguments.measure != "max":
             fixed = generator.run_step("fixed", arguments.fixed_rate, 3 * step_s)
             results |= {f"fixed_{name}": value for name, value in fixed.items()}
-        return results
+    return results
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_option = parser.add_argument
     add_option("systems", nargs="+", choices=list(STARTERS), help="the systems to alternate")
-    add_option("--keys", choices=list(KEY_ARGUMENTS), default="uniform", help="ledger is uniform plus one statewide add")
+    add_option(
+        "--keys", choices=list(KEY_ARGUMENTS), default="uniform", help="ledger is uniform plus one statewide add"
+    )
     add_option("--copies", type=int, choices=[2, 4], default=2, help="of Twinstore and PostgreSQL; etcd has 3")
     add_option("--link-rtt-ms", type=float, default=0, help="the round trip time between the sites")
-    add_option("--measure", choices=["max", "fixed", "both"], default="both", help="the highest rate, --fixed-rate, or both")
+    add_option(
+        "--measure", choices=["max", "fixed", "both"], default="both", help="the highest rate, --fixed-rate, or both"
+    )
     add_option("--quick", action="store_true", help="one round, 200,000 keys and 2 s steps, unless set otherwise")
     add_option("--rounds", type=int, help="runs of each system; 3 if unset")
     add_option("--key-count", type=int, help="2,000,000 if unset")
-    add_option("--step-s", type=float, help="the length of a search step, 10 if unset; the fixed rate runs 3 times as long")
+    add_option(
+        "--step-s", type=float, help="the length of a search step, 10 if unset; the fixed rate runs 3 times as long"
+    )
     add_option("--start-rate", type=float, default=4000, help="the rate of the warm-up and the first search step")
     add_option("--fixed-rate", type=float, default=2000, help="transactions per second")
     add_option("--figure", help="the figure on the last line, such as max_cpu_us; max_rate or fixed_p99_ms if unset")
     add_option("--ratio", action="store_true", help="divide the last line's figure by the second system's")
     add_option("--output", type=Path, help="write every round's figures to this JSON file")
     add_option("--data-directory", type=Path, default=Path("/var/tmp"), help="on the disk to measure")
-    add_option("--bin", type=Path, default=Path(__file__).parent.parent / "build/release/bin", help="Twinstore's programs")
+    add_option(
+        "--bin", type=Path, default=Path(__file__).parent.parent / "build/release/bin", help="Twinstore's programs"
+    )
     add_option("--lab-arguments", default="", help="more arguments for twinstore-lab up")
     add_option("--keyspace", default="north", help="Twinstore's keyspace; state spreads the owners over both sites")
     add_option("--postgresql-bin", type=Path, default=Path("/opt/postgresql/bin"), help="PostgreSQL's programs")

@@ -10,7 +10,15 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from processes import BenchError, allocate_ports, pin_command, read_process_files, run_command, start_process, wait_until
+from processes import (
+    BenchError,
+    allocate_ports,
+    pin_command,
+    read_process_files,
+    run_command,
+    start_process,
+    wait_until,
+)
 
 
 @dataclass
@@ -43,7 +51,9 @@ def create_certificate(directory: Path) -> tuple[Path, Path]:
     """Return the paths of a new self-signed certificate for 127.0.0.1 and of its key."""
     certificate, key = directory / "certificate.pem", directory / "key.pem"
     options = "req -x509 -nodes -days 1 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -subj /CN=bench"
-    run_command(["openssl", *options.split(), "-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key])
+    run_command(
+        ["openssl", *options.split(), "-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key]
+    )
     return certificate, key
 
 
@@ -64,7 +74,14 @@ def start_twinstore(stack: ExitStack, directory: Path, environment: Environment)
     lab = environment.binary_directory / "twinstore-lab"
     lab_directory = directory / "lab"
     command: list[object] = [lab, "up", "--dir", lab_directory, "--disk-mode", "real"]
-    command += ["--copies-per-site", environment.copy_count // 2, "--link-mbit", 0, "--link-rtt-ms", environment.link_rtt_ms]
+    command += [
+        "--copies-per-site",
+        environment.copy_count // 2,
+        "--link-mbit",
+        0,
+        "--link-rtt-ms",
+        environment.link_rtt_ms,
+    ]
     stack.callback(lambda: lab_directory.exists() and run_command([lab, "down", "--dir", lab_directory]))
     run_command(pin_command(environment.server_cores, command + list(environment.lab_arguments)))
 
@@ -73,7 +90,9 @@ def start_twinstore(stack: ExitStack, directory: Path, environment: Environment)
         if str(lab_directory) not in command_line:
             continue
         if Path(command_line.split("\0")[0]).name == lab.name:
-            run_command(["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, environment.link_cores)), pid])
+            run_command(
+                ["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, environment.link_cores)), pid]
+            )
         else:
             server_pids.append(pid)
     return Deployment([str(lab_directory / "client.json")], server_pids)
@@ -131,27 +150,46 @@ def start_postgresql(stack: ExitStack, directory: Path, environment: Environment
 
     def start_server(index: int, *settings: str) -> int:
         command = [*as_user, programs / "postgres", "-D", directory / str(index), "-p", ports[index], *settings]
-        pid = start_process(stack, pin_command(environment.server_cores, command), directory / f"{index}.log", signal.SIGQUIT)
+        pid = start_process(
+            stack, pin_command(environment.server_cores, command), directory / f"{index}.log", signal.SIGQUIT
+        )
         wait_until(partial(run_sql, ports[index], "select 1"), f"PostgreSQL server {index}")
         return pid
 
-    run_command([*as_user, programs / "initdb", "-D", directory / "0", "--username=bench", "--locale=C", "--wal-segsize=64"])
+    run_command(
+        [*as_user, programs / "initdb", "-D", directory / "0", "--username=bench", "--locale=C", "--wal-segsize=64"]
+    )
     standby_count = environment.copy_count - 1
     with (directory / "0" / "postgresql.conf").open("a") as config:
         config.write(f"{POSTGRESQL_SETTINGS}ssl_cert_file = '{certificate}'\nssl_key_file = '{key}'\n")
     pids = [start_server(0, f"--synchronous_standby_names=FIRST {standby_count} (*)")]
     for index in range(1, environment.copy_count):
-        backup = ["-d", make_target(ports[0]), "-D", directory / str(index), "-R", "-C", "-S", f"s{index}", "-c", "fast"]
+        backup = [
+            "-d",
+            make_target(ports[0]),
+            "-D",
+            directory / str(index),
+            "-R",
+            "-C",
+            "-S",
+            f"s{index}",
+            "-c",
+            "fast",
+        ]
         run_command([*as_user, programs / "pg_basebackup", *backup])
         upstream_port = relay_port if index >= environment.copy_count // 2 else ports[0]
         pids.append(start_server(index, f"--primary_conninfo={make_target(upstream_port)}"))
-    count_standbys = "select count(*) from pg_stat_replication join pg_stat_ssl using (pid) where sync_state = 'sync' and ssl"
+    count_standbys = (
+        "select count(*) from pg_stat_replication join pg_stat_ssl using (pid) where sync_state = 'sync' and ssl"
+    )
     wait_until(lambda: run_sql(ports[0], count_standbys) == str(standby_count), "the synchronous standbys")
     run_sql(ports[0], POSTGRESQL_SCHEMA)
 
     def recycle_wal_segments() -> None:
         """Leave prewritten WAL segments, as a server in steady state has."""
-        run_sql(ports[0], *["update ledger set total = total", "select pg_switch_wal()"] * environment.wal_segment_count)
+        run_sql(
+            ports[0], *["update ledger set total = total", "select pg_switch_wal()"] * environment.wal_segment_count
+        )
         run_sql(ports[0], "vacuum analyze", "checkpoint")
         position = run_sql(ports[0], "select pg_current_wal_flush_lsn()")
         count_replayed = f"select count(*) from pg_stat_replication where replay_lsn >= '{position}'"
@@ -190,8 +228,18 @@ def start_etcd(stack: ExitStack, directory: Path, environment: Environment) -> D
             "peer-key-file": key,
             "peer-trusted-ca-file": certificate,
         }
-        command = ["env", "GOGC=400", "etcd", *ETCD_SETTINGS.split(), *(f"--{name}={value}" for name, value in flags.items())]
-        pids.append(start_process(stack, pin_command(environment.server_cores, command), directory / f"{index}.log", signal.SIGKILL))
+        command = [
+            "env",
+            "GOGC=400",
+            "etcd",
+            *ETCD_SETTINGS.split(),
+            *(f"--{name}={value}" for name, value in flags.items()),
+        ]
+        pids.append(
+            start_process(
+                stack, pin_command(environment.server_cores, command), directory / f"{index}.log", signal.SIGKILL
+            )
+        )
 
     def find_leader() -> str:
         options = [f"--endpoints={','.join(client_urls)}", f"--cacert={certificate}", "--write-out=json"]
