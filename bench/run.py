@@ -28,7 +28,7 @@ P99_LIMIT_MS = 50
 # The search for the highest rate ends when its bounds are within this ratio.
 SEARCH_RESOLUTION = 1.07
 MIN_RATE = 50
-KEY_ARGUMENTS = {"uniform": [], "zipf": ["--zipf-exponent", "0.9"], "ledger": ["--ledger"]}
+KEY_ARGUMENTS: dict[str, list[str]] = {"uniform": [], "zipf": ["--zipf-exponent", "0.9"], "ledger": ["--ledger"]}
 STEP_FIGURES = [
     "rate",
     "p50_ms",
@@ -87,10 +87,8 @@ class LoadGenerator:
         figures["cpu_us"] = 1e6 * server_s / max(count, 1)
         figures["generator_cpu_us"] = 1e6 * generator_s / max(count, 1)
         figures["steal_cores"] = steal_s / elapsed_s
-        print(
-            f"  {label} offered={rate:.0f} {format_figures(figures)} failed={reply['failed_count']} {reply['last_error']}",
-            flush=True,
-        )
+        failures = f"failed={reply['failed_count']} {reply['last_error']}"
+        print(f"  {label} offered={rate:.0f} {format_figures(figures)} {failures}", flush=True)
         return figures
 
     def find_highest_rate(self, start_rate: float, step_s: float) -> Figures:
@@ -138,7 +136,8 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
             system,
             *deployment.load_arguments,
         ]
-        command += [*KEY_ARGUMENTS[arguments.keys], f"--seed={seed}", f"--threads={generator_count}"]
+        command += KEY_ARGUMENTS[arguments.keys]
+        command += [f"--seed={seed}", f"--threads={generator_count}"]
         command += [f"--key-count={arguments.key_count or (200_000 if arguments.quick else 2_000_000)}"]
         command += [f"--connections-per-thread={max(1, connection_count // generator_count)}"]
         command += [f"--keyspace={arguments.keyspace}"]
