@@ -66,6 +66,7 @@ class PostgresqlBackend final : public Backend {
     Query query{.name = fmt::format("write{}{}", records.size(), ledger_delta == 0 ? "" : "ledger")};
     query.make_sql = [count = records.size(), ledger_delta] {
       std::vector<std::string> rows;
+      rows.reserve(count);
       for (size_t index = 0; index < count; ++index)
         rows.push_back(fmt::format("(${},${})", 2 * index + 1, 2 * index + 2));
       // A data-modifying CTE that nothing reads runs after the main statement, so the hot row is locked last.

@@ -83,33 +83,41 @@ VertexIndex DependencyGraph::add_event(OperationIndex operation, Time start, Tim
 
 void DependencyGraph::add_edge(VertexIndex before, VertexIndex after, KeyIndex key) {
   if (before == kNoVertex || after == kNoVertex) return;
-  edge_sources_.push_back(before);
-  edge_targets_.push_back(after);
+  edges_.emplace_back(before, after);
   edge_keys_.push_back(key);
 }
 
-// Adds a chain with one junction per distinct end time. An event precedes the junction of its own end, and
-// follows the last junction strictly before its start.
+// Sweeps over the starts and ends in time order, extending a chain of junctions. An event precedes the
+// junction that is current at its end, and follows the one that is current at its start.
 void DependencyGraph::add_real_time_edges() {
-  std::vector<Time> ends;
-  for (const Event& event : events_) {
-    if (event.end != Time::max()) ends.push_back(event.end);
-  }
-  std::ranges::sort(ends);
-  ends.erase(std::unique(ends.begin(), ends.end()), ends.end());
-
-  const auto first_junction = static_cast<VertexIndex>(events_.size());
-  for (size_t index = 0; index < ends.size(); ++index) {
-    const VertexIndex junction = add_junction();
-    if (index > 0) add_edge(junction - 1, junction, kRealTime);
-  }
-  const auto find_junction = [&](Time time) {
-    return static_cast<VertexIndex>(first_junction + (std::ranges::lower_bound(ends, time) - ends.begin()));
+  struct Boundary {
+    Time time;
+    // At equal times starts sort first, so that those events stay unordered.
+    bool is_end;
+    VertexIndex vertex;
+    auto operator<=>(const Boundary&) const = default;
   };
-  for (VertexIndex vertex = 0; vertex < first_junction; ++vertex) {
+  std::vector<Boundary> boundaries;
+  for (VertexIndex vertex = 0; vertex < events_.size(); ++vertex) {
     const Event& event = events_[vertex];
-    if (event.end != Time::max()) add_edge(vertex, find_junction(event.end), kRealTime);
-    if (!ends.empty() && event.start > ends[0]) add_edge(find_junction(event.start) - 1, vertex, kRealTime);
+    if (event.start != Time::min()) boundaries.push_back({event.start, false, vertex});
+    if (event.end != Time::max()) boundaries.push_back({event.end, true, vertex});
+  }
+  std::ranges::sort(boundaries);
+
+  VertexIndex junction = kNoVertex;
+  bool needs_new_junction = true;
+  for (const Boundary& boundary : boundaries) {
+    if (boundary.is_end) {
+      if (needs_new_junction) {
+        const VertexIndex previous = std::exchange(junction, add_junction());
+        add_edge(previous, junction, kRealTime);
+      }
+      add_edge(boundary.vertex, junction, kRealTime);
+    } else {
+      add_edge(junction, boundary.vertex, kRealTime);
+    }
+    needs_new_junction = !boundary.is_end;
   }
 }
 
@@ -117,8 +125,8 @@ void DependencyGraph::report_cycles(const History& history, AnomalyLog& anomalie
   add_real_time_edges();
   if (edge_keys_.empty()) return;
   const auto vertex_count = static_cast<VertexIndex>(events_.size());
-  const Graph graph(boost::construct_inplace_from_sources_and_targets, edge_sources_, edge_targets_,
-                    edge_keys_, vertex_count);
+  const Graph graph(boost::edges_are_unsorted_multi_pass, edges_.begin(), edges_.end(), edge_keys_.begin(),
+                    vertex_count);
   std::vector<VertexIndex> components(vertex_count);
   const size_t component_count = boost::strong_components(
       graph, boost::make_iterator_property_map(components.begin(), get(boost::vertex_index, graph)));

@@ -33,8 +33,7 @@ class DependencyGraph {
   void add_real_time_edges();
 
   std::vector<Event> events_;
-  std::vector<VertexIndex> edge_sources_;
-  std::vector<VertexIndex> edge_targets_;
+  std::vector<std::pair<VertexIndex, VertexIndex>> edges_;
   std::vector<KeyIndex> edge_keys_;
 };
 

@@ -183,12 +183,16 @@ TEST_F(WorkloadRunnerTest, RunsEveryClassAgainstACorrectStore) {
   for (int index = 0; index < kTrafficClassCount; ++index)
     wait_for_count(static_cast<TrafficClass>(index), &ClassResults::succeeded_count, 5);
 
+  // Low rates, because each misbehaving attempt costs a handshake and two file descriptors.
+  workload_->stop();
+  for (int index = 0; index < kTrafficClassCount; ++index)
+    workload_->set_rate(static_cast<TrafficClass>(index), 4);
   workload_->set_misbehaving_fraction(1);
-  workload_->mark_phase("overload");
   store_.refuses_batch = true;
-  wait_for_count(TrafficClass::kBatch, &ClassResults::busy_reply_count, 50);
-  wait_for_count(TrafficClass::kCounter, &ClassResults::succeeded_count, 50);
+  workload_->start("overload");
+  wait_for_count(TrafficClass::kBatch, &ClassResults::busy_reply_count, 20);
   store_.refuses_batch = false;
+  wait_for_count(TrafficClass::kCounter, &ClassResults::succeeded_count, 3);
 
   const CheckReport report = finish_run();
   EXPECT_TRUE(report.is_valid()) << format_check_report(report);
