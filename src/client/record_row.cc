@@ -95,6 +95,7 @@ Result<CsvColumns> CsvColumns::parse_header(const std::vector<std::string>& name
       return make_error(ErrorCode::kInvalidArgument, "{} column {}; {}", is_known ? "repeated" : "unknown",
                         quote_text(field), expected);
     }
+    if (name == "value") columns.is_value_padded_ = field.starts_with(' ');
     columns.names_.push_back(std::move(name));
   }
   for (const char* required : {"key", "value"}) {
@@ -128,6 +129,11 @@ Result<v1::Record> CsvColumns::parse_row(const std::vector<std::string>& fields)
     return make_error(ErrorCode::kInvalidArgument,
                       "key {} ends with a space; remove it, or use JSON Lines if it is intended",
                       quote_text(key));
+  }
+  if (is_value_padded_ && value.starts_with(' ')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the value and its column name start with a space; remove the spaces after delimiters, "
+                      "or only the header's if values keep theirs");
   }
   return make_record(key, type, value);
 }

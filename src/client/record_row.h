@@ -24,6 +24,8 @@ class CsvColumns {
  private:
   // Lower case; empty for a column that has no name.
   std::vector<std::string> names_;
+  // The header has a space before "value", so one before a value is probably padding too.
+  bool is_value_padded_ = false;
 };
 
 }  // namespace twinstore

@@ -19,8 +19,8 @@ class LabTestCase(unittest.TestCase):
         cls.directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="twinstore-api-")))
         cls.lab_directory = cls.directory / "lab"
         cls.config_path = cls.lab_directory / "client.json"
-        cls.addClassCleanup(cls.run_lab, "down")
-        cls.run_lab("up", "--nodes-per-site", "2", "--disks-per-node", "2")
+        cls.addClassCleanup(cls.run_lab, "down", "--destroy")
+        cls.run_lab("up")
 
     @classmethod
     def run_lab(cls, *arguments: str) -> None:

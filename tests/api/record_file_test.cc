@@ -69,6 +69,7 @@ TEST_F(RecordFileTest, NamesTheLineOfABadRow) {
            {"b,text,a", ":5: key is \"b\""}}) {
     EXPECT_THAT(read_records(csv + row, {.is_csv = true}), HasSubstr(message));
   }
+  EXPECT_THAT(read_records("key, value\nnorth/a, b", {.is_csv = true}), HasSubstr(":2: the value and its"));
   EXPECT_THAT(read_records("key;value\n", {.is_csv = true}), HasSubstr("--delimiter"));
   EXPECT_THAT(read_records("\n{\"key\": \"north/a\"}\n", {}), HasSubstr(":2: expected"));
   EXPECT_THAT(read_records(R"({"key": "north/a", "value": {"integer": 9223372036854775808}})", {}),
