@@ -82,6 +82,8 @@ def start_twinstore(stack: ExitStack, directory: Path, environment: Environment)
         "--link-rtt-ms",
         environment.link_rtt_ms,
     ]
+    if environment.link_rtt_ms == 0:
+        command.append("--bypass-link")
     stack.callback(lambda: lab_directory.exists() and run_command([lab, "down", "--dir", lab_directory]))
     run_command(pin_command(environment.server_cores, command + list(environment.lab_arguments)))
 

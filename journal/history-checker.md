@@ -34,4 +34,16 @@ sequential model whose timestamps are as loose as the API allows, with up to 39%
 The first run of that test raised an alarm at seed 12. The model had answered a resent conditions-only commit with the
 earlier outcome. The server stores no outcome for those and validates again, so the model was corrected, not the checker.
 
-MILLION
+## Speed
+
+The history has one million commits of up to six keys and 1.5 million `Get` calls, over 500,000 keys
+(`check_test --gtest_also_run_disabled_tests --gtest_filter='*Million*'`). Each figure is one run on one core of a shared,
+busy 32-vCPU machine.
+
+| Version | Check time |
+|---|---|
+| Boost's in-place graph construction; a binary search per event for real-time edges | 54.5 s |
+| Boost's multi-pass construction; one sort and one sweep for real-time edges | 20.1 s |
+
+A profile of the first version's whole test put 32% of the samples in the in-place construction and 13% in the real-time
+edges. The two changes were timed only together.
