@@ -9,6 +9,7 @@
 #include "lab/workload/workload.h"
 #include "net/certificate_authority.h"
 #include "net/http_server.h"
+#include "tests/support/temporary_directory.h"
 
 namespace twinstore {
 namespace {
@@ -112,7 +113,6 @@ class FakeStore final : public HttpHandler {
 class WorkloadRunnerTest : public testing::Test {
  protected:
   void SetUp() override {
-    std::filesystem::create_directories(directory_);
     const auto authority = CertificateAuthority::create("test");
     const std::string key = generate_key_pem();
     const TlsFiles files{directory_ / "ca.pem", directory_ / "certificate.pem", directory_ / "key.pem"};
@@ -144,10 +144,7 @@ class WorkloadRunnerTest : public testing::Test {
     workload_ = *std::move(workload);
   }
 
-  void TearDown() override {
-    thread_.stop();
-    std::filesystem::remove_all(directory_);
-  }
+  void TearDown() override { thread_.stop(); }
 
   // Waits until `field` of the current phase reaches `count`.
   void wait_for_count(TrafficClass traffic_class, uint64_t ClassResults::* field, uint64_t count) {
@@ -166,7 +163,8 @@ class WorkloadRunnerTest : public testing::Test {
     return check_history(workload_->get_history());
   }
 
-  std::filesystem::path directory_ = fmt::format("{}workload-runner-{}", testing::TempDir(), getpid());
+  TemporaryDirectory temporary_directory_;
+  std::filesystem::path directory_ = temporary_directory_.get_path();
   FakeStore store_;
   LoopThread thread_;
   std::array<std::unique_ptr<HttpServer>, 2> servers_;
