@@ -48,6 +48,10 @@ void add_range_options(CLI::App& command, v1::ScanRequest& request) {
   command.add_option("--end", *request.mutable_end_key(), "Only keys before this one");
 }
 
+std::string get_short_name(const std::string& enum_name) {
+  return absl::AsciiStrToLower(enum_name.substr(enum_name.rfind('_') + 1));
+}
+
 void print_json(const google::protobuf::Message& message) {
   fmt::print("{}\n", encode_message(message, Codec::kJson));
 }

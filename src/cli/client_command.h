@@ -34,6 +34,8 @@ std::shared_ptr<ClientArguments> add_client_options(CLI::App& command, ClientArg
 // Adds PREFIX, --start and --end, which fill in `request`.
 void add_range_options(CLI::App& command, v1::ScanRequest& request);
 
+// "HEALTH_OK" becomes "ok".
+std::string get_short_name(const std::string& enum_name);
 // Prints `message` on one line.
 void print_json(const google::protobuf::Message& message);
 // Prints left-aligned columns. The first row is the heading.

@@ -1,6 +1,5 @@
 // twinstore status.
 
-#include <absl/strings/ascii.h>
 #include <unistd.h>
 
 #include <thread>
@@ -13,11 +12,6 @@ namespace twinstore {
 namespace {
 
 constexpr int kExitHealthUnknown = 3;
-
-// "HEALTH_OK" becomes "ok".
-std::string get_short_name(const std::string& enum_name) {
-  return absl::AsciiStrToLower(enum_name.substr(enum_name.rfind('_') + 1));
-}
 
 int get_exit_code(v1::Health health) {
   switch (health) {

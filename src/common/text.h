@@ -7,6 +7,11 @@
 
 namespace twinstore {
 
+inline constexpr size_t kMaxNameBytes = 48;
+
+// A name has 1 to kMaxNameBytes letters, digits, '-' or '_', and starts with a letter or digit.
+bool is_valid_name(std::string_view name);
+
 bool is_valid_utf8(std::string_view text);
 std::string_view strip_byte_order_mark(std::string_view text);
 

@@ -7,12 +7,12 @@
 #include <map>
 
 #include "common/address.h"
+#include "common/text.h"
 #include "common/toml_reader.h"
 
 namespace twinstore {
 namespace {
 
-constexpr size_t kMaxNameBytes = 48;
 constexpr size_t kMaxNodeCount = 1000;
 constexpr size_t kMaxDisksPerNode = 99;
 constexpr int64_t kMaxVolumeCount = 65536;
@@ -22,10 +22,7 @@ constexpr size_t kFullDiskCount = 576;
 
 // Names appear in paths, certificates and keys, so their alphabet is narrow.
 void check_name(const TomlReader& table, const std::string& key, const std::string& name) {
-  const bool is_valid =
-      !name.empty() && name.size() <= kMaxNameBytes && absl::ascii_isalnum(name[0]) &&
-      std::ranges::all_of(name, [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; });
-  if (!is_valid) {
+  if (!is_valid_name(name)) {
     table.fail_field(key, fmt::format("{:?} must be 1 to {} letters, digits, '-' or '_', and start with a "
                                       "letter or digit",
                                       name, kMaxNameBytes));

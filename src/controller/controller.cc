@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "controller/admin_changes.h"
+
 namespace twinstore {
 namespace {
 
@@ -16,15 +18,8 @@ constexpr Duration kRebalanceDelay = 60s;
 constexpr Duration kRebalanceInterval = 2s;
 constexpr Duration kTransferInterval = 10s;
 constexpr Duration kMapResendInterval = 500ms;
-
-template <typename Request>
-Result<std::string> serve_request(const wire::AdminCall& call, const auto& serve) {
-  Request request;
-  if (!request.ParseFromString(call.request())) {
-    return make_error(ErrorCode::kInvalidArgument, "the request of {} is malformed", call.method());
-  }
-  return serve(request).SerializeAsString();
-}
+constexpr Duration kAdminCallTimeout = 2s;
+constexpr size_t kMaxAdminCallCount = 64;
 
 }  // namespace
 
@@ -58,6 +53,7 @@ const wire::ClusterSettings& Controller::get_settings() const {
 
 void Controller::tick() {
   writer_.tick();
+  refuse_expired_admin_calls();
   decide();
   if (runtime_.now() >= next_report_time_) send_controller_report();
   transfer_leadership_if_due();
@@ -188,7 +184,8 @@ void Controller::decide() {
   disks.reserve(view.disks.size());
   for (const DiskView& disk : view.disks) disks.emplace_back(disk.condition, disk.incarnation);
   const bool is_routine_due = now >= next_plan_time_;
-  if (!is_routine_due && disks == planned_disks_) return;
+  if (disks == planned_disks_ && !admin_calls_.empty()) return apply_admin_call(view);
+  if (disks == planned_disks_ && !is_routine_due) return;
   planned_disks_ = std::move(disks);
   const Duration calm_time = now - last_disk_change_time_;
   const PlanOptions plan{
@@ -212,7 +209,7 @@ void Controller::commit(wire::MapUpdate update, Completion<> done) {
                      return done(std::move(result));
                    }
                    for (const auto& [id, node] : get_map().get_nodes()) {
-                     // A node that only relays reach gets the update from its peers.
+                     // A node that does not report gets the update from its peers, or when it reports again.
                      if (reports_.find_current_record(id, runtime_.now()) != nullptr)
                        follower_.send_updates(id, base);
                    }
@@ -256,14 +253,53 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
     return transport_.send(active, Lane::kControl, std::move(message));
   }
   if (call.method() == "GetStatus") {
-    const auto serve = [&](const auto& request) { return get_status(request); };
-    return send_admin_reply(sender, call, serve_request<v1::GetStatusRequest>(call, serve));
+    const auto serve = [&](const auto& request) { return get_status(request).SerializeAsString(); };
+    return send_admin_reply(sender, call, parse_admin_request<v1::GetStatusRequest>(call).map(serve));
   }
   if (call.method() == "ListEvents") {
-    const auto serve = [&](const auto& request) { return list_events(get_map(), request); };
-    return send_admin_reply(sender, call, serve_request<v1::ListEventsRequest>(call, serve));
+    const auto serve = [&](const auto& request) {
+      return list_events(get_map(), request).SerializeAsString();
+    };
+    return send_admin_reply(sender, call, parse_admin_request<v1::ListEventsRequest>(call).map(serve));
   }
-  send_admin_reply(sender, call, make_error(ErrorCode::kUnimplemented, "AdminService has no such method"));
+  // A node sends this before a change, to find a controller that answers.
+  if (call.method() == "Ping") return send_admin_reply(sender, call, std::string());
+  if (call.method() == "ListTokens")
+    return send_admin_reply(sender, call, list_tokens(get_map()).SerializeAsString());
+  if (admin_calls_.size() >= kMaxAdminCallCount) {
+    return send_admin_reply(sender, call,
+                            make_error(ErrorCode::kResourceExhausted, "{} administrative changes are waiting",
+                                       kMaxAdminCallCount));
+  }
+  admin_calls_.push_back({sender, std::move(call), runtime_.now() + kAdminCallTimeout});
+}
+
+void Controller::refuse_expired_admin_calls() {
+  while (!admin_calls_.empty() && runtime_.now() >= admin_calls_.front().deadline) {
+    send_admin_reply(admin_calls_.front().sender, admin_calls_.front().call,
+                     make_error(ErrorCode::kUnavailable, "no controller can change the cluster map now"));
+    admin_calls_.pop_front();
+  }
+}
+
+void Controller::apply_admin_call(const ClusterView& view) {
+  const PendingAdminCall pending = std::move(admin_calls_.front());
+  admin_calls_.pop_front();
+  Result<AdminChange> change = plan_admin_change(get_map(), view, pending.call);
+  if (!change) return send_admin_reply(pending.sender, pending.call, tl::unexpected(change.error()));
+  v1::ChangeResponse response;
+  response.set_description(change->description);
+  if (change->is_dry_run) return send_admin_reply(pending.sender, pending.call, response.SerializeAsString());
+  response.set_map_revision(get_map().get_revision() + 1);
+  add_event(change->update, change->event_code, change->description)
+      .set_token_name(pending.call.token_name());
+  commit(std::move(change->update), [this, pending, response](const Result<>& result) {
+    if (result) return send_admin_reply(pending.sender, pending.call, response.SerializeAsString());
+    const bool is_refused = result.error().code == ErrorCode::kAborted;
+    send_admin_reply(pending.sender, pending.call,
+                     make_error(is_refused ? ErrorCode::kUnavailable : ErrorCode::kUnknown,
+                                "the change is not confirmed: {}", result.error().message));
+  });
 }
 
 void Controller::send_admin_reply(PeerId sender, const wire::AdminCall& call, Result<std::string> response) {

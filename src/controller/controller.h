@@ -40,6 +40,12 @@ class Controller : public PeerHandler {
   [[nodiscard]] v1::GetStatusResponse get_status(const v1::GetStatusRequest& request) const;
 
  private:
+  struct PendingAdminCall {
+    PeerId sender = 0;
+    wire::AdminCall call;
+    Time deadline{};
+  };
+
   [[nodiscard]] const wire::ClusterSettings& get_settings() const;
 
   void tick();
@@ -56,6 +62,9 @@ class Controller : public PeerHandler {
   void transfer_leadership_if_due();
 
   void handle_admin_call(PeerId sender, wire::AdminCall& call);
+  void refuse_expired_admin_calls();
+  // Checks the oldest waiting change against the latest map, and commits it.
+  void apply_admin_call(const ClusterView& view);
   void send_admin_reply(PeerId sender, const wire::AdminCall& call, Result<std::string> response);
 
   ControllerOptions options_;
@@ -81,6 +90,7 @@ class Controller : public PeerHandler {
   std::vector<std::pair<DiskCondition, Incarnation>> planned_disks_;
   // When each node that is behind this controller's map gets the missing updates.
   std::map<NodeId, Time> map_send_times_;
+  std::deque<PendingAdminCall> admin_calls_;
   Lifetime lifetime_;
 };
 

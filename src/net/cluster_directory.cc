@@ -1,7 +1,6 @@
 #include "net/cluster_directory.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/rand.h>
 
 #include <boost/json.hpp>
 #include <map>
@@ -21,12 +20,6 @@ namespace fs = std::filesystem;
 using FileContents = std::map<fs::path, std::string>;
 
 constexpr std::string_view kCaKeyFileName = "ca-key.pem";
-
-std::string generate_random_hex(size_t byte_count) {
-  std::string bytes(byte_count, '\0');
-  TWINSTORE_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
-  return absl::BytesToHexString(bytes);
-}
 
 Result<std::string> issue_process_certificate(const CertificateAuthority& authority, const Topology& topology,
                                               const std::string& name, std::string key_pem, int valid_days) {

@@ -1,0 +1,116 @@
+// The commands that read the redundancy ledger: volume list and show, disk list, and events.
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+
+#include "cli/client_command.h"
+#include "cli/command.h"
+#include "twinstore/v1/admin.pb.h"
+
+namespace twinstore {
+namespace {
+
+using Table = std::vector<std::vector<std::string>>;
+
+void print_volumes(const google::protobuf::RepeatedPtrField<v1::VolumeStatus>& volumes) {
+  Table rows = {
+      {"ID", "KEYSPACE", "HEALTH", "COPIES", "WRITE GROUPS", "EPOCH", "OWNER", "DEGRADED", "AWAITS"}};
+  for (const v1::VolumeStatus& volume : volumes) {
+    rows.push_back(
+        {std::to_string(volume.id()), volume.keyspace(), get_short_name(v1::Health_Name(volume.health())),
+         fmt::format("{}/{}", volume.healthy_copies(), volume.target_copies()),
+         std::to_string(volume.write_domain_count()), std::to_string(volume.epoch()), volume.owner_disk(),
+         volume.degraded_seconds() == 0 ? "" : fmt::format("{} s", volume.degraded_seconds()),
+         fmt::to_string(fmt::join(volume.awaited_disks(), ", "))});
+  }
+  print_table(rows);
+}
+
+Result<int> show_volume(const ClientArguments& arguments, uint32_t id) {
+  const auto client = arguments.create_client();
+  if (!client) return tl::unexpected(client.error());
+  const auto status = (*client)->call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(),
+                                                                   arguments.get_call_options());
+  if (!status) return tl::unexpected(status.error());
+  const auto volume = std::ranges::find(status->volumes(), id, &v1::VolumeStatus::id);
+  if (volume == status->volumes().end())
+    return make_error(ErrorCode::kNotFound, "the status lists no volume {}", id);
+  if (arguments.is_json) {
+    print_json(*volume);
+    return 0;
+  }
+  print_volumes({volume, volume + 1});
+  fmt::print("\n");
+  Table rows = {{"DISK", "SITE", "GROUP", "STATE"}};
+  for (const v1::ReplicaStatus& replica : volume->replicas()) {
+    const std::string state = replica.state() == v1::REPLICA_STATE_IN_SYNC
+                                  ? "in sync"
+                                  : get_short_name(v1::ReplicaState_Name(replica.state()));
+    rows.push_back({replica.disk(), replica.site(), replica.disk_group(),
+                    state + (replica.is_log_only() ? ", log only" : "")});
+  }
+  print_table(rows);
+  return 0;
+}
+
+void print_disks(const v1::GetStatusResponse& status) {
+  Table rows = {{"NAME", "GROUP", "STATE", "COPIES", "OWNED", "USED MiB", "SYNC ms", "REASON"}};
+  for (const v1::DiskStatus& disk : status.disks()) {
+    rows.push_back(
+        {disk.name(), disk.disk_group(),
+         get_short_name(v1::ComponentState_Name(disk.state())) + (disk.is_draining() ? ", draining" : ""),
+         std::to_string(disk.replica_count()), std::to_string(disk.owned_volume_count()),
+         fmt::format("{}/{}", disk.used_bytes() >> 20, disk.capacity_bytes() >> 20),
+         fmt::format("{:.1f}", disk.sync_latency_us() / 1000.0), disk.reason()});
+  }
+  print_table(rows);
+}
+
+void print_events(const v1::ListEventsResponse& response) {
+  Table rows = {{"TIME (UTC)", "REVISION", "CODE", "TOKEN", "MESSAGE"}};
+  for (const v1::Event& event : response.events()) {
+    rows.push_back(
+        {fmt::format("{:%F %T}", fmt::gmtime(static_cast<std::time_t>(event.time_micros() / 1'000'000))),
+         std::to_string(event.map_revision()), event.code(), event.token_name(), event.message()});
+  }
+  print_table(rows);
+}
+
+void set_status_action(CLI::App& command, bool omit_volumes,
+                       void (*print_text)(const v1::GetStatusResponse&)) {
+  set_action(command, [=, arguments = add_client_options(command)] {
+    v1::GetStatusRequest request;
+    request.set_omit_volumes(omit_volumes);
+    return run_admin_call<v1::GetStatusResponse>(*arguments, "GetStatus", request, print_text);
+  });
+}
+
+void add_ledger_commands(CLI::App& app) {
+  CLI::App& volume = get_command_group(app, "volume", "Show volumes and their copies");
+  set_status_action(*volume.add_subcommand("list", "List volumes"), false,
+                    [](const v1::GetStatusResponse& status) { print_volumes(status.volumes()); });
+  CLI::App* show = volume.add_subcommand("show", "Show one volume's copies");
+  const auto id = std::make_shared<uint32_t>();
+  show->add_option("ID", *id, "The volume's id")->required();
+  set_action(*show, [id, arguments = add_client_options(*show)] { return show_volume(*arguments, *id); });
+
+  set_status_action(
+      *get_command_group(app, "disk", "List and maintain disks").add_subcommand("list", "List disks"), true,
+      print_disks);
+
+  CLI::App* events = app.add_subcommand("events", "List recent decisions and administrative actions");
+  const auto request = std::make_shared<v1::ListEventsRequest>();
+  events->add_option_function<uint32_t>(
+      "--limit", [request](uint32_t limit) { request->set_limit(limit); }, "Only this many, the latest");
+  events->add_flag_callback(
+      "--audit", [request] { request->set_is_audit_only(true); }, "Only administrative actions");
+  set_action(*events, [request, arguments = add_client_options(*events)] {
+    return run_admin_call<v1::ListEventsResponse>(*arguments, "ListEvents", *request, print_events);
+  });
+}
+
+const CommandRegistration kRegistration(add_ledger_commands);
+
+}  // namespace
+}  // namespace twinstore

@@ -1,0 +1,114 @@
+// The commands that change the cluster map: drain, undrain, token and keyspace.
+
+#include "cli/client_command.h"
+#include "cli/command.h"
+#include "common/token.h"
+#include "twinstore/v1/admin.pb.h"
+
+namespace twinstore {
+namespace {
+
+void print_change(const v1::ChangeResponse& response) {
+  fmt::print("{}: {}\n", response.map_revision() == 0 ? "Dry run" : "Accepted", response.description());
+}
+
+// Adds --dry-run, the client options and the action that sends `request`.
+template <typename Request>
+void set_change_action(CLI::App& command, const char* method, const std::shared_ptr<Request>& request) {
+  command.add_flag_callback(
+      "--dry-run", [request] { request->set_is_dry_run(true); }, "Check the change without applying it");
+  const auto arguments = add_client_options(command);
+  set_action(command,
+             [=] { return run_admin_call<v1::ChangeResponse>(*arguments, method, *request, print_change); });
+}
+
+void add_drain_commands(CLI::App& group, std::string* (v1::SetDrainingRequest::*get_target)(),
+                        const char* description) {
+  for (const bool is_draining : {true, false}) {
+    CLI::App* command = is_draining ? group.add_subcommand("drain", description)
+                                    : group.add_subcommand("undrain", "End a drain");
+    const auto request = std::make_shared<v1::SetDrainingRequest>();
+    request->set_is_draining(is_draining);
+    command->add_option("NAME", *((*request).*get_target)(), "The " + group.get_name() + "'s name")
+        ->required();
+    set_change_action(*command, "SetDraining", request);
+  }
+}
+
+Result<int> create_token(const ClientArguments& arguments, v1::CreateTokenRequest request) {
+  const std::string secret = request.is_dry_run() ? "" : generate_random_hex(32);
+  request.set_hash(hash_token(secret));
+  ClientArguments text_arguments = arguments;
+  text_arguments.is_json = false;
+  return run_admin_call<v1::ChangeResponse>(
+      text_arguments, "CreateToken", request, [&](const auto& response) {
+        if (request.is_dry_run()) return arguments.is_json ? print_json(response) : print_change(response);
+        if (!arguments.is_json) return fmt::print("{}\n", secret);
+        // Neither a valid name nor a hexadecimal secret needs escaping.
+        fmt::print("{{\"name\":\"{}\",\"token\":\"{}\"}}\n", request.token().name(), secret);
+      });
+}
+
+void print_tokens(const v1::ListTokensResponse& response) {
+  std::vector<std::vector<std::string>> rows = {{"NAME", "ROLE", "HIGHEST PRIORITY", "OFFICE"}};
+  for (const v1::Token& token : response.tokens())
+    rows.push_back({token.name(), token.role(), token.highest_priority(), token.office()});
+  print_table(rows);
+}
+
+void add_token_commands(CLI::App& group) {
+  CLI::App* create =
+      group.add_subcommand("create", "Create a token and print its secret, which is shown only once");
+  const auto creation = std::make_shared<v1::CreateTokenRequest>();
+  v1::Token& token = *creation->mutable_token();
+  create->add_option("NAME", *token.mutable_name(), "The token's name")->required();
+  create->add_option("--role", *token.mutable_role(), "reader, writer or admin")->required();
+  create->add_option("--office", *token.mutable_office(), "The office, for fair shares under overload");
+  create->add_option("--highest-priority", *token.mutable_highest_priority(), "counter, batch or report")
+      ->default_val("counter");
+  create->add_flag_callback(
+      "--dry-run", [creation] { creation->set_is_dry_run(true); }, "Check without creating");
+  set_action(*create, [creation, arguments = add_client_options(*create)] {
+    return create_token(*arguments, *creation);
+  });
+
+  CLI::App* revoke = group.add_subcommand("revoke", "Revoke a token");
+  const auto revocation = std::make_shared<v1::RevokeTokenRequest>();
+  revoke->add_option("NAME", *revocation->mutable_name(), "The token's name")->required();
+  set_change_action(*revoke, "RevokeToken", revocation);
+
+  CLI::App* list = group.add_subcommand("list", "List tokens, without their secrets");
+  set_action(*list, [arguments = add_client_options(*list)] {
+    return run_admin_call<v1::ListTokensResponse>(*arguments, "ListTokens", v1::ListTokensRequest(),
+                                                  print_tokens);
+  });
+}
+
+void add_keyspace_commands(CLI::App& group) {
+  CLI::App* add = group.add_subcommand("add", "Add a keyspace");
+  const auto request = std::make_shared<v1::AddKeyspaceRequest>();
+  add->add_option("NAME", *request->mutable_name(), "The first segment of its keys")->required();
+  add->add_option("--site", *request->mutable_home_site(),
+                  "Its home site; if unset, ownership is spread over both");
+  add->add_option_function<uint32_t>(
+         "--volumes", [request](uint32_t count) { request->set_volume_count(count); },
+         "Its number of volumes, which cannot change later")
+      ->required();
+  set_change_action(*add, "AddKeyspace", request);
+}
+
+void add_maintenance_commands(CLI::App& app) {
+  add_drain_commands(get_command_group(app, "disk", "List and maintain disks"),
+                     &v1::SetDrainingRequest::mutable_disk, "Move every copy off a disk");
+  add_drain_commands(get_command_group(app, "node", "Run and maintain storage nodes"),
+                     &v1::SetDrainingRequest::mutable_node, "Move every copy off a node");
+  add_drain_commands(get_command_group(app, "site", "Maintain sites"), &v1::SetDrainingRequest::mutable_site,
+                     "Hand ownership of every volume to the other site");
+  add_token_commands(get_command_group(app, "token", "Manage access tokens"));
+  add_keyspace_commands(get_command_group(app, "keyspace", "Manage keyspaces"));
+}
+
+const CommandRegistration kRegistration(add_maintenance_commands);
+
+}  // namespace
+}  // namespace twinstore

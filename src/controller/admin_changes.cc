@@ -1,0 +1,258 @@
+#include "controller/admin_changes.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "cluster/health_findings.h"
+#include "cluster/placement.h"
+#include "cluster/status.h"
+#include "common/connect_protocol.h"
+#include "common/text.h"
+
+namespace twinstore {
+namespace {
+
+constexpr int kMaxTokenCount = 2048;
+constexpr int kMaxKeyspaceCount = 256;
+constexpr size_t kTokenHashBytes = 32;
+// Indexed by wire::Role.
+constexpr std::array<std::string_view, 4> kRoleNames = {"", "reader", "writer", "admin"};
+
+Result<> validate_name(std::string_view field, const std::string& name) {
+  if (is_valid_name(name)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} is {}; expected 1 to {} letters, digits, '-' or '_', starting with a letter or digit",
+                    field, quote_text(name), kMaxNameBytes);
+}
+
+Result<SiteId> find_site(const ClusterMap& map, const std::string& name) {
+  const auto& names = map.get_settings().site_names();
+  const auto site = std::ranges::find(names, name);
+  if (site != names.end()) return static_cast<SiteId>(site - names.begin());
+  return make_error(ErrorCode::kNotFound, "there is no site named {}", quote_text(name));
+}
+
+// Fails, naming the volumes, if `is_at_risk` selects any.
+Result<> check_volumes(const ClusterMap& map, std::string_view problem, const auto& is_at_risk) {
+  std::vector<std::string> names;
+  for (const auto& [id, volume] : map.get_volumes()) {
+    if (is_at_risk(volume)) names.push_back(std::to_string(id));
+  }
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "refused: {} volumes {}: {}", names.size(), problem,
+                    summarize_names(names));
+}
+
+Result<AdminChange> plan_site_drain(const ClusterMap& map, const ClusterView& view,
+                                    const v1::SetDrainingRequest& request) {
+  const Result<SiteId> site = find_site(map, request.site());
+  if (!site) return tl::unexpected(site.error());
+  const SiteId other = 1 - *site;
+  AdminChange change{.event_code = request.is_draining() ? "SITE_DRAINED" : "SITE_UNDRAINED"};
+  wire::ClusterSettings& settings = *change.update.mutable_settings() = map.get_settings();
+  const bool is_other_drained = settings.has_drained_site() && settings.drained_site() == other;
+  if (!request.is_draining()) {
+    if (!is_other_drained) settings.clear_drained_site();
+    change.description = fmt::format("Return site {} to service", request.site());
+    return change;
+  }
+  if (is_other_drained || view.is_site_impaired[other]) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "refused: site {} is {}, so it cannot take over every volume",
+                      get_site_name(map, other), is_other_drained ? "drained" : "impaired");
+  }
+  const Result<> checked =
+      check_volumes(map, "have no in-sync copy at the other site", [&](const wire::VolumeInfo& volume) {
+        return std::ranges::none_of(volume.config().members(), [&](const wire::Member& member) {
+          return member.is_in_sync() && map.get_disk_site(member.disk()) == other &&
+                 view.disks[member.disk()].condition == DiskCondition::kUp;
+        });
+      });
+  if (!checked) return tl::unexpected(checked.error());
+  settings.set_drained_site(*site);
+  change.description = fmt::format("Drain site {}: site {} takes ownership of every volume", request.site(),
+                                   get_site_name(map, other));
+  return change;
+}
+
+// Checks that every copy on `draining` has a disk to move to.
+Result<> check_drain_targets(const ClusterMap& map, const ClusterView& view,
+                             const std::set<DiskId>& draining) {
+  const Placement placement(map);
+  const auto is_staying = [&](DiskId disk) {
+    return !draining.contains(disk) && !map.get_disk(disk).is_draining();
+  };
+  return check_volumes(
+      map, "would have no independent disk with room for a copy", [&](const wire::VolumeInfo& volume) {
+        std::array<DiskList, 2> site_copies;
+        std::set<SiteId> affected_sites;
+        for (const wire::Member& member : volume.config().members()) {
+          const SiteId site = map.get_disk_site(member.disk());
+          if (is_staying(member.disk())) site_copies[site].push_back(member.disk());
+          if (draining.contains(member.disk())) affected_sites.insert(site);
+        }
+        for (const SiteId site : affected_sites) {
+          while (site_copies[site].size() < map.get_settings().copies_per_site()) {
+            const DiskId target = placement.choose_disk(site, volume.id(), [&](DiskId disk) {
+              const bool is_usable =
+                  view.disks[disk].condition == DiskCondition::kUp && !view.disks[disk].is_filling;
+              return is_usable && is_staying(disk) && placement.is_independent(disk, site_copies[site]) ? 0
+                                                                                                        : -1;
+            });
+            if (target == 0) return true;
+            site_copies[site].push_back(target);
+          }
+        }
+        return false;
+      });
+}
+
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::SetDrainingRequest& request) {
+  if (request.has_site()) return plan_site_drain(map, view, request);
+  if (!request.has_disk() && !request.has_node()) {
+    return make_error(ErrorCode::kInvalidArgument, "one of disk, node and site is required");
+  }
+  const std::string& name = request.has_disk() ? request.disk() : request.node();
+  const std::string_view kind = request.has_disk() ? "disk" : "node";
+  AdminChange change{.event_code = request.is_draining() ? "DRAIN_STARTED" : "DRAIN_ENDED"};
+  std::set<DiskId> disks;
+  for (const auto& [id, disk] : map.get_disks()) {
+    if ((request.has_disk() ? disk.name() : map.get_node(disk.node()).name()) != name) continue;
+    disks.insert(id);
+    (*change.update.add_disks() = disk).set_is_draining(request.is_draining());
+  }
+  if (disks.empty())
+    return make_error(ErrorCode::kNotFound, "there is no {} named {}", kind, quote_text(name));
+  if (!request.is_draining()) {
+    change.description = fmt::format("Return {} {} to service", kind, name);
+    return change;
+  }
+  if (auto checked = check_drain_targets(map, view, disks); !checked) return tl::unexpected(checked.error());
+  const Placement placement(map);
+  int copy_count = 0;
+  for (const DiskId disk : disks)
+    copy_count += placement.get_slot(disk).replica_count + placement.get_slot(disk).leaving_count;
+  change.description = fmt::format("Drain {} {}: {} copies move", kind, name, copy_count);
+  return change;
+}
+
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
+                                const v1::CreateTokenRequest& request) {
+  const v1::Token& token = request.token();
+  if (auto valid = validate_name("token.name", token.name()); !valid) return tl::unexpected(valid.error());
+  if (auto valid = validate_name("token.office", token.office()); !valid && !token.office().empty()) {
+    return tl::unexpected(valid.error());
+  }
+  const auto role = std::find(kRoleNames.begin() + 1, kRoleNames.end(), token.role());
+  if (role == kRoleNames.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "token.role is {}; expected reader, writer or admin",
+                      quote_text(token.role()));
+  }
+  const Result<WorkClass> priority = parse_priority(token.highest_priority());
+  if (!priority) return tl::unexpected(priority.error());
+  if (request.hash().size() != kTokenHashBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "hash has {} bytes; expected {}", request.hash().size(),
+                      kTokenHashBytes);
+  }
+  for (const wire::TokenInfo& other : map.get_settings().tokens()) {
+    if (other.name() != token.name() && other.hash() != request.hash()) continue;
+    return make_error(ErrorCode::kAlreadyExists, "token {} has the same name or secret", other.name());
+  }
+  if (map.get_settings().tokens_size() >= kMaxTokenCount) {
+    return make_error(ErrorCode::kFailedPrecondition, "the cluster has {} tokens, its limit", kMaxTokenCount);
+  }
+  AdminChange change{.event_code = "TOKEN_CREATED",
+                     .description = fmt::format("Create {} token {}", token.role(), token.name())};
+  wire::TokenInfo& row = *(*change.update.mutable_settings() = map.get_settings()).add_tokens();
+  row.set_name(token.name());
+  row.set_hash(request.hash());
+  row.set_role(static_cast<wire::Role>(role - kRoleNames.begin()));
+  row.set_office(token.office());
+  row.set_highest_priority(static_cast<uint32_t>(*priority));
+  return change;
+}
+
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
+                                const v1::RevokeTokenRequest& request) {
+  AdminChange change{.event_code = "TOKEN_REVOKED", .description = "Revoke token " + request.name()};
+  auto& tokens = *(*change.update.mutable_settings() = map.get_settings()).mutable_tokens();
+  const auto token = std::ranges::find(tokens, request.name(), &wire::TokenInfo::name);
+  if (token == tokens.end())
+    return make_error(ErrorCode::kNotFound, "there is no token named {}", quote_text(request.name()));
+  if (token->role() == wire::ROLE_ADMIN &&
+      std::ranges::count(tokens, wire::ROLE_ADMIN, &wire::TokenInfo::role) == 1) {
+    return make_error(ErrorCode::kFailedPrecondition, "refused: {} is the last admin token", request.name());
+  }
+  tokens.erase(token);
+  return change;
+}
+
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
+                                const v1::AddKeyspaceRequest& request) {
+  if (auto valid = validate_name("name", request.name()); !valid) return tl::unexpected(valid.error());
+  if (map.find_keyspace(request.name()) != nullptr) {
+    return make_error(ErrorCode::kAlreadyExists, "keyspace {} exists", request.name());
+  }
+  if (map.get_settings().keyspaces_size() >= kMaxKeyspaceCount) {
+    return make_error(ErrorCode::kFailedPrecondition, "the cluster has {} keyspaces, its limit",
+                      kMaxKeyspaceCount);
+  }
+  VolumeId first_volume = 1;
+  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
+    first_volume = std::max(first_volume, keyspace.first_volume() + keyspace.volume_count());
+  }
+  const uint32_t available_count = kMaxVolumeId + 1 - first_volume;
+  if (request.volume_count() == 0 || request.volume_count() > available_count) {
+    return make_error(ErrorCode::kInvalidArgument, "volume_count is {}; expected 1 to {}",
+                      request.volume_count(), available_count);
+  }
+  AdminChange change{
+      .event_code = "KEYSPACE_ADDED",
+      .description = fmt::format("Add keyspace {} with {} volumes", request.name(), request.volume_count())};
+  wire::KeyspaceInfo& row = *(*change.update.mutable_settings() = map.get_settings()).add_keyspaces();
+  row.set_name(request.name());
+  row.set_first_volume(first_volume);
+  row.set_volume_count(request.volume_count());
+  if (request.home_site().empty()) return change;
+  const Result<SiteId> site = find_site(map, request.home_site());
+  if (!site) return tl::unexpected(site.error());
+  row.set_home_site(*site);
+  return change;
+}
+
+template <typename Request>
+Result<AdminChange> plan_call(const ClusterMap& map, const ClusterView& view, const wire::AdminCall& call) {
+  const Result<Request> request = parse_admin_request<Request>(call);
+  if (!request) return tl::unexpected(request.error());
+  Result<AdminChange> change = plan_change(map, view, *request);
+  if (change) change->is_dry_run = request->is_dry_run();
+  return change;
+}
+
+}  // namespace
+
+Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& view,
+                                      const wire::AdminCall& call) {
+  if (call.method() == "SetDraining") return plan_call<v1::SetDrainingRequest>(map, view, call);
+  if (call.method() == "CreateToken") return plan_call<v1::CreateTokenRequest>(map, view, call);
+  if (call.method() == "RevokeToken") return plan_call<v1::RevokeTokenRequest>(map, view, call);
+  if (call.method() == "AddKeyspace") return plan_call<v1::AddKeyspaceRequest>(map, view, call);
+  return make_error(ErrorCode::kUnimplemented, "AdminService has no method {}", quote_text(call.method()));
+}
+
+v1::ListTokensResponse list_tokens(const ClusterMap& map) {
+  v1::ListTokensResponse response;
+  for (const wire::TokenInfo& row : map.get_settings().tokens()) {
+    v1::Token& token = *response.add_tokens();
+    token.set_name(row.name());
+    token.set_role(std::string(kRoleNames.at(row.role())));
+    token.set_office(row.office());
+    token.set_highest_priority(
+        std::string(get_priority_name(static_cast<WorkClass>(row.highest_priority()))));
+  }
+  return response;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+
+#include "tests/controller/controller_fixture.h"
+
+namespace twinstore {
+namespace {
+
+v1::SetDrainingRequest make_node_drain(const std::string& node) {
+  v1::SetDrainingRequest request;
+  request.set_node(node);
+  request.set_is_draining(true);
+  return request;
+}
+
+TEST_F(ControllerTest, DrainEmptiesNodeWithoutLosingRedundancy) {
+  start_cluster();
+  v1::SetDrainingRequest request = make_node_drain("n1");
+  request.set_is_dry_run(true);
+  EXPECT_FALSE(cluster->call_admin("SetDraining", request).has_error_code());
+  EXPECT_FALSE(get_map().get_disk(1).is_draining());
+  EXPECT_FALSE(cluster->call_admin("SetDraining", make_node_drain("n1")).has_error_code());
+  const auto is_drained = [&] {
+    for (const auto& [id, volume] : get_map().get_volumes()) EXPECT_EQ(volume.degraded_since_seconds(), 0);
+    return count_disk_members(1) + count_disk_members(2) == 0;
+  };
+  EXPECT_LT(cluster->wait_until(is_drained), 20s);
+
+  cluster->leader = kFirstControllerId + 2;
+  cluster->runtime.run_for(200ms);
+  v1::ListEventsRequest audit;
+  audit.set_is_audit_only(true);
+  v1::ListEventsResponse events;
+  ASSERT_TRUE(events.ParseFromString(cluster->call_admin("ListEvents", audit).response()));
+  ASSERT_EQ(events.events_size(), 1);
+  EXPECT_EQ(events.events(0).token_name(), "operator");
+}
+
+TEST_F(ControllerTest, DrainWithoutTargetIsRefusedWithVolumesNamed) {
+  start_cluster({.nodes_per_site = 3, .disks_per_node = 1, .volume_count = 3});
+  EXPECT_FALSE(cluster->call_admin("SetDraining", make_node_drain("n1")).has_error_code());
+  const wire::AdminReply reply = cluster->call_admin("SetDraining", make_node_drain("n2"));
+  EXPECT_EQ(static_cast<ErrorCode>(reply.error_code()), ErrorCode::kFailedPrecondition);
+  EXPECT_THAT(reply.error_message(), testing::ContainsRegex("volumes .*: [123]"));
+}
+
+TEST_F(ControllerTest, OnlyOneSiteCanBeDrained) {
+  start_cluster();
+  v1::SetDrainingRequest request;
+  request.set_site("north");
+  request.set_is_draining(true);
+  EXPECT_FALSE(cluster->call_admin("SetDraining", request).has_error_code());
+  EXPECT_LT(cluster->wait_until([&] { return cluster->get_status().sites(0).owned_volume_count() == 0; }),
+            5s);
+  request.set_site("south");
+  EXPECT_TRUE(cluster->call_admin("SetDraining", request).has_error_code());
+}
+
+TEST_F(ControllerTest, LastAdminTokenCannotBeRevoked) {
+  start_cluster();
+  v1::CreateTokenRequest creation;
+  creation.mutable_token()->set_role("admin");
+  creation.mutable_token()->set_highest_priority("counter");
+  for (const std::string name : {"a", "b"}) {
+    creation.mutable_token()->set_name(name);
+    creation.set_hash(std::string(32, name[0]));
+    EXPECT_FALSE(cluster->call_admin("CreateToken", creation).has_error_code());
+  }
+  EXPECT_EQ(static_cast<ErrorCode>(cluster->call_admin("CreateToken", creation).error_code()),
+            ErrorCode::kAlreadyExists);
+  v1::RevokeTokenRequest revocation;
+  revocation.set_name("a");
+  EXPECT_FALSE(cluster->call_admin("RevokeToken", revocation).has_error_code());
+  revocation.set_name("b");
+  EXPECT_TRUE(cluster->call_admin("RevokeToken", revocation).has_error_code());
+  EXPECT_EQ(get_map().get_settings().tokens_size(), 1);
+}
+
+TEST_F(ControllerTest, AddedKeyspaceGetsVolumesAtItsHomeSite) {
+  start_cluster();
+  v1::AddKeyspaceRequest request;
+  request.set_name("a/b");
+  request.set_home_site("south");
+  request.set_volume_count(4);
+  EXPECT_EQ(static_cast<ErrorCode>(cluster->call_admin("AddKeyspace", request).error_code()),
+            ErrorCode::kInvalidArgument);
+  request.set_name("plates");
+  EXPECT_FALSE(cluster->call_admin("AddKeyspace", request).has_error_code());
+  ASSERT_LT(cluster->wait_until([&] { return get_map().find_key_volume("plates/1") != 0; }), 1s);
+  EXPECT_EQ(cluster->get_site(get_map().find_owner_node(get_map().find_key_volume("plates/1"))), 1);
+}
+
+}  // namespace
+}  // namespace twinstore
