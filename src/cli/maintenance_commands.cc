@@ -100,7 +100,7 @@ void add_keyspace_commands(CLI::App& group) {
 void add_maintenance_commands(CLI::App& app) {
   add_drain_commands(get_command_group(app, "disk", "List and maintain disks"),
                      &v1::SetDrainingRequest::mutable_disk, "Move every copy off a disk");
-  add_drain_commands(get_command_group(app, "node", "Run and maintain storage nodes"),
+  add_drain_commands(get_command_group(app, "node", "Run and manage storage nodes"),
                      &v1::SetDrainingRequest::mutable_node, "Move every copy off a node");
   add_drain_commands(get_command_group(app, "site", "Maintain sites"), &v1::SetDrainingRequest::mutable_site,
                      "Hand ownership of every volume to the other site");

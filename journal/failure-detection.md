@@ -1,0 +1,42 @@
+# Failure detection
+
+**Problem.** A commit waits for the whole write set, so a silent member stops its volumes until it is evicted. The goal
+is a gap under 1 s for a node or site and 0.3 s for a disk, with no eviction when everything is slow at once (C13).
+
+The options below were compared by reasoning. Only the chosen design was built and measured.
+
+## Nodes
+
+- *The controller's own timeout.* Rejected: a poor link to the witness would evict a healthy site.
+- *Evict whoever a peer reports.* Rejected: a link cut evicts both sides (C5), and one isolated node accuses everyone.
+- *Chosen: a greedy vertex cover of the reported cuts.* Cuts inside a site are resolved first. If covering the rest would
+  take most of the favoured site, it is a link cut and the other site loses. The decision waits until one cut has been
+  reported for 1.5 heartbeats and then covers all cuts, so one failure takes one revision.
+
+Nodes in service have priority over returning ones, whose connections come up one by one. That alone would let a single
+isolated node keep everyone else out, so a larger connected set replaces it once the cuts have lasted 3 s.
+
+## Disks
+
+A fixed stall timeout would evict every disk when a shared device stalls. "The peers show no stall" is not enough
+either, because an idle peer shows none until its next probe. So a stall counts only while peers finish syncs that ended
+well after it began, or after 1 s, when every disk has been probed. Reports are sampled at different times, so the end
+of a shared stall looks for one heartbeat like a lone hang; a second report must confirm it. One working peer for two
+stalled ones is enough, because half of all disks hang when one site's storage does.
+
+Slowness is judged within the site, since a site that receives a resync is always slower than its source. The factor of
+8 and the floors of 30 ms and 250 ms are estimates and have not been tuned on hardware.
+
+## Measurements
+
+`controller_test` runs five real controllers against model nodes in virtual time: 2 ms per message, 10 ms per commit, no
+CPU time. Silent loss of a site, until the evicting revision is committed:
+
+| Disks | Volumes | Copies per site | Time | Largest map message |
+|---|---|---|---|---|
+| 4 | 8 | 2 | 480 ms | 1.5 KB |
+| 16 | 32 | 1 | 490 ms | 1.9 KB |
+| 576 | 4,096 | 2 | 470 ms | 77 KB |
+
+Updates travel as Zstandard frames, compressed once per revision. At 77 KB, a push to the 24 nodes of one site is 1.8 MB,
+or 74 ms of a 200 Mb/s link; from the witness it does not use the link.

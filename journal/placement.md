@@ -1,0 +1,19 @@
+# Placement
+
+**Problem.** A disk's volumes should have their other copies on many disks, so that a rebuild reads in parallel. But each
+distinct replica set is one more combination of failures that loses data.
+
+The options were compared by reasoning. Only the chosen one was built.
+
+- *Fixed mirror pairs.* The fewest sets, but one source per rebuild.
+- *An independent choice per volume.* The widest spread, but the number of sets grows with the number of volumes.
+- *A hash function such as CRUSH.* Needs no table, but the map lists members anyway, and 28 copies a disk are too few for
+  hashing to balance.
+- *Chosen: a bounded pool of sets, each taken from the least loaded independent disks.* Ties break by a hash of volume and
+  disk. The pool has 12 sets per disk, and further volumes reuse it in order.
+
+`cluster_test` checks the result for 576 disks and 4,096 volumes: at most 1,728 sets, 27 to 30 copies and 4 to 11 owned
+volumes per disk, and at least 8 rebuild sources in the same site for every disk.
+
+Replacements after a failure use the same least-loaded choice but not the pool, so the number of sets grows with repairs,
+up to the number of volumes. Balance counts copies, not bytes; a disk over 85% full sheds copies.
