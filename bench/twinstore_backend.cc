@@ -6,13 +6,15 @@ namespace twinstore {
 namespace {
 
 constexpr CallOptions kCallOptions{.timeout = kBenchCallTimeout};
+// For each thread. Without a low limit, a brief backlog starts thousands of TLS handshakes, which prolong it.
+constexpr HttpClientOptions kHttpOptions{.max_connections_per_origin = 96};
 
 class TwinstoreBackend final : public Backend {
  public:
   TwinstoreBackend(EventLoop& loop, std::shared_ptr<TlsContext> tls, ClientConfig config,
                    std::string keyspace)
       : keyspace_(std::move(keyspace)),
-        http_client_(make_http_client(loop, std::move(tls))),
+        http_client_(make_http_client(loop, std::move(tls), kHttpOptions)),
         client_(loop, *http_client_, std::move(config)) {}
 
   void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<std::string>> done) override {
