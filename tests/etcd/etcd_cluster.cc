@@ -208,6 +208,17 @@ void EtcdClusterTest::set_link_cut(bool is_cut) {
   link_->set_cut(1, is_cut);
 }
 
+void EtcdClusterTest::move_leadership(ControllerIndex target) {
+  ASSERT_TRUE(wait_until([&] {
+    for (const ControllerIndex index : kAllControllers) {
+      get_supervisor(index).transfer_leadership(kFirstControllerId + target);
+    }
+    return std::ranges::all_of(kAllControllers, [&](ControllerIndex index) {
+      return get_supervisor(index).is_leader() == (index == target);
+    });
+  }));
+}
+
 bool EtcdClusterTest::wait_until(const std::function<bool()>& is_done, Duration timeout) {
   return loop.run_until(
       [&] {

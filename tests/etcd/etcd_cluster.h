@@ -33,6 +33,8 @@ class EtcdClusterTest : public testing::Test {
   void save_image(ControllerIndex index);
   void restore_image(ControllerIndex index);
   void set_link_cut(bool is_cut);
+  // Returns once `target` alone reports that it leads. All controllers must be running.
+  void move_leadership(ControllerIndex target);
 
   EtcdSupervisor& get_supervisor(ControllerIndex index) { return *controllers_[index].supervisor; }
   [[nodiscard]] const ProcessConfig& get_config(ControllerIndex index) const {

@@ -1,4 +1,4 @@
-#include <random>
+#include <algorithm>
 
 #include "tests/etcd/etcd_cluster.h"
 
@@ -26,7 +26,8 @@ class MapStoreTest : public EtcdClusterTest {
   wire::MapUpdate make_incompressible_update(size_t byte_count) {
     wire::MapUpdate update = make_next_update();
     std::string& bytes = *update.mutable_settings()->add_tokens()->mutable_hash();
-    std::generate_n(std::back_inserter(bytes), byte_count, std::mt19937(1));
+    std::generate_n(std::back_inserter(bytes), byte_count,
+                    [this] { return static_cast<char>(loop.generate_random()); });
     return update;
   }
 };
@@ -98,19 +99,8 @@ TEST_F(MapStoreTest, EtcdRequiresACertificateAndRefusesNodesAsPeers) {
 }
 
 TEST_F(MapStoreTest, LeadershipMovesAndASubstituteActsForASilentController) {
-  const auto is_only_leader = [&](ControllerIndex expected) {
-    return std::ranges::all_of(kAllControllers, [&](ControllerIndex index) {
-      return get_supervisor(index).is_leader() == (index == expected);
-    });
-  };
-  for (const ControllerIndex target : {kWitness, kNorth2}) {
-    ASSERT_TRUE(wait_until([&] {
-      for (const ControllerIndex index : kAllControllers) {
-        get_supervisor(index).transfer_leadership(kFirstControllerId + target);
-      }
-      return is_only_leader(target);
-    }));
-  }
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kNorth2));
   silent_controller = kNorth2;
   EXPECT_TRUE(wait_until([&] { return get_supervisor(kWitness).is_leader(); }));
 }

@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "common/files.h"
 #include "controller/etcd/control_socket.h"
 #include "tests/etcd/etcd_cluster.h"
 
@@ -48,6 +49,35 @@ TEST_F(RestartTest, LiveQuorumReplacesKilledEmptiedAndRolledBackMembers) {
   commit_next(kWitness);
 }
 
+TEST_F(RestartTest, ReplacementJoinsFromASnapshotAndResumesOnIt) {
+  // etcd keeps 5,000 entries behind its latest snapshot. Each compaction of the map writes two.
+  const wire::MapUpdate first = load_updates(kWitness, 0).front();
+  int completed_count = 0;
+  for (int batch_end = 50; batch_end <= 3500; batch_end += 50) {
+    for (int index = 0; index < 50; ++index) {
+      get_supervisor(kWitness).compact(first, [&](const Result<>&) { ++completed_count; });
+    }
+    ASSERT_TRUE(wait_until([&] { return completed_count == batch_end; }));
+  }
+  kill_controllers({kNorth1});
+  start_controllers({kNorth1});
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives({kNorth1}));
+  EXPECT_THAT(read_file(get_etcd_log_path(get_config(kNorth1))).value(), HasSubstr("applied snapshot"));
+
+  kill_controllers(kAll);
+  start_controllers(kAll);
+  EXPECT_GT(get_supervisor(kNorth1).make_status().log_index(), 6000);
+  expect_map_survives(kAll);
+}
+
+TEST_F(RestartTest, MemberIsReplacedDuringALinkCut) {
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
+  set_link_cut(true);
+  kill_controllers({kSouth1});
+  start_controllers({kSouth1});
+  expect_map_survives(kAll);
+}
+
 TEST_F(RestartTest, WitnessResumesWhileTheMapRecordsASiteAsDown) {
   kill_controllers({kNorth1, kNorth2});
   commit_next(kWitness, kSouthSite);
@@ -87,11 +117,7 @@ TEST_F(RestartTest, RestartedMajorityResumesAfterConfirmation) {
 TEST_F(RestartTest, RolledBackWitnessDoesNotForkTheMapDuringALinkCut) {
   save_image(kWitness);
   // South must lead: North's members then receive nothing during the cut.
-  ASSERT_TRUE(wait_until([&] {
-    for (const ControllerIndex index : kAll)
-      get_supervisor(index).transfer_leadership(kFirstControllerId + kSouth1);
-    return get_supervisor(kSouth1).is_leader();
-  }));
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kSouth1));
   set_link_cut(true);
   commit_next(kSouth1, kSouthSite);
   ASSERT_TRUE(wait_for_quorum({kSouth1, kSouth2, kWitness}));
