@@ -15,7 +15,8 @@ a site outage must not need an operator, and a restored witness must not give No
    take one path, so ordinary restarts exercise it. From the controller's start to a verified voter took 584,
    631, 635, 1,425 and 1,503 ms (five runs, one machine, load average about 14, about 3 MB of updates). The
    cost is four voters for that time. etcd's `--strict-reconfig-check` refuses a learner while any voter is
-   down, so it is off.
+   down, so it is off. During a silent link cut a replacement took 32 s in one run: a joining etcd asks every
+   member for its version in turn, and waits for a timeout on each that it cannot reach.
 
 Without a quorum the supervisors exchange statuses, and `decide_start` applies the rules. A stopped member's
 log position comes from reading etcd's write-ahead log.

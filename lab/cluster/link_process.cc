@@ -1,10 +1,6 @@
 #include "lab/cluster/link_process.h"
 
-#include <linux/inet_diag.h>
-#include <linux/netlink.h>
-#include <linux/sock_diag.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <csignal>
@@ -12,42 +8,10 @@
 #include "lab/cluster/lab_layout.h"
 #include "lab/cluster/process_group.h"
 #include "lab/link/link_emulator.h"
+#include "lab/link/peer_socket.h"
 
 namespace twinstore {
 namespace {
-
-// The inode of the other end of the loopback connection `socket`, from sock_diag(7); 0 if it is closed.
-uint32_t find_peer_inode(int socket) {
-  sockaddr_in local{};
-  sockaddr_in peer{};
-  socklen_t size = sizeof(local);
-  getsockname(socket, reinterpret_cast<sockaddr*>(&local), &size);
-  getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size);
-  struct {
-    nlmsghdr header;
-    inet_diag_req_v2 body;
-  } request = {.header = {.nlmsg_len = sizeof(request),
-                          .nlmsg_type = SOCK_DIAG_BY_FAMILY,
-                          .nlmsg_flags = NLM_F_REQUEST},
-               .body = {.sdiag_family = AF_INET,
-                        .sdiag_protocol = IPPROTO_TCP,
-                        .idiag_states = ~0U,
-                        .id = {.idiag_sport = peer.sin_port,
-                               .idiag_dport = local.sin_port,
-                               .idiag_src = {peer.sin_addr.s_addr},
-                               .idiag_dst = {local.sin_addr.s_addr},
-                               .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
-  struct {
-    nlmsghdr header;
-    inet_diag_msg body;
-  } reply{};
-  const Descriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-  if (send(netlink.get(), &request, sizeof(request), 0) < 0 ||
-      recv(netlink.get(), &reply, sizeof(reply), 0) < 0) {
-    spdlog::error(make_errno_error("query sock_diag").value().message);
-  }
-  return reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY ? reply.body.idiag_inode : 0;
-}
 
 // A dialer that cannot be identified counts as remote, so that nothing leaks through a cut.
 bool is_dialed_across_link(const LabLayout& layout, SiteId target_site, int socket) {

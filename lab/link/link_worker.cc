@@ -259,8 +259,11 @@ void LinkWorker::flush_endpoint(Endpoint& endpoint) {
 
 void LinkWorker::close_connection(Connection& connection) {
   if (std::exchange(connection.is_closed, true)) return;
-  connection.dialer.socket = Descriptor();
-  connection.target.socket = Descriptor();
+  for (Endpoint* endpoint : {&connection.dialer, &connection.target}) {
+    // close() alone leaves the socket in the epoll set while a child between fork and exec holds a copy.
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, endpoint->socket.get(), nullptr);
+    endpoint->socket = Descriptor();
+  }
   closed_connections_.push_back(std::move(connections_.extract(&connection).mapped()));
 }
 

@@ -4,11 +4,10 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
-#include <iterator>
 
 #include "cluster/update_codec.h"
 #include "common/files.h"
+#include "lab/link/peer_socket.h"
 #include "net/cluster_directory.h"
 #include "net/http_client.h"
 
@@ -23,24 +22,11 @@ constexpr NodeId kNodeCount = 4;
 
 SiteId get_site(size_t index) { return index / 2; }
 
-uint16_t get_port(int socket, decltype(getsockname) get_name = getsockname) {
+uint16_t get_port(int socket) {
   sockaddr_in address{};
   socklen_t size = sizeof address;
-  get_name(socket, reinterpret_cast<sockaddr*>(&address), &size);
+  getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
   return ntohs(address.sin_port);
-}
-
-// The name, as in /proc/PID/fd, of the other end of a loopback connection.
-std::string find_peer_socket_name(int socket) {
-  const std::string endpoints =
-      fmt::format("0100007F:{:04X} 0100007F:{:04X}", get_port(socket, getpeername), get_port(socket));
-  std::ifstream table("/proc/net/tcp");
-  for (std::string line; std::getline(table, line);) {
-    if (line.find(endpoints) == std::string::npos) continue;
-    std::istringstream fields(line);
-    return fmt::format("socket:[{}]", *std::next(std::istream_iterator<std::string>(fields), 9));
-  }
-  return "closed";
 }
 
 }  // namespace
@@ -115,7 +101,7 @@ uint16_t EtcdClusterTest::reserve_port() {
 }
 
 bool EtcdClusterTest::is_from_site(SiteId site, int socket) const {
-  const std::string socket_name = find_peer_socket_name(socket);
+  const std::string socket_name = fmt::format("socket:[{}]", find_peer_inode(socket));
   for (const size_t index : {2 * site, 2 * site + 1}) {
     std::error_code error;
     for (fs::directory_iterator file(fmt::format("/proc/{}/fd", controllers_[index].etcd_pid.load()), error),
