@@ -5,21 +5,16 @@
 #include <absl/strings/str_split.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/unknown_field_set.h>
-#include <google/protobuf/util/json_util.h>
 #include <google/protobuf/wire_format_lite.h>
 #include <spdlog/spdlog.h>
 
-#include "common/check.h"
-#include "common/keys.h"
+#include "common/json_codec.h"
 #include "common/text.h"
 
 namespace twinstore {
 namespace {
 
 namespace protobuf = google::protobuf;
-
-// An operation has at most five JSON members and one top-level protobuf field.
-constexpr size_t kMaxElementCount = 8 * kMaxOperationCount;
 
 // By default the library writes a line to stderr for each string with invalid UTF-8 that a client sends.
 void log_protobuf_message(protobuf::LogLevel level, const char* /*file*/, int /*line*/,
@@ -30,29 +25,14 @@ void log_protobuf_message(protobuf::LogLevel level, const char* /*file*/, int /*
 [[maybe_unused]] protobuf::LogHandler* const kDefaultLogHandler =
     protobuf::SetLogHandler(log_protobuf_message);
 
-bool has_too_many_elements(std::string_view body, Codec codec) {
-  if (body.size() <= kMaxElementCount) return false;
+// Stops counting after kMaxElementCount.
+size_t count_top_level_fields(std::string_view body) {
+  protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
+                                       static_cast<int>(body.size()));
   size_t count = 0;
-  if (codec == Codec::kProtobuf) {
-    protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
-                                         static_cast<int>(body.size()));
-    while (count <= kMaxElementCount &&
-           protobuf::internal::WireFormatLite::SkipField(&input, input.ReadTag())) {
-      ++count;
-    }
-  } else {
-    bool is_in_string = false;
-    for (size_t index = 0; index < body.size() && count <= kMaxElementCount; ++index) {
-      if (body[index] == '\\') {
-        ++index;
-      } else if (body[index] == '"') {
-        is_in_string = !is_in_string;
-      } else if (!is_in_string && (body[index] == ',' || body[index] == '{' || body[index] == '[')) {
-        ++count;
-      }
-    }
-  }
-  return count > kMaxElementCount;
+  while (count <= kMaxElementCount && protobuf::internal::WireFormatLite::SkipField(&input, input.ReadTag()))
+    ++count;
+  return count;
 }
 
 // Returns the path of the first string field with invalid UTF-8, such as "mutations[2].key".
@@ -79,24 +59,15 @@ std::optional<std::string> find_invalid_string(std::string_view body, const prot
 }
 
 Result<> decode_protobuf(std::string_view body, protobuf::Message& message) {
+  if (body.size() > kMaxElementCount) {
+    if (auto valid = check_element_count(count_top_level_fields(body)); !valid) return valid;
+  }
   if (message.ParseFromArray(body.data(), static_cast<int>(body.size()))) return {};
   if (const auto path = find_invalid_string(body, *message.GetDescriptor())) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not valid UTF-8", *path);
   }
   return make_error(ErrorCode::kInvalidArgument, "the body is not a valid protobuf {}",
                     message.GetTypeName());
-}
-
-Result<> decode_json(std::string_view body, protobuf::Message& message) {
-  if (!is_valid_utf8(body))
-    return make_error(ErrorCode::kInvalidArgument, "the JSON body is not valid UTF-8");
-  const auto status = protobuf::util::JsonStringToMessage({body.data(), body.size()}, &message);
-  if (status.ok()) return {};
-  // The library's message quotes the offending input at any length, after the field's path.
-  constexpr size_t kMaxDetailBytes = 300;
-  std::string detail = status.message().substr(0, kMaxDetailBytes).as_string();
-  detail = detail.substr(0, detail.find('\n'));
-  return make_error(ErrorCode::kInvalidArgument, "invalid JSON for {}: {}", message.GetTypeName(), detail);
 }
 
 }  // namespace
@@ -124,20 +95,10 @@ std::optional<Codec> parse_content_type(std::string_view content_type) {
 }
 
 std::string encode_message(const protobuf::Message& message, Codec codec) {
-  if (codec == Codec::kProtobuf) return message.SerializeAsString();
-  protobuf::util::JsonPrintOptions options;
-  options.always_print_primitive_fields = true;
-  std::string json;
-  TWINSTORE_CHECK(protobuf::util::MessageToJsonString(message, &json, options).ok());
-  return json;
+  return codec == Codec::kJson ? encode_json(message) : message.SerializeAsString();
 }
 
 Result<> decode_message(std::string_view body, Codec codec, protobuf::Message& message) {
-  if (has_too_many_elements(body, codec)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the request has more than {} elements; the limit is {} operations", kMaxElementCount,
-                      kMaxOperationCount);
-  }
   return codec == Codec::kJson ? decode_json(body, message) : decode_protobuf(body, message);
 }
 

@@ -16,7 +16,6 @@ std::string_view get_content_type(Codec codec);
 // Accepts a Content-Type value with no charset parameter or with charset=utf-8.
 std::optional<Codec> parse_content_type(std::string_view content_type);
 
-// JSON output includes the scalar fields that have their default value, such as "version": "0".
 std::string encode_message(const google::protobuf::Message& message, Codec codec);
 
 // Decodes a request from a user. Fails with kInvalidArgument, also for an unknown JSON field. A body with

@@ -69,11 +69,6 @@ template <typename Response>
 Completion<Response> make_completion(Codec codec, std::shared_ptr<AdmissionController::Ticket> ticket,
                                      HttpResponder& respond) {
   return [codec, ticket = std::move(ticket), respond = std::move(respond)](Result<Response> result) {
-    if constexpr (std::is_same_v<Response, v1::GetResponse>) {
-      if (auto valid = result ? validate_response_size(*result) : Result<>(); !valid) {
-        return respond(make_error_response(valid.error()));
-      }
-    }
     if (!result) return respond(make_error_response(result.error()));
     HttpResponse response = make_success_response(codec, encode_message(*result, codec));
     if constexpr (requires { result->records(); })

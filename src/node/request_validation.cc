@@ -113,13 +113,4 @@ Result<> validate_request(const v1::GetTransactionRequest& request, const Cluste
   return validate_transaction_id(request.transaction_id(), true);
 }
 
-Result<> validate_response_size(const v1::GetResponse& response) {
-  size_t size = 0;
-  for (const v1::Record& record : response.records()) size += get_value_size(record.value());
-  if (size <= kMaxRequestBytes) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the values of keys have {} bytes; the limit of one Get is {}, so request fewer keys",
-                    size, kMaxRequestBytes);
-}
-
 }  // namespace twinstore

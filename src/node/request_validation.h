@@ -15,7 +15,4 @@ Result<> validate_request(const v1::GetRequest& request, const ClusterMap& map);
 Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& map);
 Result<> validate_request(const v1::GetTransactionRequest& request, const ClusterMap& map);
 
-// Fails if the values add up to more than kMaxRequestBytes.
-Result<> validate_response_size(const v1::GetResponse& response);
-
 }  // namespace twinstore

@@ -100,6 +100,15 @@ TEST_F(ApiServiceTest, RefusesInvalidRequestsByFieldName) {
   const std::string removal = R"({"key": "north/a", "delete": {}})";
   const std::vector<std::array<std::string, 3>> cases = {
       {"Get", "{}", "has 0 keys"},
+      {"Get", R"({"keys": ["north/a"], "keys": ["north/b"]})", "same name"},
+      {"Get", R"({"keys": "north/a"})", R"(keys is "north/a"; expected an array)"},
+      {"Get", R"({"keys": [null]})", "keys[0] is null; expected a string"},
+      {"Get", R"({"keys": ["north/\ud800"]})", "invalid JSON"},
+      {"Get", R"({"keys": ["north/\udc00"]})", "invalid JSON"},
+      {"Get", "[]", "the request is an array"},
+      {"Get", std::string(1000, '['), "invalid JSON"},
+      {"Commit", make_commit(R"({"add": {"delta": 9007199254740993.0}})"), "mutations[0].add.delta"},
+      {"Commit", make_commit(R"({"put": {"data": "*"}})"), "base64"},
       {"Get", "{", "invalid JSON"},
       {"Get", R"({"keyz": []})", "keyz"},
       {"Get", "{\"keys\": [\"north/\xff\"]}", "UTF-8"},
@@ -113,7 +122,8 @@ TEST_F(ApiServiceTest, RefusesInvalidRequestsByFieldName) {
        "limit is 128"},
       {"Commit", make_commit(R"({"key": "north/a"})"), "mutations[0] has no operation"},
       {"Commit", make_commit(R"({"key": "north/a", "put": {}})"), "mutations[0].put has no value"},
-      {"Commit", make_commit(R"({"key": "north/a", "put": {"text": "", "integer": 1}})"), "oneof"},
+      {"Commit", make_commit(R"({"key": "north/a", "put": {"text": "", "integer": 1}})"),
+       "mutations[0].put.integer cannot be set together with text"},
       {"Commit", make_commit(R"({"key": "north/a", "add": {"delta": 1.5}})"), "delta"},
       {"Commit", make_commit(removal + "," + removal),
        R"(mutations[1].key repeats "north/a" from mutations[0])"},
@@ -168,6 +178,7 @@ TEST_F(ApiServiceTest, TokenLimitsRoleAndPriority) {
   expect_refusal(call_method("RecordService/Commit", kPutBody, {reader}), 403, "writer role");
   expect_refusal(call_method("RecordService/Get", kGetBody, {reader, {"twinstore-priority", "counter"}}), 403,
                  "limited to batch");
+  expect_refusal(call_method("AdminService/CreateToken", "{}"), 403, "admin role");
   EXPECT_EQ(call_method("RecordService/Commit", R"({"conditions": [{"key": "north/a"}]})", {reader}).status,
             200);
   EXPECT_EQ(contexts.back().priority, WorkClass::kBatch);
@@ -196,13 +207,6 @@ TEST_F(ApiServiceTest, BusyReplyCarriesRetryAfter) {
   EXPECT_EQ(response.body, R"({"code":"resource_exhausted","message":"busy"})");
   EXPECT_EQ(find_header(response.headers, "retry-after"), "2");
   EXPECT_EQ(parse_error_response(response).retry_after_ms, 1200);
-}
-
-TEST_F(ApiServiceTest, GetReplyIsBounded) {
-  for (const int expected_status : {200, 200, 400}) {
-    get_result->add_records()->mutable_value()->set_text(std::string(kMaxValueBytes, 'a'));
-    EXPECT_EQ(call_method("RecordService/Get", kGetBody).status, expected_status);
-  }
 }
 
 TEST_F(ApiServiceTest, StatusIsUnknownWhenNoControllerAnswers) {

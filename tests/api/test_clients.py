@@ -42,6 +42,12 @@ class PythonClientTest(LabTestCase):
         self.client.commit([Put(key, 1) for key in keys])
         self.assertEqual([record.key for record in self.client.scan("south/scan/", page_size=10)], keys)
 
+    def test_get_reply_is_bounded(self) -> None:
+        self.client.commit([Put("north/large", "x" * (1 << 20))])
+        self.assertEqual(len(self.client.get(["north/large"] * 15)), 15)
+        with self.assertRaisesRegex(TwinstoreError, "invalid_argument.*16777216"):
+            self.client.get(["north/large"] * 17)
+
     def test_wrong_token_applies_nothing(self) -> None:
         with (
             Client(dataclasses.replace(self.config, token="wrong")) as client,

@@ -1,0 +1,262 @@
+#include "common/json_codec.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <boost/json.hpp>
+#include <cmath>
+
+#include "common/check.h"
+#include "common/text.h"
+
+namespace twinstore {
+namespace {
+
+namespace json = boost::json;
+using google::protobuf::Message;
+using Field = google::protobuf::FieldDescriptor;
+
+json::object encode_object(const Message& message);
+
+json::value encode_double(double number) {
+  if (std::isfinite(number)) return number;
+  return std::isnan(number) ? "NaN" : number > 0 ? "Infinity" : "-Infinity";
+}
+
+// Encodes element `index` of a repeated field, or a singular field.
+json::value encode_value(const Message& message, const Field* field, int index) {
+  const auto& reflection = *message.GetReflection();
+#define TWINSTORE_GET(type, ...)                                                                         \
+  (field->is_repeated() ? reflection.GetRepeated##type(message, field, index __VA_OPT__(, ) __VA_ARGS__) \
+                        : reflection.Get##type(message, field __VA_OPT__(, ) __VA_ARGS__))
+  switch (field->cpp_type()) {
+    case Field::CPPTYPE_INT32:
+      return TWINSTORE_GET(Int32);
+    case Field::CPPTYPE_UINT32:
+      return TWINSTORE_GET(UInt32);
+    case Field::CPPTYPE_INT64:
+      return json::string(std::to_string(TWINSTORE_GET(Int64)));
+    case Field::CPPTYPE_UINT64:
+      return json::string(std::to_string(TWINSTORE_GET(UInt64)));
+    case Field::CPPTYPE_FLOAT:
+      return encode_double(TWINSTORE_GET(Float));
+    case Field::CPPTYPE_DOUBLE:
+      return encode_double(TWINSTORE_GET(Double));
+    case Field::CPPTYPE_BOOL:
+      return TWINSTORE_GET(Bool);
+    case Field::CPPTYPE_ENUM: {
+      const int number = TWINSTORE_GET(EnumValue);
+      const auto* known = field->enum_type()->FindValueByNumber(number);
+      return known == nullptr ? json::value(number) : json::string(known->name());
+    }
+    case Field::CPPTYPE_STRING: {
+      std::string scratch;
+      const std::string& text = TWINSTORE_GET(StringReference, &scratch);
+      return field->type() == Field::TYPE_BYTES ? json::string(absl::Base64Escape(text)) : json::string(text);
+    }
+    case Field::CPPTYPE_MESSAGE:
+      return encode_object(TWINSTORE_GET(Message));
+  }
+#undef TWINSTORE_GET
+  return nullptr;
+}
+
+json::object encode_object(const Message& message) {
+  const auto& type = *message.GetDescriptor();
+  json::object object(type.field_count());
+  for (int field_index = 0; field_index < type.field_count(); ++field_index) {
+    const Field* field = type.field(field_index);
+    TWINSTORE_CHECK(!field->is_map());
+    if (field->is_repeated()) {
+      json::array& elements = object[field->json_name()].emplace_array();
+      const int count = message.GetReflection()->FieldSize(message, field);
+      for (int index = 0; index < count; ++index) elements.push_back(encode_value(message, field, index));
+    } else if (!field->has_presence() || message.GetReflection()->HasField(message, field)) {
+      object[field->json_name()] = encode_value(message, field, 0);
+    }
+  }
+  return object;
+}
+
+// The message of an error below continues the path of its value; each caller prepends its own part.
+tl::unexpected<Error> make_type_error(const json::value& value, std::string_view expected) {
+  const std::string actual = value.is_string() ? quote_text(value.get_string())
+                             : value.is_structured()
+                                 ? fmt::format("an {}", std::string_view(to_string(value.kind())))
+                                 : json::serialize(value);
+  return make_error(ErrorCode::kInvalidArgument, " is {}; expected {}", actual, expected);
+}
+
+template <typename Number>
+std::optional<Number> decode_number(const json::value& value) {
+  Number number{};
+  if (const json::string* text = value.if_string()) {
+    if constexpr (std::is_integral_v<Number>) {
+      if (absl::SimpleAtoi({text->data(), text->size()}, &number)) return number;
+    } else if (double parsed = 0; absl::SimpleAtod({text->data(), text->size()}, &parsed)) {
+      return static_cast<Number>(parsed);
+    }
+    return std::nullopt;
+  }
+  // A larger double may have been rounded while it was parsed.
+  if (std::is_integral_v<Number> && value.is_double() && std::abs(value.get_double()) >= 0x1p53)
+    return std::nullopt;
+  json::error_code error;
+  number = value.to_number<Number>(error);
+  return error ? std::nullopt : std::optional(number);
+}
+
+std::optional<int> decode_enum(const json::value& value, const Field* field) {
+  if (!value.is_string()) return decode_number<int32_t>(value);
+  const auto* known = field->enum_type()->FindValueByName(std::string(value.get_string().subview()));
+  return known == nullptr ? std::nullopt : std::optional(known->number());
+}
+
+std::optional<std::string> decode_string(const json::value& value, const Field* field) {
+  const json::string* text = value.if_string();
+  if (text == nullptr) return std::nullopt;
+  if (field->type() != Field::TYPE_BYTES) return std::string(text->subview());
+  const absl::string_view encoded(text->data(), text->size());
+  std::string bytes;
+  if (absl::Base64Unescape(encoded, &bytes) || absl::WebSafeBase64Unescape(encoded, &bytes)) return bytes;
+  return std::nullopt;
+}
+
+Result<> decode_object(const json::value& value, Message& message);
+
+// Appends to a repeated field, or sets a singular field.
+Result<> decode_value(const json::value& value, Message& message, const Field* field) {
+  const auto& reflection = *message.GetReflection();
+  using Reflection = google::protobuf::Reflection;
+  const auto store = [&](auto decoded, auto add, auto set, std::string_view expected) -> Result<> {
+    if (!decoded) return make_type_error(value, expected);
+    (reflection.*(field->is_repeated() ? add : set))(&message, field, std::move(*decoded));
+    return {};
+  };
+  switch (field->cpp_type()) {
+    case Field::CPPTYPE_INT32:
+      return store(decode_number<int32_t>(value), &Reflection::AddInt32, &Reflection::SetInt32,
+                   "a 32-bit integer");
+    case Field::CPPTYPE_UINT32:
+      return store(decode_number<uint32_t>(value), &Reflection::AddUInt32, &Reflection::SetUInt32,
+                   "an unsigned 32-bit integer");
+    case Field::CPPTYPE_INT64:
+      return store(decode_number<int64_t>(value), &Reflection::AddInt64, &Reflection::SetInt64,
+                   "a 64-bit integer");
+    case Field::CPPTYPE_UINT64:
+      return store(decode_number<uint64_t>(value), &Reflection::AddUInt64, &Reflection::SetUInt64,
+                   "an unsigned 64-bit integer");
+    case Field::CPPTYPE_FLOAT:
+      return store(decode_number<float>(value), &Reflection::AddFloat, &Reflection::SetFloat, "a number");
+    case Field::CPPTYPE_DOUBLE:
+      return store(decode_number<double>(value), &Reflection::AddDouble, &Reflection::SetDouble, "a number");
+    case Field::CPPTYPE_BOOL:
+      return store(value.if_bool(), &Reflection::AddBool, &Reflection::SetBool, "true or false");
+    case Field::CPPTYPE_ENUM:
+      return store(decode_enum(value, field), &Reflection::AddEnumValue, &Reflection::SetEnumValue,
+                   "a value of " + field->enum_type()->name());
+    case Field::CPPTYPE_STRING:
+      return store(decode_string(value, field), &Reflection::AddString, &Reflection::SetString,
+                   field->type() == Field::TYPE_BYTES ? "base64 text" : "a string");
+    case Field::CPPTYPE_MESSAGE:
+      break;
+  }
+  return decode_object(value, field->is_repeated() ? *reflection.AddMessage(&message, field)
+                                                   : *reflection.MutableMessage(&message, field));
+}
+
+Result<> decode_field(const json::value& value, Message& message, const Field* field) {
+  if (value.is_null()) return {};
+  if (const auto* group = field->containing_oneof()) {
+    if (const Field* other = message.GetReflection()->GetOneofFieldDescriptor(message, group)) {
+      return make_error(ErrorCode::kInvalidArgument, " cannot be set together with {}", other->json_name());
+    }
+  }
+  if (!field->is_repeated()) return decode_value(value, message, field);
+  if (!value.is_array()) return make_type_error(value, "an array");
+  for (size_t index = 0; index < value.get_array().size(); ++index) {
+    if (auto decoded = decode_value(value.get_array()[index], message, field); !decoded) {
+      return make_error(ErrorCode::kInvalidArgument, "[{}]{}", index, decoded.error().message);
+    }
+  }
+  return {};
+}
+
+Result<> decode_object(const json::value& value, Message& message) {
+  if (!value.is_object()) return make_type_error(value, "an object");
+  const auto& type = *message.GetDescriptor();
+  for (const auto& [name, member] : value.get_object()) {
+    const Field* field = type.FindFieldByCamelcaseName(std::string(name));
+    if (field == nullptr) field = type.FindFieldByName(std::string(name));
+    if (field == nullptr)
+      return make_error(ErrorCode::kInvalidArgument, " has the unknown field {}", quote_text(name));
+    if (auto decoded = decode_field(member, message, field); !decoded) {
+      return make_error(ErrorCode::kInvalidArgument, ".{}{}", field->json_name(), decoded.error().message);
+    }
+  }
+  return {};
+}
+
+size_t count_members(const json::value& value) {
+  size_t count = 0;
+  if (const json::object* object = value.if_object()) {
+    for (const auto& member : *object) count += 1 + count_members(member.value());
+  } else if (const json::array* array = value.if_array()) {
+    for (const json::value& element : *array) count += count_members(element);
+  }
+  return count;
+}
+
+// The punctuation outside strings.
+struct PunctuationCounts {
+  size_t colon_count = 0;
+  // An upper bound of the number of values.
+  size_t element_count = 0;
+};
+
+PunctuationCounts count_punctuation(std::string_view text) {
+  PunctuationCounts counts;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == ':') ++counts.colon_count;
+    if (character == ',' || character == '{' || character == '[') ++counts.element_count;
+    if (character != '"') continue;
+    for (++index; index < text.size() && text[index] != '"'; ++index) {
+      if (text[index] == '\\') ++index;
+    }
+  }
+  return counts;
+}
+
+}  // namespace
+
+Result<> check_element_count(size_t count) {
+  if (count <= kMaxElementCount) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the request has more than {} elements; the limit is {} operations", kMaxElementCount,
+                    kMaxOperationCount);
+}
+
+std::string encode_json(const Message& message) { return json::serialize(encode_object(message)); }
+
+Result<> decode_json(std::string_view text, Message& message) {
+  const PunctuationCounts counts = count_punctuation(text);
+  if (auto valid = check_element_count(counts.element_count); !valid) return valid;
+  if (!is_valid_utf8(text))
+    return make_error(ErrorCode::kInvalidArgument, "the JSON body is not valid UTF-8");
+  json::error_code error;
+  const json::value document = json::parse(text, error);
+  if (error) return make_error(ErrorCode::kInvalidArgument, "invalid JSON: {}", error.message());
+  // The parser keeps the last of two members with one name, which would drop conditions or mutations.
+  if (count_members(document) != counts.colon_count) {
+    return make_error(ErrorCode::kInvalidArgument, "a JSON object has two fields with the same name");
+  }
+  message.Clear();
+  return decode_object(document, message).map_error([](Error failure) {
+    const std::string& path = failure.message;
+    failure.message = path.starts_with('.') ? path.substr(1) : "the request" + path;
+    return failure;
+  });
+}
+
+}  // namespace twinstore

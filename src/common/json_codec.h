@@ -1,0 +1,27 @@
+#pragma once
+
+// The proto3 JSON mapping, for messages without maps and well-known types. It is built on Boost.JSON because
+// protobuf 3.21's converter stalls a node's event loop on large values (journal/json-codec.md).
+
+#include <google/protobuf/message.h>
+
+#include <string>
+#include <string_view>
+
+#include "common/keys.h"
+#include "common/result.h"
+
+namespace twinstore {
+
+// Bounds the memory that decoding a request takes. An operation has at most five JSON values and one
+// top-level protobuf field.
+inline constexpr size_t kMaxElementCount = 8 * kMaxOperationCount;
+Result<> check_element_count(size_t count);
+
+// Includes the scalar and repeated fields that have their default value, such as "version": "0".
+std::string encode_json(const google::protobuf::Message& message);
+
+// Fails with kInvalidArgument and the path of the field, also for an unknown field.
+Result<> decode_json(std::string_view text, google::protobuf::Message& message);
+
+}  // namespace twinstore

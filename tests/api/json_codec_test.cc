@@ -1,0 +1,43 @@
+#include "common/json_codec.h"
+
+#include <google/protobuf/util/json_util.h>
+#include <gtest/gtest.h>
+
+#include "twinstore/v1/admin.pb.h"
+#include "twinstore/v1/monitor.pb.h"
+#include "twinstore/v1/record.pb.h"
+
+namespace twinstore {
+namespace {
+
+// The protobuf library's converter is the reference, in both directions.
+template <typename Message>
+void expect_same_as_reference(const std::string& json) {
+  SCOPED_TRACE(json);
+  Message expected;
+  ASSERT_TRUE(google::protobuf::util::JsonStringToMessage(json, &expected).ok());
+  Message decoded;
+  ASSERT_TRUE(decode_json(json, decoded));
+  EXPECT_EQ(decoded.DebugString(), expected.DebugString());
+  Message reparsed;
+  ASSERT_TRUE(google::protobuf::util::JsonStringToMessage(encode_json(expected), &reparsed).ok());
+  EXPECT_EQ(reparsed.DebugString(), expected.DebugString());
+}
+
+TEST(JsonCodecTest, AgreesWithTheProtobufLibrary) {
+  expect_same_as_reference<v1::CommitRequest>(R"({"transaction_id": "a:\"\\", "conditions": [
+      {"key": "é\u0000\n\ud83d\ude97", "version": "18446744073709551615"}, {"version": 1e3}, {"key": null}],
+    "mutations": [{"put": {"text": ""}}, {"put": {"data": "+/8="}}, {"put": {"data": "-_8"}}, {"delete": {}},
+      {"put": {"integer": 0}}, {"add": {"delta": -9223372036854775808, "returnValue": true}}]})");
+  expect_same_as_reference<v1::GetRoutesResponse>(R"({"keyspaces": [{"owners": [-1, "2"]}]})");
+  expect_same_as_reference<v1::GetStatusResponse>(
+      R"({"health": "HEALTH_OK", "volumes": [{"id": 4294967295, "health": 2}, {"health": 99}], "summary": {}})");
+  expect_same_as_reference<v1::GetStatisticsResponse>(R"({"latencyBoundsMs": [0.5, 2, "Infinity", "NaN"]})");
+}
+
+TEST(JsonCodecTest, PrintsDefaultScalars) {
+  EXPECT_EQ(encode_json(v1::Record()), R"({"key":"","version":"0"})");
+}
+
+}  // namespace
+}  // namespace twinstore
