@@ -85,6 +85,7 @@ HostedVolume* VolumeHost::find_owner(VolumeId volume) {
 void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
   switch (message.kind_case()) {
     case wire::PeerMessage::kAppend:
+      if (!message.append().forwarded_to().empty()) forward_append(context_, message);
       if (auto* copy = find_copy(message.append().volume(), message.append().disk())) {
         copy->get_replication().handle_append(*message.mutable_append());
       }

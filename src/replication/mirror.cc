@@ -1,6 +1,9 @@
 #include "replication/mirror.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+#include <span>
 
 #include "common/check.h"
 
@@ -39,11 +42,18 @@ void Mirror::start_epoch() {
   followers_.clear();
   for (const wire::Member& member : config_.members()) {
     if (member.disk() == config_.owner()) continue;
-    restart_stream(followers_.emplace_back(Follower{.disk = member.disk(),
-                                                    .node = context_.map.get_disk(member.disk()).node(),
-                                                    .incarnation = member.incarnation(),
-                                                    .restart_timeout = kFirstRestartTimeout}));
+    Follower follower{.disk = member.disk(),
+                      .node = context_.map.get_disk(member.disk()).node(),
+                      .incarnation = member.incarnation(),
+                      .restart_timeout = kFirstRestartTimeout};
+    const SiteId site = context_.map.get_disk_site(member.disk());
+    const auto relay = std::ranges::find(
+        followers_, site, [&](const Follower& other) { return context_.map.get_disk_site(other.disk); });
+    if (site != context_.map.get_disk_site(config_.owner()) && relay != followers_.end())
+      follower.relay_node = relay->node;
+    followers_.push_back(follower);
   }
+  restart_stream(nullptr);
 }
 
 LogEntry Mirror::append_locally(std::string command) {
@@ -62,15 +72,12 @@ LogEntry Mirror::append_locally(std::string command) {
 
 void Mirror::propose(std::string command) {
   const LogIndex index = append_locally(std::move(command)).index;
-  for (Follower& follower : followers_) {
-    send_entries(follower, index, index, false);
-    if (follower.synced_index + 1 == index) follower.last_progress_time = follower.last_send_time;
-  }
+  send_entries(nullptr, index, index, false);
 }
 
-void Mirror::restart_stream(Follower& follower) {
+void Mirror::restart_stream(Follower* follower) {
   const LogIndex last_index = replica_.get_contiguous_index();
-  LogIndex first_index = std::max(follower.synced_index, get_commit_index()) + 1;
+  LogIndex first_index = std::max(follower != nullptr ? follower->synced_index : 0, get_commit_index()) + 1;
   // Only the first message has the lineage: a member starts its stream at that message's index.
   bool with_lineage = true;
   size_t bytes = 0;
@@ -81,26 +88,43 @@ void Mirror::restart_stream(Follower& follower) {
     first_index = index + 1;
     bytes = 0;
   }
-  follower.last_progress_time = context_.runtime.now();
 }
 
-void Mirror::send_entries(Follower& follower, LogIndex first_index, LogIndex last_index, bool with_lineage) {
-  wire::PeerMessage message;
-  message.set_required_revision(config_.revision());
-  wire::Append& append = *message.mutable_append();
-  append.set_volume(replica_.get_volume());
-  append.set_epoch(config_.epoch());
-  append.set_disk(follower.disk);
-  append.set_incarnation(follower.incarnation);
-  append.set_first_index(first_index);
-  append.set_commit_index(get_commit_index());
-  for (LogIndex index = first_index; index <= last_index; ++index) {
-    append.add_entries(*replica_.get_unapplied()[index - get_commit_index() - 1].payload);
+void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage) {
+  const Time now = context_.runtime.now();
+  absl::InlinedVector<std::pair<NodeId, wire::PeerMessage>, 3> messages;
+  for (Follower& recipient : follower != nullptr ? std::span(follower, 1) : std::span(followers_)) {
+    recipient.sent_commit_index = get_commit_index();
+    recipient.last_send_time = now;
+    if (with_lineage || recipient.synced_index + 1 == first_index) recipient.last_progress_time = now;
+    const auto shared =
+        std::ranges::find(messages, recipient.relay_node, [](const auto& entry) { return entry.first; });
+    wire::Append& append =
+        *(shared != messages.end() ? *shared
+                                   : messages.emplace_back(recipient.get_next_hop(), wire::PeerMessage()))
+             .second.mutable_append();
+    if (recipient.relay_node == 0) {
+      append.set_disk(recipient.disk);
+      append.set_incarnation(recipient.incarnation);
+    } else {
+      wire::Append::Recipient& forwarded = *append.add_forwarded_to();
+      forwarded.set_disk(recipient.disk);
+      forwarded.set_incarnation(recipient.incarnation);
+    }
   }
-  if (with_lineage) *append.mutable_lineage() = replica_.get_lineage();
-  follower.sent_commit_index = get_commit_index();
-  follower.last_send_time = context_.runtime.now();
-  context_.transport.send(follower.node, Lane::kData, std::move(message));
+  for (auto& [node, message] : messages) {
+    message.set_required_revision(config_.revision());
+    wire::Append& append = *message.mutable_append();
+    append.set_volume(replica_.get_volume());
+    append.set_epoch(config_.epoch());
+    append.set_first_index(first_index);
+    append.set_commit_index(get_commit_index());
+    for (LogIndex index = first_index; index <= last_index; ++index) {
+      append.add_entries(*replica_.get_unapplied()[index - get_commit_index() - 1].payload);
+    }
+    if (with_lineage) *append.mutable_lineage() = replica_.get_lineage();
+    context_.transport.send(node, Lane::kData, std::move(message));
+  }
 }
 
 void Mirror::handle_ack(const wire::AppendAck& ack) {
@@ -113,7 +137,7 @@ void Mirror::handle_ack(const wire::AppendAck& ack) {
   const Time now = context_.runtime.now();
   if (ack.needs_restart()) {
     // Every message after a lost one asks for a restart; one restart answers them all.
-    if (now - follower->last_progress_time >= kTickInterval) restart_stream(*follower);
+    if (now - follower->last_progress_time >= kTickInterval) restart_stream(&*follower);
     return;
   }
   follower->is_complete |= ack.is_complete();
@@ -134,7 +158,7 @@ void Mirror::advance_commit() {
 
 void Mirror::announce_commit() {
   const LogIndex last_index = replica_.get_contiguous_index();
-  for (Follower& follower : followers_) send_entries(follower, last_index + 1, last_index, false);
+  send_entries(nullptr, last_index + 1, last_index, false);
 }
 
 void Mirror::tick() {
@@ -144,19 +168,21 @@ void Mirror::tick() {
     if (follower.synced_index >= last_index) {
       if (follower.sent_commit_index < get_commit_index() &&
           now - follower.last_send_time >= kIdleCommitDelay) {
-        send_entries(follower, last_index + 1, last_index, false);
+        send_entries(&follower, last_index + 1, last_index, false);
       }
       continue;
     }
     const Duration timeout = follower.restart_timeout +
                              static_cast<int64_t>(replica_.get_unapplied_bytes()) * kRestartTimeoutPerByte;
     if (now - follower.last_progress_time < timeout ||
-        context_.transport.get_queued_bytes(follower.node, Lane::kData) > kAppendBytes) {
+        context_.transport.get_queued_bytes(follower.get_next_hop(), Lane::kData) > kAppendBytes) {
       continue;
     }
     TWINSTORE_PROBE("mirror.restart_stream_after_timeout");
+    // The relay may be unable to reach the follower.
+    if (follower.restart_timeout == kMaxRestartTimeout) follower.relay_node = 0;
     follower.restart_timeout = std::min(2 * follower.restart_timeout, kMaxRestartTimeout);
-    restart_stream(follower);
+    restart_stream(&follower);
   }
 }
 
@@ -172,6 +198,17 @@ void Mirror::fill_report(wire::VolumeReport& report) const {
     if (member.is_in_sync()) continue;
     const auto follower = std::ranges::find(followers_, member.disk(), &Follower::disk);
     if (follower == followers_.end() || follower->is_complete) report.add_caught_up_disks(member.disk());
+  }
+}
+
+void forward_append(const NodeContext& context, wire::PeerMessage& message) {
+  google::protobuf::RepeatedPtrField<wire::Append::Recipient> recipients;
+  recipients.Swap(message.mutable_append()->mutable_forwarded_to());
+  for (const wire::Append::Recipient& recipient : recipients) {
+    wire::PeerMessage forwarded = message;
+    forwarded.mutable_append()->set_disk(recipient.disk());
+    forwarded.mutable_append()->set_incarnation(recipient.incarnation());
+    context.send_to_disk(recipient.disk(), Lane::kData, std::move(forwarded));
   }
 }
 

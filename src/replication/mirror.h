@@ -37,6 +37,8 @@ class Mirror {
     DiskId disk = 0;
     NodeId node = 0;
     Incarnation incarnation = 0;
+    // The node that forwards this follower's messages; 0 if they go directly.
+    NodeId relay_node = 0;
     LogIndex synced_index = 0;
     LogIndex sent_commit_index = 0;
     bool is_complete = false;
@@ -44,11 +46,14 @@ class Mirror {
     // When the follower last had nothing outstanding, made progress, or was sent the stream again.
     Time last_progress_time{};
     Duration restart_timeout{};
+
+    [[nodiscard]] NodeId get_next_hop() const { return relay_node != 0 ? relay_node : node; }
   };
 
   LogEntry append_locally(std::string command);
-  void restart_stream(Follower& follower);
-  void send_entries(Follower& follower, LogIndex first_index, LogIndex last_index, bool with_lineage);
+  // A null `follower` means all of them.
+  void restart_stream(Follower* follower);
+  void send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage);
   void advance_commit();
   [[nodiscard]] LogIndex get_commit_index() const { return replica_.get_applied().index; }
 
@@ -63,5 +68,8 @@ class Mirror {
   bool is_serving_ = false;
   Lifetime lifetime_;
 };
+
+// Sends an Append on to the members in its `forwarded_to`, and clears that field.
+void forward_append(const NodeContext& context, wire::PeerMessage& message);
 
 }  // namespace twinstore
