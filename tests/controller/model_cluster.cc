@@ -18,6 +18,7 @@ class ModelCluster::Store : public MetadataStore {
     cluster_.runtime.schedule(10ms, [this, update = std::move(update), done = std::move(done)] {
       if (update.revision() != cluster_.map_.get_revision() + 1)
         return done(make_error(ErrorCode::kAborted, "lost"));
+      cluster_.observe_update(update);
       TWINSTORE_CHECK(cluster_.map_.apply(update).has_value());
       cluster_.updates_.push_back(update);
       done({});

@@ -39,6 +39,8 @@ class ModelCluster {
   bool is_resync_enabled = true;
   PeerId leader = kFirstControllerId;
   size_t largest_delta_bytes = 0;
+  // Runs before each update is applied to get_map().
+  std::function<void(const wire::MapUpdate&)> observe_update = [](const wire::MapUpdate&) {};
 
  private:
   struct Process;
