@@ -93,10 +93,7 @@ void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability
   const wire::DiskReport* report = view.report;
   const bool is_open = report != nullptr && !report->is_failed() && report->incarnation() != 0;
   view.incarnation = is_open ? report->incarnation() : disk.incarnation();
-  if (view.incarnation != disk.incarnation() && disk.incarnation() != 0) {
-    view.is_reset =
-        report->uuid() != disk.uuid() || report->write_counter_at_open() < disk.write_checkpoint();
-  }
+
   if (is_open) {
     view.is_filling = is_filled_above(*report, kFillingFraction);
     view.has_room = !is_filled_above(*report, kRoomFraction);
@@ -130,34 +127,47 @@ void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability
   }
 }
 
+void FailureDetector::detect_reset(const wire::DiskInfo& disk, DiskView& view) {
+  if (view.report == nullptr || disk.incarnation() == 0) return;
+  DiskHistory& observed = histories_.at(disk.id());
+  if (view.report->incarnation() == disk.incarnation()) {
+    observed.counter_incarnation = disk.incarnation();
+    observed.write_counter = view.report->write_counter();
+  } else if (view.incarnation != disk.incarnation()) {
+    const uint64_t counter = observed.counter_incarnation == disk.incarnation() ? observed.write_counter : 0;
+    view.is_reset = view.report->uuid() != disk.uuid() ||
+                    view.report->write_counter_at_open() < std::max(counter, disk.write_checkpoint());
+  }
+}
+
 void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view) {
   const bool is_up = disk.state() == wire::DISK_STATE_UP;
-  DiskTimers& timers =
-      timers_.try_emplace(disk.id(), DiskTimers{.is_up = is_up, .change_time = now}).first->second;
-  if (timers.is_up != is_up) {
+  DiskHistory& history =
+      histories_.try_emplace(disk.id(), DiskHistory{.is_up = is_up, .change_time = now}).first->second;
+  if (history.is_up != is_up) {
     if (!is_up) {
       const int64_t forgiven_count =
-          std::min<int64_t>((now - timers.change_time) / kFlapDecayPeriod, timers.flap_count);
-      timers.flap_count = std::min(kMaxFlapCount, timers.flap_count - static_cast<int>(forgiven_count) + 1);
+          std::min<int64_t>((now - history.change_time) / kFlapDecayPeriod, history.flap_count);
+      history.flap_count = std::min(kMaxFlapCount, history.flap_count - static_cast<int>(forgiven_count) + 1);
     }
-    timers.is_up = is_up;
-    timers.change_time = now;
+    history.is_up = is_up;
+    history.change_time = now;
   }
   if (view.condition != DiskCondition::kUp) {
-    timers.working_since.reset();
-  } else if (!timers.working_since) {
-    timers.working_since = now;
+    history.working_since.reset();
+  } else if (!history.working_since) {
+    history.working_since = now;
   }
-  const Duration hold_time = timers.flap_count <= 1 ? 0ns : kBaseHoldTime * (1 << (timers.flap_count - 2));
-  if (!is_up && timers.working_since && now - *timers.working_since < hold_time) {
+  const Duration hold_time = history.flap_count <= 1 ? 0ns : kBaseHoldTime * (1 << (history.flap_count - 2));
+  if (!is_up && history.working_since && now - *history.working_since < hold_time) {
     TWINSTORE_PROBE("controller.damp_flapping_disk");
     view.condition = DiskCondition::kSuspect;
     view.reason = "flapping";
   }
   const bool is_out = view.condition != DiskCondition::kUp;
-  view.is_stable = is_up && !is_out && now - timers.change_time >= kStablePeriod;
+  view.is_stable = is_up && !is_out && now - history.change_time >= kStablePeriod;
   view.is_expected_back = is_out && view.condition != DiskCondition::kFailed &&
-                          (is_up || now - timers.change_time < kRebuildDelay);
+                          (is_up || now - history.change_time < kRebuildDelay);
 }
 
 ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now) {
@@ -180,6 +190,7 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   for (const auto& [id, disk] : map.get_disks()) {
     assess_disk(disk, reachability, view.disks[id]);
     apply_timers(disk, now, view.disks[id]);
+    detect_reset(disk, view.disks[id]);
   }
   assess_sites(map, reachability, view);
   return view;

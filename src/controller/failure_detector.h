@@ -23,23 +23,27 @@ class FailureDetector {
   ClusterView assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now);
 
  private:
-  // The changes of a disk's state in the map.
-  struct DiskTimers {
+  // What this controller has observed of a disk.
+  struct DiskHistory {
     bool is_up = false;
     Time change_time{};
     // Recent evictions. Each one doubles the time for which the disk must work before it is used again.
     int flap_count = 0;
     std::optional<Time> working_since;
+    // The last counter reported in the registered incarnation; more recent than the map's checkpoint.
+    uint64_t write_counter = 0;
+    Incarnation counter_incarnation = 0;
   };
 
   [[nodiscard]] ReachabilityGraph build_graph(const ClusterMap& map, const ReportTable& reports,
                                               Time now) const;
   void assess_disk(const wire::DiskInfo& disk, const Reachability& reachability, DiskView& view) const;
+  void detect_reset(const wire::DiskInfo& disk, DiskView& view);
   void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);
 
   Timing timing_;
   DiskMonitor monitor_;
-  std::map<DiskId, DiskTimers> timers_;
+  std::map<DiskId, DiskHistory> histories_;
 };
 
 }  // namespace twinstore

@@ -28,10 +28,14 @@ class MemberSelector {
         service_(service),
         copies_per_site_(context.map.get_settings().copies_per_site()) {
     // The copy that needs the least data comes first. A returning copy displaces its replacement.
+    const bool is_recovering = std::ranges::none_of(copies_, [&](const Copy& copy) {
+      return copy.is_in_sync && get_view(copy.disk).condition >= DiskCondition::kCutOff;
+    });
     std::ranges::sort(copies_, {}, [&](const Copy& copy) {
+      const Epoch staleness = ~copy.last_full_epoch;
       const bool is_owner = copy.disk == volume.config().owner();
-      return std::tuple(!copy.is_in_sync, !is_owner, copy.last_full_epoch == 0, !copy.is_member,
-                        copy.is_log_only, ~copy.last_full_epoch, copy.disk);
+      return std::tuple(!copy.is_in_sync, is_recovering ? staleness : 0, !is_owner, copy.last_full_epoch == 0,
+                        !copy.is_member, copy.is_log_only, staleness, copy.disk);
     });
   }
 

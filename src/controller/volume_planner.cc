@@ -67,8 +67,12 @@ bool is_recovery_possible(const PlanContext& context, const wire::VolumeInfo& vo
         is_any_awaited |= view.condition != DiskCondition::kFailed;
       }
     }
-    // A configuration in one disk group committed nothing (C11).
-    if (context.placement.count_groups(disks) < 2) continue;
+    // A configuration in one disk group committed nothing (C11), but its members may hold all earlier
+    // entries.
+    if (context.placement.count_groups(disks) < 2) {
+      if (witness_count > 0 && !is_history_full) return true;
+      continue;
+    }
     if (witness_count < (is_any_awaited ? 2 : 1)) return false;
     if (!is_history_full) return true;
   }
@@ -99,7 +103,12 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
                       get_slot(copy).owned_count);
   });
   if (current == members.end() || (best.is_in_sync && !current->is_in_sync)) return best.disk;
-  if (!best.is_in_sync || best.disk == current->disk) return current->disk;
+  if (!best.is_in_sync) {
+    // The volume serves nothing until its owner has closed its gap, so a more recent copy takes over.
+    const bool is_recovered = volume.activated_epoch() >= volume.config().owner_since_epoch();
+    return !is_recovered && best.last_full_epoch > current->last_full_epoch ? best.disk : current->disk;
+  }
+  if (best.disk == current->disk) return current->disk;
 
   const SiteId current_site = get_slot(*current).site;
   const bool is_toward_site = current_site != site && get_slot(best).site == site;
@@ -212,13 +221,17 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
   const wire::VolumeInfo& volume = row.get();
   const CopyList copies = list_copies(context, volume, report);
   DiskCondition best_condition = DiskCondition::kDown;
-  bool has_owner = false;
+  Epoch best_full_epoch = 0;
+  const Copy* owner_copy = nullptr;
   for (const Copy& copy : copies) {
     if (copy.is_in_sync) best_condition = std::max(best_condition, context.view.disks[copy.disk].condition);
-    has_owner |= copy.is_member && copy.disk == volume.config().owner() && is_reachable(context, copy.disk);
+    if (!is_reachable(context, copy.disk)) continue;
+    best_full_epoch = std::max(best_full_epoch, copy.last_full_epoch);
+    if (copy.is_member && copy.disk == volume.config().owner()) owner_copy = &copy;
   }
   if (best_condition < DiskCondition::kCutOff) {
-    const bool is_owner_waiting = has_owner && report != nullptr && !report->awaited_disks().empty();
+    const bool is_owner_waiting = owner_copy != nullptr && owner_copy->last_full_epoch == best_full_epoch &&
+                                  report != nullptr && !report->awaited_disks().empty();
     if (is_owner_waiting || !is_recovery_possible(context, volume))
       return TWINSTORE_PROBE("controller.volume_waits");
   }

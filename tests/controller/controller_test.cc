@@ -139,8 +139,7 @@ TEST_F(ControllerTest, ImpairedSiteHandsOverEverything) {
 
 TEST_F(ControllerTest, RolledBackDiskIsDistrustedInItsRegistrationRevision) {
   start_cluster();
-  cluster->runtime.run_for(6s);
-  cluster->disks[1].set_write_counter(1);
+  cluster->disks[1].set_write_counter(cluster->disks[1].write_counter() - 3);
   cluster->restart_node(1);
   ASSERT_LT(cluster->wait_until(
                 [&] { return get_map().get_disk(1).incarnation() == cluster->disks[1].incarnation(); }),
@@ -174,6 +173,23 @@ TEST_F(ControllerTest, VolumeWithoutEvidenceWaitsUnchangedThenRecovers) {
   EXPECT_FALSE(find_member(recovery, recovery.owner())->is_in_sync());
   EXPECT_EQ(find_member(recovery, recovery.owner())->last_full_epoch(), config.epoch());
   EXPECT_EQ(get_map().get_volume(1).history_size(), 1);
+  heal_and_settle();
+}
+
+TEST_F(ControllerTest, MoreRecentCopyTakesOverRecovery) {
+  start_cluster();
+  const auto get_owner_site = [&] {
+    return get_map().get_disk_site(get_map().get_volume(2).config().owner());
+  };
+  cluster->is_resync_enabled = false;
+  for (const SiteId site : {0U, 1U}) {
+    isolate_peers([&, site](PeerId peer) { return cluster->get_site(peer) == site; });
+    cluster->runtime.run_for(2s);
+    EXPECT_EQ(get_owner_site(), 1 - site);
+    isolate_peers([](PeerId) { return false; });
+    cluster->runtime.run_for(2s);
+  }
+  EXPECT_EQ(get_owner_site(), 1) << "north still has the gap of its outage";
   heal_and_settle();
 }
 

@@ -140,7 +140,8 @@ void ModelCluster::add_volume_reports(const ClusterMap& map, wire::NodeReport& r
     wire::VolumeReport progress;
     progress.set_id(id);
     progress.set_epoch(volume.config().epoch());
-    progress.set_is_activated(true);
+    progress.set_is_activated(is_resync_enabled ||
+                              find_member(volume.config(), volume.config().owner())->is_in_sync());
     for (const wire::Member& member : volume.config().members()) {
       if (!member.is_in_sync() && !member.is_log_only() && is_resync_enabled)
         progress.add_caught_up_disks(member.disk());

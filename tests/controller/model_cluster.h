@@ -36,6 +36,7 @@ class ModelCluster {
   std::map<DiskId, wire::DiskReport> disks;
   std::set<DiskId> hung_disks;
   std::function<bool(PeerId from, PeerId to)> is_cut = [](PeerId, PeerId) { return false; };
+  // False also stops recovery.
   bool is_resync_enabled = true;
   PeerId leader = kFirstControllerId;
   size_t largest_delta_bytes = 0;

@@ -19,7 +19,9 @@ void check_transition(const ClusterMap& map, const wire::VolumeInfo& before, con
   EXPECT_EQ(get_retained_disks(after).size(), config.members_size() + after.stale_size());
   if (!std::ranges::includes(get_retained_disks(after), get_retained_disks(before))) {
     EXPECT_EQ(after.activated_epoch(), old_config.epoch()) << "C12";
-    EXPECT_GE(std::ranges::count_if(old_config.members(), &wire::Member::is_in_sync), 2 * map.get_settings().copies_per_site()) << "C12";
+    EXPECT_GE(std::ranges::count_if(old_config.members(), &wire::Member::is_in_sync),
+              2 * map.get_settings().copies_per_site())
+        << "C12";
   }
   if (config.epoch() == old_config.epoch()) {
     EXPECT_EQ(config.SerializeAsString(), old_config.SerializeAsString());
@@ -45,7 +47,8 @@ TEST_P(RandomFaultsTest, KeepsInvariantsAndConverges) {
   const ClusterShape shape{2 + draw(4), 1 + draw(2), 1 + draw(2), 12};
   start_cluster(shape);
   cluster->observe_update = [&](const wire::MapUpdate& update) {
-    for (const auto& volume : update.volumes()) check_transition(get_map(), get_map().get_volume(volume.id()), volume);
+    for (const auto& volume : update.volumes())
+      check_transition(get_map(), get_map().get_volume(volume.id()), volume);
   };
   for (int step = 0; step < 30; ++step) {
     const NodeId node = 1 + draw(2 * shape.nodes_per_site);
