@@ -27,6 +27,16 @@ stalled ones is enough, because half of all disks hang when one site's storage d
 Slowness is judged within the site, since a site that receives a resync is always slower than its source. The factor of
 8 and the floors of 30 ms and 250 ms are estimates and have not been tuned on hardware.
 
+The first version trusted the reported latency at any time. That average changes only with syncs, and an evicted disk gets
+none, so a disk that had recovered would have stayed evicted. A verdict now needs four syncs with a latency that is not
+falling, and expires.
+
+## Controllers
+
+The first version counted a controller as up while its process reported. In a drill, status said that failover was ready
+while a restarted member was still an etcd learner; the drill destroyed the other site and the quorum was lost. A
+controller now counts only while its member serves linearizable reads.
+
 ## Measurements
 
 `controller_test` runs five real controllers against model nodes in virtual time: 2 ms per message, 10 ms per commit, no

@@ -123,8 +123,8 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
     add_finding(status, "NO_CONTROLLER_QUORUM", v1::HEALTH_DEGRADED,
                 "No controller can change the cluster map, so failover and repair have stopped");
   }
-  add_row_finding(status, "CONTROLLERS_DOWN", v1::HEALTH_DEGRADED, status.controllers(), "Controllers down",
-                  make_state_predicate(v1::COMPONENT_STATE_DOWN));
+  add_row_finding(status, "CONTROLLERS_DOWN", v1::HEALTH_DEGRADED, status.controllers(),
+                  "Controllers down or not voting", make_state_predicate(v1::COMPONENT_STATE_DOWN));
   add_volume_findings(status);
   add_component_findings(status);
 

@@ -251,7 +251,7 @@ class StatusBuilder {
       status.set_name(controller.name());
       status.set_site(get_site_name(map_, controller.site()));
       status.set_is_active(controller.id() == evidence_.active_controller);
-      if (evidence_.live_controllers.contains(controller.id())) {
+      if (evidence_.voting_controllers.contains(controller.id())) {
         status.set_state(v1::COMPONENT_STATE_UP);
         ++live_counts[std::min(controller.site(), kWitnessSite)];
       } else if (!evidence_.live_controllers.empty()) {

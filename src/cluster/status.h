@@ -19,6 +19,8 @@ struct StatusEvidence {
   // Only current reports.
   std::map<NodeId, const wire::NodeReport*> node_reports;
   std::set<PeerId> live_controllers;
+  // Those whose etcd member is a caught-up voter.
+  std::set<PeerId> voting_controllers;
   // 0 if none is known: the map cannot change, and may be outdated.
   PeerId active_controller = 0;
   bool has_map_conflict = false;

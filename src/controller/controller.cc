@@ -67,6 +67,7 @@ void Controller::send_controller_report() {
   wire::PeerMessage message;
   *message.mutable_controller_report() = peers_.make_report(get_map(), reports_, runtime_.now());
   message.mutable_controller_report()->set_is_active(is_active());
+  message.mutable_controller_report()->set_is_voting(writer_.is_voting());
   for (const wire::NodeInfo& controller : get_settings().controllers()) {
     if (controller.id() != options_.id) transport_.send(controller.id(), Lane::kControl, message);
   }
@@ -234,9 +235,11 @@ void Controller::transfer_leadership_if_due() {
 v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request) const {
   const Time now = runtime_.now();
   StatusEvidence evidence{.live_controllers = peers_.get_live_controllers(now),
+                          .voting_controllers = peers_.get_voting_controllers(now),
                           .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
                           .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
                           .wall_micros = runtime_.get_wall_micros()};
+  if (writer_.is_voting()) evidence.voting_controllers.insert(options_.id);
   for (const auto& [id, node] : get_map().get_nodes()) {
     if (const NodeRecord* record = reports_.find_current_record(id, now))
       evidence.node_reports[id] = &record->report;

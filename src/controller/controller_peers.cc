@@ -49,6 +49,12 @@ std::set<PeerId> ControllerPeers::get_live_controllers(Time now) const {
   return controllers;
 }
 
+std::set<PeerId> ControllerPeers::get_voting_controllers(Time now) const {
+  std::set<PeerId> controllers = get_live_controllers(now);
+  std::erase_if(controllers, [&](PeerId id) { return id == self_ || !peers_.at(id).report.is_voting(); });
+  return controllers;
+}
+
 PeerId ControllerPeers::find_active_controller(Time now) const {
   PeerId active = 0;
   for (const auto& [id, peer] : peers_) {
@@ -70,7 +76,7 @@ PeerId ControllerPeers::choose_better_leader(const ClusterMap& map, Time now) co
   PeerId choice = 0;
   for (const wire::NodeInfo& controller : controllers) {
     const wire::ControllerReport* report = find_current_report(controller.id(), now);
-    if (report == nullptr || !report->is_well_connected() ||
+    if (report == nullptr || !report->is_well_connected() || !report->is_voting() ||
         2 * report->heard_controllers_size() <= controllers.size() ||
         std::ranges::count(report->heard_controllers(), self_) == 0) {
       continue;

@@ -15,11 +15,13 @@ class ControllerPeers {
   ControllerPeers(PeerId self, const Timing& timing) : self_(self), timing_(timing) {}
 
   void add_report(PeerId sender, const wire::ControllerReport& report, Time now);
-  // Call once per heartbeat interval. The caller sets is_active.
+  // Call once per heartbeat interval. The caller sets is_active and is_voting.
   wire::ControllerReport make_report(const ClusterMap& map, const ReportTable& reports, Time now);
 
   // Includes this controller.
   [[nodiscard]] std::set<PeerId> get_live_controllers(Time now) const;
+  // The other live controllers whose etcd members vote.
+  [[nodiscard]] std::set<PeerId> get_voting_controllers(Time now) const;
   // Another controller that reports itself active, or 0.
   [[nodiscard]] PeerId find_active_controller(Time now) const;
   // The active controller, if it does not receive `node`'s reports directly; else 0 (C9).

@@ -12,6 +12,9 @@ constexpr Duration kMinSlowLatency = 30ms;
 // A whole site is slow only above this latency, because a resync target is always somewhat slower.
 constexpr Duration kMinSlowSiteLatency = 250ms;
 constexpr Duration kSlowPeriod = 2s;
+constexpr uint64_t kMinSlowSyncCount = 4;
+constexpr Duration kFirstVerdictPeriod = 15s;
+constexpr int kMaxSlowVerdictCount = 7;
 // Within this time every idle disk has been probed, so a peer without a stall is working.
 constexpr Duration kProbePeriod = 1s;
 
@@ -59,6 +62,33 @@ bool DiskMonitor::is_stalled_alone(const DiskSample& sample, const std::vector<D
   return working_count > 0 && (stalled_count <= 2 * working_count || stall >= 5 * kProbePeriod);
 }
 
+// The reported latency is a moving average that only syncs update, and an evicted disk gets none. So a
+// verdict needs recent syncs, and expires to let the disk show whether it has recovered.
+void DiskMonitor::update_slowness(DiskHistory& disk, const DiskSample& sample, Duration limit) {
+  const Duration latency = get_latency(sample);
+  const Time now = sample.receive_time;
+  if (disk.is_slow) {
+    const Duration verdict_period = kFirstVerdictPeriod * (1 << (disk.slow_verdict_count - 1));
+    disk.is_slow = latency >= limit / 2 && now - disk.slow_verdict_time < verdict_period;
+    return;
+  }
+  if (latency < limit || latency < disk.slow_start_latency * 3 / 4) disk.slow_since.reset();
+  if (!disk.slow_since) {
+    disk.slow_start_latency = latency;
+    disk.slow_start_counter = disk.write_counter;
+  }
+  if (!update_condition(disk.slow_since, latency >= limit, now, kSlowPeriod) ||
+      disk.write_counter - disk.slow_start_counter < kMinSlowSyncCount) {
+    return;
+  }
+  const bool is_repeated =
+      now - disk.slow_verdict_time < kFirstVerdictPeriod * (4 << disk.slow_verdict_count);
+  disk.slow_verdict_count = is_repeated ? std::min(kMaxSlowVerdictCount, disk.slow_verdict_count + 1) : 1;
+  disk.slow_verdict_time = now;
+  disk.slow_since.reset();
+  disk.is_slow = true;
+}
+
 void DiskMonitor::add_samples(const std::vector<DiskSample>& samples) {
   std::array<std::vector<Duration>, 2> site_latencies;
   for (const DiskSample& sample : samples) {
@@ -84,11 +114,9 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples) {
     disk.is_hung =
         update_condition(disk.hung_since, is_hang, sample.receive_time, timing_.heartbeat_interval * 4 / 5);
 
-    // A disk that is already slow must get twice as fast to count as recovered.
-    const Duration latency = get_latency(sample) * (disk.is_slow ? 2 : 1);
-    const bool is_slow = latency >= std::max(kMinSlowLatency, site_limit) ||
-                         (remote_limit > 0ns && latency >= std::max(kMinSlowSiteLatency, remote_limit));
-    disk.is_slow = update_condition(disk.slow_since, is_slow, sample.receive_time, kSlowPeriod);
+    const Duration cross_site_limit =
+        remote_limit > 0ns ? std::max(kMinSlowSiteLatency, remote_limit) : Duration::max();
+    update_slowness(disk, sample, std::min(std::max(kMinSlowLatency, site_limit), cross_site_limit));
   }
 }
 

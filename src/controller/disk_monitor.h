@@ -36,12 +36,20 @@ class DiskMonitor {
     // A sync finished after this time.
     Time progress_time = Time::min();
     std::optional<Time> hung_since;
+    // The start of the run of samples with a high latency that is not falling.
     std::optional<Time> slow_since;
+    Duration slow_start_latency{};
+    uint64_t slow_start_counter = 0;
+    // Each consecutive verdict doubles the time for which an idle disk still counts as slow.
+    int slow_verdict_count = 0;
+    Time slow_verdict_time{};
     bool is_hung = false;
     bool is_slow = false;
   };
 
   [[nodiscard]] bool is_stalled_alone(const DiskSample& sample, const std::vector<DiskSample>& samples) const;
+
+  static void update_slowness(DiskHistory& disk, const DiskSample& sample, Duration limit);
 
   Timing timing_;
   std::map<DiskId, DiskHistory> disks_;

@@ -18,6 +18,10 @@ bool MapWriter::is_active() const {
          runtime_.now() - *confirmation_time_ < kConfirmationTimeout;
 }
 
+bool MapWriter::is_voting() const {
+  return is_active() || (load_time_ && runtime_.now() - *load_time_ < 2 * kLoadInterval);
+}
+
 void MapWriter::tick() {
   if (!store_.is_leader()) {
     confirmation_time_.reset();
@@ -36,7 +40,13 @@ void MapWriter::load() {
   store_.load(known, lifetime_.bind([this, known, was_leader = store_.is_leader()](
                                         Result<std::vector<wire::MapUpdate>> updates) {
     is_loading_ = false;
-    if (!updates) return;
+    load_time_.reset();
+    if (!updates) {
+      if (!store_.is_leader())
+        next_load_time_ = std::min(next_load_time_, runtime_.now() + kLoadInterval / 4);
+      return;
+    }
+    load_time_ = runtime_.now();
     if (known == 0 && !updates->empty() && updates->front().revision() < follower_.get_persisted_revision()) {
       // The follower refuses the revisions below its persisted one, so it gets only the result.
       ClusterMap latest;

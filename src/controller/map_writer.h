@@ -18,6 +18,8 @@ class MapWriter {
 
   // This controller leads, and the store has recently confirmed that the follower's map is the latest.
   [[nodiscard]] bool is_active() const;
+  // The latest load succeeded and is recent: the member beside this controller votes in a quorum.
+  [[nodiscard]] bool is_voting() const;
   [[nodiscard]] bool can_commit() const { return is_active() && !is_committing_ && !needs_load_; }
   // The store keeps refusing commits although it holds no later revision.
   [[nodiscard]] bool has_conflict() const { return refusal_count_ >= kMaxRefusalCount; }
@@ -40,6 +42,7 @@ class MapWriter {
   Time next_load_time_ = Time::min();
   // When the store last answered while this controller led.
   std::optional<Time> confirmation_time_;
+  std::optional<Time> load_time_;
   int refusal_count_ = 0;
   size_t uncompacted_bytes_ = 0;
   Lifetime lifetime_;

@@ -129,6 +129,25 @@ TEST_F(ControllerTest, SlowDiskAndHungSiteAreEvicted) {
   EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes().size() == 4; }), 300ms);
 }
 
+TEST_F(ControllerTest, SlowVerdictExpiresWhileDiskIsIdle) {
+  start_cluster();
+  cluster->disks[1].set_sync_latency_us(100'000);
+  ASSERT_LT(cluster->wait_until([&] { return !is_up(1); }), 3s);
+  cluster->idle_disks = {1};
+  EXPECT_LT(cluster->wait_until([&] { return is_up(1); }), 16s);
+  EXPECT_EQ(cluster->wait_until([&] { return !is_up(1); }), Duration::max())
+      << "an old average is no evidence";
+}
+
+TEST_F(ControllerTest, FailoverIsNotReadyWhileMemberIsLearner) {
+  start_cluster();
+  cluster->learners = {kFirstControllerId};
+  EXPECT_LT(cluster->wait_until([&] { return !cluster->get_status().is_failover_ready(); }), 1200ms);
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_DEGRADED);
+  cluster->learners.clear();
+  EXPECT_LT(cluster->wait_until_settled(), 1s);
+}
+
 TEST_F(ControllerTest, ImpairedSiteHandsOverEverything) {
   start_cluster();
   for (const DiskId disk : {1, 2, 3, 4}) cluster->disks[disk].set_is_failed(true);

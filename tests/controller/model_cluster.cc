@@ -10,6 +10,8 @@ class ModelCluster::Store : public MetadataStore {
   [[nodiscard]] bool is_leader() const override { return cluster_.leader == id_; }
   void transfer_leadership(PeerId controller) override { cluster_.leader = controller; }
   void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) override {
+    if (cluster_.learners.contains(id_))
+      return cluster_.runtime.post([=] { done(make_error(ErrorCode::kUnavailable, "learner")); });
     const std::vector updates(cluster_.updates_.begin() + static_cast<ptrdiff_t>(known),
                               cluster_.updates_.end());
     cluster_.runtime.schedule(5ms, [=] { done(updates); });
@@ -126,7 +128,7 @@ void ModelCluster::send_report(NodeId node) {
     wire::DiskReport& disk = disks[id];
     const bool is_hung = hung_disks.contains(id);
     disk.set_stall_us(is_hung ? disk.stall_us() + timing.heartbeat_interval / 1us : 0);
-    disk.set_write_counter(disk.write_counter() + (is_hung ? 0 : 1));
+    disk.set_write_counter(disk.write_counter() + (is_hung || idle_disks.contains(id) ? 0 : 1));
     *report.add_disks() = disk;
   }
   add_volume_reports(map, report);

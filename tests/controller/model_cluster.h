@@ -35,6 +35,8 @@ class ModelCluster {
   // Tests change these to inject faults.
   std::map<DiskId, wire::DiskReport> disks;
   std::set<DiskId> hung_disks;
+  std::set<DiskId> idle_disks;
+  std::set<PeerId> learners;
   std::function<bool(PeerId from, PeerId to)> is_cut = [](PeerId, PeerId) { return false; };
   // False also stops recovery.
   bool is_resync_enabled = true;
