@@ -12,6 +12,9 @@ namespace {
 
 constexpr size_t kMaxResponseHeaderBytes = size_t{64} << 10;
 constexpr Duration kSweepInterval = 1s;
+// A handshake costs as much CPU as a hundred requests. Without a bound, a short stall starts one for every
+// waiting request, and they keep the client stalled.
+constexpr size_t kMaxDialCountPerOrigin = 4;
 
 struct Origin;
 class Connection;
@@ -32,9 +35,21 @@ struct Origin {
   Address address;
   TlsSession session;
   std::list<std::shared_ptr<Connection>> connections;
+  // Connections whose handshake has not finished. They carry no call.
+  size_t dial_count = 0;
   // The most recently used is last.
   std::vector<Connection*> idle_connections;
   std::list<std::shared_ptr<Call>> waiting_calls;
+
+  [[nodiscard]] size_t count_calls() const {
+    return waiting_calls.size() + connections.size() - idle_connections.size() - dial_count;
+  }
+
+  std::shared_ptr<Call> take_waiting_call() {
+    std::shared_ptr<Call> call = std::move(waiting_calls.front());
+    waiting_calls.pop_front();
+    return call;
+  }
 };
 
 class PooledHttpClient final : public HttpClient {
@@ -71,6 +86,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
 
   void dial() {
     position_ = origin_.connections.insert(origin_.connections.end(), shared_from_this());
+    ++origin_.dial_count;
     stream_ = TlsStream::dial(client_.handshake_queue_, *client_.tls_,
                               {.address = origin_.address, .session = origin_.session}, *this);
     client_.loop_.schedule(client_.options_.connect_timeout, [weak_self = weak_from_this()] {
@@ -82,7 +98,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
   void start_call(std::shared_ptr<Call> call) {
     call_ = std::move(call);
     call_->connection = this;
-    if (is_established_) write_request();
+    write_request();
   }
 
   // Closes the connection. `sent_code` is the call's error code if any byte of its request was sent.
@@ -114,7 +130,8 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
 
   void handle_handshake() override {
     is_established_ = true;
-    write_request();
+    --origin_.dial_count;
+    finish_call({}, true);
   }
 
   void handle_data(std::string_view data) override {
@@ -146,7 +163,14 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
     finish_call(std::move(parser_->message), is_reusable);
   }
 
-  void handle_close(const std::string& reason) override { fail_connection(ErrorCode::kUnknown, reason); }
+  void handle_close(const std::string& reason) override {
+    if (!is_established_) {
+      --origin_.dial_count;
+      // A failed dial fails the call that has waited longest.
+      if (!origin_.waiting_calls.empty()) call_ = origin_.take_waiting_call();
+    }
+    fail_connection(ErrorCode::kUnknown, reason);
+  }
 
   void finish_call(Result<HttpResponse> result, bool is_reusable) {
     const std::shared_ptr<Call> call = std::move(call_);
@@ -203,7 +227,8 @@ void PooledHttpClient::send(const std::string& origin_name, HttpRequest request,
     origin = make_error(ErrorCode::kUnavailable,
                         "method {:?} or target {:?} is not printable ASCII without spaces", request.method,
                         request.target);
-  } else if (origin && (*origin)->waiting_calls.size() >= options_.max_waiting_requests_per_origin) {
+  } else if (origin && (*origin)->count_calls() >=
+                           options_.max_connections_per_origin + options_.max_waiting_requests_per_origin) {
     origin = make_error(ErrorCode::kUnavailable, "{}: {} requests already wait for a connection", origin_name,
                         options_.max_waiting_requests_per_origin);
   }
@@ -222,20 +247,14 @@ void PooledHttpClient::send(const std::string& origin_name, HttpRequest request,
 }
 
 void PooledHttpClient::assign_waiting_calls(Origin& origin) {
-  while (!origin.waiting_calls.empty()) {
-    Connection* connection = nullptr;
-    if (!origin.idle_connections.empty()) {
-      connection = origin.idle_connections.back();
-      origin.idle_connections.pop_back();
-    } else if (origin.connections.size() < options_.max_connections_per_origin) {
-      const auto created = std::make_shared<Connection>(*this, origin);
-      created->dial();
-      connection = created.get();
-    } else {
-      return;
-    }
-    connection->start_call(std::move(origin.waiting_calls.front()));
-    origin.waiting_calls.pop_front();
+  while (!origin.waiting_calls.empty() && !origin.idle_connections.empty()) {
+    Connection* connection = origin.idle_connections.back();
+    origin.idle_connections.pop_back();
+    connection->start_call(origin.take_waiting_call());
+  }
+  while (origin.dial_count < std::min(origin.waiting_calls.size(), kMaxDialCountPerOrigin) &&
+         origin.connections.size() < options_.max_connections_per_origin) {
+    std::make_shared<Connection>(*this, origin)->dial();
   }
 }
 
