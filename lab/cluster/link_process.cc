@@ -13,27 +13,57 @@
 namespace twinstore {
 namespace {
 
-// A dialer that cannot be identified counts as remote, so that nothing leaks through a cut.
-bool is_dialed_across_link(const LabLayout& layout, SiteId target_site, int socket) {
-  const std::string socket_name = fmt::format("socket:[{}]", find_peer_inode(socket));
-  return std::ranges::none_of(layout.topology.controllers, [&](const ControllerSpec& controller) {
-    if (controller.site != target_site && controller.site != kWitnessSite) return false;
-    const std::optional<ProcessGroup> group = ProcessGroup::find(layout.get_pid_path(controller.name));
-    return group && std::ranges::count(group->list_open_files(), socket_name) > 0;
-  });
-}
+// Finds the site of the controller, or etcd member, that dialed a connection.
+class DialerLocator {
+ public:
+  explicit DialerLocator(const LabLayout& layout) : layout_(layout) {}
 
-Result<std::vector<LinkRoute>> open_routes(const LabLayout& layout) {
+  // A dialer that cannot be identified counts as remote, so that nothing leaks through a cut.
+  bool is_dialed_across_link(const ProcessSpec& target, int socket) {
+    // etcd dials a dead member hundreds of times a second, and each lookup takes a millisecond.
+    if (!ProcessGroup::is_running(layout_.get_pid_path(target.name))) return true;
+    const uint32_t inode = find_peer_inode(socket);
+    if (inode == 0) return true;
+    std::optional<SiteId> site = find_owner_site(inode);
+    if (!site) {
+      list_controllers();
+      site = find_owner_site(inode);
+    }
+    return site != target.site && site != kWitnessSite;
+  }
+
+ private:
+  void list_controllers() {
+    controllers_.clear();
+    for (const ControllerSpec& controller : layout_.topology.controllers) {
+      std::optional<ProcessGroup> group = ProcessGroup::find(layout_.get_pid_path(controller.name));
+      if (group) controllers_.emplace_back(controller.site, *std::move(group));
+    }
+  }
+
+  [[nodiscard]] std::optional<SiteId> find_owner_site(uint32_t inode) const {
+    const std::string socket_name = fmt::format("socket:[{}]", inode);
+    for (const auto& [site, group] : controllers_) {
+      if (std::ranges::count(group.list_open_files(), socket_name) > 0) return site;
+    }
+    return std::nullopt;
+  }
+
+  const LabLayout& layout_;
+  std::vector<std::pair<SiteId, ProcessGroup>> controllers_;
+};
+
+Result<std::vector<LinkRoute>> open_routes(const LabLayout& layout, DialerLocator& locator) {
   std::vector<LinkRoute> routes;
   for (const LabRoute& route : layout.list_routes()) {
     Result<Descriptor> listener = listen_on_loopback(route.link_port);
     if (!listener) return tl::unexpected(listener.error());
-    const SiteId site = route.process->site;
-    routes.push_back(
-        {.listener = *std::move(listener), .target_port = route.target_port, .target_site = site});
+    routes.push_back({.listener = *std::move(listener),
+                      .target_port = route.target_port,
+                      .target_site = route.process->site});
     if (route.is_etcd_peer) {
-      routes.back().is_from_other_site = [&layout, site](int socket) {
-        return is_dialed_across_link(layout, site, socket);
+      routes.back().is_from_other_site = [&locator, target = route.process](int socket) {
+        return locator.is_dialed_across_link(*target, socket);
       };
     }
   }
@@ -47,7 +77,8 @@ Result<> run_link_process(const std::filesystem::path& directory, pid_t owner_pi
   if (!layout) return tl::unexpected(layout.error());
   const Result<std::shared_ptr<LinkState>> link = LinkState::open(layout->get_link_state_path());
   if (!link) return tl::unexpected(link.error());
-  Result<std::vector<LinkRoute>> routes = open_routes(*layout);
+  DialerLocator locator(*layout);
+  Result<std::vector<LinkRoute>> routes = open_routes(*layout, locator);
   if (!routes) return tl::unexpected(routes.error());
   const size_t cpu_count = parse_cpu_list({})->size();
   const LinkEmulator emulator(*link, *std::move(routes), std::clamp<size_t>(cpu_count / 4, 1, 8));
