@@ -41,17 +41,27 @@ std::vector<DataUnit> list_data_units(const Fault& fault) {
   return units;
 }
 
+// Copies directories and regular files, which leaves out a controller's control socket.
+void copy_tree(const fs::path& source, const fs::path& destination) {
+  if (fs::is_regular_file(source)) {
+    fs::copy_file(source, destination);
+  } else if (fs::is_directory(source)) {
+    fs::create_directory(destination, source);
+    for (const fs::path& child : fs::directory_iterator(source))
+      copy_tree(child, destination / child.filename());
+  }
+}
+
 // Makes `destination` a copy of `source`, or removes it if `source` is empty or missing.
 Result<> replace_path(const fs::path& destination, const fs::path& source) {
-  std::error_code error;
-  fs::remove_all(destination, error);
-  if (!error && fs::exists(source)) {
-    fs::create_directories(destination.parent_path(), error);
-    if (!error) fs::copy(source, destination, fs::copy_options::recursive, error);
+  try {
+    fs::remove_all(destination);
+    fs::create_directories(destination.parent_path());
+    copy_tree(source, destination);
+    return {};
+  } catch (const fs::filesystem_error& error) {
+    return make_error(ErrorCode::kInternal, "cannot replace {}: {}", destination.string(), error.what());
   }
-  if (error)
-    return make_error(ErrorCode::kInternal, "cannot replace {}: {}", destination.string(), error.message());
-  return {};
 }
 
 Result<> wait_for_closed_files(const Fault& fault, const DataUnit& unit) {
