@@ -21,6 +21,10 @@ history entry of four members.
 Uncompressed updates and gRPC were not measured. The request limit is 8 MiB, not the 10 MiB that etcd
 recommends as a maximum: `wal/decoder.go` in 3.4.23 refuses to read back an entry of 10 MiB.
 
+An update near the limit is slow enough to matter. With 8 MiB on a 200 Mb/s link and a busy machine, one of
+six test runs failed, and etcd's logs showed an election during it. The test had assumed that the first attempt
+succeeds, which the store does not promise; it now retries an unknown outcome, as the controller must.
+
 ## Election
 
 The heartbeat is 50 ms and the election timeout 500 ms, with pre-vote. From SIGKILL of the leader until

@@ -250,6 +250,10 @@ Result<> EtcdClusterTest::commit_update(ControllerIndex index, const wire::MapUp
 void EtcdClusterTest::commit_next(ControllerIndex index, std::optional<SiteId> winner_site) {
   wire::MapUpdate update = make_next_update();
   if (winner_site) update.mutable_settings()->set_winner_site(*winner_site);
+  commit_with_retries(index, update);
+}
+
+void EtcdClusterTest::commit_with_retries(ControllerIndex index, const wire::MapUpdate& update) {
   const Time deadline = loop.now() + 60s;
   for (bool is_retry = false;; is_retry = true) {
     const Result<> result = commit_update(index, update);

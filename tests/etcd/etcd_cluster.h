@@ -60,6 +60,7 @@ class EtcdClusterTest : public testing::Test {
   [[nodiscard]] wire::MapUpdate make_next_update() const;
   Result<> commit_update(ControllerIndex index, const wire::MapUpdate& update);
   // Commits the next revision, retrying while the outcome is unknown, and increments `revision`.
+  void commit_with_retries(ControllerIndex index, const wire::MapUpdate& update);
   void commit_next(ControllerIndex index, std::optional<SiteId> winner_site = {});
   std::vector<wire::MapUpdate> load_updates(ControllerIndex index, Revision known);
   // Reviews the evidence and confirms it. Returns the refusal, which is empty on success.

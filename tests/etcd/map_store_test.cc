@@ -81,9 +81,9 @@ TEST_F(MapStoreTest, StoresLargeUpdatesAndRefusesOversizedOnes) {
   EXPECT_EQ(commit_update(kWitness, make_incompressible_update(kMaxEtcdRequestBytes)).error().code,
             ErrorCode::kInvalidArgument);
   const wire::MapUpdate update = make_incompressible_update(kMaxEtcdRequestBytes - 8192);
-  const Result<> result = commit_update(kWitness, update);
-  ASSERT_TRUE(result) << result.error().message;
-  EXPECT_TRUE(load_updates(kNorth1, revision).at(0).SerializeAsString() == update.SerializeAsString());
+  // An entry of this size can delay heartbeats enough for an election, which leaves the outcome unknown.
+  ASSERT_NO_FATAL_FAILURE(commit_with_retries(kWitness, update));
+  EXPECT_TRUE(load_updates(kNorth1, revision - 1).at(0).SerializeAsString() == update.SerializeAsString());
 }
 
 TEST_F(MapStoreTest, EtcdRequiresACertificateAndRefusesNodesAsPeers) {
