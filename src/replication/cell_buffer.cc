@@ -22,6 +22,19 @@ bool CellBuffer::try_read(std::string_view key, CellValue& value) {
   return store_.try_read(space_, key, value);
 }
 
+void CellBuffer::start_reads() {
+  constexpr int kMaxActiveReadCount = 16;
+  for (; active_read_count_ < kMaxActiveReadCount && !waiting_reads_.empty(); ++active_read_count_) {
+    auto read = waiting_reads_.extract(waiting_reads_.begin());
+    store_.read(space_, std::move(read.mapped().first), read.key(),
+                lifetime_.bind([this, done = std::move(read.mapped().second)](CellValue value) {
+                  --active_read_count_;
+                  start_reads();
+                  done(std::move(value));
+                }));
+  }
+}
+
 void CellBuffer::write_to_store(std::string header, LogIndex applied_index, Task on_visible) {
   auto cells = std::make_shared<const CellMap>(std::exchange(buffered_, {}));
   buffered_bytes_ = 0;

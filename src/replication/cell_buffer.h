@@ -21,7 +21,8 @@ class CellBuffer {
     if (try_read(key, value)) {
       done(std::move(value));
     } else {
-      store_.read(space_, std::string(key), work_class, std::move(done));
+      waiting_reads_.emplace(work_class, std::pair(std::string(key), std::move(done)));
+      start_reads();
     }
   }
 
@@ -44,6 +45,8 @@ class CellBuffer {
  private:
   bool try_read(std::string_view key, CellValue& value);
 
+  void start_reads();
+
   DiskStore& store_;
   CellSpace space_;
   CellMap buffered_;
@@ -51,6 +54,9 @@ class CellBuffer {
   bool is_exact_ = true;
   // Batches that the store has not made visible yet, oldest first.
   std::deque<std::shared_ptr<const CellMap>> writing_;
+  // Few reads go to the store at a time, which bounds the memory of their values.
+  std::multimap<WorkClass, std::pair<std::string, std::function<void(CellValue)>>> waiting_reads_;
+  int active_read_count_ = 0;
   Lifetime lifetime_;
 };
 

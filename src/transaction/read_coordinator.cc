@@ -4,6 +4,12 @@
 #include "transaction/record_cell.h"
 
 namespace twinstore {
+namespace {
+
+// Each volume may reply with up to kMaxRequestBytes before the total is known to be too large.
+constexpr int kMaxActivePartCount = 12;
+
+}  // namespace
 
 void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completion<v1::GetResponse> done) {
   if (keys.keys().empty()) return done(v1::GetResponse());
@@ -62,7 +68,16 @@ void ReadCoordinator::start(PendingRead read) {
   }
   const uint64_t id = ++next_id_;
   PendingRead& pending = reads_.emplace(id, std::move(read)).first->second;
-  for (auto& [volume, part] : pending.parts) send_part(id, pending, volume, part);
+  send_parts(id, pending, context_.runtime.now());
+}
+
+void ReadCoordinator::send_parts(uint64_t id, PendingRead& read, Time now) {
+  int count = 0;
+  for (auto& [volume, part] : read.parts) {
+    if (++count > kMaxActivePartCount) break;
+    if (!std::exchange(part.is_sent, true) || part.call.needs_resend(context_, volume, now))
+      send_part(id, read, volume, part);
+  }
 }
 
 void ReadCoordinator::send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part) {
@@ -98,6 +113,8 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
   } else if (read.parts.empty()) {
     const auto finished = reads_.extract(entry);
     finished.mapped().done(std::move(finished.mapped().response), reply.durability());
+  } else if (read.parts.size() >= kMaxActivePartCount) {
+    send_parts(entry->first, read, context_.runtime.now());
   }
 }
 
@@ -118,9 +135,7 @@ void ReadCoordinator::tick() {
       reads_.extract(entry++).mapped().done(tl::unexpected(progress.error()), {});
       continue;
     }
-    for (auto& [volume, part] : read.parts) {
-      if (part.call.needs_resend(context_, volume, now)) send_part(id, read, volume, part);
-    }
+    send_parts(id, read, now);
     ++entry;
   }
 }

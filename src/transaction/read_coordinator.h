@@ -29,6 +29,7 @@ class ReadCoordinator {
   struct Part {
     // Indexes into the response's records.
     std::vector<int> indexes;
+    bool is_sent = false;
     OwnerCall call;
   };
 
@@ -42,6 +43,7 @@ class ReadCoordinator {
   };
 
   void start(PendingRead read);
+  void send_parts(uint64_t id, PendingRead& read, Time now);
   void send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part);
   [[nodiscard]] Result<> check_progress(const PendingRead& read, Time now) const;
 

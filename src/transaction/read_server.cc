@@ -7,6 +7,8 @@ namespace {
 
 // Beyond this, new reads are dropped; their coordinators resend them.
 constexpr size_t kMaxPendingReadCount = 16384;
+// Per request, so that an oversized one is noticed before much of it is in memory.
+constexpr int kMaxActiveKeyCount = 4;
 
 }  // namespace
 
@@ -17,36 +19,37 @@ void ReadServer::handle_read(NodeId sender, wire::Read& read) {
   pending.sender = sender;
   pending.expiry = owner_.node.runtime.now() + read.timeout_ms() * 1ms;
   pending.request = std::move(read);
-  pending.missing_count = pending.request.keys_size() + 1;
-  const LockRank rank{pending.request.priority(), owner_.clock.generate_timestamp(),
-                      pending.request.read_id()};
-  for (int index = 0; index < pending.request.keys_size(); ++index) {
-    pending.message.mutable_read_reply()->add_records();
-    KeyRead& key = pending.keys.emplace_back(*this, pending, index);
-    key.rank = rank;
+  pending.rank = {pending.request.priority(), owner_.clock.generate_timestamp(), pending.request.read_id()};
+  advance_read(pending);
+}
+
+void ReadServer::advance_read(PendingRead& read) {
+  if (std::exchange(read.is_advancing, true)) return;
+  wire::ReadReply& reply = *read.message.mutable_read_reply();
+  while (read.active_count < kMaxActiveKeyCount && reply.records_size() < read.request.keys_size() &&
+         read.bytes <= kMaxRequestBytes) {
+    KeyRead& key = read.keys.emplace_back(*this, read, reply.records_size());
+    reply.add_records();
+    ++read.active_count;
+    key.rank = read.rank;
     key.is_brief = true;
-    key.add_lock(pending.request.keys(index), LockMode::kShared);
+    key.add_lock(read.request.keys(key.index), LockMode::kShared);
     if (owner_.locks.acquire(key)) read_key(key);
   }
-  finish_key(pending);
+  read.is_advancing = false;
+  if (read.active_count == 0 && try_reply(read)) reads_.erase(uint64_t{read.sequence});
 }
 
 void ReadServer::read_key(KeyRead& key) {
   PendingRead& read = key.read;
-  auto store_record = [this, &key, &read](v1::Record record) {
-    read.bytes += record.ByteSizeLong();
-    if (read.bytes <= kMaxRequestBytes)
-      *read.message.mutable_read_reply()->mutable_records(key.index) = std::move(record);
-    owner_.locks.release(key);
-    finish_key(read);
-  };
-  if (read.bytes > kMaxRequestBytes) return store_record({});
   owner_.records.read(read.request.keys(key.index), static_cast<WorkClass>(read.request.priority()),
-                      read.lifetime.bind(store_record));
-}
-
-void ReadServer::finish_key(PendingRead& read) {
-  if (--read.missing_count == 0 && try_reply(read)) reads_.erase(uint64_t{read.sequence});
+                      read.lifetime.bind([this, &key, &read](v1::Record record) {
+                        read.bytes += record.ByteSizeLong();
+                        *read.message.mutable_read_reply()->mutable_records(key.index) = std::move(record);
+                        owner_.locks.release(key);
+                        --read.active_count;
+                        advance_read(read);
+                      }));
 }
 
 bool ReadServer::try_reply(PendingRead& read) {
@@ -73,10 +76,10 @@ void ReadServer::tick(Time now) {
     const uint64_t sequence = entry->first;
     PendingRead& read = entry->second;
     if (now >= read.expiry) {
-      ++read.missing_count;
+      read.is_advancing = true;
       for (KeyRead& key : read.keys) owner_.locks.release(key);
       reads_.erase(sequence);
-    } else if (read.missing_count == 0 && try_reply(read)) {
+    } else if (read.active_count == 0 && try_reply(read)) {
       reads_.erase(sequence);
     }
     entry = reads_.upper_bound(sequence);

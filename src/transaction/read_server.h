@@ -37,13 +37,17 @@ class ReadServer {
     wire::Read request;
     wire::PeerMessage message;
     std::list<KeyRead> keys;
-    int missing_count = 0;
+    LockRank rank;
+    // Keys that are waiting for a lock or the disk.
+    int active_count = 0;
+    bool is_advancing = false;
     size_t bytes = 0;
     Lifetime lifetime;
   };
 
   void read_key(KeyRead& key);
-  void finish_key(PendingRead& read);
+  // Starts further keys, and replies once none is left.
+  void advance_read(PendingRead& read);
   // Returns false if the reply must wait for a lease.
   bool try_reply(PendingRead& read);
 
