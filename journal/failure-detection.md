@@ -48,5 +48,7 @@ CPU time. Silent loss of a site, until the evicting revision is committed:
 | 16 | 32 | 1 | 490 ms | 1.9 KB |
 | 576 | 4,096 | 2 | 470 ms | 77 KB |
 
-Updates travel as Zstandard frames, compressed once per revision. At 77 KB, a push to the 24 nodes of one site is 1.8 MB,
+Planning that revision for 4,096 volumes took 13 to 15 ms of wall time with two copies per site and 31 to 32 ms with one,
+and a pass that changes nothing about 2 ms (three runs each, on a busy machine). Its delta is 584 KB, so updates travel as
+Zstandard frames, compressed once per revision. At 77 KB, a push to the 24 nodes of one site is 1.8 MB,
 or 74 ms of a 200 Mb/s link; from the witness it does not use the link.

@@ -17,3 +17,6 @@ volumes per disk, and at least 8 rebuild sources in the same site for every disk
 
 Replacements after a failure use the same least-loaded choice but not the pool, so the number of sets grows with repairs,
 up to the number of volumes. Balance counts copies, not bytes; a disk over 85% full sheds copies.
+
+Looking for a lighter disk for every copy took 66 to 76 ms per pass at full size, which would delay an eviction. The
+search now runs only when a site's heaviest and lightest disks differ by a third.

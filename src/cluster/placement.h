@@ -24,6 +24,11 @@ struct DiskSlot {
   int32_t leaving_count = 0;
 };
 
+// Whether moving a copy from `source` to `target` is worth its cost for balance alone.
+inline bool is_overloaded(const DiskSlot& source, const DiskSlot& target) {
+  return 3 * source.replica_count > 4 * target.replica_count + 6;
+}
+
 // The failure domains and loads of a map's disks, and the choice of disks for new copies.
 class Placement {
  public:

@@ -156,7 +156,7 @@ class MemberSelector {
       others.erase(std::ranges::find(others, member.disk));
       const DiskId target = choose_new_disk(slot.site, others);
       if (target == 0 || !get_view(target).is_stable) continue;
-      const bool is_unbalanced = 3 * slot.replica_count > 4 * get_slot(target).replica_count + 6;
+      const bool is_unbalanced = is_overloaded(slot, get_slot(target));
       const bool has_room = must_leave ? !get_view(target).is_filling : get_view(target).has_room;
       if (!has_room || !(must_leave || is_filling || is_unbalanced)) continue;
       TWINSTORE_PROBE("controller.move_copy");

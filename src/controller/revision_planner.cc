@@ -100,6 +100,19 @@ void plan_winner(const ClusterMap& map, const ClusterView& view, wire::MapUpdate
   }
 }
 
+// Spares a balanced cluster the search for a better disk for every copy.
+bool has_overloaded_disk(const PlanContext& context, SiteId site) {
+  std::vector<DiskSlot> slots;
+  for (const DiskId disk : context.placement.get_site_disks(site)) {
+    if (context.view.disks[disk].is_stable && !context.map.get_disk(disk).is_draining()) {
+      slots.push_back(context.placement.get_slot(disk));
+    }
+  }
+  if (slots.empty()) return false;
+  const auto [lightest, heaviest] = std::ranges::minmax(slots, {}, &DiskSlot::replica_count);
+  return is_overloaded(heaviest, lightest);
+}
+
 void create_volumes(PlanContext& context, const PlanOptions& options, wire::MapUpdate& update) {
   const ClusterMap& map = context.map;
   std::vector<VolumeId> missing;
@@ -172,7 +185,9 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
 
   const size_t budget =
       options.may_move ? std::max(kMinMoveBatchCount, map.get_volumes().size() / kMoveBatchDivisor) : 0;
-  PlanContext context{map, view, Placement(map), options.wall_micros, budget, budget, options.may_rebalance};
+  PlanContext context{map, view, Placement(map), options.wall_micros, budget, budget};
+  context.may_rebalance =
+      options.may_rebalance && (has_overloaded_disk(context, 0) || has_overloaded_disk(context, 1));
   bool was_degraded = false;
   bool is_degraded = false;
   for (const auto& [id, volume] : map.get_volumes()) {

@@ -230,6 +230,18 @@ TEST_F(ControllerTest, FillingDiskShedsVolumes) {
   EXPECT_LT(cluster->wait_until([&] { return count_disk_members(1) < member_count; }), 5s);
 }
 
+TEST_F(ControllerTest, ReplacedDiskIsRefilled) {
+  start_cluster();
+  cluster->disks[1].set_is_failed(true);
+  cluster->runtime.run_for(5s);
+  cluster->disks[1].set_is_failed(false);
+  cluster->disks[1].set_uuid("replacement");
+  cluster->restart_node(1);
+  cluster->runtime.run_for(90s);
+  EXPECT_GE(count_disk_members(1), 5) << "the mean is 8";
+  EXPECT_EQ(cluster->wait_until_settled(), 0ns);
+}
+
 TEST_F(ControllerTest, SilentNodesAreUnknownNotHealthy) {
   start_cluster();
   isolate_peers([](PeerId peer) { return !is_controller(peer); });
