@@ -1,1 +1,18 @@
-add_twinstore_library(sim twinstore_node twinstore_controller twinstore_client)
+add_twinstore_library(sim twinstore_node twinstore_controller twinstore_client twinstore_check)
+
+foreach(directory cluster replication transaction admission node controller client)
+  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
+  list(APPEND simulated_sources ${sources})
+endforeach()
+add_custom_command(OUTPUT probe_names.inc
+  COMMAND ${CMAKE_COMMAND} -DOUTPUT=probe_names.inc "-DSOURCES=${simulated_sources}"
+          -P ${CMAKE_CURRENT_SOURCE_DIR}/list_probes.cmake
+  DEPENDS ${simulated_sources} list_probes.cmake VERBATIM)
+target_sources(twinstore_sim PRIVATE probe_names.inc)
+target_include_directories(twinstore_sim PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+
+add_executable(twinstore-sim main.cc)
+target_link_libraries(twinstore-sim PRIVATE twinstore_sim)
+if(NOT TWINSTORE_SANITIZERS)
+  target_link_libraries(twinstore-sim PRIVATE PkgConfig::jemalloc)
+endif()

@@ -5,6 +5,5 @@ target_compile_definitions(twinstore PRIVATE TWINSTORE_VERSION="${PROJECT_VERSIO
 target_link_libraries(twinstore PRIVATE
   twinstore_client twinstore_controller twinstore_etcd twinstore_net twinstore_node twinstore_storage)
 if(NOT TWINSTORE_SANITIZERS)
-  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
   target_link_libraries(twinstore PRIVATE PkgConfig::jemalloc)
 endif()

@@ -1,0 +1,279 @@
+#include "sim/cluster.h"
+
+#include <algorithm>
+
+#include "common/process_config.h"
+#include "common/token.h"
+#include "controller/controller.h"
+#include "node/node.h"
+
+namespace twinstore::sim {
+namespace {
+
+constexpr std::string_view kAdminToken = "simulated-admin-token";
+
+Topology make_topology(const ClusterOptions& options) {
+  Topology topology{.site_names = {"north", "south"},
+                    .copies_per_site = options.copies_per_site,
+                    .keyspaces = options.keyspaces,
+                    .control = options.control};
+  DiskId disk_count = 0;
+  for (const SiteId site : {kNorth, kSouth}) {
+    for (uint32_t index = 0; index < options.nodes_per_site; ++index) {
+      NodeSpec& node = topology.nodes.emplace_back();
+      node.id = topology.nodes.size();
+      node.site = site;
+      node.name = fmt::format("{}-{}", topology.site_names[site], node.id);
+      node.peer_address = node.name + ":7000";
+      node.client_address = node.name + ":7001";
+      while (node.disks.size() < options.disks_per_node) {
+        ++disk_count;
+        node.disks.push_back(
+            {.id = disk_count,
+             .name = fmt::format("d{}", disk_count),
+             .group = fmt::format("{}-g{}", topology.site_names[site], index % options.groups_per_site + 1)});
+      }
+    }
+  }
+  for (PeerId id = kFirstControllerId; id <= kWitness; ++id) {
+    ControllerSpec& controller = topology.controllers.emplace_back();
+    const uint32_t index = id - kFirstControllerId;
+    controller.id = id;
+    controller.site = index / 2;
+    controller.name =
+        id == kWitness ? "witness" : fmt::format("{}-c{}", topology.site_names[index / 2], index);
+    controller.peer_address = controller.name + ":7000";
+  }
+  return topology;
+}
+
+std::string make_origin(const NodeSpec& node) { return "https://" + node.client_address; }
+
+}  // namespace
+
+// One machine's process.
+class Cluster::Host : public DiskOpener {
+ public:
+  Host(Cluster& cluster, Machine& machine)
+      : cluster_(cluster), machine_(machine), transport_(cluster.network_.add_machine(machine)) {}
+
+  void start() {
+    const Topology& topology = cluster_.topology_;
+    const PeerId id = machine_.get_id();
+    machine_.start_process();
+    for (const ControllerSpec& spec : topology.controllers)
+      transport_.set_peer_address(spec.id, spec.peer_address);
+    if (is_controller(id)) {
+      const ProcessConfig config{
+          .cluster_id = "simulation", .admin_token_hash = hash_token(kAdminToken), .topology = topology};
+      controller = std::make_unique<Controller>(
+          ControllerOptions{.id = id, .initial_map = make_initial_map(config), .timing = topology.timing},
+          machine_, transport_, cluster_.metadata_->get_store(id), machine_);
+      return cluster_.network_.set_handler(id, controller.get());
+    }
+    const NodeSpec& spec = topology.nodes.at(id - 1);
+    NodeOptions options{.id = id, .timing = topology.timing, .control = topology.control};
+    for (const DiskSpec& disk : spec.disks) options.disks.push_back(disk.id);
+    for (const ControllerSpec& peer : topology.controllers) options.controllers.push_back(peer.id);
+    node = std::make_unique<Node>(std::move(options), machine_, transport_, *this, machine_);
+    cluster_.network_.set_handler(id, node.get());
+    cluster_.http_network_.set_handler(make_origin(spec), machine_, &node->get_http_handler());
+  }
+
+  void stop() {
+    // First, so that nothing that a destructor sends or schedules has an effect.
+    machine_.stop_process();
+    cluster_.network_.set_handler(machine_.get_id(), nullptr);
+    if (node) {
+      cluster_.http_network_.set_handler(make_origin(cluster_.topology_.nodes.at(machine_.get_id() - 1)),
+                                         machine_, nullptr);
+    }
+    node.reset();
+    controller.reset();
+  }
+
+  void open_disk(DiskId disk, Completion<OpenedDisk> done) override {
+    cluster_.get_disk(disk).open(std::move(done));
+  }
+
+  std::unique_ptr<Node> node;
+  std::unique_ptr<Controller> controller;
+
+ private:
+  Cluster& cluster_;
+  Machine& machine_;
+  Transport& transport_;
+};
+
+struct Cluster::Office {
+  Machine machine;
+  std::optional<Client> client;
+};
+
+Cluster::Cluster(ClusterOptions options)
+    : options_(std::move(options)),
+      topology_(make_topology(options_)),
+      world_(options_.seed, options_.trace_level),
+      network_(world_, options_.network),
+      http_network_(world_, network_) {
+  std::vector<Machine*> controllers;
+  for (const ProcessSpec* process : topology_.list_processes()) {
+    Machine& machine =
+        machines_.try_emplace(process->id, world_, process->id, process->name, process->site).first->second;
+    hosts_[process->id] = std::make_unique<Host>(*this, machine);
+    if (is_controller(process->id)) controllers.push_back(&machine);
+  }
+  metadata_ = std::make_unique<MetadataCluster>(world_, network_, controllers);
+  checker_ = std::make_unique<InvariantChecker>(world_, get_map(), disks_);
+  for (const NodeSpec& node : topology_.nodes) {
+    for (const DiskSpec& disk : node.disks) {
+      disks_.emplace_back(world_, get_machine(node.id), disk.id, options_.disk, *checker_);
+    }
+  }
+  metadata_->add_observer([this](const wire::MapUpdate& update) {
+    if (world_.is_tracing()) trace_map_update(update);
+    checker_->check_map_update(update);
+  });
+  network_.add_observer([this](PeerId sender, PeerId /*receiver*/, const wire::PeerMessage& message) {
+    if (!is_controller(sender)) checker_->observe_message(message);
+  });
+  for (const auto& [id, host] : hosts_) host->start();
+}
+
+Cluster::~Cluster() {
+  for (const auto& [id, host] : hosts_) host->stop();
+}
+
+Machine& Cluster::get_machine(PeerId peer) { return machines_.at(peer); }
+
+Node& Cluster::get_node(NodeId node) { return *hosts_.at(node)->node; }
+
+Controller& Cluster::get_controller(PeerId controller) { return *hosts_.at(controller)->controller; }
+
+std::vector<PeerId> Cluster::list_peers(std::optional<SiteId> site) const {
+  std::vector<PeerId> peers;
+  for (const auto& [id, machine] : machines_) {
+    if (!site || machine.get_site() == site) peers.push_back(id);
+  }
+  return peers;
+}
+
+std::vector<PeerId> Cluster::list_nodes(std::optional<SiteId> site) const {
+  std::vector<PeerId> nodes = list_peers(site);
+  std::erase_if(nodes, is_controller);
+  return nodes;
+}
+
+Client& Cluster::add_client(SiteId site, const std::vector<NodeId>& nodes, ClientOptions options) {
+  ClientConfig config{.token = std::string(kAdminToken),
+                      .home_site = nodes.empty() ? topology_.site_names[site] : "",
+                      .office = fmt::format("office-{}", offices_.size() + 1)};
+  for (const NodeSpec& node : topology_.nodes) {
+    if (!nodes.empty() && std::ranges::count(nodes, node.id) == 0) continue;
+    config.sites[topology_.site_names[node.site]].push_back(make_origin(node));
+  }
+  options.route_to_owners &= nodes.empty();
+  Office& office = *offices_.emplace_back(new Office{.machine = {world_, 0, config.office, site}});
+  office.machine.start_process();
+  return office.client.emplace(office.machine, http_network_.add_client(office.machine), config, options);
+}
+
+void Cluster::start(PeerId peer) {
+  if (get_machine(peer).is_up()) return;
+  world_.trace("start {}", get_machine(peer).get_name());
+  hosts_.at(peer)->start();
+}
+
+void Cluster::crash(PeerId peer) {
+  if (!get_machine(peer).is_up()) return;
+  world_.trace("stop {}", get_machine(peer).get_name());
+  hosts_.at(peer)->stop();
+}
+
+void Cluster::cut_power(PeerId peer) {
+  for (Disk& disk : disks_) {
+    if (disk.get_machine().get_id() == peer && world_.get_random().draw_chance(0.7))
+      disk.discard_unsynced_writes();
+  }
+  crash(peer);
+  get_machine(peer).reboot();
+}
+
+void Cluster::heal() {
+  world_.trace("heal everything");
+  network_.remove_all_faults();
+  http_network_.set_faults(0, 0);
+  metadata_->set_timeout_probability(0);
+  for (Disk& disk : disks_) disk.heal();
+  for (auto& [id, machine] : machines_) {
+    machine.resume();
+    start(id);
+  }
+}
+
+bool Cluster::is_fully_redundant() const {
+  return !get_map().get_volumes().empty() &&
+         std::ranges::all_of(get_map().get_volumes(), [&](const auto& entry) {
+           const wire::VolumeInfo& volume = entry.second;
+           std::array<uint32_t, 2> counts{};
+           for (const wire::Member& member : volume.config().members()) {
+             if (!member.is_in_sync() || !checker_->is_current(member)) return false;
+             ++counts.at(get_map().get_disk_site(member.disk()));
+           }
+           return volume.activated_epoch() == volume.config().epoch() &&
+                  std::ranges::min(counts) >= options_.copies_per_site;
+         });
+}
+
+std::optional<std::string> Cluster::find_unsettled_replica() const {
+  for (const auto& [id, volume] : get_map().get_volumes()) {
+    const Cells* first_cells = nullptr;
+    for (const wire::Member& member : volume.config().members()) {
+      const Disk& disk = disks_.at(member.disk() - 1);
+      const VolumeCells* stored = disk.is_open() ? disk.get_visible_cells().find_volume(id) : nullptr;
+      wire::ReplicaHeader header;
+      wire::VolumeCheckpoint state;
+      if (stored == nullptr || !header.ParseFromString(stored->header) ||
+          !state.ParseFromString(header.checkpoint().state())) {
+        return fmt::format("disk {} has no checkpoint of volume {}", member.disk(), id);
+      }
+      if (!state.prepared().empty()) {
+        return fmt::format("attempt {} is undecided in volume {}", state.prepared(0).attempt_id(), id);
+      }
+      if (stored->generations.size() > 1) {
+        return fmt::format("disk {} keeps {} generations of volume {}", member.disk(),
+                           stored->generations.size(), id);
+      }
+      const Cells& cells = disk.get_visible_cells().get_cells({id, header.generation()});
+      if (first_cells == nullptr) first_cells = &cells;
+      if (cells != *first_cells) {
+        return fmt::format("disks {} and {} differ in volume {}", volume.config().members(0).disk(),
+                           member.disk(), id);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::string Cluster::describe_volume(VolumeId volume) const {
+  const wire::VolumeInfo& info = get_map().get_volume(volume);
+  std::string text = fmt::format("volume {} epoch {} (activated {}):", volume, info.config().epoch(),
+                                 info.activated_epoch());
+  for (const wire::Member& member : info.config().members()) {
+    const std::string_view state = member.is_log_only() ? "/log-only" : "/syncing";
+    text += fmt::format(" d{}{}{}", member.disk(), member.is_in_sync() ? "" : state,
+                        member.disk() == info.config().owner() ? "/owner" : "");
+  }
+  for (const wire::StaleCopy& copy : info.stale()) text += fmt::format(" (d{}/stale)", copy.disk());
+  return text;
+}
+
+void Cluster::trace_map_update(const wire::MapUpdate& update) const {
+  for (const wire::Event& event : update.events())
+    world_.trace("map {}: {}", update.revision(), event.message());
+  for (const wire::VolumeInfo& volume : update.volumes()) {
+    world_.trace("map {}: {}", update.revision(), describe_volume(volume.id()));
+  }
+}
+
+}  // namespace twinstore::sim

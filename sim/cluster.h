@@ -1,0 +1,105 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "client/client.h"
+#include "common/topology.h"
+#include "sim/http_network.h"
+#include "sim/invariant_checker.h"
+#include "sim/metadata_cluster.h"
+
+namespace twinstore {
+class Controller;
+class Node;
+}  // namespace twinstore
+
+namespace twinstore::sim {
+
+inline constexpr SiteId kNorth = 0;
+inline constexpr SiteId kSouth = 1;
+// Controllers 0 and 1 are in the north, 2 and 3 in the south.
+inline constexpr PeerId kWitness = kFirstControllerId + 4;
+
+struct ClusterOptions {
+  uint64_t seed = 1;
+  uint32_t nodes_per_site = 3;
+  uint32_t disks_per_node = 1;
+  // The nodes of a site are dealt to its groups in turn.
+  uint32_t groups_per_site = 3;
+  uint32_t copies_per_site = 2;
+  std::vector<KeyspaceSpec> keyspaces = {
+      {"north", kNorth, 1}, {"south", kSouth, 1}, {"state", std::nullopt, 1}};
+  ControlOptions control;
+  NetworkOptions network;
+  DiskOptions disk;
+  TraceLevel trace_level = TraceLevel::kOff;
+};
+
+// Production nodes, controllers and clients on simulated machines, with the invariants checked throughout.
+// Nodes are numbered from 1, north first; their disks likewise. Time passes only in World::run_for() and
+// World::run_until(). Every process is running when the constructor returns.
+class Cluster {
+ public:
+  explicit Cluster(ClusterOptions options);
+  ~Cluster();
+
+  [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
+  World& get_world() { return world_; }
+  Network& get_network() { return network_; }
+  HttpNetwork& get_http_network() { return http_network_; }
+  MetadataCluster& get_metadata() { return *metadata_; }
+  InvariantChecker& get_checker() { return *checker_; }
+  // The latest committed map, which the processes may not have yet.
+  [[nodiscard]] const ClusterMap& get_map() const { return metadata_->get_map(); }
+  [[nodiscard]] const Topology& get_topology() const { return topology_; }
+
+  Machine& get_machine(PeerId peer);
+  Disk& get_disk(DiskId disk) { return disks_.at(disk - 1); }
+  std::deque<Disk>& get_disks() { return disks_; }
+  // The process must be up.
+  Node& get_node(NodeId node);
+  Controller& get_controller(PeerId controller);
+  // Nodes first, then controllers.
+  [[nodiscard]] std::vector<PeerId> list_peers(std::optional<SiteId> site = std::nullopt) const;
+  [[nodiscard]] std::vector<PeerId> list_nodes(std::optional<SiteId> site = std::nullopt) const;
+
+  // A client with an admin token, in an office near `site`. It contacts only `nodes`, or all if that is
+  // empty. It is valid for the cluster's lifetime.
+  Client& add_client(SiteId site, const std::vector<NodeId>& nodes = {}, ClientOptions options = {});
+
+  // These have no effect on a process that is already in the requested state.
+  void start(PeerId peer);
+  // Each disk keeps a random prefix of its unsynced writes.
+  void crash(PeerId peer);
+  // Also restarts the monotonic clock; disks usually lose all unsynced writes.
+  void cut_power(PeerId peer);
+  // Ends every fault except clock errors, and starts every process.
+  void heal();
+
+  // Whether every volume is activated and has its target of in-sync copies on open disks, and no others.
+  [[nodiscard]] bool is_fully_redundant() const;
+  // Describes a difference between two members of a volume, or an undecided transaction.
+  [[nodiscard]] std::optional<std::string> find_unsettled_replica() const;
+  [[nodiscard]] std::string describe_volume(VolumeId volume) const;
+
+ private:
+  class Host;
+  struct Office;
+
+  void trace_map_update(const wire::MapUpdate& update) const;
+
+  const ClusterOptions options_;
+  const Topology topology_;
+  World world_;
+  Network network_;
+  HttpNetwork http_network_;
+  std::map<PeerId, Machine> machines_;
+  std::unique_ptr<MetadataCluster> metadata_;
+  std::deque<Disk> disks_;
+  std::unique_ptr<InvariantChecker> checker_;
+  std::map<PeerId, std::unique_ptr<Host>> hosts_;
+  std::vector<std::unique_ptr<Office>> offices_;
+};
+
+}  // namespace twinstore::sim

@@ -1,0 +1,84 @@
+#include "sim/disk.h"
+
+#include "sim/simulated_store.h"
+
+namespace twinstore::sim {
+namespace {
+
+constexpr Duration kOpenRetryInterval = 20ms;
+
+}  // namespace
+
+Disk::Disk(World& world, Machine& machine, DiskId id, DiskOptions options, DiskObserver& observer)
+    : world_(world), machine_(machine), id_(id), options_(options), observer_(observer) {}
+
+void Disk::open(Completion<OpenedDisk> done) {
+  world_.schedule_on(machine_, world_.get_random().draw_duration(1ms, kOpenRetryInterval) + extra_latency_,
+                     [this, done = std::move(done)]() mutable { finish_open(std::move(done)); });
+}
+
+void Disk::finish_open(Completion<OpenedDisk> done) {
+  if (store_ != nullptr || is_hung()) return open(std::move(done));
+  if (is_failed_) return done(make_error(ErrorCode::kUnavailable, "disk {}: injected I/O error", id_));
+  if (image_.uuid.empty()) image_.uuid = fmt::format("{:016x}", world_.get_random().generate());
+  ++open_count_;
+
+  std::map<VolumeId, StoredVolume> volumes;
+  for (const auto& [id, log] : image_.logs) volumes[id].metadata = log.metadata;
+  for (const auto& [id, cells] : image_.cells.get_volumes()) volumes[id].header = cells->header;
+  OpenedDisk opened{.store = std::make_unique<SimulatedStore>(*this), .uuid = image_.uuid};
+  for (auto& [id, volume] : volumes) {
+    volume.id = id;
+    opened.volumes.push_back(std::move(volume));
+  }
+  world_.trace("disk {} opened with write counter {}", id_, image_.write_counter);
+  done(std::move(opened));
+}
+
+bool Disk::is_open() const { return store_ != nullptr && !store_->has_failed(); }
+
+const CellTable& Disk::get_visible_cells() const { return store_->get_visible_cells(); }
+
+void Disk::fail_store(const char* error) {
+  if (store_ != nullptr) store_->fail(error);
+}
+
+void Disk::fail() {
+  is_failed_ = true;
+  fail_store("injected I/O error");
+}
+
+void Disk::hang() {
+  if (!is_hung()) hang_start_time_ = world_.now();
+}
+
+void Disk::heal() {
+  is_failed_ = false;
+  is_full_ = false;
+  hang_start_time_.reset();
+  extra_latency_ = {};
+  if (store_ != nullptr) store_->resume_blocked_io();
+}
+
+void Disk::restore_image(DiskImage image) {
+  fail_store("the device was replaced");
+  image_ = std::move(image);
+}
+
+void Disk::corrupt() {
+  fail_store("checksum mismatch");
+  image_.uuid.clear();
+  Random& random = world_.get_random();
+  if (random.draw_chance(0.3)) image_.cells = {};
+  const double loss_probability = random.choose({0.0, 0.02, 0.3, 1.0});
+  for (auto& [volume, log] : image_.logs) {
+    std::erase_if(log.entries, [&](const auto&) { return random.draw_chance(loss_probability); });
+    if (random.draw_chance(loss_probability)) log.metadata.clear();
+  }
+}
+
+void Disk::discard_unsynced_writes() {
+  if (store_ != nullptr) store_->discard_unsynced_writes();
+}
+
+}  // namespace twinstore::sim

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <optional>
+
+#include "sim/disk_image.h"
+#include "sim/machine.h"
+
+namespace twinstore::sim {
+
+// How a disk uses the freedom that the DiskStore contract leaves it.
+struct DiskOptions {
+  Duration sync_latency = 500us;
+  Duration read_latency = 100us;
+  // The time until a batch is visible.
+  Duration write_latency = 200us;
+  // The store flushes by itself about this often.
+  Duration flush_interval = 2s;
+  // Each flush trims a volume's log with this probability.
+  double trim_probability = 0;
+  double cache_miss_probability = 0.1;
+  // Of a log read that stops early.
+  double short_read_probability = 0;
+  // Caps the size of scans that are limited by bytes, so that a snapshot has many chunks.
+  size_t max_page_bytes = SIZE_MAX;
+};
+
+// Sees what the nodes write.
+class DiskObserver {
+ public:
+  virtual ~DiskObserver() = default;
+  virtual void observe_metadata(VolumeId volume, const std::string& metadata) = 0;
+  virtual void observe_durable_entry(DiskId disk, VolumeId volume, const LogEntry& entry) = 0;
+  virtual void observe_batch(DiskId disk, const StoreBatch& batch) = 0;
+  virtual void observe_durable_batch(DiskId disk, const StoreBatch& batch) = 0;
+};
+
+class SimulatedStore;
+
+// A device: its durable image and its faults. It outlives the processes that open it.
+class Disk {
+ public:
+  Disk(World& world, Machine& machine, DiskId id, DiskOptions options, DiskObserver& observer);
+
+  void open(Completion<OpenedDisk> done);
+
+  [[nodiscard]] DiskId get_id() const { return id_; }
+  [[nodiscard]] Machine& get_machine() const { return machine_; }
+  [[nodiscard]] const DiskImage& get_image() const { return image_; }
+  // Whether a store is open and has not failed.
+  [[nodiscard]] bool is_open() const;
+  [[nodiscard]] bool is_full() const { return is_full_; }
+  [[nodiscard]] bool is_hung() const { return hang_start_time_.has_value(); }
+  // The cells that reads see, flushed or not. The disk must be open.
+  [[nodiscard]] const CellTable& get_visible_cells() const;
+  [[nodiscard]] uint64_t get_open_count() const { return open_count_; }
+
+  // Every I/O and every open fails. The data stays intact.
+  void fail();
+  // No I/O completes.
+  void hang();
+  void slow_down(Duration extra_latency) { extra_latency_ = extra_latency; }
+  // The disk opens, and fails at its first write.
+  void fill() { is_full_ = true; }
+  // Ends the four faults above.
+  void heal();
+
+  // These destroy data, and fail the open store.
+  void wipe() { restore_image({}); }
+  void restore_image(DiskImage image);
+  // Damages log entries or cells. The next open notices, and renews the UUID.
+  void corrupt();
+
+  // Makes the open store lose all unsynced writes when it closes. Otherwise it keeps a random prefix.
+  void discard_unsynced_writes();
+
+ private:
+  friend class SimulatedStore;
+
+  void finish_open(Completion<OpenedDisk> done);
+  void fail_store(const char* error);
+
+  World& world_;
+  Machine& machine_;
+  const DiskId id_;
+  const DiskOptions options_;
+  DiskObserver& observer_;
+  DiskImage image_;
+  SimulatedStore* store_ = nullptr;
+  uint64_t open_count_ = 0;
+
+  bool is_failed_ = false;
+  bool is_full_ = false;
+  std::optional<Time> hang_start_time_;
+  Duration extra_latency_{};
+};
+
+}  // namespace twinstore::sim

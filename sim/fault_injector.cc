@@ -1,0 +1,322 @@
+#include "sim/fault_injector.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace twinstore::sim {
+namespace {
+
+constexpr Duration kObservationInterval = 500ms;
+constexpr size_t kMaxImageCount = 4;
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster, FaultOptions options)
+    : cluster_(cluster), world_(cluster.get_world()), random_(world_.get_random()), options_(options) {
+  using Self = FaultInjector;
+  while (injections_.empty()) {
+    for (const Injection injection : {&Self::crash_processes,
+                                      &Self::cut_power,
+                                      &Self::black_out,
+                                      &Self::lose_witness,
+                                      &Self::pause_processes,
+                                      &Self::change_clock,
+                                      &Self::cut_network,
+                                      &Self::cut_link,
+                                      &Self::degrade_network,
+                                      &Self::delay_message_kind,
+                                      &Self::degrade_client_network,
+                                      &Self::disturb_metadata,
+                                      &Self::fail_disks,
+                                      &Self::fill_disks,
+                                      &Self::hang_disks,
+                                      &Self::slow_down_disks,
+                                      &Self::corrupt_disks,
+                                      &Self::wipe_disks,
+                                      &Self::roll_back_disks,
+                                      &Self::destroy_site}) {
+      if (!random_.draw_chance(options_.kind_probability)) continue;
+      injections_.insert(injections_.end(), injection == &Self::black_out ? 1 : random_.draw_integer(1, 4),
+                         injection);
+    }
+  }
+  cluster_.get_metadata().add_observer(lifetime_.bind([this](const wire::MapUpdate& update) {
+    if (update.volumes().empty() || !random_.draw_chance(options_.follow_up_probability)) return;
+    world_.schedule(random_.draw_logarithmic_duration(1ms, 200ms),
+                    lifetime_.bind([this] { inject_fault(); }));
+  }));
+  world_.repeat(kObservationInterval, lifetime_.bind([this] { observe_redundancy(); }));
+  schedule_fault();
+}
+
+void FaultInjector::schedule_fault() {
+  world_.schedule(random_.draw_duration(0ns, 2 * options_.interval), lifetime_.bind([this] {
+    inject_fault();
+    schedule_fault();
+  }));
+}
+
+void FaultInjector::inject_fault() { (this->*random_.choose(injections_))(); }
+
+void FaultInjector::schedule_undo(Task undo) {
+  const Duration duration = random_.draw_chance(0.4)
+                                ? random_.draw_logarithmic_duration(5ms, options_.max_duration)
+                                : random_.draw_duration(0ns, options_.max_duration);
+  world_.schedule(duration, lifetime_.bind(std::move(undo)));
+}
+
+void FaultInjector::observe_redundancy() {
+  const bool has_faulty_disk = std::ranges::any_of(cluster_.get_disks(), [&](const Disk& disk) {
+    return !disk.is_open() || disk.is_full() ||
+           !cluster_.get_checker().is_current(disk.get_id(),
+                                              cluster_.get_map().get_disk(disk.get_id()).incarnation());
+  });
+  if (!has_faulty_disk && cluster_.is_fully_redundant()) {
+    destroyed_groups_.clear();
+    failed_groups_.clear();
+    has_rollback_ = false;
+  }
+  if (std::ranges::count(injections_, &FaultInjector::roll_back_disks) == 0) return;
+  for (const Disk& disk : cluster_.get_disks()) {
+    std::vector<DiskImage>& images = images_[disk.get_id()];
+    if (images.size() == kMaxImageCount)
+      images.erase(images.begin() + random_.draw_integer(0, kMaxImageCount - 1));
+    images.push_back(disk.get_image());
+  }
+}
+
+std::vector<PeerId> FaultInjector::draw_peers() {
+  const std::vector<PeerId> peers = cluster_.list_peers();
+  switch (random_.draw_integer(0, 9)) {
+    case 0:
+      return cluster_.list_peers(random_.draw_index(2));
+    case 1:
+      return cluster_.list_nodes(random_.draw_index(2));
+    case 2:
+      return {random_.choose(peers), random_.choose(peers), random_.choose(peers)};
+    case 3:
+      return {random_.choose(peers)};
+    case 4:
+      if (const PeerId leader = cluster_.get_metadata().get_leader(); leader != 0) return {leader};
+      [[fallthrough]];
+    default:
+      return {cluster_.get_disk(draw_disks().front()).get_machine().get_id()};
+  }
+}
+
+std::vector<DiskId> FaultInjector::draw_disks() {
+  const ClusterMap& map = cluster_.get_map();
+  const wire::VolumeConfig& config = random_.choose(map.get_volumes()).second.config();
+  const DiskId first = random_.choose<DiskId>(
+      {config.owner(), random_.choose(config.members()).disk(), random_.choose(map.get_disks()).first});
+  const int64_t scope = random_.draw_integer(0, 9);
+  std::vector<DiskId> disks = {first};
+  for (const auto& [id, disk] : map.get_disks()) {
+    const bool is_in_scope = scope == 0 ? map.get_disk_site(id) == map.get_disk_site(first)
+                                        : scope <= 3 && disk.group() == map.get_disk(first).group();
+    if (id != first && is_in_scope) disks.push_back(id);
+  }
+  return disks;
+}
+
+void FaultInjector::stop_peers(const std::vector<PeerId>& peers, bool is_power_loss) {
+  world_.trace("FAULT {} of {}", is_power_loss ? "power loss" : "crash", peers);
+  const bool is_restarted_together = random_.draw_chance(0.5);
+  for (const PeerId peer : peers) {
+    is_power_loss ? cluster_.cut_power(peer) : cluster_.crash(peer);
+    if (!is_restarted_together) schedule_undo([this, peer] { cluster_.start(peer); });
+  }
+  if (!is_restarted_together) return;
+  schedule_undo([this, peers] {
+    for (const PeerId peer : peers) cluster_.start(peer);
+  });
+}
+
+void FaultInjector::crash_processes() { stop_peers(draw_peers(), false); }
+
+void FaultInjector::cut_power() { stop_peers(draw_peers(), true); }
+
+void FaultInjector::black_out() {
+  stop_peers(random_.draw_chance(0.5) ? cluster_.list_peers() : cluster_.list_nodes(), true);
+}
+
+void FaultInjector::lose_witness() { stop_peers({kWitness}, true); }
+
+void FaultInjector::pause_processes() {
+  const std::vector<PeerId> peers = draw_peers();
+  world_.trace("FAULT pause of {}", peers);
+  for (const PeerId peer : peers) cluster_.get_machine(peer).pause();
+  schedule_undo([this, peers] {
+    world_.trace("resume {}", peers);
+    for (const PeerId peer : peers) cluster_.get_machine(peer).resume();
+  });
+}
+
+void FaultInjector::change_clock() {
+  for (const PeerId peer : draw_peers()) {
+    const Duration skew = random_.draw_logarithmic_duration(1ms, 1h) * random_.choose({-1, 1});
+    const double drift = kMaxClockDrift * random_.choose({-1.0, -0.1, 0.0, 0.1, 1.0});
+    world_.trace("FAULT clock of {}: skew {} ms, drift {}", peer, skew / 1ms, drift);
+    cluster_.get_machine(peer).set_wall_clock_skew(skew);
+    cluster_.get_machine(peer).set_clock_drift(drift);
+  }
+}
+
+NetworkFault FaultInjector::draw_network_scope() {
+  NetworkFault fault{.sources = draw_peers(), .is_symmetric = random_.draw_chance(0.6)};
+  fault.targets = random_.draw_chance(0.6) ? cluster_.list_peers() : draw_peers();
+  // A group that is cut off keeps its internal connections.
+  std::erase_if(fault.targets, [&](PeerId peer) { return std::ranges::count(fault.sources, peer) != 0; });
+  if (random_.draw_chance(0.5)) std::swap(fault.sources, fault.targets);
+  return fault;
+}
+
+void FaultInjector::add_network_fault(std::string_view name, NetworkFault fault) {
+  const std::string description =
+      fmt::format("{}{} {} {} {}", fault.is_buffering ? "buffering " : "", name, fault.sources,
+                  fault.is_symmetric ? "<->" : "->", fault.targets);
+  world_.trace("FAULT {}", description);
+  schedule_undo([this, description, id = cluster_.get_network().add_fault(std::move(fault))] {
+    world_.trace("end {}", description);
+    cluster_.get_network().remove_fault(id);
+  });
+}
+
+void FaultInjector::cut_network() {
+  NetworkFault fault = draw_network_scope();
+  fault.is_buffering = random_.draw_chance(0.5);
+  fault.loss_probability = fault.is_buffering ? 0 : 1;
+  add_network_fault("cut", std::move(fault));
+}
+
+void FaultInjector::cut_link() {
+  const SiteId site = random_.draw_index(2);
+  NetworkFault fault{.sources = cluster_.list_peers(site),
+                     .targets = cluster_.list_peers(1 - site),
+                     .is_symmetric = random_.draw_chance(0.7),
+                     .is_buffering = random_.draw_chance(0.5)};
+  fault.loss_probability = fault.is_buffering ? 0 : 1;
+  if (random_.draw_chance(0.3)) fault.targets.push_back(kWitness);
+  add_network_fault("link cut", std::move(fault));
+}
+
+void FaultInjector::degrade_network() {
+  NetworkFault fault = draw_network_scope();
+  if (random_.draw_chance(0.3)) fault.sources = fault.targets = cluster_.list_peers();
+  fault.loss_probability = random_.choose({0.0, 0.0, 0.02, 0.3});
+  fault.duplicate_probability = random_.choose({0.0, 0.05, 0.3});
+  fault.reorder_probability = random_.choose({0.0, 0.05, 0.5});
+  fault.max_reorder_delay = random_.choose<Duration>({10ms, 500ms, 5s});
+  fault.extra_latency = random_.choose<Duration>({0ms, 0ms, 20ms, 180ms});
+  add_network_fault("loss, duplication, reordering or delay", std::move(fault));
+}
+
+void FaultInjector::delay_message_kind() {
+  using Message = wire::PeerMessage;
+  const Message::KindCase kind =
+      random_.choose({Message::kAppend, Message::kAppendAck, Message::kHeartbeat, Message::kPrepare,
+                      Message::kVote, Message::kDecision, Message::kMapUpdate, Message::kMapUpdate,
+                      Message::kNodeReport, Message::kSealReply, Message::kFetchReply, Message::kWatermarks});
+  NetworkFault fault = draw_network_scope();
+  fault.selector = [kind](const Message& message) { return message.kind_case() == kind; };
+  fault.is_buffering = random_.draw_chance(0.7);
+  fault.loss_probability = fault.is_buffering ? 0 : 1;
+  add_network_fault("cut of " + Message::descriptor()->FindFieldByNumber(kind)->name(), std::move(fault));
+}
+
+void FaultInjector::degrade_client_network() {
+  world_.trace("FAULT client network");
+  cluster_.get_http_network().set_faults(random_.choose({0.0, 0.1}), random_.choose({0.05, 0.3}));
+  schedule_undo([this] { cluster_.get_http_network().set_faults(0, 0); });
+}
+
+void FaultInjector::disturb_metadata() {
+  world_.trace("FAULT etcd election or timeouts");
+  if (random_.draw_chance(0.3)) return cluster_.get_metadata().force_election();
+  cluster_.get_metadata().set_timeout_probability(random_.choose({0.2, 0.6}));
+  schedule_undo([this] { cluster_.get_metadata().set_timeout_probability(0); });
+}
+
+void FaultInjector::impair_disks(std::string_view name, const std::vector<DiskId>& disks,
+                                 const std::function<void(Disk&)>& impair) {
+  world_.trace("FAULT {} disks {}", name, disks);
+  for (const DiskId disk : disks) impair(cluster_.get_disk(disk));
+  schedule_undo([this, disks] {
+    world_.trace("heal disks {}", disks);
+    for (const DiskId disk : disks) cluster_.get_disk(disk).heal();
+  });
+}
+
+void FaultInjector::fail_disks() {
+  if (const auto disks = draw_disks(); reserve_failure(disks)) impair_disks("failed", disks, &Disk::fail);
+}
+
+void FaultInjector::fill_disks() {
+  if (const auto disks = draw_disks(); reserve_failure(disks)) impair_disks("full", disks, &Disk::fill);
+}
+
+void FaultInjector::hang_disks() { impair_disks("hung", draw_disks(), &Disk::hang); }
+
+void FaultInjector::slow_down_disks() {
+  const Duration latency = random_.draw_logarithmic_duration(5ms, 500ms);
+  impair_disks("slow", draw_disks(), [&](Disk& disk) { disk.slow_down(latency); });
+}
+
+// Recovery trusts a single survivor when all other members are known failed. A rollback of that survivor
+// at the same time is therefore a double fault.
+bool FaultInjector::reserve_failure(const std::vector<DiskId>& disks) {
+  std::set<std::string> groups = failed_groups_;
+  for (const DiskId disk : disks) groups.insert(cluster_.get_map().get_disk(disk).group());
+  if (has_rollback_ && groups.size() > 1) return false;
+  failed_groups_ = std::move(groups);
+  return true;
+}
+
+bool FaultInjector::reserve_destruction(const std::vector<DiskId>& disks, bool is_rollback) {
+  std::set<std::string> groups = is_rollback ? failed_groups_ : destroyed_groups_;
+  for (const DiskId disk : disks) groups.insert(cluster_.get_map().get_disk(disk).group());
+  if (groups.size() > 1 || !reserve_failure(disks)) return false;
+  destroyed_groups_ = std::move(groups);
+  has_rollback_ |= is_rollback;
+  return true;
+}
+
+void FaultInjector::destroy_disks(std::string_view name, bool is_rollback,
+                                  const std::function<void(Disk&)>& destroy) {
+  const std::vector<DiskId> disks = draw_disks();
+  if (!reserve_destruction(disks, is_rollback)) return;
+  world_.trace("FAULT {} disks {}", name, disks);
+  if (random_.draw_chance(0.5)) {
+    Machine& machine = cluster_.get_disk(disks.front()).get_machine();
+    stop_peers({machine.get_id()}, true);
+    if (random_.draw_chance(0.5)) machine.erase_state_file();
+  }
+  for (const DiskId disk : disks) destroy(cluster_.get_disk(disk));
+}
+
+void FaultInjector::corrupt_disks() { destroy_disks("corrupt", false, &Disk::corrupt); }
+
+void FaultInjector::wipe_disks() { destroy_disks("emptied", false, &Disk::wipe); }
+
+void FaultInjector::roll_back_disks() {
+  if (images_.empty()) return;
+  destroy_disks("rolled-back", true,
+                [&](Disk& disk) { disk.restore_image(random_.choose(images_[disk.get_id()])); });
+}
+
+void FaultInjector::destroy_site() {
+  if (!destroyed_groups_.empty() || !cluster_.is_fully_redundant()) return;
+  const SiteId site = random_.draw_index(2);
+  world_.trace("FAULT all disks of site {} emptied", site);
+  stop_peers(cluster_.list_peers(site), true);
+  for (Disk& disk : cluster_.get_disks()) {
+    if (disk.get_machine().get_site() != site) continue;
+    disk.wipe();
+    disk.get_machine().erase_state_file();
+    destroyed_groups_.insert(cluster_.get_map().get_disk(disk.get_id()).group());
+  }
+  failed_groups_.insert(destroyed_groups_.begin(), destroyed_groups_.end());
+}
+
+}  // namespace twinstore::sim

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sim/cluster.h"
+
+namespace twinstore::sim {
+
+struct FaultOptions {
+  // The mean time between faults.
+  Duration interval = 1s;
+  Duration max_duration = 4s;
+  // Each kind of fault is enabled with this probability, so that seeds stress different paths.
+  double kind_probability = 0.4;
+  // After a map change, another fault follows within milliseconds with this probability.
+  double follow_up_probability = 0.05;
+};
+
+// Injects random, overlapping faults until it is stopped. It destroys data only within what the design
+// promises to survive: between two moments of full redundancy, either one disk group or, at once, one
+// site. It must outlive the simulation's last event.
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, FaultOptions options);
+
+  // Faults in progress remain until Cluster::heal().
+  void stop() { lifetime_.reset(); }
+
+ private:
+  using Injection = void (FaultInjector::*)();
+
+  void schedule_fault();
+  void inject_fault();
+  void schedule_undo(Task undo);
+  void observe_redundancy();
+
+  std::vector<PeerId> draw_peers();
+  std::vector<DiskId> draw_disks();
+  NetworkFault draw_network_scope();
+  void add_network_fault(std::string_view name, NetworkFault fault);
+  void stop_peers(const std::vector<PeerId>& peers, bool is_power_loss);
+  void impair_disks(std::string_view name, const std::vector<DiskId>& disks,
+                    const std::function<void(Disk&)>& impair);
+  // These return false, and record nothing, if the fault would exceed what the design survives.
+  bool reserve_destruction(const std::vector<DiskId>& disks, bool is_rollback);
+  bool reserve_failure(const std::vector<DiskId>& disks);
+  void destroy_disks(std::string_view name, bool is_rollback, const std::function<void(Disk&)>& destroy);
+
+  void crash_processes();
+  void cut_power();
+  void black_out();
+  void lose_witness();
+  void pause_processes();
+  void change_clock();
+  void cut_network();
+  void cut_link();
+  void degrade_network();
+  void delay_message_kind();
+  void degrade_client_network();
+  void disturb_metadata();
+  void fail_disks();
+  void fill_disks();
+  void hang_disks();
+  void slow_down_disks();
+  void corrupt_disks();
+  void wipe_disks();
+  void roll_back_disks();
+  void destroy_site();
+
+  Cluster& cluster_;
+  World& world_;
+  Random& random_;
+  const FaultOptions options_;
+  std::vector<Injection> injections_;
+  // Earlier images of each disk.
+  std::map<DiskId, std::vector<DiskImage>> images_;
+
+  // Since the last moment of full redundancy.
+  std::set<std::string> destroyed_groups_;
+  std::set<std::string> failed_groups_;
+  bool has_rollback_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore::sim

@@ -1,0 +1,200 @@
+#include "sim/invariant_checker.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace twinstore::sim {
+namespace {
+
+constexpr Duration kSampleInterval = 100ms;
+
+template <typename Message>
+Message parse_message(const std::string& bytes) {
+  Message message;
+  TWINSTORE_CHECK(message.ParseFromString(bytes));
+  return message;
+}
+
+}  // namespace
+
+InvariantChecker::InvariantChecker(World& world, const ClusterMap& map, const std::deque<Disk>& disks)
+    : world_(world), map_(map), disks_(disks) {
+  world_.repeat(kSampleInterval, [this] { record_healthy_copies(); });
+}
+
+void InvariantChecker::observe_metadata(VolumeId volume, const std::string& metadata) {
+  if (!volumes_[volume].history.add_lineage(parse_message<wire::Lineage>(metadata))) {
+    world_.report_violation("one history: an epoch of volume {} has two different starts", volume);
+  }
+}
+
+void InvariantChecker::observe_durable_entry(DiskId disk, VolumeId volume, const LogEntry& entry) {
+  Entry& known = volumes_[volume].entries[{entry.epoch, entry.index}];
+  known.disks.insert(disk);
+  if (!known.payload) {
+    known.payload = entry.payload;
+    index_entry(volume, entry);
+  } else if (*known.payload != *entry.payload) {
+    world_.report_violation("one history: entry {}/{} of volume {} has another payload on disk {}",
+                            entry.epoch, entry.index, volume, disk);
+  }
+}
+
+void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
+  const LogPosition position{entry.epoch, entry.index};
+  const auto body = parse_message<wire::EntryBody>(*entry.payload);
+  add_committed(volume, volumes_[volume].history.get_ancestor(position, body.commit_index()));
+  const auto batch = parse_message<wire::CommandBatch>(body.command());
+  for (const wire::CommandBatch::Command& command : batch.commands()) {
+    if (!command.has_prepare()) continue;
+    const wire::Prepare& prepare = command.prepare();
+    LoggedAttempt& attempt = attempts_[prepare.attempt_id()];
+    for (const VolumeId participant : prepare.participants()) attempt.try_emplace(participant);
+    attempt[volume].push_back({position, prepare.timestamp(), !prepare.mutations().empty()});
+    transaction_attempts_[prepare.transaction_id()].insert(prepare.attempt_id());
+  }
+}
+
+void InvariantChecker::observe_batch(DiskId disk, const StoreBatch& batch) {
+  const auto header = parse_message<wire::ReplicaHeader>(batch.header);
+  const wire::Checkpoint& checkpoint = header.checkpoint();
+  if (checkpoint.index() == 0) return;
+  add_committed(batch.space.volume, {checkpoint.epoch(), checkpoint.index()});
+  const size_t hash = std::hash<std::string>{}(checkpoint.state());
+  if (volumes_[batch.space.volume].state_hashes.emplace(checkpoint.index(), hash).first->second != hash) {
+    world_.report_violation("one history: disk {} has another state of volume {} at index {}", disk,
+                            batch.space.volume, checkpoint.index());
+  }
+}
+
+void InvariantChecker::observe_durable_batch(DiskId disk, const StoreBatch& batch) {
+  LogIndex& index = volumes_[batch.space.volume].flushed_indexes[disk];
+  index = std::max(index, batch.applied_index);
+}
+
+void InvariantChecker::add_committed(VolumeId volume, LogPosition position) {
+  if (position.index == 0) return;
+  VolumeHistory& history = volumes_[volume].history;
+  const LogPosition known = history.get_committed();
+  if (!history.add_committed(position)) {
+    world_.report_violation("one history: volume {} committed {}/{} and {}/{} on different branches", volume,
+                            known.epoch, known.index, position.epoch, position.index);
+  } else if (measure_durability(volume, position) == v1::DURABILITY_UNSPECIFIED) {
+    world_.report_violation("durability: volume {} committed {}/{} before two disk groups had synced it",
+                            volume, position.epoch, position.index);
+  }
+}
+
+v1::Durability InvariantChecker::measure_durability(VolumeId volume, LogPosition position) const {
+  const Volume& state = volumes_.at(volume);
+  const auto entry = state.entries.find(position);
+  if (entry == state.entries.end()) return v1::DURABILITY_UNSPECIFIED;
+  std::set<std::string_view> groups;
+  std::array<bool, 2> has_site{};
+  const auto add_disk = [&](DiskId disk) {
+    groups.insert(map_.get_disk(disk).group());
+    has_site.at(map_.get_disk_site(disk)) = true;
+  };
+  std::ranges::for_each(entry->second.disks, add_disk);
+  // A disk may have received the entry's effect in a snapshot.
+  if (state.history.get_ancestor(state.history.get_committed(), position.index) == position) {
+    for (const auto& [disk, index] : state.flushed_indexes) {
+      if (index >= position.index) add_disk(disk);
+    }
+  }
+  if (has_site[0] && has_site[1]) return v1::DURABILITY_TWO_SITES;
+  return groups.size() >= 2 ? v1::DURABILITY_TWO_DISK_GROUPS : v1::DURABILITY_UNSPECIFIED;
+}
+
+void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
+                                             const v1::CommitResponse& response) {
+  for (const uint64_t id : transaction_attempts_[transaction_id]) {
+    const LoggedAttempt& attempt = attempts_.at(id);
+    bool has_version = false;
+    const bool is_durable = std::ranges::all_of(attempt, [&](const auto& participant) {
+      return std::ranges::count_if(participant.second, [&](const LoggedPrepare& prepare) {
+               has_version |= prepare.timestamp == response.version();
+               return measure_durability(participant.first, prepare.position) >=
+                      (prepare.has_mutations ? response.durability() : v1::DURABILITY_TWO_DISK_GROUPS);
+             }) > 0;
+    });
+    if (!is_durable || !has_version || response.durability() == v1::DURABILITY_UNSPECIFIED) continue;
+    for (const auto& [volume, prepares] : attempt) {
+      if (prepares.size() == 1) add_committed(volume, prepares[0].position);
+      check_in_sync_members(volume);
+    }
+    return;
+  }
+  world_.report_violation(
+      "durability: transaction {} was acknowledged with {}, but is not synced that widely", transaction_id,
+      v1::Durability_Name(response.durability()));
+}
+
+void InvariantChecker::observe_message(const wire::PeerMessage& message) {
+  for (const wire::DiskReport& report : message.node_report().disks()) {
+    auto& known = incarnations_[report.id()];
+    const uint64_t open_count = disks_[report.id() - 1].get_open_count();
+    if (report.incarnation() != 0 && known.first != report.incarnation())
+      known = {report.incarnation(), open_count};
+  }
+}
+
+bool InvariantChecker::is_current(DiskId disk, Incarnation incarnation) const {
+  const auto known = incarnations_.find(disk);
+  return disks_[disk - 1].is_open() && known != incarnations_.end() &&
+         known->second == std::pair(incarnation, disks_[disk - 1].get_open_count());
+}
+
+void InvariantChecker::check_in_sync_members(VolumeId volume) {
+  for (const wire::Member& member : map_.get_volume(volume).config().members()) {
+    if (!member.is_in_sync() || !is_current(member)) continue;
+    if (const auto index =
+            volumes_[volume].history.find_missing_index(disks_[member.disk() - 1].get_image(), volume)) {
+      world_.report_violation("in sync: disk {} is in sync for volume {} without committed entry {}",
+                              member.disk(), volume, *index);
+    }
+  }
+}
+
+void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
+  for (const wire::VolumeInfo& volume : update.volumes()) {
+    const wire::VolumeConfig& config = volume.config();
+    const Epoch previous = std::exchange(volumes_[volume.id()].epoch, config.epoch());
+    if (config.epoch() != previous + (config.revision() == update.revision() ? 1 : 0)) {
+      world_.report_violation("map: volume {} went from epoch {} to {}", volume.id(), previous,
+                              config.epoch());
+    }
+    check_in_sync_members(volume.id());
+  }
+  record_healthy_copies();
+}
+
+void InvariantChecker::record_healthy_copies() {
+  for (const auto& [id, volume] : map_.get_volumes()) {
+    for (const wire::Member& member : volume.config().members()) {
+      const Disk& disk = disks_[member.disk() - 1];
+      if (member.is_in_sync() && is_current(member) && disk.get_machine().is_running() && !disk.is_hung()) {
+        volumes_[id].healthy_times[member.disk()] = world_.now();
+      }
+    }
+  }
+}
+
+void InvariantChecker::check_status(const v1::GetStatusResponse& status, Time evidence_time) {
+  record_healthy_copies();
+  for (const v1::VolumeStatus& volume : status.volumes()) {
+    const int64_t count = std::ranges::count_if(volumes_[volume.id()].healthy_times, [&](const auto& entry) {
+      return entry.second >= evidence_time;
+    });
+    const uint32_t claimed_count =
+        status.health() == v1::HEALTH_OK ? volume.target_copies() : volume.healthy_copies();
+    if (claimed_count > count) {
+      world_.report_violation(
+          "status: {} copies of volume {} are reported healthy, but only {} recently were", claimed_count,
+          volume.id(), count);
+    }
+  }
+}
+
+}  // namespace twinstore::sim

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "cluster/cluster_map.h"
+#include "sim/disk.h"
+#include "sim/volume_history.h"
+#include "twinstore/v1/admin.pb.h"
+#include "twinstore/v1/record.pb.h"
+#include "twinstore/wire/peer.pb.h"
+
+namespace twinstore::sim {
+
+// Compares what the processes claim with what the disks really hold, and reports differences to the world.
+// docs/simulation.md lists the checks.
+class InvariantChecker : public DiskObserver {
+ public:
+  // `map` is the latest committed one. Disk N is disks[N - 1].
+  InvariantChecker(World& world, const ClusterMap& map, const std::deque<Disk>& disks);
+
+  void observe_metadata(VolumeId volume, const std::string& metadata) override;
+  void observe_durable_entry(DiskId disk, VolumeId volume, const LogEntry& entry) override;
+  void observe_batch(DiskId disk, const StoreBatch& batch) override;
+  void observe_durable_batch(DiskId disk, const StoreBatch& batch) override;
+  void observe_message(const wire::PeerMessage& message);
+  void check_map_update(const wire::MapUpdate& update);
+
+  // Call when a client learns that `transaction_id` committed.
+  void check_acknowledgement(const std::string& transaction_id, const v1::CommitResponse& response);
+  // `status` may count only copies that were really usable at some time since `evidence_time`.
+  void check_status(const v1::GetStatusResponse& status, Time evidence_time);
+
+  // Whether `disk` is still open in `incarnation`.
+  [[nodiscard]] bool is_current(DiskId disk, Incarnation incarnation) const;
+  [[nodiscard]] bool is_current(const wire::Member& member) const {
+    return is_current(member.disk(), member.incarnation());
+  }
+
+ private:
+  struct Entry {
+    Payload payload;
+    // The disks that have ever synced it.
+    std::set<DiskId> disks;
+  };
+  struct Volume {
+    VolumeHistory history;
+    std::map<LogPosition, Entry> entries;
+    // The state machine's state at each applied index that a replica has stored.
+    std::map<LogIndex, size_t> state_hashes;
+    // The highest index that each disk's cells have ever durably covered.
+    std::map<DiskId, LogIndex> flushed_indexes;
+    // When each disk was last a usable, in-sync member.
+    std::map<DiskId, Time> healthy_times;
+    Epoch epoch = 0;
+  };
+  struct LoggedPrepare {
+    LogPosition position;
+    Timestamp timestamp = 0;
+    bool has_mutations = false;
+  };
+  // By participant. An uncommitted prepare may be logged again by the next owner.
+  using LoggedAttempt = std::map<VolumeId, std::vector<LoggedPrepare>>;
+
+  void index_entry(VolumeId volume, const LogEntry& entry);
+  void add_committed(VolumeId volume, LogPosition position);
+  [[nodiscard]] v1::Durability measure_durability(VolumeId volume, LogPosition position) const;
+  void check_in_sync_members(VolumeId volume);
+  void record_healthy_copies();
+
+  World& world_;
+  const ClusterMap& map_;
+  const std::deque<Disk>& disks_;
+  std::map<VolumeId, Volume> volumes_;
+  std::map<uint64_t, LoggedAttempt> attempts_;
+  std::map<std::string, std::set<uint64_t>> transaction_attempts_;
+  // Each disk's reported incarnation, and its open count at the time.
+  std::map<DiskId, std::pair<Incarnation, uint64_t>> incarnations_;
+};
+
+}  // namespace twinstore::sim

@@ -1,0 +1,100 @@
+#include "sim/machine.h"
+
+#include <utility>
+
+#include "common/check.h"
+
+namespace twinstore::sim {
+namespace {
+
+// 2027-01-15, in microseconds since 1970.
+constexpr int64_t kWallClockOrigin = 1'800'000'000'000'000;
+constexpr Duration kStateFileSyncTime = 30ms;
+constexpr Duration kMaxTimerSlack = 100us;
+
+}  // namespace
+
+Machine::Machine(World& world, PeerId id, std::string name, SiteId site)
+    : world_(world), id_(id), name_(std::move(name)), site_(site) {
+  reboot();
+}
+
+void Machine::start_process() {
+  ++process_number_;
+  is_up_ = true;
+  running_since_ = world_.now();
+  state_at_start_ = durable_state_;
+}
+
+void Machine::stop_process() {
+  ++process_number_;
+  is_up_ = false;
+  is_paused_ = false;
+  deferred_tasks_.clear();
+  const size_t kept_count = world_.get_random().draw_index(unsynced_states_.size() + 1);
+  if (kept_count > 0) durable_state_ = unsynced_states_[kept_count - 1];
+  unsynced_states_.clear();
+}
+
+void Machine::pause() { is_paused_ = is_up_; }
+
+void Machine::resume() {
+  if (!std::exchange(is_paused_, false)) return;
+  running_since_ = world_.now();
+  for (Task& task : std::exchange(deferred_tasks_, {})) post(std::move(task));
+}
+
+void Machine::reboot() {
+  TWINSTORE_CHECK(!is_up_);
+  clock_origin_ = world_.get_random().draw_logarithmic_duration(1s, 1000h);
+  true_origin_ = world_.now();
+}
+
+void Machine::erase_state_file() {
+  TWINSTORE_CHECK(!is_up_);
+  durable_state_.clear();
+}
+
+void Machine::set_clock_drift(double drift) {
+  TWINSTORE_CHECK(std::abs(drift) <= kMaxClockDrift);
+  clock_origin_ = now();
+  true_origin_ = world_.now();
+  clock_drift_ = drift;
+}
+
+void Machine::run_task(Task task) {
+  if (is_paused_) {
+    deferred_tasks_.push_back(std::move(task));
+  } else if (is_up_) {
+    task();
+  }
+}
+
+Time Machine::now() const {
+  const Duration elapsed = world_.now() - true_origin_;
+  return clock_origin_ + elapsed + std::chrono::duration_cast<Duration>(elapsed * clock_drift_);
+}
+
+uint64_t Machine::get_wall_micros() const {
+  return kWallClockOrigin + (world_.now() + wall_clock_skew_) / 1us;
+}
+
+void Machine::schedule(Duration delay, Task task) {
+  const Duration true_delay = std::chrono::duration_cast<Duration>(delay / (1 + clock_drift_)) +
+                              world_.get_random().draw_duration(1us, kMaxTimerSlack);
+  world_.schedule_on(*this, true_delay, [this, due_time = now() + delay, task = std::move(task)]() mutable {
+    // A timer never fires early, even if the clock has slowed down meanwhile.
+    if (now() < due_time) return schedule(due_time - now(), std::move(task));
+    task();
+  });
+}
+
+void Machine::store(std::string value) {
+  unsynced_states_.push_back(std::move(value));
+  world_.schedule_on(*this, kStateFileSyncTime, [this] {
+    durable_state_ = std::move(unsynced_states_.front());
+    unsynced_states_.pop_front();
+  });
+}
+
+}  // namespace twinstore::sim

@@ -1,0 +1,170 @@
+#include "sim/metadata_cluster.h"
+
+#include <algorithm>
+
+namespace twinstore::sim {
+namespace {
+
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kElectionTimeout = 500ms;
+constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kMaxCommitLatency = 8ms;
+
+}  // namespace
+
+class MetadataCluster::Member : public MetadataStore {
+ public:
+  Member(MetadataCluster& cluster, Machine& owner) : machine(owner), cluster_(cluster) {}
+
+  [[nodiscard]] bool is_leader() const override {
+    return leading_process == machine.get_process_number() && cluster_.world_.now() < belief_expiry;
+  }
+
+  void transfer_leadership(PeerId controller) override {
+    cluster_.world_.schedule(kTickInterval, [this, controller] {
+      Member& target = *cluster_.members_.at(controller - kFirstControllerId);
+      if (cluster_.leader_ != this || !cluster_.can_exchange(*this, target) || !cluster_.has_quorum(target))
+        return;
+      belief_expiry = cluster_.world_.now() + kTickInterval;
+      cluster_.set_leader(&target);
+    });
+  }
+
+  void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) override {
+    cluster_.submit<std::vector<wire::MapUpdate>>(
+        *this,
+        [this, known] {
+          const auto& updates = cluster_.updates_;
+          return std::vector(std::ranges::upper_bound(updates, known, {}, &wire::MapUpdate::revision),
+                             updates.end());
+        },
+        std::move(done));
+  }
+
+  void commit(wire::MapUpdate update, Completion<> done) override {
+    cluster_.submit<void>(
+        *this, [this, update = std::move(update)] { return cluster_.commit(update); }, std::move(done));
+  }
+
+  void compact(wire::MapUpdate complete, Completion<> done) override {
+    cluster_.submit<void>(
+        *this,
+        [this, complete = std::move(complete)] {
+          cluster_.compact(complete);
+          return Result<>();
+        },
+        std::move(done));
+  }
+
+  Machine& machine;
+  uint64_t leading_process = 0;
+  Time belief_expiry{};
+
+ private:
+  MetadataCluster& cluster_;
+};
+
+MetadataCluster::MetadataCluster(World& world, Network& network, const std::vector<Machine*>& machines)
+    : world_(world), network_(network) {
+  for (Machine* machine : machines) members_.push_back(std::make_unique<Member>(*this, *machine));
+  world_.repeat(kTickInterval, [this] { tick(); });
+}
+
+MetadataCluster::~MetadataCluster() = default;
+
+MetadataStore& MetadataCluster::get_store(PeerId controller) {
+  return *members_.at(controller - kFirstControllerId);
+}
+
+PeerId MetadataCluster::get_leader() const { return leader_ == nullptr ? 0 : leader_->machine.get_id(); }
+
+bool MetadataCluster::can_exchange(const Member& first, const Member& second) const {
+  return first.machine.is_running() && second.machine.is_running() &&
+         network_.is_connected(first.machine.get_id(), second.machine.get_id());
+}
+
+bool MetadataCluster::has_quorum(const Member& member) const {
+  const size_t vote_count =
+      std::ranges::count_if(members_, [&](const auto& other) { return can_exchange(member, *other); });
+  return 2 * vote_count > members_.size();
+}
+
+void MetadataCluster::set_leader(Member* leader) {
+  if (leader != leader_)
+    world_.trace("etcd leader: {}", leader == nullptr ? "none" : leader->machine.get_name());
+  leader_ = leader;
+  election_time_ = world_.now() + world_.get_random().draw_duration(kElectionTimeout, 2 * kElectionTimeout);
+  if (leader == nullptr) return;
+  leader->leading_process = leader->machine.get_process_number();
+  leader->belief_expiry = world_.now() + 2 * kElectionTimeout;
+}
+
+void MetadataCluster::force_election() { set_leader(nullptr); }
+
+void MetadataCluster::tick() {
+  if (leader_ != nullptr && leader_->is_leader() && has_quorum(*leader_)) return set_leader(leader_);
+  if (world_.now() < election_time_) return;
+  std::vector<Member*> candidates;
+  for (const auto& member : members_) {
+    if (has_quorum(*member)) candidates.push_back(member.get());
+  }
+  set_leader(candidates.empty() ? nullptr : world_.get_random().choose(candidates));
+}
+
+template <typename T>
+void MetadataCluster::submit(Member& member, std::function<Result<T>()> execute, Completion<T> done) {
+  Random& random = world_.get_random();
+  const bool is_reachable =
+      leader_ != nullptr && leader_->is_leader() && can_exchange(member, *leader_) && has_quorum(*leader_);
+  if (!is_reachable || random.draw_chance(timeout_probability_)) {
+    // An entry that a leader has logged may commit long after the caller's timeout.
+    if ((is_reachable || member.is_leader()) && random.draw_chance(0.5)) {
+      world_.schedule(random.draw_logarithmic_duration(1ms, 3 * kRequestTimeout), [this, execute] {
+        if (leader_ != nullptr && has_quorum(*leader_)) static_cast<void>(execute());
+      });
+    }
+    member.machine.schedule(random.draw_duration(1ms, kRequestTimeout), [done = std::move(done)] {
+      done(make_error(ErrorCode::kDeadlineExceeded, "etcd request timed out"));
+    });
+    return;
+  }
+  world_.schedule(random.draw_duration(1ms, kMaxCommitLatency),
+                  [this, &machine = member.machine, process_number = member.machine.get_process_number(),
+                   execute = std::move(execute), done = std::move(done)] {
+                    Result<T> result = execute();
+                    if (machine.get_process_number() != process_number) return;
+                    machine.schedule(
+                        world_.get_random().draw_duration(1ms, kMaxCommitLatency),
+                        [done, result = std::move(result)]() mutable { done(std::move(result)); });
+                  });
+}
+
+Result<> MetadataCluster::commit(const wire::MapUpdate& update) {
+  if (update.revision() != map_.get_revision() + 1 || update.previous_hash() != map_.get_hash()) {
+    return make_error(ErrorCode::kAborted, "revision {} does not follow revision {}", update.revision(),
+                      map_.get_revision());
+  }
+  if (const Result<> applied = map_.apply(update); !applied) {
+    world_.report_violation("map: a controller committed an invalid update: {}", applied.error().message);
+    return applied;
+  }
+  updates_.push_back(update);
+  hashes_.push_back(update.hash());
+  world_.add_to_digest(update.hash());
+  for (const Observer& observer : observers_) observer(update);
+  return {};
+}
+
+void MetadataCluster::compact(const wire::MapUpdate& complete) {
+  if (!complete.is_complete() || complete.revision() > hashes_.size() ||
+      hashes_[complete.revision() - 1] != complete.hash()) {
+    return world_.report_violation("map: compaction to revision {}, which is not committed",
+                                   complete.revision());
+  }
+  if (complete.revision() < updates_.front().revision()) return;
+  std::erase_if(updates_,
+                [&](const wire::MapUpdate& update) { return update.revision() <= complete.revision(); });
+  updates_.insert(updates_.begin(), complete);
+}
+
+}  // namespace twinstore::sim

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "controller/metadata_store.h"
+#include "sim/network.h"
+
+namespace twinstore::sim {
+
+// A model of the etcd cluster, with one member on each controller's machine. A leader needs a majority
+// that is running and connected to it; a member needs a connection to the leader. A deposed leader
+// believes that it leads until its election timeout. The members never lose data.
+class MetadataCluster {
+ public:
+  // Runs after each commit.
+  using Observer = std::function<void(const wire::MapUpdate&)>;
+
+  MetadataCluster(World& world, Network& network, const std::vector<Machine*>& machines);
+  ~MetadataCluster();
+
+  MetadataStore& get_store(PeerId controller);
+  // The latest committed map.
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  // 0 during an election.
+  [[nodiscard]] PeerId get_leader() const;
+  void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
+
+  // With this probability a request times out, having taken effect, taking effect later, or never.
+  void set_timeout_probability(double probability) { timeout_probability_ = probability; }
+  // Deposes the leader, as a slow disk under etcd would.
+  void force_election();
+
+ private:
+  class Member;
+
+  void tick();
+  void set_leader(Member* leader);
+  [[nodiscard]] bool can_exchange(const Member& first, const Member& second) const;
+  [[nodiscard]] bool has_quorum(const Member& member) const;
+  // Runs `execute` at the request's linearization point, if it has one.
+  template <typename T>
+  void submit(Member& member, std::function<Result<T>()> execute, Completion<T> done);
+  Result<> commit(const wire::MapUpdate& update);
+  void compact(const wire::MapUpdate& complete);
+
+  World& world_;
+  Network& network_;
+  std::vector<std::unique_ptr<Member>> members_;
+  std::vector<Observer> observers_;
+  Member* leader_ = nullptr;
+  Time election_time_{};
+  double timeout_probability_ = 0;
+
+  ClusterMap map_;
+  // Consecutive revisions; the first is complete.
+  std::vector<wire::MapUpdate> updates_;
+  // By revision - 1.
+  std::vector<uint64_t> hashes_;
+};
+
+}  // namespace twinstore::sim

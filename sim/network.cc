@@ -1,0 +1,182 @@
+#include "sim/network.h"
+
+#include <algorithm>
+
+namespace twinstore::sim {
+namespace {
+
+constexpr size_t kMaxTracedBytes = 600;
+constexpr Duration kMaxUsualDelay = 100ms;
+
+bool affects_direction(const NetworkFault& fault, PeerId sender, PeerId receiver) {
+  const auto matches = [&](PeerId source, PeerId target) {
+    return std::ranges::count(fault.sources, source) != 0 && std::ranges::count(fault.targets, target) != 0;
+  };
+  return sender != receiver &&
+         (matches(sender, receiver) || (fault.is_symmetric && matches(receiver, sender)));
+}
+
+}  // namespace
+
+class Network::Endpoint : public Transport {
+ public:
+  Endpoint(Network& network, Machine& owner) : machine(owner), network_(network) {}
+
+  void set_peer_address(PeerId peer, const std::string& /*address*/) override { lanes.try_emplace(peer); }
+
+  void send(PeerId peer, Lane lane, wire::PeerMessage message) override {
+    if (peer != machine.get_id() && !lanes.contains(peer)) return;
+    network_.send({machine.get_id(), peer, lane, std::move(message), network_.world_.now()});
+  }
+
+  [[nodiscard]] size_t get_queued_bytes(PeerId peer, Lane lane) const override {
+    size_t bytes = 0;
+    for (const auto& [id, active] : network_.faults_) {
+      for (const Packet& packet : active.buffered) {
+        if (packet.sender != machine.get_id() || packet.receiver != peer || packet.lane != lane) continue;
+        bytes += packet.message.ByteSizeLong();
+      }
+    }
+    return bytes;
+  }
+
+  Machine& machine;
+  PeerHandler* handler = nullptr;
+  // For each peer whose address the process knows, the latest arrival time on each lane.
+  std::map<PeerId, std::array<Time, kLaneCount>> lanes;
+
+ private:
+  Network& network_;
+};
+
+Network::Network(World& world, NetworkOptions options) : world_(world), options_(options) {}
+
+Network::~Network() = default;
+
+Transport& Network::add_machine(Machine& machine) {
+  return *(endpoints_[machine.get_id()] = std::make_unique<Endpoint>(*this, machine));
+}
+
+void Network::set_handler(PeerId peer, PeerHandler* handler) {
+  Endpoint& endpoint = *endpoints_.at(peer);
+  endpoint.handler = handler;
+  if (handler == nullptr) endpoint.lanes.clear();
+}
+
+FaultId Network::add_fault(NetworkFault fault) {
+  faults_[next_fault_id_].fault = std::move(fault);
+  return next_fault_id_++;
+}
+
+void Network::remove_fault(FaultId id) {
+  auto removed = faults_.extract(id);
+  if (removed.empty()) return;
+  for (Packet& packet : removed.mapped().buffered) route(std::move(packet));
+}
+
+void Network::remove_all_faults() {
+  while (!faults_.empty()) remove_fault(faults_.begin()->first);
+}
+
+bool Network::is_connected(PeerId first, PeerId second) const {
+  return std::ranges::none_of(faults_, [&](const auto& entry) {
+    const NetworkFault& fault = entry.second.fault;
+    return !fault.selector && (fault.is_buffering || fault.loss_probability >= 1) &&
+           (affects_direction(fault, first, second) || affects_direction(fault, second, first));
+  });
+}
+
+Time Network::find_earliest_send_time(Time arrival_time) const {
+  Time earliest = arrival_time - kMaxUsualDelay;
+  for (const auto& [send_time, delivery_time] : late_deliveries_) {
+    if (delivery_time >= arrival_time) earliest = std::min(earliest, send_time);
+  }
+  return earliest;
+}
+
+Duration Network::draw_latency(SiteId source, SiteId target) {
+  Duration latency = options_.local_latency;
+  if (source != target) {
+    latency =
+        source == kWitnessSite || target == kWitnessSite ? options_.witness_latency : options_.link_latency;
+  }
+  return world_.get_random().draw_duration(latency, latency * 3 / 2);
+}
+
+void Network::send(Packet packet) {
+  world_.add_to_digest(uint64_t{packet.sender} << 40 | uint64_t{packet.receiver} << 16 |
+                       packet.message.kind_case());
+  for (const Observer& observer : observers_) observer(packet.sender, packet.receiver, packet.message);
+  route(std::move(packet));
+}
+
+void Network::route(Packet packet) {
+  Random& random = world_.get_random();
+  Endpoint& source = *endpoints_.at(packet.sender);
+  Duration delay =
+      draw_latency(source.machine.get_site(), endpoints_.at(packet.receiver)->machine.get_site());
+  bool is_ordered = true;
+  for (auto& [id, active] : faults_) {
+    const NetworkFault& fault = active.fault;
+    if (!affects_direction(fault, packet.sender, packet.receiver)) continue;
+    if (fault.selector && !fault.selector(packet.message)) continue;
+    if (random.draw_chance(fault.loss_probability)) return trace_packet("lost", packet);
+    if (fault.is_buffering) return active.buffered.push_back(std::move(packet));
+    if (random.draw_chance(fault.duplicate_probability)) {
+      schedule_delivery(packet, random.draw_logarithmic_duration(100us, fault.max_reorder_delay));
+    }
+    if (random.draw_chance(fault.reorder_probability)) {
+      is_ordered = false;
+      delay += random.draw_logarithmic_duration(100us, fault.max_reorder_delay);
+    }
+    delay += fault.extra_latency;
+  }
+  delay += reserve_link(packet);
+  if (const auto lanes = source.lanes.find(packet.receiver); is_ordered && lanes != source.lanes.end()) {
+    Time& arrival_time = lanes->second[static_cast<size_t>(packet.lane)];
+    arrival_time = std::max(arrival_time, world_.now() + delay);
+    delay = arrival_time - world_.now();
+  } else if (packet.sender == packet.receiver) {
+    delay = 0ns;
+  }
+  schedule_delivery(std::move(packet), delay);
+}
+
+Duration Network::reserve_link(const Packet& packet) {
+  const SiteId source = endpoints_.at(packet.sender)->machine.get_site();
+  const SiteId target = endpoints_.at(packet.receiver)->machine.get_site();
+  if (source == target || source == kWitnessSite || target == kWitnessSite) return 0ns;
+  Time& idle_time = link_idle_times_[source];
+  idle_time = std::max(idle_time, world_.now());
+  // Control messages wait in the queue; their own size is negligible.
+  if (packet.lane != Lane::kControl) {
+    idle_time +=
+        Duration(1s) * static_cast<int64_t>(packet.message.ByteSizeLong()) / options_.link_bytes_per_second;
+  }
+  return idle_time - world_.now();
+}
+
+void Network::schedule_delivery(Packet packet, Duration delay) {
+  Endpoint& target = *endpoints_.at(packet.receiver);
+  const bool is_loopback = packet.sender == packet.receiver;
+  Task deliver = [this, &target, packet = std::move(packet)]() mutable {
+    trace_packet("received", packet);
+    if (packet.lane == Lane::kControl && world_.now() - packet.send_time > kMaxUsualDelay) {
+      late_deliveries_.emplace_back(packet.send_time, world_.now());
+    }
+    target.handler->handle_message(packet.sender, packet.message);
+  };
+  if (is_loopback) return target.machine.post(std::move(deliver));
+  world_.schedule_on_any_process(target.machine, delay, std::move(deliver));
+}
+
+void Network::trace_packet(const char* action, const Packet& packet) const {
+  if (!world_.is_tracing(TraceLevel::kMessages)) return;
+  const bool is_periodic = packet.lane == Lane::kControl || packet.message.has_watermarks();
+  if (is_periodic && !world_.is_tracing(TraceLevel::kAll)) return;
+  world_.trace("{} {} > {}: {}", action, endpoints_.at(packet.sender)->machine.get_name(),
+               endpoints_.at(packet.receiver)->machine.get_name(),
+               packet.message.ShortDebugString().substr(0, kMaxTracedBytes));
+}
+
+}  // namespace twinstore::sim

@@ -1,0 +1,128 @@
+#include "sim/scenario.h"
+
+#include "lab/check/checker.h"
+#include "sim/requests.h"
+
+namespace twinstore::sim {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kStartTimeout = 20s;
+constexpr Duration kSettleTimeout = 20s;
+
+std::string find_volume_key(const ClusterMap& map, VolumeId volume) {
+  for (int index = 0;; ++index) {
+    std::string key = fmt::format("{}/progress{}", map.find_volume_keyspace(volume)->name(), index);
+    if (map.find_key_volume(key) == volume) return key;
+  }
+}
+
+}  // namespace
+
+Scenario::Scenario(ClusterOptions options) : cluster_(std::move(options)) {
+  add_client();
+  require_by_polling(
+      "the cluster did not start", [&] { return cluster_.is_fully_redundant(); }, kStartTimeout);
+}
+
+RecordingClient& Scenario::add_client(const std::vector<NodeId>& nodes, SiteId site) {
+  return clients_.emplace_back(cluster_, history_, cluster_.add_client(site, nodes));
+}
+
+Result<v1::CommitResponse> Scenario::commit(v1::CommitRequest request, Duration timeout,
+                                            RecordingClient* client) {
+  if (request.transaction_id().empty()) request.set_transaction_id(fmt::format("s{}", ++transaction_count_));
+  return wait_for_call<v1::CommitResponse>(
+      [&](auto done) { (client ? *client : clients_.front()).commit(request, {.timeout = timeout}, done); });
+}
+
+Result<v1::CommitResponse> Scenario::put(const std::string& key, const std::string& text, Duration timeout,
+                                         RecordingClient* client) {
+  v1::CommitRequest request;
+  add_put(request, key, text);
+  return commit(std::move(request), timeout, client);
+}
+
+Result<v1::Record> Scenario::get(const std::string& key, Duration timeout, RecordingClient* client) {
+  return wait_for_call<v1::GetResponse>(
+             [&](auto done) { (client ? *client : clients_.front()).get({key}, {.timeout = timeout}, done); })
+      .map([](const v1::GetResponse& response) { return response.records(0); });
+}
+
+Result<v1::GetStatusResponse> Scenario::get_status() {
+  return wait_for_call<v1::GetStatusResponse>([&](auto done) { clients_.front().get_status({}, done); });
+}
+
+bool Scenario::require(std::string_view failure, const std::function<bool()>& condition, Duration timeout) {
+  if (get_world().run_until(condition, timeout)) return true;
+  std::string volumes;
+  for (const auto& [id, volume] : cluster_.get_map().get_volumes())
+    volumes += "\n  " + cluster_.describe_volume(id);
+  get_world().report_violation("liveness: {}{}", failure, volumes);
+  return false;
+}
+
+bool Scenario::require_by_polling(std::string_view failure, const std::function<bool()>& condition,
+                                  Duration timeout) {
+  World& world = get_world();
+  for (const Time deadline = world.now() + timeout; world.now() <= deadline && !world.get_violation();) {
+    if (condition()) return true;
+    world.run_for(kPollInterval);
+  }
+  return require(failure, [] { return false; }, 0s);
+}
+
+void Scenario::require_progress(Duration timeout, v1::Durability durability) {
+  require_by_polling(
+      fmt::format("no commit with {} within {} s", v1::Durability_Name(durability), timeout / 1s),
+      [&] {
+        v1::CommitRequest request;
+        for (const auto& [id, volume] : cluster_.get_map().get_volumes()) {
+          add_put(request, find_volume_key(cluster_.get_map(), id), fmt::format("p{}", transaction_count_));
+        }
+        const Result<v1::CommitResponse> response = commit(std::move(request));
+        return response && response->durability() >= durability;
+      },
+      timeout);
+}
+
+void Scenario::require_recovery() {
+  cluster_.heal();
+  require_progress(kRecoveryTimeout);
+  require_by_polling(
+      "redundancy was not restored", [&] { return cluster_.is_fully_redundant(); }, kRecoveryTimeout);
+  require_progress(kFailoverTimeout, v1::DURABILITY_TWO_SITES);
+  require_by_polling(
+      "status is not HEALTH_OK",
+      [&] {
+        const Result<v1::GetStatusResponse> status = get_status();
+        return status && status->health() == v1::HEALTH_OK;
+      },
+      kRecoveryTimeout);
+
+  World& world = get_world();
+  const Time deadline = world.now() + kSettleTimeout;
+  while (const std::optional<std::string> difference = cluster_.find_unsettled_replica()) {
+    if (world.now() > deadline) world.report_violation("convergence: {}", *difference);
+    if (world.get_violation()) return;
+    world.run_for(kPollInterval);
+  }
+}
+
+void Scenario::require_valid_history() {
+  const std::vector<std::string> keys = history_.get_written_keys();
+  if (keys.empty()) return;
+  require_by_polling(
+      "the written keys cannot be read",
+      [&] {
+        return wait_for_call<v1::GetResponse>([&](auto done) { clients_.front().get(keys, {}, done); })
+            .has_value();
+      },
+      kFailoverTimeout);
+  const CheckReport report = check_history(history_);
+  if (report.is_valid()) return;
+  get_world().report_violation("history: {}: {}", get_anomaly_name(report.anomalies.front().kind),
+                               report.anomalies.front().description);
+}
+
+}  // namespace twinstore::sim

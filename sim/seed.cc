@@ -1,0 +1,120 @@
+#include "sim/seed.h"
+
+#include <algorithm>
+
+#include "sim/fault_injector.h"
+#include "sim/scenario.h"
+#include "sim/workload.h"
+
+namespace twinstore::sim {
+namespace {
+
+ClusterOptions draw_cluster_options(Random& random) {
+  ClusterOptions options{.seed = random.generate(),
+                         .nodes_per_site = random.choose({2U, 2U, 2U, 3U, 3U, 3U, 4U}),
+                         .disks_per_node = random.choose({1U, 1U, 2U})};
+  options.groups_per_site = random.draw_integer(2, options.nodes_per_site);
+  options.copies_per_site = random.draw_integer(1, 2);
+  options.keyspaces.resize(random.choose({1, 2, 2, 3, 3}));
+  for (KeyspaceSpec& keyspace : options.keyspaces) keyspace.volume_count = random.choose({1, 1, 2});
+  options.network = {.link_latency = random.choose<Duration>({1ms, 2500us, 10ms}),
+                     .witness_latency = random.choose<Duration>({2ms, 20ms}),
+                     .link_bytes_per_second = random.choose({5'000'000, 25'000'000, 1'250'000'000})};
+  options.disk = {.sync_latency = random.choose<Duration>({100us, 1ms, 8ms}),
+                  .read_latency = random.choose<Duration>({50us, 50us, 5ms}),
+                  .write_latency = random.choose<Duration>({100us, 5ms, 40ms}),
+                  .flush_interval = random.choose<Duration>({100ms, 1s, 60s}),
+                  .trim_probability = random.choose({0.0, 0.3, 1.0}),
+                  .cache_miss_probability = random.choose({0.0, 0.2, 1.0}),
+                  .short_read_probability = random.choose({0.0, 0.8}),
+                  .max_page_bytes = random.choose<size_t>({500, 4000, SIZE_MAX})};
+  return options;
+}
+
+WorkloadOptions draw_workload_options(Random& random) {
+  const auto draw_weight = [&] { return random.choose({0, 1, 1, 3}); };
+  WorkloadOptions options{.client_count = random.choose({3, 4, 6, 8}),
+                          .key_count = random.choose({1, 2, 4}),
+                          .max_transaction_keys = random.choose({1, 2, 3, 5}),
+                          .large_value_probability = random.choose({0.0, 0.0, 0.0, 0.05}),
+                          .get_weight = random.choose({2, 6}),
+                          .write_weight = random.choose({1, 4}),
+                          .conditional_write_weight = 2 * draw_weight(),
+                          .transfer_weight = 2 * draw_weight(),
+                          .resend_weight = draw_weight(),
+                          .get_transaction_weight = draw_weight(),
+                          .scan_weight = random.choose({0, 1})};
+  options.max_think_time = options.client_count * random.choose<Duration>({5ms, 20ms, 20ms, 50ms});
+  return options;
+}
+
+FaultOptions draw_fault_options(Random& random) {
+  return {.interval = random.choose<Duration>({250ms, 600ms, 1500ms}),
+          .max_duration = random.choose<Duration>({1s, 2500ms, 5s}),
+          .kind_probability = random.choose({0.15, 0.3, 0.6}),
+          .follow_up_probability = random.choose({0.0, 0.1, 0.25})};
+}
+
+// Injects one fault that never ends, and that the cluster promises to keep serving through.
+void inject_lasting_fault(Cluster& cluster, Random& random) {
+  const SiteId site = random.draw_index(2);
+  const std::vector<PeerId> peers = cluster.list_peers(site);
+  const int64_t kind = random.draw_integer(0, 6);
+  cluster.get_world().trace("FAULT lasting fault {} of site {}", kind, site);
+  if (kind <= 1) {
+    cluster.get_network().add_fault({.sources = peers,
+                                     .targets = cluster.list_peers(1 - site),
+                                     .is_symmetric = kind == 0,
+                                     .loss_probability = 1});
+  }
+  for (const PeerId peer : peers) {
+    if (kind == 2) cluster.cut_power(peer);
+    if (kind == 3) cluster.get_machine(peer).pause();
+  }
+  for (Disk& disk : cluster.get_disks()) {
+    if (disk.get_machine().get_site() != site) continue;
+    if (kind == 4) disk.fail();
+    if (kind == 5) disk.hang();
+  }
+  if (kind == 6) {
+    cluster.cut_power(kWitness);
+    cluster.cut_power(peers.front());
+  }
+}
+
+}  // namespace
+
+SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
+  Random random(seed);
+  ClusterOptions options = draw_cluster_options(random);
+  options.trace_level = trace_level;
+  Scenario scenario(options);
+  Cluster& cluster = scenario.get_cluster();
+  World& world = scenario.get_world();
+  world.trace("per site: {} nodes of {} disks, {} disk groups, {} copies", options.nodes_per_site,
+              options.disks_per_node, options.groups_per_site, options.copies_per_site);
+
+  Workload workload(cluster, scenario.get_history(), draw_workload_options(random));
+  FaultInjector injector(cluster, draw_fault_options(random));
+  world.run_for(random.choose<Duration>({4s, 7s, 7s, 14s}));
+  injector.stop();
+  cluster.heal();
+  // Recovery starts under load.
+  world.run_for(1s);
+  workload.stop();
+  scenario.require_recovery();
+  if (!world.get_violation() && random.draw_chance(0.25)) {
+    inject_lasting_fault(cluster, random);
+    scenario.require_progress(kFailoverTimeout);
+  }
+  scenario.require_valid_history();
+
+  const auto is_committed = [](const Operation& operation) {
+    return operation.kind == Operation::Kind::kCommit && operation.outcome == Operation::Outcome::kSucceeded;
+  };
+  return {world.get_violation(), world.get_digest(), world.get_event_count(),
+          static_cast<uint64_t>(std::ranges::count_if(scenario.get_history().get_operations(), is_committed)),
+          world.now()};
+}
+
+}  // namespace twinstore::sim

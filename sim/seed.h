@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "sim/world.h"
+
+namespace twinstore::sim {
+
+struct SeedResult {
+  std::optional<std::string> violation;
+  uint64_t digest = 0;
+  uint64_t event_count = 0;
+  uint64_t commit_count = 0;
+  Duration simulated_time{};
+};
+
+// Derives a topology, a workload and a fault mix from `seed`, runs them, heals, and checks the outcome.
+// A failed TWINSTORE_CHECK aborts the process.
+SeedResult run_seed(uint64_t seed, TraceLevel trace_level = TraceLevel::kOff);
+
+}  // namespace twinstore::sim

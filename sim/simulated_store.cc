@@ -1,0 +1,269 @@
+#include "sim/simulated_store.h"
+
+#include <algorithm>
+
+namespace twinstore::sim {
+namespace {
+
+constexpr uint64_t kCapacityBytes = uint64_t{1} << 40;
+// A hang of an idle disk shows only once the next probe has started.
+constexpr Duration kProbeInterval = 100ms;
+constexpr int kFlushLatencyFactor = 10;
+
+void decrement_count(std::map<VolumeId, int>& counts, VolumeId volume) {
+  if (--counts.at(volume) == 0) counts.erase(volume);
+}
+
+}  // namespace
+
+SimulatedStore::SimulatedStore(Disk& disk)
+    : disk_(disk),
+      world_(disk.world_),
+      random_(disk.world_.get_random()),
+      options_(disk.options_),
+      visible_cells_(disk.image_.cells) {
+  disk_.store_ = this;
+  schedule_background_flush();
+}
+
+SimulatedStore::~SimulatedStore() {
+  fail("closed");
+  disk_.store_ = nullptr;
+}
+
+void SimulatedStore::fail(const char* error) {
+  if (error_) return;
+  error_ = error;
+  lifetime_.reset();
+  const size_t kept_count = random_.draw_index(log_writes_.size() + 1);
+  for (size_t index = 0; index < kept_count; ++index) persist_log_write(log_writes_[index]);
+  for (CellOperation& operation : cell_operations_) {
+    if (operation.write) unflushed_writes_.push_back(std::move(*operation.write));
+  }
+  persist_cell_writes(random_.draw_index(unflushed_writes_.size() + 1));
+}
+
+void SimulatedStore::discard_unsynced_writes() {
+  log_writes_.clear();
+  cell_operations_.clear();
+  unflushed_writes_.clear();
+  fail("power loss");
+}
+
+DiskHealth SimulatedStore::get_health() const {
+  DiskHealth health{.error = error_,
+                    .write_counter = disk_.image_.write_counter,
+                    .sync_latency = options_.sync_latency + disk_.extra_latency_,
+                    .queue_delay = disk_.extra_latency_,
+                    .used_bytes = disk_.is_full_ ? kCapacityBytes : 0,
+                    .capacity_bytes = kCapacityBytes};
+  if (sync_start_time_) health.stall = world_.now() - *sync_start_time_;
+  if (disk_.is_hung())
+    health.stall = std::max(health.stall, world_.now() - *disk_.hang_start_time_ - kProbeInterval);
+  return health;
+}
+
+void SimulatedStore::run_io(Duration latency, Task task) {
+  if (error_) return;
+  latency += disk_.extra_latency_;
+  world_.schedule_on(disk_.machine_, random_.draw_duration(latency / 2, latency * 3 / 2),
+                     lifetime_.bind([this, task = std::move(task)]() mutable {
+                       if (disk_.is_hung()) return blocked_io_.push_back(std::move(task));
+                       task();
+                     }));
+}
+
+void SimulatedStore::resume_blocked_io() {
+  for (Task& task : std::exchange(blocked_io_, {})) run_io(options_.read_latency, std::move(task));
+}
+
+template <typename Evaluate, typename Done>
+void SimulatedStore::run_read(Evaluate evaluate, Done done) {
+  Task read = [this, evaluate = std::move(evaluate), done = std::move(done)] {
+    run_io(options_.read_latency, [result = evaluate(), done]() mutable { done(std::move(result)); });
+  };
+  if (random_.draw_chance(0.5)) return read();
+  run_io(options_.read_latency, std::move(read));
+}
+
+void SimulatedStore::append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) {
+  for (LogEntry& entry : entries) add_log_write({volume, std::move(entry)});
+  add_log_write({volume, std::move(on_synced)});
+}
+
+void SimulatedStore::write_metadata(VolumeId volume, std::string metadata) {
+  disk_.observer_.observe_metadata(volume, metadata);
+  add_log_write({volume, Metadata{std::move(metadata)}});
+}
+
+void SimulatedStore::add_log_write(LogWrite write) {
+  if (error_) return;
+  log_writes_.push_back(std::move(write));
+  if (sync_start_time_) return;
+  sync_start_time_ = world_.now();
+  disk_.machine_.post(lifetime_.bind([this] { start_sync(); }));
+}
+
+void SimulatedStore::start_sync() {
+  sync_start_time_ = world_.now();
+  run_io(options_.sync_latency, [this, write_count = log_writes_.size()] { finish_sync(write_count); });
+}
+
+void SimulatedStore::finish_sync(size_t write_count) {
+  if (disk_.is_full_) return fail("no space left on device");
+  ++disk_.image_.write_counter;
+  for (; write_count > 0; --write_count) {
+    LogWrite& write = log_writes_.front();
+    persist_log_write(write);
+    if (auto* callback = std::get_if<Task>(&write.content))
+      disk_.machine_.post(lifetime_.bind(std::move(*callback)));
+    log_writes_.pop_front();
+  }
+  sync_start_time_.reset();
+  if (!log_writes_.empty()) start_sync();
+}
+
+void SimulatedStore::persist_log_write(const LogWrite& write) {
+  std::map<VolumeId, VolumeLog>& logs = disk_.image_.logs;
+  if (const auto* entry = std::get_if<LogEntry>(&write.content)) {
+    logs[write.volume].entries[{entry->epoch, entry->index}] = entry->payload;
+    disk_.observer_.observe_durable_entry(disk_.id_, write.volume, *entry);
+  } else if (const auto* metadata = std::get_if<Metadata>(&write.content)) {
+    logs[write.volume].metadata = metadata->value;
+  } else if (std::holds_alternative<VolumeRemoval>(write.content)) {
+    logs.erase(write.volume);
+    decrement_count(log_removal_counts_, write.volume);
+  }
+}
+
+const VolumeLog* SimulatedStore::find_log(VolumeId volume) const {
+  const auto found = disk_.image_.logs.find(volume);
+  return found == disk_.image_.logs.end() || log_removal_counts_.contains(volume) ? nullptr : &found->second;
+}
+
+std::vector<LogRun> SimulatedStore::get_runs(VolumeId volume) const {
+  const VolumeLog* log = find_log(volume);
+  return log == nullptr ? std::vector<LogRun>{} : log->get_runs();
+}
+
+void SimulatedStore::read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass /*work_class*/,
+                              std::function<void(std::vector<LogEntry>)> done) {
+  run_read(
+      [=, this] {
+        std::vector<LogEntry> entries;
+        const VolumeLog* log = find_log(volume);
+        const size_t max_count =
+            random_.draw_chance(options_.short_read_probability) ? random_.draw_integer(1, 8) : SIZE_MAX;
+        size_t bytes = 0;
+        for (LogIndex index = run.first; log != nullptr && index <= run.last; ++index) {
+          const auto found = log->entries.find({run.epoch, index});
+          if (found == log->entries.end()) break;
+          entries.push_back({run.epoch, index, found->second});
+          bytes += found->second->size();
+          if (bytes >= max_bytes || entries.size() >= max_count) break;
+        }
+        return entries;
+      },
+      std::move(done));
+}
+
+void SimulatedStore::write(StoreBatch batch, Task on_visible) {
+  if (!error_) disk_.observer_.observe_batch(disk_.id_, batch);
+  add_cell_operation({.write = std::move(batch), .done = std::move(on_visible)});
+}
+
+void SimulatedStore::flush(Task on_durable) {
+  add_cell_operation({.is_flush = true, .done = std::move(on_durable)});
+}
+
+void SimulatedStore::create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done) {
+  add_cell_operation(
+      {.done = [this, done = std::move(done)] { done(std::make_shared<CellTable>(visible_cells_)); }});
+}
+
+void SimulatedStore::remove_volume(VolumeId volume) {
+  ++log_removal_counts_[volume];
+  ++cell_removal_counts_[volume];
+  world_.trace("disk {} removes volume {}", disk_.id_, volume);
+  add_log_write({volume, VolumeRemoval{volume}});
+  add_cell_operation({.write = VolumeRemoval{volume}});
+}
+
+void SimulatedStore::add_cell_operation(CellOperation operation) {
+  if (error_) return;
+  cell_operations_.push_back(std::move(operation));
+  if (cell_operations_.size() == 1) start_cell_operation();
+}
+
+void SimulatedStore::start_cell_operation() {
+  const bool is_flush = cell_operations_.front().is_flush;
+  run_io(is_flush ? options_.sync_latency * kFlushLatencyFactor : options_.write_latency, [this] {
+    CellOperation operation = std::move(cell_operations_.front());
+    cell_operations_.pop_front();
+    if (operation.write) {
+      visible_cells_.apply(*operation.write);
+      unflushed_writes_.push_back(std::move(*operation.write));
+    } else if (operation.is_flush) {
+      persist_cell_writes(unflushed_writes_.size());
+      trim_logs();
+    }
+    if (!cell_operations_.empty()) start_cell_operation();
+    if (operation.done) operation.done();
+  });
+}
+
+void SimulatedStore::persist_cell_writes(size_t count) {
+  for (; count > 0; --count) {
+    const CellWrite& write = unflushed_writes_.front();
+    disk_.image_.cells.apply(write);
+    if (const auto* batch = std::get_if<StoreBatch>(&write)) {
+      disk_.observer_.observe_durable_batch(disk_.id_, *batch);
+    } else {
+      decrement_count(cell_removal_counts_, std::get<VolumeRemoval>(write).volume);
+    }
+    unflushed_writes_.pop_front();
+  }
+}
+
+void SimulatedStore::trim_logs() {
+  for (auto& [volume, log] : disk_.image_.logs) {
+    const VolumeCells* cells = disk_.image_.cells.find_volume(volume);
+    if (cells == nullptr || cell_removal_counts_.contains(volume)) continue;
+    if (!random_.draw_chance(options_.trim_probability)) continue;
+    const LogIndex last_index =
+        random_.draw_chance(0.7) ? cells->applied_index : random_.draw_index(cells->applied_index + 1);
+    std::erase_if(log.entries, [&](const auto& entry) { return entry.first.second <= last_index; });
+  }
+}
+
+void SimulatedStore::schedule_background_flush() {
+  run_io(options_.flush_interval, [this] {
+    if (unflushed_writes_.empty()) return schedule_background_flush();
+    flush([this] { schedule_background_flush(); });
+  });
+}
+
+bool SimulatedStore::try_read(CellSpace space, std::string_view key, CellValue& value) {
+  if (error_ || random_.draw_chance(options_.cache_miss_probability)) {
+    value = "unspecified";
+    return false;
+  }
+  value = visible_cells_.read(space, key);
+  return true;
+}
+
+void SimulatedStore::read(CellSpace space, std::string key, WorkClass /*work_class*/,
+                          std::function<void(CellValue)> done) {
+  run_read([this, space, key = std::move(key)] { return visible_cells_.read(space, key); }, std::move(done));
+}
+
+void SimulatedStore::scan(CellScan scan, WorkClass /*work_class*/, std::function<void(CellPage)> done) {
+  if (scan.max_bytes != SIZE_MAX) scan.max_bytes = std::min(scan.max_bytes, options_.max_page_bytes);
+  run_read(
+      [this, scan = std::move(scan)] {
+        return (scan.snapshot ? static_cast<const CellTable&>(*scan.snapshot) : visible_cells_).scan(scan);
+      },
+      std::move(done));
+}
+
+}  // namespace twinstore::sim

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/disk.h"
+
+namespace twinstore::sim {
+
+// The DiskStore of one open Disk. The log and the cells become durable independently; when the store
+// fails or is destroyed, each keeps a random prefix of what was not durable yet.
+class SimulatedStore final : public DiskStore {
+ public:
+  explicit SimulatedStore(Disk& disk);
+  ~SimulatedStore() override;
+
+  [[nodiscard]] bool has_failed() const { return error_.has_value(); }
+  [[nodiscard]] const CellTable& get_visible_cells() const { return visible_cells_; }
+  void fail(const char* error);
+  void resume_blocked_io();
+  void discard_unsynced_writes();
+
+  [[nodiscard]] DiskHealth get_health() const override;
+  void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) override;
+  void write_metadata(VolumeId volume, std::string metadata) override;
+  [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const override;
+  void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
+                std::function<void(std::vector<LogEntry>)> done) override;
+  void write(StoreBatch batch, Task on_visible) override;
+  void flush(Task on_durable) override;
+  void create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done) override;
+  bool try_read(CellSpace space, std::string_view key, CellValue& value) override;
+  void read(CellSpace space, std::string key, WorkClass work_class,
+            std::function<void(CellValue)> done) override;
+  void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) override;
+  void remove_volume(VolumeId volume) override;
+
+ private:
+  struct Metadata {
+    std::string value;
+  };
+  // A Task is a callback that runs once everything before it is synced.
+  struct LogWrite {
+    VolumeId volume;
+    std::variant<LogEntry, Metadata, VolumeRemoval, Task> content;
+  };
+  struct CellOperation {
+    std::optional<CellWrite> write;
+    bool is_flush = false;
+    Task done;
+  };
+
+  // Runs `task` after about `latency`, unless the store has failed or closed; a hang postpones it.
+  void run_io(Duration latency, Task task);
+  // Calls `evaluate` at one moment of the I/O, and `done` with its result at a later one.
+  template <typename Evaluate, typename Done>
+  void run_read(Evaluate evaluate, Done done);
+
+  void add_log_write(LogWrite write);
+  void start_sync();
+  void finish_sync(size_t write_count);
+  void persist_log_write(const LogWrite& write);
+  [[nodiscard]] const VolumeLog* find_log(VolumeId volume) const;
+
+  void add_cell_operation(CellOperation operation);
+  void start_cell_operation();
+  void persist_cell_writes(size_t count);
+  void trim_logs();
+  void schedule_background_flush();
+
+  Disk& disk_;
+  World& world_;
+  Random& random_;
+  const DiskOptions& options_;
+  std::optional<std::string> error_;
+  std::vector<Task> blocked_io_;
+
+  std::deque<LogWrite> log_writes_;
+  std::optional<Time> sync_start_time_;
+  // Removals that are not durable yet, by volume.
+  std::map<VolumeId, int> log_removal_counts_;
+  std::map<VolumeId, int> cell_removal_counts_;
+
+  CellTable visible_cells_;
+  std::deque<CellOperation> cell_operations_;
+  // Visible and not durable, oldest first.
+  std::deque<CellWrite> unflushed_writes_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore::sim
