@@ -8,7 +8,7 @@ namespace {
 // Queueing delays at which each class yields. Resynchronization yields before both.
 constexpr Duration kReportTarget = 3ms;
 constexpr Duration kBatchTarget = 4ms;
-constexpr Duration kCounterTarget = 30ms;
+constexpr Duration kCounterTarget = 20ms;
 
 // One cost unit is a record operation or this many bytes.
 constexpr double kBytesPerUnit = 2048;
@@ -21,8 +21,9 @@ constexpr size_t kMaxDeferrableCount = 64;
 constexpr double kMaxCounterLimit = 4096;
 // A node always takes this many, so that a wrong delay signal cannot stop the counters.
 constexpr double kMinCounterLimit = 32;
-// Counters are limited only after this many congested samples in a row; a stall is not an overload.
-constexpr int kCongestedSampleCount = 3;
+// The limit is never below the work that the node finishes in this time, so a counter is refused only if
+// it would take longer.
+constexpr Duration kCounterLatencyFloor = 100ms;
 // A refused commit wastes the reads that came before it, so commits get more room.
 constexpr double kCommitHeadroom = 1.5;
 // Room above the limit for offices that use less than their share.
@@ -55,6 +56,7 @@ AdmissionController::Ticket::~Ticket() {
   --counts.active_count;
   counts.latencies.add_sample(controller.runtime_.now() - start_time_);
   if (priority_ != WorkClass::kCounter) return;
+  ++controller.finished_count_;
   const auto office = controller.active_by_office_.find(office_);
   if (--office->second == 0) controller.active_by_office_.erase(office);
 }
@@ -116,9 +118,7 @@ Duration AdmissionController::get_counter_wait(const AdmissionRequest& request) 
 Duration AdmissionController::get_deferrable_wait(WorkClass priority) {
   const Time now = runtime_.now();
   const Duration delay = load_.get_cluster_delay();
-  const bool are_counters_refused =
-      counter_refusal_time_ && now - *counter_refusal_time_ < kCongestionRetryDelay;
-  if (are_counters_refused || delay > load_.relax_target(kCounterTarget / 2)) return kCongestionRetryDelay;
+  if (are_counters_refused() || delay > load_.relax_target(kCounterTarget)) return kCongestionRetryDelay;
   if (get_counts(priority).active_count >= kMaxDeferrableCount) return kCounterRetryDelay;
   if (law_ == AdmissionLaw::kRate) return get_budget(priority).get_wait(now);
   return delay > load_.relax_target(get_target(priority)) ? kCounterRetryDelay : 0ns;
@@ -138,16 +138,30 @@ double AdmissionController::get_counter_share() const {
   return total < 1 ? 1 : get_counts(WorkClass::kCounter).recent_cost / total;
 }
 
+bool AdmissionController::are_counters_refused() const {
+  return counter_refusal_time_ && runtime_.now() - *counter_refusal_time_ < kCongestionRetryDelay;
+}
+
 void AdmissionController::adjust_counter_limit() {
-  congested_sample_count_ = load_.get_cluster_delay() > kCounterTarget ? congested_sample_count_ + 1 : 0;
-  if (congested_sample_count_ >= kCongestedSampleCount) {
-    const auto active_count = static_cast<double>(get_counts(WorkClass::kCounter).active_count);
-    // A node that holds few requests is not the cause, and keeps room for those of a failover.
-    if (active_count >= kMinCounterLimit) counter_limit_ = 0.85 * std::min(counter_limit_, active_count);
-  } else if (congested_sample_count_ == 0) {
+  const Time now = runtime_.now();
+  const Duration elapsed = std::max<Duration>(now - std::exchange(adjustment_time_, now), 1ms);
+  finish_rate_ +=
+      (static_cast<double>(std::exchange(finished_count_, 0)) * (std::chrono::duration<double>(1) / elapsed) -
+       finish_rate_) /
+      4;
+
+  // Refusals start only after a second of congestion, during which no deferrable work was admitted.
+  const Duration delay = are_counters_refused() ? load_.get_cluster_delay() : load_.get_sustained_delay();
+  const auto active_count = static_cast<double>(get_counts(WorkClass::kCounter).active_count);
+  if (delay <= kCounterTarget) {
     counter_limit_ *= 1.05;
+  } else if (active_count >= kMinCounterLimit) {
+    // A node that holds fewer requests is not the cause, and keeps room for those of a failover.
+    counter_limit_ = 0.85 * std::min(counter_limit_, active_count);
   }
-  counter_limit_ = std::clamp(counter_limit_, kMinCounterLimit, kMaxCounterLimit);
+  const double floor =
+      std::max(kMinCounterLimit, finish_rate_ * std::chrono::duration<double>(kCounterLatencyFloor).count());
+  counter_limit_ = std::min(std::max(counter_limit_, floor), kMaxCounterLimit);
 }
 
 }  // namespace twinstore

@@ -71,6 +71,7 @@ class AdmissionController {
     return priority == WorkClass::kBatch ? batch_budget_ : report_budget_;
   }
   void adjust_counter_limit();
+  [[nodiscard]] bool are_counters_refused() const;
 
   const AdmissionLaw law_;
   Runtime& runtime_;
@@ -82,7 +83,10 @@ class AdmissionController {
   // On counter requests in progress.
   double counter_limit_;
   absl::flat_hash_map<std::string, size_t> active_by_office_;
-  int congested_sample_count_ = 0;
+  // Counter requests answered since the last adjustment, and their average per second.
+  size_t finished_count_ = 0;
+  double finish_rate_ = 0;
+  Time adjustment_time_{};
   std::optional<Time> counter_refusal_time_;
   const std::shared_ptr<AdmissionController*> self_ = std::make_shared<AdmissionController*>(this);
 };

@@ -3,7 +3,8 @@
 namespace twinstore {
 namespace {
 
-constexpr Duration kReportLifetime = 200ms;
+constexpr Duration kReportLifetime = 400ms;
+constexpr size_t kShortSampleCount = 3;
 constexpr Duration kCounterActivityPeriod = 2s;
 constexpr int kIdleTargetFactor = 10;
 
@@ -22,8 +23,16 @@ void LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
     const Duration excess = baseline.add_sample(health.sync_latency, now);
     local_.disk = std::max(local_.disk, excess + health.queue_delay - baseline.get_minimum());
   }
-  cluster_delay_ = std::max(get_node_delay(node_), local_.link);
-  for (const auto& [id, peer] : peers_) cluster_delay_ = std::max(cluster_delay_, get_node_delay(id));
+  cluster_delay_ = sustained_delay_ = 0ns;
+  add_delay_sample(node_delays_, get_node_delay(node_));
+  add_delay_sample(link_delays_, local_.link);
+  for (auto& [id, peer] : peers_) add_delay_sample(peer.delays, get_node_delay(id));
+}
+
+void LoadMonitor::add_delay_sample(DelayWindow& window, Duration delay) {
+  window.add_sample(delay);
+  cluster_delay_ = std::max(cluster_delay_, window.get_minimum(kShortSampleCount));
+  sustained_delay_ = std::max(sustained_delay_, window.get_minimum(DelayWindow::kMaxSampleCount));
 }
 
 Duration LoadMonitor::sample_link(Time now) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "admission/delay_window.h"
 #include "admission/rolling_minimum.h"
 #include "cluster/cluster_map.h"
 #include "replication/lease_table.h"
@@ -32,8 +33,9 @@ class LoadMonitor {
   [[nodiscard]] const Delays& get_local_delays() const { return local_; }
   // At the CPU and disks of `node`; zero if it has not reported lately.
   [[nodiscard]] Duration get_node_delay(NodeId node) const;
-  // The longest at any node or at the link, as of the last sample.
+  // The longest standing delay at any node or at the link: over the last 3 samples, and over the last 20.
   [[nodiscard]] Duration get_cluster_delay() const { return cluster_delay_; }
+  [[nodiscard]] Duration get_sustained_delay() const { return sustained_delay_; }
   // `target` while counters are active anywhere; otherwise there is nobody to protect from queues.
   [[nodiscard]] Duration relax_target(Duration target) const;
 
@@ -42,16 +44,21 @@ class LoadMonitor {
     Duration delay{};
     Time report_time{};
     RollingMinimum round_trip_time;
+    DelayWindow delays;
   };
 
   [[nodiscard]] Duration sample_link(Time now);
+  void add_delay_sample(DelayWindow& window, Duration delay);
 
   const NodeId node_;
   const Runtime& runtime_;
   const ClusterMap& map_;
   const LeaseTable& leases_;
   Delays local_;
+  DelayWindow node_delays_;
+  DelayWindow link_delays_;
   Duration cluster_delay_{};
+  Duration sustained_delay_{};
   std::map<DiskId, RollingMinimum> sync_latencies_;
   std::map<NodeId, Peer> peers_;
   std::optional<Time> own_counter_time_;
