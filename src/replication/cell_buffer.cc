@@ -11,7 +11,7 @@ void CellBuffer::put(std::string key, CellValue value) {
 
 bool CellBuffer::try_read(std::string_view key, CellValue& value) {
   const auto find_in = [&](const CellMap& cells) {
-    const auto found = cells.find(key);
+    const auto found = cells.find(absl::string_view(key.data(), key.size()));
     if (found != cells.end()) value = found->second;
     return found != cells.end();
   };
@@ -37,8 +37,9 @@ void CellBuffer::start_reads() {
 
 void CellBuffer::write_to_store(std::string header, LogIndex applied_index, Task on_visible) {
   auto cells = std::make_shared<const CellMap>(std::exchange(buffered_, {}));
-  buffered_bytes_ = 0;
-  writing_.push_back(cells);
+  buffered_.reserve(cells->size());
+ buffered_bytes_ = 0;
+ writing_.push_back(cells);
   store_.write({.space = space_, .cells = cells, .header = std::move(header), .applied_index = applied_index},
                lifetime_.bind([this, cells, on_visible = std::move(on_visible)] {
                  // Batches become visible in order, so this one covers all earlier ones.

@@ -219,7 +219,7 @@ void Replica::install_chunk(wire::FetchReply& chunk, bool is_first, Task on_stor
   if (!chunk.cells().empty()) staging.set_next_key(chunk.cells().rbegin()->key() + '\0');
   auto cells = std::make_shared<CellMap>();
   for (wire::Cell& cell : *chunk.mutable_cells()) {
-    cells->emplace_hint(cells->end(), std::move(*cell.mutable_key()), std::move(*cell.mutable_value()));
+    cells->emplace(std::move(*cell.mutable_key()), std::move(*cell.mutable_value()));
   }
 
   StoreBatch batch{.space = {volume_, header_.generation() + 1}, .cells = std::move(cells)};

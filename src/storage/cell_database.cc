@@ -48,9 +48,14 @@ class BatchBuilder {
     headers_[batch.space.volume] = &batch;
     if (!batch.cells) return;
     std::string encoded_key = encode_cell_key(batch.space, {});
-    for (const auto& [key, value] : *batch.cells) {
+    // The memtable inserts ascending keys faster.
+ std::vector<std::pair<std::string_view, const CellValue*>> cells;
+ cells.reserve(batch.cells->size());
+ for (const auto& [key, value] : *batch.cells) cells.emplace_back(key, &value);
+ std::ranges::sort(cells);
+ for (const auto& [key, value] : cells) {
       encoded_key.replace(kCellKeyPrefixBytes, std::string::npos, key);
-      TWINSTORE_CHECK((value ? batch_.Put(encoded_key, *value) : batch_.Delete(encoded_key)).ok());
+      TWINSTORE_CHECK((*value ? batch_.Put(encoded_key, **value) : batch_.Delete(encoded_key)).ok());
     }
   }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -42,7 +44,8 @@ inline constexpr char kExpiringKeyPrefix = '\x01';
 
 // A missing value is an absent cell in a read, and a deletion in a write.
 using CellValue = std::optional<std::string>;
-using CellMap = std::map<std::string, CellValue, std::less<>>;
+// Unordered, since it is on the path of every write.
+using CellMap = absl::flat_hash_map<std::string, CellValue>;
 
 // Applied atomically, in field order.
 struct StoreBatch {

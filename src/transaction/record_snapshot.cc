@@ -6,9 +6,8 @@ namespace twinstore {
 
 RecordSnapshot::RecordSnapshot(const CellBuffer& cells, std::string_view start_key, std::string_view end_key)
     : store_(cells.get_store()), space_(cells.get_space()) {
-  const CellMap& buffered = cells.get_buffered();
-  for (auto cell = buffered.lower_bound(start_key); cell != buffered.end() && cell->first < end_key; ++cell) {
-    changes_.emplace_hint(changes_.end(), cell->first, Change{.cell = std::make_optional(cell->second)});
+  for (const auto& [key, cell] : cells.get_buffered()) {
+    if (start_key <= key && key < end_key) changes_.emplace(key, Change{.cell = std::make_optional(cell)});
   }
   store_.create_snapshot(lifetime_.bind([this](std::shared_ptr<const StoreSnapshot> stored) {
     stored_ = std::move(stored);
