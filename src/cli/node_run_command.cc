@@ -24,7 +24,8 @@ StorageOptions make_storage_options(const ProcessConfig& config, const NodeSpec&
                          .block_cache_bytes = storage.cache_bytes,
                          .write_buffer_bytes = storage.write_buffer_bytes,
                          .capacity_bytes = storage.capacity_bytes,
-                         .log_retention_bytes = storage.log_retention_bytes};
+                         .log_retention_bytes = storage.log_retention_bytes,
+                         .scrub_interval = storage.scrub_interval};
   for (const DiskSpec& disk : node.disks) options.directories[disk.id] = config.directory / disk.directory;
   return options;
 }

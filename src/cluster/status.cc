@@ -185,6 +185,8 @@ class StatusBuilder {
       status.set_used_bytes(report->used_bytes());
       status.set_capacity_bytes(report->capacity_bytes());
       status.set_sync_latency_us(report->sync_latency_us());
+      status.set_last_verification_micros(report->last_verification_micros());
+      status.set_quarantined_bytes(report->quarantined_bytes());
     }
     node_totals_[disk.node()].owned_count += slot.owned_count;
     node_totals_[disk.node()].has_up_disk |= disk.state() == wire::DISK_STATE_UP;

@@ -252,6 +252,8 @@ class TopologyParser {
     read_size("write_buffer_mib", storage.write_buffer_bytes);
     read_size("capacity_mib", storage.capacity_bytes);
     read_size("log_retention_mib", storage.log_retention_bytes);
+    storage.scrub_interval = std::chrono::seconds(
+        table.get_integer("scrub_interval_s", 1, std::chrono::days(365) / 1s, storage.scrub_interval / 1s));
     const std::vector<std::string> modes = {"real", "modelled", "modelled-ssd", "modelled-hdd"};
     storage.disk_mode = modes[table.get_choice("disk_mode", modes, 0)];
     table.reject_unknown_keys();

@@ -66,6 +66,7 @@ struct StorageSpec {
   // Per disk. 0 selects the default of StorageOptions.
   uint64_t capacity_bytes = 0;
   uint64_t log_retention_bytes = 0;
+  Duration scrub_interval = std::chrono::days(7);
   // A name that parse_disk_mode() accepts.
   std::string disk_mode = "real";
 };

@@ -178,6 +178,18 @@ Result<> Disk::rename_file(const std::string& source, const std::string& target)
   return {};
 }
 
+Result<> Disk::link_file(const std::string& source, const std::string& target) {
+  return access_metadata("link", source,
+                         [&](std::error_code& error) { fs::create_hard_link(source, target, error); });
+}
+
+Result<bool> Disk::has_path(const std::string& path) {
+  bool exists = false;
+  TWINSTORE_TRY_IO(
+      access_metadata("find", path, [&](std::error_code& error) { exists = fs::exists(path, error); }));
+  return exists;
+}
+
 Result<> Disk::replace_file(const fs::path& path, std::string_view contents) {
   const std::string temporary_path = path.string() + ".tmp";
   const auto file = open_file(temporary_path, FileAccess::kCreate);
@@ -198,6 +210,9 @@ Result<> Disk::create_directory(const fs::path& path) {
 }
 
 Result<> Disk::remove_directory(const std::string& path) {
+  const Result<uint64_t> size = measure_directory(path);
+  TWINSTORE_TRY_IO(size);
+  used_bytes_ -= static_cast<int64_t>(*size);
   return access_metadata("remove", path, [&](std::error_code& error) { fs::remove_all(path, error); });
 }
 
@@ -216,15 +231,33 @@ Result<std::vector<std::string>> Disk::list_directory(const std::string& path) {
 }
 
 Result<uint64_t> Disk::measure_usage() {
-  uint64_t file_system_bytes = 0;
-  TWINSTORE_TRY_IO(access_metadata("measure", directory_, [&](std::error_code& error) {
-    int64_t total = 0;
-    fs::recursive_directory_iterator entry(directory_, fs::directory_options::skip_permission_denied, error);
-    for (; !error && entry != end(entry); entry.increment(error)) total += get_size_or_zero(entry->path());
-    used_bytes_ = total;
-    if (!error) file_system_bytes = fs::space(directory_, error).capacity;
+  const Result<uint64_t> used_bytes = measure_directory(directory_);
+  TWINSTORE_TRY_IO(used_bytes);
+  used_bytes_ = static_cast<int64_t>(*used_bytes);
+  fs::space_info space{};
+  TWINSTORE_TRY_IO(access_metadata("measure", directory_,
+                                   [&](std::error_code& error) { space = fs::space(directory_, error); }));
+  return space.capacity;
+}
+
+Result<uint64_t> Disk::measure_directory(const std::string& path) {
+  uint64_t total_bytes = 0;
+  TWINSTORE_TRY_IO(access_metadata("measure", path, [&](std::error_code& error) {
+    if (!fs::exists(path, error)) return;
+    fs::recursive_directory_iterator entry(path, fs::directory_options::skip_permission_denied, error);
+    for (; !error && entry != end(entry); entry.increment(error))
+      total_bytes += get_size_or_zero(entry->path());
   }));
-  return file_system_bytes;
+  return total_bytes;
+}
+
+Result<uint64_t> Disk::measure_free_space() {
+  uint64_t free_bytes = 0;
+  TWINSTORE_TRY_IO(access_metadata("measure", directory_, [&](std::error_code& error) {
+    free_bytes = fs::space(directory_, error).available;
+  }));
+  const uint64_t capacity = get_faults().capacity_bytes;
+  return capacity == 0 ? free_bytes : std::min(free_bytes, capacity - std::min(capacity, get_used_bytes()));
 }
 
 }  // namespace twinstore

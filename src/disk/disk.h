@@ -75,6 +75,8 @@ class Disk {
   Result<std::unique_ptr<DiskFile>> open_file(const std::string& path, FileAccess access);
   Result<> remove_file(const std::string& path);
   Result<> rename_file(const std::string& source, const std::string& target);
+  Result<> link_file(const std::string& source, const std::string& target);
+  Result<bool> has_path(const std::string& path);
   // Atomic, and durable on return.
   Result<> replace_file(const std::filesystem::path& path, std::string_view contents);
 
@@ -85,6 +87,9 @@ class Disk {
   Result<std::vector<std::string>> list_directory(const std::string& path);
   // Recounts get_used_bytes(), and returns the size of the file system.
   Result<uint64_t> measure_usage();
+  // The total size of the files under `path`, which may be missing.
+  Result<uint64_t> measure_directory(const std::string& path);
+  Result<uint64_t> measure_free_space();
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return std::max<int64_t>(0, used_bytes_); }

@@ -3,8 +3,8 @@
 #include <absl/strings/numbers.h>
 
 #include <boost/json.hpp>
-#include <fstream>
-#include <sstream>
+
+#include "common/files.h"
 
 namespace twinstore {
 namespace {
@@ -94,24 +94,13 @@ std::string format_fault_plan(const FaultPlan& plan) {
 }
 
 Result<FaultPlan> read_fault_plan(const std::filesystem::path& path) {
-  std::error_code error;
-  if (!std::filesystem::exists(path, error) && !error) return FaultPlan{};
-  const std::ifstream file(path);
-  if (!file) return make_error(ErrorCode::kUnavailable, "cannot read fault plan {}", path.string());
-  std::ostringstream text;
-  text << file.rdbuf();
-  return parse_fault_plan(text.str());
+  const Result<std::string> text = read_file(path);
+  if (!text && text.error().code == ErrorCode::kNotFound) return FaultPlan{};
+  return text.and_then(parse_fault_plan);
 }
 
 Result<> write_fault_plan(const std::filesystem::path& path, const FaultPlan& plan) {
-  const std::string temporary_path = path.string() + ".tmp";
-  std::ofstream file(temporary_path);
-  file << format_fault_plan(plan);
-  file.close();
-  std::error_code error;
-  if (file) std::filesystem::rename(temporary_path, path, error);
-  if (!file || error) return make_error(ErrorCode::kUnavailable, "cannot write fault plan {}", path.string());
-  return {};
+  return write_file_atomically(path, format_fault_plan(plan));
 }
 
 }  // namespace twinstore

@@ -111,6 +111,8 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     disk.set_sync_latency_us(to_saturated_micros(health.sync_latency));
     disk.set_used_bytes(health.used_bytes);
     disk.set_capacity_bytes(health.capacity_bytes);
+    disk.set_quarantined_bytes(health.quarantined_bytes);
+    disk.set_last_verification_micros(health.last_verification_micros);
   }
 }
 

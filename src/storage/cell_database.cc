@@ -2,6 +2,8 @@
 
 #include <rocksdb/db.h>
 
+#include <algorithm>
+
 #include "disk/rocksdb_env.h"
 #include "storage/disk_layout.h"
 #include "storage/encoding.h"
@@ -11,6 +13,7 @@ namespace twinstore {
 namespace {
 
 constexpr char kHeaderKeyTag = 'h';
+constexpr size_t kCopyBatchBytes = size_t{1} << 20;
 
 std::string encode_volume_key(char tag, VolumeId volume) {
   std::string key(1, tag);
@@ -91,16 +94,19 @@ rocksdb::ReadOptions create_scan_options() {
 
 }  // namespace
 
-CellDatabase::CellDatabase(Disk& disk, CellDatabaseOptions options)
-    : disk_(disk), options_(std::move(options)), expiry_filter_(create_expiry_filter(wall_micros_)) {}
+CellDatabase::CellDatabase(Disk& disk, std::string directory, CellDatabaseOptions options)
+    : disk_(disk),
+      directory_(std::move(directory)),
+      options_(std::move(options)),
+      expiry_filter_(create_expiry_filter(wall_micros_)) {}
 
 CellDatabase::~CellDatabase() { close(); }
 
 Result<> CellDatabase::open(CellOpenMode mode) {
-  const std::string directory = get_cell_directory(disk_);
+  close();
   if (mode == CellOpenMode::kCreate) {
-    TWINSTORE_TRY_IO(disk_.create_directory(directory));
-  } else if (const auto current = disk_.open_file(directory + "/CURRENT", FileAccess::kRead); !current) {
+    TWINSTORE_TRY_IO(disk_.create_directory(directory_));
+  } else if (const auto current = disk_.open_file(directory_ + "/CURRENT", FileAccess::kRead); !current) {
     if (current.error().code != ErrorCode::kNotFound) return tl::unexpected(current.error());
     return make_error(ErrorCode::kDataLoss, "{}", current.error().message);
   }
@@ -111,10 +117,12 @@ Result<> CellDatabase::open(CellOpenMode mode) {
   options.env = env_.get();
   options.compaction_filter = expiry_filter_.get();
   options.create_if_missing = mode == CellOpenMode::kCreate;
+  // A damaged file then fails only the reads that need it.
+  options.paranoid_checks = mode != CellOpenMode::kReadOnly;
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status = mode == CellOpenMode::kReadOnly
-                                     ? rocksdb::DB::OpenForReadOnly(options, directory, &database)
-                                     : rocksdb::DB::Open(options, directory, &database);
+                                     ? rocksdb::DB::OpenForReadOnly(options, directory_, &database)
+                                     : rocksdb::DB::Open(options, directory_, &database);
   database_.reset(database);
   return convert_status(status);
 }
@@ -130,12 +138,74 @@ void CellDatabase::close() {
 }
 
 Result<> CellDatabase::verify_checksums() {
+  for (const CellFile& file : list_files()) {
+    const Result<> result = verify_file_checksum(disk_, file);
+    if (!result && result.error().code == ErrorCode::kNotFound) {
+      return make_error(ErrorCode::kDataLoss, "{}", result.error().message);
+    }
+    TWINSTORE_TRY_IO(result);
+  }
+  // A block that was damaged in memory, before it was written, has a matching file checksum.
   TWINSTORE_TRY_IO(convert_status(database_->VerifyChecksum()));
   // VerifyChecksum() does not read blob files; an iterator does.
   const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(create_scan_options()));
   iterator->SeekToFirst();
   while (iterator->Valid()) iterator->Next();
   return convert_status(iterator->status());
+}
+
+std::vector<CellFile> CellDatabase::list_files() {
+  rocksdb::ColumnFamilyMetaData metadata;
+  database_->GetColumnFamilyMetaData(&metadata);
+  std::vector<CellFile> files;
+  const auto add_file = [&](uint64_t number, std::string_view extension, uint64_t size,
+                            std::string checksum) {
+    files.push_back(
+        {number, fmt::format("{}/{:06}.{}", directory_, number, extension), size, std::move(checksum)});
+  };
+  for (const rocksdb::LevelMetaData& level : metadata.levels) {
+    for (const auto& table : level.files) add_file(table.file_number, "sst", table.size, table.file_checksum);
+  }
+  for (const auto& blob : metadata.blob_files) {
+    add_file(blob.blob_file_number, "blob", blob.blob_file_size, blob.checksum_value);
+  }
+  std::ranges::sort(files, {}, &CellFile::number);
+  return files;
+}
+
+Result<> CellDatabase::verify_file(const CellFile& file) {
+  Result<> result = verify_file_checksum(disk_, file);
+  if (result || result.error().code == ErrorCode::kUnavailable) return result;
+  if (result.error().code == ErrorCode::kNotFound &&
+      !std::ranges::binary_search(list_files(), file.number, {}, &CellFile::number)) {
+    return {};
+  }
+  return report_corruption(disk_, directory_, result.error().message);
+}
+
+Result<> CellDatabase::copy_volume(VolumeId volume, CellDatabase& target) {
+  const std::string header_key = encode_volume_key(kHeaderKeyTag, volume);
+  std::string header;
+  const rocksdb::Status status = database_->Get(create_scan_options(), header_key, &header);
+  if (status.IsNotFound()) return {};
+  TWINSTORE_TRY_IO(convert_status(status));
+
+  const std::string prefix = encode_volume_key(kCellKeyTag, volume);
+  const std::string end_key = get_prefix_end(prefix);
+  const rocksdb::Slice upper_bound(end_key);
+  rocksdb::ReadOptions options = create_scan_options();
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+  rocksdb::WriteBatch batch;
+  for (iterator->Seek(prefix); iterator->Valid(); iterator->Next()) {
+    TWINSTORE_CHECK(batch.Put(iterator->key(), iterator->value()).ok());
+    if (batch.GetDataSize() < kCopyBatchBytes) continue;
+    TWINSTORE_TRY_IO(target.write_batch(batch));
+    batch.Clear();
+  }
+  TWINSTORE_TRY_IO(convert_status(iterator->status()));
+  TWINSTORE_CHECK(batch.Put(header_key, header).ok());
+  return target.write_batch(batch);
 }
 
 Result<std::map<VolumeId, VolumeHeader>> CellDatabase::read_headers() {
@@ -153,9 +223,13 @@ Result<std::map<VolumeId, VolumeHeader>> CellDatabase::read_headers() {
 Result<> CellDatabase::write(std::span<const CellMutation> mutations) {
   BatchBuilder builder;
   for (const CellMutation& mutation : mutations) std::visit(builder, mutation);
+  return write_batch(builder.finish());
+}
+
+Result<> CellDatabase::write_batch(rocksdb::WriteBatch& batch) {
   rocksdb::WriteOptions options;
   options.disableWAL = true;
-  return check_status(database_->Write(options, &builder.finish()));
+  return check_status(database_->Write(options, &batch));
 }
 
 Result<> CellDatabase::flush() {
@@ -222,7 +296,7 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const rocksdb::Snapsho
 Result<> CellDatabase::check_status(const rocksdb::Status& status) {
   Result<> result = convert_status(status);
   if (result || result.error().code != ErrorCode::kDataLoss) return result;
-  return report_corruption(disk_, get_cell_directory(disk_), result.error().message);
+  return report_corruption(disk_, directory_, result.error().message);
 }
 
 }  // namespace twinstore

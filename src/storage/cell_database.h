@@ -8,6 +8,7 @@
 
 #include "disk/disk.h"
 #include "disk/thread_pool.h"
+#include "storage/cell_file.h"
 #include "storage/disk_store.h"
 
 namespace rocksdb {
@@ -17,6 +18,7 @@ class DB;
 class Env;
 class Snapshot;
 class Status;
+class WriteBatch;
 }  // namespace rocksdb
 
 namespace twinstore {
@@ -48,16 +50,22 @@ std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes);
 // but try_read() and set_wall_micros() block. A checksum mismatch is kDataLoss.
 class CellDatabase {
  public:
-  CellDatabase(Disk& disk, CellDatabaseOptions options);
+  CellDatabase(Disk& disk, std::string directory, CellDatabaseOptions options);
   ~CellDatabase();
 
-  // Fails with kDataLoss if files are missing or damaged. May be called again after close().
+  // Fails with kDataLoss if files are missing or damaged. Closes the database first, if it is open.
   Result<> open(CellOpenMode mode);
   // Loses the writes since the last flush. Only release_snapshot() may run concurrently or afterwards.
   void close();
   // Reads everything, checking all checksums.
   Result<> verify_checksums();
+  // The files in use, by ascending number.
+  std::vector<CellFile> list_files();
+  // Succeeds without reading if compaction has deleted `file` since it was listed.
+  Result<> verify_file(const CellFile& file);
   Result<std::map<VolumeId, VolumeHeader>> read_headers();
+  // Copies the volume's header and cells. After an error `target` may hold a part of them.
+  Result<> copy_volume(VolumeId volume, CellDatabase& target);
 
   // Applies all of `mutations` atomically.
   Result<> write(std::span<const CellMutation> mutations);
@@ -77,8 +85,10 @@ class CellDatabase {
  private:
   // Also marks the database suspect if `status` is a checksum mismatch.
   Result<> check_status(const rocksdb::Status& status);
+  Result<> write_batch(rocksdb::WriteBatch& batch);
 
   Disk& disk_;
+  const std::string directory_;
   CellDatabaseOptions options_;
   std::atomic<uint64_t> wall_micros_ = 0;
   std::unique_ptr<rocksdb::Env> env_;

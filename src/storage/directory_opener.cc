@@ -107,6 +107,7 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
                                          .session = request.session,
                                          .capacity_bytes = options_.capacity_bytes,
                                          .log_retention_bytes = options_.log_retention_bytes,
+                                         .scrub_interval = options_.scrub_interval,
                                          .close_queue = slot.queue},
                                         std::move(*recovered)));
   }

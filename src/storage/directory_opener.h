@@ -25,6 +25,8 @@ struct StorageOptions {
   uint64_t capacity_bytes = 0;
   // Per disk: log bytes kept for resynchronization. 0 means a tenth of the capacity.
   uint64_t log_retention_bytes = 0;
+  // Every file is read from the device and its checksums are verified at least this often.
+  Duration scrub_interval = std::chrono::days(7);
 };
 
 // Opens the disks of one node, each a directory with a log and a RocksDB instance.

@@ -19,9 +19,12 @@ class DirectoryStore final : public DiskStore {
       : options_(std::move(options)),
         directory_lock_(std::move(recovered.directory_lock)),
         executor_(runtime, options_.session),
-        cells_(executor_, options_.pool, std::move(recovered.database), recovered.headers),
+        cells_(executor_, options_.pool, recovered.database, recovered.headers),
         log_(executor_, options_.pool, *options_.disk, cells_, std::move(recovered.catalog),
-             std::move(recovered.writer)) {
+             std::move(recovered.writer)),
+        verifier_(executor_, options_.pool, *options_.disk, log_.get_catalog(), recovered.database,
+                  options_.scrub_interval, recovered.verification),
+        quarantined_bytes_(recovered.quarantined_bytes) {
     if (options_.capacity_bytes == 0) options_.capacity_bytes = recovered.file_system_bytes;
     run_maintenance();
   }
@@ -29,9 +32,11 @@ class DirectoryStore final : public DiskStore {
   ~DirectoryStore() override {
     options_.session->close();
     options_.close_queue.submit(WorkClass::kCounter, [disk = options_.disk, lock = std::move(directory_lock_),
+                                                      close_verifier = verifier_.create_close_task(),
                                                       close_log = log_.create_close_task(),
                                                       close_cells = cells_.create_close_task()] {
       close_log();
+      close_verifier();
       close_cells();
     });
   }
@@ -42,6 +47,8 @@ class DirectoryStore final : public DiskStore {
     health.queue_delay = std::max(health.queue_delay, cells_.get_queue_delay());
     health.used_bytes = options_.disk->get_used_bytes();
     health.capacity_bytes = get_capacity_bytes();
+    health.quarantined_bytes = quarantined_bytes_;
+    health.last_verification_micros = verifier_.get_finish_micros();
     return health;
   }
 
@@ -97,6 +104,7 @@ class DirectoryStore final : public DiskStore {
     log_.run_maintenance(options_.log_retention_bytes != 0
                              ? options_.log_retention_bytes
                              : std::min(get_capacity_bytes() / 10, kMaxDefaultRetentionBytes));
+    verifier_.advance_verification();
     executor_.schedule(kMaintenanceInterval, [this] { run_maintenance(); });
   }
 
@@ -105,6 +113,8 @@ class DirectoryStore final : public DiskStore {
   AsyncExecutor executor_;
   CellStore cells_;
   DiskLog log_;
+  DiskVerifier verifier_;
+  const uint64_t quarantined_bytes_;
 };
 
 }  // namespace

@@ -14,6 +14,13 @@ inline constexpr std::string_view kSuspectSuffix = ".suspect";
 inline std::filesystem::path get_manifest_path(const Disk& disk) { return disk.get_directory() / "manifest"; }
 inline std::filesystem::path get_log_directory(const Disk& disk) { return disk.get_directory() / "log"; }
 inline std::filesystem::path get_cell_directory(const Disk& disk) { return disk.get_directory() / "cells"; }
+inline std::filesystem::path get_verification_path(const Disk& disk) {
+  return disk.get_directory() / "verification";
+}
+// Damaged files are moved here. Only an operator removes them.
+inline std::filesystem::path get_quarantine_directory(const Disk& disk) {
+  return disk.get_directory() / "quarantine";
+}
 
 inline std::string get_segment_name(SegmentId segment) {
   return fmt::format("{:012}{}", segment, kSegmentSuffix);

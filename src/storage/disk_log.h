@@ -25,6 +25,7 @@ class DiskLog {
   void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
                 std::function<void(std::vector<LogEntry>)> done);
 
+  [[nodiscard]] const LogCatalog& get_catalog() const { return catalog_; }
   // Call periodically. Probes the device if the log was idle since the last call, and trims.
   void run_maintenance(uint64_t retention_bytes);
   // Sets the write counter, stall, sync latency and the log's queue delay.

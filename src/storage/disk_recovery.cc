@@ -6,39 +6,33 @@
 #include <boost/uuid/random_generator.hpp>
 #include <boost/uuid/uuid_io.hpp>
 
+#include "storage/cell_recovery.h"
 #include "storage/disk_layout.h"
 #include "storage/log_recovery.h"
 
 namespace twinstore {
 namespace {
 
-using Headers = std::map<VolumeId, VolumeHeader>;
-
-// Fails with kDataLoss only if two attempts find the same damage: a transient read error must not
-// discard the cells.
-Result<Headers> open_cells(CellDatabase& database, CellOpenMode mode, bool is_suspect) {
-  const auto attempt_open = [&]() -> Result<Headers> {
-    database.close();
-    TWINSTORE_TRY_IO(database.open(mode));
-    if (is_suspect) TWINSTORE_TRY_IO(database.verify_checksums());
-    return database.read_headers();
-  };
-  auto first = attempt_open();
-  if (first || first.error().code != ErrorCode::kDataLoss) return first;
-  auto second = attempt_open();
-  if (second || second.error().message == first.error().message) return second;
-  return make_error(ErrorCode::kUnavailable, "{}", second.error().message);
+// A hard link keeps each segment after recovery has removed it from the log directory.
+Result<> quarantine_segments(Disk& disk, const RecoveredLog& log) {
+  if (log.unusable_segments.empty()) return {};
+  const std::filesystem::path directory = get_quarantine_directory(disk) / log.catalog.uuid;
+  TWINSTORE_TRY_IO(disk.create_directory(directory));
+  for (const SegmentId segment : log.unusable_segments) {
+    TWINSTORE_TRY_IO(disk.link_file(get_segment_path(disk, segment), directory / get_segment_name(segment)));
+  }
+  return disk.sync_directory(directory);
 }
 
-// The damaged cells are kept for manual salvage, in place of any that were set aside earlier.
-Result<> replace_cells(Disk& disk, CellDatabase& database) {
-  database.close();
-  const std::string directory = get_cell_directory(disk);
-  if (disk.list_directory(directory)) {
-    TWINSTORE_TRY_IO(disk.remove_directory(directory + ".damaged"));
-    TWINSTORE_TRY_IO(disk.rename_file(directory, directory + ".damaged"));
-  }
-  return database.open(CellOpenMode::kCreate);
+// Creating a database deletes the table files that its directory holds, so that is done only if it has none.
+Result<CellOpenMode> select_open_mode(Disk& disk, const RecoveredLog& log) {
+  if (!log.catalog.uuid.empty()) return CellOpenMode::kExisting;
+  const auto names = disk.list_directory(get_cell_directory(disk));
+  if (!names && names.error().code == ErrorCode::kNotFound) return CellOpenMode::kCreate;
+  TWINSTORE_TRY_IO(names);
+  const bool has_tables =
+      std::ranges::any_of(*names, [](const std::string& name) { return name.ends_with(".sst"); });
+  return has_tables ? CellOpenMode::kExisting : CellOpenMode::kCreate;
 }
 
 // Deleting a file or replacing the cells would hide the damage from the next recovery, so the manifest
@@ -56,6 +50,9 @@ Result<> write_manifest(Disk& disk, RecoveredLog& log) {
   if (!log.damage.empty()) {
     spdlog::error("disk {} lost synced data and has the new UUID {}; {} findings, the first: {}",
                   disk.get_directory().string(), log.catalog.uuid, log.damage.size(), log.damage.front());
+    TWINSTORE_TRY_IO(disk.create_directory(get_quarantine_directory(disk)));
+    TWINSTORE_TRY_IO(quarantine_segments(disk, log));
+    TWINSTORE_TRY_IO(disk.remove_file(get_verification_path(disk)));
   }
   return disk.replace_file(get_manifest_path(disk), encode_manifest(log.catalog));
 }
@@ -84,7 +81,7 @@ Result<std::unique_ptr<DiskFile>> lock_disk(Disk& disk) {
   return directory;
 }
 
-Result<RecoveredDisk> recover_disk(Disk& disk, CellDatabaseOptions options) {
+Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& options) {
   TWINSTORE_TRY_IO(disk.create_directory(disk.get_directory()));
   auto directory_lock = lock_disk(disk);
   TWINSTORE_TRY_IO(directory_lock);
@@ -93,28 +90,45 @@ Result<RecoveredDisk> recover_disk(Disk& disk, CellDatabaseOptions options) {
   auto log = recover_log(disk, LogVerification::kSuspectSegments);
   TWINSTORE_TRY_IO(log);
 
+  TWINSTORE_TRY_IO(resolve_cell_replacement(disk));
   const std::string suspect_path = get_suspect_path(get_cell_directory(disk));
-  const auto database = std::make_shared<CellDatabase>(disk, std::move(options));
-  const bool is_suspect = disk.open_file(suspect_path, FileAccess::kRead).has_value();
-  auto headers = open_cells(
-      *database, log->catalog.uuid.empty() ? CellOpenMode::kCreate : CellOpenMode::kExisting, is_suspect);
+  const Result<bool> is_suspect = disk.has_path(suspect_path);
+  TWINSTORE_TRY_IO(is_suspect);
+  const auto database = std::make_shared<CellDatabase>(disk, get_cell_directory(disk), options);
+  auto headers = select_open_mode(disk, *log).and_then([&](CellOpenMode mode) {
+    return open_cells(*database, mode, *is_suspect && mode == CellOpenMode::kExisting);
+  });
   if (!headers) {
     if (headers.error().code != ErrorCode::kDataLoss) return tl::unexpected(headers.error());
     log->damage.push_back(headers.error().message);
+    database->close();
   }
 
   TWINSTORE_TRY_IO(write_manifest(disk, *log));
-  if (!headers) TWINSTORE_TRY_IO(replace_cells(disk, *database));
-  if (is_suspect) log->obsolete_paths.push_back(suspect_path);
+  if (!headers) {
+    std::set<VolumeId> volumes;
+    for (const auto& [id, volume] : log->catalog.volumes) volumes.insert(id);
+    TWINSTORE_TRY_IO(replace_damaged_cells(disk, options, std::move(volumes),
+                                           get_quarantine_directory(disk) / log->catalog.uuid));
+    headers = open_cells(*database, CellOpenMode::kExisting, false);
+    TWINSTORE_TRY_IO(headers);
+  }
+  if (*is_suspect) log->obsolete_paths.push_back(suspect_path);
   for (const std::string& path : log->obsolete_paths) TWINSTORE_TRY_IO(disk.remove_file(path));
   auto writer = open_writer(disk, *log);
   TWINSTORE_TRY_IO(writer);
+  const auto verification = read_verification_progress(disk);
+  TWINSTORE_TRY_IO(verification);
+  const auto quarantined_bytes = disk.measure_directory(get_quarantine_directory(disk));
+  TWINSTORE_TRY_IO(quarantined_bytes);
   return RecoveredDisk{.directory_lock = std::move(*directory_lock),
                        .catalog = std::move(log->catalog),
                        .writer = std::move(*writer),
                        .database = database,
-                       .headers = std::move(headers).value_or(Headers()),
-                       .file_system_bytes = *file_system_bytes};
+                       .headers = std::move(*headers),
+                       .verification = *verification,
+                       .file_system_bytes = *file_system_bytes,
+                       .quarantined_bytes = *quarantined_bytes};
 }
 
 }  // namespace twinstore

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/cell_database.h"
+#include "storage/disk_verifier.h"
 #include "storage/log_catalog.h"
 #include "storage/segment_writer.h"
 
@@ -13,13 +14,16 @@ struct RecoveredDisk {
   std::shared_ptr<SegmentWriter> writer;
   std::shared_ptr<CellDatabase> database;
   std::map<VolumeId, VolumeHeader> headers;
+  VerificationProgress verification;
   uint64_t file_system_bytes = 0;
+  uint64_t quarantined_bytes = 0;
 };
 
 // Fails if another process has the disk open.
 Result<std::unique_ptr<DiskFile>> lock_disk(Disk& disk);
 
-// Formats or recovers the disk, and renews its UUID if synced data is lost. Blocks.
-Result<RecoveredDisk> recover_disk(Disk& disk, CellDatabaseOptions options);
+// Formats or recovers the disk, and renews its UUID if synced data is lost. Damaged files are
+// quarantined, never deleted. Blocks.
+Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& options);
 
 }  // namespace twinstore

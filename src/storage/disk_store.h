@@ -96,6 +96,10 @@ struct DiskHealth {
   Duration queue_delay{};
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
+  // Damaged files that only an operator removes, as of when the disk was opened. Part of `used_bytes`.
+  uint64_t quarantined_bytes = 0;
+  // Wall time at which the last verification of all files finished; 0 if none has.
+  uint64_t last_verification_micros = 0;
 };
 
 // One open disk: a log shared by its volumes, and their cells.

@@ -48,6 +48,50 @@ void LogCatalog::apply_frame(SegmentId segment, const LogFrame& frame) {
   }
 }
 
+void LogCatalog::add_entries(SegmentId segment, const LogFrame& frame) {
+  for (const LogRecord& record : frame.records) {
+    if (record.type != RecordType::kEntry) continue;
+    add_entry_to_runs(volumes[record.volume].runs, segment, record.epoch, record.index);
+  }
+}
+
+std::set<VolumeId> LogCatalog::remove_unreadable_entries(SegmentId segment, const LogCatalog& readable) {
+  std::set<VolumeId> damaged;
+  for (auto& [id, volume] : volumes) {
+    const std::vector<LogRun> readable_runs = readable.get_runs(id);
+    std::vector<SegmentRun> kept;
+    for (const SegmentRun& item : volume.runs) {
+      if (item.segment != segment) {
+        kept.push_back(item);
+        continue;
+      }
+      bool is_complete = false;
+      for (const LogRun& run : readable_runs) {
+        const LogRun overlap{run.epoch, std::max(run.first, item.run.first),
+                             std::min(run.last, item.run.last)};
+        if (run.epoch != item.run.epoch || overlap.first > overlap.last) continue;
+        kept.push_back({segment, overlap});
+        is_complete = overlap.first == item.run.first && overlap.last == item.run.last;
+      }
+      if (!is_complete) damaged.insert(id);
+    }
+    volume.runs = std::move(kept);
+  }
+  return damaged;
+}
+
+LogCatalog LogCatalog::select_segment(SegmentId segment) const {
+  LogCatalog selected;
+  if (const auto end = segment_ends.find(segment); end != segment_ends.end())
+    selected.segment_ends.insert(*end);
+  for (const auto& [id, volume] : volumes) {
+    for (const SegmentRun& item : volume.runs) {
+      if (item.segment == segment) selected.volumes[id].runs.push_back(item);
+    }
+  }
+  return selected;
+}
+
 void LogCatalog::remove_segments(const std::set<SegmentId>& segments) {
   for (const SegmentId segment : segments) segment_ends.erase(segment);
   for (auto& [id, volume] : volumes) {

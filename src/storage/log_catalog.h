@@ -29,7 +29,13 @@ struct LogCatalog {
   std::map<VolumeId, VolumeLog> volumes;
 
   void apply_frame(SegmentId segment, const LogFrame& frame);
+  // Applies only the frame's entries.
+  void add_entries(SegmentId segment, const LogFrame& frame);
   void remove_segments(const std::set<SegmentId>& segments);
+  // Removes those entries of `segment` that `readable` lacks, and returns their volumes.
+  std::set<VolumeId> remove_unreadable_entries(SegmentId segment, const LogCatalog& readable);
+  // The end offset and runs of `segment` alone. Empty if it was trimmed.
+  [[nodiscard]] LogCatalog select_segment(SegmentId segment) const;
 
   // Maximal runs, by (epoch, first).
   [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const;

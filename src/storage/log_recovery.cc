@@ -59,10 +59,7 @@ class LogRecovery {
   }
 
   Result<> load_manifest() {
-    auto catalog =
-        disk_.open_file(get_manifest_path(disk_), FileAccess::kRead)
-            .and_then([](const auto& file) { return read_range_twice(*file, 0, file->get_size()); })
-            .and_then(decode_manifest);
+    auto catalog = read_whole_file(disk_, get_manifest_path(disk_)).and_then(decode_manifest);
     if (catalog) {
       catalog_ = std::move(*catalog);
       return {};
@@ -92,6 +89,7 @@ class LogRecovery {
     const auto salt = read_segment_salt(**file, segment);
     if (!salt) {
       catalog_.remove_segments({segment});
+      log_.unusable_segments.insert(segment);
       return report_damage(fmt::format("header of log segment {}", segment), salt.error());
     }
     if ((*file)->get_size() < begin)
@@ -114,6 +112,7 @@ class LogRecovery {
       if (frame.sequence <= catalog_.sequence) {
         log_.damage.push_back(
             fmt::format("log frame {} follows frame {}", frame.sequence, catalog_.sequence));
+        log_.unusable_segments.insert(segment);
         return;
       }
       if (frame.sequence != catalog_.sequence + 1) report_lost_frames(frame.sequence - 1);
@@ -128,28 +127,9 @@ class LogRecovery {
   Result<> verify_segment(SegmentId segment, uint64_t end_offset) {
     LogCatalog readable;
     TWINSTORE_TRY_IO(scan_segment(segment, kFirstFrameOffset, end_offset,
-                                  [&](const LogFrame& frame) { readable.apply_frame(segment, frame); }));
-    for (auto& [id, volume] : catalog_.volumes) {
-      const std::vector<LogRun> readable_runs = readable.get_runs(id);
-      std::vector<SegmentRun> kept;
-      for (const SegmentRun& item : volume.runs) {
-        if (item.segment != segment) {
-          kept.push_back(item);
-          continue;
-        }
-        bool is_complete = false;
-        for (const LogRun& run : readable_runs) {
-          const LogRun overlap{run.epoch, std::max(run.first, item.run.first),
-                               std::min(run.last, item.run.last)};
-          if (run.epoch != item.run.epoch || overlap.first > overlap.last) continue;
-          kept.push_back({segment, overlap});
-          is_complete = overlap.first == item.run.first && overlap.last == item.run.last;
-        }
-        if (!is_complete) {
-          log_.damage.push_back(fmt::format("log segment {} lost entries of volume {}", segment, id));
-        }
-      }
-      volume.runs = std::move(kept);
+                                  [&](const LogFrame& frame) { readable.add_entries(segment, frame); }));
+    for (const VolumeId volume : catalog_.remove_unreadable_entries(segment, readable)) {
+      log_.damage.push_back(fmt::format("log segment {} lost entries of volume {}", segment, volume));
     }
     return {};
   }

@@ -12,6 +12,9 @@ struct RecoveredLog {
   std::vector<std::string> damage;
   // The segments that were read past the manifest's checkpoint; their frames may not be synced yet.
   std::vector<SegmentId> replayed_segments;
+  // Segments that may hold entries which the catalog lacks: the header is damaged, or frames are out of
+  // order.
+  std::set<SegmentId> unusable_segments;
   // Whether frames can be appended to the catalog's last segment.
   bool is_last_segment_usable = false;
   // Paths in the log directory that the catalog does not need.

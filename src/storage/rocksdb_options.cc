@@ -93,6 +93,7 @@ rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options,
   rocksdb::Options result;
   result.info_log = std::make_shared<WarningLogger>();
   result.listeners.push_back(std::make_shared<ErrorListener>(std::move(on_background_error)));
+  result.file_checksum_gen_factory = create_file_checksum_factory();
   result.max_bgerror_resume_count = 0;
   result.stats_dump_period_sec = 0;
   result.stats_persist_period_sec = 0;

@@ -31,10 +31,15 @@ Result<std::string> read_range_twice(const DiskFile& file, uint64_t begin, uint6
   const auto second = read_range(file, begin, end);
   TWINSTORE_TRY_IO(second);
   if (*first != *second) {
-    return make_error(ErrorCode::kUnavailable, "two reads of bytes {} to {} of a log file differ", begin,
-                      end);
+    return make_error(ErrorCode::kUnavailable, "two reads of bytes {} to {} of a file differ", begin, end);
   }
   return first;
+}
+
+Result<std::string> read_whole_file(Disk& disk, const std::string& path) {
+  return disk.open_file(path, FileAccess::kReadDirect).and_then([](const auto& file) {
+    return read_range_twice(*file, 0, file->get_size());
+  });
 }
 
 Result<uint64_t> read_segment_salt(const DiskFile& file, SegmentId segment) {

@@ -11,6 +11,8 @@ namespace twinstore {
 Result<std::string> read_range(const DiskFile& file, uint64_t begin, uint64_t end);
 // Fails unless two reads agree, so that a transient read error is never taken for the stored bytes.
 Result<std::string> read_range_twice(const DiskFile& file, uint64_t begin, uint64_t end);
+// Reads the file twice from the device, like read_range_twice().
+Result<std::string> read_whole_file(Disk& disk, const std::string& path);
 // Fails with kDataLoss if the segment's header is damaged.
 Result<uint64_t> read_segment_salt(const DiskFile& file, SegmentId segment);
 

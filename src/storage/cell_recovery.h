@@ -1,0 +1,25 @@
+#pragma once
+
+#include <set>
+
+#include "storage/cell_database.h"
+
+// Finds and repairs damage to a disk's cells. These functions block.
+
+namespace twinstore {
+
+using VolumeHeaders = std::map<VolumeId, VolumeHeader>;
+
+// Opens `database` and reads its headers, after checking all checksums if `needs_verification`. Fails with
+// kDataLoss only if two attempts find the same damage, so a transient read error is kUnavailable.
+Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, bool needs_verification);
+
+// Moves the damaged cell directory, unchanged, into `quarantine_directory`. Its replacement holds those of
+// `volumes` that can be read without error, if the disk has space for a second copy.
+Result<> replace_damaged_cells(Disk& disk, const CellDatabaseOptions& options, std::set<VolumeId> volumes,
+                               const std::filesystem::path& quarantine_directory);
+
+// Finishes or undoes a replacement that a crash interrupted.
+Result<> resolve_cell_replacement(Disk& disk);
+
+}  // namespace twinstore

@@ -1,0 +1,106 @@
+#include "disk/disk.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <latch>
+
+#include "common/files.h"
+#include "disk/thread_pool.h"
+#include "tests/support/temporary_directory.h"
+
+namespace twinstore {
+namespace {
+
+// The tests assert only lower bounds, which hold on a busy machine.
+Duration measure_operations(DiskMode mode, const DiskFaults& faults, IoKind kind, size_t byte_count) {
+  IoScheduler scheduler(mode);
+  scheduler.set_faults(faults);
+  const auto start = SteadyClock::now();
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_TRUE(scheduler.perform(kind, byte_count, [] { return Result<>(); }));
+  }
+  return (SteadyClock::now() - start) / 10;
+}
+
+TEST(IoSchedulerTest, AppliesModelledServiceTimes) {
+  EXPECT_GE(measure_operations(DiskMode::kModelledSsd, {}, IoKind::kSync, 0), 199us);
+  EXPECT_GE(measure_operations(DiskMode::kModelledSsd, {}, IoKind::kWrite, 5'000'000), 9ms);
+  EXPECT_GE(measure_operations(DiskMode::kModelledHdd, {}, IoKind::kRead, 4096), 8ms);
+}
+
+TEST(IoSchedulerTest, AppliesInjectedLimits) {
+  EXPECT_GE(measure_operations(DiskMode::kModelledSsd, {.slowdown = 100}, IoKind::kSync, 0), 19ms);
+  EXPECT_GE(measure_operations(DiskMode::kReal, {.latency_ms = 11}, IoKind::kRead, 0), 10ms);
+  EXPECT_GE(measure_operations(DiskMode::kReal, {.bytes_per_second = 1000}, IoKind::kWrite, 11), 10ms);
+  EXPECT_GE(measure_operations(DiskMode::kReal, {.operations_per_second = 90}, IoKind::kWrite, 0), 10ms);
+}
+
+TEST(IoSchedulerTest, PowerOffFailsHungOperation) {
+  IoScheduler scheduler(DiskMode::kReal);
+  scheduler.set_faults({.is_hung = true});
+  auto result = std::async(std::launch::async,
+                           [&] { return scheduler.perform(IoKind::kRead, 0, [] { return Result<>(); }); });
+  EXPECT_EQ(result.wait_for(50ms), std::future_status::timeout);
+  scheduler.power_off();
+  EXPECT_FALSE(result.get());
+}
+
+TEST(WorkQueueTest, BlockedQueueDelaysNoOtherAndKeepsOrderBehindHigherClass) {
+  const auto pool = std::make_shared<ThreadPool>();
+  WorkQueue blocked_queue(pool, 1);
+  WorkQueue other_queue(pool, 1);
+  std::latch release(1);
+  std::vector<WorkClass> order;
+  blocked_queue.submit(WorkClass::kCounter, [&] { release.wait(); });
+  const std::vector classes{WorkClass::kCounter, WorkClass::kResync, WorkClass::kScrub};
+  for (const WorkClass work_class : classes) {
+    blocked_queue.submit(work_class, [&] { order.push_back(current_work_class); });
+  }
+  other_queue.submit(WorkClass::kScrub, [&] { release.count_down(); });
+  blocked_queue.wait_until_idle();
+  EXPECT_EQ(order, classes);
+  EXPECT_TRUE(pool->shut_down(60s));
+}
+
+class DiskTest : public testing::Test {
+ protected:
+  TemporaryDirectory directory_;
+  Disk disk_{directory_.get_path(), DiskMode::kReal, true};
+  std::string path_ = directory_.get_path() / "file";
+  std::unique_ptr<DiskFile> file_ = disk_.open_file(path_, FileAccess::kCreate).value();
+};
+
+TEST_F(DiskTest, PowerLossKeepsSyncedBytesAndDropsSomeOthers) {
+  ASSERT_TRUE(file_->append("synced"));
+  ASSERT_TRUE(file_->sync());
+  ASSERT_TRUE(file_->append("unsynced"));
+  ASSERT_TRUE(disk_.rename_file(path_, path_ + ".new"));
+  disk_.discard_unsynced_writes();
+  const std::string contents = read_file(path_ + ".new").value();
+  EXPECT_TRUE(contents.starts_with("synced"));
+  EXPECT_LT(contents.size(), 14);
+  EXPECT_FALSE(file_->sync());
+}
+
+TEST_F(DiskTest, CapacityCountsWritesAndRemovals) {
+  disk_.set_faults({.capacity_bytes = 10});
+  ASSERT_TRUE(file_->append("12345678"));
+  EXPECT_EQ(disk_.measure_free_space().value(), 2);
+  EXPECT_FALSE(file_->append("123"));
+  ASSERT_TRUE(disk_.remove_file(path_));
+  EXPECT_EQ(disk_.get_used_bytes(), 0);
+  EXPECT_TRUE(disk_.replace_file(path_, "1234567890"));
+}
+
+TEST_F(DiskTest, BitFlipChangesReadButNotFile) {
+  ASSERT_TRUE(file_->append("contents"));
+  disk_.set_faults({.bit_flip_probability = 1});
+  std::string buffer(8, '\0');
+  EXPECT_EQ(disk_.open_file(path_, FileAccess::kRead).value()->read(0, buffer).value(), 8);
+  EXPECT_NE(buffer, "contents");
+  EXPECT_EQ(read_file(path_).value(), "contents");
+}
+
+}  // namespace
+}  // namespace twinstore

@@ -1,0 +1,246 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "common/files.h"
+#include "tests/storage/store_fixture.h"
+
+namespace twinstore {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr const char* kFirstSegment = "log/000000000001.segment";
+
+std::vector<fs::path> find_files(const fs::path& directory, std::string_view extension) {
+  std::vector<fs::path> paths;
+  for (const auto& entry : fs::recursive_directory_iterator(directory)) {
+    if (entry.path().extension() == extension) paths.push_back(entry.path());
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+void flip_bit(const fs::path& path, uint64_t offset) {
+  const char byte = read_file(path).value().at(offset);
+  std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ 1));
+}
+
+class CorruptionTest : public StoreFixture {
+ protected:
+  // Volumes 1 to 3 each get one log entry, and a table file and a blob file of their own.
+  void SetUp() override {
+    options_.scrub_interval = 1s;
+    restart_process();
+    uuid_ = disk_.uuid;
+    for (VolumeId volume = 1; volume <= 3; ++volume) {
+      get_store().write_metadata(volume, "metadata");
+      append_entries(volume, 1, 1);
+      write_cells(volume, create_cells(volume), 1);
+    }
+  }
+
+  static CellMap create_cells(VolumeId volume) {
+    CellMap cells{{"large", generate_bytes(volume, 50000)}};
+    for (int index = 100; index < 200; ++index)
+      cells[std::to_string(index)] = generate_bytes(index + volume, 500);
+    return cells;
+  }
+
+  fs::path get_cell_file(VolumeId volume, std::string_view extension) {
+    return find_files(get_disk_path("cells"), extension).at(volume - 1);
+  }
+
+  void expect_intact_volumes(const std::set<VolumeId>& intact_volumes) {
+    ASSERT_EQ(disk_.volumes.size(), 3);
+    for (const StoredVolume& volume : disk_.volumes) {
+      const bool is_intact = intact_volumes.contains(volume.id);
+      EXPECT_EQ(volume.header, is_intact ? "header" : "") << volume.id;
+      EXPECT_TRUE(scan_cells({.space = {volume.id, 0}}) == (is_intact ? create_cells(volume.id) : CellMap()));
+      EXPECT_EQ(volume.metadata, "metadata");
+      EXPECT_EQ(read_run(volume.id, {1, 1, 1}).size(), 1);
+    }
+  }
+
+  void wait_for_verification() {
+    // The first pass to finish may have begun earlier.
+    for (int count = 0; count < 2; ++count) {
+      wait_until([this, now = loop_.get_wall_micros()] {
+        return get_store().get_health().last_verification_micros > now;
+      });
+    }
+  }
+
+  std::string uuid_;
+};
+
+class CellFileCorruptionTest : public CorruptionTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(CellFileCorruptionTest, VerifierFindsDamageBehindCachesAndOnlyItsVolumeIsLost) {
+  ASSERT_TRUE(scan_cells({.space = {2, 0}}) == create_cells(2));
+  const fs::path path = get_cell_file(2, GetParam());
+  flip_bit(path, 25000);
+  const std::string damaged_contents = read_file(path).value();
+  EXPECT_THAT(wait_for_failure(), HasSubstr(path.string()));
+
+  restart_process();
+  EXPECT_NE(disk_.uuid, uuid_);
+  expect_intact_volumes({1, 3});
+  EXPECT_TRUE(read_file(get_disk_path("quarantine") / disk_.uuid / "cells" / path.filename()) ==
+              damaged_contents);
+  EXPECT_GT(get_store().get_health().quarantined_bytes, 300000);
+  wait_for_verification();
+}
+
+TEST_P(CellFileCorruptionTest, ReadFailsDiskInsteadOfReturningDamagedValue) {
+  options_.scrub_interval = 24h;
+  wait_for_verification();
+  restart_process();
+  flip_bit(get_cell_file(2, GetParam()), 25000);
+  get_store().scan({.space = {2, 0}}, WorkClass::kCounter, [](const CellPage&) { ADD_FAILURE(); });
+  EXPECT_THAT(wait_for_failure(), HasSubstr("corrupt data"));
+  restart_process();
+  expect_intact_volumes({1, 3});
+}
+
+TEST_P(CellFileCorruptionTest, MissingFileIsDamage) {
+  fs::remove(get_cell_file(1, GetParam()));
+  EXPECT_THAT(wait_for_failure(), HasSubstr("No such file"));
+  restart_process();
+  EXPECT_NE(disk_.uuid, uuid_);
+  EXPECT_EQ(disk_.volumes.at(0).header, "");
+  EXPECT_EQ(find_files(get_disk_path("quarantine"), GetParam()).size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Extensions, CellFileCorruptionTest, testing::Values(".sst", ".blob"));
+
+TEST_F(CorruptionTest, SecondDamageKeepsFirstQuarantine) {
+  flip_bit(get_cell_file(2, ".blob"), 25000);
+  wait_for_failure();
+  restart_process();
+  const fs::path first_quarantine = get_disk_path("quarantine") / disk_.uuid;
+  stop_process();
+  fs::remove(get_disk_path("cells/CURRENT"));
+  restart_process();
+  expect_intact_volumes({});
+  EXPECT_EQ(find_files(first_quarantine, ".blob").size(), 3);
+  EXPECT_EQ(find_files(get_disk_path("quarantine") / disk_.uuid, ".blob").size(), 1);
+}
+
+TEST_F(CorruptionTest, PowerLossDuringReplacementLosesNoReadableVolume) {
+  flip_bit(get_cell_file(2, ".sst"), 25000);
+  wait_for_failure();
+  for (Duration delay = 1ms; fs::exists(get_disk_path("cells.suspect")); delay = delay * 11 / 10) {
+    stop_process();
+    set_faults({});
+    opener_->open_disk(1, [](const Result<OpenedDisk>&) {});
+    run_loop_for(delay);
+    opener_->discard_unsynced_writes();
+  }
+  restart_process();
+  EXPECT_NE(disk_.uuid, uuid_);
+  expect_intact_volumes({1, 3});
+  EXPECT_EQ(find_files(get_disk_path("quarantine"), ".sst").size(), 3);
+}
+
+TEST_F(CorruptionTest, OperatorSalvagesQuarantineThatDidNotFitTwice) {
+  flip_bit(get_cell_file(2, ".sst"), 25000);
+  wait_for_failure();
+  const uint64_t used_bytes = get_store().get_health().used_bytes;
+  stop_process();
+  set_faults({.capacity_bytes = used_bytes + 320000});
+  disk_ = try_open_disk().value();
+  expect_intact_volumes({});
+
+  const fs::path quarantine = get_disk_path("quarantine") / disk_.uuid;
+  stop_process();
+  fs::rename(get_disk_path("cells"), quarantine / "cells.replaced");
+  fs::rename(quarantine / "cells", get_disk_path("cells"));
+  ASSERT_TRUE(write_file_atomically(get_disk_path("cells.suspect"), ""));
+  restart_process();
+  expect_intact_volumes({1, 3});
+}
+
+TEST_F(CorruptionTest, TransientBitFlipsFailDiskButDiscardNothing) {
+  set_faults({.bit_flip_probability = 1});
+  wait_for_failure();
+  disk_ = {};
+  EXPECT_FALSE(try_open_disk());
+  restart_process();
+  EXPECT_EQ(disk_.uuid, uuid_);
+  expect_intact_volumes({1, 2, 3});
+}
+
+TEST_F(CorruptionTest, VerifierFindsDamagedLogEntryAndOtherEntriesSurvive) {
+  append_entries(1, 2, 30);
+  flip_bit(get_disk_path(kFirstSegment), 100000);
+  EXPECT_THAT(wait_for_failure(), HasSubstr(kFirstSegment));
+  restart_process();
+  EXPECT_NE(disk_.uuid, uuid_);
+  const std::vector<LogRun> runs = get_store().get_runs(1);
+  ASSERT_EQ(runs.size(), 2);
+  EXPECT_EQ(std::tuple(runs[0].last, runs[1].first, runs[1].last), std::tuple(2, 4, 30));
+  // Damage that recovery has accounted for does not fail the disk again.
+  wait_for_verification();
+}
+
+TEST_F(CorruptionTest, DamagedLastFrameIsNotTakenForTornTail) {
+  stop_process();
+  flip_bit(get_disk_path(kFirstSegment), 60000);
+  restart_process();
+  EXPECT_NE(disk_.uuid, uuid_);
+  EXPECT_TRUE(get_store().get_runs(3).empty());
+}
+
+TEST_F(CorruptionTest, SegmentWithDamagedHeaderIsQuarantined) {
+  flip_bit(get_disk_path(kFirstSegment), 20);
+  EXPECT_THAT(wait_for_failure(), HasSubstr(kFirstSegment));
+  restart_process();
+  EXPECT_NE(disk_.uuid, uuid_);
+  const std::string contents = read_file(find_files(get_disk_path("quarantine"), ".segment").at(0)).value();
+  EXPECT_NE(contents.find(*create_payload(1)), std::string::npos);
+}
+
+TEST_F(CorruptionTest, DamagedManifestIsRebuiltFromSegments) {
+  flip_bit(get_disk_path("manifest"), 30);
+  EXPECT_THAT(wait_for_failure(), HasSubstr("manifest"));
+  restart_process();
+  EXPECT_NE(disk_.uuid, uuid_);
+  expect_intact_volumes({1, 2, 3});
+}
+
+TEST_F(CorruptionTest, LossOfManifestAndCurrentFileDeletesNoTable) {
+  stop_process();
+  fs::remove(get_disk_path("manifest"));
+  fs::remove(get_disk_path("cells/CURRENT"));
+  restart_process();
+  EXPECT_EQ(find_files(get_disk_path("quarantine"), ".sst").size(), 3);
+}
+
+TEST_F(CorruptionTest, VerificationResumesAfterRestart) {
+  stop_process();
+  fs::remove(get_disk_path("verification"));
+  options_.scrub_interval = 16s;
+  restart_process();
+  // The pass takes 4 s, and saves its progress each second.
+  wait_until([this] { return fs::exists(get_disk_path("verification")); });
+  stop_process();
+  const fs::path verified_file = get_cell_file(1, ".sst");
+  flip_bit(verified_file, 25000);
+  options_.scrub_interval = 4s;
+  restart_process();
+  wait_until([this] { return get_store().get_health().last_verification_micros != 0; });
+  const uint64_t finish_micros = get_store().get_health().last_verification_micros;
+  EXPECT_THAT(wait_for_failure(), HasSubstr(verified_file.string()));
+  EXPECT_EQ(get_store().get_health().last_verification_micros, finish_micros);
+}
+
+TEST_F(CorruptionTest, VerificationTimeSurvivesRestart) {
+  wait_for_verification();
+  restart_process();
+  EXPECT_NE(get_store().get_health().last_verification_micros, 0);
+}
+
+}  // namespace
+}  // namespace twinstore

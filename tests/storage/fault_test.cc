@@ -1,0 +1,192 @@
+#include <gmock/gmock.h>
+
+#include "storage/encoding.h"
+#include "tests/storage/store_fixture.h"
+
+namespace twinstore {
+namespace {
+
+using testing::HasSubstr;
+
+class StoreFaultTest : public StoreFixture {
+ protected:
+  void SetUp() override { restart_process(); }
+};
+
+TEST_F(StoreFaultTest, HungDiskBlocksOnlyItself) {
+  write_cells(1, {{"key", "value"}});
+  restart_process();
+  set_faults({.is_hung = true});
+  int finished_count = 0;
+  const auto count_callback = [&](const auto&...) { ++finished_count; };
+  get_store().append(1, {{1, 1, create_payload(1)}}, count_callback);
+  get_store().write({.space = {1, 0}, .header = "new"}, [] {});
+  get_store().flush(count_callback);
+  for (int count = 0; count < 100; ++count)
+    get_store().read({1, 0}, "key", WorkClass::kCounter, count_callback);
+  wait_until([this] { return get_store().get_health().stall > 300ms; });
+  CellValue value;
+  EXPECT_FALSE(get_store().try_read({1, 0}, "key", value));
+
+  OpenedDisk other = try_open_disk(2).value();
+  std::swap(disk_, other);
+  append_entries(1, 1, 30);
+  write_cells(1, {{"key", "other"}});
+  EXPECT_EQ(read_cell({1, 0}, "key"), "other");
+  std::swap(disk_, other);
+
+  EXPECT_EQ(finished_count, 0);
+  set_faults({});
+  wait_until([&] { return finished_count == 102; });
+  EXPECT_EQ(get_store().get_health().error, std::nullopt);
+}
+
+TEST_F(StoreFaultTest, HungDiskClosesWithoutBlockingAndReopensAfterwards) {
+  append_entries(1, 1, 1);
+  set_faults({.is_hung = true});
+  get_store().append(1, {{1, 2, create_payload(2)}}, [] { ADD_FAILURE(); });
+  wait_until([this] { return get_store().get_health().stall > 50ms; });
+  disk_ = {};
+  opener_->open_disk(1, [this](Result<OpenedDisk> opened) { disk_ = std::move(opened.value()); });
+  run_loop_for(100ms);
+  EXPECT_EQ(disk_.store, nullptr);
+  set_faults({});
+  wait_until([this] { return disk_.store != nullptr; });
+  EXPECT_EQ(get_store().get_runs(1).at(0).first, 1);
+}
+
+TEST_F(StoreFaultTest, ProbeFindsIdleDiskHungOrFailed) {
+  set_faults({.is_hung = true});
+  wait_until([this] { return get_store().get_health().stall > 100ms; });
+  set_faults({.is_failed = true});
+  EXPECT_THAT(wait_for_failure(), HasSubstr("I/O error"));
+}
+
+TEST_F(StoreFaultTest, FailedSyncFailsDiskPermanentlyAndRunsNoCallback) {
+  const std::string uuid = disk_.uuid;
+  append_entries(1, 1, 2);
+  set_faults({.is_failed = true});
+  get_store().append(1, {{1, 3, create_payload(3)}}, [] { ADD_FAILURE(); });
+  wait_for_failure();
+  set_faults({});
+  get_store().append(1, {}, [] { ADD_FAILURE(); });
+  get_store().flush([] { ADD_FAILURE(); });
+  run_loop_for(100ms);
+  EXPECT_TRUE(get_store().get_health().error);
+
+  disk_ = {};
+  disk_ = try_open_disk().value();
+  EXPECT_EQ(disk_.uuid, uuid);
+  EXPECT_EQ(get_store().get_runs(1).at(0).last, 2);
+}
+
+TEST_F(StoreFaultTest, IoErrorsDuringOpenLoseNothing) {
+  const std::string uuid = disk_.uuid;
+  append_entries(1, 1, 2);
+  write_cells(1, {{"key", "value"}});
+  stop_process();
+  for (int attempt = 0; attempt < 200; ++attempt) {
+    set_faults({.error_probability = 0.015});
+    if (const Result<OpenedDisk> opened = try_open_disk()) ASSERT_EQ(opened->uuid, uuid);
+  }
+  restart_process();
+  EXPECT_EQ(disk_.uuid, uuid);
+  EXPECT_EQ(read_cell({1, 0}, "key"), "value");
+  EXPECT_EQ(read_run(1, {1, 1, 2}).size(), 2);
+}
+
+TEST_F(StoreFaultTest, FullDiskFailsAndKeepsAcknowledgedEntries) {
+  const std::string uuid = disk_.uuid;
+  set_faults({.capacity_bytes = 1 << 20});
+  EXPECT_EQ(get_store().get_health().capacity_bytes, 1 << 20);
+  LogIndex synced_index = 0;
+  for (LogIndex index = 1; !get_store().get_health().error; ++index) {
+    ASSERT_LT(index, 60);
+    get_store().append(1, {{1, index, create_payload(index)}}, [&] { ++synced_index; });
+    wait_until([&] { return synced_index == index || get_store().get_health().error; });
+  }
+  EXPECT_THAT(wait_for_failure(), HasSubstr("No space"));
+  restart_process();
+  EXPECT_EQ(disk_.uuid, uuid);
+  EXPECT_GE(get_store().get_runs(1).at(0).last, synced_index);
+}
+
+TEST_F(StoreFaultTest, FlushToFullDiskFailsAndKeepsEarlierCells) {
+  write_cells(1, {{"key", "old"}});
+  set_faults({.capacity_bytes = get_store().get_health().used_bytes + 50000});
+  const auto cells = std::make_shared<CellMap>(CellMap{{"key", generate_bytes(1, 100000)}});
+  get_store().write({.space = {1, 0}, .cells = cells, .header = "new"}, [] {});
+  get_store().flush([] { ADD_FAILURE(); });
+  EXPECT_THAT(wait_for_failure(), HasSubstr("No space"));
+  restart_process();
+  EXPECT_EQ(read_cell({1, 0}, "key"), "old");
+}
+
+TEST_F(StoreFaultTest, TrimsOnlyAppliedEntriesAndFreesTheirSpace) {
+  append_entries(1, 1, 300);
+  EXPECT_EQ(get_store().get_runs(1).at(0).first, 1);
+  get_store().write({.space = {1, 0}, .header = "header", .applied_index = 200}, [] {});
+  wait_until([this] { return get_store().get_health().used_bytes < 4 << 20; });
+  opener_->discard_unsynced_writes();
+  restart_process();
+  EXPECT_EQ(disk_.volumes.at(0).header, "header");
+  EXPECT_THAT(get_store().get_runs(1).at(0).first, testing::AllOf(testing::Gt(1), testing::Le(201)));
+  EXPECT_TRUE(read_run(1, {1, 1, 300}).empty());
+}
+
+TEST_F(StoreFaultTest, TryReadAnswersOnlyFromMemory) {
+  const CellMap cells{{"small", "value"}, {"large", generate_bytes(1, 50000)}};
+  write_cells(1, cells);
+  // The header is then in another file, so that opening the disk does not cache the cells' block.
+  write_cells(2, {});
+  restart_process();
+  CellValue value;
+  EXPECT_FALSE(get_store().try_read({1, 0}, "large", value));
+  EXPECT_EQ(read_cell({1, 0}, "small"), "value");
+  set_faults({.is_hung = true});
+  ASSERT_TRUE(get_store().try_read({1, 0}, "small", value));
+  EXPECT_EQ(value, "value");
+  ASSERT_TRUE(get_store().try_read({1, 1}, "small", value));
+  EXPECT_EQ(value, std::nullopt);
+  EXPECT_FALSE(get_store().try_read({1, 0}, "large", value));
+  set_faults({});
+}
+
+TEST_F(StoreFaultTest, CompactionDropsOnlyExpiredCells) {
+  const auto encode_time = [](uint64_t micros) {
+    std::string value;
+    append_integer(value, micros);
+    return value;
+  };
+  const std::string prefix(1, kExpiringKeyPrefix);
+  const CellMap kept{{prefix + "future", encode_time(loop_.get_wall_micros() + 1h / 1us)},
+                     {"plain", encode_time(1)}};
+  write_cells(1, kept);
+  write_cells(
+      1, {{prefix + "small", encode_time(1)}, {prefix + "large", encode_time(1) + generate_bytes(1, 20000)}});
+  for (int flush_count = 0; scan_cells({.space = {1, 0}}).size() > kept.size(); ++flush_count) {
+    ASSERT_LT(flush_count, 100);
+    write_cells(1, {});
+  }
+  EXPECT_EQ(scan_cells({.space = {1, 0}}), kept);
+}
+
+TEST_F(StoreFaultTest, SnapshotMayOutliveStore) {
+  using Snapshot = std::shared_ptr<const StoreSnapshot>;
+  auto snapshot = wait_for_value<Snapshot>([this](auto done) { get_store().create_snapshot(done); });
+  restart_process();
+  snapshot.reset();
+  EXPECT_EQ(read_cell({1, 0}, "key"), std::nullopt);
+}
+
+TEST_F(StoreFaultTest, RefusesDirectoryInUseAndUnknownDisk) {
+  EXPECT_THAT(try_open_disk().error().message, HasSubstr("in use"));
+  EXPECT_EQ(try_open_disk(3).error().code, ErrorCode::kNotFound);
+  EXPECT_FALSE(opener_->set_fault_plan({{{3, {}}}}));
+  options_.enable_fault_injection = false;
+  restart_process();
+  EXPECT_FALSE(opener_->set_fault_plan({}));
+}
+
+}  // namespace
+}  // namespace twinstore

@@ -1,0 +1,100 @@
+#include "tests/storage/store_fixture.h"
+
+#include <algorithm>
+#include <random>
+
+namespace twinstore {
+
+std::string generate_bytes(uint64_t seed, size_t size) {
+  std::string bytes(size, '\0');
+  std::ranges::generate(bytes, std::minstd_rand(std::mt19937_64(seed)()));
+  return bytes;
+}
+
+void StoreFixture::stop_process() {
+  disk_ = {};
+  opener_.reset();
+}
+
+void StoreFixture::restart_process() {
+  stop_process();
+  Result<OpenedDisk> opened = try_open_disk();
+  if (!opened) throw std::runtime_error("cannot open the disk: " + opened.error().message);
+  disk_ = std::move(*opened);
+}
+
+Result<OpenedDisk> StoreFixture::try_open_disk(DiskId disk) {
+  if (!opener_) opener_ = create_directory_opener(loop_, options_);
+  return wait_for_value<Result<OpenedDisk>>([&](auto done) { opener_->open_disk(disk, done); });
+}
+
+void StoreFixture::set_faults(const DiskFaults& faults) {
+  if (!opener_) opener_ = create_directory_opener(loop_, options_);
+  ASSERT_TRUE(opener_->set_fault_plan({{{1, faults}}}));
+}
+
+void StoreFixture::wait_until(const std::function<bool()>& condition) {
+  // A disk fails on its own threads, without an event on the loop.
+  for (const Time deadline = loop_.now() + 120s; !loop_.run_until(condition, 10ms);) {
+    if (loop_.now() < deadline) continue;
+    throw std::runtime_error("timeout; disk error: " +
+                             (disk_.store ? get_store().get_health().error.value_or("none") : "not open"));
+  }
+}
+
+void StoreFixture::run_loop_for(Duration duration) {
+  loop_.run_until([] { return false; }, duration);
+}
+
+std::string StoreFixture::wait_for_failure() {
+  wait_until([this] { return get_store().get_health().error.has_value(); });
+  return get_store().get_health().error.value_or("");
+}
+
+void StoreFixture::wait_for_task(const std::function<void(Task)>& start) {
+  wait_for_value<bool>([&](const auto& done) { start([done] { done(true); }); });
+}
+
+Payload StoreFixture::create_payload(LogIndex index) {
+  return std::make_shared<const std::string>(generate_bytes(index, 20000));
+}
+
+void StoreFixture::append_entries(VolumeId volume, LogIndex first, LogIndex last) {
+  for (LogIndex index = first; index <= last; ++index) {
+    wait_for_task(
+        [&](Task done) { get_store().append(volume, {{1, index, create_payload(index)}}, std::move(done)); });
+  }
+}
+
+void StoreFixture::write_cells(VolumeId volume, CellMap cells, LogIndex applied_index) {
+  get_store().write({.space = {volume, 0},
+                     .cells = std::make_shared<CellMap>(std::move(cells)),
+                     .header = "header",
+                     .applied_index = applied_index},
+                    [] {});
+  wait_for_task([this](Task done) { get_store().flush(std::move(done)); });
+}
+
+CellValue StoreFixture::read_cell(CellSpace space, const std::string& key) {
+  return wait_for_value<CellValue>(
+      [&](auto done) { get_store().read(space, key, WorkClass::kCounter, done); });
+}
+
+CellMap StoreFixture::scan_cells(CellScan scan) {
+  CellMap cells;
+  while (true) {
+    const auto page =
+        wait_for_value<CellPage>([&](auto done) { get_store().scan(scan, WorkClass::kReport, done); });
+    EXPECT_LE(page.cells.size(), scan.max_count);
+    cells.insert(page.cells.begin(), page.cells.end());
+    if (page.is_last) return cells;
+    scan.start_key = page.cells.at(page.cells.size() - 1).first + '\0';
+  }
+}
+
+std::vector<LogEntry> StoreFixture::read_run(VolumeId volume, LogRun run, size_t max_bytes) {
+  return wait_for_value<std::vector<LogEntry>>(
+      [&](auto done) { get_store().read_log(volume, run, max_bytes, WorkClass::kResync, done); });
+}
+
+}  // namespace twinstore
