@@ -122,8 +122,11 @@ bool Participant::send_committed_vote(AttemptId id, VoteRecipient recipient) {
   const auto decided = state.get_decided().find(id);
   if (decided == state.get_decided().end()) return false;
   const VolumeState::RetainedDecision& decision = decided->second;
-  send_vote(id, recipient,
-            make_decided_vote(decision.commit_timestamp, decision.durability, decision.results));
+  // A single-volume decision is logged before its durability is known.
+  const v1::Durability durability = decision.participants.size() == 1
+                                        ? get_settled_durability(owner_.node.map, owner_.mirror.get_config())
+                                        : decision.durability;
+  send_vote(id, recipient, make_decided_vote(decision.commit_timestamp, durability, decision.results));
   return true;
 }
 

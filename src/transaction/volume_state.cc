@@ -50,8 +50,9 @@ void VolumeState::apply_decision(const wire::Decision& decision, CellBuffer& cel
     retained.participants.assign(prepared.mapped()->participants().begin(),
                                  prepared.mapped()->participants().end());
   }
-  // Nobody asks about a committed single-volume attempt: its stored outcome answers a repeated prepare.
-  if (retained.participants.size() != 1) decided_.emplace(decision.attempt_id(), std::move(retained));
+  // Kept for a single-volume attempt too: a repeated prepare could time out on a lock before it finds the
+  // stored outcome, and the committed attempt would then be refused.
+  decided_.emplace(decision.attempt_id(), std::move(retained));
   if (observer_ != nullptr) observer_->handle_applied_decision(decision);
 }
 
