@@ -39,19 +39,23 @@ void Node::repeat(Duration interval, void (Node::*method)()) {
 }
 
 void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) {
+  schedule_deadline_tick(context);
   reads_.get(context, std::move(request), std::move(done));
 }
 
 void Node::commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done) {
+  schedule_deadline_tick(context);
   commits_.commit(context, std::move(request), std::move(done));
 }
 
 void Node::scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) {
+  schedule_deadline_tick(context);
   scans_.scan(context, request, std::move(done));
 }
 
 void Node::get_transaction(RequestContext context, v1::GetTransactionRequest request,
                            Completion<v1::CommitResponse> done) {
+  schedule_deadline_tick(context);
   reads_.get_transaction(context, request, std::move(done));
 }
 
@@ -122,6 +126,16 @@ void Node::tick() {
   scans_.tick();
   reads_.tick();
   commits_.tick();
+}
+
+void Node::schedule_deadline_tick(const RequestContext& request) {
+  const Time now = runtime_.now();
+  if (!is_due(request, now)) return;
+  runtime_.schedule(request.deadline - now, lifetime_.bind([this] {
+    scans_.tick();
+    reads_.tick();
+    commits_.tick();
+  }));
 }
 
 void Node::adjust_to_load() {

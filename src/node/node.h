@@ -48,6 +48,8 @@ class Node final : public PeerHandler, private RecordBackend {
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
   void repeat(Duration interval, void (Node::*method)());
   void tick();
+  // Answers a request in time whose deadline may come before the next periodic tick.
+  void schedule_deadline_tick(const RequestContext& request);
   void adjust_to_load();
   void send_heartbeats();
   void send_report();
