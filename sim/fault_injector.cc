@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kObservationInterval = 500ms;
 constexpr size_t kMaxImageCount = 4;
+constexpr Duration kQuietPeriod = 700ms;
 
 }  // namespace
 
@@ -57,7 +58,9 @@ void FaultInjector::schedule_fault() {
   }));
 }
 
-void FaultInjector::inject_fault() { (this->*random_.choose(injections_))(); }
+void FaultInjector::inject_fault() {
+  if (world_.now() >= resume_time_) (this->*random_.choose(injections_))();
+}
 
 void FaultInjector::schedule_undo(Task undo) {
   const Duration duration = random_.draw_chance(0.4)
@@ -305,8 +308,17 @@ void FaultInjector::roll_back_disks() {
                 [&](Disk& disk) { disk.restore_image(random_.choose(images_[disk.get_id()])); });
 }
 
+// Another fault at about the same time could get the surviving site evicted first. Writes may then have
+// been acknowledged in the destroyed site alone, and the volumes rightly wait for it.
 void FaultInjector::destroy_site() {
-  if (!destroyed_groups_.empty() || !cluster_.is_fully_redundant()) return;
+  if (!destroyed_groups_.empty() || !cluster_.is_fully_redundant() || random_.draw_chance(0.5)) return;
+  cluster_.heal();
+  resume_time_ = world_.now() + 2 * kQuietPeriod;
+  world_.schedule(kQuietPeriod, lifetime_.bind([this] { wipe_site(); }));
+}
+
+void FaultInjector::wipe_site() {
+  if (!cluster_.is_fully_redundant()) return;
   const SiteId site = random_.draw_index(2);
   world_.trace("FAULT all disks of site {} emptied", site);
   stop_peers(cluster_.list_peers(site), true);

@@ -18,8 +18,8 @@ struct FaultOptions {
 };
 
 // Injects random, overlapping faults until it is stopped. It destroys data only within what the design
-// promises to survive: between two moments of full redundancy, either one disk group or, at once, one
-// site. It must outlive the simulation's last event.
+// promises to survive: between two moments of full redundancy, either one disk group or, from a healthy
+// state, one site. It must outlive the simulation's last event.
 class FaultInjector {
  public:
   FaultInjector(Cluster& cluster, FaultOptions options);
@@ -67,6 +67,7 @@ class FaultInjector {
   void wipe_disks();
   void roll_back_disks();
   void destroy_site();
+  void wipe_site();
 
   Cluster& cluster_;
   World& world_;
@@ -80,6 +81,8 @@ class FaultInjector {
   std::set<std::string> destroyed_groups_;
   std::set<std::string> failed_groups_;
   bool has_rollback_ = false;
+  // No fault starts before this time.
+  Time resume_time_{};
   Lifetime lifetime_;
 };
 

@@ -20,7 +20,7 @@ Message parse_message(const std::string& bytes) {
 
 InvariantChecker::InvariantChecker(World& world, const ClusterMap& map, const std::deque<Disk>& disks)
     : world_(world), map_(map), disks_(disks) {
-  world_.repeat(kSampleInterval, [this] { record_healthy_copies(); });
+  world_.repeat(kSampleInterval, [this] { record_in_sync_members(); });
 }
 
 void InvariantChecker::observe_metadata(VolumeId volume, const std::string& metadata) {
@@ -137,6 +137,9 @@ void InvariantChecker::observe_message(const wire::PeerMessage& message) {
     const uint64_t open_count = disks_[report.id() - 1].get_open_count();
     if (report.incarnation() != 0 && known.first != report.incarnation())
       known = {report.incarnation(), open_count};
+    if (is_current(report.id(), report.incarnation()) && !disks_[report.id() - 1].is_hung()) {
+      usable_times_[report.incarnation()] = world_.now();
+    }
   }
 }
 
@@ -167,26 +170,26 @@ void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
     }
     check_in_sync_members(volume.id());
   }
-  record_healthy_copies();
+  record_in_sync_members();
 }
 
-void InvariantChecker::record_healthy_copies() {
+void InvariantChecker::record_in_sync_members() {
   for (const auto& [id, volume] : map_.get_volumes()) {
     for (const wire::Member& member : volume.config().members()) {
-      const Disk& disk = disks_[member.disk() - 1];
-      if (member.is_in_sync() && is_current(member) && disk.get_machine().is_running() && !disk.is_hung()) {
-        volumes_[id].healthy_times[member.disk()] = world_.now();
-      }
+      if (member.is_in_sync())
+        volumes_[id].in_sync_times[{member.disk(), member.incarnation()}] = world_.now();
     }
   }
 }
 
 void InvariantChecker::check_status(const v1::GetStatusResponse& status, Time evidence_time) {
-  record_healthy_copies();
+  record_in_sync_members();
   for (const v1::VolumeStatus& volume : status.volumes()) {
-    const int64_t count = std::ranges::count_if(volumes_[volume.id()].healthy_times, [&](const auto& entry) {
-      return entry.second >= evidence_time;
-    });
+    std::set<DiskId> healthy_disks;
+    for (const auto& [member, time] : volumes_[volume.id()].in_sync_times) {
+      if (std::min(time, usable_times_[member.second]) >= evidence_time) healthy_disks.insert(member.first);
+    }
+    const size_t count = healthy_disks.size();
     const uint32_t claimed_count =
         status.health() == v1::HEALTH_OK ? volume.target_copies() : volume.healthy_copies();
     if (claimed_count > count) {

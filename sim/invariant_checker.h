@@ -51,8 +51,8 @@ class InvariantChecker : public DiskObserver {
     std::map<LogIndex, size_t> state_hashes;
     // The highest index that each disk's cells have ever durably covered.
     std::map<DiskId, LogIndex> flushed_indexes;
-    // When each disk was last a usable, in-sync member.
-    std::map<DiskId, Time> healthy_times;
+    // When each incarnation was last an in-sync member.
+    std::map<std::pair<DiskId, Incarnation>, Time> in_sync_times;
     Epoch epoch = 0;
   };
   struct LoggedPrepare {
@@ -67,7 +67,7 @@ class InvariantChecker : public DiskObserver {
   void add_committed(VolumeId volume, LogPosition position);
   [[nodiscard]] v1::Durability measure_durability(VolumeId volume, LogPosition position) const;
   void check_in_sync_members(VolumeId volume);
-  void record_healthy_copies();
+  void record_in_sync_members();
 
   World& world_;
   const ClusterMap& map_;
@@ -77,6 +77,8 @@ class InvariantChecker : public DiskObserver {
   std::map<std::string, std::set<uint64_t>> transaction_attempts_;
   // Each disk's reported incarnation, and its open count at the time.
   std::map<DiskId, std::pair<Incarnation, uint64_t>> incarnations_;
+  // When each incarnation was last reported while it really worked.
+  std::map<Incarnation, Time> usable_times_;
 };
 
 }  // namespace twinstore::sim
