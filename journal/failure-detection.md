@@ -16,6 +16,14 @@ The options below were compared by reasoning. Only the chosen design was built a
 Nodes in service have priority over returning ones, whose connections come up one by one. That alone would let a single
 isolated node keep everyone else out, so a larger connected set replaces it once the cuts have lasted 3 s.
 
+## Overload
+
+With all 48 nodes on one machine at a load average of 75 and no fault injected, missed heartbeats caused 30 revisions in
+10 s, up to 300 disks evicted at once and a false winner; each revision added load. A longer timeout for everyone would
+give up the 1 s goal. Instead the controller looks for disjoint pairs of live nodes in one site that lose contact, which no
+single failure and no link cut produces, and then waits 3 s longer. The cost is that a real partition inside a site, or a
+failure during overload, takes about 3.5 s. This is tested with model nodes; the 48-node run has not been repeated.
+
 ## Disks
 
 A fixed stall timeout would evict every disk when a shared device stalls. "The peers show no stall" is not enough

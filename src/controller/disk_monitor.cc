@@ -89,7 +89,7 @@ void DiskMonitor::update_slowness(DiskHistory& disk, const DiskSample& sample, D
   disk.is_slow = true;
 }
 
-void DiskMonitor::add_samples(const std::vector<DiskSample>& samples) {
+void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration extra_stall) {
   std::array<std::vector<Duration>, 2> site_latencies;
   for (const DiskSample& sample : samples) {
     const auto [entry, is_first] = disks_.try_emplace(sample.report->id());
@@ -106,7 +106,8 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples) {
     DiskHistory& disk = disks_[sample.report->id()];
     const Duration site_limit = kPeerLatencyFactor * medians[sample.site];
     const Duration remote_limit = kPeerLatencyFactor * medians[1 - sample.site];
-    const bool is_stalled = get_stall(sample) >= 3 * timing_.heartbeat_interval;
+    const bool is_stalled =
+        get_stall(sample) >= 3 * timing_.heartbeat_interval + (disk.is_hung ? 0ns : extra_stall);
     // A later report must confirm the stall: when a shared stall ends, some reports show that first.
     const bool is_hang =
         is_stalled && (disk.is_hung || (get_stall(sample) >= std::min(site_limit, kProbePeriod) &&

@@ -24,7 +24,8 @@ class DiskMonitor {
   explicit DiskMonitor(const Timing& timing) : timing_(timing) {}
 
   // Call at least once per heartbeat interval, with every open disk that has a current report.
-  void add_samples(const std::vector<DiskSample>& samples);
+  // A new hang must last `extra_stall` longer than usual.
+  void add_samples(const std::vector<DiskSample>& samples, Duration extra_stall);
 
   [[nodiscard]] bool is_hung(DiskId disk) const { return disks_.at(disk).is_hung; }
   [[nodiscard]] bool is_slow(DiskId disk) const { return disks_.at(disk).is_slow; }

@@ -61,23 +61,26 @@ void assess_sites(const ClusterMap& map, const Reachability& reachability, Clust
 }  // namespace
 
 ReachabilityGraph FailureDetector::build_graph(const ClusterMap& map, const ReportTable& reports,
-                                               Time now) const {
+                                               Duration eviction_delay, Time now) const {
   ReachabilityGraph graph;
+  for (const auto& [id, disk] : map.get_disks()) {
+    graph.nodes[disk.node()].is_in_service |= disk.state() == wire::DISK_STATE_UP;
+  }
   for (const auto& [id, node] : map.get_nodes()) {
     const NodeRecord* record = reports.find_current_record(id, now);
     // A node without a map has no peers to report on.
     const bool is_reporting = record != nullptr && record->report.map_revision() > 0;
-    graph.nodes[id] = {.site = node.site(), .is_reporting = is_reporting};
+    graph.nodes[id].site = node.site();
+    graph.nodes[id].is_reporting = is_reporting;
     if (!is_reporting) continue;
     for (const auto& [target, since] : record->unreachable_since) {
       if (target == id || map.find_node(target) == nullptr) continue;
-      const Duration age = record->receive_time - since;
+      const bool can_evict = graph.nodes[id].is_in_service && graph.nodes[target].is_in_service;
+      const Duration age = record->receive_time - since - (can_evict ? eviction_delay : 0ns);
+      if (age < 0ns) continue;
       const CutAge recent_age = age >= timing_.heartbeat_interval * 3 / 2 ? CutAge::kConfirmed : CutAge::kNew;
       graph.cuts.push_back({id, target, age >= kPersistentCutAge ? CutAge::kPersistent : recent_age});
     }
-  }
-  for (const auto& [id, disk] : map.get_disks()) {
-    graph.nodes[disk.node()].is_in_service |= disk.state() == wire::DISK_STATE_UP;
   }
   graph.has_winner = map.get_settings().has_winner_site();
   if (!graph.cuts.empty()) graph.favoured_site = choose_favoured_site(map);
@@ -185,8 +188,9 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
         samples.push_back({&report, node.site(), record->receive_time});
     }
   }
-  monitor_.add_samples(samples);
-  const Reachability reachability = resolve_cuts(build_graph(map, reports, now));
+  const Duration eviction_delay = overload_.update_eviction_delay(map, reports, now);
+  monitor_.add_samples(samples, eviction_delay);
+  const Reachability reachability = resolve_cuts(build_graph(map, reports, eviction_delay, now));
   for (const auto& [id, disk] : map.get_disks()) {
     assess_disk(disk, reachability, view.disks[id]);
     apply_timers(disk, now, view.disks[id]);

@@ -5,6 +5,7 @@
 #include "cluster/cluster_map.h"
 #include "controller/cluster_view.h"
 #include "controller/disk_monitor.h"
+#include "controller/overload_detector.h"
 #include "controller/reachability.h"
 #include "controller/report_table.h"
 
@@ -17,7 +18,7 @@ inline constexpr Duration kRebuildDelay = 10min;
 // timers are current at a takeover.
 class FailureDetector {
  public:
-  explicit FailureDetector(const Timing& timing) : timing_(timing), monitor_(timing) {}
+  explicit FailureDetector(const Timing& timing) : timing_(timing), monitor_(timing), overload_(timing) {}
 
   // Call at least once per heartbeat interval.
   ClusterView assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now);
@@ -36,13 +37,14 @@ class FailureDetector {
   };
 
   [[nodiscard]] ReachabilityGraph build_graph(const ClusterMap& map, const ReportTable& reports,
-                                              Time now) const;
+                                              Duration eviction_delay, Time now) const;
   void assess_disk(const wire::DiskInfo& disk, const Reachability& reachability, DiskView& view) const;
   void detect_reset(const wire::DiskInfo& disk, DiskView& view);
   void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);
 
   Timing timing_;
   DiskMonitor monitor_;
+  OverloadDetector overload_;
   std::map<DiskId, DiskHistory> histories_;
 };
 

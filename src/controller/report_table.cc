@@ -39,6 +39,7 @@ bool ReportTable::add_report(const wire::NodeReport& report, bool is_direct, Tim
     unreachable_since[node] = known == record.unreachable_since.end() ? now : known->second;
   }
   record.unreachable_since = std::move(unreachable_since);
+  if (is_first || report.process_id() != record.report.process_id()) record.process_start_time = now;
   record.report = report;
   record.receive_time = now;
   return true;

@@ -13,6 +13,8 @@ namespace twinstore {
 struct NodeRecord {
   wire::NodeReport report;
   Time receive_time{};
+  // When the first report of this process arrived.
+  Time process_start_time{};
   // When a report last came from the node itself, not through a relay.
   Time direct_receive_time{};
   // When each node in report.unreachable_nodes was first listed.

@@ -72,6 +72,19 @@ TEST_F(ControllerTest, OneWayCutsEvictOnlyTheCommonNode) {
   heal_and_settle();
 }
 
+TEST_F(ControllerTest, OverloadDelaysEvictionsButNotFailover) {
+  start_cluster();
+  for (uint32_t round = 0; round < 10; ++round) {
+    cluster->is_cut = [=](PeerId from, PeerId to) {
+      return !is_controller(from) && !is_controller(to) && (from + to + round) % 3 == 0;
+    };
+    cluster->runtime.run_for(1s);
+  }
+  for (const auto& [id, volume] : get_map().get_volumes()) EXPECT_EQ(volume.config().epoch(), 1);
+  isolate_peers([&](PeerId peer) { return cluster->get_site(peer) == 0; });
+  EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes() == std::set<NodeId>{1, 2, 3, 4}; }), 4s);
+}
+
 TEST_F(ControllerTest, PoorWitnessLinkEvictsNothingAndLosesLeadership) {
   start_cluster();
   cluster->is_cut = [&](PeerId from, PeerId to) {
