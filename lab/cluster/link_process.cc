@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "lab/cluster/lab_layout.h"
 #include "lab/cluster/process_group.h"
@@ -80,6 +81,9 @@ Result<> run_link_process(const std::filesystem::path& directory, pid_t owner_pi
   DialerLocator locator(*layout);
   Result<std::vector<LinkRoute>> routes = open_routes(*layout, locator);
   if (!routes) return tl::unexpected(routes.error());
+  // Linux shares a busy CPU equally between sessions, so all relay threads together would get one node's
+  // share, and a starved link looks like a cut. Without CAP_SYS_NICE this write has no effect.
+  std::ofstream("/proc/self/autogroup") << -10;
   const size_t cpu_count = parse_cpu_list({})->size();
   const LinkEmulator emulator(*link, *std::move(routes), std::clamp<size_t>(cpu_count / 4, 1, 8));
 
