@@ -13,6 +13,7 @@ namespace twinstore {
 namespace {
 
 constexpr char kHeaderKeyTag = 'h';
+constexpr int kReadOnlyOpenFileCount = 256;
 constexpr size_t kCopyBatchBytes = size_t{1} << 20;
 
 std::string encode_volume_key(char tag, VolumeId volume) {
@@ -52,11 +53,11 @@ class BatchBuilder {
     if (!batch.cells) return;
     std::string encoded_key = encode_cell_key(batch.space, {});
     // The memtable inserts ascending keys faster.
- std::vector<std::pair<std::string_view, const CellValue*>> cells;
- cells.reserve(batch.cells->size());
- for (const auto& [key, value] : *batch.cells) cells.emplace_back(key, &value);
- std::ranges::sort(cells);
- for (const auto& [key, value] : cells) {
+    std::vector<std::pair<std::string_view, const CellValue*>> cells;
+    cells.reserve(batch.cells->size());
+    for (const auto& [key, value] : *batch.cells) cells.emplace_back(key, &value);
+    std::ranges::sort(cells);
+    for (const auto& [key, value] : cells) {
       encoded_key.replace(kCellKeyPrefixBytes, std::string::npos, key);
       TWINSTORE_CHECK((*value ? batch_.Put(encoded_key, **value) : batch_.Delete(encoded_key)).ok());
     }
@@ -117,8 +118,13 @@ Result<> CellDatabase::open(CellOpenMode mode) {
   options.env = env_.get();
   options.compaction_filter = expiry_filter_.get();
   options.create_if_missing = mode == CellOpenMode::kCreate;
-  // A damaged file then fails only the reads that need it.
-  options.paranoid_checks = mode != CellOpenMode::kReadOnly;
+  if (mode == CellOpenMode::kReadOnly) {
+    // Files are opened on demand, and a damaged one fails only the reads that need it.
+    options.max_open_files = kReadOnlyOpenFileCount;
+    options.paranoid_checks = false;
+    // Otherwise VerifyChecksum() fails an assertion in RocksDB 7.8.
+    options.avoid_unnecessary_blocking_io = false;
+  }
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status = mode == CellOpenMode::kReadOnly
                                      ? rocksdb::DB::OpenForReadOnly(options, directory_, &database)
@@ -232,11 +238,15 @@ Result<> CellDatabase::write_batch(rocksdb::WriteBatch& batch) {
   return check_status(database_->Write(options, &batch));
 }
 
-Result<> CellDatabase::flush() {
+Result<uint64_t> CellDatabase::flush() {
+  const uint64_t sequence = get_sequence();
   rocksdb::FlushOptions options;
   options.allow_write_stall = true;
-  return check_status(database_->Flush(options));
+  TWINSTORE_TRY_IO(check_status(database_->Flush(options)));
+  return sequence;
 }
+
+uint64_t CellDatabase::get_sequence() const { return database_->GetLatestSequenceNumber(); }
 
 const rocksdb::Snapshot* CellDatabase::create_snapshot() {
   const std::lock_guard lock(snapshot_mutex_);

@@ -47,7 +47,7 @@ struct CellDatabaseOptions {
 std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes);
 
 // One disk's cells and volume headers in RocksDB, without a write-ahead log. Thread-safe. All methods
-// but try_read() and set_wall_micros() block. A checksum mismatch is kDataLoss.
+// but try_read(), get_sequence() and set_wall_micros() block. A checksum mismatch is kDataLoss.
 class CellDatabase {
  public:
   CellDatabase(Disk& disk, std::string directory, CellDatabaseOptions options);
@@ -69,7 +69,10 @@ class CellDatabase {
 
   // Applies all of `mutations` atomically.
   Result<> write(std::span<const CellMutation> mutations);
-  Result<> flush();
+  // Returns a sequence number through which all writes are durable.
+  Result<uint64_t> flush();
+  // Increases with every write. Directly after open() it is durable.
+  [[nodiscard]] uint64_t get_sequence() const;
 
   const rocksdb::Snapshot* create_snapshot();
   void release_snapshot(const rocksdb::Snapshot* snapshot);

@@ -45,17 +45,26 @@ Result<> copy_readable_volumes(Disk& disk, const CellDatabaseOptions& options, s
       TWINSTORE_TRY_IO(copied);
     }
   }
-  return target.flush();
+  TWINSTORE_TRY_IO(target.flush());
+  return {};
 }
 
 }  // namespace
 
-Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, bool needs_verification) {
+Result<> check_cells(CellDatabase& database, CellChecks checks) {
+  if (database.get_sequence() < checks.min_sequence) {
+    return make_error(ErrorCode::kDataLoss, "the cells end at sequence number {}, but {} was durable",
+                      database.get_sequence(), checks.min_sequence);
+  }
+  return checks.verify_checksums ? database.verify_checksums() : Result<>();
+}
+
+Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, CellChecks checks) {
   const auto attempt_open = [&]() -> Result<VolumeHeaders> {
     // A read-only database starts no compaction and deletes no file.
-    if (needs_verification) {
+    if (mode == CellOpenMode::kExisting) {
       TWINSTORE_TRY_IO(database.open(CellOpenMode::kReadOnly));
-      TWINSTORE_TRY_IO(database.verify_checksums());
+      TWINSTORE_TRY_IO(check_cells(database, checks));
     }
     TWINSTORE_TRY_IO(database.open(mode));
     return database.read_headers();

@@ -10,9 +10,18 @@ namespace twinstore {
 
 using VolumeHeaders = std::map<VolumeId, VolumeHeader>;
 
-// Opens `database` and reads its headers, after checking all checksums if `needs_verification`. Fails with
-// kDataLoss only if two attempts find the same damage, so a transient read error is kUnavailable.
-Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, bool needs_verification);
+struct CellChecks {
+  // RocksDB takes a shortened MANIFEST for a torn write. A sequence number below this one reveals the loss.
+  uint64_t min_sequence = 0;
+  bool verify_checksums = false;
+};
+
+// Fails with kDataLoss if the open `database` is damaged.
+Result<> check_cells(CellDatabase& database, CellChecks checks);
+
+// Checks and opens `database`, and reads its headers. Fails with kDataLoss only if two attempts find the
+// same damage, so a transient read error is kUnavailable.
+Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, CellChecks checks);
 
 // Moves the damaged cell directory, unchanged, into `quarantine_directory`. Its replacement holds those of
 // `volumes` that can be read without error, if the disk has space for a second copy.

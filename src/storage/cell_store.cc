@@ -125,7 +125,8 @@ void CellStore::flush(Task on_durable) {
 
 void CellStore::start_flush() {
   for (auto& [volume, indexes] : applied_indexes_) indexes.flushing = indexes.written;
-  const auto on_flushed = [this, waiters = std::exchange(flush_waiters_, {})] {
+  const auto on_flushed = [this, waiters = std::exchange(flush_waiters_, {})](uint64_t sequence) {
+    durable_sequence_ = sequence;
     for (auto& [volume, indexes] : applied_indexes_) indexes.durable = indexes.flushing;
     is_flushing_ = !flush_waiters_.empty();
     if (is_flushing_) start_flush();

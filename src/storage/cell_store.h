@@ -30,6 +30,8 @@ class CellStore {
 
   [[nodiscard]] CellDatabase& get_database() const { return *database_; }
   [[nodiscard]] AppliedIndexes get_applied_indexes(VolumeId volume) const;
+  // The RocksDB sequence number that belongs to the durable applied indexes.
+  [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
   // The longer of the age of the oldest unapplied write and the wait of the oldest counter read.
   [[nodiscard]] Duration get_queue_delay() const;
   // Returns a blocking task that waits for running work and closes the database. Close the session first.
@@ -64,6 +66,7 @@ class CellStore {
   bool is_writing_ = false;
   size_t backlog_bytes_ = 0;
   std::vector<Task> flush_waiters_;
+  uint64_t durable_sequence_ = database_->get_sequence();
   bool is_flushing_ = false;
   std::map<VolumeId, AppliedIndexes> applied_indexes_;
 };

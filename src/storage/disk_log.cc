@@ -218,6 +218,7 @@ void DiskLog::write_checkpoint() {
   const std::set<SegmentId> trimmed = select_trimmed_segments();
   if (trimmed.empty() && checkpoint_segment_ == writer_->get_id()) return;
   catalog_.remove_segments(trimmed);
+  catalog_.cell_sequence = cells_.get_durable_sequence();
   checkpoint_segment_ = writer_->get_id();
   is_writing_checkpoint_ = true;
   executor_.execute(

@@ -96,7 +96,8 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& option
   TWINSTORE_TRY_IO(is_suspect);
   const auto database = std::make_shared<CellDatabase>(disk, get_cell_directory(disk), options);
   auto headers = select_open_mode(disk, *log).and_then([&](CellOpenMode mode) {
-    return open_cells(*database, mode, *is_suspect && mode == CellOpenMode::kExisting);
+    return open_cells(*database, mode,
+                      {.min_sequence = log->catalog.cell_sequence, .verify_checksums = *is_suspect});
   });
   if (!headers) {
     if (headers.error().code != ErrorCode::kDataLoss) return tl::unexpected(headers.error());
@@ -110,8 +111,10 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& option
     for (const auto& [id, volume] : log->catalog.volumes) volumes.insert(id);
     TWINSTORE_TRY_IO(replace_damaged_cells(disk, options, std::move(volumes),
                                            get_quarantine_directory(disk) / log->catalog.uuid));
-    headers = open_cells(*database, CellOpenMode::kExisting, false);
+    headers = open_cells(*database, CellOpenMode::kExisting, {});
     TWINSTORE_TRY_IO(headers);
+    log->catalog.cell_sequence = database->get_sequence();
+    TWINSTORE_TRY_IO(disk.replace_file(get_manifest_path(disk), encode_manifest(log->catalog)));
   }
   if (*is_suspect) log->obsolete_paths.push_back(suspect_path);
   for (const std::string& path : log->obsolete_paths) TWINSTORE_TRY_IO(disk.remove_file(path));

@@ -133,6 +133,7 @@ std::string encode_manifest(const LogCatalog& catalog) {
   std::string body;
   append_sized_bytes(body, catalog.uuid);
   append_integer(body, catalog.sequence);
+  append_integer(body, catalog.cell_sequence);
   append_integer<uint32_t>(body, catalog.segment_ends.size());
   for (const auto& [segment, end_offset] : catalog.segment_ends) {
     append_integer(body, segment);
@@ -154,7 +155,9 @@ Result<LogCatalog> decode_manifest(std::string_view data) {
   if (!body) return tl::unexpected(body.error());
   ByteReader reader(*body);
   const auto read_field = [&] { return reader.read_integer<uint64_t>(); };
-  LogCatalog catalog{.uuid = std::string(reader.read_sized_bytes()), .sequence = read_field()};
+  LogCatalog catalog{.uuid = std::string(reader.read_sized_bytes()),
+                     .sequence = read_field(),
+                     .cell_sequence = read_field()};
   bool is_consistent = true;
   for (auto count = reader.read_integer<uint32_t>(); count > 0 && reader.is_valid(); --count) {
     const SegmentId segment = read_field();

@@ -1,5 +1,15 @@
-# libFuzzer programs, built on request: cmake --build build/asan --target peer_frame_fuzzer
-add_executable(peer_frame_fuzzer EXCLUDE_FROM_ALL peer_frame_fuzzer.cc ${PROJECT_SOURCE_DIR}/src/net/frame_decoder.cc)
-target_compile_options(peer_frame_fuzzer PRIVATE -fsanitize=fuzzer)
-target_link_options(peer_frame_fuzzer PRIVATE -fsanitize=fuzzer)
-target_link_libraries(peer_frame_fuzzer PRIVATE twinstore_common)
+# Each *_fuzzer.cc is a libFuzzer program. Every preset compiles them, so that they are linted and stay
+# buildable; only the fuzz preset instruments the libraries and links the programs.
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+add_custom_target(fuzzers)
+foreach(source ${sources})
+  cmake_path(GET source STEM name)
+  if(TWINSTORE_SANITIZERS MATCHES fuzzer)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  target_link_libraries(${name} PRIVATE twinstore_net twinstore_storage twinstore_transaction)
+  add_dependencies(fuzzers ${name})
+endforeach()

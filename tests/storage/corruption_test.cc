@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "common/files.h"
+#include "storage/disk_inspection.h"
 #include "tests/storage/store_fixture.h"
 
 namespace twinstore {
@@ -20,6 +21,14 @@ std::vector<fs::path> find_files(const fs::path& directory, std::string_view ext
   }
   std::ranges::sort(paths);
   return paths;
+}
+
+std::map<fs::path, std::string> read_directory(const fs::path& directory) {
+  std::map<fs::path, std::string> files;
+  for (const auto& entry : fs::recursive_directory_iterator(directory)) {
+    files[entry.path()] = entry.is_directory() ? "" : read_file(entry.path()).value();
+  }
+  return files;
 }
 
 void flip_bit(const fs::path& path, uint64_t offset) {
@@ -130,6 +139,7 @@ TEST_F(CorruptionTest, SecondDamageKeepsFirstQuarantine) {
 
 TEST_F(CorruptionTest, PowerLossDuringReplacementLosesNoReadableVolume) {
   flip_bit(get_cell_file(2, ".sst"), 25000);
+  const std::string damaged_contents = read_file(get_cell_file(2, ".sst")).value();
   wait_for_failure();
   for (Duration delay = 1ms; fs::exists(get_disk_path("cells.suspect")); delay = delay * 11 / 10) {
     stop_process();
@@ -141,7 +151,56 @@ TEST_F(CorruptionTest, PowerLossDuringReplacementLosesNoReadableVolume) {
   restart_process();
   EXPECT_NE(disk_.uuid, uuid_);
   expect_intact_volumes({1, 3});
-  EXPECT_EQ(find_files(get_disk_path("quarantine"), ".sst").size(), 3);
+  EXPECT_THAT(read_directory(get_disk_path("quarantine")),
+              testing::Contains(testing::Pair(testing::_, damaged_contents)));
+}
+
+TEST_F(CorruptionTest, SuspectCellsWithoutDamageAreKept) {
+  stop_process();
+  ASSERT_TRUE(write_file_atomically(get_disk_path("cells.suspect"), ""));
+  restart_process();
+  EXPECT_EQ(disk_.uuid, uuid_);
+  expect_intact_volumes({1, 2, 3});
+}
+
+// RocksDB takes a short MANIFEST for a torn write, and would delete the tables that it no longer lists.
+TEST_F(CorruptionTest, TruncatedRocksdbManifestIsDamageOnceLogIsTrimmed) {
+  append_entries(1, 2, 200);
+  write_cells(1, {}, 200);
+  wait_until([this] { return get_store().get_health().used_bytes < 3 << 20; });
+  stop_process();
+  const std::string current = read_file(get_disk_path("cells/CURRENT")).value();
+  const fs::path manifest = get_disk_path("cells") / current.substr(0, current.size() - 1);
+  // Removes the flushes and any compaction, but not the database's creation.
+  fs::resize_file(manifest, read_file(manifest).value().find("XXH3"));
+  const size_t table_count = find_files(get_disk_path("cells"), ".sst").size();
+  restart_process();
+  EXPECT_NE(disk_.uuid, uuid_);
+  EXPECT_EQ(find_files(get_disk_path("quarantine"), ".sst").size(), table_count);
+  const std::string new_uuid = disk_.uuid;
+  restart_process();
+  EXPECT_EQ(disk_.uuid, new_uuid);
+}
+
+TEST_F(CorruptionTest, InspectionReportsStateAndDamageAndChangesNothing) {
+  const fs::path directory = options_.directories.at(1);
+  EXPECT_THAT(inspect_disk(directory).error().message, HasSubstr("in use"));
+  EXPECT_THAT(inspect_disk(root_.get_path()).error().message, HasSubstr("not a Twinstore disk"));
+  const uint64_t write_counter = get_store().get_health().write_counter;
+  stop_process();
+  const DiskInspection intact = inspect_disk(directory).value();
+  EXPECT_EQ(intact.uuid, uuid_);
+  EXPECT_EQ(intact.write_counter, write_counter);
+  EXPECT_EQ(intact.volumes.at(2).header, "header");
+  EXPECT_EQ(intact.volumes.at(2).runs.size(), 1);
+  EXPECT_TRUE(intact.damage.empty());
+
+  flip_bit(get_cell_file(2, ".blob"), 25000);
+  flip_bit(get_disk_path(kFirstSegment), 10000);
+  const auto files = read_directory(directory);
+  EXPECT_THAT(inspect_disk(directory).value().damage,
+              testing::ElementsAre(HasSubstr("log frames"), HasSubstr(".blob")));
+  EXPECT_TRUE(read_directory(directory) == files);
 }
 
 TEST_F(CorruptionTest, OperatorSalvagesQuarantineThatDidNotFitTwice) {

@@ -168,7 +168,7 @@ TEST_F(StoreFaultTest, CompactionDropsOnlyExpiredCells) {
     ASSERT_LT(flush_count, 100);
     write_cells(1, {});
   }
-  EXPECT_EQ(scan_cells({.space = {1, 0}}), kept);
+  EXPECT_TRUE(scan_cells({.space = {1, 0}}) == kept);
 }
 
 TEST_F(StoreFaultTest, SnapshotMayOutliveStore) {

@@ -152,7 +152,7 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
     const CellScan scan{
         .space = space, .start_key = draw_key(), .end_key = draw_key(), .max_count = 1 + draw_below(9)};
     CellMap expected_range = expected;
-    std::erase_if(expected_range, [&](const auto& cell) {
+    absl::erase_if(expected_range, [&](const auto& cell) {
       return cell.first < scan.start_key || (!scan.end_key.empty() && cell.first >= scan.end_key);
     });
     EXPECT_TRUE(scan_cells(scan) == expected_range);

@@ -34,7 +34,7 @@ struct CellModel {
     if (batch.dropped_generation) volume.generations.erase(*batch.dropped_generation);
     CellMap& cells = volume.generations[batch.space.generation];
     for (const auto& [key, value] : batch.cells ? *batch.cells : CellMap()) cells[key] = value;
-    std::erase_if(cells, [](const auto& cell) { return !cell.second; });
+    absl::erase_if(cells, [](const auto& cell) { return !cell.second; });
     volume.header = batch.header;
     volume.applied_index = batch.applied_index;
   }
