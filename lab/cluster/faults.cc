@@ -80,7 +80,10 @@ Result<> check_link_is_emulated(const Fault& fault) {
 Result<> slow_target(const Fault& fault) {
   const FaultOptions& options = fault.options;
   if (!fault.target.nodes.empty()) {
-    return update_target_disks(fault, [&](DiskFaults& faults) { faults.latency_ms = options.latency_ms; });
+    return update_target_disks(fault, [&](DiskFaults& faults) {
+      faults.latency_ms = options.disk_mb_s > 0 ? 0 : options.latency_ms;
+      faults.bytes_per_second = static_cast<uint64_t>(options.disk_mb_s * 1e6);
+    });
   }
   if (fault.target.link_directions.size() != 2) {
     return make_error(ErrorCode::kInvalidArgument, "slow changes both directions; use the target \"link\"");

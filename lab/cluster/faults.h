@@ -11,6 +11,8 @@ namespace twinstore {
 struct FaultOptions {
   // slow: added to each disk read and sync.
   double latency_ms = 50;
+  // slow: if above 0, limits each disk to this many MB per second instead.
+  double disk_mb_s = 0;
   // slow: the link's new rate and round trip time. With neither, the rate falls to a tenth of the lab's, or
   // to 10 Mb/s if that is unlimited.
   std::optional<double> link_mbit;

@@ -115,6 +115,7 @@ void Drill::start() {
   get_value_or_throw(workload_->preload());
   wait_for_failover_readiness();
   link.set_shape(shape);
+  if (options_.disk_mb_s > 0) inject("slow", "all", {.disk_mb_s = options_.disk_mb_s});
 
   workload_->start("healthy");
   record_link_usage();
@@ -185,6 +186,11 @@ void Drill::wait_for_failover_readiness() {
 
 void Drill::report_promise(std::string promise, bool holds, std::string evidence) {
   report_.promises.push_back({std::move(promise), holds, std::move(evidence)});
+}
+
+void Drill::report_speed_promise(std::string promise, bool holds, std::string evidence) {
+  if (options_.is_correctness_only) return report_step(fmt::format("not judged: {}: {}", promise, evidence));
+  report_promise(std::move(promise), holds, std::move(evidence));
 }
 
 ClassResults Drill::get_counter_totals() const {

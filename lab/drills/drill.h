@@ -15,6 +15,8 @@ namespace twinstore {
 struct DrillOptions {
   LabOptions lab = {.preferred_site = "south", .link_mbit = 200, .link_rtt_ms = 2};
   WorkloadSpec workload = {.connection_count = 400, .preload_bytes = 300'000'000};
+  // Limits each disk after the preload, in MB per second; 0 is unlimited.
+  double disk_mb_s = 0;
   // The length of a steady phase, such as "healthy".
   Duration phase_duration = 10s;
   // The length of a scenario that has no natural end.
@@ -24,6 +26,8 @@ struct DrillOptions {
   Duration max_service_gap = 3s;
   // The share of counter transactions that must succeed.
   double min_success_fraction = 0.99;
+  // Reports promises about speed without judging them, for a busy machine.
+  bool is_correctness_only = false;
   // Missing or empty; an empty path means a new directory under $TMPDIR.
   std::filesystem::path directory;
   // Keeps the logs and the history of a scenario that passed, too.
@@ -76,6 +80,8 @@ class Drill {
 
   void report_step(const std::string& description) { observer_.report_step(description); }
   void report_promise(std::string promise, bool holds, std::string evidence);
+  // For a promise that needs a quiet machine. With `is_correctness_only` it is printed, and not counted.
+  void report_speed_promise(std::string promise, bool holds, std::string evidence);
   void report_figure(const std::string& name, double value) { report_.figures[name] = value; }
 
   // The final read-back uses only the nodes of `site`.

@@ -55,12 +55,14 @@ void run_drill(const DrillArguments& arguments, const CLI::App& command) {
 
   DrillObserver observer;
   std::vector<ScenarioReport> reports;
-  for (const auto& [name, scenario] : arguments.drill.scenarios) {
+  for (const auto& [name, scenario, prepare] : arguments.drill.scenarios) {
     if (!arguments.scenario_names.empty() && std::ranges::count(arguments.scenario_names, name) == 0)
       continue;
     if (!arguments.options.directory.empty()) options.directory = arguments.options.directory / name;
     observer.report_step("scenario " + name);
-    reports.push_back(Drill::run_scenario(name, options, scenario, observer));
+    DrillOptions scenario_options = options;
+    const Drill::Scenario prepared = prepare ? prepare(scenario_options) : scenario;
+    reports.push_back(Drill::run_scenario(name, scenario_options, prepared, observer));
     if (!arguments.prints_json) fmt::print("{}\n", format_scenario_report(reports.back()));
     std::fflush(stdout);
   }
@@ -90,6 +92,8 @@ void add_drill(CLI::App& parent, DrillDefinition drill) {
   command.add_flag("--json", arguments->prints_json, "Print the report as JSON");
   command.add_flag("--keep-logs", options.keeps_logs,
                    "Keep the logs and the history even if every promise holds");
+  command.add_flag("--correctness-only", options.is_correctness_only,
+                   "Do not judge the promises about throughput and latency under overload");
   command.add_flag("--full-topology", arguments->is_full_topology,
                    "48 nodes, 576 modelled disks and 3,800 connections");
   add_seconds_option(command, "--phase-duration", options.phase_duration, "Seconds of each steady phase");
@@ -104,6 +108,9 @@ void add_drill(CLI::App& parent, DrillDefinition drill) {
                   "The share of counter transactions that must succeed")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
+  command
+      .add_option("--disk-mb-s", options.disk_mb_s, "Limits each disk after the preload, in MB per second")
+      ->check(CLI::Range(0.0, 1e6));
   add_workload_options(command, options.workload);
   add_lab_options(command, options.lab);
   command.callback([arguments, &command] { run_drill(*arguments, command); });
@@ -115,7 +122,9 @@ void add_drill_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("drill", "Run a fault scenario under load; exit 0 only if every promise holds");
   command->require_subcommand(1);
-  for (const auto define_drill : {define_site_failover_drill, define_chaos_drill})
+  for (const auto define_drill :
+       {define_site_failover_drill, define_chaos_drill, define_overload_drill, define_deferred_work_drill,
+        define_retry_storm_drill, define_report_totals_drill})
     add_drill(*command, define_drill());
 }
 

@@ -12,6 +12,8 @@ struct DrillDefinition {
   struct NamedScenario {
     std::string name;
     Drill::Scenario run;
+    // If set, it runs before the cluster starts, may change the options, and returns the scenario to run.
+    std::function<Drill::Scenario(DrillOptions&)> prepare{};
   };
 
   std::string name;
@@ -25,6 +27,10 @@ struct DrillDefinition {
 // Each drill has one file. To add one, declare it here and list it in drill_command.cc.
 DrillDefinition define_site_failover_drill();
 DrillDefinition define_chaos_drill();
+DrillDefinition define_overload_drill();
+DrillDefinition define_deferred_work_drill();
+DrillDefinition define_retry_storm_drill();
+DrillDefinition define_report_totals_drill();
 
 void add_drill_command(CLI::App& app);
 void add_demo_command(CLI::App& app);

@@ -38,12 +38,14 @@ MisbehavingClient::MisbehavingClient(EventLoop& loop, std::shared_ptr<TlsContext
 }
 
 void MisbehavingClient::call_method(std::string_view method, const google::protobuf::Message& request,
-                                    CallOptions options, Completion<std::string> done) {
+                                    std::string_view office, CallOptions options,
+                                    Completion<std::string> done) {
   auto call = std::make_shared<Call>();
   call->request = {.target = fmt::format("{}{}", kRecordServicePath, method),
                    .headers = {{"authorization", "Bearer " + token_},
                                {"content-type", std::string(get_content_type(Codec::kProtobuf))}},
                    .body = request.SerializeAsString()};
+  if (!office.empty()) call->request.headers.emplace_back("twinstore-office", office);
   if (options.priority)
     call->request.headers.emplace_back("twinstore-priority", get_priority_name(*options.priority));
   call->deadline = loop_.now() + options.timeout;

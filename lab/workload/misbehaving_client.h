@@ -21,8 +21,8 @@ class MisbehavingClient {
                     AttemptObserver observer);
 
   // Calls a RecordService method. As with Client, an error says whether any attempt may have been applied.
-  void call_method(std::string_view method, const google::protobuf::Message& request, CallOptions options,
-                   Completion<std::string> done);
+  void call_method(std::string_view method, const google::protobuf::Message& request, std::string_view office,
+                   CallOptions options, Completion<std::string> done);
 
  private:
   struct Call;

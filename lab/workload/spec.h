@@ -68,6 +68,8 @@ struct WorkloadSpec {
   // The share of arrivals that ignore Retry-After, reconnect for each attempt, and leave old attempts in
   // flight.
   double misbehaving_fraction = 0;
+  // If not empty, every request names this office, as if all came from one.
+  std::string office_name;
   // Part of every key, so that runs on one cluster do not share records. Empty: a random one is chosen.
   std::string run_id;
   // A history takes about 1 KB of memory per counter transaction. read_back() requires it.

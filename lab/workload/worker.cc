@@ -54,19 +54,22 @@ Worker::Worker(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, const Wo
     share_ += office.share;
     ClientConfig office_config = config;
     office_config.home_site = sites_[office.site];
-    office_config.office = fmt::format("office{}", office.index);
+    office_config.office =
+        spec.office_name.empty() ? fmt::format("office{}", office.index) : spec.office_name;
+    office_names_.push_back(office_config.office);
     clients_.push_back(std::make_unique<Client>(loop, connections_, std::move(office_config)));
   }
   office_distribution_ = {shares.begin(), shares.end()};
   for (size_t index = 0; index < kTrafficClassCount; ++index) {
-    processes_.emplace_back(loop, random_(),
-                            std::bind_front(&Worker::start_arrival, this, static_cast<TrafficClass>(index)));
+    processes_.emplace_back(
+        loop, random_(),
+        std::bind_front(&Worker::start_arrival, this, static_cast<TrafficClass>(index), false));
   }
 }
 
 void Worker::fetch_routes(v1::GetRoutesResponse& routes, Completion<> done) {
   misbehaving_client_.call_method(
-      "GetRoutes", v1::GetRoutesRequest(), {}, [&routes, done](const Result<std::string>& body) {
+      "GetRoutes", v1::GetRoutesRequest(), "", {}, [&routes, done](const Result<std::string>& body) {
         done(body.and_then(
             [&](const std::string& bytes) { return decode_message(bytes, Codec::kProtobuf, routes); }));
       });
@@ -100,7 +103,20 @@ void Worker::set_rate(TrafficClass traffic_class, double total_rate) {
   processes_[static_cast<size_t>(traffic_class)].set_rate(total_rate * share_);
 }
 
-void Worker::start_arrival(TrafficClass traffic_class, Time scheduled_start) {
+void Worker::set_concurrency(TrafficClass traffic_class, size_t arrival_count) {
+  closed_loops_[static_cast<size_t>(traffic_class)].target_count = arrival_count;
+  fill_closed_loop(traffic_class);
+}
+
+void Worker::fill_closed_loop(TrafficClass traffic_class) {
+  ClosedLoop& closed_loop = closed_loops_[static_cast<size_t>(traffic_class)];
+  while (closed_loop.active_count < closed_loop.target_count) {
+    ++closed_loop.active_count;
+    start_arrival(traffic_class, true, loop_.now());
+  }
+}
+
+void Worker::start_arrival(TrafficClass traffic_class, bool is_closed_loop, Time scheduled_start) {
   const auto class_index = static_cast<size_t>(traffic_class);
   const size_t office_index = office_distribution_(random_);
   const Office& office = offices_[office_index];
@@ -109,9 +125,11 @@ void Worker::start_arrival(TrafficClass traffic_class, Time scheduled_start) {
   const auto arrival = std::make_shared<Arrival>(Arrival{
       .session = {clients_[office_index].get(), is_misbehaving ? &misbehaving_client_ : nullptr, history_,
                   &handle_wrong_answer_, kPriorities[class_index],
-                  scheduled_start + (is_background ? spec_.background_timeout : spec_.counter_timeout)},
+                  scheduled_start + (is_background ? spec_.background_timeout : spec_.counter_timeout),
+                  office_names_[office_index]},
       .scheduled_start = scheduled_start,
       .results = &phases_.back()[class_index]});
+  if (is_closed_loop) arrival->closed_loop = traffic_class;
   ++arrival->results->scheduled_count;
   ++in_flight_count_;
   if (loop_.now() >= arrival->session.deadline) {
@@ -200,6 +218,10 @@ void Worker::finish_arrival(const Arrival& arrival, const Result<>& result) {
     // A wrong answer already has its message.
     if (code != ErrorCode::kDataLoss)
       add_message(fmt::format("Error: {}: {}", get_error_code_name(code), result.error().message));
+  }
+  if (arrival.closed_loop) {
+    --closed_loops_[static_cast<size_t>(*arrival.closed_loop)].active_count;
+    fill_closed_loop(*arrival.closed_loop);
   }
   if (--in_flight_count_ == 0 && idle_callback_) std::exchange(idle_callback_, nullptr)();
 }

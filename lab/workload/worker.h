@@ -24,6 +24,7 @@ class Worker {
   void begin_phase() { phases_.emplace_back(); }
   // `total_rate` is that of all workers together. A phase must have begun if it is above 0.
   void set_rate(TrafficClass traffic_class, double total_rate);
+  void set_concurrency(TrafficClass traffic_class, size_t arrival_count);
   void set_misbehaving_fraction(double fraction) { spec_.misbehaving_fraction = fraction; }
   // Calls `done` once no arrival is in flight.
   void wait_until_idle(Task done);
@@ -41,6 +42,8 @@ class Worker {
     Session session;
     Time scheduled_start;
     ClassResults* results;
+    // Set if it belongs to that class's closed loop.
+    std::optional<TrafficClass> closed_loop;
     // Counts its success toward a site; null for all but counter transactions.
     uint64_t* site_count = nullptr;
     TransactionPlan plan;
@@ -48,7 +51,8 @@ class Worker {
   using ArrivalPointer = std::shared_ptr<Arrival>;
 
   std::function<void(const Result<HttpResponse>&)> observe_attempt(const HttpRequest& request);
-  void start_arrival(TrafficClass traffic_class, Time scheduled_start);
+  void fill_closed_loop(TrafficClass traffic_class);
+  void start_arrival(TrafficClass traffic_class, bool is_closed_loop, Time scheduled_start);
   void run_transaction_round(const ArrivalPointer& arrival);
   void commit_transaction(const ArrivalPointer& arrival, const v1::GetResponse& records);
   void scan_pages(const ArrivalPointer& arrival, const v1::ScanRequest& request, uint32_t page_count,
@@ -71,6 +75,11 @@ class Worker {
   double share_ = 0;
   // By TrafficClass.
   std::deque<PoissonProcess> processes_;
+  struct ClosedLoop {
+    size_t target_count = 0;
+    size_t active_count = 0;
+  };
+  std::array<ClosedLoop, kTrafficClassCount> closed_loops_;
   uint64_t transaction_count_ = 0;
   size_t in_flight_count_ = 0;
   Task idle_callback_;
@@ -86,6 +95,7 @@ class Worker {
   MisbehavingClient misbehaving_client_;
   // One per office: each has its own routes, view of failed nodes, and retry budget.
   std::vector<std::unique_ptr<Client>> clients_;
+  std::vector<std::string> office_names_;
   std::unique_ptr<HttpClient> bulk_connections_;
   std::map<std::string, std::unique_ptr<Client>> bulk_clients_;
 };

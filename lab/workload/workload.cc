@@ -82,6 +82,13 @@ class RegistryWorkload final : public Workload {
     apply_rates();
   }
 
+  void set_concurrency(TrafficClass traffic_class, size_t arrival_count) override {
+    size_t index = 0;
+    visit_workers([&](Worker& worker) {
+      worker.set_concurrency(traffic_class, (arrival_count + index++) / workers_.size());
+    });
+  }
+
   void set_misbehaving_fraction(double fraction) override {
     visit_workers([&](Worker& worker) { worker.set_misbehaving_fraction(fraction); });
   }
@@ -89,6 +96,8 @@ class RegistryWorkload final : public Workload {
   void stop() override {
     if (!std::exchange(is_running_, false)) return;
     apply_rates();
+    for (size_t index = 0; index < kTrafficClassCount; ++index)
+      set_concurrency(static_cast<TrafficClass>(index), 0);
     phases_.back().end = now();
     wait_for_workers(&Worker::wait_until_idle);
   }

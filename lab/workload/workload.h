@@ -30,6 +30,9 @@ class Workload {
   // Arrivals scheduled from now on count toward a new phase.
   virtual void mark_phase(const std::string& phase_name) = 0;
   virtual void set_rate(TrafficClass traffic_class, double arrivals_per_second) = 0;
+  // Also keeps `arrival_count` arrivals in flight, each starting when another ends. Such a closed loop
+  // measures capacity. stop() resets it to 0.
+  virtual void set_concurrency(TrafficClass traffic_class, size_t arrival_count) = 0;
   virtual void set_misbehaving_fraction(double fraction) = 0;
   // Ends arrivals, and blocks until each one in flight has succeeded or failed.
   virtual void stop() = 0;

@@ -41,7 +41,21 @@ void print_sites(const v1::GetStatusResponse& status) {
   print_table(rows);
 }
 
-void print_status(const v1::GetStatusResponse& status) {
+void print_readiness(const v1::GetStatisticsResponse& statistics) {
+  std::vector<std::vector<std::string>> rows = {
+      {"SITE ALONE", "CARRIES COUNTERS", "COUNTER CPU", "TOTAL CPU", "WOULD SHED"}};
+  for (const v1::SiteReadiness& site : statistics.readiness()) {
+    const char* shed_work = site.would_shed_deferrable_work() ? "reports, batch" : "nothing";
+    rows.push_back({site.site(), site.can_carry_counters() ? "yes" : "no",
+                    fmt::format("{:.0f}%", 100 * site.projected_counter_cpu_utilization()),
+                    fmt::format("{:.0f}%", 100 * site.projected_cpu_utilization()),
+                    site.can_carry_counters() ? shed_work : "reports, batch, counters"});
+  }
+  fmt::print("\n");
+  print_table(rows);
+}
+
+void print_status(const v1::GetStatusResponse& status, const Result<v1::GetStatisticsResponse>& statistics) {
   const v1::VolumeSummary& summary = status.summary();
   std::vector<std::string> copies;
   for (int count = summary.count_by_healthy_copies_size() - 1; count >= 0; --count) {
@@ -64,6 +78,11 @@ void print_status(const v1::GetStatusResponse& status) {
   });
   fmt::print("\n");
   print_sites(status);
+  if (statistics) {
+    print_readiness(*statistics);
+  } else {
+    fmt::print("\nThe load is unknown: {}\n", statistics.error().message);
+  }
   if (!status.findings().empty()) fmt::print("\n");
   for (const v1::HealthFinding& finding : status.findings())
     fmt::print("{}: {}\n", finding.code(), finding.message());
@@ -85,7 +104,7 @@ int show_status(const ClientArguments& arguments, bool is_watching) {
     if (arguments.is_json) {
       print_json(status.value_or(v1::GetStatusResponse()));
     } else if (status) {
-      print_status(*status);
+      print_status(*status, (*client)->get_statistics(arguments.get_call_options()));
     } else {
       fmt::print("Health:  unknown\n");
     }

@@ -69,6 +69,11 @@ Result<v1::CommitResponse> BlockingClient::run_transaction(Transaction transacti
   });
 }
 
+Result<v1::GetStatisticsResponse> BlockingClient::get_statistics(CallOptions options) {
+  return wait_for_call<v1::GetStatisticsResponse>(
+      [&](Client& client, auto done) { client.get_statistics(options, std::move(done)); });
+}
+
 std::string BlockingClient::generate_transaction_id() {
   return *wait_for_call<std::string>(
       [](Client& client, auto done) { done(client.generate_transaction_id()); });

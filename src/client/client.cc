@@ -51,6 +51,12 @@ void Client::scan(const v1::ScanRequest& request, CallOptions options, Completio
   dispatcher_->start_call(std::move(call), options, decode_response(std::move(done)));
 }
 
+void Client::get_statistics(CallOptions options, Completion<v1::GetStatisticsResponse> done) {
+  dispatcher_->start_call(
+      {.target = fmt::format("{}GetStatistics", kMonitorServicePath), .is_read_only = true}, options,
+      decode_response(std::move(done)));
+}
+
 void Client::send_admin_call(std::string_view method, const google::protobuf::Message& request,
                              CallOptions options, Completion<std::string> done) {
   const bool is_read_only = is_read_only_admin_method(method);

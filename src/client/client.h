@@ -12,6 +12,7 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/runtime.h"
+#include "twinstore/v1/monitor.pb.h"
 #include "twinstore/v1/record.pb.h"
 
 namespace twinstore {
@@ -64,6 +65,7 @@ class Client {
   // Reads one page. Pass its next_page_token as the next request's page_token.
   void scan(const v1::ScanRequest& request, CallOptions options, Completion<v1::ScanResponse> done);
 
+  void get_statistics(CallOptions options, Completion<v1::GetStatisticsResponse> done);
   // Calls an AdminService method, such as "GetStatus". One that is not read-only is never sent again after
   // an attempt with an unknown outcome.
   template <typename Response>

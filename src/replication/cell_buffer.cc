@@ -38,8 +38,8 @@ void CellBuffer::start_reads() {
 void CellBuffer::write_to_store(std::string header, LogIndex applied_index, Task on_visible) {
   auto cells = std::make_shared<const CellMap>(std::exchange(buffered_, {}));
   buffered_.reserve(cells->size());
- buffered_bytes_ = 0;
- writing_.push_back(cells);
+  buffered_bytes_ = 0;
+  writing_.push_back(cells);
   store_.write({.space = space_, .cells = cells, .header = std::move(header), .applied_index = applied_index},
                lifetime_.bind([this, cells, on_visible = std::move(on_visible)] {
                  // Batches become visible in order, so this one covers all earlier ones.

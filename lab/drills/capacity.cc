@@ -1,0 +1,115 @@
+#include "lab/drills/capacity.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+namespace twinstore {
+namespace {
+
+// By TrafficClass. More arrivals in flight add latency, and little throughput.
+constexpr std::array<size_t, kTrafficClassCount> kSaturatingCounts = {256, 256, 8, 8};
+constexpr double kDefaultDiskMbPerSecond = 6;
+
+// Returns the capacity that `measure` finds on a temporary cluster.
+Capacity measure_capacity(DrillOptions options,
+                          const std::function<Capacity(LabCluster&, Workload&)>& measure) {
+  spdlog::info("measuring capacity");
+  options.lab.extra_topology = R"(control.admission = "off")";
+  options.workload.rates = {};
+  options.workload.records_history = false;
+  const auto cluster = get_value_or_throw(LabCluster::start_temporary(options.lab));
+  const auto workload =
+      get_value_or_throw(Workload::create(options.workload, cluster->get_layout().get_client_config_path()));
+  get_value_or_throw(workload->preload());
+  if (options.disk_mb_s > 0)
+    get_value_or_throw(inject_fault(*cluster, "slow", "all", {.disk_mb_s = options.disk_mb_s}));
+  get_value_or_throw(cluster->wait_for_status(
+      "readiness for a site failure", &v1::GetStatusResponse::is_failover_ready, options.wait_timeout));
+  workload->start("calibration");
+  const Capacity capacity = measure(*cluster, *workload);
+  workload->stop();
+  if (capacity.counter <= 0) throw DrillError("no transaction succeeded while capacity was measured");
+  return capacity;
+}
+
+}  // namespace
+
+double measure_goodput(Workload& workload, TrafficClass traffic_class, Duration duration) {
+  const auto count_successes = [&] {
+    return workload.get_results().get_total(traffic_class).succeeded_count;
+  };
+  const uint64_t start_count = count_successes();
+  const Time start = workload.now();
+  std::this_thread::sleep_for(duration);
+  return static_cast<double>(count_successes() - start_count) / convert_to_seconds(workload.now() - start);
+}
+
+double measure_throughput(Workload& workload, TrafficClass traffic_class, Duration duration) {
+  workload.mark_phase("warm-up");
+  workload.set_concurrency(traffic_class, kSaturatingCounts[static_cast<size_t>(traffic_class)]);
+  std::this_thread::sleep_for(duration / 3);
+  workload.mark_phase("closed-loop");
+  const double throughput = measure_goodput(workload, traffic_class, duration);
+  workload.set_concurrency(traffic_class, 0);
+  return throughput;
+}
+
+Capacity measure_site_capacity(const DrillOptions& options) {
+  return measure_capacity(options, [&](LabCluster& cluster, Workload& workload) {
+    get_value_or_throw(inject_fault(cluster, "kill", "site:north"));
+    const Duration duration = options.phase_duration / 2;
+    return Capacity{.counter = measure_throughput(workload, TrafficClass::kCounter, duration),
+                    .batch = measure_throughput(workload, TrafficClass::kBatch, duration),
+                    .report = measure_throughput(workload, TrafficClass::kReport, duration)};
+  });
+}
+
+Capacity measure_cluster_capacity(const DrillOptions& options) {
+  return measure_capacity(options, [&](LabCluster&, Workload& workload) {
+    const Duration duration = options.phase_duration / 2;
+    Capacity capacity{.counter = measure_throughput(workload, TrafficClass::kCounter, duration)};
+    workload.set_misbehaving_fraction(1);
+    capacity.reconnecting_counter = measure_throughput(workload, TrafficClass::kCounter, duration);
+    return capacity;
+  });
+}
+
+ClassResults sum_phase_results(Workload& workload, std::string_view phase_name, TrafficClass traffic_class) {
+  ClassResults sum;
+  for (const PhaseResults& phase : workload.get_results().phases) {
+    if (phase.name == phase_name) sum.merge(phase.get_class(traffic_class));
+  }
+  return sum;
+}
+
+void report_capacity(Drill& drill, const Capacity& capacity) {
+  for (const auto& [name, rate] : {std::pair("counter", capacity.counter),
+                                   {"batch", capacity.batch},
+                                   {"report", capacity.report},
+                                   {"reconnecting", capacity.reconnecting_counter}}) {
+    if (rate > 0) drill.report_figure(fmt::format("capacity_{}_per_s", name), rate);
+  }
+}
+
+DrillDefinition define_capacity_drill(std::string name, std::string description,
+                                      const std::function<Drill::Scenario(DrillOptions&)>& prepare) {
+  const auto prepare_disk_bound = [prepare](DrillOptions& options) {
+    if (options.disk_mb_s == 0) options.disk_mb_s = kDefaultDiskMbPerSecond;
+    return prepare(options);
+  };
+  DrillDefinition drill{
+      .name = std::move(name),
+      .description = std::move(description),
+      .scenarios = {{.name = "cpu", .prepare = prepare}, {.name = "disk", .prepare = prepare_disk_bound}}};
+  LabOptions& lab = drill.defaults.lab;
+  lab.nodes_per_site = 2;
+  lab.disk_groups = 2;
+  lab.disk_mode = "modelled";
+  lab.cpus_per_node = 1;
+  lab.link_mbit = 2000;
+  drill.defaults.workload.preload_bytes = 100'000'000;
+  return drill;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "lab/drills/drills.h"
+
+// Shared by the drills that measure a cluster's capacity and then exceed it.
+namespace twinstore {
+
+// Arrivals per second of one class, with no other traffic.
+struct Capacity {
+  double counter = 0;
+  double batch = 0;
+  double report = 0;
+  // Counter transactions from clients that reconnect for each request.
+  double reconnecting_counter = 0;
+};
+
+// Each starts a cluster of its own without admission control, so that no limit under test shapes the result.
+// South alone: all but `reconnecting_counter`.
+Capacity measure_site_capacity(const DrillOptions& options);
+// Both sites: `counter` and `reconnecting_counter`.
+Capacity measure_cluster_capacity(const DrillOptions& options);
+
+// Returns successes per second, in a closed loop that saturates the cluster. Adds two phases.
+double measure_throughput(Workload& workload, TrafficClass traffic_class, Duration duration);
+// Runs for `duration` in the current phase, and returns the successes per second within that time.
+double measure_goodput(Workload& workload, TrafficClass traffic_class, Duration duration);
+
+// The sum over the phases with this name.
+ClassResults sum_phase_results(Workload& workload, std::string_view phase_name, TrafficClass traffic_class);
+// Adds the figures that are above 0 to the report.
+void report_capacity(Drill& drill, const Capacity& capacity);
+
+// A drill on a small cluster with one CPU per node, and scenarios "cpu" and "disk". The latter limits the
+// disks' bandwidth before it calls `prepare`.
+DrillDefinition define_capacity_drill(std::string name, std::string description,
+                                      const std::function<Drill::Scenario(DrillOptions&)>& prepare);
+
+}  // namespace twinstore

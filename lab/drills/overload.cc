@@ -1,0 +1,162 @@
+// The drills "overload" and "deferred-work".
+
+#include "lab/drills/capacity.h"
+#include "lab/drills/site_steps.h"
+
+namespace twinstore {
+namespace {
+
+// The load as fractions of one site's capacity. They total 1.2: 170% of a normal load of 70%.
+constexpr double kCounterLoad = 0.6;
+constexpr double kBatchLoad = 0.3;
+constexpr double kReportLoad = 0.3;
+constexpr double kMinCounterSuccess = 0.999;
+constexpr double kMaxLatencyRatio = 2;
+// The load after the overload, as a fraction of the above.
+constexpr double kLightLoad = 0.25;
+constexpr double kMinIdleThroughput = 0.9;
+constexpr std::array kDeferrableClasses = {TrafficClass::kBatch, TrafficClass::kReport};
+
+// By TrafficClass.
+std::array<double, kTrafficClassCount> get_overload_rates(const Capacity& capacity) {
+  return {kCounterLoad * capacity.counter, 0, kBatchLoad * capacity.batch, kReportLoad * capacity.report};
+}
+
+// `fraction` 1 is the overload.
+void set_load(Drill& drill, double fraction) {
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
+    drill.get_workload().set_rate(static_cast<TrafficClass>(index),
+                                  fraction * drill.get_options().workload.rates[index]);
+  }
+}
+
+void run_phase(Drill& drill, const std::string& name) {
+  drill.begin_phase(name);
+  drill.run_for(drill.get_options().phase_duration);
+}
+
+void lose_north(Drill& drill) {
+  fail_north(drill, "kill");
+  drill.inject("wipe", "site:north");
+}
+
+// North returns empty.
+void run_rebuild_phase(Drill& drill) {
+  drill.inject("start", "site:north");
+  run_phase(drill, "rebuild");
+}
+
+ClassResults sum_deferrable_results(Drill& drill, std::initializer_list<const char*> phase_names) {
+  ClassResults sum;
+  for (const char* name : phase_names) {
+    for (const TrafficClass traffic_class : kDeferrableClasses)
+      sum.merge(sum_phase_results(drill.get_workload(), name, traffic_class));
+  }
+  return sum;
+}
+
+void report_excess_load(Drill& drill) {
+  const ClassResults outage = sum_deferrable_results(drill, {"outage"});
+  drill.report_speed_promise(
+      "the load exceeds capacity, and batch work and reports are shed", outage.refused_count > 0,
+      fmt::format("{} of {} refused in the outage", outage.refused_count, outage.scheduled_count));
+}
+
+void report_counter_promises(Drill& drill, const std::string& phase_name) {
+  const double healthy_ms = sum_phase_results(drill.get_workload(), "normal", TrafficClass::kCounter)
+                                .latency.get_percentile_ms(0.99);
+  const ClassResults counters = sum_phase_results(drill.get_workload(), phase_name, TrafficClass::kCounter);
+  const double p99_ms = counters.latency.get_percentile_ms(0.99);
+  drill.report_speed_promise(
+      fmt::format("{}: at least {:g}% of counters succeed", phase_name, 100 * kMinCounterSuccess),
+      static_cast<double>(counters.succeeded_count) >=
+          kMinCounterSuccess * static_cast<double>(counters.scheduled_count),
+      fmt::format("{} of {}", counters.succeeded_count, counters.scheduled_count));
+  drill.report_speed_promise(
+      fmt::format("{}: counter p99 is at most {:g}x normal", phase_name, kMaxLatencyRatio),
+      std::isfinite(p99_ms) && p99_ms <= kMaxLatencyRatio * healthy_ms,
+      fmt::format("{:.1f} ms against {:.1f} ms", p99_ms, healthy_ms));
+  drill.report_speed_promise(
+      phase_name + ": no counter gets a busy reply", counters.busy_reply_count == 0,
+      fmt::format("{} of {} requests", counters.busy_reply_count, counters.attempt_count));
+}
+
+void run_overload_scenario(Drill& drill) {
+  // Phase "healthy" includes the warm-up.
+  run_phase(drill, "normal");
+  lose_north(drill);
+  drill.begin_phase("outage");
+  drill.run_for(2 * drill.get_options().phase_duration);
+  run_rebuild_phase(drill);
+  drill.get_workload().stop();
+
+  report_excess_load(drill);
+  for (const char* phase_name : {"outage", "rebuild"}) report_counter_promises(drill, phase_name);
+  const ClassResults deferrable =
+      sum_deferrable_results(drill, {"healthy", "normal", "failover", "outage", "rebuild"});
+  drill.report_speed_promise(
+      "every batch and report request gets a result or a busy reply",
+      deferrable.silent_timeout_count + deferrable.timed_out_count + deferrable.error_count == 0,
+      fmt::format("{} requests: {} busy, {} silent; {} arrivals timed out, {} had another error",
+                  deferrable.attempt_count, deferrable.busy_reply_count, deferrable.silent_timeout_count,
+                  deferrable.timed_out_count, deferrable.error_count));
+}
+
+void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
+  Workload& workload = drill.get_workload();
+  const DrillOptions& options = drill.get_options();
+  lose_north(drill);
+  run_phase(drill, "outage");
+  set_load(drill, 0);
+  drill.run_for(std::min(options.workload.background_timeout, options.phase_duration));
+  for (const TrafficClass traffic_class : kDeferrableClasses) {
+    const double expected = traffic_class == TrafficClass::kBatch ? capacity.batch : capacity.report;
+    const double throughput = measure_throughput(workload, traffic_class, options.phase_duration / 2);
+    drill.report_speed_promise(
+        fmt::format("on an idle site, {} work gets {:g}% of its rate without admission control",
+                    get_traffic_class_name(traffic_class), 100 * kMinIdleThroughput),
+        throughput >= kMinIdleThroughput * expected,
+        fmt::format("{:.1f} of {:.1f} per second", throughput, expected));
+  }
+
+  set_load(drill, 1);
+  run_rebuild_phase(drill);
+  drill.begin_phase("load-falls");
+  set_load(drill, kLightLoad);
+  drill.report_figure("rebuild_after_load_falls_s", convert_to_seconds(drill.wait_for_full_redundancy()));
+  run_phase(drill, "light");
+  workload.stop();
+
+  report_excess_load(drill);
+  const ClassResults light = sum_deferrable_results(drill, {"light"});
+  drill.report_speed_promise(
+      "once load falls, the rebuild, batch work and reports all complete",
+      light.succeeded_count > 0 && light.get_failed_count() == 0,
+      fmt::format("full redundancy; {} of {} arrivals", light.succeeded_count, light.scheduled_count));
+}
+
+auto make_preparation(std::function<void(Drill&, const Capacity&)> scenario) {
+  return [scenario = std::move(scenario)](DrillOptions& options) -> Drill::Scenario {
+    const Capacity capacity = measure_site_capacity(options);
+    options.workload.rates = get_overload_rates(capacity);
+    return [scenario, capacity](Drill& drill) {
+      report_capacity(drill, capacity);
+      scenario(drill, capacity);
+    };
+  };
+}
+
+}  // namespace
+
+DrillDefinition define_overload_drill() {
+  return define_capacity_drill(
+      "overload", "Lose North, and offer South 170% of its normal load",
+      make_preparation([](Drill& drill, const Capacity&) { run_overload_scenario(drill); }));
+}
+
+DrillDefinition define_deferred_work_drill() {
+  return define_capacity_drill("deferred-work", "Shed work under overload, and complete it when load falls",
+                               make_preparation(run_deferred_work_scenario));
+}
+
+}  // namespace twinstore
