@@ -14,6 +14,7 @@ namespace {
 constexpr double kFullDataBytes = 30e12;
 constexpr double kFullLinkMbit = 10000;
 constexpr Duration kProgressInterval = 200ms;
+constexpr Duration kReadBackTimeoutAfterFailure = 10s;
 
 struct HistoryPromise {
   const char* text;
@@ -53,10 +54,14 @@ ScenarioReport Drill::run_scenario(const std::string& name, const DrillOptions& 
                     drill.read_back_site_.empty() ? "both sites" : drill.read_back_site_ + " alone"));
   } catch (const DrillError& error) {
     drill.report_promise("the scenario completes and no process crashes", false, error.what());
+    // Whatever is still readable is evidence for the checker.
+    if (drill.workload_) {
+      drill.workload_->stop();
+      std::ignore = drill.workload_->read_back(kReadBackTimeoutAfterFailure, "");
+    }
   }
   if (!drill.workload_) return std::move(drill.report_);
 
-  drill.workload_->stop();
   drill.report_.workload = drill.workload_->get_results();
   const Result<v1::GetStatusResponse> last_status = drill.cluster_->get_status();
   std::ignore = drill.cluster_->stop(0s);
@@ -205,7 +210,7 @@ void Drill::report_history() {
       report_promise(promise.text, false, anomaly->description);
     } else if (promise.violations.front() == AnomalyKind::kLostWrite) {
       report_promise(promise.text, check.committed_count > 0 && check.unverified_key_count == 0,
-                     fmt::format("{} acknowledged, {} keys not read back", check.committed_count,
+                     fmt::format("{} acknowledged; {} keys could not be verified", check.committed_count,
                                  check.unverified_key_count));
     } else {
       report_promise(
@@ -217,7 +222,7 @@ void Drill::report_history() {
   report_promise(
       "every reply is well formed", results.wrong_answer_count == 0,
       fmt::format("{} wrong answers{}{}", results.wrong_answer_count,
-                  results.messages.empty() ? "" : "; first messages: ", fmt::join(results.messages, "; ")));
+                  results.messages.empty() ? "" : "; first errors: ", fmt::join(results.messages, "; ")));
 }
 
 void Drill::report_availability() {
