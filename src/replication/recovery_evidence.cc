@@ -1,5 +1,6 @@
 #include "replication/recovery_evidence.h"
 
+#include <algorithm>
 #include <set>
 
 #include "replication/lineage.h"
@@ -14,10 +15,30 @@ LogPosition get_last_position(const wire::SealReply& reply) {
   return {reply.last_epoch(), reply.last_index()};
 }
 
+// A configuration within one disk group committed nothing. But an owner that was serving when it began
+// goes on reading, under leases from that group alone (C3).
+bool may_still_serve_reads(const ClusterMap& map, const wire::VolumeConfig& config,
+                           const std::map<DiskId, wire::SealReply>& replies) {
+  const wire::DiskInfo& owner = map.get_disk(config.owner());
+  return config.owner_since_epoch() < config.epoch() && owner.state() != wire::DISK_STATE_FAILED &&
+         owner.incarnation() == find_member(config, config.owner())->incarnation() &&
+         std::ranges::none_of(
+             config.members(), [&](const wire::Member& member) { return replies.contains(member.disk()); });
+}
+
+// Whether the disk was emptied, damaged or rolled back after it wrote its last entry.
+bool is_last_entry_untrusted(const ClusterMap& map, const wire::VolumeInfo& volume,
+                             const wire::SealReply& reply) {
+  const auto config = std::ranges::find(volume.history(), reply.last_epoch(), &wire::VolumeConfig::epoch);
+  return config != volume.history().end() &&
+         map.get_disk(reply.disk()).trusted_since_revision() > config->revision();
+}
+
 Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeConfig& config,
                         const std::map<DiskId, wire::SealReply>& replies) {
-  if (config.owner() == 0 || get_write_durability(map, config) == v1::DURABILITY_UNSPECIFIED) {
-    return Evidence::kSufficient;  // It cannot have committed anything.
+  if (config.owner() == 0) return Evidence::kSufficient;
+  if (get_write_durability(map, config) == v1::DURABILITY_UNSPECIFIED) {
+    return may_still_serve_reads(map, config, replies) ? Evidence::kMissing : Evidence::kSufficient;
   }
   std::set<std::string> reopened_groups;
   bool is_any_awaited = false;
@@ -38,12 +59,11 @@ Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeConfig& config,
   return reopened_groups.empty() || is_any_awaited ? Evidence::kMissing : Evidence::kSingleSurvivor;
 }
 
-}  // namespace
-
-RecoveryVerdict judge_recovery_evidence(const ClusterMap& map, const wire::VolumeInfo& volume,
-                                        const std::map<DiskId, wire::SealReply>& replies) {
+RecoveryVerdict judge_highest_reply(const ClusterMap& map, const wire::VolumeInfo& volume,
+                                    const std::map<DiskId, wire::SealReply>& replies, bool allows_untrusted) {
   RecoveryVerdict verdict;
   for (const auto& [disk, reply] : replies) {
+    if (!allows_untrusted && is_last_entry_untrusted(map, volume, reply)) continue;
     if (verdict.winner == nullptr || get_last_position(reply) > get_last_position(*verdict.winner)) {
       verdict.winner = &reply;
     }
@@ -56,6 +76,15 @@ RecoveryVerdict judge_recovery_evidence(const ClusterMap& map, const wire::Volum
     verdict.uses_single_survivor |= evidence == Evidence::kSingleSurvivor;
   }
   return verdict;
+}
+
+}  // namespace
+
+RecoveryVerdict judge_recovery_evidence(const ClusterMap& map, const wire::VolumeInfo& volume,
+                                        const std::map<DiskId, wire::SealReply>& replies) {
+  // A damaged log may end in uncommitted entries behind a hole that no other copy can fill.
+  const RecoveryVerdict verdict = judge_highest_reply(map, volume, replies, false);
+  return verdict.winner != nullptr ? verdict : judge_highest_reply(map, volume, replies, true);
 }
 
 }  // namespace twinstore
