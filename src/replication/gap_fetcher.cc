@@ -113,7 +113,8 @@ void GapFetcher::send_fetch() {
     fetch.mutable_entries()->set_epoch(gap->epoch);
     fetch.mutable_entries()->set_first(gap->first);
     fetch.mutable_entries()->set_last(gap->last);
-  } else if (const auto* staging = replica_.find_staging()) {
+  } else if (const auto* staging = replica_.find_staging();
+             staging != nullptr && !cursor_.starts_new_snapshot) {
     fetch.mutable_snapshot()->set_minimum_index(staging->checkpoint().index());
     fetch.mutable_snapshot()->set_start_key(staging->next_key());
   } else if (cursor_.prefers_snapshot || cursor_.is_log_trimmed) {
@@ -133,6 +134,8 @@ void GapFetcher::handle_reply(wire::FetchReply& reply) {
   if (!outstanding_ || reply.fetch_id() != outstanding_->fetch_id()) return;
   if (reply.has_fragment()) return handle_fragment(reply.fragment());
   if (permit_) permit_->record_reply(reply.ByteSizeLong());
+  cursor_.is_staging_refused |= reply.status() == wire::FetchReply::STATUS_UNAVAILABLE &&
+                                outstanding_->has_snapshot() && !outstanding_->snapshot().needs_state();
   cursor_.is_log_trimmed |= reply.status() == wire::FetchReply::STATUS_TRIMMED;
   if (reply.status() == wire::FetchReply::STATUS_OK &&
       (outstanding_->has_entries() ? store_entries(reply) : store_chunk(reply))) {
@@ -178,6 +181,7 @@ bool GapFetcher::store_chunk(wire::FetchReply& reply) {
     return false;
   }
   TWINSTORE_PROBE("resync.store_chunk");
+  cursor_.starts_new_snapshot = false;
   if (reply.is_last_chunk()) cursor_ = {};
   replica_.install_chunk(reply, is_first, lifetime_.bind([this] { handle_success(); }));
   return true;
@@ -195,7 +199,9 @@ void GapFetcher::handle_failure() {
   permit_.reset();
   is_busy_ = false;
   if (++cursor_.step < 2 * sources_.size()) return;
-  cursor_ = {};
+  // In a recovery the sources do not advance, so they may never reach the index of a snapshot that was
+  // begun from a copy that is now lost.
+  cursor_ = {.starts_new_snapshot = is_urgent_ && cursor_.is_staging_refused};
   is_stalled_ = true;
   resume_time_ = context_.runtime.now() + kStallBackoff;
 }

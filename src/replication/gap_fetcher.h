@@ -28,6 +28,9 @@ class GapFetcher {
     size_t step = 0;
     bool prefers_snapshot = false;
     bool is_log_trimmed = false;
+    // A source could not continue the staged snapshot.
+    bool is_staging_refused = false;
+    bool starts_new_snapshot = false;
   };
 
   void request_next();

@@ -239,8 +239,10 @@ void Replica::install_chunk(wire::FetchReply& chunk, bool is_first, Task on_stor
 void Replica::discard_staging() {
   if (!header_.has_staging()) return;
   TWINSTORE_PROBE("replica.discard_staging");
-  header_.clear_staging();
+  // The header names the staging until its cells are gone: after a crash in between, the next snapshot
+  // would otherwise be installed on top of them.
   write_checkpoint(nullptr);
+  header_.clear_staging();
   disk_.store.write({.space = cells_.get_space(),
                      .dropped_generation = header_.generation() + 1,
                      .header = make_header(),
