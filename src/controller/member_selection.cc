@@ -174,6 +174,8 @@ class MemberSelector {
       const bool is_expected = copy.last_full_epoch != 0 && get_view(copy.disk).is_expected_back;
       if (is_expected && !contains_disk(members_, copy.disk)) ++covered_counts[get_slot(copy.disk).site];
     }
+    // Without an absent copy, a replacement displaces a member that shares a disk group or node with another.
+    const std::array<size_t, 2> expected_counts = covered_counts;
     const auto is_replacement = [](const Copy& copy) {
       return copy.is_member ? copy.is_log_only : copy.last_full_epoch == 0;
     };
@@ -183,8 +185,9 @@ class MemberSelector {
     const bool is_last_copy = std::ranges::count_if(members_, &Copy::is_in_sync) <= 1;
     for (Copy& member : members_) {
       if (!is_replacement(member)) continue;
-      size_t& covered_count = covered_counts[get_slot(member.disk).site];
-      member.is_log_only = !is_last_copy && covered_count >= copies_per_site_;
+      const SiteId site = get_slot(member.disk).site;
+      size_t& covered_count = covered_counts[site];
+      member.is_log_only = !is_last_copy && expected_counts[site] > 0 && covered_count >= copies_per_site_;
       if (!member.is_log_only) ++covered_count;
     }
   }
