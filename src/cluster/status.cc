@@ -119,7 +119,7 @@ class StatusBuilder {
     for (const wire::Member& member : config.members()) {
       const v1::ComponentState disk_state = get_incarnation_state(member.disk(), member.incarnation());
       v1::ReplicaState state = v1::REPLICA_STATE_STALE;
-      if (disk_state == v1::COMPONENT_STATE_UNKNOWN) {
+      if (disk_state == v1::COMPONENT_STATE_UNKNOWN || evidence_.is_map_unconfirmed) {
         state = v1::REPLICA_STATE_UNKNOWN;
         has_unknown_member = true;
       } else if (disk_state == v1::COMPONENT_STATE_UP) {

@@ -24,6 +24,8 @@ struct StatusEvidence {
   // 0 if none is known: the map cannot change, and may be outdated.
   PeerId active_controller = 0;
   bool has_map_conflict = false;
+  // No quorum has recently confirmed the map, so a member that it shows in sync may have been evicted.
+  bool is_map_unconfirmed = false;
   uint64_t wall_micros = 0;
 };
 
