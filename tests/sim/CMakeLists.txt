@@ -1,0 +1,13 @@
+add_twinstore_test(sim twinstore_sim)
+
+foreach(first_seed 1 101 201 301 401)
+  add_test(NAME SimulatorSeeds.From${first_seed}
+           COMMAND twinstore-sim run --first-seed ${first_seed} --seeds 100 --jobs 1)
+endforeach()
+
+# Every seed that has ever failed. journal/simulator-bugs.md tells why.
+file(STRINGS failed_seeds.txt failed_seeds)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed_seeds.txt)
+foreach(seed ${failed_seeds})
+  add_test(NAME SimulatorSeeds.Regression${seed} COMMAND twinstore-sim replay ${seed} --trace off)
+endforeach()

@@ -1,0 +1,155 @@
+// The sequences about transactions in the table of docs/guarantees.md.
+#include "node/node.h"
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+class TransactionCounterexample : public ScenarioTest {
+ protected:
+  void SetUp() override { start_cluster(1); }
+
+  // Messages between it and the owners cross the network, so that faults affect them.
+  NodeId find_node_without_ownership() {
+    for (const NodeId node : get_cluster().list_nodes()) {
+      if (node != get_owner(1) && node != get_owner(2) && node != get_owner(3)) return node;
+    }
+    throw std::logic_error("every node owns a volume");
+  }
+
+  void expect_single_increments() {
+    for (const std::string& key : counters) EXPECT_EQ(read_value(key).integer(), 5) << key;
+  }
+
+  const std::vector<std::string> counters = {"north/c", "south/c", "state/c"};
+};
+
+TEST_F(TransactionCounterexample, C6ResendFindsAPreparedAttempt) {
+  const v1::CommitRequest request = make_increments("once", counters);
+  const NodeId coordinator = find_node_without_ownership();
+  const FaultId votes = hold_messages(Message::kVote, {coordinator});
+  const FaultId decisions = hold_messages(Message::kDecision);
+  EXPECT_FALSE(wait_for_commit(start_commit(request, coordinator, 200ms)));
+  EXPECT_TRUE(is_committed(wait_for_commit(start_commit(request, get_owner()))));
+  get_network().remove_fault(votes);
+  get_network().remove_fault(decisions);
+  expect_single_increments();
+}
+
+TEST_F(TransactionCounterexample, C6ResendOfAConditionalTransactionIsNotReportedFailed) {
+  v1::CommitRequest request = make_put("conditional", kKey, "x");
+  add_condition(request, "south/y", 0);
+  add_put(request, "south/y", "y");
+  const NodeId coordinator = find_node_without_ownership();
+  drop_messages(Message::kVote, {coordinator});
+  EXPECT_FALSE(wait_for_commit(start_commit(request, coordinator, 200ms)));
+  run_for(2s);
+  EXPECT_TRUE(is_committed(wait_for_commit(start_commit(request, get_owner()))));
+}
+
+// A repeated prepare of a committed single-volume attempt has to wait for a lock, until its lock timeout.
+TEST_F(TransactionCounterexample, C6RepeatedPrepareOfACommittedAttemptIsNotRefused) {
+  const NodeId coordinator = find_node_without_ownership();
+  const FaultId votes = drop_messages(Message::kVote, {coordinator});
+  const PendingCommit first = start_commit(make_put("first", kKey, "first"), coordinator, 600ms);
+  run_for(50ms);
+  v1::CommitRequest blocker = make_put("blocker", kKey, "blocker");
+  add_put(blocker, "south/y", "y");
+  drop_messages(Message::kPrepare, {get_owner(2)});
+  start_commit(blocker, get_owner());
+  run_for(50ms);
+  get_network().remove_fault(votes);
+  EXPECT_TRUE(is_committed(wait_for_commit(first)));
+}
+
+TEST_F(TransactionCounterexample, C7DecisionIsKeptUntilEveryParticipantHasLoggedIt) {
+  const DiskId lagging_owner = get_owner(2);
+  const FaultId decisions = drop_messages(Message::kDecision, {lagging_owner});
+  const FaultId votes = drop_messages(Message::kVote, {lagging_owner});
+  EXPECT_TRUE(is_committed(
+      wait_for_commit(start_commit(make_increments("kept", counters), find_node_without_ownership()))));
+  // Long enough for several cleanups.
+  run_for(10s);
+  cut_power({lagging_owner});
+  get_network().remove_fault(decisions);
+  get_network().remove_fault(votes);
+  expect_single_increments();
+}
+
+TEST_F(TransactionCounterexample, C7PrepareThatArrivesAfterCleanupIsRejected) {
+  const auto prepares = std::make_shared<std::vector<Message>>();
+  get_network().add_observer([prepares](PeerId, PeerId, const Message& message) {
+    if (message.has_prepare() && prepares->size() < 3) prepares->push_back(message);
+  });
+  const NodeId coordinator = find_node_without_ownership();
+  EXPECT_TRUE(is_committed(wait_for_commit(start_commit(make_increments("old", counters), coordinator))));
+  run_for(10s);
+  const auto expired_count = count_messages(
+      [](const Message& message) { return message.vote().kind() == wire::Vote::KIND_EXPIRED; });
+  for (Message& message : *prepares) {
+    get_cluster().get_node(get_owner(message.prepare().volume())).handle_message(coordinator, message);
+  }
+  run_for(3s);
+  EXPECT_EQ(*expired_count, 3);
+  expect_single_increments();
+}
+
+TEST_F(TransactionCounterexample, C8aConditionsPreventWriteSkew) {
+  v1::CommitRequest first = make_put("first", "south/y", "first");
+  add_condition(first, kKey, 0);
+  v1::CommitRequest second = make_put("second", kKey, "second");
+  add_condition(second, "south/y", 0);
+  // Each checks its condition before the other's write arrives.
+  const FaultId delay = hold_messages(Message::kPrepare);
+  const PendingCommit first_result = start_commit(first, get_owner(1));
+  const PendingCommit second_result = start_commit(second, get_owner(2));
+  run_for(50ms);
+  get_network().remove_fault(delay);
+  EXPECT_NE(is_committed(wait_for_commit(first_result)), is_committed(wait_for_commit(second_result)));
+}
+
+TEST_F(TransactionCounterexample, C8bReadWaitsForAnEarlierAdd) {
+  const FaultId decisions = hold_messages(Message::kDecision);
+  EXPECT_TRUE(is_committed(
+      wait_for_commit(start_commit(make_increments("earlier", counters), find_node_without_ownership()))));
+  EXPECT_TRUE(is_committed(get_scenario().commit(make_increments("later", {counters[0]}), 200ms)));
+  EXPECT_FALSE(get_scenario().get(counters[0], 200ms));
+  get_network().remove_fault(decisions);
+  EXPECT_EQ(read_value(counters[0]).integer(), 10);
+}
+
+TEST_F(TransactionCounterexample, C8cOverlappingAddsReturnDistinctValues) {
+  std::vector<PendingCommit> commits;
+  for (const NodeId node : get_cluster().list_nodes()) {
+    v1::CommitRequest request =
+        make_put(fmt::format("number-{}", node), fmt::format("south/{}", node), "holder");
+    add_increment(request, counters[0], 1, true);
+    commits.push_back(start_commit(request, node));
+  }
+  std::set<int64_t> values;
+  for (const PendingCommit& commit : commits)
+    values.insert(wait_for_commit(commit).value().results(0).value());
+  EXPECT_EQ(values, (std::set<int64_t>{1, 2, 3, 4, 5, 6}));
+}
+
+// The workload checks that the accounts total zero in every scan.
+TEST_F(TransactionCounterexample, C8dSlowClockDoesNotTearASnapshot) {
+  for (const NodeId node : get_cluster().list_nodes(kSouth))
+    get_cluster().get_machine(node).set_wall_clock_skew(-10min);
+  start_workload(
+      {.client_count = 8, .key_count = 2, .max_think_time = 10ms, .transfer_weight = 20, .scan_weight = 10});
+  run_for(3s);
+  EXPECT_GT(std::ranges::count(get_scenario().get_history().get_operations(), Operation::Kind::kSnapshot,
+                               &Operation::kind),
+            20);
+}
+
+TEST_F(TransactionCounterexample, RequestIsAnsweredBeforeADeadlineThatPrecedesTheNextTick) {
+  drop_messages(Message::kAppend);
+  RecordingClient& client = get_scenario().add_client({get_owner()});
+  for (int round = 0; round < 10; ++round)
+    EXPECT_FALSE(get_scenario().put(fmt::format("north/{}", round), "x", 4ms, &client));
+}
+
+}  // namespace
+}  // namespace twinstore::sim
