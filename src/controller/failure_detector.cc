@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/status.h"
+#include "common/check.h"
 
 namespace twinstore {
 namespace {
@@ -183,6 +184,14 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
     for (const wire::DiskReport& report : record->report.disks()) {
       const wire::DiskInfo* disk = map.find_disk(report.id());
       if (disk == nullptr || disk->node() != id) continue;
+      // A report from before the registration may be a delayed one about an earlier incarnation. Its lower
+      // write counter is no rollback, and its failure is not this incarnation's.
+      if (report.incarnation() != disk->incarnation() &&
+          record->report.map_revision() < disk->incarnation_revision()) {
+        TWINSTORE_PROBE("controller.ignore_outdated_disk_report");
+        view.disks[report.id()].report = &wire::DiskReport::default_instance();
+        continue;
+      }
       view.disks[report.id()].report = &report;
       if (!report.is_failed() && report.incarnation() != 0)
         samples.push_back({&report, node.site(), record->receive_time});

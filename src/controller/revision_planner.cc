@@ -48,6 +48,7 @@ void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView
   row.set_write_checkpoint(view.is_reset ? counter : std::max(counter, disk.write_checkpoint()));
   if (is_reopened) {
     row.set_incarnation(view.incarnation);
+    row.set_incarnation_revision(map.get_revision() + 1);
     row.set_uuid(view.report->uuid());
   }
   if (view.is_reset) {
