@@ -59,7 +59,7 @@ void FaultInjector::schedule_fault() {
 }
 
 void FaultInjector::inject_fault() {
-  if (world_.now() >= resume_time_) (this->*random_.choose(injections_))();
+  if (!is_suspended_) (this->*random_.choose(injections_))();
 }
 
 void FaultInjector::schedule_undo(Task undo) {
@@ -308,17 +308,18 @@ void FaultInjector::roll_back_disks() {
                 [&](Disk& disk) { disk.restore_image(random_.choose(images_[disk.get_id()])); });
 }
 
-// Another fault at about the same time could get the surviving site evicted first. Writes may then have
+// Another fault before the failover could get the surviving site evicted first. Writes may then have
 // been acknowledged in the destroyed site alone, and the volumes rightly wait for it.
 void FaultInjector::destroy_site() {
   if (!destroyed_groups_.empty() || !cluster_.is_fully_redundant() || random_.draw_chance(0.5)) return;
   cluster_.heal();
-  resume_time_ = world_.now() + 2 * kQuietPeriod;
+  is_suspended_ = true;
   world_.schedule(kQuietPeriod, lifetime_.bind([this] { wipe_site(); }));
 }
 
 void FaultInjector::wipe_site() {
-  if (!cluster_.is_fully_redundant()) return;
+  is_suspended_ = cluster_.is_fully_redundant();
+  if (!is_suspended_) return;
   const SiteId site = random_.draw_index(2);
   world_.trace("FAULT all disks of site {} emptied", site);
   stop_peers(cluster_.list_peers(site), true);
@@ -329,6 +330,18 @@ void FaultInjector::wipe_site() {
     destroyed_groups_.insert(cluster_.get_map().get_disk(disk.get_id()).group());
   }
   failed_groups_.insert(destroyed_groups_.begin(), destroyed_groups_.end());
+  resume_after_failover(site);
+}
+
+void FaultInjector::resume_after_failover(SiteId lost_site) {
+  const ClusterMap& map = cluster_.get_map();
+  is_suspended_ = std::ranges::any_of(map.get_disks(), [&](const auto& entry) {
+    const auto& [id, disk] = entry;
+    return map.get_disk_site(id) == lost_site && disk.state() == wire::DISK_STATE_UP &&
+           !cluster_.get_checker().is_current(id, disk.incarnation());
+  });
+  if (is_suspended_)
+    world_.schedule(50ms, lifetime_.bind([this, lost_site] { resume_after_failover(lost_site); }));
 }
 
 }  // namespace twinstore::sim

@@ -68,6 +68,7 @@ class FaultInjector {
   void roll_back_disks();
   void destroy_site();
   void wipe_site();
+  void resume_after_failover(SiteId lost_site);
 
   Cluster& cluster_;
   World& world_;
@@ -81,8 +82,7 @@ class FaultInjector {
   std::set<std::string> destroyed_groups_;
   std::set<std::string> failed_groups_;
   bool has_rollback_ = false;
-  // No fault starts before this time.
-  Time resume_time_{};
+  bool is_suspended_ = false;
   Lifetime lifetime_;
 };
 
