@@ -246,6 +246,21 @@ Result<uint64_t> CellDatabase::flush() {
   return sequence;
 }
 
+Result<> CellDatabase::compact_range(const CellRange& range) {
+  const auto& [volume, generation] = range;
+  const std::string prefix =
+      generation ? encode_cell_key({volume, *generation}, {}) : encode_volume_key(kCellKeyTag, volume);
+  const std::string end_key = get_prefix_end(prefix);
+  const rocksdb::Range keys(prefix, end_key);
+  uint64_t table_bytes = 0;
+  TWINSTORE_TRY_IO(check_status(database_->GetApproximateSizes(&keys, 1, &table_bytes)));
+  if (table_bytes == 0) return {};
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.canceled = &is_compaction_cancelled_;
+  return check_status(database_->CompactRange(options, &keys.start, &keys.limit));
+}
+
 uint64_t CellDatabase::get_sequence() const { return database_->GetLatestSequenceNumber(); }
 
 const rocksdb::Snapshot* CellDatabase::create_snapshot() {

@@ -28,6 +28,9 @@ struct VolumeRemoval {
 };
 using CellMutation = std::variant<StoreBatch, VolumeRemoval>;
 
+// One generation of a volume, or all of them.
+using CellRange = std::pair<VolumeId, std::optional<uint32_t>>;
+
 struct VolumeHeader {
   LogIndex applied_index = 0;
   std::string header;
@@ -74,6 +77,11 @@ class CellDatabase {
   // Increases with every write. Directly after open() it is durable.
   [[nodiscard]] uint64_t get_sequence() const;
 
+  // Frees the space of a deleted range. RocksDB alone does so only when later writes cause a compaction.
+  Result<> compact_range(const CellRange& range);
+  // Makes running and later calls of compact_range() fail soon. Does not block.
+  void cancel_compactions() { is_compaction_cancelled_ = true; }
+
   const rocksdb::Snapshot* create_snapshot();
   void release_snapshot(const rocksdb::Snapshot* snapshot);
 
@@ -94,6 +102,7 @@ class CellDatabase {
   const std::string directory_;
   CellDatabaseOptions options_;
   std::atomic<uint64_t> wall_micros_ = 0;
+  std::atomic<bool> is_compaction_cancelled_ = false;
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::CompactionFilter> expiry_filter_;
   std::unique_ptr<rocksdb::DB> database_;

@@ -11,6 +11,8 @@ namespace {
 constexpr int kCounterReadConcurrency = 8;
 constexpr int kBackgroundReadConcurrency = 2;
 constexpr size_t kMaxGroupBytes = size_t{1} << 20;
+// Lets ranges that are deleted together share one flush.
+constexpr Duration kCompactionDelay = 5s;
 constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 
 class CellSnapshot final : public StoreSnapshot {
@@ -47,6 +49,7 @@ CellStore::CellStore(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>&
       database_(std::move(database)),
       write_queue_(pool, 1),
       flush_queue_(pool, 1),
+      compaction_queue_(pool, 1),
       counter_read_queue_(pool, kCounterReadConcurrency),
       background_read_queue_(pool, kBackgroundReadConcurrency) {
   for (const auto& [volume, header] : headers) {
@@ -67,6 +70,7 @@ void CellStore::write(StoreBatch batch, Task on_visible) {
   indexes = {.written = batch.applied_index,
              .flushing = std::min(indexes.flushing, batch.applied_index),
              .durable = std::min(indexes.durable, batch.applied_index)};
+  if (batch.dropped_generation) schedule_compaction({batch.space.volume, batch.dropped_generation});
   WriteGroup& group = get_open_group();
   group.byte_count += byte_count;
   group.mutations.emplace_back(std::move(batch));
@@ -76,6 +80,17 @@ void CellStore::write(StoreBatch batch, Task on_visible) {
 void CellStore::remove_volume(VolumeId volume) {
   applied_indexes_.erase(volume);
   get_open_group().mutations.emplace_back(VolumeRemoval{volume});
+  schedule_compaction({volume, std::nullopt});
+}
+
+void CellStore::schedule_compaction(const CellRange& range) {
+  if (!scheduled_compactions_.insert(range).second) return;
+  executor_.schedule(kCompactionDelay, [this, range] {
+    executor_.execute(
+        compaction_queue_, WorkClass::kScrub,
+        [database = database_, range] { return database->compact_range(range); },
+        [this, range] { scheduled_compactions_.erase(range); });
+  });
 }
 
 void CellStore::create_snapshot(std::function<void(SnapshotHandle)> done) {
@@ -171,8 +186,9 @@ Duration CellStore::get_queue_delay() const {
 }
 
 Task CellStore::create_close_task() const {
-  return [database = database_,
-          queues = std::vector{write_queue_, flush_queue_, counter_read_queue_, background_read_queue_}] {
+  return [database = database_, queues = std::vector{write_queue_, flush_queue_, compaction_queue_,
+                                                     counter_read_queue_, background_read_queue_}] {
+    database->cancel_compactions();
     for (const WorkQueue& queue : queues) queue.wait_until_idle();
     database->close();
   };

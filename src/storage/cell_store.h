@@ -53,12 +53,14 @@ class CellStore {
   WriteGroup& get_open_group();
   void start_write();
   void start_flush();
+  void schedule_compaction(const CellRange& range);
   WorkQueue& get_read_queue(WorkClass work_class);
 
   AsyncExecutor& executor_;
   std::shared_ptr<CellDatabase> database_;
   WorkQueue write_queue_;
   WorkQueue flush_queue_;
+  WorkQueue compaction_queue_;
   WorkQueue counter_read_queue_;
   WorkQueue background_read_queue_;
   // The first group is running if `is_writing_`.
@@ -69,6 +71,7 @@ class CellStore {
   uint64_t durable_sequence_ = database_->get_sequence();
   bool is_flushing_ = false;
   std::map<VolumeId, AppliedIndexes> applied_indexes_;
+  std::set<CellRange> scheduled_compactions_;
 };
 
 }  // namespace twinstore

@@ -134,6 +134,42 @@ TEST_F(StoreFaultTest, TrimsOnlyAppliedEntriesAndFreesTheirSpace) {
   EXPECT_TRUE(read_run(1, {1, 1, 300}).empty());
 }
 
+TEST_F(StoreFaultTest, IdleDiskFreesSpaceOfRemovedVolumeAndDroppedGeneration) {
+  const uint64_t empty_bytes = get_store().get_health().used_bytes;
+  CellMap cells;
+  for (int index = 0; index < 100; ++index) cells[std::to_string(index)] = generate_bytes(index, index * 200);
+  write_cells(1, cells);
+  write_cells(2, cells);
+  ASSERT_GT(get_store().get_health().used_bytes, empty_bytes + 1'900'000);
+  get_store().remove_volume(1);
+  get_store().write({.space = {2, 1}, .dropped_generation = 0, .header = "header"}, [] {});
+  wait_until([&] { return get_store().get_health().used_bytes < empty_bytes + 100'000; });
+}
+
+class InterruptedCompactionTest : public StoreFaultTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(InterruptedCompactionTest, KeepsOtherVolume) {
+  CellMap cells;
+  for (int index = 0; index < 500; ++index) cells[std::to_string(index)] = generate_bytes(index, 4000);
+  write_cells(1, cells);
+  get_store().remove_volume(1);
+  write_cells(2, cells);
+  set_faults({.bytes_per_second = 1'000'000});
+  // The compaction has begun to write its output.
+  wait_until([this, used_bytes = get_store().get_health().used_bytes] {
+    return get_store().get_health().used_bytes > used_bytes + 100'000;
+  });
+  if (GetParam()) {
+    set_faults({.is_failed = true});
+    wait_for_failure();
+  }
+  restart_process();
+  EXPECT_TRUE(scan_cells({.space = {1, 0}}).empty());
+  EXPECT_TRUE(scan_cells({.space = {2, 0}}) == cells);
+}
+
+INSTANTIATE_TEST_SUITE_P(ByCloseOrFailure, InterruptedCompactionTest, testing::Bool());
+
 TEST_F(StoreFaultTest, TryReadAnswersOnlyFromMemory) {
   const CellMap cells{{"small", "value"}, {"large", generate_bytes(1, 50000)}};
   write_cells(1, cells);

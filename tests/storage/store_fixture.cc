@@ -1,7 +1,13 @@
 #include "tests/storage/store_fixture.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <random>
+
+// RocksDB is not instrumented, so ThreadSanitizer sees its memcpy() calls but not the atomics that order
+// them. NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" const char* __tsan_default_options() { return "ignore_interceptors_accesses=1"; }
 
 namespace twinstore {
 
@@ -10,6 +16,9 @@ std::string generate_bytes(uint64_t seed, size_t size) {
   std::ranges::generate(bytes, std::minstd_rand(std::mt19937_64(seed)()));
   return bytes;
 }
+
+// Creates the logger before any disk thread does: ThreadSanitizer cannot see spdlog's initialization guard.
+StoreFixture::StoreFixture() { spdlog::set_level(spdlog::level::info); }
 
 void StoreFixture::stop_process() {
   disk_ = {};

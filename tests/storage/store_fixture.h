@@ -14,6 +14,7 @@ std::string generate_bytes(uint64_t seed, size_t size);
 // Runs disk 1 of a DirectoryOpener on a real event loop. Its helpers throw on a timeout or a failed open.
 class StoreFixture : public testing::Test {
  protected:
+  StoreFixture();
   ~StoreFixture() override { stop_process(); }
 
   // Closes the disk and its opener, which loses the cells written since the last flush.
