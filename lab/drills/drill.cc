@@ -175,14 +175,13 @@ Duration Drill::wait_for_status(std::string_view condition, const LabCluster::St
   return workload_->now() - start;
 }
 
-Duration Drill::wait_for_full_redundancy() {
-  return wait_for_status("full redundancy", [](const v1::GetStatusResponse& status) {
-    return !status.volumes().empty() &&
-           std::ranges::all_of(status.volumes(), [](const v1::VolumeStatus& volume) {
-             return volume.health() == v1::HEALTH_OK;
-           });
-  });
+bool has_full_redundancy(const v1::GetStatusResponse& status) {
+  return !status.volumes().empty() &&
+         std::ranges::all_of(status.volumes(),
+                             [](const v1::VolumeStatus& volume) { return volume.health() == v1::HEALTH_OK; });
 }
+
+Duration Drill::wait_for_full_redundancy() { return wait_for_status("full redundancy", has_full_redundancy); }
 
 void Drill::wait_for_failover_readiness() {
   wait_for_full_redundancy();

@@ -117,6 +117,8 @@ class Drill {
   std::array<uint64_t, 2> phase_start_link_bytes_{};
 };
 
+bool has_full_redundancy(const v1::GetStatusResponse& status);
+
 inline double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

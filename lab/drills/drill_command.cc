@@ -93,7 +93,7 @@ void add_drill(CLI::App& parent, DrillDefinition drill) {
   command.add_flag("--keep-logs", options.keeps_logs,
                    "Keep the logs and the history even if every promise holds");
   command.add_flag("--correctness-only", options.is_correctness_only,
-                   "Do not judge the promises about throughput and latency under overload");
+                   "Do not judge the promises about throughput and latency");
   command.add_flag("--full-topology", arguments->is_full_topology,
                    "48 nodes, 576 modelled disks and 3,800 connections");
   add_seconds_option(command, "--phase-duration", options.phase_duration, "Seconds of each steady phase");
@@ -123,7 +123,7 @@ void add_drill_command(CLI::App& app) {
       app.add_subcommand("drill", "Run a fault scenario under load; exit 0 only if every promise holds");
   command->require_subcommand(1);
   for (const auto define_drill :
-       {define_site_failover_drill, define_chaos_drill, define_overload_drill, define_deferred_work_drill,
+       {define_site_failover_drill, define_chaos_drill, define_rebuild_storm_drill, define_resync_drill, define_overload_drill, define_deferred_work_drill,
         define_retry_storm_drill, define_report_totals_drill})
     add_drill(*command, define_drill());
 }

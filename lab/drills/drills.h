@@ -27,6 +27,8 @@ struct DrillDefinition {
 // Each drill has one file. To add one, declare it here and list it in drill_command.cc.
 DrillDefinition define_site_failover_drill();
 DrillDefinition define_chaos_drill();
+DrillDefinition define_rebuild_storm_drill();
+DrillDefinition define_resync_drill();
 DrillDefinition define_overload_drill();
 DrillDefinition define_deferred_work_drill();
 DrillDefinition define_retry_storm_drill();

@@ -24,8 +24,7 @@ Drill::Scenario make_outage_scenario(std::string_view action, std::string_view u
 }
 
 void run_empty_disks_scenario(Drill& drill) {
-  fail_north(drill, "kill");
-  drill.inject("wipe", "site:north");
+  destroy_north(drill);
   run_outage(drill);
   rebuild_north(drill, "start");
   run_restored(drill);

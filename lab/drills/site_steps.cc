@@ -33,6 +33,11 @@ void fail_north(Drill& drill, std::string_view action) {
   run_failover(drill, "south");
 }
 
+void destroy_north(Drill& drill) {
+  fail_north(drill, "kill");
+  drill.inject("wipe", "site:north");
+}
+
 void run_outage(Drill& drill) {
   const auto [site_count, group_count] = count_durabilities(drill, "outage");
   drill.report_promise("while North is down, replies say DURABILITY_TWO_DISK_GROUPS",

@@ -8,6 +8,9 @@ namespace twinstore {
 // Injects `action` on North and runs phase "failover", until South owns and serves every volume.
 void fail_north(Drill& drill, std::string_view action);
 
+// Fails North with "kill", and deletes its data.
+void destroy_north(Drill& drill);
+
 // Runs phase "outage", and reports whether every reply in it names two disk groups.
 void run_outage(Drill& drill);
 

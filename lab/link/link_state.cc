@@ -48,6 +48,12 @@ Duration LinkState::get_queue_delay(SiteId source) const {
   return std::max(directions_.at(source).idle_at.load() - get_time(), Duration::zero());
 }
 
+size_t LinkState::get_wire_bytes(size_t payload_bytes) {
+  const size_t segment_count =
+      std::max<size_t>(1, (payload_bytes + kSegmentPayloadBytes - 1) / kSegmentPayloadBytes);
+  return payload_bytes + segment_count * kSegmentOverheadBytes;
+}
+
 size_t LinkState::get_burst_limit(SiteId source, size_t max_bytes) const {
   const double mbit = mbit_;
   if (mbit <= 0) return max_bytes;
@@ -59,9 +65,7 @@ size_t LinkState::get_burst_limit(SiteId source, size_t max_bytes) const {
 
 LinkState::Transmission LinkState::transmit(SiteId source, size_t payload_bytes, Duration age) {
   Direction& direction = directions_.at(source);
-  const size_t segment_count =
-      std::max<size_t>(1, (payload_bytes + kSegmentPayloadBytes - 1) / kSegmentPayloadBytes);
-  const size_t wire_bytes = payload_bytes + segment_count * kSegmentOverheadBytes;
+  const size_t wire_bytes = get_wire_bytes(payload_bytes);
   direction.byte_count += wire_bytes;
 
   const LinkShape shape = get_shape();

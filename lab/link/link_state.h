@@ -45,6 +45,8 @@ class LinkState {
   [[nodiscard]] uint64_t get_byte_count(SiteId source) const { return directions_.at(source).byte_count; }
   [[nodiscard]] Duration get_queue_delay(SiteId source) const;
 
+  // What `payload_bytes` take in full segments, headers included.
+  static size_t get_wire_bytes(size_t payload_bytes);
   // The most bytes, up to `max_bytes`, that one connection may pass to transmit() at once.
   [[nodiscard]] size_t get_burst_limit(SiteId source, size_t max_bytes) const;
   // Appends `payload_bytes`, which their sender wrote `age` ago, to the direction's FIFO queue.

@@ -72,6 +72,8 @@ void ClassResults::merge(const ClassResults& other) {
   conflict_count += other.conflict_count;
   two_sites_count += other.two_sites_count;
   two_disk_groups_count += other.two_disk_groups_count;
+  committed_bytes += other.committed_bytes;
+  two_disk_groups_bytes += other.two_disk_groups_bytes;
   max_staleness_ms = std::max(max_staleness_ms, other.max_staleness_ms);
   latency.merge(other.latency);
 }

@@ -45,6 +45,9 @@ struct ClassResults {
   // Acknowledged commits, by durability.
   uint64_t two_sites_count = 0;
   uint64_t two_disk_groups_count = 0;
+  // The encoded mutations (keys and values) of acknowledged commits: all, and those held in one site.
+  uint64_t committed_bytes = 0;
+  uint64_t two_disk_groups_bytes = 0;
   // Reports only.
   uint64_t max_staleness_ms = 0;
 

@@ -170,13 +170,17 @@ void Worker::commit_transaction(const ArrivalPointer& arrival, const v1::GetResp
     condition.set_key(record.key());
     condition.set_version(record.version());
   }
+  size_t bytes = 0;
+  for (const v1::Mutation& mutation : request.mutations()) bytes += mutation.ByteSizeLong();
   arrival->session.commit_transaction(
-      std::move(request), [this, arrival](const Result<v1::CommitResponse>& reply) {
+      std::move(request), [this, arrival, bytes](const Result<v1::CommitResponse>& reply) {
         if (!reply) return finish_arrival(*arrival, tl::unexpected(reply.error()));
         ClassResults& results = *arrival->results;
         if (reply->outcome() == v1::OUTCOME_COMMITTED) {
           ++(reply->durability() == v1::DURABILITY_TWO_SITES ? results.two_sites_count
                                                              : results.two_disk_groups_count);
+          results.committed_bytes += bytes;
+          if (reply->durability() != v1::DURABILITY_TWO_SITES) results.two_disk_groups_bytes += bytes;
           return finish_arrival(*arrival, {});
         }
         ++results.conflict_count;

@@ -14,19 +14,28 @@ constexpr size_t kUnpacedFetchBytes = 1 << 20;
 // Per target disk. Several fetches keep the link busy while others read or store.
 constexpr int kMaxLocalFetchCount = 2;
 constexpr int kMaxRemoteFetchCount = 3;
-// A volume on its last copy is charged this fraction, which guarantees it a share under any load.
+// A volume on its last copy is charged this fraction.
 constexpr double kLastCopyCostFactor = 0.25;
+// Whatever the budget, a disk pauses for at most this multiple of its latest fetch's duration. That is a
+// minimum share in proportion to the hardware's speed, for when other work keeps the delay above the target.
+constexpr int kMaxPauseFactor = 4;
 
 }  // namespace
 
 class DelayPacer::Permit final : public ResyncPermit {
  public:
   Permit(DelayPacer& pacer, const ResyncDemand& demand)
-      : pacer_(pacer), disk_(pacer.disks_[demand.target]), demand_(demand) {
+      : pacer_(pacer),
+        disk_(pacer.disks_[demand.target]),
+        demand_(demand),
+        start_time_(pacer.runtime_.now()),
+        is_charged_(disk_.budget.get_wait(start_time_) == 0ns) {
     ++disk_.active_counts[demand.crosses_link ? 1 : 0];
   }
   ~Permit() override {
     --disk_.active_counts[demand_.crosses_link ? 1 : 0];
+    const Time now = pacer_.runtime_.now();
+    disk_.pause_end_time = now + kMaxPauseFactor * (now - start_time_);
     pacer_.grant_soon(0ns);
   }
 
@@ -36,8 +45,10 @@ class DelayPacer::Permit final : public ResyncPermit {
 
   void record_reply(size_t bytes) override {
     pacer_.fetched_bytes_ += bytes;
-    disk_.budget.charge(static_cast<double>(bytes) *
-                        (demand_.full_copy_count <= 1 ? kLastCopyCostFactor : 1));
+    if (is_charged_) {
+      disk_.budget.charge(static_cast<double>(bytes) *
+                          (demand_.full_copy_count <= 1 ? kLastCopyCostFactor : 1));
+    }
     disk_.source_delay = std::max(disk_.source_delay,
                                   pacer_.load_.get_node_delay(pacer_.map_.get_disk(demand_.source).node()));
   }
@@ -46,6 +57,9 @@ class DelayPacer::Permit final : public ResyncPermit {
   DelayPacer& pacer_;
   TargetDisk& disk_;
   const ResyncDemand demand_;
+  const Time start_time_;
+  // The minimum share is free, or its debt would outlast the congestion.
+  const bool is_charged_;
 };
 
 DelayPacer::TargetDisk::TargetDisk() : budget(kMinimumRate, kInitialRate) {}
@@ -87,7 +101,9 @@ void DelayPacer::grant_permits() {
       if (disk.active_counts[demand.crosses_link ? 1 : 0] >=
           (demand.crosses_link ? kMaxRemoteFetchCount : kMaxLocalFetchCount))
         continue;
-      if (const Duration wait = disk.budget.get_wait(now); wait > 0ns) {
+      Duration wait = disk.budget.get_wait(now);
+      if (disk.active_counts == std::array{0, 0}) wait = std::min(wait, disk.pause_end_time - now);
+      if (wait > 0ns) {
         grant_soon(wait);
         continue;
       }

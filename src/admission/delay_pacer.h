@@ -38,6 +38,8 @@ class DelayPacer final : public ResyncPacer {
     std::array<int, 2> active_counts{};
     // The longest delay at a source since the last adjustment.
     Duration source_delay{};
+    // From then on, one fetch may start without budget.
+    Time pause_end_time{};
   };
 
   void grant_soon(Duration wait);

@@ -8,15 +8,16 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kMinDelayTarget = 1ms;
-constexpr int kLastCopyTargetFactor = 3;
-constexpr double kMinWindow = 1 << 10;
-// The share that a volume on its last copy keeps whatever the delay.
-constexpr double kLastCopyMinWindow = 16 << 10;
+// The share that a sender keeps whatever the delay.
+constexpr double kMinWindow = 2 << 10;
+constexpr double kLastCopyWeight = 4;
 constexpr double kMaxWindow = 16 << 20;
 constexpr size_t kMaxFragmentBytes = 64 << 10;
-constexpr int kFragmentsPerWindow = 4;
-// The window changes by at most this fraction per round trip.
-constexpr double kGain = 0.06;
+constexpr int kFragmentsPerWindow = 8;
+// The fractions by which the window changes per round trip. They balance when a quarter of the delays
+// are below the target.
+constexpr double kIncrease = 0.09;
+constexpr double kDecrease = 0.03;
 constexpr size_t kMaxQueuedBytes = 256 << 20;
 constexpr Duration kAckTimeout = 2s;
 
@@ -98,15 +99,14 @@ void LinkSender::handle_ack(NodeId sender, const wire::FragmentAck& ack) {
 
 void LinkSender::adjust_window(size_t acked_bytes, Duration round_trip_time, Time now) {
   const Duration delay = round_trip_time_.add_sample(round_trip_time, now);
-  const bool is_last_copy = std::ranges::any_of(transfers_, &Transfer::is_last_copy);
-  const Duration target = std::max(kMinDelayTarget, round_trip_time_.get_minimum() / 4) *
-                          (is_last_copy ? kLastCopyTargetFactor : 1);
-  // Bounding the error makes the law follow the median delay, so a burst of live data, which the window
-  // has already yielded to, does not collapse it.
-  const double error = std::max(-1.0, Seconds(target - delay) / target);
-  if (error > 0 && transfers_.empty()) return;
-  window_ = std::clamp(window_ + kGain * error * static_cast<double>(acked_bytes),
-                       is_last_copy ? kLastCopyMinWindow : kMinWindow, kMaxWindow);
+  const bool is_below_target = delay < std::max(kMinDelayTarget, round_trip_time_.get_minimum() / 4);
+  // A window that is not used proves nothing about a larger one.
+  if (is_below_target && transfers_.empty()) return;
+  // Only the part above the minimum decreases, so senders converge on windows in the ratio of their minimums.
+  const double min_window =
+      kMinWindow * (std::ranges::any_of(transfers_, &Transfer::is_last_copy) ? kLastCopyWeight : 1);
+  const double change = is_below_target ? kIncrease : -kDecrease * (1 - min_window / window_);
+  window_ = std::clamp(window_ + change * static_cast<double>(acked_bytes), kMinWindow, kMaxWindow);
 }
 
 void LinkSender::tick() {

@@ -11,13 +11,14 @@ namespace twinstore {
 // Sends this node's resynchronization data over the inter-site link, in small fragments under one window.
 //
 // The window stops the data the moment live traffic builds a queue, and it is sized so that the link's
-// queueing delay is below a target half of the time. Every sender aims at the same delay, so together they
-// share one budget without talking to each other.
+// queueing delay is below a target for a quarter of the fragments. That low quantile is the standing queue,
+// which bursts of live traffic do not move. Every sender aims at the same delay, so together they share one
+// budget without exchanging messages.
 class LinkSender {
  public:
   LinkSender(ControlOptions options, Runtime& runtime, Transport& transport);
 
-  // Data of a volume on its last copy tolerates a longer queue, which makes the other senders yield to it.
+  // A sender that holds data of a volume on its last copy takes a larger share of the link.
   void send_reply(NodeId target, const wire::FetchReply& reply, bool is_last_copy);
   void handle_ack(NodeId sender, const wire::FragmentAck& ack);
   void tick();
