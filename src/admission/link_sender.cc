@@ -1,6 +1,7 @@
 #include "admission/link_sender.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/check.h"
 
@@ -14,10 +15,10 @@ constexpr double kLastCopyWeight = 4;
 constexpr double kMaxWindow = 16 << 20;
 constexpr size_t kMaxFragmentBytes = 64 << 10;
 constexpr int kFragmentsPerWindow = 8;
-// The fractions by which the window changes per round trip. They balance when a quarter of the delays
-// are below the target.
+// The fractions by which the window changes per round trip; the decrease is per unit of log(window / minimum).
+// For a window of 40 KiB they balance when a quarter of the delays are below the target.
 constexpr double kIncrease = 0.09;
-constexpr double kDecrease = 0.03;
+constexpr double kDecrease = 0.01;
 constexpr size_t kMaxQueuedBytes = 256 << 20;
 constexpr Duration kAckTimeout = 2s;
 
@@ -43,8 +44,12 @@ void LinkSender::send_reply(NodeId target, const wire::FetchReply& reply, bool i
   send_fragments();
 }
 
+bool LinkSender::has_room() const {
+  return is_behind_burst_ ? in_flight_.empty() : static_cast<double>(in_flight_bytes_) < window_;
+}
+
 void LinkSender::send_fragments() {
-  while (!transfers_.empty() && static_cast<double>(in_flight_bytes_) < window_ && !is_timer_set_) {
+  while (!transfers_.empty() && has_room() && !is_timer_set_) {
     if (const Duration wait = next_send_time_ - runtime_.now(); wait > 0ns) {
       is_timer_set_ = true;
       runtime_.schedule(wait, lifetime_.bind([this] {
@@ -91,21 +96,25 @@ void LinkSender::handle_ack(NodeId sender, const wire::FragmentAck& ack) {
     return;
   const Time now = runtime_.now();
   if (options_.resync_pacing == ResyncPacing::kDelay)
-    adjust_window(fragment->bytes, now - fragment->send_time, now);
+    adjust_window(fragment->bytes, now - fragment->send_time, ack.loop_delay_us() * 1us);
   in_flight_bytes_ -= fragment->bytes;
   in_flight_.erase(fragment);
   send_fragments();
 }
 
-void LinkSender::adjust_window(size_t acked_bytes, Duration round_trip_time, Time now) {
-  const Duration delay = round_trip_time_.add_sample(round_trip_time, now);
-  const bool is_below_target = delay < std::max(kMinDelayTarget, round_trip_time_.get_minimum() / 4);
+void LinkSender::adjust_window(size_t acked_bytes, Duration round_trip_time, Duration receiver_delay) {
+  const Duration delay = round_trip_time_.add_sample(round_trip_time, runtime_.now());
+  // Busy event loops lengthen the round trip too, and a smaller window would not shorten their queues.
+  const Duration target = std::max(kMinDelayTarget, round_trip_time_.get_minimum() / 4) +
+                          runtime_.get_load().queueing_delay + receiver_delay;
+  const bool is_below_target = delay < target;
+  is_behind_burst_ = delay > target + round_trip_time_.get_minimum();
   // A window that is not used proves nothing about a larger one.
   if (is_below_target && transfers_.empty()) return;
-  // Only the part above the minimum decreases, so senders converge on windows in the ratio of their minimums.
+  // A larger window decreases faster, so senders converge on windows in the ratio of their minimums.
   const double min_window =
       kMinWindow * (std::ranges::any_of(transfers_, &Transfer::is_last_copy) ? kLastCopyWeight : 1);
-  const double change = is_below_target ? kIncrease : -kDecrease * (1 - min_window / window_);
+  const double change = is_below_target ? kIncrease : -kDecrease * std::log(window_ / min_window);
   window_ = std::clamp(window_ + change * static_cast<double>(acked_bytes), kMinWindow, kMaxWindow);
 }
 

@@ -11,7 +11,7 @@ namespace twinstore {
 // Sends this node's resynchronization data over the inter-site link, in small fragments under one window.
 //
 // The window stops the data the moment live traffic builds a queue, and it is sized so that the link's
-// queueing delay is below a target for a quarter of the fragments. That low quantile is the standing queue,
+// queueing delay is below a target for about a quarter of the fragments. That low quantile is the standing queue,
 // which bursts of live traffic do not move. Every sender aims at the same delay, so together they share one
 // budget without exchanging messages.
 class LinkSender {
@@ -43,9 +43,10 @@ class LinkSender {
     Time send_time{};
   };
 
+  [[nodiscard]] bool has_room() const;
   void send_fragments();
   void send_fragment();
-  void adjust_window(size_t acked_bytes, Duration round_trip_time, Time now);
+  void adjust_window(size_t acked_bytes, Duration round_trip_time, Duration receiver_delay);
 
   const ControlOptions options_;
   Runtime& runtime_;
@@ -57,6 +58,8 @@ class LinkSender {
   size_t in_flight_bytes_ = 0;
   uint64_t next_sequence_;
   double window_;
+  // The latest fragment met a long queue. Refilling the window would prolong it, so single fragments probe it.
+  bool is_behind_burst_ = false;
   RollingMinimum round_trip_time_;
   Time next_send_time_{};
   bool is_timer_set_ = false;

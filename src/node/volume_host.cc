@@ -117,6 +117,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
       if (message.fetch_reply().has_fragment()) {
         wire::PeerMessage ack;
         ack.mutable_fragment_ack()->set_sequence(message.fetch_reply().fragment().sequence());
+        ack.mutable_fragment_ack()->set_loop_delay_us(context_.runtime.get_load().queueing_delay / 1us);
         context_.transport.send(sender, Lane::kControl, std::move(ack));
       }
       if (auto* copy = find_copy(message.fetch_reply().volume(), message.fetch_reply().target_disk())) {
