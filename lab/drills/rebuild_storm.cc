@@ -92,9 +92,9 @@ void report_latency(Drill& drill, const std::string& phase_name, const std::stri
   const double baseline_ms = get_counter_results(drill, baseline_name).latency.get_percentile_ms(0.99);
   drill.report_figure(phase_name + "_p99_ratio", p99_ms / baseline_ms);
   drill.report_speed_promise(fmt::format("counter p99 in phase {} is at most {}x that in phase {}",
-                                          phase_name, kMaxLatencyRatio, baseline_name),
-                              p99_ms / baseline_ms <= kMaxLatencyRatio,
-                              fmt::format("{:.1f} ms against {:.1f} ms", p99_ms, baseline_ms));
+                                         phase_name, kMaxLatencyRatio, baseline_name),
+                             p99_ms / baseline_ms <= kMaxLatencyRatio,
+                             fmt::format("{:.1f} ms against {:.1f} ms", p99_ms, baseline_ms));
   drill.report_speed_promise(
       fmt::format("no counter transaction fails or times out in phase {}", phase_name),
       counters.succeeded_count > 0 && counters.get_failed_count() == 0,

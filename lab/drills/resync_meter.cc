@@ -8,8 +8,7 @@ ResyncMeter::ResyncMeter(Drill& drill) : drill_(drill) {
 }
 
 ResyncBytes ResyncMeter::sample() {
-  statistics_ =
-      get_value_or_throw(drill_.get_cluster().get_client().get_statistics({.timeout = 30s}));
+  statistics_ = get_value_or_throw(drill_.get_cluster().get_client().get_statistics({.timeout = 30s}));
   for (const v1::NodeStatistics& node : statistics_.nodes()) {
     const ResyncBytes current{node.resync_fetched_bytes(), node.resync_link_sent_bytes()};
     const ResyncBytes previous = std::exchange(counters_[node.name()], current);

@@ -1,11 +1,14 @@
 #include "admission/delay_pacer.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace twinstore {
 namespace {
 
 constexpr Duration kDelayTarget = 2ms;
+// The budget follows the minimum of this many delay samples, so that a single stall does not shrink it.
+constexpr size_t kStandingSampleCount = 3;
 constexpr double kMinimumRate = 256 << 10;
 constexpr double kInitialRate = 8 << 20;
 // A small fetch holds up the event loop only briefly.
@@ -75,8 +78,10 @@ DelayPacer::DelayPacer(NodeId node, ControlOptions options, Runtime& runtime, Tr
       link_sender_(options, runtime, transport) {}
 
 void DelayPacer::request_permit(ResyncDemand demand, Grant grant) {
-  waiting_.emplace(std::tuple(demand.full_copy_count, demand.full_site_count, demand.volume),
-                   std::pair(demand, std::move(grant)));
+  waiting_.emplace(
+      std::tuple(demand.full_copy_count, demand.full_site_count,
+                 demand.missing_entry_count.value_or(std::numeric_limits<LogIndex>::max()), demand.volume),
+      std::pair(demand, std::move(grant)));
   grant_soon(0ns);
 }
 
@@ -125,8 +130,8 @@ void DelayPacer::send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerM
 void DelayPacer::adjust() {
   link_sender_.tick();
   for (auto& [id, disk] : disks_) {
-    disk.budget.adjust(std::max(load_.get_node_delay(node_), std::exchange(disk.source_delay, {})),
-                       load_.relax_target(kDelayTarget));
+    disk.delays.add_sample(std::max(load_.get_node_delay(node_), std::exchange(disk.source_delay, {})));
+    disk.budget.adjust(disk.delays.get_minimum(kStandingSampleCount), load_.relax_target(kDelayTarget));
   }
   grant_soon(0ns);
 }

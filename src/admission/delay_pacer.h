@@ -3,6 +3,7 @@
 #include <map>
 #include <tuple>
 
+#include "admission/delay_window.h"
 #include "admission/link_sender.h"
 #include "admission/load_monitor.h"
 #include "admission/rate_budget.h"
@@ -38,6 +39,7 @@ class DelayPacer final : public ResyncPacer {
     std::array<int, 2> active_counts{};
     // The longest delay at a source since the last adjustment.
     Duration source_delay{};
+    DelayWindow delays;
     // From then on, one fetch may start without budget.
     Time pause_end_time{};
   };
@@ -52,8 +54,9 @@ class DelayPacer final : public ResyncPacer {
   const ClusterMap& map_;
   const LoadMonitor& load_;
   LinkSender link_sender_;
-  // By risk. Ties go to the lowest volume, so that volumes finish one after another.
-  std::multimap<std::tuple<int, int, VolumeId>, std::pair<ResyncDemand, Grant>> waiting_;
+  // By risk. Ties go to the shortest gap and then the lowest volume, so that volumes finish one after
+  // another.
+  std::multimap<std::tuple<int, int, LogIndex, VolumeId>, std::pair<ResyncDemand, Grant>> waiting_;
   std::map<DiskId, TargetDisk> disks_;
   std::optional<Time> grant_time_;
   uint64_t fetched_bytes_ = 0;

@@ -15,8 +15,8 @@ constexpr double kLastCopyWeight = 4;
 constexpr double kMaxWindow = 16 << 20;
 constexpr size_t kMaxFragmentBytes = 64 << 10;
 constexpr int kFragmentsPerWindow = 8;
-// The fractions by which the window changes per round trip; the decrease is per unit of log(window / minimum).
-// For a window of 40 KiB they balance when a quarter of the delays are below the target.
+// The fractions by which the window changes per round trip; the decrease is per unit of log(window /
+// minimum). For a window of 40 KiB they balance when a quarter of the delays are below the target.
 constexpr double kIncrease = 0.09;
 constexpr double kDecrease = 0.01;
 constexpr size_t kMaxQueuedBytes = 256 << 20;

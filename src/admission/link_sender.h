@@ -11,9 +11,9 @@ namespace twinstore {
 // Sends this node's resynchronization data over the inter-site link, in small fragments under one window.
 //
 // The window stops the data the moment live traffic builds a queue, and it is sized so that the link's
-// queueing delay is below a target for about a quarter of the fragments. That low quantile is the standing queue,
-// which bursts of live traffic do not move. Every sender aims at the same delay, so together they share one
-// budget without exchanging messages.
+// queueing delay is below a target for about a quarter of the fragments. That low quantile is the standing
+// queue, which bursts of live traffic do not move. Every sender aims at the same delay, so together they
+// share one budget without exchanging messages.
 class LinkSender {
  public:
   LinkSender(ControlOptions options, Runtime& runtime, Transport& transport);
@@ -58,7 +58,8 @@ class LinkSender {
   size_t in_flight_bytes_ = 0;
   uint64_t next_sequence_;
   double window_;
-  // The latest fragment met a long queue. Refilling the window would prolong it, so single fragments probe it.
+  // The latest fragment met a long queue. Refilling the window would prolong it, so single fragments probe
+  // it.
   bool is_behind_burst_ = false;
   RollingMinimum round_trip_time_;
   Time next_send_time_{};

@@ -86,6 +86,8 @@ ResyncDemand GapFetcher::make_demand() const {
   ResyncDemand demand{
       .volume = replica_.get_volume(), .source = get_source(), .target = replica_.get_disk().id};
   demand.crosses_link = map.get_disk_site(demand.source) != map.get_disk_site(demand.target);
+  if (const auto gap = replica_.find_gap(last_index_); gap && !is_snapshot_step())
+    demand.missing_entry_count = gap->last - gap->first + 1;
   std::set<SiteId> sites;
   for (const wire::Member& member : map.get_volume(demand.volume).config().members()) {
     if (!member.is_in_sync()) continue;

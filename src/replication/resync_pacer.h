@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "common/ids.h"
 #include "twinstore/wire/peer.pb.h"
@@ -17,6 +18,8 @@ struct ResyncDemand {
   // The volume's risk: fewer in-sync copies go first, then fewer sites that hold one.
   int full_copy_count = 0;
   int full_site_count = 0;
+  // The length of the gap. Empty if the replica needs a snapshot.
+  std::optional<LogIndex> missing_entry_count;
 };
 
 // Permission for one fetch. Destroying it ends the fetch, successful or not.

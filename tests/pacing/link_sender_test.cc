@@ -49,7 +49,8 @@ class SimulatedLink {
       ack.set_sequence(fragment.sequence());
       ack.set_loop_delay_us(link_.options.mean_jitter / 1us);
       const Duration delay = link_.transmit(static_cast<double>(fragment.data().size())) +
-                             link_.options.round_trip_time + link_.draw_exponential(link_.options.mean_jitter);
+                             link_.options.round_trip_time +
+                             link_.draw_exponential(link_.options.mean_jitter);
       link_.runtime_.schedule(delay, [this, ack] {
         sender_.handle_ack(kTarget, ack);
         add_replies();
@@ -101,7 +102,8 @@ class SimulatedLink {
     live_delays_.clear();
     runtime_.advance_time(duration);
     for (size_t index = 0; index < senders.size(); ++index) {
-      const double mbit = static_cast<double>(senders[index].get_sent_bytes() - start_bytes[index]) * mbit_per_byte;
+      const double mbit =
+          static_cast<double>(senders[index].get_sent_bytes() - start_bytes[index]) * mbit_per_byte;
       result.sender_mbit.push_back(mbit);
       result.spare_capacity_fraction += mbit / (options.mbit - live_bytes_ * mbit_per_byte);
     }
@@ -119,11 +121,14 @@ class SimulatedLink {
  private:
   // Returns the time until the bytes have left the bottleneck.
   Duration transmit(double bytes) {
-    idle_time_ = std::max(idle_time_, runtime_.now()) + std::chrono::ceil<Duration>(Seconds(bytes * 8e-6 / options.mbit));
+    idle_time_ = std::max(idle_time_, runtime_.now()) +
+                 std::chrono::ceil<Duration>(Seconds(bytes * 8e-6 / options.mbit));
     return idle_time_ - runtime_.now();
   }
 
-  static double draw_uniform(std::mt19937_64& generator) { return static_cast<double>((generator() >> 11) + 1) * 0x1p-53; }
+  static double draw_uniform(std::mt19937_64& generator) {
+    return static_cast<double>((generator() >> 11) + 1) * 0x1p-53;
+  }
   Duration draw_exponential(Duration mean) {
     return std::chrono::ceil<Duration>(-std::log(draw_uniform(jitter_generator_)) * mean);
   }
@@ -134,9 +139,11 @@ class SimulatedLink {
     const double bytes = min_bytes * std::pow(max_bytes / min_bytes, draw_uniform(live_generator_));
     transmit(bytes);
     live_bytes_ += bytes;
-    const double mean_bytes = max_bytes > min_bytes ? (max_bytes - min_bytes) / std::log(max_bytes / min_bytes) : min_bytes;
+    const double mean_bytes =
+        max_bytes > min_bytes ? (max_bytes - min_bytes) / std::log(max_bytes / min_bytes) : min_bytes;
     const Seconds gap(-std::log(draw_uniform(live_generator_)) * mean_bytes * 8e-6 / (options.live_mbit / 2));
-    runtime_.schedule(std::chrono::ceil<Duration>(gap), [=, this] { send_live_traffic(min_bytes, max_bytes); });
+    runtime_.schedule(std::chrono::ceil<Duration>(gap),
+                      [=, this] { send_live_traffic(min_bytes, max_bytes); });
   }
 
   ManualRuntime runtime_;
@@ -155,24 +162,24 @@ SimulatedLink::Measurement measure_steady_state(const LinkOptions& options) {
 }
 
 TEST(LinkSenderTest, UsesSpareCapacityAndAddsLittleDelay) {
-  for (const LinkOptions& options : std::initializer_list<LinkOptions>{
-           {.sender_count = 1, .live_mbit = 60},
-           {.live_mbit = 5},
-           {.live_mbit = 60},
-           {.live_mbit = 150},
-           {.mbit = 100, .live_mbit = 60},
-           {.sender_count = 24, .live_mbit = 60},
-           {.round_trip_time = 1ms, .live_mbit = 60},
-           {.live_mbit = 60, .mean_jitter = 1ms},
-           {.live_mbit = 60, .mean_jitter = 3ms}}) {
+  for (const LinkOptions& options :
+       std::initializer_list<LinkOptions>{{.sender_count = 1, .live_mbit = 60},
+                                          {.live_mbit = 5},
+                                          {.live_mbit = 60},
+                                          {.live_mbit = 150},
+                                          {.mbit = 100, .live_mbit = 60},
+                                          {.sender_count = 24, .live_mbit = 60},
+                                          {.round_trip_time = 1ms, .live_mbit = 60},
+                                          {.live_mbit = 60, .mean_jitter = 1ms},
+                                          {.live_mbit = 60, .mean_jitter = 3ms}}) {
     SCOPED_TRACE(testing::Message() << options.mbit << " Mb/s, live " << options.live_mbit << " Mb/s, "
-                                    << options.sender_count << " senders, round trip " << options.round_trip_time / 1us
-                                    << " us, jitter " << options.mean_jitter / 1us << " us");
+                                    << options.sender_count << " senders, round trip "
+                                    << options.round_trip_time / 1us << " us, jitter "
+                                    << options.mean_jitter / 1us << " us");
     LinkOptions without_resync = options;
     without_resync.sender_count = 0;
     const auto baseline = measure_steady_state(without_resync);
     const auto result = measure_steady_state(options);
-    printf("ROW %g/%g n=%d rtt=%ld j=%ld: use %.2f p50 %.1Lf->%.1Lf p99 %.1Lf->%.1Lf\n", options.live_mbit, options.mbit, options.sender_count, options.round_trip_time / 1ms, options.mean_jitter / 1ms, result.spare_capacity_fraction, baseline.median_delay / 1.0ms, result.median_delay / 1.0ms, baseline.p99_delay / 1.0ms, result.p99_delay / 1.0ms);
     EXPECT_GE(result.spare_capacity_fraction, 0.85);
     // A full link holds one round trip of data, which a burst may find ahead of it, plus the standing queue.
     const Duration max_added_delay = options.round_trip_time + 2 * options.mean_jitter + 3ms;
@@ -230,12 +237,14 @@ TEST(LinkSenderTest, ResumesAfterLostFragments) {
 
 TEST(LinkSenderTest, FixedRateIgnoresDelay) {
   const auto result = measure_steady_state(
-      {.live_mbit = 60, .control = {.resync_pacing = ResyncPacing::kFixedRate, .resync_bytes_per_second = 2'500'000}});
+      {.live_mbit = 60,
+       .control = {.resync_pacing = ResyncPacing::kFixedRate, .resync_bytes_per_second = 2'500'000}});
   for (const double mbit : result.sender_mbit) EXPECT_NEAR(mbit, 20, 0.5);
 }
 
 TEST(LinkSenderTest, UnpacedSendersBuildLongQueue) {
-  const auto result = measure_steady_state({.live_mbit = 60, .control = {.resync_pacing = ResyncPacing::kOff}});
+  const auto result =
+      measure_steady_state({.live_mbit = 60, .control = {.resync_pacing = ResyncPacing::kOff}});
   EXPECT_GT(result.median_delay / 1ms, 50);
 }
 
