@@ -5,8 +5,8 @@
 namespace twinstore {
 namespace {
 
-// About 60 transactions a second for each CPU, up to the registry's peak.
-double choose_rate() { return std::min(2000.0, 62.5 * static_cast<double>(parse_cpu_list({})->size())); }
+// Leaves most of the CPU idle, because the rebuild takes only what the counters leave.
+double choose_rate() { return std::min(500.0, 50 * static_cast<double>(parse_cpu_list({})->size())); }
 
 void run_demo(DrillOptions options, double rate) {
   options.workload.rates = {rate, rate, 0, 0};
