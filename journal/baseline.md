@@ -1,0 +1,51 @@
+# First runs of the site-failover drill
+
+**No commit has passed every scenario at 2,000 tx/s yet, so there is no baseline tag.** Failover works. Rebuilds are too slow when the
+CPU is short. The checker found no anomaly in any of these runs; those that timed out did not read their keys back.
+
+Each row is one run, at 2,000 counter transactions and 2,000 lookups a second, with a 2 ms round trip and modelled disks. The code was
+commit 6525e1d plus the first version of "Keep resync from starving". Without that change no rebuild finished at this rate, in 40 to 90 s,
+at 200 or 1,000 Mb/s. Every machine was short of CPU, so the latencies say little about the design.
+
+## Six nodes
+
+`drill site-failover --nodes-per-site 3 --disk-groups 3 --disk-mode modelled --log-retention-mib 128 --data-mb 30 --phase-duration 3`:
+data scale 1/1,000,000, time compression 20,000, 200 Mb/s.
+
+| Copies | Scenario | Longest gap, s | Full redundancy, s | Counter p99 healthy / failover / rebuild, ms | Result |
+|---|---|---|---|---|---|
+| 1 | kill | 0.78 | 54 | 135 / 588 / 419 | passed |
+| 1 | disk-failure | 0.66 | 32 | 101 / 245 / 191 | passed |
+| 1 | link-cut | 0.78 | 52 | 114 / 703 / 163 | passed |
+| 1 | power-loss | 0.69 | over 60 | 379 / 675 / 731 | timed out |
+| 1 | group-loss | 0.63 | over 60 | 333 / 576 / 582 | timed out |
+| 2 | kill | 0.83 | 43 | 593 / 1,006 / 127 | passed |
+| 2 | link-cut | 0.88 | 69 | 675 / 656 / 323 | passed |
+| 2 | group-loss | 1.23 | over 120 | 808 / 717 / 1,687 | timed out |
+| 2 | power-loss | 4.85 | over 120 | | timed out; 23% of transactions failed |
+| 2 | paused-owner | 3.17 | over 120 | | timed out; 33% failed |
+| 2 | empty-disks | 5.08 | over 120 | | timed out; 55% failed |
+
+One copy ran alone on an 8-core VM, with `--wait-timeout 60`. Two copies ran three at a time on a shared 32-vCPU guest at load average 55 to 70,
+with `--wait-timeout 120`; the last three rows also overlapped eight short drills. The three missing rows were not run to their end.
+
+At 400 tx/s with 5 MB, all seven scenarios and the chaos drill passed at both copy settings (`ctest -L drill`, gap bound 30 s).
+
+## Full topology
+
+48 nodes, 576 disks, 4,096 volumes, 3,800 connections, two copies per site, 300 MB (data scale 1/100,000), scenario `kill`, on the shared guest
+at load average 30 to 110. The cluster starts in 3 to 9 s.
+
+| Run | Result |
+|---|---|
+| Default timing, 200 Mb/s, without the resync change | Failed: false evictions before any fault, then 4,087 volumes waited for North. |
+| The same, with a larger CPU share for the link emulator | Failed: no false eviction before the fault, but the nodes took 26 cores, the generator fell behind, and the gap was 75 s. |
+| 1,000 Mb/s (compression 10,000), 8 generator threads, heartbeat 200 ms, suspicion 1,000 ms, lease 1,200 ms | Passed: gap 2.26 s, full redundancy in 50 s, counter p99 467 / 1,959 / 2,142 ms, 187,723 of 187,738 succeeded, 789,072 keys read from North alone. |
+
+```sh
+twinstore-lab drill site-failover --scenario kill --full-topology --workload-threads 8 --link-mbit 1000 \
+  --extra-topology 'timing = {heartbeat_interval_ms = 200, suspicion_timeout_ms = 1000, lease_duration_ms = 1200}'
+```
+
+With default timing the idle cluster takes 7.3 cores in the nodes and 1.2 in the emulator. At 2,000 tx/s it puts about 100 Mb/s on each direction of
+the link, against 41 with eight nodes.
