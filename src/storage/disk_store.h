@@ -144,7 +144,8 @@ class DiskStore {
   virtual void remove_volume(VolumeId volume) = 0;
 };
 
-// What a disk holds for one volume when it is opened. Either string is empty if it was never written.
+// What a disk holds for one volume when it is opened. Either string is empty if it was never written, or
+// was lost to damage. A volume without a header has no cells, but may have log entries.
 struct StoredVolume {
   VolumeId id = 0;
   std::string metadata;

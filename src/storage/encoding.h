@@ -47,7 +47,7 @@ class ByteReader {
   T read_integer() {
     T value = 0;
     const std::string_view bytes = read_bytes(sizeof(T));
-    if (!bytes.empty()) std::memcpy(&value, bytes.data(), sizeof(T));
+    if (!bytes.empty()) std::memcpy(&value, bytes.data(), bytes.size());
     return boost::endian::big_to_native(value);
   }
 
