@@ -19,15 +19,17 @@ data scale 1/1,000,000, time compression 20,000, 200 Mb/s.
 | 1 | link-cut | 0.78 | 52 | 114 / 703 / 163 | passed |
 | 1 | power-loss | 0.69 | over 60 | 379 / 675 / 731 | timed out |
 | 1 | group-loss | 0.63 | over 60 | 333 / 576 / 582 | timed out |
+| 1 | paused-owner | 0.61 | over 60 | | timed out |
 | 2 | kill | 0.83 | 43 | 593 / 1,006 / 127 | passed |
 | 2 | link-cut | 0.88 | 69 | 675 / 656 / 323 | passed |
 | 2 | group-loss | 1.23 | over 120 | 808 / 717 / 1,687 | timed out |
 | 2 | power-loss | 4.85 | over 120 | | timed out; 23% of transactions failed |
 | 2 | paused-owner | 3.17 | over 120 | | timed out; 33% failed |
+| 2 | disk-failure | 7.37 | 57 | | 66% failed, from the healthy phase on |
 | 2 | empty-disks | 5.08 | over 120 | | timed out; 55% failed |
 
 One copy ran alone on an 8-core VM, with `--wait-timeout 60`. Two copies ran three at a time on a shared 32-vCPU guest at load average 55 to 70,
-with `--wait-timeout 120`; the last three rows also overlapped eight short drills. The three missing rows were not run to their end.
+with `--wait-timeout 120`; the last four rows also overlapped eight short drills. `empty-disks` at one copy was not run to its end.
 
 At 400 tx/s with 5 MB, all seven scenarios and the chaos drill passed at both copy settings (`ctest -L drill`, gap bound 30 s).
 
