@@ -72,7 +72,10 @@ class Cluster::Host : public DiskOpener {
       return cluster_.network_.set_handler(id, controller.get());
     }
     const NodeSpec& spec = topology.nodes.at(id - 1);
-    NodeOptions options{.id = id, .timing = topology.timing, .control = topology.control};
+    NodeOptions options{.id = id,
+                        .timing = topology.timing,
+                        .control = topology.control,
+                        .scrub_interval = cluster_.options_.scrub_interval};
     for (const DiskSpec& disk : spec.disks) options.disks.push_back(disk.id);
     for (const ControllerSpec& peer : topology.controllers) options.controllers.push_back(peer.id);
     node = std::make_unique<Node>(std::move(options), machine_, transport_, *this, machine_);

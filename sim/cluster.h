@@ -31,6 +31,8 @@ struct ClusterOptions {
   std::vector<KeyspaceSpec> keyspaces = {
       {"north", kNorth, 1}, {"south", kSouth, 1}, {"state", std::nullopt, 1}};
   ControlOptions control;
+  // Short, so that scrubs overlap faults.
+  Duration scrub_interval = 5s;
   NetworkOptions network;
   DiskOptions disk;
   TraceLevel trace_level = TraceLevel::kOff;

@@ -77,6 +77,17 @@ void Disk::corrupt() {
   }
 }
 
+void Disk::alter_cell(VolumeId volume, const std::string& key, const CellValue& value) {
+  has_altered_cell_ = true;
+  const VolumeCells stored = *get_visible_cells().find_volume(volume);
+  for (const auto& [generation, cells] : stored.generations) {
+    store_->get_visible_cells().apply(StoreBatch{.space = {volume, generation},
+                                                 .cells = std::make_shared<CellMap>(CellMap{{key, value}}),
+                                                 .header = stored.header,
+                                                 .applied_index = stored.applied_index});
+  }
+}
+
 void Disk::discard_unsynced_writes() {
   if (store_ != nullptr) store_->discard_unsynced_writes();
 }

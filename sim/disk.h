@@ -69,6 +69,9 @@ class Disk {
   void restore_image(DiskImage image);
   // Damages log entries or cells. The next open notices, and renews the UUID.
   void corrupt();
+  // Changes what reads of one cell return, with no checksum error. The disk must be open.
+  void alter_cell(VolumeId volume, const std::string& key, const CellValue& value);
+  [[nodiscard]] bool has_altered_cell() const { return has_altered_cell_; }
 
   // Makes the open store lose all unsynced writes when it closes. Otherwise it keeps a random prefix.
   void discard_unsynced_writes();
@@ -90,6 +93,7 @@ class Disk {
 
   bool is_failed_ = false;
   bool is_full_ = false;
+  bool has_altered_cell_ = false;
   std::optional<Time> hang_start_time_;
   Duration extra_latency_{};
 };

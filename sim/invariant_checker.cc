@@ -163,6 +163,11 @@ void InvariantChecker::check_in_sync_members(VolumeId volume) {
 }
 
 void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
+  const bool has_altered_cell = std::ranges::any_of(disks_, &Disk::has_altered_cell);
+  for (const wire::VolumeInfo& volume : update.volumes()) {
+    if (!has_altered_cell && !volume.last_scrub().mismatched_disks().empty())
+      world_.report_violation("one history: a scrub found that the copies of volume {} differ", volume.id());
+  }
   for (const wire::VolumeInfo& volume : update.volumes()) {
     const wire::VolumeConfig& config = volume.config();
     const Epoch previous = std::exchange(volumes_[volume.id()].epoch, config.epoch());

@@ -14,7 +14,7 @@ class SimulatedStore final : public DiskStore {
   ~SimulatedStore() override;
 
   [[nodiscard]] bool has_failed() const { return error_.has_value(); }
-  [[nodiscard]] const CellTable& get_visible_cells() const { return visible_cells_; }
+  [[nodiscard]] CellTable& get_visible_cells() { return visible_cells_; }
   void fail(const char* error);
   void resume_blocked_io();
   void discard_unsynced_writes();

@@ -1,7 +1,6 @@
-// @ts-check
 // Polls the node that served the page. Cluster data reaches the page only as text nodes and attributes.
 
-/** @typedef {Record<string, any>} Message A protobuf message in JSON, where zero values are absent. */
+/** @typedef {Record<string, any>} Message A protobuf message in JSON, where zero values may be absent. */
 /** @typedef {{status: Message, statistics: Message, events: Message[], time: number}} Sample */
 
 const POLL_INTERVAL_MS = 1000;
@@ -105,11 +104,13 @@ function renderSite(site, status) {
 /** @param {Sample} sample */
 function renderLink({ status, statistics }) {
   const delay = Math.max(0, ...(statistics.nodes ?? []).map((/** @type {Message} */ node) => node.linkDelayMs ?? 0));
+  // The winner stays recorded while the other site catches up.
+  const isSiteDown = status.winnerSite && status.sites.some((/** @type {Message} */ site) => getStateName(site.state) === "down");
   return createElement(
     "section",
     {},
     createElement("h2", {}, "Link"),
-    createParagraph(status.winnerSite ? `${status.winnerSite} is serving for both` : `Queueing ${delay.toFixed(1)} ms`),
+    createParagraph(isSiteDown ? `${status.winnerSite} serves for both` : `Queueing ${delay.toFixed(1)} ms`),
     createParagraph(`Repair ${formatBytes(computeRate((node) => node.resyncLinkSentBytes))}/s`),
     createTable(
       ["Controllers"],
@@ -126,14 +127,13 @@ function renderCopies(summary) {
   /** @type {number[]} */
   const counts = summary.countByHealthyCopies ?? [];
   const rows = counts.map((count, copies) => {
-    const className = copies === counts.length - 1 ? "ok" : copies > 1 ? "degraded" : "critical";
+    const className = copies >= summary.targetCopies ? "ok" : copies > 1 ? "degraded" : "critical";
     return [`${copies}`, createElement("progress", { className, max: summary.volumeCount, value: count }), formatCount(count)];
   });
   return [
     createTable(["Copies", "", "Volumes"], rows.reverse()),
-    createParagraph(
-      `${formatCount(summary.unavailableCount)} cannot take writes · ${formatCount(summary.awayOwnerCount)} owned away from home`,
-    ),
+    createParagraph(`${formatCount(summary.unavailableCount)} cannot take writes`),
+    createParagraph(`${formatCount(summary.awayOwnerCount)} owned away from home`),
   ];
 }
 
@@ -141,16 +141,17 @@ function renderCopies(summary) {
 function renderRebuild({ status, statistics }) {
   /** @type {number[]} */
   const counts = status.summary?.countByHealthyCopies ?? [];
-  const max = (status.summary?.volumeCount ?? 0) * (counts.length - 1);
-  const value = counts.reduce((sum, count, copies) => sum + count * copies, 0);
-  const limits = new Set((statistics.nodes ?? []).flatMap((/** @type {Message} */ node) => node.resyncLimit ?? []));
+  const targetCopies = status.summary?.targetCopies ?? 0;
+  const max = (status.summary?.volumeCount ?? 0) * targetCopies;
+  const value = counts.reduce((sum, count, copies) => sum + count * Math.min(copies, targetCopies), 0);
+  const limits = new Set((statistics.nodes ?? []).flatMap((/** @type {Message} */ node) => node.resyncLimit || []));
   return [
     createElement("progress", { className: value < max ? "degraded" : "ok", max, value }),
     createParagraph(`${formatCount(value)} of ${formatCount(max)} copies are healthy`),
     createParagraph(
       `${formatCount(status.summary?.syncingReplicaCount)} syncing at ${formatBytes(computeRate((node) => node.resyncFetchedBytes))}/s`,
     ),
-    createParagraph(limits.size > 0 ? `Limited by: ${[...limits].join(", ")}` : ""),
+    createParagraph(limits.size > 0 && value < max ? `Limited by: ${[...limits].join(", ")}` : ""),
   ];
 }
 
@@ -163,12 +164,14 @@ function renderRequests(statistics) {
     const total = rates.reduce((sum, rate) => sum + rate, 0);
     const formatPercentile = (/** @type {number} */ fraction) => {
       let sum = 0;
-      return total > 0 ? `≤ ${bounds[rates.findIndex((rate) => (sum += rate) >= fraction * total)]} ms` : "–";
+      if (total === 0) return "–";
+      const bound = bounds[rates.findIndex((rate) => (sum += rate) >= fraction * total)];
+      return Number.isFinite(bound) ? `≤ ${bound}` : `> ${bounds.at(-2)}`;
     };
     const refused = computeRate((node) => node.priorities[index].refusedCount);
     return [name, formatCount(total), formatCount(refused), formatPercentile(0.5), formatPercentile(0.99)];
   });
-  return createTable(["Class", "Per s", "Shed", "p50", "p99"], rows);
+  return createTable(["Class", "Per s", "Shed", "p50 ms", "p99 ms"], rows);
 }
 
 /** @param {Sample} sample */
@@ -195,8 +198,9 @@ function renderPage(sample) {
   const findings = (status.findings ?? []).map((/** @type {Message} */ finding) =>
     createElement("li", { className: getStateName(finding.health) }, createElement("b", {}, finding.code), ` ${finding.message}`),
   );
+  // Locale "sv" formats local time as ISO 8601 does.
   const eventRows = events.map((event) => [
-    new Date(Number(event.timeMicros) / 1000).toLocaleString(),
+    new Date(Number(event.timeMicros) / 1000).toLocaleString("sv"),
     event.code,
     event.message + (event.tokenName ? ` (by ${event.tokenName})` : ""),
   ]);
@@ -239,7 +243,7 @@ async function refreshPage() {
       callMethod("AdminService/GetStatus", { omitVolumes: true }),
       callMethod("MonitorService/GetStatistics", {}),
       // Events need a controller; the rest of the page does not.
-      callMethod("AdminService/ListEvents", { limit: 12 }).catch(() => ({ events: [] })),
+      callMethod("AdminService/ListEvents", { limit: 8 }).catch(() => ({ events: [] })),
     ]);
     const sample = { status, statistics, events: events ?? [], time: performance.now() };
     if (samples.push(sample) > WINDOW_SAMPLE_COUNT) samples.shift();

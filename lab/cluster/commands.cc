@@ -85,6 +85,8 @@ void add_fault_command(CLI::App& app) {
   command->add_option("--latency-ms", options.latency_ms, "slow: added to each disk read and sync")
       ->check(CLI::Range(0.0, 60000.0))
       ->capture_default_str();
+  command->add_option("--slowdown", options.slowdown, "slow: multiplies disk service times instead")
+      ->check(CLI::Range(1.0, 1e6));
   command->add_option("--link-mbit", options.link_mbit,
                       "slow link: the new rate (default: a tenth of the lab's)");
   command->add_option("--link-rtt-ms", options.link_rtt_ms, "slow link: the new round trip time");

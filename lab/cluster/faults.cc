@@ -81,8 +81,9 @@ Result<> slow_target(const Fault& fault) {
   const FaultOptions& options = fault.options;
   if (!fault.target.nodes.empty()) {
     return update_target_disks(fault, [&](DiskFaults& faults) {
-      faults.latency_ms = options.disk_mb_s > 0 ? 0 : options.latency_ms;
+      faults.latency_ms = options.disk_mb_s > 0 || options.slowdown ? 0 : options.latency_ms;
       faults.bytes_per_second = static_cast<uint64_t>(options.disk_mb_s * 1e6);
+      faults.slowdown = options.slowdown.value_or(1);
     });
   }
   if (fault.target.link_directions.size() != 2) {

@@ -13,6 +13,8 @@ struct FaultOptions {
   double latency_ms = 50;
   // slow: if above 0, limits each disk to this many MB per second instead.
   double disk_mb_s = 0;
+  // slow: multiplies the service time of each disk operation, instead of adding `latency_ms`.
+  std::optional<double> slowdown;
   // slow: the link's new rate and round trip time. With neither, the rate falls to a tenth of the lab's, or
   // to 10 Mb/s if that is unlimited.
   std::optional<double> link_mbit;

@@ -31,9 +31,11 @@ std::string format_topology(const LabLayout& layout) {
   std::string text = fmt::format(
       "version = 1\nsites = [\"north\", \"south\"]\ncopies_per_site = {}\ndisk_groups_per_site = "
       "{}\npreferred_site = {:?}\n{}\n\n"
-      "[storage]\ndisk_mode = {:?}\ncache_mib = {}\nwrite_buffer_mib = {}\nlog_retention_mib = {}\n",
+      "[storage]\ndisk_mode = {:?}\ncache_mib = {}\nwrite_buffer_mib = {}\nlog_retention_mib = "
+      "{}\nscrub_interval_s = {}\n",
       options.copies_per_site, options.disk_groups, options.preferred_site, options.extra_topology,
-      options.disk_mode, options.cache_mib, options.write_buffer_mib, options.log_retention_mib);
+      options.disk_mode, options.cache_mib, options.write_buffer_mib, options.log_retention_mib,
+      options.scrub_interval_s);
   uint32_t next_port = layout.manifest.first_port;
   const auto append_process = [&](std::string_view table, const std::string& name, std::string_view site,
                                   std::initializer_list<std::string_view> listeners) {

@@ -39,6 +39,8 @@ void visit_options(Visitor visit) {
   visit(OptionInfo{"write-buffer-mib", "Write buffers of each node"}, &LabOptions::write_buffer_mib);
   visit(OptionInfo{"log-retention-mib", "Log that each disk keeps for resynchronization"},
         &LabOptions::log_retention_mib);
+  visit(OptionInfo{"scrub-interval-s", "Seconds in which every file and every copy is verified"},
+        &LabOptions::scrub_interval_s);
   visit(OptionInfo{"extra-topology", "TOML for the topology file, such as 'timing.lease_duration_ms = 900'"},
         &LabOptions::extra_topology);
   visit(OptionInfo{"bypass-link", "Connect the sites directly; the link cannot be shaped or cut"},

@@ -24,6 +24,7 @@ struct LabOptions {
   uint32_t cache_mib = 64;
   uint32_t write_buffer_mib = 64;
   uint32_t log_retention_mib = 256;
+  uint32_t scrub_interval_s = 604800;
   std::string extra_topology;
   bool bypass_link = false;
 

@@ -36,6 +36,8 @@ void add_range_options(CLI::App& command, v1::ScanRequest& request);
 
 // "HEALTH_OK" becomes "ok".
 std::string get_short_name(const std::string& enum_name);
+// Seconds since 1970 become "2027-01-31 23:59:59".
+std::string format_utc_time(uint64_t seconds);
 // Prints `message` on one line.
 void print_json(const google::protobuf::Message& message);
 // Prints left-aligned columns. The first row is the heading.

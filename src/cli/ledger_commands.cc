@@ -1,7 +1,5 @@
 // The commands that read the redundancy ledger: volume list and show, disk list, and events.
 
-#include <fmt/chrono.h>
-
 #include <algorithm>
 
 #include "cli/client_command.h"
@@ -41,14 +39,18 @@ Result<int> show_volume(const ClientArguments& arguments, uint32_t id) {
     return 0;
   }
   print_volumes({volume, volume + 1});
-  fmt::print("\n");
+  fmt::print("\nLast scrub: {}\n\n", volume->last_scrub_seconds() == 0
+                                         ? "never"
+                                         : format_utc_time(volume->last_scrub_seconds()) + " UTC");
   Table rows = {{"DISK", "SITE", "GROUP", "STATE"}};
   for (const v1::ReplicaStatus& replica : volume->replicas()) {
     const std::string state = replica.state() == v1::REPLICA_STATE_IN_SYNC
                                   ? "in sync"
                                   : get_short_name(v1::ReplicaState_Name(replica.state()));
-    rows.push_back({replica.disk(), replica.site(), replica.disk_group(),
-                    state + (replica.is_log_only() ? ", log only" : "")});
+    rows.push_back(
+        {replica.disk(), replica.site(), replica.disk_group(),
+         state + (replica.is_log_only() ? ", log only" : "") +
+             (std::ranges::count(volume->mismatched_disks(), replica.disk()) > 0 ? ", differs" : "")});
   }
   print_table(rows);
   return 0;
@@ -70,9 +72,8 @@ void print_disks(const v1::GetStatusResponse& status) {
 void print_events(const v1::ListEventsResponse& response) {
   Table rows = {{"TIME (UTC)", "REVISION", "CODE", "TOKEN", "MESSAGE"}};
   for (const v1::Event& event : response.events()) {
-    rows.push_back(
-        {fmt::format("{:%F %T}", fmt::gmtime(static_cast<std::time_t>(event.time_micros() / 1'000'000))),
-         std::to_string(event.map_revision()), event.code(), event.token_name(), event.message()});
+    rows.push_back({format_utc_time(event.time_micros() / 1'000'000), std::to_string(event.map_revision()),
+                    event.code(), event.token_name(), event.message()});
   }
   print_table(rows);
 }

@@ -31,7 +31,10 @@ StorageOptions make_storage_options(const ProcessConfig& config, const NodeSpec&
 }
 
 NodeOptions make_node_options(const Topology& topology, const NodeSpec& node) {
-  NodeOptions options{.id = node.id, .timing = topology.timing, .control = topology.control};
+  NodeOptions options{.id = node.id,
+                      .timing = topology.timing,
+                      .control = topology.control,
+                      .scrub_interval = topology.storage.scrub_interval};
   for (const DiskSpec& disk : node.disks) options.disks.push_back(disk.id);
   for (const ControllerSpec& controller : topology.controllers) options.controllers.push_back(controller.id);
   return options;

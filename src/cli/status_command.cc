@@ -68,12 +68,16 @@ void print_status(const v1::GetStatusResponse& status, const Result<v1::GetStati
         "{} {}", controller.name(),
         controller.is_active() ? "active" : get_short_name(v1::ComponentState_Name(controller.state()))));
   }
+  std::string scrubs = fmt::format("{} of {} volumes", summary.scrubbed_count(), summary.volume_count());
+  if (summary.scrubbed_count() > 0)
+    scrubs += fmt::format(", the oldest at {} UTC", format_utc_time(summary.oldest_scrub_seconds()));
   print_table({
       {"Health:", get_short_name(v1::Health_Name(status.health()))},
       {"Failover ready:", status.is_failover_ready() ? "yes" : "no"},
       {"Volumes:", fmt::format("{} healthy, {} degraded, {} critical, {} unknown", summary.healthy_count(),
                                summary.degraded_count(), summary.critical_count(), summary.unknown_count())},
       {"Healthy copies:", fmt::to_string(fmt::join(copies, ", "))},
+      {"Scrubbed:", scrubs},
       {"Controllers:", fmt::to_string(fmt::join(controllers, ", "))},
   });
   fmt::print("\n");

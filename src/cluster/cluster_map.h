@@ -72,6 +72,10 @@ class ClusterMap {
 // Returns null if `disk` is not in the write set.
 const wire::Member* find_member(const wire::VolumeConfig& config, DiskId disk);
 
+inline bool is_same_scrub(const wire::ScrubResult& left, const wire::ScrubResult& right) {
+  return left.time_seconds() == right.time_seconds() && left.epoch() == right.epoch();
+}
+
 // The hash that `update` gives for `revision`, if it names one.
 std::optional<uint64_t> find_revision_hash(const wire::MapUpdate& update, Revision revision);
 

@@ -61,6 +61,16 @@ void add_volume_findings(v1::GetStatusResponse& status) {
   add_row_finding(status, "VOLUMES_DEGRADED", v1::HEALTH_DEGRADED, volumes,
                   "Volumes below their target of copies or changing configuration",
                   [](const auto& volume) { return volume.health() == v1::HEALTH_DEGRADED; });
+  std::vector<std::string> mismatches;
+  for (const auto& volume : volumes) {
+    if (volume.mismatched_disks().empty()) continue;
+    mismatches.push_back(fmt::format("{} on {}", volume.id(), fmt::join(volume.mismatched_disks(), " and ")));
+  }
+  if (!mismatches.empty()) {
+    add_finding(
+        status, "REPLICA_MISMATCH", v1::HEALTH_CRITICAL,
+        fmt::format("Volumes whose copies differ ({}): {}", mismatches.size(), summarize_names(mismatches)));
+  }
   std::set<std::string> awaited;
   for (const auto& volume : volumes)
     awaited.insert(volume.awaited_disks().begin(), volume.awaited_disks().end());

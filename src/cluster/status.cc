@@ -93,6 +93,18 @@ class StatusBuilder {
     }
   }
 
+  void add_scrub(const wire::ScrubResult& scrub, v1::VolumeStatus& status) {
+    if (scrub.time_seconds() == 0) return;
+    status.set_last_scrub_seconds(scrub.time_seconds());
+    for (const DiskId id : scrub.mismatched_disks()) {
+      if (const auto* disk = map_.find_disk(id)) status.add_mismatched_disks(disk->name());
+    }
+    v1::VolumeSummary& summary = *status_.mutable_summary();
+    if (summary.scrubbed_count() == 0 || scrub.time_seconds() < summary.oldest_scrub_seconds())
+      summary.set_oldest_scrub_seconds(scrub.time_seconds());
+    summary.set_scrubbed_count(summary.scrubbed_count() + 1);
+  }
+
   void add_volume(const wire::VolumeInfo& volume) {
     const wire::VolumeConfig& config = volume.config();
     v1::VolumeStatus& status = *status_.add_volumes();
@@ -111,6 +123,8 @@ class StatusBuilder {
     if (volume.degraded_since_seconds() != 0 && now_seconds > volume.degraded_since_seconds()) {
       status.set_degraded_seconds(now_seconds - volume.degraded_since_seconds());
     }
+
+    add_scrub(volume.last_scrub(), status);
 
     DiskList healthy;
     DiskList writable;
@@ -149,7 +163,7 @@ class StatusBuilder {
     if (has_unknown_member) {
       status.set_health(v1::HEALTH_UNKNOWN);
       summary.set_unknown_count(summary.unknown_count() + 1);
-    } else if (healthy.size() <= 1 || !can_write) {
+    } else if (healthy.size() <= 1 || !can_write || !status.mismatched_disks().empty()) {
       status.set_health(v1::HEALTH_CRITICAL);
       summary.set_critical_count(summary.critical_count() + 1);
       summary.set_unavailable_count(summary.unavailable_count() + (can_write ? 0 : 1));
@@ -161,6 +175,7 @@ class StatusBuilder {
       status.set_health(v1::HEALTH_OK);
       summary.set_healthy_count(summary.healthy_count() + 1);
     }
+    summary.set_target_copies(status.target_copies());
     summary.set_volume_count(summary.volume_count() + 1);
     summary.set_away_owner_count(summary.away_owner_count() + (status.is_owner_home() ? 0 : 1));
     auto& histogram = *summary.mutable_count_by_healthy_copies();

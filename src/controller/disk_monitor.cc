@@ -9,9 +9,12 @@ namespace {
 // journal/failure-detection.md explains these values.
 constexpr int kPeerLatencyFactor = 8;
 constexpr Duration kMinSlowLatency = 30ms;
+// An SSD that turns 100 times slower stays below kMinSlowLatency, so a larger factor has a lower floor.
+constexpr int kFastPeerLatencyFactor = 20;
+constexpr Duration kMinSlowFastLatency = 8ms;
 // A whole site is slow only above this latency, because a resync target is always somewhat slower.
 constexpr Duration kMinSlowSiteLatency = 250ms;
-constexpr Duration kSlowPeriod = 2s;
+constexpr Duration kSlowPeriod = 1s;
 constexpr uint64_t kMinSlowSyncCount = 4;
 constexpr Duration kFirstVerdictPeriod = 15s;
 constexpr int kMaxSlowVerdictCount = 7;
@@ -98,7 +101,9 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
       disk.progress_time = disk.receive_time;
     disk.write_counter = sample.report->write_counter();
     disk.receive_time = sample.receive_time;
-    if (sample.report->sync_latency_us() > 0) site_latencies[sample.site].push_back(get_latency(sample));
+    // An idle disk's average is old. It would make the busy disks look slow when all slow down together.
+    if (disk.progress_time > sample.receive_time - kSlowPeriod / 2)
+      site_latencies[sample.site].push_back(get_latency(sample));
   }
   const std::array medians{get_median(site_latencies[0]), get_median(site_latencies[1])};
 
@@ -117,7 +122,12 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
 
     const Duration cross_site_limit =
         remote_limit > 0ns ? std::max(kMinSlowSiteLatency, remote_limit) : Duration::max();
-    update_slowness(disk, sample, std::min(std::max(kMinSlowLatency, site_limit), cross_site_limit));
+    const Duration fast_site_limit =
+        std::max(kMinSlowFastLatency, kFastPeerLatencyFactor * medians[sample.site]);
+    const Duration limit =
+        std::min({std::max(kMinSlowLatency, site_limit), fast_site_limit, cross_site_limit});
+    // With no recent sync in its site, a disk has no peer to be compared with.
+    update_slowness(disk, sample, site_latencies[sample.site].empty() ? cross_site_limit : limit);
   }
 }
 

@@ -150,6 +150,19 @@ void create_volumes(PlanContext& context, const PlanOptions& options, wire::MapU
   add_event(update, "VOLUMES_CREATED", fmt::format("Created {} volumes", missing.size()));
 }
 
+void record_scrub(const wire::VolumeInfo& volume, const wire::VolumeReport* report,
+                  std::optional<wire::VolumeInfo>& row, EventBatch& events) {
+  // A report of an earlier epoch may come from a former owner, and be older than the recorded result.
+  if (report == nullptr || !report->has_scrub() || report->epoch() != volume.config().epoch() ||
+      is_same_scrub(report->scrub(), volume.last_scrub())) {
+    return;
+  }
+  if (!row) row = volume;
+  *row->mutable_last_scrub() = report->scrub();
+  if (!report->scrub().mismatched_disks().empty())
+    events.add_name("REPLICA_MISMATCH", "Volumes whose copies differ", std::to_string(volume.id()));
+}
+
 void add_volume_events(const ClusterView& view, const wire::VolumeInfo& before, const wire::VolumeInfo& after,
                        const wire::VolumeReport* report, EventBatch& events) {
   const std::string name = std::to_string(after.id());
@@ -195,6 +208,7 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
     const auto entry = reports.find(id);
     const wire::VolumeReport* report = entry == reports.end() ? nullptr : entry->second;
     std::optional<wire::VolumeInfo> row = plan_volume(context, volume, report);
+    record_scrub(volume, report, row, events);
     was_degraded |= volume.degraded_since_seconds() != 0;
     is_degraded |= (row ? *row : volume).degraded_since_seconds() != 0;
     if (!row) continue;

@@ -143,7 +143,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
       if (const auto error = parser_->parse(data))
         return handle_close("malformed response: " + error.message());
       if (parser_->message.body.size() > client_.options_.max_response_bytes) {
-        return handle_close(
+        return fail_connection(ErrorCode::kUnknown,
             fmt::format("the response exceeds {} bytes", client_.options_.max_response_bytes));
       }
       if (!parser_->is_done()) continue;
@@ -164,6 +164,10 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
   }
 
   void handle_close(const std::string& reason) override {
+    // A response with neither a length nor chunks ends with its connection.
+    if (parser_ && parser_->is_header_done() && !parser_->is_done() && parser_->need_eof()) {
+      return finish_response(false);
+    }
     if (!is_established_) {
       --origin_.dial_count;
       // A failed dial fails the call that has waited longest.

@@ -87,6 +87,11 @@ void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& 
     metrics.add_gauge("disk_capacity_bytes", "Bytes in all.", static_cast<double>(disk.capacity_bytes()),
                       labels);
     metrics.add_gauge("disk_sync_seconds", "Mean log sync time.", disk.sync_latency_us() / 1e6, labels);
+    metrics.add_gauge("disk_quarantined_bytes", "Damaged data that was set aside.",
+                      static_cast<double>(disk.quarantined_bytes()), labels);
+    metrics.add_gauge("disk_last_verification_timestamp_seconds",
+                      "When all checksums were last verified; 0 if never.",
+                      static_cast<double>(disk.last_verification_micros()) / 1e6, labels);
   }
   for (const v1::VolumeStatus& volume : status.volumes()) {
     if (!local_disks.contains(volume.owner_disk())) continue;
@@ -97,20 +102,25 @@ void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& 
                       volume.write_domain_count(), labels);
     metrics.add_gauge("volume_degraded_seconds", "Time below the target of copies.",
                       static_cast<double>(volume.degraded_seconds()), labels);
+    metrics.add_gauge("volume_survivable_failures", "Further disk group failures that lose no data.",
+                      volume.survivable_failure_count(), labels);
+    metrics.add_gauge("volume_last_scrub_timestamp_seconds",
+                      "When the copies were last compared; 0 if never.",
+                      static_cast<double>(volume.last_scrub_seconds()), labels);
   }
 }
 
 void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
   metrics.add_gauge("health", "0 unknown, 1 ok, 2 degraded, 3 critical.", status.health());
-  // Without a controller's evidence, counts would look like facts.
-  if (status.health() == v1::HEALTH_UNKNOWN) return;
-  metrics.add_gauge("failover_ready", "1 if either site could fail now.", status.is_failover_ready() ? 1 : 0);
   std::map<std::string, v1::Health> findings;
   for (const v1::HealthFinding& finding : status.findings()) {
     findings[finding.code()] = std::max(findings[finding.code()], finding.health());
   }
   for (const auto& [code, health] : findings)
     metrics.add_gauge("finding", "A health code, valued as twinstore_health.", health, {{"code", code}});
+  // Without a controller's evidence, counts would look like facts.
+  if (status.health() == v1::HEALTH_UNKNOWN) return;
+  metrics.add_gauge("failover_ready", "1 if either site could fail now.", status.is_failover_ready() ? 1 : 0);
   const v1::VolumeSummary& summary = status.summary();
   for (int copies = 0; copies < summary.count_by_healthy_copies_size(); ++copies) {
     metrics.add_gauge("volumes", "Volumes by healthy copies.", summary.count_by_healthy_copies(copies),

@@ -22,6 +22,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       reads_(context_),
       commits_(context_, clock_, reads_),
       scans_(context_),
+      scrubber_(context_, options_.scrub_interval),
       statistics_(context_, load_, admission_, pacer_),
       admin_forwarder_(runtime, transport, context_.map, options_.controllers),
       api_service_(runtime, *this, admin_forwarder_, admission_, statistics_) {
@@ -78,8 +79,10 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
     case wire::PeerMessage::kReadReply:
       return reads_.handle_reply(*message.mutable_read_reply());
     case wire::PeerMessage::kSnapshotStepReply:
+      scrubber_.handle_step_reply(message.snapshot_step_reply());
       return scans_.handle_step_reply(message.snapshot_step_reply());
     case wire::PeerMessage::kScanReadReply:
+      scrubber_.handle_read_reply(message.scan_read_reply());
       return scans_.handle_read_reply(*message.mutable_scan_read_reply());
     case wire::PeerMessage::kFragmentAck:
       return pacer_.get_link_sender().handle_ack(sender, message.fragment_ack());
@@ -124,6 +127,7 @@ void Node::tick() {
   if (disks_.tick(volumes_)) send_report();
   volumes_.tick();
   scans_.tick();
+  scrubber_.tick();
   reads_.tick();
   commits_.tick();
 }
@@ -163,6 +167,7 @@ void Node::send_report() {
   for (const NodeId node : leases_.get_unreachable_nodes()) report.add_unreachable_nodes(node);
   disks_.fill_report(report);
   volumes_.fill_report(report);
+  scrubber_.fill_report(report);
   for (const PeerId controller : options_.controllers) transport_.send(controller, Lane::kControl, message);
 }
 

@@ -10,6 +10,7 @@
 #include "node/statistics_collector.h"
 #include "node/volume_host.h"
 #include "transaction/commit_coordinator.h"
+#include "transaction/replica_scrubber.h"
 #include "transaction/scan_coordinator.h"
 
 namespace twinstore {
@@ -21,6 +22,7 @@ struct NodeOptions {
   std::vector<PeerId> controllers;
   Timing timing;
   ControlOptions control;
+  Duration scrub_interval = std::chrono::days(7);
 };
 
 // A storage node: holds replicas, serves clients and coordinates transactions. It does no I/O of its
@@ -70,6 +72,7 @@ class Node final : public PeerHandler, private RecordBackend {
   ReadCoordinator reads_;
   CommitCoordinator commits_;
   ScanCoordinator scans_;
+  ReplicaScrubber scrubber_;
   StatisticsCollector statistics_;
   AdminForwarder admin_forwarder_;
   ApiService api_service_;

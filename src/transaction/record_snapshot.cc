@@ -1,8 +1,20 @@
 #include "transaction/record_snapshot.h"
 
+#include <xxhash.h>
+
 #include "transaction/record_cell.h"
 
 namespace twinstore {
+namespace {
+
+// Nodes of different versions compare these hashes, so the function must not change.
+uint64_t hash_record(const v1::Record& record) {
+  const std::string cell = encode_record(record.version(), record.value());
+  return XXH3_64bits_withSeed(cell.data(), cell.size(),
+                              XXH3_64bits(record.key().data(), record.key().size()));
+}
+
+}  // namespace
 
 RecordSnapshot::RecordSnapshot(const CellBuffer& cells, std::string_view start_key, std::string_view end_key)
     : store_(cells.get_store()), space_(cells.get_space()) {
@@ -64,6 +76,11 @@ wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellP
     record.set_key(key);
     const size_t record_bytes = record.ByteSizeLong();
     bytes += record_bytes;
+    if (read.is_digest()) {
+      reply.set_digest(reply.digest() + hash_record(record));
+      reply.set_digested_bytes(bytes);
+      continue;
+    }
     reply.add_sizes(record_bytes);
     if (record_bytes > read.max_bytes()) record.clear_value();
     *reply.add_records() = std::move(record);

@@ -142,6 +142,25 @@ TEST_F(ControllerTest, SlowDiskAndHungSiteAreEvicted) {
   EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes().size() == 4; }), 300ms);
 }
 
+TEST_F(ControllerTest, FastDiskThatTurnsHundredTimesSlowerIsEvicted) {
+  start_cluster();
+  for (auto& [id, disk] : cluster->disks) disk.set_sync_latency_us(id == 1 ? 20'000 : 200);
+  EXPECT_LT(cluster->wait_until([&] { return count_disk_members(1) == 0; }), 1500ms);
+}
+
+TEST_F(ControllerTest, OldLatencyOfIdleDisksEvictsNoBusyDisk) {
+  start_cluster();
+  for (auto& [id, disk] : cluster->disks) {
+    if (id % 4 == 0) {
+      disk.set_sync_latency_us(100'000);
+    } else {
+      cluster->idle_disks.insert(id);
+    }
+  }
+  cluster->runtime.run_for(5s);
+  for (const auto& [id, volume] : get_map().get_volumes()) EXPECT_EQ(volume.config().epoch(), 1);
+}
+
 TEST_F(ControllerTest, SlowVerdictExpiresWhileDiskIsIdle) {
   start_cluster();
   cluster->disks[1].set_sync_latency_us(100'000);

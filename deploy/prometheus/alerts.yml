@@ -1,0 +1,80 @@
+# Alert rules for Twinstore; see monitoring.md. Use one scrape job per cluster, named twinstore or twinstore-NAME.
+# Every node exports the cluster's findings, so the rules aggregate by job. runbooks.md has a section for each
+# `code` label and each other alert.
+groups:
+  - name: twinstore-health
+    rules:
+      - alert: TwinstoreCritical
+        expr: max by (job, code) (twinstore_finding) == 3
+        labels: { severity: critical }
+        annotations: { summary: "Data or service is at risk: {{ $labels.code }}" }
+      - alert: TwinstoreSiteDown
+        expr: max by (job, code) (twinstore_finding{code=~"SITE_DOWN|SITE_IMPAIRED"})
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "One site serves for both: {{ $labels.code }}" }
+      - alert: TwinstoreHealthUnknown
+        expr: max by (job) (twinstore_health) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "No node has current evidence of redundancy" }
+      - alert: TwinstoreDegraded
+        expr: max by (job, code) (twinstore_finding) == 2
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Redundancy is reduced: {{ $labels.code }}" }
+      - alert: TwinstoreNotice
+        expr: max by (job, code) (twinstore_finding{code!~"SITE_DOWN|SITE_IMPAIRED"}) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Hardware or capacity needs attention: {{ $labels.code }}" }
+      - alert: TwinstoreFailoverNotReady
+        expr: max by (job) (twinstore_failover_ready) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "The loss of a site would stop service" }
+
+  - name: twinstore-integrity
+    rules:
+      # Both limits are twice the default storage.scrub_interval_s. A timestamp of 0 means never.
+      - alert: TwinstoreScrubOverdue
+        expr: count by (job) (time() - (twinstore_volume_last_scrub_timestamp_seconds != 0) > 14 * 86400)
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} volumes have not been scrubbed for 14 days" }
+      - alert: TwinstoreVerificationOverdue
+        expr: time() - (twinstore_disk_last_verification_timestamp_seconds != 0) > 14 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "The checksums of {{ $labels.disk }} have not been verified for 14 days" }
+      - alert: TwinstoreDataQuarantined
+        expr: twinstore_disk_quarantined_bytes > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.disk }} has corrupted data" }
+
+  - name: twinstore-service
+    rules:
+      - alert: TwinstoreCountersRefused
+        expr: |
+          sum by (job) (rate(twinstore_requests_refused_total{priority="counter"}[2m]))
+            > 0.01 * sum by (job) (rate(twinstore_requests_admitted_total{priority="counter"}[2m]))
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "Over 1% of counter requests get busy replies" }
+      - alert: TwinstoreCountersSlow
+        expr: |
+          histogram_quantile(0.99,
+            sum by (job, le) (rate(twinstore_request_duration_seconds_bucket{priority="counter"}[2m]))) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Counter p99 latency is over 500 ms" }
+      - alert: TwinstoreNodeNotScraped
+        expr: up{job=~"twinstore(-.*)?"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Prometheus cannot scrape {{ $labels.instance }}" }
+      - alert: TwinstoreClusterNotScraped
+        expr: max by (job) (up{job=~"twinstore(-.*)?"}) == 0 or absent(up{job=~"twinstore(-.*)?"})
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Prometheus can scrape no node, so no other alert can fire" }

@@ -1,0 +1,114 @@
+// drill slow-disk: one disk turns slow or hangs, or all disks slow down together.
+
+#include "lab/check/checker.h"
+#include "lab/drills/drills.h"
+
+namespace twinstore {
+namespace {
+
+constexpr double kSlowdown = 100;
+constexpr Duration kRecoveryLimit = 2s;
+constexpr double kMaxLatencyRatio = 1.25;
+constexpr Duration kMaxHungDiskGap = 300ms;
+
+// The disk that owns the most volumes, so that both owners and members are affected.
+std::string choose_disk(Drill& drill) {
+  const v1::GetStatusResponse status = get_value_or_throw(drill.get_cluster().get_status());
+  return std::ranges::max_element(status.disks(), {}, &v1::DiskStatus::owned_volume_count)->name();
+}
+
+const PhaseResults& get_phase(const WorkloadResults& results, std::string_view name) {
+  return *std::ranges::find(results.phases, name, &PhaseResults::name);
+}
+
+double get_counter_p99_ms(const PhaseResults& phase) {
+  return phase.get_class(TrafficClass::kCounter).latency.get_percentile_ms(0.99);
+}
+
+// Runs phases "fault" (kRecoveryLimit), "evicted" and "rebuild", and stops the workload.
+void run_disk_fault(Drill& drill, std::string_view action) {
+  const std::string disk = choose_disk(drill);
+  const std::string target = "disk:" + disk;
+  drill.begin_phase("fault");
+  const Time fault_time = drill.get_workload().now();
+  drill.inject(action, target, {.slowdown = kSlowdown});
+  const auto is_evicted = [&] {
+    const v1::GetStatusResponse status = get_value_or_throw(drill.get_cluster().get_status(false));
+    return std::ranges::find(status.disks(), disk, &v1::DiskStatus::name)->replica_count() == 0;
+  };
+  // On a busy machine the latency of other work could hide a disk that was left in service.
+  const bool was_evicted = wait_until(is_evicted, kRecoveryLimit, 50ms);
+  const Duration eviction_delay = drill.get_workload().now() - fault_time;
+  drill.report_promise(fmt::format("the disk is evicted within {} s", kRecoveryLimit / 1s),
+                       was_evicted && eviction_delay <= kRecoveryLimit,
+                       fmt::format("{} after {:.2f} s", was_evicted ? "evicted" : "in service",
+                                   convert_to_seconds(eviction_delay)));
+  drill.run_for(kRecoveryLimit - eviction_delay);
+  drill.begin_phase("evicted");
+  drill.run_for(drill.get_options().phase_duration);
+  drill.begin_phase("rebuild");
+  drill.inject("heal", target);
+  drill.report_figure("time_to_full_redundancy_s", convert_to_seconds(drill.wait_for_full_redundancy()));
+  drill.get_workload().stop();
+
+  const WorkloadResults results = drill.get_workload().get_results();
+  const double healthy_ms = get_counter_p99_ms(get_phase(results, "healthy"));
+  const double evicted_ms = get_counter_p99_ms(get_phase(results, "evicted"));
+  drill.report_figure("evicted_p99_ratio", evicted_ms / healthy_ms);
+  drill.report_promise(
+      fmt::format("counter p99 is back within {}x in {} s", kMaxLatencyRatio, kRecoveryLimit / 1s),
+      evicted_ms > 0 && evicted_ms <= kMaxLatencyRatio * healthy_ms,
+      fmt::format("{:.1f} ms, against {:.1f} ms when healthy", evicted_ms, healthy_ms));
+}
+
+void run_slow_scenario(Drill& drill) { run_disk_fault(drill, "slow"); }
+
+void run_hung_scenario(Drill& drill) {
+  run_disk_fault(drill, "hang");
+  const WorkloadResults results = drill.get_workload().get_results();
+  const std::vector<ServiceGap> gaps =
+      measure_service_gaps(drill.get_workload().get_history(), get_phase(results, "fault").start,
+                           get_phase(results, "evicted").end);
+  if (gaps.empty()) throw DrillError("no transaction started while the disk was hung");
+  const double gap_seconds = convert_to_seconds(gaps[0].length);
+  drill.report_figure("hung_disk_gap_s", gap_seconds);
+  drill.report_promise(
+      fmt::format("a hung disk stops no volume for more than {} s", convert_to_seconds(kMaxHungDiskGap)),
+      gaps[0].length <= kMaxHungDiskGap, fmt::format("{:.3f} s, on volume {}", gap_seconds, gaps[0].volume));
+}
+
+void run_all_slow_scenario(Drill& drill) {
+  const v1::GetStatusResponse before = get_value_or_throw(drill.get_cluster().get_status());
+  // Disks this slow cannot carry the load, so admission control refuses a part of it.
+  drill.end_availability_promise();
+  drill.begin_phase("all-slow");
+  drill.inject("slow", "site:north", {.slowdown = kSlowdown});
+  drill.inject("slow", "site:south", {.slowdown = kSlowdown});
+  drill.run_for(drill.get_options().phase_duration);
+  drill.begin_phase("healed");
+  drill.inject("heal", "all");
+  drill.run_for(drill.get_options().phase_duration);
+
+  // An eviction increments the epoch of each volume on the disk.
+  const v1::GetStatusResponse after = get_value_or_throw(drill.get_cluster().get_status());
+  int changed_count = 0;
+  for (int index = 0; index < before.volumes_size(); ++index)
+    changed_count += before.volumes(index).epoch() != after.volumes(index).epoch() ? 1 : 0;
+  drill.report_promise("nothing is evicted when all disks slow down and recover together", changed_count == 0,
+                       fmt::format("{} of {} volumes changed epoch", changed_count, before.volumes_size()));
+}
+
+}  // namespace
+
+DrillDefinition define_slow_disk_drill() {
+  DrillDefinition drill{
+      .name = "slow-disk",
+      .description = "One disk turns 100 times slower or hangs; all disks slow down together",
+      .scenarios = {
+          {"slow", run_slow_scenario}, {"hung", run_hung_scenario}, {"all-slow", run_all_slow_scenario}}};
+  // Real disks of a lab share one device, so they are not independent.
+  drill.defaults.lab.disk_mode = "modelled";
+  return drill;
+}
+
+}  // namespace twinstore

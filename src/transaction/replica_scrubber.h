@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "transaction/snapshot_opener.h"
+
+namespace twinstore {
+
+// Compares the in-sync copies of each volume that this node owns, once per interval and one volume at a
+// time. Every copy digests the same snapshot, so writes continue and only digests cross the network.
+// It finds what checksums cannot: copies that are each intact but hold different records.
+class ReplicaScrubber {
+ public:
+  ReplicaScrubber(const NodeContext& context, Duration interval);
+
+  // These ignore replies to other callers.
+  void handle_step_reply(const wire::SnapshotStepReply& reply);
+  void handle_read_reply(const wire::ScanReadReply& reply);
+  void tick();
+  // Adds the results that the map does not hold yet.
+  void fill_report(wire::NodeReport& report);
+
+ private:
+  struct Copy {
+    // Empty once the whole volume is digested.
+    std::string next_key{kFirstRecordKey};
+    uint64_t digest = 0;
+    // Of the current page; 0 before its first request.
+    uint64_t call_id = 0;
+    Time send_time{};
+    Time progress_time{};
+  };
+
+  struct Scrub {
+    Scrub(const NodeContext& context, const wire::VolumeInfo& info);
+
+    const VolumeId volume;
+    const Epoch epoch;
+    const SnapshotId snapshot;
+    SnapshotOpener opener;
+    std::map<DiskId, Copy> copies;
+    Time lease_renewal_time{};
+  };
+
+  [[nodiscard]] bool is_due(const wire::VolumeInfo& volume) const;
+  void start_next_scrub();
+  // Returns false if the scrub cannot finish.
+  bool advance_scrub();
+  void request_page(DiskId disk, Copy& copy);
+  void send_leases(Duration duration);
+  void record_result();
+
+  const NodeContext& context_;
+  const Duration interval_;
+  const uint64_t start_seconds_;
+  std::optional<Scrub> scrub_;
+  Time next_search_time_{};
+  // When each volume may be tried again.
+  std::map<VolumeId, Time> retry_times_;
+  std::map<VolumeId, wire::ScrubResult> unrecorded_results_;
+};
+
+}  // namespace twinstore

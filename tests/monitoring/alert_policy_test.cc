@@ -1,0 +1,69 @@
+#include "client/alert_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace twinstore {
+namespace {
+
+v1::GetStatusResponse make_status(const std::string& code = "", v1::Health health = v1::HEALTH_OK) {
+  v1::GetStatusResponse status;
+  status.set_health(health);
+  if (code.empty()) return status;
+  v1::HealthFinding& finding = *status.add_findings();
+  finding.set_code(code);
+  finding.set_health(health);
+  return status;
+}
+
+class AlertPolicyTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_NE(deliver_sample(make_status(), 0s), "") << "the first state is posted"; }
+
+  // Returns the body that was posted, or an empty string.
+  std::string deliver_sample(const Result<v1::GetStatusResponse>& status, Time now) {
+    policy_.add_sample(status, now);
+    const std::string body = policy_.get_pending_body().value_or("");
+    policy_.mark_delivered();
+    return body;
+  }
+
+  AlertPolicy policy_{10s};
+  const v1::GetStatusResponse degraded_ = make_status("VOLUMES_DEGRADED", v1::HEALTH_DEGRADED);
+  const v1::GetStatusResponse critical_ = make_status("VOLUMES_ON_LAST_COPY", v1::HEALTH_CRITICAL);
+};
+
+TEST_F(AlertPolicyTest, ShortDegradationPostsNothing) {
+  EXPECT_EQ(deliver_sample(degraded_, 1s), "");
+  EXPECT_EQ(deliver_sample(make_status(), 10s), "");
+  EXPECT_EQ(deliver_sample(degraded_, 12s), "");
+}
+
+TEST_F(AlertPolicyTest, ChangingCodesDoNotPostponePost) {
+  EXPECT_EQ(deliver_sample(degraded_, 1s), "");
+  EXPECT_EQ(deliver_sample(make_status("DISKS_DOWN"), 6s), "");
+  EXPECT_NE(deliver_sample(degraded_, 11s).find("VOLUMES_DEGRADED"), std::string::npos);
+  EXPECT_EQ(deliver_sample(degraded_, 100s), "");
+}
+
+TEST_F(AlertPolicyTest, CriticalCodeIsPostedAtOnceAndRecoveryAfterHoldTime) {
+  EXPECT_NE(deliver_sample(critical_, 1s).find(R"("health":"critical")"), std::string::npos);
+  EXPECT_EQ(deliver_sample(critical_, 2s), "");
+  EXPECT_EQ(deliver_sample(make_status(), 3s), "");
+  EXPECT_NE(deliver_sample(make_status(), 13s).find(R"("health":"ok")"), std::string::npos);
+}
+
+TEST_F(AlertPolicyTest, UndeliveredCriticalAlertOutlastsRecovery) {
+  policy_.add_sample(critical_, 1s);
+  EXPECT_NE(deliver_sample(make_status(), 60s).find("VOLUMES_ON_LAST_COPY"), std::string::npos);
+}
+
+TEST_F(AlertPolicyTest, ErrorIsPostedAsUnreachable) {
+  const Result<v1::GetStatusResponse> error = make_error(ErrorCode::kUnavailable, "connection refused");
+  EXPECT_EQ(deliver_sample(error, 1s), "");
+  const std::string body = deliver_sample(error, 11s);
+  EXPECT_NE(body.find("CLUSTER_UNREACHABLE"), std::string::npos);
+  EXPECT_NE(body.find(R"("health":"unknown")"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace twinstore

@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include "sim/scenario.h"
+
+namespace twinstore::sim {
+namespace {
+
+constexpr const char* kKey = "north/record";
+constexpr Duration kScrubTimeout = 20s;
+
+class ScrubberTest : public testing::Test {
+ protected:
+  void start_cluster(uint32_t copies_per_site, const std::string& text = "original") {
+    scenario_.emplace(ClusterOptions{.copies_per_site = copies_per_site});
+    volume_ = get_map().find_key_volume(kKey);
+    ASSERT_TRUE(scenario_->put(kKey, text));
+    ASSERT_TRUE(wait_for_scrub());
+    ASSERT_EQ(scenario_->get_status()->health(), v1::HEALTH_OK);
+  }
+  void TearDown() override { EXPECT_EQ(scenario_->get_world().get_violation(), std::nullopt); }
+
+  const ClusterMap& get_map() { return scenario_->get_cluster().get_map(); }
+  const wire::VolumeInfo& get_volume() { return get_map().get_volume(volume_); }
+
+  // Waits for two results, because the first may come from an earlier snapshot.
+  bool wait_for_scrub() {
+    for (int count = 0; count < 2; ++count) {
+      const uint64_t seconds = get_volume().last_scrub().time_seconds();
+      const auto is_finished = [&] { return get_volume().last_scrub().time_seconds() > seconds; };
+      if (!scenario_->require("no scrub finished", is_finished, kScrubTimeout)) return false;
+    }
+    return true;
+  }
+
+  Disk& get_member_disk(int index) {
+    return scenario_->get_cluster().get_disk(get_volume().config().members(index).disk());
+  }
+
+  // Keeps the length and the version of the record.
+  void invert_last_bit(Disk& disk) {
+    std::string cell = disk.get_visible_cells().find_volume(volume_)->generations.begin()->second.at(kKey);
+    cell.back() ^= 1;
+    disk.alter_cell(volume_, kKey, cell);
+  }
+
+  std::vector<DiskId> get_mismatched_disks() {
+    const auto& disks = get_volume().last_scrub().mismatched_disks();
+    return {disks.begin(), disks.end()};
+  }
+
+  std::optional<Scenario> scenario_;
+  VolumeId volume_ = 0;
+};
+
+TEST_F(ScrubberTest, NamesDifferingCopyUntilItIsRebuilt) {
+  start_cluster(2);
+  Disk& disk = get_member_disk(2);
+  invert_last_bit(disk);
+  ASSERT_TRUE(wait_for_scrub());
+  const v1::GetStatusResponse status = *scenario_->get_status();
+  EXPECT_EQ(status.health(), v1::HEALTH_CRITICAL);
+  ASSERT_FALSE(status.findings().empty());
+  EXPECT_EQ(status.findings(0).code(), "REPLICA_MISMATCH");
+  EXPECT_EQ(status.findings(0).message(), fmt::format("Volumes whose copies differ (1): {} on {}", volume_,
+                                                      get_map().get_disk(disk.get_id()).name()));
+
+  disk.wipe();
+  ASSERT_TRUE(wait_for_scrub());
+  EXPECT_TRUE(get_mismatched_disks().empty());
+  scenario_->require_recovery();
+}
+
+TEST_F(ScrubberTest, NamesBothCopiesOfPlainMirror) {
+  start_cluster(1);
+  get_member_disk(1).alter_cell(volume_, kKey, std::nullopt);
+  ASSERT_TRUE(wait_for_scrub());
+  EXPECT_EQ(get_mismatched_disks().size(), 2);
+}
+
+TEST_F(ScrubberTest, DigestsValueLongerThanPage) {
+  start_cluster(2, std::string(size_t{1} << 20, 'x'));
+  invert_last_bit(get_member_disk(0));
+  ASSERT_TRUE(wait_for_scrub());
+  EXPECT_EQ(get_mismatched_disks(), std::vector{get_member_disk(0).get_id()});
+}
+
+TEST_F(ScrubberTest, DigestsEveryPage) {
+  start_cluster(2);
+  for (int index = 0; index < 12; ++index)
+    ASSERT_TRUE(scenario_->put(fmt::format("north/a{}", index), std::string(100'000, 'x')));
+  invert_last_bit(get_member_disk(3));
+  ASSERT_TRUE(wait_for_scrub());
+  EXPECT_EQ(get_mismatched_disks(), std::vector{get_member_disk(3).get_id()});
+}
+
+TEST_F(ScrubberTest, StatusShowsLastScrubOfEveryVolume) {
+  start_cluster(2);
+  const v1::GetStatusResponse status = *scenario_->get_status();
+  EXPECT_EQ(status.summary().scrubbed_count(), status.volumes_size());
+  const auto oldest = std::ranges::min(status.volumes(), {}, &v1::VolumeStatus::last_scrub_seconds);
+  EXPECT_GT(oldest.last_scrub_seconds(), 0);
+  EXPECT_EQ(status.summary().oldest_scrub_seconds(), oldest.last_scrub_seconds());
+}
+
+}  // namespace
+}  // namespace twinstore::sim

@@ -1,0 +1,132 @@
+"""Checks /metrics, the alert rules and `twinstore alert` against a lab cluster."""
+
+import json
+import queue
+import re
+import ssl
+import subprocess
+import threading
+import time
+import unittest
+import urllib.error
+import urllib.request
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from typing import Any
+
+from lab_test_case import REPOSITORY, LabTestCase
+
+TIMEOUT_SECONDS = 120
+RULES = (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()
+
+
+class Webhook(HTTPServer):
+    """Answers the first post with status 503, and queues the bodies of later ones."""
+
+    def __init__(self, context: ssl.SSLContext) -> None:
+        super().__init__(("127.0.0.1", 0), WebhookHandler)
+        self.socket = context.wrap_socket(self.socket, server_side=True)
+        self.bodies: queue.Queue[dict[str, Any]] = queue.Queue()
+        self.paths: list[str] = []
+
+    def wait_for_post(self, health: str, code: str | None) -> dict[str, Any]:
+        """Skips other posts. A `code` of None matches any findings."""
+        while True:
+            body = self.bodies.get(timeout=TIMEOUT_SECONDS)
+            if body["health"] == health and code in [None, *(finding["code"] for finding in body["findings"])]:
+                return body
+
+
+class WebhookHandler(BaseHTTPRequestHandler):
+    server: Webhook
+
+    def do_POST(self) -> None:
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.paths.append(self.path)
+        is_accepted = len(self.server.paths) > 1
+        self.send_response(200 if is_accepted else 503)
+        self.end_headers()
+        if is_accepted:
+            self.server.bodies.put(body)
+
+
+class MetricsTest(LabTestCase):
+    def fetch_metrics(self, token: str | None = None) -> str:
+        config = json.loads(self.config_path.read_text())
+        request = urllib.request.Request(
+            config["sites"]["south"][0] + "/metrics", headers={"Authorization": f"Bearer {token or config['token']}"}
+        )
+        context = ssl.create_default_context(cafile=self.lab_directory / config["ca_file"])
+        with urllib.request.urlopen(request, context=context, timeout=TIMEOUT_SECONDS) as response:
+            return str(response.read().decode())
+
+    def wait_for_metric(self, line: str) -> str:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while line not in (metrics := self.fetch_metrics()).splitlines():
+            self.assertLess(time.monotonic(), deadline, f"{line} is missing from:\n{metrics}")
+            time.sleep(0.2)
+        return metrics
+
+    def test_wrong_token_is_refused(self) -> None:
+        with self.assertRaisesRegex(urllib.error.HTTPError, "401"):
+            self.fetch_metrics("wrong")
+
+    def test_metrics_are_valid_and_cover_rules_and_manual(self) -> None:
+        self.run_lab("fault", "fail", "disk:north-01-d01")
+        metrics = self.wait_for_metric('twinstore_finding{code="DISKS_FAILED"} 1')
+        self.run_program("promtool", "check", "metrics", stdin=metrics)
+        exported = set(re.findall(r"^twinstore_\w+", metrics, re.MULTILINE))
+        self.assertLessEqual(set(re.findall(r"twinstore_\w+", RULES)), exported)
+        manual = (REPOSITORY / "docs/monitoring.md").read_text()
+        for name in re.findall(r"^# TYPE twinstore_(\w+)", metrics, re.MULTILINE):
+            self.assertIn(f"`{name}`", manual)
+
+        self.run_lab("fault", "kill", "site:north")
+        for controller in ("south-c1", "south-c2", "witness"):
+            self.run_lab("fault", "kill", f"controller:{controller}")
+        self.assertNotIn("twinstore_volumes{", self.wait_for_metric("twinstore_health 0"))
+
+
+class WebhookTest(LabTestCase):
+    def test_invalid_url_is_refused(self) -> None:
+        for url in ("http://127.0.0.1/", "https://", "https://user@127.0.0.1/", "https://127.0.0.1/a b"):
+            self.assertIn("--webhook must be", self.run_program("twinstore", "alert", "--webhook", url, exit_code=1))
+
+    def test_changes_are_posted_and_retried(self) -> None:
+        node_directory = self.lab_directory / "north-01"
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(node_directory / "certificate.pem", node_directory / "key.pem")
+        webhook = self.enterContext(Webhook(context))
+        threading.Thread(target=webhook.serve_forever, daemon=True).start()
+        self.addCleanup(webhook.shutdown)
+        log_path = self.directory / "alert.log"
+        url = f"https://127.0.0.1:{webhook.server_port}/hook?key=secret"
+        command = ["twinstore", "alert", "--config", str(self.config_path), "--webhook", url, "--hold", "1"]
+        command += ["--webhook-ca-file", str(node_directory / "ca.pem"), "--interval", "0.2"]
+        log = self.enterContext(log_path.open("w"))
+        process = self.enterContext(subprocess.Popen(command, stdout=log, stderr=log))
+        self.addCleanup(process.terminate)
+
+        webhook.wait_for_post("ok", None)
+        self.run_lab("fault", "kill", "site:north")
+        self.assertIn("north", webhook.wait_for_post("degraded", "SITE_DOWN")["text"])
+        self.run_lab("fault", "start", "site:north")
+        webhook.wait_for_post("ok", None)
+        self.run_lab("fault", "kill", "all")
+        self.assertTrue(webhook.wait_for_post("unknown", "CLUSTER_UNREACHABLE")["clusterId"])
+        self.assertEqual(set(webhook.paths), {"/hook?key=secret"})
+        self.assertIn("HTTP status 503", log_path.read_text())
+        self.assertNotIn("secret", log_path.read_text())
+
+
+class RunbookTest(unittest.TestCase):
+    def test_every_code_and_alert_has_runbook(self) -> None:
+        source = (REPOSITORY / "src/cluster/health_findings.cc").read_text()
+        names = re.findall(r'finding\(\s*status,\s*"(\w+)"', source)
+        self.assertIn("VOLUMES_ON_LAST_COPY", names)
+        names += [rule.split()[0] for rule in RULES.split("- alert: ")[1:] if "twinstore_finding" not in rule]
+        headings = re.findall(r"^#+ .*", (REPOSITORY / "docs/runbooks.md").read_text(), re.MULTILINE)
+        self.assertEqual(set(names) - set(re.findall(r"\w+", " ".join(headings))), set())
+
+
+if __name__ == "__main__":
+    unittest.main()
