@@ -143,8 +143,8 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
       if (const auto error = parser_->parse(data))
         return handle_close("malformed response: " + error.message());
       if (parser_->message.body.size() > client_.options_.max_response_bytes) {
-        return fail_connection(ErrorCode::kUnknown,
-            fmt::format("the response exceeds {} bytes", client_.options_.max_response_bytes));
+        return fail_connection(ErrorCode::kUnknown, fmt::format("the response exceeds {} bytes",
+                                                                client_.options_.max_response_bytes));
       }
       if (!parser_->is_done()) continue;
       if (parser_->message.status >= 200) {
