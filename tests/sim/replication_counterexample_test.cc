@@ -79,6 +79,8 @@ class StaleReadCounterexample : public ScenarioTest {
   }
 
   void expect_no_stale_read() {
+    // The others receive the map first. A prepare that reached the former owner would block its read.
+    run_for(20ms);
     ASSERT_TRUE(put_text("new", kKey, &get_scenario().add_client(list_other_nodes(former_owner))));
     const Result<v1::Record> record =
         get_scenario().get(kKey, 1s, &get_scenario().add_client({former_owner}));

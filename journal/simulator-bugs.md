@@ -1,0 +1,39 @@
+# Bugs that the simulator found
+
+The node, the transactions and the controller had passed their first real-process drills when the simulator first ran. The
+first 3,000 seeds gave 14 failures, and the next 30,000, after those were dealt with, 16. A seed reproduces its failure
+only on the commit before the fix, because any change shifts the random sequence.
+
+## In the product
+
+| # | Seeds | Effect | Cause | Fix | Scripted test |
+|---|---|---|---|---|---|
+| 1 | 1899 | **Wrong answer.** A committed `add` was reported as `resource_exhausted`, which promises that nothing applied. | The decision of a single-volume attempt was not retained, on the theory that the stored outcome answers a repeated prepare. After a failover the repeated prepare timed out on a lock before it read the outcome, and was refused. | Retain the decision like any other. | `C6RepeatedPrepareOfACommittedAttemptIsNotRefused` |
+| 2 | 12956 | **Stale read.** `GetTransaction` missed an acknowledged transaction. | The write set had shrunk to the owner alone, which was then cut off. Recovery skipped that configuration because it can commit nothing. But its owner still read, needing no other node's lease. | Recovery waits until a member of it is sealed, or its owner's incarnation is known to have ended. | `C3RecoveryWaitsForAnOwnerThatIsItsOwnWriteSet` |
+| 3 | 5873, 9894 | A disk kept the cells of an abandoned snapshot. The next snapshot would have been installed on top of them, which can bring back deleted records; no seed showed that. | Two batches discarded a snapshot, and the first already removed it from the header. A crash kept only the first. | The header names the snapshot until the batch that drops it. | None |
+| 4 | 8201, 27709 | A volume waited forever although no data was lost. | A delayed report from a dead process named an earlier incarnation, with a lower write counter. The controller registered it as a rollback, so intact disks were no longer evidence. | A report changes a disk's incarnation only if its node had seen the current one registered. | `DelayedReportOfAnEarlierIncarnationIsNoRollback` |
+| 5 | 5456, 10698, 16006, 18450 | Recovery never finished. | A corrupted log had the highest last entry: an uncommitted one, behind a hole that nobody could fill. | A reset disk's old entries win only if the others give no verdict. | `DamagedLogWithAnUncommittedTailDoesNotWinARecovery` |
+| 6 | 18385 | Recovery never finished. | The recovering copy had half a snapshot from a disk that was now empty. The remaining source was behind that snapshot and had trimmed its log. | A recovery starts a new snapshot after a pass in which a source refused to continue. | None |
+| 7 | 7176, 29175 | Two copies shared a disk group for good. | The independent replacement stayed log-only, because the dependent member counted as covering it. | Log-only requires an absent copy that is expected back. | None |
+| 8 | 7523, 7823, 14457 | Status counted evicted copies as healthy. | A controller without a quorum combined its old map with fresh reports. | Such a controller reports the copies as unknown. | `ControllerWithoutAQuorumCountsNoCopy` |
+| 9 | 824, 2755 | A request with a timeout under 20 ms was answered late. | Deadlines were checked only on the periodic tick. | Such a request schedules its own check. | `RequestIsAnsweredBeforeADeadlineThatPrecedesTheNextTick` |
+
+For bug 1, reading the outcome before every refusal was considered. It is not enough: the refusal is itself retained without
+its reason, so a third copy of the prepare would get a bare refusal again. The cost of retaining was not measured.
+
+For bug 2, the alternative was to refuse reads in one disk group. That keeps recovery available when the last copy dies,
+but makes the last copy unreadable while it lives. Reading it was judged more useful; neither was measured.
+
+## In the simulator
+
+| Seeds | Mistake | Change |
+|---|---|---|
+| 58, 253, 617, 1650, 1704, 1754, 1761, 2997 | The status check required a copy to be in sync and running at one instant. In seed 58, the only one traced, a copy was promoted 26 ms after its node paused, on a valid report. | The check tracks the two conditions separately. All eight passed afterwards. With bug 8 it also began to allow a map 5 s old instead of 3 s, since a leader trusts its map for 4 s. |
+| 1228, 1460, 1865, 19965 | A site was destroyed while another fault got the other site evicted. No recovery can prove that nothing was acknowledged in between, so the volumes wait, as designed. | A site is destroyed only from a healthy state, and other faults pause until the failover is decided. `docs/guarantees.md` states the limit. |
+
+## Seen and not fixed
+
+- In seed 19965, after a blackout, the controller built a write set from two disks that had no current report, and evicted the
+  one copy that was reporting. That is safe, but it turned a destroyed site into a permanent wait.
+- A rebuild target that restarts is replaced within about 100 ms if its site has another disk, and its partial copy is discarded.
+  `InterruptedRebuildResumes` therefore leaves the site only one disk.

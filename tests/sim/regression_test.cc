@@ -1,0 +1,66 @@
+// Bugs that random seeds found. journal/simulator-bugs.md describes them.
+#include "controller/controller.h"
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+using Regression = ScenarioTest;
+
+TEST_F(Regression, DamagedLogWithAnUncommittedTailDoesNotWinARecovery) {
+  start_cluster(1);
+  const DiskId owner = get_owner();
+  ASSERT_TRUE(put_text("x"));
+  drop_messages(Message::kAppend);
+  for (const char* key : {"north/first", "north/second"}) {
+    start_commit(make_put(key, key, "uncommitted"), owner, 100ms);
+    run_for(20ms);
+  }
+  cut_power(get_cluster().list_nodes());
+  DiskImage image = get_cluster().get_disk(owner).get_image();
+  auto& entries = image.logs.at(1).entries;
+  entries.erase(std::prev(entries.end(), 2));
+  image.uuid.clear();
+  get_cluster().get_disk(owner).restore_image(image);
+  get_cluster().heal();
+  EXPECT_EQ(read_value().text(), "x");
+}
+
+TEST_F(Regression, DelayedReportOfAnEarlierIncarnationIsNoRollback) {
+  start_cluster(1);
+  const NodeId node = get_owner();
+  const auto old_report = std::make_shared<Message>();
+  get_network().add_observer([=](PeerId sender, PeerId, const Message& message) {
+    if (sender == node && message.has_node_report() && !old_report->has_node_report()) *old_report = message;
+  });
+  run_for(100ms);
+  restart({node});
+  run_for(7s);
+  // The restarted controllers have never seen the process that sent the report.
+  cut_power({node});
+  restart(
+      {kFirstControllerId, kFirstControllerId + 1, kFirstControllerId + 2, kFirstControllerId + 3, kWitness});
+  for (int round = 0; round < 80; ++round) {
+    old_report->mutable_node_report()->set_sequence(old_report->node_report().sequence() + 1);
+    for (PeerId controller = kFirstControllerId; controller <= kWitness; ++controller) {
+      Message message = *old_report;
+      get_cluster().get_controller(controller).handle_message(node, message);
+    }
+    run_for(50ms);
+  }
+  EXPECT_EQ(get_cluster().get_map().get_disk(node).trusted_since_revision(), 0U);
+}
+
+TEST_F(Regression, ControllerWithoutAQuorumCountsNoCopy) {
+  start_cluster(2);
+  std::vector<PeerId> others = get_cluster().list_peers(kSouth);
+  others.push_back(kWitness);
+  cut(get_cluster().list_peers(kNorth), others);
+  run_for(8s);
+  const v1::GetStatusResponse status = get_cluster().get_controller(kFirstControllerId).get_status({});
+  EXPECT_EQ(status.volumes(0).healthy_copies(), 0U);
+  EXPECT_EQ(status.volumes(0).health(), v1::HEALTH_UNKNOWN);
+}
+
+}  // namespace
+}  // namespace twinstore::sim
