@@ -235,6 +235,13 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
     if (is_owner_waiting || !is_recovery_possible(context, volume))
       return TWINSTORE_PROBE("controller.volume_waits");
   }
+  // After a blackout, disks are up in the map until someone reports otherwise. A configuration that rests
+  // on them alone would need their evidence even if they never return.
+  const bool has_reporting_copy = std::ranges::any_of(copies, [&](const Copy& copy) {
+    return copy.is_in_sync && context.view.disks[copy.disk].report != nullptr;
+  });
+  if (best_condition == DiskCondition::kUp && !has_reporting_copy)
+    return TWINSTORE_PROBE("controller.wait_for_report");
   const DiskCondition service =
       best_condition == DiskCondition::kCutOff ? best_condition : DiskCondition::kUp;
   const CopyList members = select_members(context, volume, copies, service);
