@@ -10,6 +10,7 @@
 #include <list>
 #include <mutex>
 #include <random>
+#include <thread>
 #include <tuple>
 #include <vector>
 
@@ -20,6 +21,9 @@ namespace asio = boost::asio;
 
 constexpr Duration kLoadSampleInterval = 10ms;
 constexpr Duration kLoadWindow = 100ms;
+constexpr int kMaxTaskRounds = 4;
+constexpr double kBatchingStartLoad = 0.25;
+constexpr double kBatchingFullLoad = 0.65;
 
 Duration read_clock(clockid_t clock) {
   timespec value{};
@@ -52,10 +56,23 @@ struct EventLoop::State {
   }
 
   void finish_turn() {
-    run_tasks(tasks);
+    // A task often posts the next step of its work, whose output should join this turn's writes.
+    for (int round = 0; round < kMaxTaskRounds && !tasks.empty(); ++round) run_tasks(tasks);
     run_tasks(end_of_turn_tasks);
     is_turn_requested = false;
-    if (!tasks.empty() || !end_of_turn_tasks.empty()) request_turn();
+    if (!tasks.empty() || !end_of_turn_tasks.empty()) return request_turn();
+    if (max_turn_interval > 0ns) wait_for_batch();
+  }
+
+  // The busier the loop, the longer it lets events gather between turns.
+  void wait_for_batch() {
+    const double pressure =
+        std::min(1.0, (load.busy_fraction - kBatchingStartLoad) / (kBatchingFullLoad - kBatchingStartLoad));
+    if (pressure <= 0) return;
+    const Time now = read_clock(CLOCK_BOOTTIME);
+    turn_start_time =
+        std::max(now, turn_start_time + std::chrono::duration_cast<Duration>(pressure * max_turn_interval));
+    std::this_thread::sleep_for(turn_start_time - now);
   }
 
   // Tasks that are added to `queue` meanwhile stay in it.
@@ -137,6 +154,8 @@ struct EventLoop::State {
   std::vector<Task> end_of_turn_tasks;
   std::vector<Task> running_tasks;
   bool is_turn_requested = false;
+  Duration max_turn_interval{};
+  Time turn_start_time{};
 
   std::mutex foreign_mutex;
   std::vector<Task> foreign_tasks;
@@ -167,6 +186,8 @@ EventLoop::~EventLoop() {
     std::exchange(state.timers, {});
   }
 }
+
+void EventLoop::enable_batching(Duration max_turn_interval) { state_->max_turn_interval = max_turn_interval; }
 
 void EventLoop::run() {
   while (!state_->is_stop_requested.exchange(false)) {
