@@ -42,6 +42,11 @@ class Runtime {
   [[nodiscard]] virtual LoopLoad get_load() const { return {}; }
 };
 
+// Between half and one and a half times `mean`, so that the periodic work of many volumes does not coincide.
+inline Duration draw_interval(Runtime& runtime, Duration mean) {
+  return mean / 2 + Duration(runtime.generate_random() % mean.count());
+}
+
 // A member that turns its owner's pending callbacks into no-ops when the owner is destroyed.
 class Lifetime {
  public:

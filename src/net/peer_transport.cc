@@ -149,8 +149,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     if (channel.accepted) return open_channel(peer, lane);
     take_waiting_messages(channel);
     if (std::exchange(channel.is_redial_delayed, true)) return;
-    const Duration delay =
-        kMeanRedialDelay / 2 + Duration(loop_.generate_random() % kMeanRedialDelay.count());
+    const Duration delay = draw_interval(loop_, kMeanRedialDelay);
     loop_.schedule(delay, lifetime_.bind([this, peer, lane] {
       peers_[peer].get_channel(lane).is_redial_delayed = false;
       open_channel(peer, lane);

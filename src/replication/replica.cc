@@ -33,7 +33,7 @@ Replica::Replica(Runtime& runtime, LocalDisk disk, const StoredVolume& stored, S
       lineage_(parse_stored<wire::Lineage>(stored.metadata)),
       applied_{header_.checkpoint().epoch(), header_.checkpoint().index()},
       checkpoint_index_(applied_.index),
-      checkpoint_time_(runtime.now()) {
+      next_checkpoint_time_(runtime.now() + draw_interval(runtime, kCheckpointInterval)) {
   state_machine_.restore(header_.checkpoint().state());
   header_.clear_checkpoint();
   for (const LogRun& run : get_valid_runs()) last_synced_index_ = run.last;
@@ -195,7 +195,7 @@ std::string Replica::make_header() {
 
 void Replica::write_checkpoint(Task on_visible) {
   checkpoint_index_ = applied_.index;
-  checkpoint_time_ = runtime_.now();
+  next_checkpoint_time_ = runtime_.now() + draw_interval(runtime_, kCheckpointInterval);
   cells_.write_to_store(make_header(), applied_.index, std::move(on_visible));
 }
 
@@ -269,7 +269,7 @@ void Replica::tick() {
   if (header_.has_staging() && is_base_usable() && applied_.index >= header_.staging().checkpoint().index()) {
     discard_staging();
   }
-  if (checkpoint_index_ != applied_.index && runtime_.now() - checkpoint_time_ >= kCheckpointInterval) {
+  if (checkpoint_index_ != applied_.index && runtime_.now() >= next_checkpoint_time_) {
     write_checkpoint(nullptr);
   }
 }

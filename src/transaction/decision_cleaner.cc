@@ -28,9 +28,10 @@ bool WatermarkTable::has_decided(VolumeId volume, AttemptId attempt, Timestamp c
          !std::ranges::binary_search(found->second.undecided_attempts(), attempt);
 }
 
-void DecisionCleaner::tick(Time now) {
+void DecisionCleaner::tick(Runtime& runtime) {
+  const Time now = runtime.now();
   if (now < next_time_) return;
-  next_time_ = now + kCleanupInterval;
+  next_time_ = now + draw_interval(runtime, kCleanupInterval);
   wire::Forget forget;
   forget.set_through_timestamp(std::exchange(previous_timestamp_, state_.get_max_timestamp()));
   bool drops_any = false;

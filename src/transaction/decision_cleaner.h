@@ -26,7 +26,7 @@ class DecisionCleaner {
   DecisionCleaner(const VolumeState& state, const WatermarkTable& watermarks, CommandLog& log)
       : state_(state), watermarks_(watermarks), log_(log) {}
 
-  void tick(Time now);
+  void tick(Runtime& runtime);
 
  private:
   const VolumeState& state_;
@@ -34,7 +34,7 @@ class DecisionCleaner {
   CommandLog& log_;
   Time next_time_{};
   // The volume's timestamp at the previous pass. Only older decisions are dropped, so that the horizon
-  // trails the prepares in transit by one interval or more.
+  // trails the prepares in transit by half a second or more.
   Timestamp previous_timestamp_ = 0;
 };
 

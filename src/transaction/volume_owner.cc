@@ -62,7 +62,7 @@ void VolumeOwner::tick() {
   participant_.tick(now);
   read_server_.tick(now);
   scan_server_.answer_steps();
-  if (!context_.mirror.is_backlogged()) cleaner_.tick(now);
+  if (!context_.mirror.is_backlogged()) cleaner_.tick(context_.node.runtime);
   context_.log.tick();
 }
 
