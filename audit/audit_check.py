@@ -1,0 +1,59 @@
+"""Checks a history against all promises."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from audit_history import History, Json, group_transactions
+from audit_records import check_accesses, check_outcomes, check_scans, list_accesses, list_complete_scans
+from audit_service import MAX_GAP_S, check_durability, check_replies, check_status, measure_longest_gap
+
+
+@dataclass
+class Verdict:
+    # Evidence by promise. Empty if all promises held.
+    violations: dict[str, list[str]]
+    figures: Json
+
+    def format_text(self, name: str) -> str:
+        lines = [f"{'FAIL' if self.violations else 'PASS'} {name}"]
+        lines.append("  " + ", ".join(f"{key}={value}" for key, value in self.figures.items()))
+        for promise, evidence in self.violations.items():
+            lines.append(f"  {promise}: {len(evidence)} violations")
+            lines += [f"    {line[:600]}" for line in evidence[:3]]
+        return "\n".join(lines)
+
+
+def check_history(history: History) -> Verdict:
+    transactions = group_transactions(history)
+    accesses = list_accesses(history, transactions)
+    violations = defaultdict(list)
+    for promise, evidence in (
+        *check_outcomes(history, transactions),
+        *check_accesses(accesses, transactions),
+        *check_scans(history),
+        *check_replies(history),
+        *check_durability(history, transactions),
+        *check_status(history),
+    ):
+        violations[promise].append(evidence)
+    gap_s, gap_start, volume = measure_longest_gap(history, transactions)
+    if gap_s > MAX_GAP_S:
+        violations["counter-gap"].append(f"volume {volume} committed nothing for {gap_s:.1f} s from {gap_start:.3f}")
+
+    committed = [transaction for transaction in transactions.values() if transaction.is_committed]
+    deferrable_results = Counter(call.result for call in history.calls if call.priority != "counter")
+    figures = {
+        "calls": len(history.calls),
+        "committed": len(committed),
+        "single_site": sum(
+            entry.replies[0].response.get("durability") != "DURABILITY_TWO_SITES" for entry in committed
+        ),
+        "refused": sum(entry.is_refused for entry in transactions.values()),
+        "resent": sum(len(entry.attempts) > 1 for entry in transactions.values()),
+        "reads": sum(not access.is_write for access in accesses),
+        "scans": len(list_complete_scans(history)),
+        "deferrable_busy": deferrable_results["resource_exhausted"],
+        "deferrable_deadline_exceeded": deferrable_results["deadline_exceeded"],
+        "gap_s": round(gap_s, 1),
+    }
+    return Verdict(dict(violations), figures)

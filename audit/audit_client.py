@@ -1,0 +1,129 @@
+"""A recording client of the public JSON API. It shares no code with the product's clients."""
+
+import http.client
+import json
+import random
+import ssl
+import time
+import uuid
+from pathlib import Path
+
+from audit_history import BROKEN, NO_REPLY, NOT_SENT, OK, REFUSALS, Call, Json, Recorder, get_time
+
+REQUEST_TIMEOUT_MS = 2000
+# A node that sends nothing for this long has missed the request's timeout.
+SOCKET_TIMEOUT_S = 5.0
+NODE_BACKOFF_S = 2.0
+
+
+class Cluster:
+    """The contents of a client.json, and the nodes to avoid for now. Shared by all threads."""
+
+    def __init__(self, config_path: Path, recorder: Recorder) -> None:
+        config = json.loads(config_path.read_text())
+        self.sites: dict[str, list[str]] = config["sites"]
+        self.urls = [url for urls in self.sites.values() for url in urls]
+        self.token: str = config["token"]
+        self.tls_context = ssl.create_default_context(cafile=config_path.parent / config["ca_file"])
+        self.recorder = recorder
+        self.backoff_ends = dict.fromkeys(self.urls, 0.0)
+
+
+class Client:
+    """One thread's connections. It prefers `home_urls`; a pinned client uses no other node."""
+
+    def __init__(
+        self, cluster: Cluster, home_urls: list[str], priority: str = "counter", is_pinned: bool = False
+    ) -> None:
+        self._cluster = cluster
+        self._home_urls = home_urls
+        self._priority = priority
+        self._is_pinned = is_pinned
+        self._connections: dict[str, http.client.HTTPSConnection] = {}
+        self.is_read_back = False
+
+    def close_connections(self) -> None:
+        while self._connections:
+            self._connections.popitem()[1].close()
+
+    def send_request(self, method: str, request: Json, scan_id: str = "") -> Call:
+        """Makes and records one attempt."""
+        call = Call(uuid.uuid4().hex, method, self._choose_url(), request, get_time(), priority=self._priority)
+        call.scan_id, call.is_read_back = scan_id, self.is_read_back
+        if request.get("mutations"):
+            self._cluster.recorder.append_entry(call)
+        self._exchange_messages(call)
+        call.end = get_time()
+        self._cluster.recorder.append_entry(call)
+        if call.result not in (OK, "resource_exhausted"):
+            self._cluster.backoff_ends[call.url] = call.end + NODE_BACKOFF_S
+        return call
+
+    def retry_request(self, method: str, request: Json, deadline: float) -> Call:
+        """Repeats the request until it succeeds. Raises TimeoutError at `deadline`."""
+        while (call := self.send_request(method, request)).result != OK:
+            if get_time() > deadline:
+                raise TimeoutError(f"{method} {json.dumps(request)[:200]} failed with {call.result}: {call.response}")
+            time.sleep(0.1)
+        return call
+
+    def commit_transaction(self, request: Json) -> None:
+        """Sends up to four attempts. Abandons half of the refused transactions, and resends a tenth of the others."""
+        for _ in range(4):
+            result = self.send_request("Commit", request).result
+            if random.random() < (0.9 if result == OK else 0.5 if result in REFUSALS else 0.0):
+                return
+            if result != OK:
+                time.sleep(0.05)
+
+    def scan_prefix(self, prefix: str, page_size: int) -> bool:
+        """Reads all pages, each from any node. Returns whether it reached the last one."""
+        scan_id, page_token = uuid.uuid4().hex, ""
+        for _ in range(1000):
+            call = self.send_request("Scan", {"prefix": prefix, "limit": page_size, "pageToken": page_token}, scan_id)
+            if call.result == OK:
+                page_token = call.response.get("nextPageToken", "")
+                if not page_token:
+                    return True
+            elif not page_token or random.random() < 0.3:
+                break
+        return False
+
+    def _choose_url(self) -> str:
+        if self._is_pinned:
+            return random.choice(self._home_urls)
+        now, backoff_ends = get_time(), self._cluster.backoff_ends
+        for urls in (self._home_urls, self._cluster.urls):
+            if usable_urls := [url for url in urls if backoff_ends[url] < now]:
+                return random.choice(usable_urls)
+        return random.choice(self._cluster.urls)
+
+    def _exchange_messages(self, call: Call) -> None:
+        service = "AdminService" if call.method == "GetStatus" else "RecordService"
+        headers = {
+            "Authorization": f"Bearer {self._cluster.token}",
+            "Content-Type": "application/json",
+            "Connect-Timeout-Ms": str(REQUEST_TIMEOUT_MS),
+            "Twinstore-Priority": self._priority,
+        }
+        connection = self._connections.pop(call.url, None) or http.client.HTTPSConnection(
+            call.url.removeprefix("https://"), timeout=SOCKET_TIMEOUT_S, context=self._cluster.tls_context
+        )
+        call.result = NOT_SENT
+        try:
+            if connection.sock is None:
+                connection.connect()
+            call.result = BROKEN
+            connection.request("POST", f"/twinstore.v1.{service}/{call.method}", json.dumps(call.request), headers)
+            reply = connection.getresponse()
+            body = reply.read()
+        except (OSError, http.client.HTTPException) as error:
+            if call.result == BROKEN and isinstance(error, TimeoutError):
+                call.result = NO_REPLY
+            call.response = {"message": repr(error)}
+            connection.close()
+            return
+        self._connections[call.url] = connection
+        call.response = json.loads(body)
+        call.result = OK if reply.status == 200 else call.response["code"]
+        call.has_retry_after = reply.getheader("Retry-After") is not None

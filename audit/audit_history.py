@@ -1,0 +1,135 @@
+"""The audit's history file: one JSON object per line, for each API call and each fault window."""
+
+import json
+import os
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+FORMAT_VERSION = 1
+
+# Results of a call other than the API's error codes.
+OK = "ok"
+NOT_SENT = "not_sent"
+BROKEN = "broken_connection"
+NO_REPLY = "no_reply"
+PENDING = "pending"
+
+# Results after which the attempt must have applied nothing.
+REFUSALS = frozenset({NOT_SENT, "resource_exhausted", "unavailable", "invalid_argument"})
+
+_CLOCK_OFFSET = time.time() - time.monotonic()
+
+
+def get_time() -> float:
+    """Returns seconds since 1970, monotonic within this process."""
+    return _CLOCK_OFFSET + time.monotonic()
+
+
+@dataclass
+class Call:
+    """One HTTP request and its reply. The pages of one scan share `scan_id`."""
+
+    id: str
+    method: str
+    url: str
+    request: Json
+    start: float
+    end: float = float("inf")
+    result: str = PENDING
+    response: Json = field(default_factory=dict)
+    priority: str = "counter"
+    has_retry_after: bool = False
+    scan_id: str = ""
+    is_read_back: bool = False
+
+
+@dataclass
+class Window:
+    """An interval in which a fault was in force. The other fields state what the fault implies."""
+
+    description: str
+    start: float
+    end: float = float("inf")
+    # Name prefixes of the disks that hold no working copy.
+    down_disks: list[str] = field(default_factory=list)
+    # Name prefixes of the nodes that cannot reply.
+    silent_nodes: list[str] = field(default_factory=list)
+    # No write can reach both sites.
+    is_single_site: bool = False
+    # The documentation allows the service to stop.
+    is_outage: bool = False
+
+
+@dataclass
+class History:
+    calls: list[Call] = field(default_factory=list)
+    windows: list[Window] = field(default_factory=list)
+
+
+class Recorder:
+    """Appends to a history file. Thread-safe and unbuffered, so that the file survives a killed client."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+
+    def append_entry(self, entry: Call | Window) -> None:
+        line = json.dumps({"format": FORMAT_VERSION, type(entry).__name__: vars(entry)}, separators=(",", ":"))
+        os.write(self._descriptor, line.encode() + b"\n")
+
+
+def read_history(path: Path) -> History:
+    """Reads a history file. A call's later entry replaces its pending one."""
+    calls: dict[str, Call] = {}
+    windows = []
+    with path.open() as file:
+        for line_number, line in enumerate(file, 1):
+            entry = json.loads(line)
+            if entry.get("format") != FORMAT_VERSION:
+                raise ValueError(f"{path}:{line_number}: format is {entry.get('format')}; expected {FORMAT_VERSION}")
+            if "Call" in entry:
+                calls[entry["Call"]["id"]] = Call(**entry["Call"])
+            else:
+                windows.append(Window(**entry["Window"]))
+    return History(sorted(calls.values(), key=lambda call: call.start), windows)
+
+
+@dataclass
+class Transaction:
+    """All attempts of one Commit with mutations, in order of their start."""
+
+    request: Json
+    attempts: list[Call]
+
+    @property
+    def id(self) -> str:
+        return str(self.request["transactionId"])
+
+    @property
+    def replies(self) -> list[Call]:
+        return sorted((call for call in self.attempts if call.result == OK), key=lambda call: call.end)
+
+    @property
+    def is_refused(self) -> bool:
+        return all(call.result in REFUSALS for call in self.attempts)
+
+    @property
+    def is_committed(self) -> bool:
+        return any(call.response["outcome"] == "OUTCOME_COMMITTED" for call in self.replies[:1])
+
+    @property
+    def start(self) -> float:
+        """The start of the first attempt that was not refused."""
+        return min(call.start for call in self.attempts if call.result not in REFUSALS)
+
+
+def group_transactions(history: History) -> dict[str, Transaction]:
+    transactions: dict[str, Transaction] = {}
+    for call in history.calls:
+        if call.method == "Commit" and call.request.get("mutations"):
+            transactions.setdefault(call.request["transactionId"], Transaction(call.request, [])).attempts.append(call)
+    return transactions

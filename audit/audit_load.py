@@ -1,0 +1,192 @@
+"""Closed-loop load in which every written value is unique, and the read-back that follows it."""
+
+import random
+import threading
+import time
+import uuid
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from audit_client import Client, Cluster
+from audit_history import OK, Json, Transaction, get_time, group_transactions, read_history
+
+KEYSPACES = ("north", "south", "state")
+BANK_PREFIX = "state/audit/bank/"
+LEDGER_KEY = BANK_PREFIX + "transfer-count"
+ACCOUNT_KEYS = [f"{BANK_PREFIX}{index:02}" for index in range(24)]
+READ_BACK_TIMEOUT_S = 120
+
+
+def choose_key(kind: str, key_count: int) -> str:
+    """Returns one of `key_count` keys per keyspace. Low indexes are far more frequent."""
+    return f"{random.choice(KEYSPACES)}/audit/{kind}/{int(key_count * random.random() ** 3)}"
+
+
+def make_put(key: str, text: str) -> Json:
+    return {"key": key, "put": {"text": text}}
+
+
+def make_conditions(records: list[Json]) -> list[Json]:
+    return [{"key": record["key"], "version": record.get("version", "0")} for record in records]
+
+
+def parse_account(record: Json) -> tuple[int, int]:
+    """Returns an account's balance and transfer count, both 0 if it is absent."""
+    balance, transfer_count, _ = record.get("value", {}).get("text", "0 0 -").split()
+    return int(balance), int(transfer_count)
+
+
+def commit_with_receipt(client: Client, make_mutations: Callable[[str], list[Json]], records: list[Json]) -> None:
+    """Adds a record that is never overwritten, so that the read-back shows whether the transaction was applied."""
+    transaction_id = uuid.uuid4().hex[:16]
+    mutations = make_mutations(transaction_id)
+    mutations.append(make_put(f"{random.choice(KEYSPACES)}/audit/r/{transaction_id}", transaction_id))
+    random.shuffle(mutations)
+    client.commit_transaction(
+        {"transactionId": transaction_id, "conditions": make_conditions(records), "mutations": mutations}
+    )
+
+
+def get_records(client: Client, keys: list[str]) -> list[Json]:
+    call = client.send_request("Get", {"keys": keys})
+    return list(call.response["records"]) if call.result == OK else []
+
+
+def read_register(client: Client) -> None:
+    get_records(client, [choose_key(random.choice(["register", "register", "sum", "sequence", "hold"]), 4)])
+
+
+def write_register(client: Client) -> None:
+    """Commits a single-volume transaction."""
+    transaction_id = uuid.uuid4().hex[:16]
+    client.commit_transaction(
+        {"transactionId": transaction_id, "mutations": [make_put(choose_key("register", 4), transaction_id)]}
+    )
+
+
+def insert_record(client: Client) -> None:
+    commit_with_receipt(client, lambda _: [], [])
+
+
+def add_to_sum(client: Client) -> None:
+    commit_with_receipt(client, lambda _: [{"key": choose_key("sum", 4), "add": {"delta": "1"}}], [])
+
+
+def increment_sequence(client: Client) -> None:
+    mutation = {"key": choose_key("sequence", 4), "add": {"delta": "1", "returnValue": True}}
+    commit_with_receipt(client, lambda _: [mutation], [])
+
+
+def toggle_hold(client: Client) -> None:
+    """Creates an absent record or deletes a present one."""
+    key = choose_key("hold", 4)
+    if records := get_records(client, [key]):
+        is_present = "value" in records[0]
+        commit_with_receipt(
+            client, lambda text: [{"key": key, "delete": {}} if is_present else make_put(key, text)], records
+        )
+
+
+def transfer_balance(client: Client) -> None:
+    records = get_records(client, random.sample(ACCOUNT_KEYS, 2))
+    amount = random.randint(1, 100)
+
+    def make_mutations(transaction_id: str) -> list[Json]:
+        mutations: list[Json] = [{"key": LEDGER_KEY, "add": {"delta": "1"}}]
+        for record, delta in zip(records, (-amount, amount), strict=True):
+            balance, transfer_count = parse_account(record)
+            mutations.append(make_put(record["key"], f"{balance + delta} {transfer_count + 1} {transaction_id}"))
+        return mutations
+
+    if records:
+        commit_with_receipt(client, make_mutations, records)
+
+
+def attempt_write_skew(client: Client) -> None:
+    """Reads one record per keyspace, then writes one of them or only validates the reads."""
+    index = random.randrange(2)
+    if not (records := get_records(client, [f"{keyspace}/audit/skew/{index}" for keyspace in KEYSPACES])):
+        return
+    if random.random() < 0.2:
+        client.send_request("Commit", {"conditions": make_conditions(records)})
+    else:
+        commit_with_receipt(client, lambda text: [make_put(random.choice(records)["key"], text)], records)
+
+
+def scan_bank(client: Client) -> None:
+    client.scan_prefix(BANK_PREFIX, random.choice([7, 100]))
+
+
+def poll_status(client: Client) -> None:
+    client.send_request("GetStatus", {})
+    time.sleep(0.4)
+
+
+Operation = Callable[[Client], None]
+REGISTER_OPERATIONS: list[Operation] = [read_register, read_register, read_register, write_register]
+OFFICE_OPERATIONS: list[Operation] = [
+    *REGISTER_OPERATIONS,
+    *[insert_record, transfer_balance, attempt_write_skew] * 2,
+    *[add_to_sum, increment_sequence, toggle_hold],
+]
+
+
+@contextmanager
+def run_load(cluster: Cluster, office_count: int, think_time_s: float) -> Iterator[None]:
+    """Runs `office_count` clients per site that fail over, two pinned to each node, scans and status polls."""
+    stop_event = threading.Event()
+
+    def run_worker(client: Client, operations: list[Operation], mean_delay_s: float) -> None:
+        while not stop_event.wait(random.uniform(0, 2 * mean_delay_s)):
+            random.choice(operations)(client)
+        client.close_connections()
+
+    workers: list[tuple[Client, list[Operation], float]] = []
+    for urls in cluster.sites.values():
+        workers += [(Client(cluster, urls), OFFICE_OPERATIONS, think_time_s) for _ in range(office_count)]
+        workers += [(Client(cluster, urls, priority), [scan_bank], 0.3) for priority in ("counter", "batch", "report")]
+        workers.append((Client(cluster, urls, "batch"), [insert_record, add_to_sum], think_time_s))
+        workers.append((Client(cluster, urls), [poll_status], 0.05))
+    for url in cluster.urls:
+        workers.append((Client(cluster, [url], is_pinned=True), [read_register], 0.05))
+        workers.append((Client(cluster, [url], is_pinned=True), REGISTER_OPERATIONS, 0.05))
+    with ThreadPoolExecutor(len(workers)) as executor:
+        futures = [executor.submit(run_worker, *worker) for worker in workers]
+        try:
+            yield
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
+
+
+def read_back(cluster: Cluster) -> None:
+    """Resolves unknown outcomes, reads every key by Get and by Scan, then resends a sample of old transactions."""
+    deadline = get_time() + READ_BACK_TIMEOUT_S
+    client = Client(cluster, cluster.urls)
+    client.is_read_back = True
+    transactions = list(group_transactions(read_history(cluster.recorder.path)).values())
+    answered = [transaction for transaction in transactions if transaction.replies]
+    refused = [transaction for transaction in transactions if transaction.is_refused]
+    for transaction in transactions:
+        if not transaction.replies and not transaction.is_refused:
+            client.retry_request("Commit", transaction.request, deadline)
+    keys = sorted({mutation["key"] for transaction in transactions for mutation in transaction.request["mutations"]})
+    for offset in range(0, len(keys), 200):
+        client.retry_request("Get", {"keys": keys[offset : offset + 200]}, deadline)
+    for keyspace in KEYSPACES:
+        while not client.scan_prefix(f"{keyspace}/audit/", 1000):
+            if get_time() > deadline:
+                raise TimeoutError(f"no scan of keyspace {keyspace} finished within {READ_BACK_TIMEOUT_S} s")
+            time.sleep(0.1)
+    for transaction in sample_transactions(answered) + sample_transactions(refused):
+        request = {"transactionId": transaction.id, "key": transaction.request["mutations"][0]["key"]}
+        client.retry_request("GetTransaction", request, deadline)
+        if transaction.replies:
+            client.retry_request("Commit", transaction.request, deadline)
+    client.close_connections()
+
+
+def sample_transactions(transactions: list[Transaction]) -> list[Transaction]:
+    return random.sample(transactions, min(len(transactions), 60))

@@ -1,0 +1,266 @@
+"""Fault scenarios. Each is a script of `twinstore-lab fault` commands that runs under load."""
+
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from audit_client import Client, Cluster
+from audit_history import Json, Window, get_time
+from audit_load import KEYSPACES, make_put
+
+# Longer than STATUS_GRACE_S, so that status is checked during each fault.
+FAULT_DURATION_S = 6
+HEALTH_TIMEOUT_S = 120
+RESTORING_ACTIONS = {"kill": "start", "power-loss": "start", "pause": "resume"}
+
+
+def run_lab_command(binary: Path, directory: Path, *arguments: str) -> None:
+    command = [str(binary), *arguments, "--dir", str(directory)]
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    if process.returncode:
+        raise RuntimeError(f"{' '.join(command)} exited with {process.returncode}: {process.stderr[-500:]}")
+
+
+class Lab:
+    """Injects faults, and records a window for each."""
+
+    def __init__(self, binary: Path, directory: Path, cluster: Cluster, copies_per_site: int) -> None:
+        self.copies_per_site = copies_per_site
+        self._binary = binary
+        self._directory = directory
+        self._recorder = cluster.recorder
+        self._client = Client(cluster, cluster.urls)
+        self._open_windows: list[Window] = []
+        self._disks: list[Json] = self.wait_until_healthy()["disks"]
+
+    def run_fault_command(self, action: str, target: str, *options: str) -> None:
+        start = get_time()
+        run_lab_command(self._binary, self._directory, "fault", action, target, *options)
+        self._recorder.append_entry(Window(f"command {action} {target}", start, get_time()))
+
+    def open_window(self, description: str, **implications: Any) -> Window:  # noqa: ANN401
+        self._open_windows.append(Window(description, get_time(), **implications))
+        return self._open_windows[-1]
+
+    def close_window(self, window: Window) -> None:
+        window.end = get_time()
+        self._open_windows.remove(window)
+        self._recorder.append_entry(window)
+
+    def finish_scenario(self) -> None:
+        self._client.close_connections()
+        while self._open_windows:
+            self.close_window(self._open_windows[-1])
+
+    def start_fault(self, action: str, target: str, *options: str) -> Window:
+        self.run_fault_command(action, target, *options)
+        kind, _, name = target.partition(":")
+        field = {"disk": "name", "group": "diskGroup"}.get(kind, kind)
+        disks = [disk for disk in self._disks if kind == "all" or disk.get(field) == name]
+        is_stopped = action != "slow"
+        return self.open_window(
+            f"{action} {target}",
+            down_disks=[disk["name"] for disk in disks if is_stopped],
+            silent_nodes=[disk["node"] for disk in disks if action == "pause"],
+            is_single_site=is_stopped and kind in ("site", "link"),
+        )
+
+    @contextmanager
+    def hold_fault(self, action: str, target: str, *options: str, duration_s: float = 0) -> Iterator[None]:
+        """Injects the fault, waits for `duration_s`, runs the block, and ends the fault."""
+        window = self.start_fault(action, target, *options)
+        time.sleep(duration_s)
+        yield
+        self.close_window(window)
+        self.run_fault_command(RESTORING_ACTIONS.get(action, "heal"), target)
+
+    def apply_fault(self, action: str, target: str, duration_s: float = FAULT_DURATION_S) -> None:
+        with self.hold_fault(action, target):
+            time.sleep(duration_s)
+
+    @contextmanager
+    def allow_outage(self, reason: str) -> Iterator[None]:
+        window = self.open_window(reason, is_outage=True)
+        yield
+        self.close_window(window)
+
+    def wait_until_healthy(self) -> Json:
+        """Waits until status claims that either site could fail now."""
+        deadline = get_time() + HEALTH_TIMEOUT_S
+        while True:
+            time.sleep(1)
+            status = self._client.retry_request("GetStatus", {}, deadline).response
+            if status.get("health") == "HEALTH_OK" and status.get("isFailoverReady"):
+                return status
+            if get_time() > deadline:
+                raise TimeoutError(f"not healthy after {HEALTH_TIMEOUT_S} s: {status.get('findings')}")
+
+    def wait_for_commits(self) -> None:
+        """Keeps the load running until a write to every volume commits, so that the last gap is measured in full."""
+        keys = [f"{keyspace}/audit/last/{index}" for keyspace in KEYSPACES for index in range(32)]
+        request = {"transactionId": "last", "mutations": [make_put(key, "last") for key in keys]}
+        self._client.retry_request("Commit", request, get_time() + HEALTH_TIMEOUT_S)
+
+    def destroy_site(self, site: str) -> None:
+        """Tests the claim of a healthy status: the read-back that follows has only the other site."""
+        self.wait_until_healthy()
+        self.start_fault("power-loss", f"site:{site}")
+        self.run_fault_command("wipe", f"site:{site}")
+        time.sleep(FAULT_DURATION_S)
+
+
+def fail_site_briefly(lab: Lab) -> None:
+    """North loses power and returns; South is destroyed."""
+    lab.apply_fault("power-loss", "site:north", 3)
+    lab.destroy_site("south")
+
+
+def fail_disks(lab: Lab) -> None:
+    """Single disks fail, hang, slow down, are corrupted, emptied and rolled back."""
+    lab.run_fault_command("snapshot", "disk:south-02-d01")
+    lab.apply_fault("fail", "disk:north-01-d01")
+    lab.wait_until_healthy()
+    lab.apply_fault("hang", "disk:south-01-d02")
+    lab.apply_fault("slow", "disk:north-02-d02", 3)
+    for action, disk in (("rollback", "south-02-d01"), ("wipe", "north-03-d01"), ("corrupt", "north-02-d01")):
+        lab.wait_until_healthy()
+        lab.run_fault_command(action, f"disk:{disk}")
+    lab.apply_fault("kill", "node:north-02", 1)
+    lab.destroy_site("south")
+
+
+def lose_disks_in_sequence(lab: Lab) -> None:
+    """Three disks are destroyed in turn, then a disk group; none returns."""
+    for target in ("disk:north-01-d01", "disk:south-01-d01", "disk:north-02-d02", "group:south-g3"):
+        lab.start_fault("fail", target)
+        lab.run_fault_command("wipe", target)
+        time.sleep(3)
+        lab.wait_until_healthy()
+    lab.destroy_site("north")
+
+
+def fail_groups(lab: Lab) -> None:
+    """Disk groups hang and fail, until all of North's disks are empty."""
+    lab.apply_fault("hang", "group:south-g1")
+    lab.wait_until_healthy()
+    with lab.hold_fault("fail", "group:north-g1", duration_s=2), lab.hold_fault("fail", "group:north-g2", duration_s=5):
+        lab.apply_fault("fail", "group:north-g3", 3)
+    lab.wait_until_healthy()
+    with lab.hold_fault("kill", "site:north", duration_s=3):
+        lab.run_fault_command("wipe", "site:north")
+    lab.destroy_site("south")
+
+
+def fail_nodes(lab: Lab) -> None:
+    """Nodes are killed, lose power, pause and are rolled back."""
+    lab.run_fault_command("snapshot", "node:south-03")
+    for action, node in (("kill", "north-01"), ("power-loss", "south-02"), ("pause", "north-02")):
+        lab.apply_fault(action, f"node:{node}", 4.5)
+        lab.wait_until_healthy()
+    lab.run_fault_command("rollback", "node:south-03")
+    time.sleep(2)
+    lab.destroy_site("north")
+
+
+def fail_sites(lab: Lab) -> None:
+    """Each site in turn is paused, has its disks hang, or is rolled back."""
+    lab.run_fault_command("snapshot", "site:south")
+    lab.apply_fault("pause", "site:north", 4)
+    lab.wait_until_healthy()
+    lab.apply_fault("hang", "site:south")
+    lab.wait_until_healthy()
+    with lab.hold_fault("kill", "site:south", duration_s=2):
+        lab.run_fault_command("rollback", "site:south")
+    lab.destroy_site("north")
+
+
+def cut_link(lab: Lab) -> None:
+    """The link is cut both ways, then each way, then flaps."""
+    for target in ("link", "link:north-south", "link:south-north"):
+        lab.apply_fault("cut", target, 5)
+        lab.wait_until_healthy()
+    for duration_s in (0.3, 0.6, 1.0, 0.5):
+        lab.apply_fault("cut", "link", duration_s)
+        time.sleep(duration_s)
+    lab.destroy_site("north")
+
+
+def fail_witness(lab: Lab) -> None:
+    """Without the witness a node fails, and then the link, which may stop the service."""
+    with lab.hold_fault("kill", "controller:witness", duration_s=3):
+        lab.apply_fault("power-loss", "node:north-01")
+        time.sleep(3)
+        with lab.allow_outage("no controller quorum on either side"):
+            lab.apply_fault("cut", "link", 4)
+        lab.run_fault_command("wipe", "controller:witness")
+    lab.wait_until_healthy()
+    lab.apply_fault("pause", "controller:witness", 3)
+    lab.destroy_site("south")
+
+
+def lose_all_power(lab: Lab) -> None:
+    """Everything loses power: when healthy, and again while one site is already down."""
+    with lab.allow_outage("blackout"):
+        lab.apply_fault("power-loss", "all", 1)
+    lab.wait_until_healthy()
+    window = lab.start_fault("power-loss", "site:south")
+    time.sleep(4)
+    with lab.allow_outage("blackout"), lab.hold_fault("power-loss", "all", duration_s=1):
+        lab.close_window(window)
+    lab.destroy_site("north")
+
+
+def alternate_sites(lab: Lab) -> None:
+    """South takes writes alone and loses power; the stale North returns first and must not serve old data."""
+    with lab.hold_fault("power-loss", "site:north", duration_s=5):
+        outage = lab.open_window("only the stale site runs", is_outage=True)
+        window = lab.start_fault("power-loss", "site:south")
+    time.sleep(FAULT_DURATION_S)
+    lab.close_window(window)
+    lab.run_fault_command("start", "site:south")
+    lab.close_window(outage)
+    lab.destroy_site("south")
+
+
+def fail_site_then_group(lab: Lab) -> None:
+    """North is down, and a South disk group that took single-site writes is destroyed."""
+    with lab.hold_fault("power-loss", "site:north", duration_s=5):
+        # With one copy per site, the group's volumes wait for North.
+        window = lab.open_window("a site and a disk group are lost", is_outage=lab.copies_per_site == 1)
+        lab.start_fault("fail", "group:south-g1")
+        lab.run_fault_command("wipe", "group:south-g1")
+        time.sleep(FAULT_DURATION_S)
+    lab.close_window(window)
+    lab.destroy_site("south")
+
+
+def slow_survivor(lab: Lab) -> None:
+    """South's disks are slow while North is down, and North is rebuilt over a slow link."""
+    with lab.hold_fault("kill", "site:north", duration_s=2):
+        for group in ("south-g1", "south-g2", "south-g3", "south-g4"):
+            lab.run_fault_command("slow", f"group:{group}", "--latency-ms", "100")
+        time.sleep(8)
+        lab.run_fault_command("heal", "site:south")
+        lab.run_fault_command("wipe", "site:north")
+    with lab.hold_fault("slow", "link", "--link-mbit", "10", "--link-rtt-ms", "20"):
+        time.sleep(8)
+    lab.destroy_site("south")
+
+
+SCENARIOS: dict[str, Callable[[Lab], None]] = {
+    "link": cut_link,
+    "sites": fail_sites,
+    "disks": fail_disks,
+    "groups": fail_groups,
+    "nodes": fail_nodes,
+    "witness": fail_witness,
+    "blackout": lose_all_power,
+    "slow-survivor": slow_survivor,
+    "disk-sequence": lose_disks_in_sequence,
+    "stale-site": alternate_sites,
+    "site-then-group": fail_site_then_group,
+    "short": fail_site_briefly,
+}

@@ -1,0 +1,136 @@
+"""Checks of availability, refusals, durability labels and status against the fault windows."""
+
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from audit_history import BROKEN, NO_REPLY, NOT_SENT, OK, PENDING, History, Json, Transaction, Window
+from audit_records import Violation
+
+MAX_GAP_S = 30
+# The longest detection time in docs/failover.md is that of a hung disk in an overloaded cluster: 1 s + 3 s.
+STATUS_GRACE_S = 4.0
+# A fault command may return before its signal is handled, and takes time before it returns.
+WINDOW_MARGIN_S = 0.5
+EXPECTED_RESULTS = frozenset(
+    {OK, NOT_SENT, BROKEN, NO_REPLY, PENDING, "resource_exhausted", "unavailable", "deadline_exceeded", "unknown"}
+)
+
+_MASK = 2**64 - 1
+_PRIMES = (0x9E3779B185EBCA87, 0xC2B2AE3D27D4EB4F, 0x165667B19E3779F9, 0x85EBCA77C2B2AE63, 0x27D4EB2F165667C5)
+
+
+def hash_key(key: str) -> int:
+    """Returns XXH64 with seed 0, for a key under 32 bytes."""
+
+    def rotate_and_multiply(value: int, bit_count: int, factor: int) -> int:
+        value &= _MASK
+        return (value << bit_count | value >> 64 - bit_count) * factor & _MASK
+
+    data = key.encode()
+    if len(data) >= 32:
+        raise ValueError(f"key {key} has {len(data)} bytes; the limit is 31")
+    prime1, prime2, prime3, prime4, prime5 = _PRIMES
+    state = prime5 + len(data)
+    while len(data) >= 8:
+        lane, data = rotate_and_multiply(int.from_bytes(data[:8], "little") * prime2, 31, prime1), data[8:]
+        state = rotate_and_multiply(state ^ lane, 27, prime1) + prime4
+    if len(data) >= 4:
+        lane, data = int.from_bytes(data[:4], "little") * prime1, data[4:]
+        state = rotate_and_multiply(state ^ lane, 23, prime2) + prime3
+    for byte in data:
+        state = rotate_and_multiply(state ^ byte * prime5, 11, prime1)
+    state &= _MASK
+    state = (state ^ state >> 33) * prime2 & _MASK
+    state = (state ^ state >> 29) * prime3 & _MASK
+    return state ^ state >> 32
+
+
+def get_first_status(history: History) -> Json:
+    return next(call.response for call in history.calls if call.method == "GetStatus" and call.response.get("volumes"))
+
+
+def measure_gap(times: list[float], outages: list[Window]) -> tuple[float, float]:
+    """Returns the length and start of the longest interval without one of `times`, outside `outages`."""
+    points = sorted([*times, *(bound for window in outages for bound in (window.start, window.end))])
+    return max(
+        (end - start, start)
+        for start, end in itertools.pairwise(points)
+        if times[0] <= start <= end <= times[-1]
+        and not any(window.start <= start and end <= window.end for window in outages)
+    )
+
+
+def measure_longest_gap(history: History, transactions: dict[str, Transaction]) -> tuple[float, float, str]:
+    """Returns the length and start of the longest interval in which a volume acknowledged no new counter write."""
+    volume_counts = Counter(volume["keyspace"] for volume in get_first_status(history)["volumes"])
+    commit_times = defaultdict(list)
+    for transaction in transactions.values():
+        if transaction.is_committed and transaction.attempts[0].priority == "counter":
+            for mutation in transaction.request["mutations"]:
+                keyspace = mutation["key"].partition("/")[0]
+                commit_times[keyspace, hash_key(mutation["key"]) % volume_counts[keyspace]].append(
+                    transaction.replies[0].end
+                )
+    starts = [transaction.attempts[0].start for transaction in transactions.values()]
+    outages = [window for window in history.windows if window.is_outage]
+    gaps = []
+    for keyspace, volume_count in volume_counts.items():
+        for index in range(volume_count):
+            times = sorted(time for time in commit_times[keyspace, index] if time < max(starts))
+            gaps.append((*measure_gap([min(starts), *times, max(starts)], outages), f"{keyspace}[{index}]"))
+    return max(gaps)
+
+
+def check_replies(history: History) -> Iterator[Violation]:
+    node_names = {node["clientUrl"]: node["name"] for node in get_first_status(history)["nodes"]}
+    for call in history.calls:
+        description = f"{call.priority} {call.method} {call.id} to {node_names[call.url]} at {call.start:.3f}"
+        if call.result not in EXPECTED_RESULTS and (call.method, call.result) != ("Scan", "aborted"):
+            yield "explicit-refusal", f"{description} got an undocumented error: {call.response}"
+        if call.result == "resource_exhausted" and not call.has_retry_after:
+            yield "explicit-refusal", f"{description} was busy without Retry-After"
+        if call.result == NO_REPLY and not any(
+            node_names[call.url].startswith(tuple(window.silent_nodes))
+            for window in history.windows
+            if window.start - WINDOW_MARGIN_S < call.end and call.start < window.end + WINDOW_MARGIN_S
+        ):
+            yield "explicit-refusal", f"{description} got no reply in {call.end - call.start:.1f} s"
+
+
+def check_durability(history: History, transactions: dict[str, Transaction]) -> Iterator[Violation]:
+    windows = [window for window in history.windows if window.is_single_site]
+    for transaction in transactions.values():
+        if not transaction.is_committed:
+            continue
+        for reply in transaction.replies:
+            label = reply.response.get("durability")
+            if label not in ("DURABILITY_TWO_SITES", "DURABILITY_TWO_DISK_GROUPS"):
+                yield "durability-label", f"transaction {transaction.id} has durability {label}"
+            for window in windows:
+                is_inside = window.start + WINDOW_MARGIN_S < transaction.start and reply.end < window.end
+                if is_inside and label == "DURABILITY_TWO_SITES":
+                    yield "durability-label", f"transaction {transaction.id} has {label} during {window.description}"
+
+
+def check_status(history: History) -> Iterator[Violation]:
+    for call in history.calls:
+        if call.method != "GetStatus" or call.result != OK:
+            continue
+        down_disks = tuple(
+            prefix
+            for window in history.windows
+            if window.start + STATUS_GRACE_S < call.start and call.end < window.end
+            for prefix in window.down_disks
+        )
+        for volume in call.response.get("volumes", []):
+            working_disks = [
+                replica["disk"]
+                for replica in volume.get("replicas", [])
+                if replica.get("state") == "REPLICA_STATE_IN_SYNC" and not replica["disk"].startswith(down_disks)
+            ]
+            is_ok = "HEALTH_OK" in (call.response.get("health"), volume.get("health"))
+            claimed_count = max(volume.get("healthyCopies", 0), volume["targetCopies"] if is_ok else 0)
+            if claimed_count > len(working_disks):
+                claim = f"claims {claimed_count} copies of volume {volume.get('id', 0)}"
+                yield "honest-status", f"status {call.id} at {call.start:.3f} {claim}; {working_disks} work"

@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""Audits a cluster whose faults are injected by other means. The cluster must start without audit records.
+
+Run `load`, once or several times, while injecting faults; describe each with `window`; then `read-back` and `check`.
+"""
+
+import argparse
+import signal
+import sys
+from pathlib import Path
+
+from audit_check import check_history
+from audit_client import Cluster
+from audit_history import Recorder, Window, read_history
+from audit_load import read_back, run_load
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history", type=Path, help="the history file, which is appended to")
+    commands = parser.add_subparsers(dest="command", required=True)
+    load = commands.add_parser("load", help="send load until --duration, SIGINT or SIGTERM")
+    load.add_argument("--duration", type=float, default=60, help="seconds")
+    load.add_argument("--offices", type=int, default=8, help="concurrent office clients per site")
+    load.add_argument("--think-time", type=float, default=0.03, help="mean seconds between an office's operations")
+    for command in (load, commands.add_parser("read-back", help="resolve unknown outcomes and read every key")):
+        command.add_argument("--config", type=Path, required=True, help="the cluster's client.json")
+    window = commands.add_parser("window", help="record an interval in which a fault was in force")
+    window.add_argument("description")
+    window.add_argument("start", type=float, help="seconds since 1970")
+    window.add_argument("end", type=float, help="seconds since 1970")
+    window.add_argument("--down-disks", nargs="+", default=[], help="name prefixes of disks without a working copy")
+    window.add_argument("--silent-nodes", nargs="+", default=[], help="name prefixes of nodes that cannot reply")
+    window.add_argument("--single-site", action="store_true", dest="is_single_site", help="no write reaches both sites")
+    window.add_argument("--outage", action="store_true", dest="is_outage", help="the service may stop")
+    commands.add_parser("check", help="check the history; exit with 1 on a violation")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    if options.command == "check":
+        verdict = check_history(read_history(options.history))
+        print(verdict.format_text(str(options.history)))
+        return 1 if verdict.violations else 0
+    recorder = Recorder(options.history)
+    if options.command == "window":
+        recorder.append_entry(Window(**{name: getattr(options, name) for name in Window.__dataclass_fields__}))
+    elif options.command == "read-back":
+        read_back(Cluster(options.config, recorder))
+    else:
+        stop_signals = {signal.SIGINT, signal.SIGTERM}
+        signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
+        with run_load(Cluster(options.config, recorder), options.offices, options.think_time):
+            signal.sigtimedwait(stop_signals, options.duration)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,98 @@
+#!/usr/bin/env python3
+"""Runs the audit's fault scenarios on local labs and checks each history. Exits with 0 only if all promises hold."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from pathlib import Path
+
+from audit_check import Verdict, check_history
+from audit_client import Cluster
+from audit_history import Recorder, read_history
+from audit_load import read_back, run_load
+from audit_scenarios import SCENARIOS, Lab, run_lab_command
+
+LAB_OPTIONS = "--nodes-per-site 4 --disks-per-node 2 --disk-groups 4 --volumes 4 --link-mbit 200 --link-rtt-ms 2"
+
+
+def run_scenario(name: str, copies_per_site: int, directory: Path, options: argparse.Namespace) -> Verdict:
+    """Keeps `directory`, with the history and the process logs, only if a promise is violated."""
+    lab_directory, history_path = directory / "lab", directory / "history.jsonl"
+    directory.mkdir()
+    start = time.monotonic()
+    errors = []
+    lab = None
+    try:
+        lab_options = [*LAB_OPTIONS.split(), "--disk-mode", options.disk_mode, f"--copies-per-site={copies_per_site}"]
+        run_lab_command(options.lab_binary, lab_directory, "up", *lab_options)
+        cluster = Cluster(lab_directory / "client.json", Recorder(history_path))
+        lab = Lab(options.lab_binary, lab_directory, cluster, copies_per_site)
+        with run_load(cluster, options.offices, options.think_time):
+            time.sleep(2)
+            try:
+                SCENARIOS[name](lab)
+            except (RuntimeError, TimeoutError) as error:
+                errors.append(str(error))
+            lab.wait_for_commits()
+        read_back(cluster)
+    except (RuntimeError, TimeoutError) as error:
+        errors.append(str(error))
+    finally:
+        if lab:
+            lab.finish_scenario()
+        for log_path in lab_directory.glob("*/log"):
+            shutil.copy(log_path, directory / f"{log_path.parent.name}.log")
+        if (lab_directory / "client.json").exists():
+            run_lab_command(options.lab_binary, lab_directory, "down", "--destroy")
+    verdict = check_history(read_history(history_path)) if lab else Verdict({}, {})
+    if errors:
+        verdict.violations["scenario-finishes"] = errors
+    verdict.figures["duration_s"] = round(time.monotonic() - start)
+    if not verdict.violations and not options.keep:
+        shutil.rmtree(directory)
+    return verdict
+
+
+def parse_options(arguments: list[str]) -> argparse.Namespace:
+    scenario_help = "\n".join(f"  {name:16} {scenario.__doc__}" for name, scenario in SCENARIOS.items())
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog=f"scenarios:\n{scenario_help}", formatter_class=argparse.RawTextHelpFormatter
+    )
+    default_binary = Path(__file__).resolve().parents[1] / "build/release/bin/twinstore-lab"
+    parser.add_argument("--lab-binary", type=Path, default=default_binary, help="path of twinstore-lab")
+    parser.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="NAME")
+    parser.add_argument("--copies-per-site", nargs="+", type=int, choices=(1, 2), default=[1, 2])
+    parser.add_argument("--jobs", type=int, default=6, help="labs at once; each uses about 2 cores (default 6)")
+    parser.add_argument("--offices", type=int, default=8, help="concurrent office clients per site (default 8)")
+    parser.add_argument("--think-time", type=float, default=0.03, help="mean seconds between an office's operations")
+    parser.add_argument("--disk-mode", choices=("real", "modelled"), default="real")
+    parser.add_argument("--keep", action="store_true", help="also keep the histories and logs of passed scenarios")
+    return parser.parse_args(arguments)
+
+
+def main() -> int:
+    options = parse_options(sys.argv[1:])
+    output_directory = Path(tempfile.mkdtemp(prefix="twinstore-audit-"))
+    failure_count = 0
+    with ProcessPoolExecutor(options.jobs) as executor:
+        futures = {}
+        for name in options.scenario:
+            for copies_per_site in options.copies_per_site:
+                label = f"{name}.copies{copies_per_site}"
+                futures[executor.submit(run_scenario, name, copies_per_site, output_directory / label, options)] = label
+        for future in as_completed(futures):
+            print(future.result().format_text(futures[future]), flush=True)
+            failure_count += bool(future.result().violations)
+    print(f"{len(futures) - failure_count} of {len(futures)} scenarios passed")
+    if any(output_directory.iterdir()):
+        print(f"Histories and logs: {output_directory}")
+    else:
+        output_directory.rmdir()
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

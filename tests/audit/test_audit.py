@@ -1,0 +1,153 @@
+"""Runs the audit's short scenario, then corrupts its history once per kind of anomaly that the checker must find."""
+
+import dataclasses
+import os
+import tempfile
+import unittest
+from pathlib import Path
+
+from audit_check import check_history
+from audit_history import NO_REPLY, OK, Call, Json, Transaction, Window, group_transactions, read_history
+from audit_load import BANK_PREFIX, LEDGER_KEY, make_put
+from audit_records import list_complete_scans
+from audit_service import hash_key
+from run import parse_options, run_scenario
+
+
+class AuditTest(unittest.TestCase):
+    history_path: Path
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "short"
+        options = parse_options(["--lab-binary", os.environ["TWINSTORE_LAB"], "--keep", "--offices", "3"])
+        verdict = run_scenario("short", 1, directory, options)
+        if verdict.violations:
+            raise AssertionError(verdict.format_text("short"))
+        cls.history_path = directory / "history.jsonl"
+
+    def setUp(self) -> None:
+        self.history = read_history(self.history_path)
+        self.committed = [entry for entry in group_transactions(self.history).values() if entry.is_committed]
+
+    def assert_violated(self, promise: str) -> None:
+        self.history.calls.sort(key=lambda call: call.start)
+        self.assertIn(promise, check_history(self.history).violations)
+
+    def append_call(self, method: str, request: Json, response: Json, result: str = OK) -> Call:
+        """Appends a call that starts after the last one."""
+        last_call = self.history.calls[-1]
+        start = last_call.end + 0.001
+        call = Call(f"appended-{start}", method, last_call.url, request, start, start + 0.001, result, response)
+        self.history.calls.append(call)
+        return call
+
+    def find_transaction(self, key_part: str) -> tuple[Transaction, Json]:
+        return next(
+            (transaction, mutation)
+            for transaction in self.committed
+            for mutation in transaction.request["mutations"]
+            if key_part in mutation["key"]
+        )
+
+    def find_read_back(self, key: str) -> Json:
+        calls = (call for call in self.history.calls if call.is_read_back and call.method == "Get")
+        record: Json = next(
+            record for call in calls for record in call.response.get("records", []) if record["key"] == key
+        )
+        return record
+
+    def find_bank_page(self) -> list[Json]:
+        pages = next(
+            pages for pages in reversed(list_complete_scans(self.history)) if pages[0].request["prefix"] == BANK_PREFIX
+        )
+        records: list[Json] = pages[0].response["records"]
+        return records
+
+    def test_key_hash_matches_xxh64(self) -> None:
+        self.assertEqual(hash_key(""), 0xEF46DB3751D8E999)
+        self.assertEqual(hash_key("north/audit/r/0123456789abcdef"), 0xA257CD41F4282808)
+
+    def test_lost_write(self) -> None:
+        record = self.find_read_back(self.find_transaction("/audit/r/")[1]["key"])
+        del record["value"], record["version"]
+        self.assert_violated("no-lost-write")
+
+    def test_stale_read(self) -> None:
+        key = "north/audit/register/0"
+        reads = (call for call in self.history.calls if call.request == {"keys": [key]} and call.result == OK)
+        self.append_call("Get", {"keys": [key]}, next(reads).response)
+        self.assert_violated("linearizable")
+
+    def test_read_of_deleted_record(self) -> None:
+        key = "north/audit/deleted"
+        for version, mutation in (("1", make_put(key, "text")), ("2", {"key": key, "delete": {}})):
+            request = {"transactionId": version, "mutations": [mutation]}
+            self.append_call("Commit", request, {"outcome": "OUTCOME_COMMITTED", "version": version})
+        self.append_call("Get", {}, {"records": [{"key": key, "version": "1", "value": {"text": "text"}}]})
+        self.assert_violated("linearizable")
+
+    def test_changed_value(self) -> None:
+        self.find_read_back(self.find_transaction("/register/")[1]["key"])["value"] = {"text": "other"}
+        self.assert_violated("single-history")
+
+    def test_add_applied_twice(self) -> None:
+        value = self.find_read_back(LEDGER_KEY)["value"]
+        value["integer"] = str(int(value["integer"]) + 1)
+        self.assert_violated("exactly-once")
+
+    def test_resend_with_new_version(self) -> None:
+        transaction = self.committed[0]
+        self.append_call("Commit", transaction.request, transaction.replies[0].response | {"version": "1"})
+        self.assert_violated("exactly-once")
+
+    def test_refused_write_applied(self) -> None:
+        for attempt in self.find_transaction("/audit/r/")[0].attempts:
+            attempt.result = "unavailable"
+        self.assert_violated("refused-not-applied")
+
+    def test_write_skew(self) -> None:
+        keys = ["north/audit/left", "south/audit/right"]
+        conditions = [{"key": key, "version": "0"} for key in keys]
+        for key in keys:
+            request = {"transactionId": key, "conditions": conditions, "mutations": [make_put(key, key)]}
+            call = self.append_call("Commit", request, {"outcome": "OUTCOME_COMMITTED", "version": "1"})
+        call.start = self.history.calls[-2].start
+        self.assert_violated("serializable")
+
+    def test_scan_without_one_account(self) -> None:
+        del self.find_bank_page()[0]
+        self.assert_violated("consistent-scan")
+
+    def test_scan_out_of_order(self) -> None:
+        self.find_bank_page().reverse()
+        self.assert_violated("consistent-scan")
+
+    def test_two_sites_label_while_site_is_down(self) -> None:
+        for transaction in self.committed:
+            transaction.replies[0].response["durability"] = "DURABILITY_TWO_SITES"
+        self.assert_violated("durability-label")
+
+    def test_gap_over_30_seconds(self) -> None:
+        middle = self.history.calls[len(self.history.calls) // 2].start
+        for call in self.history.calls:
+            call.start, call.end = (time + 31 * (time > middle) for time in (call.start, call.end))
+        self.assert_violated("counter-gap")
+
+    def test_silent_timeout(self) -> None:
+        self.append_call("Get", {}, {}, NO_REPLY)
+        self.assert_violated("explicit-refusal")
+
+    def test_status_counts_failed_disk(self) -> None:
+        self.history.windows.append(Window("unreported failure", 0, down_disks=["north-01-d01"]))
+        self.assert_violated("honest-status")
+
+    def test_unresolved_outcome(self) -> None:
+        transaction = self.committed[0]
+        request = transaction.request | {"transactionId": "unresolved"}
+        self.history.calls.append(dataclasses.replace(transaction.attempts[0], request=request, result="unknown"))
+        self.assert_violated("complete")
+
+
+if __name__ == "__main__":
+    unittest.main()
