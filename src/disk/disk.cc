@@ -44,8 +44,8 @@ int64_t get_size_or_zero(const fs::path& path) {
 
 }  // namespace
 
-DiskFile::DiskFile(Disk& disk, std::string path, int descriptor)
-    : disk_(disk), path_(std::move(path)), descriptor_(descriptor), size_(get_size_or_zero(path_)) {}
+DiskFile::DiskFile(Disk& disk, std::string path, int descriptor, uint64_t size)
+    : disk_(disk), path_(std::move(path)), descriptor_(descriptor), size_(size) {}
 
 DiskFile::~DiskFile() { ::close(descriptor_); }
 
@@ -144,7 +144,14 @@ Result<std::unique_ptr<DiskFile>> Disk::open_file(const std::string& path, FileA
       descriptor = ::open(path.c_str(), flags & ~O_DIRECT, S_IRUSR | S_IWUSR);
     }
     if (descriptor < 0) return make_io_error("open", path);
-    file = std::make_unique<DiskFile>(*this, path, descriptor);
+    // By now `path` may be deleted or name another file.
+    struct stat attributes{};
+    if (::fstat(descriptor, &attributes) != 0) {
+      const int number = errno;
+      ::close(descriptor);
+      return make_io_error("measure", path, number);
+    }
+    file = std::make_unique<DiskFile>(*this, path, descriptor, attributes.st_size);
     return {};
   }));
   if (is_truncated) TWINSTORE_TRY_IO(unsynced_writes_.remove_file(path));

@@ -38,7 +38,7 @@ class Disk;
 // An open file, which must not outlive its Disk. Only read() is thread-safe.
 class DiskFile {
  public:
-  DiskFile(Disk& disk, std::string path, int descriptor);
+  DiskFile(Disk& disk, std::string path, int descriptor, uint64_t size);
   DiskFile(const DiskFile&) = delete;
   DiskFile& operator=(const DiskFile&) = delete;
   ~DiskFile();

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <future>
 #include <latch>
 
@@ -91,6 +92,21 @@ TEST_F(DiskTest, CapacityCountsWritesAndRemovals) {
   ASSERT_TRUE(disk_.remove_file(path_));
   EXPECT_EQ(disk_.get_used_bytes(), 0);
   EXPECT_TRUE(disk_.replace_file(path_, "1234567890"));
+}
+
+TEST_F(DiskTest, SizeBelongsToOpenedFileWhileItsPathIsReplaced) {
+  ASSERT_TRUE(file_->append("1"));
+  const std::jthread replacer([this](const std::stop_token& stop) {
+    for (size_t count = 0; !stop.stop_requested(); ++count) {
+      std::ofstream(path_ + ".new") << std::string(1 + count % 7, 'x');
+      std::filesystem::rename(path_ + ".new", path_);
+    }
+  });
+  std::string buffer(8, '\0');
+  for (int count = 0; count < 20000; ++count) {
+    const auto file = disk_.open_file(path_, FileAccess::kRead).value();
+    ASSERT_EQ(file->read(0, buffer).value(), file->get_size());
+  }
 }
 
 TEST_F(DiskTest, BitFlipChangesReadButNotFile) {
