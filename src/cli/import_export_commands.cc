@@ -5,10 +5,10 @@
 #include <unistd.h>
 
 #include <set>
-#include <thread>
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/progress_printer.h"
 #include "client/importer.h"
 #include "client/record_file.h"
 #include "common/files.h"
@@ -29,21 +29,6 @@ struct FileArguments {
     return {format_name.empty() ? has_csv_name : format_name == "csv",
             delimiter == "tab" ? '\t' : delimiter[0]};
   }
-};
-
-// Prints a line to stderr at most once a second.
-class ProgressPrinter {
- public:
-  template <typename... Args>
-  void print_progress(fmt::format_string<Args...> format, Args&&... args) {
-    const auto now = std::chrono::steady_clock::now();
-    if (now - last_print_time_ < 1s) return;
-    last_print_time_ = now;
-    fmt::print(stderr, "{}\n", fmt::format(format, std::forward<Args>(args)...));
-  }
-
- private:
-  std::chrono::steady_clock::time_point last_print_time_ = std::chrono::steady_clock::now();
 };
 
 // Checks every row, and has the cluster check each keyspace. Returns the row count.
@@ -114,7 +99,6 @@ Result<int> import_file(const FileArguments& arguments) {
 
 // Returns the record count.
 Result<uint64_t> write_records(const FileArguments& arguments, v1::ScanRequest request, std::FILE* output) {
-  constexpr uint32_t kPageSize = 10000;
   const auto client = arguments.client->create_client({});
   if (!client) return tl::unexpected(client.error());
   ProgressPrinter progress;
@@ -131,14 +115,13 @@ Result<uint64_t> write_records(const FileArguments& arguments, v1::ScanRequest r
     progress.print_progress("exported {} records", record_count += page.records_size());
     return {};
   };
-  request.set_limit(kPageSize);
-  while (true) {
-    const Result<> scanned = (*client)->scan(request, write_page, arguments.client->get_call_options());
-    if (scanned || scanned.error().code != ErrorCode::kResourceExhausted)
-      return scanned.map([&] { return record_count; });
-    progress.print_progress("the cluster is busy; waiting after {} records", record_count);
-    std::this_thread::sleep_for(std::chrono::milliseconds(std::max(scanned.error().retry_after_ms, 100U)));
-  }
+  do {
+    const auto page = (*client)->scan_bulk_page(request, arguments.client->get_call_options(), [&] {
+      progress.print_progress("the cluster is busy; waiting after {} records", record_count);
+    });
+    if (const Result<> written = page.and_then(write_page); !written) return tl::unexpected(written.error());
+  } while (!request.page_token().empty());
+  return record_count;
 }
 
 // The output file appears only when it is complete, with mode 0600.

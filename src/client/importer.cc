@@ -11,12 +11,12 @@ namespace {
 constexpr size_t kMaxBatchRows = 500;
 constexpr size_t kMaxBatchBytes = size_t{512} << 10;
 
+}  // namespace
+
 bool is_same_value(const v1::Value& left, const v1::Value& right) {
   return left.kind_case() == right.kind_case() && left.text() == right.text() &&
          left.data() == right.data() && left.integer() == right.integer();
 }
-
-}  // namespace
 
 void ImportCounts::add_counts(const ImportCounts& other) {
   written_count += other.written_count;
@@ -103,7 +103,11 @@ Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) const {
         ++counts.written_count;
         v1::Mutation* mutation = request.add_mutations();
         mutation->set_key(record.key());
-        *mutation->mutable_put() = rows[index].record.value();
+        if (rows[index].record.has_value()) {
+          *mutation->mutable_put() = rows[index].record.value();
+        } else {
+          mutation->mutable_delete_();
+        }
       }
     }
     return {};

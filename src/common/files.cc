@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -38,7 +39,9 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
   if (descriptor < 0) return make_file_error("open", path);
   const absl::Cleanup close_file = [&] { close(descriptor); };
   std::string contents;
-  std::array<char, 16384> buffer;
+  if (struct stat status{}; fstat(descriptor, &status) == 0)
+    contents.reserve(std::min<size_t>(status.st_size, max_bytes));
+  std::array<char, 65536> buffer;
   while (contents.size() <= max_bytes) {
     const ssize_t byte_count = TEMP_FAILURE_RETRY(read(descriptor, buffer.data(), buffer.size()));
     if (byte_count < 0) return make_file_error("read", path);
@@ -62,6 +65,15 @@ Result<> write_file_atomically(const std::filesystem::path& path, std::string_vi
   if (fsync(descriptor) != 0) return make_file_error("sync", temporary);
   if (rename(temporary.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
   return sync_parent_directory(path);
+}
+
+Result<std::shared_ptr<void>> lock_directory(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return make_file_error("open", path);
+  std::shared_ptr<void> lock(nullptr, [descriptor](void*) { close(descriptor); });
+  if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) return make_file_error("lock", path);
+  return make_error(ErrorCode::kAborted, "another process is using {}", path.string());
 }
 
 Result<> create_private_directory(const std::filesystem::path& path) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -16,6 +17,10 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents);
 // Creates a directory of mode 0700 whose parent exists. Fails with kAlreadyExists if `path` exists.
 Result<> create_private_directory(const std::filesystem::path& path);
+
+// Takes an exclusive advisory lock on the directory `path`, or fails at once with kAborted. The lock lasts
+// until the result is destroyed or the process ends.
+Result<std::shared_ptr<void>> lock_directory(const std::filesystem::path& path);
 
 // Describes the current value of errno.
 std::string get_errno_message();

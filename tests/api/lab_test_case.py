@@ -38,3 +38,6 @@ class LabTestCase(unittest.TestCase):
         )
         self.assertEqual(result.returncode, exit_code, f"{command}\n{result.stdout}\n{result.stderr}")
         return result.stdout + (result.stderr if exit_code else "")
+
+    def run_command(self, line: str, exit_code: int = 0, stdin: str = "") -> str:
+        return self.run_program("twinstore", *line.split(), exit_code=exit_code, stdin=stdin)

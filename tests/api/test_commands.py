@@ -8,9 +8,6 @@ from lab_test_case import REPOSITORY, LabTestCase
 
 
 class CommandTest(LabTestCase):
-    def run_command(self, line: str, exit_code: int = 0, stdin: str = "") -> str:
-        return self.run_program("twinstore", *line.split(), exit_code=exit_code, stdin=stdin)
-
     def test_put_get_and_delete(self) -> None:
         version = json.loads(self.run_command("put north/cli/a Zoë --if-version 0 --json"))["version"]
         self.assertEqual(self.run_command("get north/cli/a --home-site south"), f'north/cli/a\t{version}\t"Zoë"\n')

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "client/backup_directory.h"
+#include "client/blocking_client.h"
+
+namespace twinstore {
+
+// Both callbacks run on the caller's thread. Neither gets record contents.
+struct BackupObserver {
+  // Something that the operator must see.
+  std::function<void(const std::string&)> report_notice;
+  // Called often; most calls may be ignored.
+  std::function<void(const std::string&)> report_progress;
+};
+
+// Writes one snapshot of the key range in `range` to `directory`, which is missing, empty, or holds an
+// interrupted backup of the same cluster and range. That one is resumed if its snapshot still exists, and
+// otherwise replaced.
+Result<wire::BackupManifest> create_backup(BlockingClient& client, CallOptions options,
+                                           const BackupDirectory& directory, const v1::ScanRequest& range,
+                                           const BackupObserver& observer);
+
+// Reads and checks every file.
+Result<wire::BackupManifest> verify_backup(const BackupDirectory& directory, const BackupObserver& observer);
+
+// What a restore does with records in the backup's range that differ from the backup or are not in it.
+enum class ExistingRecords : uint8_t { kRefuse, kKeep, kReplace };
+
+// The backup's range in the cluster, compared with the backup.
+struct RestoreCounts {
+  uint64_t missing_count = 0;
+  uint64_t equal_count = 0;
+  uint64_t different_count = 0;
+  // Records that are not in the backup.
+  uint64_t extra_count = 0;
+  // The first key that is different or extra.
+  std::string first_conflict_key;
+};
+
+// Verifies the whole backup and compares it with the cluster. Writes nothing.
+Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options,
+                                     const BackupDirectory& directory, const BackupObserver& observer);
+
+// Commits the differences between the backup and the cluster, so a second run continues an interrupted one.
+// With kRefuse it stops at the first conflict; call compare_backup() first to find one before any write.
+Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options,
+                                     const BackupDirectory& directory, ExistingRecords existing,
+                                     const BackupObserver& observer);
+
+}  // namespace twinstore
