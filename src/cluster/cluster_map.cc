@@ -104,6 +104,8 @@ wire::MapUpdate ClusterMap::make_complete_update() const {
   *update.mutable_settings() = settings_;
   for (const auto& [id, node] : get_nodes()) *update.add_nodes() = node;
   for (const auto& [id, disk] : get_disks()) *update.add_disks() = disk;
+  for (const auto& [id, node] : get_removed_nodes()) *update.add_nodes() = node;
+  for (const auto& [id, disk] : get_removed_disks()) *update.add_disks() = disk;
   for (const auto& [id, volume] : get_volumes()) *update.add_volumes() = volume;
   for (const auto& event : events_) *update.add_events() = event;
   return update;
@@ -155,6 +157,20 @@ const wire::Member* find_member(const wire::VolumeConfig& config, DiskId disk) {
     if (member.disk() == disk) return &member;
   }
   return nullptr;
+}
+
+bool is_fenced(const wire::DiskInfo& disk, std::string_view uuid) {
+  return std::ranges::count(disk.fenced_uuids(), uuid) > 0;
+}
+
+std::set<DiskId> get_copy_disks(const wire::VolumeInfo& volume) {
+  std::set<DiskId> disks;
+  for (const wire::Member& member : volume.config().members()) disks.insert(member.disk());
+  for (const wire::VolumeConfig& config : volume.history()) {
+    for (const wire::Member& member : config.members()) disks.insert(member.disk());
+  }
+  for (const wire::StaleCopy& copy : volume.stale()) disks.insert(copy.disk());
+  return disks;
 }
 
 std::optional<uint64_t> find_revision_hash(const wire::MapUpdate& update, Revision revision) {

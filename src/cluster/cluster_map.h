@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "cluster/row_table.h"
@@ -34,6 +35,9 @@ class ClusterMap {
   [[nodiscard]] const std::map<VolumeId, wire::VolumeInfo>& get_volumes() const {
     return volumes_.get_rows();
   }
+  // Only get_node() and get_disk() also return these.
+  [[nodiscard]] const std::map<NodeId, wire::NodeInfo>& get_removed_nodes() const { return nodes_.get_removed_rows(); }
+  [[nodiscard]] const std::map<DiskId, wire::DiskInfo>& get_removed_disks() const { return disks_.get_removed_rows(); }
   // Oldest first.
   [[nodiscard]] const std::deque<wire::Event>& get_events() const { return events_; }
 
@@ -75,6 +79,12 @@ const wire::Member* find_member(const wire::VolumeConfig& config, DiskId disk);
 inline bool is_same_scrub(const wire::ScrubResult& left, const wire::ScrubResult& right) {
   return left.time_seconds() == right.time_seconds() && left.epoch() == right.epoch();
 }
+
+// Whether an operator replaced the data with `uuid` on `disk`, or declared it lost.
+bool is_fenced(const wire::DiskInfo& disk, std::string_view uuid);
+
+// The disks in the volume's configuration, history and stale copies.
+std::set<DiskId> get_copy_disks(const wire::VolumeInfo& volume);
 
 // The hash that `update` gives for `revision`, if it names one.
 std::optional<uint64_t> find_revision_hash(const wire::MapUpdate& update, Revision revision);

@@ -9,36 +9,49 @@
 namespace twinstore {
 
 // Rows with small ids: ordered iteration, and constant-time lookup. A row's address is stable.
+// A row with `is_removed` is a tombstone: only get() and get_removed_rows() return it.
 template <typename Row>
 class RowTable {
  public:
   RowTable() = default;
   RowTable(const RowTable& other) {
     for (const auto& [id, row] : other.rows_) put(row);
+    removed_rows_ = other.removed_rows_;
   }
   RowTable(RowTable&&) noexcept = default;
   RowTable& operator=(RowTable other) noexcept {
     rows_.swap(other.rows_);
+    removed_rows_.swap(other.removed_rows_);
     index_.swap(other.index_);
     return *this;
   }
 
   [[nodiscard]] const std::map<uint32_t, Row>& get_rows() const { return rows_; }
+  [[nodiscard]] const std::map<uint32_t, Row>& get_removed_rows() const { return removed_rows_; }
   [[nodiscard]] const Row* find(uint32_t id) const { return id < index_.size() ? index_[id] : nullptr; }
   [[nodiscard]] const Row& get(uint32_t id) const {
-    const Row* row = find(id);
-    TWINSTORE_CHECK(row != nullptr);
-    return *row;
+    if (const Row* row = find(id)) return *row;
+    TWINSTORE_CHECK(removed_rows_.contains(id));
+    return removed_rows_.at(id);
   }
 
   void put(const Row& row) {
     if (row.id() >= index_.size()) index_.resize(row.id() + 1);
+    if constexpr (requires { row.is_removed(); }) {
+      if (row.is_removed()) {
+        removed_rows_[row.id()] = row;
+        index_[row.id()] = nullptr;
+        rows_.erase(row.id());
+        return;
+      }
+    }
     if (index_[row.id()] == nullptr) index_[row.id()] = &rows_[row.id()];
     *index_[row.id()] = row;
   }
 
  private:
   std::map<uint32_t, Row> rows_;
+  std::map<uint32_t, Row> removed_rows_;
   std::vector<Row*> index_;
 };
 

@@ -13,6 +13,10 @@ bool is_ip_address(const std::string& host) {
   return inet_pton(AF_INET, host.c_str(), &bytes) == 1 || inet_pton(AF_INET6, host.c_str(), &bytes) == 1;
 }
 
+bool is_loopback_address(const std::string& host) {
+  return is_ip_address(host) && (host.starts_with("127.") || host == "::1");
+}
+
 Result<Address> parse_address(std::string_view text) {
   const auto invalid = [&](std::string_view reason) {
     return make_error(ErrorCode::kInvalidArgument, "address {:?} is not host:port: {}", text, reason);

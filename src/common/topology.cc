@@ -13,8 +13,6 @@
 namespace twinstore {
 namespace {
 
-constexpr size_t kMaxNodeCount = 1000;
-constexpr size_t kMaxDisksPerNode = 99;
 constexpr int64_t kMaxVolumeCount = 65536;
 // About 7 GB a volume at the full size of 30 TB.
 constexpr size_t kFullVolumeCount = 4096;
@@ -40,6 +38,7 @@ class TopologyParser {
     read_nodes(root);
     read_controllers(root);
     read_keyspaces(root);
+    for (TomlReader& table : root.get_tables("additions")) read_addition(table);
     read_timing(root.get_table("timing"));
     read_control(root.get_table("control"));
     read_storage(root.get_table("storage"));
@@ -99,8 +98,7 @@ class TopologyParser {
     for (TomlReader& table : tables) {
       NodeSpec& node = topology_.nodes.emplace_back();
       node.id = topology_.nodes.size();
-      read_process(table, topology_.site_names, node);
-      node.client_address = read_unique_address(table, "client_address");
+      read_node(table, node);
       ++node_counts[node.site];
     }
     std::array<size_t, 2> next_indexes{};
@@ -117,15 +115,38 @@ class TopologyParser {
     for (SiteId site = 0; site < 2; ++site) check_site(root, site, node_counts[site]);
   }
 
+  // The controller assigned an addition's ids, so they do not depend on its position in the file.
+  void read_addition(TomlReader& table) {
+    auto node = std::ranges::find(topology_.nodes, table.get_string("name"), &NodeSpec::name);
+    if (table.has_key("node_id")) {
+      node = topology_.nodes.emplace(topology_.nodes.end());
+      node->id = table.get_integer("node_id", 1, kFirstControllerId - 1);
+      read_node(table, *node);
+    } else if (node == topology_.nodes.end()) {
+      table.fail_field("name", "expected the name of a node");
+    }
+    next_disk_id_ = table.get_integer("first_disk_id", 1, kMaxNodeCount * kMaxDisksPerNode);
+    const std::string group = node->disks.empty() ? table.get_string("disk_group") : node->disks.back().group;
+    read_disks(table, {group}, *node);
+    table.reject_unknown_keys();
+  }
+
+  void read_node(TomlReader& table, NodeSpec& node) {
+    read_process(table, topology_.site_names, node);
+    node.client_address = read_unique_address(table, "client_address");
+    claim_value(table, "name", fmt::format("node id {}", node.id));
+  }
+
   void read_disks(TomlReader& table, const std::vector<std::string>& default_groups, NodeSpec& node) {
     const toml::array& elements = table.get_array("disks");
-    if (elements.empty() || elements.size() > kMaxDisksPerNode) {
+    if (elements.empty() || node.disks.size() + elements.size() > kMaxDisksPerNode) {
       table.fail_field("disks", fmt::format("expected 1 to {} disks", kMaxDisksPerNode));
     }
     for (size_t index = 0; index < elements.size(); ++index) {
       DiskSpec& disk = node.disks.emplace_back();
-      disk.id = ++disk_count_;
-      disk.name = fmt::format("{}-d{:02}", node.name, index + 1);
+      disk.id = next_disk_id_++;
+      claim_value(table, "disks", fmt::format("disk id {}", disk.id));
+      disk.name = fmt::format("{}-d{:02}", node.name, node.disks.size());
       disk.group = table.get_string("disk_group", default_groups[index % default_groups.size()]);
       if (const toml::table* fields = elements[index].as_table()) {
         TomlReader disk_table(*fields, table.get_field_path(fmt::format("disks[{}]", index)));
@@ -168,6 +189,9 @@ class TopologyParser {
       controller.id = kFirstControllerId + topology_.controllers.size();
       read_process(table, site_names, controller);
       controller.etcd_client_address = table.get_address("etcd_client_address");
+      if (!is_loopback_address(parse_address(controller.etcd_client_address)->host)) {
+        table.fail_field("etcd_client_address", fmt::format("{} is not a loopback address, such as 127.0.0.1:2379", controller.etcd_client_address));
+      }
       // Only the controller itself dials this address, so different hosts may repeat a loopback address.
       claim_value(table, "etcd_client_address",
                   fmt::format("address {} on {}", controller.etcd_client_address,
@@ -189,7 +213,7 @@ class TopologyParser {
 
   void read_keyspaces(TomlReader& root) {
     const size_t total =
-        std::clamp<size_t>(disk_count_ * kFullVolumeCount / kFullDiskCount, 8, kMaxVolumeCount);
+        std::clamp<size_t>(size_t{next_disk_id_ - 1} * kFullVolumeCount / kFullDiskCount, 8, kMaxVolumeCount);
     std::vector<TomlReader> tables = root.get_tables("keyspaces");
     if (tables.empty()) {
       if (std::ranges::count(topology_.site_names, "state") > 0) {
@@ -262,7 +286,7 @@ class TopologyParser {
   Topology& topology_;
   std::map<std::string, std::string> claims_;
   std::map<std::string, SiteId> group_sites_;
-  size_t disk_count_ = 0;
+  DiskId next_disk_id_ = 1;
 };
 
 template <typename Spec>

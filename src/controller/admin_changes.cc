@@ -9,6 +9,9 @@
 #include "cluster/status.h"
 #include "common/connect_protocol.h"
 #include "common/text.h"
+#include "controller/admin_checks.h"
+#include "controller/hardware_changes.h"
+#include "controller/loss_changes.h"
 
 namespace twinstore {
 namespace {
@@ -18,31 +21,6 @@ constexpr int kMaxKeyspaceCount = 256;
 constexpr size_t kTokenHashBytes = 32;
 // Indexed by wire::Role.
 constexpr std::array<std::string_view, 4> kRoleNames = {"", "reader", "writer", "admin"};
-
-Result<> validate_name(std::string_view field, const std::string& name) {
-  if (is_valid_name(name)) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{} is {}; expected 1 to {} letters, digits, '-' or '_', starting with a letter or digit",
-                    field, quote_text(name), kMaxNameBytes);
-}
-
-Result<SiteId> find_site(const ClusterMap& map, const std::string& name) {
-  const auto& names = map.get_settings().site_names();
-  const auto site = std::ranges::find(names, name);
-  if (site != names.end()) return static_cast<SiteId>(site - names.begin());
-  return make_error(ErrorCode::kNotFound, "there is no site named {}", quote_text(name));
-}
-
-// Fails, naming the volumes, if `is_at_risk` selects any.
-Result<> check_volumes(const ClusterMap& map, std::string_view problem, const auto& is_at_risk) {
-  std::vector<std::string> names;
-  for (const auto& [id, volume] : map.get_volumes()) {
-    if (is_at_risk(volume)) names.push_back(std::to_string(id));
-  }
-  if (names.empty()) return {};
-  return make_error(ErrorCode::kFailedPrecondition, "refused: {} volumes {}: {}", names.size(), problem,
-                    summarize_names(names));
-}
 
 Result<AdminChange> plan_site_drain(const ClusterMap& map, const ClusterView& view,
                                     const v1::SetDrainingRequest& request) {
@@ -117,14 +95,10 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   const std::string& name = request.has_disk() ? request.disk() : request.node();
   const std::string_view kind = request.has_disk() ? "disk" : "node";
   AdminChange change{.event_code = request.is_draining() ? "DRAIN_STARTED" : "DRAIN_ENDED"};
-  std::set<DiskId> disks;
-  for (const auto& [id, disk] : map.get_disks()) {
-    if ((request.has_disk() ? disk.name() : map.get_node(disk.node()).name()) != name) continue;
-    disks.insert(id);
-    (*change.update.add_disks() = disk).set_is_draining(request.is_draining());
-  }
-  if (disks.empty())
-    return make_error(ErrorCode::kNotFound, "there is no {} named {}", kind, quote_text(name));
+  const Result<std::set<DiskId>> selected = select_disks(map, kind, name);
+  if (!selected) return tl::unexpected(selected.error());
+  const std::set<DiskId>& disks = *selected;
+  for (const DiskId disk : disks) (*change.update.add_disks() = map.get_disk(disk)).set_is_draining(request.is_draining());
   if (!request.is_draining()) {
     change.description = fmt::format("Return {} {} to service", kind, name);
     return change;
@@ -222,6 +196,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   return change;
 }
 
+using twinstore::plan_change;
+
 template <typename Request>
 Result<AdminChange> plan_call(const ClusterMap& map, const ClusterView& view, const wire::AdminCall& call) {
   const Result<Request> request = parse_admin_request<Request>(call);
@@ -239,6 +215,12 @@ Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& 
   if (call.method() == "CreateToken") return plan_call<v1::CreateTokenRequest>(map, view, call);
   if (call.method() == "RevokeToken") return plan_call<v1::RevokeTokenRequest>(map, view, call);
   if (call.method() == "AddKeyspace") return plan_call<v1::AddKeyspaceRequest>(map, view, call);
+  if (call.method() == "AddDisks") return plan_call<v1::AddDisksRequest>(map, view, call);
+  if (call.method() == "RemoveDisks") return plan_call<v1::RemoveDisksRequest>(map, view, call);
+  if (call.method() == "ReplaceDisk") return plan_call<v1::ReplaceDiskRequest>(map, view, call);
+  if (call.method() == "SetSuspended") return plan_call<v1::SetSuspendedRequest>(map, view, call);
+  if (call.method() == "DeclareLost") return plan_call<v1::DeclareLostRequest>(map, view, call);
+  if (call.method() == "AcceptLoss") return plan_call<v1::AcceptLossRequest>(map, view, call);
   return make_error(ErrorCode::kUnimplemented, "AdminService has no method {}", quote_text(call.method()));
 }
 

@@ -13,6 +13,8 @@ struct AdminChange {
   wire::MapUpdate update;
   std::string event_code;
   std::string description;
+  // The fields of the reply other than the description and the revision.
+  v1::ChangeResponse response;
   bool is_dry_run = false;
 };
 

@@ -291,7 +291,7 @@ void Controller::apply_admin_call(const ClusterView& view) {
   admin_calls_.pop_front();
   Result<AdminChange> change = plan_admin_change(get_map(), view, pending.call);
   if (!change) return send_admin_reply(pending.sender, pending.call, tl::unexpected(change.error()));
-  v1::ChangeResponse response;
+  v1::ChangeResponse response = std::move(change->response);
   response.set_description(change->description);
   if (change->is_dry_run) return send_admin_reply(pending.sender, pending.call, response.SerializeAsString());
   response.set_map_revision(get_map().get_revision() + 1);

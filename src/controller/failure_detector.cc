@@ -41,19 +41,17 @@ SiteId choose_favoured_site(const ClusterMap& map) {
 
 void assess_sites(const ClusterMap& map, const Reachability& reachability, ClusterView& view) {
   for (const SiteId site : {0U, 1U}) {
-    size_t node_count = 0;
-    size_t connected_count = 0;
-    for (const auto& [id, node] : map.get_nodes()) {
-      if (node.site() != site) continue;
-      ++node_count;
-      connected_count += reachability.connected.count(id);
-    }
-    view.is_site_lost[site] = 2 * connected_count < node_count;
+    std::set<NodeId> nodes;
     std::map<std::string_view, bool> groups;
     for (const auto& [id, disk] : map.get_disks()) {
-      if (map.get_disk_site(id) == site)
-        groups[disk.group()] |= view.disks[id].condition == DiskCondition::kUp;
+      // Hardware that was added to the map and has never started is not a failure.
+      if (map.get_disk_site(id) != site || view.disks[id].incarnation == 0) continue;
+      nodes.insert(disk.node());
+      groups[disk.group()] |= view.disks[id].condition == DiskCondition::kUp;
     }
+    const size_t connected_count =
+        std::ranges::count_if(nodes, [&](NodeId node) { return reachability.connected.contains(node); });
+    view.is_site_lost[site] = nodes.empty() || 2 * connected_count < nodes.size();
     const size_t up_count = std::ranges::count_if(groups, [](const auto& group) { return group.second; });
     view.is_site_impaired[site] = is_site_impaired(up_count, groups.size());
   }
@@ -124,6 +122,8 @@ void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability
     set_condition(DiskCondition::kDown, "hung");
   } else if (!is_connected) {
     set_condition(DiskCondition::kCutOff, "its site is cut off");
+  } else if (disk.is_suspended()) {
+    set_condition(DiskCondition::kSuspect, "suspended");
   } else if (monitor_.is_slow(disk.id())) {
     set_condition(DiskCondition::kSuspect, "slow");
   } else {
@@ -183,7 +183,7 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
     if (record == nullptr) continue;
     for (const wire::DiskReport& report : record->report.disks()) {
       const wire::DiskInfo* disk = map.find_disk(report.id());
-      if (disk == nullptr || disk->node() != id) continue;
+      if (disk == nullptr || disk->node() != id || is_fenced(*disk, report.uuid())) continue;
       // A report from before the registration may be a delayed one about an earlier incarnation. Its lower
       // write counter is no rollback, and its failure is not this incarnation's.
       if (report.incarnation() != disk->incarnation() &&

@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 #include <map>
 #include <set>
+#include <span>
 
 #include "common/address.h"
 #include "common/check.h"
@@ -53,6 +54,19 @@ std::string format_client_config(const Topology& topology, const fs::path& ca_fi
   return boost::json::serialize(config) + "\n";
 }
 
+FileContents generate_process_files(const CertificateAuthority& authority, const Topology& topology,
+                                    const std::string& topology_text, const ProcessConfig& config, const fs::path& root) {
+  const fs::path directory = root / config.name;
+  const TlsFiles tls = get_tls_files(directory);
+  const std::string key_pem = generate_key_pem();
+  return {{directory / kConfigFileName, format_process_config(config)},
+          {directory / kTopologyFileName, topology_text},
+          {tls.ca_file, authority.get_certificate_pem()},
+          {tls.key_file, key_pem},
+          {tls.certificate_file,
+           issue_process_certificate(authority, topology, config.name, key_pem, kDefaultCertificateDays).value()}};
+}
+
 FileContents generate_files(const Topology& topology, const std::string& topology_text,
                             const fs::path& root) {
   const std::string token = "twinstore_" + generate_random_hex(32);
@@ -67,15 +81,7 @@ FileContents generate_files(const Topology& topology, const std::string& topolog
       {root / "client.json", format_client_config(topology, ca_directory / kCaFileName, token)}};
   for (const ProcessSpec* process : topology.list_processes()) {
     config.name = process->name;
-    const fs::path directory = root / process->name;
-    const TlsFiles tls = get_tls_files(directory);
-    files[directory / kConfigFileName] = format_process_config(config);
-    files[directory / kTopologyFileName] = topology_text;
-    files[tls.ca_file] = authority.get_certificate_pem();
-    files[tls.key_file] = generate_key_pem();
-    files[tls.certificate_file] = issue_process_certificate(authority, topology, process->name,
-                                                            files[tls.key_file], kDefaultCertificateDays)
-                                      .value();
+    files.merge(generate_process_files(authority, topology, topology_text, config, root));
   }
   return files;
 }
@@ -100,6 +106,70 @@ std::vector<std::string> list_process_names(const Topology& topology) {
   std::vector<std::string> names;
   for (const ProcessSpec* process : topology.list_processes()) names.push_back(process->name);
   return names;
+}
+
+Result<> replace_files(const FileContents& files) {
+  for (const auto& [path, contents] : files) {
+    if (Result<> result = write_file_atomically(path, contents); !result) return result;
+  }
+  return {};
+}
+
+struct CaDirectory {
+  CertificateAuthority authority;
+  Topology topology;
+  std::string topology_text;
+};
+
+Result<CaDirectory> load_ca_directory(const fs::path& cluster_directory) {
+  const fs::path ca_directory = cluster_directory / kCaDirectoryName;
+  std::map<std::string_view, std::string> inputs;
+  for (const std::string_view file_name : {kCaFileName, kCaKeyFileName, kTopologyFileName}) {
+    Result<std::string> contents = read_file(ca_directory / file_name);
+    if (!contents) return tl::unexpected(contents.error());
+    inputs[file_name] = std::move(*contents);
+  }
+  auto authority = CertificateAuthority::load(inputs[kCaFileName], inputs[kCaKeyFileName]);
+  if (!authority) return tl::unexpected(authority.error());
+  auto topology = parse_topology(inputs[kTopologyFileName], (ca_directory / kTopologyFileName).string());
+  if (!topology) return tl::unexpected(topology.error());
+  return CaDirectory{std::move(*authority), std::move(*topology), inputs[kTopologyFileName]};
+}
+
+// JSON's string escapes are valid in TOML.
+std::string format_addition(const Addition& addition, NodeId node, DiskId first_disk) {
+  std::string text = "\n[[additions]]\n";
+  const auto append_field = [&](std::string_view key, const auto& value) {
+    text += fmt::format("{} = {}\n", key, boost::json::serialize(boost::json::value_from(value)));
+  };
+  append_field("name", addition.node_name);
+  if (!addition.site.empty()) {
+    append_field("node_id", node);
+    append_field("site", addition.site);
+    append_field("peer_address", addition.peer_address);
+    append_field("client_address", addition.client_address);
+  }
+  if (!addition.disk_group.empty()) append_field("disk_group", addition.disk_group);
+  append_field("first_disk_id", first_disk);
+  append_field("disks", addition.directories);
+  return text;
+}
+
+v1::AddDisksRequest make_addition_request(const Topology& topology, const Addition& addition,
+                                          const std::string& cluster_id) {
+  const NodeSpec& node = *topology.find_node(addition.node_name);
+  v1::AddDisksRequest request;
+  request.set_cluster_id(cluster_id);
+  request.set_node(node.name);
+  request.set_site(topology.site_names[node.site]);
+  request.set_peer_address(node.peer_address);
+  request.set_client_address(node.client_address);
+  for (const DiskSpec& disk : std::span(node.disks).last(addition.directories.size())) {
+    v1::AddDisksRequest::Disk& added = *request.add_disks();
+    added.set_name(disk.name);
+    added.set_disk_group(disk.group);
+  }
+  return request;
 }
 
 }  // namespace
@@ -135,35 +205,64 @@ Result<std::vector<std::string>> create_cluster_directory(const fs::path& topolo
 
 Result<std::vector<std::string>> renew_certificates(const fs::path& cluster_directory,
                                                     std::vector<std::string> names, int valid_days) {
-  const fs::path ca_directory = cluster_directory / kCaDirectoryName;
-  std::map<std::string_view, std::string> inputs;
-  for (const std::string_view file_name : {kCaFileName, kCaKeyFileName, kTopologyFileName}) {
-    Result<std::string> contents = read_file(ca_directory / file_name);
-    if (!contents) return tl::unexpected(contents.error());
-    inputs[file_name] = std::move(*contents);
-  }
-  const auto authority = CertificateAuthority::load(inputs[kCaFileName], inputs[kCaKeyFileName]);
-  if (!authority) return tl::unexpected(authority.error());
-  const auto topology =
-      parse_topology(inputs[kTopologyFileName], (ca_directory / kTopologyFileName).string());
-  if (!topology) return tl::unexpected(topology.error());
-  if (names.empty()) names = list_process_names(*topology);
+  const Result<CaDirectory> ca = load_ca_directory(cluster_directory);
+  if (!ca) return tl::unexpected(ca.error());
+  if (names.empty()) names = list_process_names(ca->topology);
 
   FileContents files;
   for (const std::string& name : names) {
     const TlsFiles tls = get_tls_files(cluster_directory / name);
     Result<std::string> certificate = read_file(tls.key_file).and_then([&](const std::string& key_pem) {
-      return issue_process_certificate(*authority, *topology, name, key_pem, valid_days);
+      return issue_process_certificate(ca->authority, ca->topology, name, key_pem, valid_days);
     });
     if (!certificate) return tl::unexpected(certificate.error());
     files[tls.certificate_file] = std::move(*certificate);
   }
-  for (const auto& [path, contents] : files) {
-    if (const Result<> result = write_file_atomically(path, contents); !result) {
-      return tl::unexpected(result.error());
+  return replace_files(files).map([&] { return names; });
+}
+
+Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_directory, const Addition& addition,
+                                                    const AdditionRegistrar& register_addition) {
+  const auto lock = lock_directory(cluster_directory / kCaDirectoryName);
+  if (!lock) return tl::unexpected(lock.error());
+  const Result<CaDirectory> ca = load_ca_directory(cluster_directory);
+  if (!ca) return tl::unexpected(ca.error());
+  Result<ProcessConfig> config =
+      load_process_config(cluster_directory / ca->topology.controllers.front().name / kConfigFileName);
+  if (!config) return tl::unexpected(config.error());
+
+  const fs::path topology_path = cluster_directory / kCaDirectoryName / kTopologyFileName;
+  const auto parse_extended = [&](NodeId node, DiskId first_disk) {
+    return parse_topology(ca->topology_text + format_addition(addition, node, first_disk), topology_path.string());
+  };
+  // Provisional ids, higher than any that the topology holds.
+  const Result<Topology> proposed = parse_extended(kFirstControllerId - 1, kMaxNodeCount * kMaxDisksPerNode);
+  if (!proposed) return tl::unexpected(proposed.error());
+  Result<v1::ChangeResponse> response = register_addition(make_addition_request(*proposed, addition, config->cluster_id));
+  if (!response || response->map_revision() == 0) return response;
+  const Result<Topology> topology = parse_extended(response->node_id(), response->first_disk_id());
+  if (!topology) return tl::unexpected(topology.error());
+
+  const std::string addition_text = format_addition(addition, response->node_id(), response->first_disk_id());
+  const fs::path node_directory = cluster_directory / addition.node_name;
+  Result<> written;
+  if (addition.site.empty()) {
+    // The node's own topology may have other [storage] settings.
+    written = read_file(node_directory / kTopologyFileName).and_then([&](const std::string& text) {
+      return write_file_atomically(node_directory / kTopologyFileName, text.ends_with(addition_text) ? text : text + addition_text);
+    });
+  } else {
+    const ProcessConfig node_config{
+        .name = addition.node_name, .cluster_id = config->cluster_id, .admin_token_hash = config->admin_token_hash};
+    written = create_private_directory(node_directory);
+    if (written || written.error().code == ErrorCode::kAlreadyExists) {
+      written = replace_files(generate_process_files(ca->authority, *topology, ca->topology_text + addition_text,
+                                                     node_config, cluster_directory));
     }
   }
-  return names;
+  if (written) written = write_file_atomically(topology_path, ca->topology_text + addition_text);
+  if (written) return response;
+  return make_error(ErrorCode::kUnknown, "{}; the cluster map has the addition, so repeat this command", written.error().message);
 }
 
 }  // namespace twinstore

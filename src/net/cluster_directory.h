@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
 
@@ -20,5 +21,26 @@ Result<std::vector<std::string>> create_cluster_directory(const std::filesystem:
 // The keys stay, so that one atomic file replacement renews a running process.
 Result<std::vector<std::string>> renew_certificates(const std::filesystem::path& cluster_directory,
                                                     std::vector<std::string> names, int valid_days);
+
+// Disks for a node of the topology, or for a new node if `site` is set.
+struct Addition {
+  std::string node_name;
+  std::string site;
+  std::string peer_address;
+  std::string client_address;
+  // Empty: the group of the node's last disk.
+  std::string disk_group;
+  std::vector<std::string> directories;
+};
+
+// Registers an addition in the cluster map and returns the reply; its `map_revision` is 0 in a dry run.
+using AdditionRegistrar = std::function<Result<v1::ChangeResponse>(v1::AddDisksRequest)>;
+
+// Validates `addition` against the topology, has `register_addition` assign its ids, and then records it in
+// the topologies of ca/ and of the node, whose directory is created if it is new. If it is interrupted, the
+// same call completes it.
+Result<v1::ChangeResponse> extend_cluster_directory(const std::filesystem::path& cluster_directory,
+                                                    const Addition& addition,
+                                                    const AdditionRegistrar& register_addition);
 
 }  // namespace twinstore

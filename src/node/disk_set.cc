@@ -49,9 +49,13 @@ void DiskSet::fail_disk(DiskId id, Slot& slot, std::string error) {
 }
 
 std::optional<std::string> DiskSet::find_error(DiskId id, const Slot& slot) const {
+  constexpr const char* kFencedError = "its data was replaced or declared lost; mount an empty disk";
+  if (map_.get_removed_disks().contains(id)) return "it was removed from the cluster";
+  if (slot.is_attached && is_fenced(map_.get_disk(id), slot.opened.uuid)) return kFencedError;
   if (!slot.is_attached) {
     // Registering it here would delete its replicas, which the map expects elsewhere.
     for (const auto& [other_id, other] : map_.get_disks()) {
+      if (is_fenced(other, slot.opened.uuid)) return kFencedError;
       if (other_id != id && other.uuid() == slot.opened.uuid) {
         return fmt::format("the directory holds the data of disk {}; check the mount points", other.name());
       }
@@ -75,7 +79,7 @@ bool DiskSet::tick(Listener& listener) {
   bool has_new_failure = false;
   for (auto& [id, slot] : slots_) {
     if (!slot.opened.store) {
-      if (!slot.is_opening && runtime_.now() >= slot.reopen_time) open_disk(id, slot);
+      if (!slot.is_opening && runtime_.now() >= slot.reopen_time && !map_.get_removed_disks().contains(id)) open_disk(id, slot);
     } else if (auto error = find_error(id, slot)) {
       if (std::exchange(slot.is_attached, false)) listener.detach_disk(id);
       fail_disk(id, slot, std::move(*error));

@@ -27,6 +27,7 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
   const Time now = runtime_.now();
   // Time in which this node sent nothing, because it was paused or overloaded, is not held against peers.
   const Duration own_delay = now - last_send_time_ - 2 * timing_.heartbeat_interval;
+  for (const auto& [id, info] : map_.get_removed_nodes()) peers_.erase(id);
   for (const auto& [id, info] : map_.get_nodes()) {
     if (id == node_) continue;
     auto [entry, is_new] = peers_.try_emplace(id);

@@ -65,12 +65,25 @@ void Recovery::choose_history() {
     TWINSTORE_PROBE("recovery.wait_for_evidence");
     return;
   }
+  if (verdict.winner->last_epoch() < volume.salvage_epoch()) return salvage_own_copy(volume);
   TWINSTORE_PROBE("recovery.choose_history");
   if (verdict.uses_single_survivor) TWINSTORE_PROBE("recovery.use_single_survivor");
   uses_single_survivor_ = verdict.uses_single_survivor;
   last_index_ = verdict.winner->last_index();
   replica_.adopt_lineage(extend_lineage(verdict.winner->lineage(), *last_index_, volume.config().epoch()));
   update_sources();
+}
+
+void Recovery::salvage_own_copy(const wire::VolumeInfo& volume) {
+  const LogIndex index = replica_.get_contiguous_index();
+  const bool is_loaded = index >= replica_.get_last().index || replica_.find_gap(0);
+  if (volume.salvage_disk() != replica_.get_disk().id || !is_loaded || !replica_.is_base_usable() ||
+      index < replica_.get_consistent_index()) {
+    return;
+  }
+  TWINSTORE_PROBE("recovery.salvage_copy");
+  last_index_ = index;
+  replica_.adopt_lineage(extend_lineage(replica_.get_lineage(), index, volume.config().epoch()));
 }
 
 void Recovery::update_sources() {

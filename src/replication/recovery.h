@@ -24,6 +24,8 @@ class Recovery {
  private:
   [[nodiscard]] std::vector<DiskId> get_unsealed_disks() const;
   void choose_history();
+  // After an operator accepted data loss: ends the history at this copy's first gap.
+  void salvage_own_copy(const wire::VolumeInfo& volume);
   void update_sources();
 
   const NodeContext& context_;

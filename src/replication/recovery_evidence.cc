@@ -68,7 +68,8 @@ RecoveryVerdict judge_highest_reply(const ClusterMap& map, const wire::VolumeInf
       verdict.winner = &reply;
     }
   }
-  if (verdict.winner == nullptr || verdict.winner->last_epoch() < volume.activated_epoch()) return {};
+  const bool is_loss_accepted = volume.salvage_epoch() > volume.activated_epoch();
+  if (verdict.winner == nullptr || (verdict.winner->last_epoch() < volume.activated_epoch() && !is_loss_accepted)) return {};
   for (const wire::VolumeConfig& config : volume.history()) {
     if (config.epoch() < verdict.winner->last_epoch()) continue;
     const Evidence evidence = weigh_evidence(map, config, replies);

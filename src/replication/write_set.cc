@@ -22,14 +22,4 @@ v1::Durability get_settled_durability(const ClusterMap& map, const wire::VolumeC
   return site_mask == 0b11 ? v1::DURABILITY_TWO_SITES : v1::DURABILITY_TWO_DISK_GROUPS;
 }
 
-std::set<DiskId> get_copy_disks(const wire::VolumeInfo& volume) {
-  std::set<DiskId> disks;
-  for (const wire::Member& member : volume.config().members()) disks.insert(member.disk());
-  for (const wire::VolumeConfig& config : volume.history()) {
-    for (const wire::Member& member : config.members()) disks.insert(member.disk());
-  }
-  for (const wire::StaleCopy& copy : volume.stale()) disks.insert(copy.disk());
-  return disks;
-}
-
 }  // namespace twinstore

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "cluster/cluster_map.h"
 #include "twinstore/v1/record.pb.h"
 
@@ -13,8 +11,5 @@ v1::Durability get_write_durability(const ClusterMap& map, const wire::VolumeCon
 
 // A lower bound on the durability of every entry committed so far.
 v1::Durability get_settled_durability(const ClusterMap& map, const wire::VolumeConfig& config);
-
-// The disks whose copy of the volume the map retains.
-std::set<DiskId> get_copy_disks(const wire::VolumeInfo& volume);
 
 }  // namespace twinstore

@@ -10,6 +10,22 @@
 namespace twinstore {
 namespace {
 
+TEST(JsonCodec, NoPublicMessageHasAMapField) {
+  // The codec aborts on one. A map field declares a nested entry type.
+  std::vector<const google::protobuf::Descriptor*> types;
+  for (const auto* file : {v1::Record::descriptor()->file(), v1::GetStatusRequest::descriptor()->file(),
+                           v1::GetStatisticsResponse::descriptor()->file()}) {
+    for (int index = 0; index < file->message_type_count(); ++index) types.push_back(file->message_type(index));
+  }
+  ASSERT_GT(types.size(), 30);
+  while (!types.empty()) {
+    const google::protobuf::Descriptor* type = types.back();
+    types.pop_back();
+    EXPECT_EQ(type->map_key(), nullptr) << type->full_name();
+    for (int index = 0; index < type->nested_type_count(); ++index) types.push_back(type->nested_type(index));
+  }
+}
+
 // The protobuf library's converter is the reference, in both directions.
 template <typename Message>
 void expect_same_as_reference(const std::string& json) {

@@ -13,6 +13,7 @@ class LabTestCase(unittest.TestCase):
     directory: Path
     lab_directory: Path
     config_path: Path
+    lab_options = ""
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -20,7 +21,7 @@ class LabTestCase(unittest.TestCase):
         cls.lab_directory = cls.directory / "lab"
         cls.config_path = cls.lab_directory / "client.json"
         cls.addClassCleanup(cls.run_lab, "down", "--destroy")
-        cls.run_lab("up")
+        cls.run_lab("up", *cls.lab_options.split())
 
     @classmethod
     def run_lab(cls, *arguments: str) -> None:

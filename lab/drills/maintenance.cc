@@ -1,0 +1,142 @@
+// Planned maintenance under load, in which no transaction may fail.
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "lab/check/checker.h"
+#include "lab/drills/drills.h"
+
+namespace twinstore {
+namespace {
+
+// Lets the transactions that a step delayed finish inside its phase.
+constexpr Duration kSettleDuration = 1s;
+
+// Runs each step as a phase, and reports the longest service gap of each kind of step.
+class MaintenanceRun {
+ public:
+  explicit MaintenanceRun(Drill& drill) : drill_(drill) {}
+
+  void restart_node(const NodeSpec& node) {
+    v1::SetSuspendedRequest request;
+    request.set_node(node.name);
+    request.set_is_suspended(true);
+    drill_.begin_phase("suspend");
+    apply_change("SetSuspended", request);
+    wait_for_ownership(node.name + " to leave every write set", [&](const v1::GetStatusResponse& status) {
+      return std::ranges::all_of(status.disks(), [&](const v1::DiskStatus& disk) {
+        return disk.node() != node.name || disk.replica_count() == 0;
+      });
+    });
+
+    drill_.begin_phase("restart");
+    stop_process(node);
+    drill_.inject("start", "node:" + node.name);
+    drill_.run_for(kSettleDuration);
+
+    drill_.begin_phase("resume");
+    request.set_is_suspended(false);
+    apply_change("SetSuspended", request);
+    drill_.wait_for_status(node.name + " to return", [&](const v1::GetStatusResponse& status) {
+      return std::ranges::all_of(status.disks(), [&](const v1::DiskStatus& disk) {
+        return disk.node() != node.name || disk.state() == v1::COMPONENT_STATE_UP;
+      });
+    });
+    wait_for_failback();
+  }
+
+  void drain_site(const std::string& site) {
+    v1::SetDrainingRequest request;
+    request.set_site(site);
+    request.set_is_draining(true);
+    drill_.begin_phase("drain");
+    apply_change("SetDraining", request);
+    wait_for_ownership(site + " to own nothing", [&](const v1::GetStatusResponse& status) {
+      return std::ranges::count(status.volumes(), site, &v1::VolumeStatus::owner_site) == 0;
+    });
+    drill_.begin_phase("drained");
+    drill_.run_for(drill_.get_options().phase_duration);
+    drill_.begin_phase("undrain");
+    request.set_is_draining(false);
+    apply_change("SetDraining", request);
+    wait_for_failback();
+  }
+
+  // Stops the workload.
+  void report_results() {
+    drill_.get_workload().stop();
+    const WorkloadResults results = drill_.get_workload().get_results();
+    std::map<std::string, Duration> longest_gaps;
+    for (const PhaseResults& phase : results.phases) {
+      const auto gaps = measure_service_gaps(drill_.get_workload().get_history(), phase.start, phase.end);
+      if (!gaps.empty()) longest_gaps[phase.name] = std::max(longest_gaps[phase.name], gaps[0].length);
+    }
+    for (const auto& [name, gap] : longest_gaps)
+      drill_.report_figure(name + "_longest_gap_ms", 1000 * convert_to_seconds(gap));
+    ClassResults totals = results.get_total(TrafficClass::kCounter);
+    totals.merge(results.get_total(TrafficClass::kLookup));
+    drill_.report_promise("no transaction or lookup fails", totals.succeeded_count > 0 && totals.get_failed_count() == 0,
+                          fmt::format("{} of {} failed", totals.get_failed_count(), totals.scheduled_count));
+  }
+
+ private:
+  void apply_change(std::string_view method, const google::protobuf::Message& request) {
+    const auto response = get_value_or_throw(
+        drill_.get_cluster().get_client().call_admin<v1::ChangeResponse>(method, request, {.timeout = 30s}));
+    drill_.report_step(response.description());
+  }
+
+  // As systemd would.
+  void stop_process(const ProcessSpec& process) {
+    LabCluster& cluster = drill_.get_cluster();
+    const std::optional<ProcessGroup> group = cluster.find_process(process.name);
+    if (!group) throw DrillError(process.name + " is not running");
+    // Without a pid file, check_processes() expects the exit.
+    unlink(cluster.get_layout().get_pid_path(process.name).c_str());
+    group->signal_leader(SIGTERM);
+    if (group->wait_for_exit(30s)) return;
+    group->signal_all(SIGKILL);
+    throw DrillError(process.name + " is running 30 s after SIGTERM");
+  }
+
+  void wait_for_ownership(std::string_view condition, const LabCluster::StatusPredicate& predicate) {
+    drill_.wait_for_status(condition, [&](const v1::GetStatusResponse& status) {
+      return predicate(status) && std::ranges::all_of(status.volumes(), &v1::VolumeStatus::is_activated);
+    });
+    drill_.run_for(kSettleDuration);
+  }
+
+  void wait_for_failback() {
+    wait_for_ownership("failback", [](const v1::GetStatusResponse& status) {
+      return status.health() == v1::HEALTH_OK && status.summary().away_owner_count() == 0;
+    });
+    drill_.wait_for_full_redundancy();
+  }
+
+  Drill& drill_;
+};
+
+void run_rolling_restart(Drill& drill) {
+  MaintenanceRun run(drill);
+  for (const NodeSpec& node : drill.get_cluster().get_topology().nodes) run.restart_node(node);
+  run.report_results();
+}
+
+void run_site_drain(Drill& drill) {
+  MaintenanceRun run(drill);
+  for (const std::string& site : drill.get_cluster().get_topology().site_names) run.drain_site(site);
+  run.report_results();
+}
+
+}  // namespace
+
+DrillDefinition define_maintenance_drill() {
+  DrillDefinition drill{.name = "maintenance",
+                        .description = "Restart every node, and drain each site, with no failed transaction",
+                        .scenarios = {{"rolling-restart", run_rolling_restart}, {"site-drain", run_site_drain}}};
+  drill.defaults.workload.preload_bytes = 50'000'000;
+  return drill;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,27 @@
+#pragma once
+
+// What the administrative changes share.
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "cluster/cluster_map.h"
+
+namespace twinstore {
+
+using VolumePredicate = std::function<bool(const wire::VolumeInfo&)>;
+
+Result<> validate_name(std::string_view field, const std::string& name);
+Result<SiteId> find_site(const ClusterMap& map, const std::string& name);
+// The disks of the "disk", "node" or "site" `name`; at least one.
+Result<std::set<DiskId>> select_disks(const ClusterMap& map, std::string_view kind, const std::string& name);
+
+// Fails, naming the volumes, if `is_at_risk` selects any.
+Result<> check_volumes(const ClusterMap& map, std::string_view problem, const VolumePredicate& is_at_risk);
+bool has_copy_on(const wire::VolumeInfo& volume, const std::set<DiskId>& disks);
+
+// Fails the disk until it opens with another UUID.
+void fence_disk(wire::DiskInfo& row, std::string reason);
+
+}  // namespace twinstore

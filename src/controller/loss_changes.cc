@@ -1,0 +1,224 @@
+#include "controller/loss_changes.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "cluster/health_findings.h"
+#include "cluster/placement.h"
+#include "common/text.h"
+#include "controller/admin_checks.h"
+
+namespace twinstore {
+namespace {
+
+// Ordered from best to worst.
+enum class CopyState : uint8_t { kWorking, kMayReturn, kLost };
+
+// What the map says about the copies of one volume, if the disks in `declared` are lost too.
+class CopyEvidence {
+ public:
+  CopyEvidence(const ClusterMap& map, const ClusterView& view, const Placement& placement,
+               const wire::VolumeInfo& volume, const std::set<DiskId>& declared)
+      : map_(map), view_(view), placement_(placement), volume_(volume), declared_(declared) {}
+
+  [[nodiscard]] CopyState get_disk_state(DiskId id) const {
+    const wire::DiskInfo& disk = map_.get_disk(id);
+    if (declared_.contains(id) || is_fenced(disk, disk.uuid())) return CopyState::kLost;
+    return view_.disks[id].condition >= DiskCondition::kCutOff ? CopyState::kWorking : CopyState::kMayReturn;
+  }
+
+  // The last epoch in which the data that `disk` holds now was in sync; 0 if none.
+  [[nodiscard]] Epoch get_last_full_epoch(DiskId disk) const {
+    if (const wire::Member* member = find_member(volume_.config(), disk)) {
+      if (!is_trusted(disk, volume_.config())) return 0;
+      return member->is_in_sync() ? volume_.config().epoch() : member->last_full_epoch();
+    }
+    const auto stale = std::ranges::find(volume_.stale(), disk, &wire::StaleCopy::disk);
+    return stale == volume_.stale().end() ? 0 : stale->last_full_epoch();
+  }
+
+  // Whether copies in state `worst` or better include a full copy of the activated epoch, and a member of
+  // each later configuration that could commit. Those hold every acknowledged write.
+  [[nodiscard]] bool is_covered(CopyState worst) const {
+    const auto has_survivor = [&](const wire::VolumeConfig& config) {
+      DiskList disks;
+      for (const wire::Member& member : config.members()) disks.push_back(member.disk());
+      return placement_.count_groups(disks) < 2 || std::ranges::any_of(disks, [&](DiskId disk) {
+               return get_disk_state(disk) <= worst && is_trusted(disk, config);
+             });
+    };
+    const auto is_full = [&](DiskId disk) {
+      return get_disk_state(disk) <= worst && get_last_full_epoch(disk) >= std::max<Epoch>(volume_.activated_epoch(), 1);
+    };
+    return std::ranges::any_of(get_copy_disks(volume_), is_full) && has_survivor(volume_.config()) &&
+           std::ranges::all_of(volume_.history(), has_survivor);
+  }
+
+  [[nodiscard]] bool has_in_sync_member() const {
+    return std::ranges::any_of(volume_.config().members(), [&](const wire::Member& member) {
+      return member.is_in_sync() && get_disk_state(member.disk()) == CopyState::kWorking &&
+             view_.disks[member.disk()].incarnation == member.incarnation();
+    });
+  }
+
+  // Adds a line with `outcome`, and one for each copy.
+  void describe_volume(std::string_view outcome, v1::ChangeResponse& response) const {
+    constexpr std::array kStateNames = {"working", "out of service", "lost"};
+    response.add_evidence(fmt::format("volume {} ({}), last served in epoch {}: {}", volume_.id(),
+                                      map_.find_volume_keyspace(volume_.id())->name(), volume_.activated_epoch(), outcome));
+    for (const DiskId disk : get_copy_disks(volume_)) {
+      const Epoch epoch = get_last_full_epoch(disk);
+      response.add_evidence(fmt::format("  {}: {}, {}", map_.get_disk(disk).name(),
+                                        kStateNames.at(static_cast<size_t>(get_disk_state(disk))),
+                                        epoch == 0 ? "no full copy" : fmt::format("in sync in epoch {}", epoch)));
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_trusted(DiskId disk, const wire::VolumeConfig& config) const {
+    return map_.get_disk(disk).trusted_since_revision() <= config.revision();
+  }
+
+  const ClusterMap& map_;
+  const ClusterView& view_;
+  const Placement& placement_;
+  const wire::VolumeInfo& volume_;
+  const std::set<DiskId>& declared_;
+};
+
+Result<AdminChange> check_confirmation(AdminChange change, const auto& request) {
+  const std::string text = fmt::format("{}\n{}", change.description, fmt::join(change.response.evidence(), "\n"));
+  change.response.set_confirmation_code(fmt::format("{:08x}", XXH32(text.data(), text.size(), 0)));
+  if (request.is_dry_run() || request.confirmation_code() == change.response.confirmation_code()) return change;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "refused: confirmation_code {} does not match the current evidence; review it again",
+                    quote_text(request.confirmation_code()));
+}
+
+// The working disk that was in sync last; else one with part of the volume; else any.
+DiskId choose_salvage_disk(const ClusterMap& map, const ClusterView& view, const wire::VolumeInfo& volume,
+                           const CopyEvidence& evidence, const std::string& required_name) {
+  const std::set<DiskId> copies = get_copy_disks(volume);
+  std::tuple<Epoch, bool, uint32_t, DiskId> best{};
+  for (const auto& [id, disk] : map.get_disks()) {
+    const DiskView& state = view.disks[id];
+    if (state.condition != DiskCondition::kUp || state.incarnation != disk.incarnation() ||
+        (!required_name.empty() && disk.name() != required_name)) {
+      continue;
+    }
+    // The hash spreads empty volumes over the disks.
+    best = std::max(best, {evidence.get_last_full_epoch(id), copies.contains(id), XXH32(&id, sizeof(id), volume.id()), id});
+  }
+  return std::get<3>(best);
+}
+
+// A configuration in one disk group commits nothing. The planner adds members to it.
+wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, const CopyEvidence& evidence, DiskId disk) {
+  const std::set<DiskId> copies = get_copy_disks(row);
+  const Epoch epoch = row.config().epoch() + 1;
+  row.clear_history();
+  row.clear_stale();
+  for (const DiskId other : copies) {
+    if (other != disk && evidence.get_disk_state(other) == CopyState::kWorking) row.add_stale()->set_disk(other);
+  }
+  row.set_salvage_epoch(epoch);
+  row.set_salvage_disk(disk);
+  wire::VolumeConfig& config = *row.mutable_config() = {};
+  config.set_epoch(epoch);
+  config.set_revision(map.get_revision() + 1);
+  config.set_owner(disk);
+  config.set_owner_since_epoch(epoch);
+  wire::Member& member = *config.add_members();
+  member.set_disk(disk);
+  member.set_incarnation(map.get_disk(disk).incarnation());
+  // The planner keeps recovery on the copy with the highest value.
+  member.set_last_full_epoch(epoch - 1);
+  return row;
+}
+
+}  // namespace
+
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::DeclareLostRequest& request) {
+  std::set<DiskId> disks;
+  for (const std::string& name : request.names()) {
+    auto selected = select_disks(map, "disk", name);
+    if (!selected) selected = select_disks(map, "node", name);
+    if (!selected) selected = select_disks(map, "site", name);
+    if (!selected) return make_error(ErrorCode::kNotFound, "there is no disk, node or site named {}", quote_text(name));
+    disks.merge(*selected);
+  }
+  if (disks.empty()) return make_error(ErrorCode::kInvalidArgument, "names is empty");
+
+  AdminChange change{.event_code = "DISKS_DECLARED_LOST"};
+  std::vector<std::string> names;
+  for (const DiskId id : disks) {
+    const wire::DiskInfo& disk = map.get_disk(id);
+    if (view.disks[id].condition >= DiskCondition::kCutOff)
+      return make_error(ErrorCode::kFailedPrecondition, "refused: disk {} is working", disk.name());
+    change.response.add_evidence(fmt::format("disk {}: {}", disk.name(), view.disks[id].reason));
+    fence_disk(*change.update.add_disks() = disk, "declared lost");
+    names.push_back(disk.name());
+  }
+  const Placement placement(map);
+  std::vector<std::string> losing_volumes;
+  for (const auto& [id, volume] : map.get_volumes()) {
+    const CopyEvidence evidence(map, view, placement, volume, disks);
+    if (!has_copy_on(volume, disks) || evidence.has_in_sync_member()) continue;
+    if (evidence.is_covered(CopyState::kWorking)) {
+      evidence.describe_volume("recovers; it loses writes only if its working copies were rolled back unnoticed", change.response);
+    } else if (evidence.is_covered(CopyState::kMayReturn)) {
+      evidence.describe_volume("keeps waiting for a disk that is out of service", change.response);
+    } else {
+      evidence.describe_volume("MAY LOSE DATA; unless its partial copies add up, it stays unavailable until `volume accept-loss`", change.response);
+      losing_volumes.push_back(std::to_string(id));
+    }
+  }
+  change.description = fmt::format("Declare {} disks lost for good: {}", names.size(), summarize_names(names));
+  if (!losing_volumes.empty()) {
+    change.description += fmt::format("; {} volumes have no other current copy: {}", losing_volumes.size(),
+                                      summarize_names(losing_volumes));
+  }
+  return check_confirmation(std::move(change), request);
+}
+
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::AcceptLossRequest& request) {
+  if (request.volumes().empty()) return make_error(ErrorCode::kInvalidArgument, "volumes is empty");
+  AdminChange change{.event_code = "DATA_LOSS_ACCEPTED"};
+  const Placement placement(map);
+  const std::set<DiskId> no_disks;
+  std::vector<std::string> names;
+  for (const VolumeId id : std::set(request.volumes().begin(), request.volumes().end())) {
+    const wire::VolumeInfo* volume = map.find_volume(id);
+    if (volume == nullptr) return make_error(ErrorCode::kNotFound, "there is no volume {}", id);
+    const CopyEvidence evidence(map, view, placement, *volume, no_disks);
+    // The operator may choose another disk if the first choice cannot be used.
+    const bool is_salvaging = volume->salvage_epoch() > volume->activated_epoch() && !request.disk().empty();
+    if (evidence.has_in_sync_member() || (evidence.is_covered(CopyState::kWorking) && !is_salvaging))
+      return make_error(ErrorCode::kFailedPrecondition, "refused: volume {} has a working current copy", id);
+    for (const DiskId disk : get_copy_disks(*volume)) {
+      if (evidence.get_disk_state(disk) != CopyState::kMayReturn) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "refused: disk {} may hold data of volume {}; bring it back or declare it lost",
+                        map.get_disk(disk).name(), id);
+    }
+    const DiskId disk = choose_salvage_disk(map, view, *volume, evidence, request.disk());
+    if (disk == 0) {
+      return make_error(ErrorCode::kFailedPrecondition, "refused: no disk{} is up",
+                        request.disk().empty() ? "" : " named " + quote_text(request.disk()));
+    }
+    const std::string& name = map.get_disk(disk).name();
+    const Epoch epoch = evidence.get_last_full_epoch(disk);
+    evidence.describe_volume(
+        epoch == 0 ? fmt::format("restarts on {}, which has no full copy; ALL ITS RECORDS MAY BE LOST", name)
+                   : fmt::format("restarts from {}; WRITES AFTER ITS EPOCH {} ARE LOST", name, epoch),
+        change.response);
+    *change.update.add_volumes() = make_salvaged_row(map, *volume, evidence, disk);
+    names.push_back(std::to_string(id));
+  }
+  change.description = fmt::format("Accept the loss of acknowledged writes in {} volumes: {}", names.size(), summarize_names(names));
+  return check_confirmation(std::move(change), request);
+}
+
+}  // namespace twinstore

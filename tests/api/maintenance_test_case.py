@@ -1,0 +1,49 @@
+"""A lab test case with the steps that the runbooks of docs/maintenance.md share."""
+
+import json
+import time
+from collections.abc import Callable
+from typing import Any
+
+from lab_test_case import LabTestCase
+
+WAIT_TIMEOUT_SECONDS = 240
+Status = dict[str, Any]
+
+
+class MaintenanceTestCase(LabTestCase):
+    def get_status(self) -> Status:
+        status: Status = json.loads(self.run_program("bash", "-c", "twinstore status --json || true") or "{}")
+        return status
+
+    def wait_for_status(self, predicate: Callable[[Status], object]) -> Status:
+        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+        while not ((status := self.get_status()).get("volumes") and predicate(status)):
+            self.assertLess(time.monotonic(), deadline, (status.get("findings"), status.get("disks")))
+            time.sleep(0.2)
+        return status
+
+    def wait_until_healthy(self) -> Status:
+        return self.wait_for_status(lambda status: status.get("health") == "HEALTH_OK")
+
+    def wait_for_disk(self, name: str, predicate: Callable[[Status], object]) -> None:
+        self.wait_for_status(lambda status: any(disk["name"] == name and predicate(disk) for disk in status["disks"]))
+
+    def wait_for_disk_state(self, name: str, state: str) -> None:
+        self.wait_for_disk(name, lambda disk: disk.get("state") == f"COMPONENT_STATE_{state}")
+
+    def write_records(self, name: str) -> str:
+        """Writes to every volume, and returns what read_records() must return."""
+        keys = [f"{keyspace}/{name}/{index:03}" for keyspace in ("north", "south", "state") for index in range(200)]
+        (self.directory / "input.csv").write_text("key,value\n" + "".join(f"{key},{name}\n" for key in keys))
+        self.run_command("import input.csv")
+        records = self.read_records(name)
+        self.assertEqual(len(records.splitlines()), len(keys))
+        return records
+
+    def read_records(self, name: str) -> str:
+        return "".join(self.run_command(f"export {keyspace}/{name}/") for keyspace in ("north", "south", "state"))
+
+    def inject_faults(self, action: str, *targets: str) -> None:
+        for target in targets:
+            self.run_lab("fault", action, target)

@@ -1,0 +1,107 @@
+"""disk declare-lost and volume accept-loss. Each test has its own cluster, because it destroys disks."""
+
+import re
+import unittest
+
+from maintenance_test_case import MaintenanceTestCase, Status
+
+NORTH_NODES = ("node:north-01", "node:north-02")
+SOUTH_NODES = ("node:south-01", "node:south-02")
+
+
+def is_waiting(status: Status) -> bool:
+    return all(volume.get("awaitedDisks") for volume in status["volumes"])
+
+
+class RecoveryTestCase(MaintenanceTestCase):
+    lab_options = "--nodes-per-site 2 --disk-groups 2 --volumes 2 --copies-per-site 1"
+
+    def confirm_command(self, line: str) -> str:
+        """Returns the evidence."""
+        evidence = self.run_command(line, exit_code=2)
+        self.assertIn("does not match", self.run_command(f"{line} --confirm 0", exit_code=1))
+        self.run_command(f"{line} --confirm {re.findall(r'--confirm (.+)', evidence)[0]}")
+        return evidence
+
+    def wait_for_site(self, site: str, state: str) -> None:
+        self.wait_for_status(
+            lambda status: all(
+                disk.get("state") == f"COMPONENT_STATE_{state}" for disk in status["disks"] if disk["site"] == site
+            )
+        )
+
+    def wait_until_serving(self) -> None:
+        self.wait_for_status(lambda status: all(volume.get("healthyCopies", 0) >= 2 for volume in status["volumes"]))
+
+    def check_south_is_fenced(self) -> None:
+        """Starts South's nodes on their old data, and then gives them empty disks."""
+        self.inject_faults("start", *SOUTH_NODES)
+        self.wait_for_status(lambda status: all(node.get("mapRevision") for node in status["nodes"]))
+        expected = self.write_records("fenced")
+        self.wait_for_site("south", "FAILED")
+        self.inject_faults("wipe", "group:south-g1", "group:south-g2")
+        self.wait_until_healthy()
+        self.assertEqual(self.read_records("fenced"), expected)
+
+
+class SingleSurvivorTest(RecoveryTestCase):
+    def test_recovery_proceeds_without_loss(self) -> None:
+        expected = self.write_records("before")
+        self.assertIn("is working", self.run_command("disk declare-lost south", exit_code=1))
+        self.assertIn("fewer than two disk groups", self.run_command("disk replace south-01-d01", exit_code=1))
+        self.run_lab("down")
+        controllers = [f"controller:{name}" for name in ("north-c1", "north-c2", "south-c1", "south-c2", "witness")]
+        self.inject_faults("start", *controllers, *NORTH_NODES)
+        self.wait_for_site("north", "UP")
+        self.wait_for_status(is_waiting)
+        self.assertIn("refused", self.run_command("volume accept-loss 1", exit_code=1))
+
+        evidence = self.confirm_command("disk declare-lost south")
+        self.assertEqual(evidence.count(": recovers"), 6)
+        self.wait_until_serving()
+        self.assertEqual(self.read_records("before"), expected)
+        self.check_south_is_fenced()
+
+
+class OutdatedCopyTest(RecoveryTestCase):
+    def test_volume_stays_unavailable_until_loss_is_accepted(self) -> None:
+        expected = self.write_records("before")
+        self.inject_faults("kill", *NORTH_NODES)
+        self.wait_until_serving()
+        self.wait_for_site("north", "DOWN")
+        self.write_records("lost")
+        self.inject_faults("kill", *SOUTH_NODES)
+        self.wait_for_site("south", "DOWN")
+        self.inject_faults("start", *NORTH_NODES)
+        self.wait_for_site("north", "UP")
+        self.assertIn("declare it lost", self.run_command("volume accept-loss 1", exit_code=1))
+
+        self.assertEqual(self.confirm_command("disk declare-lost south").count("MAY LOSE DATA"), 6)
+        self.run_command("get north/before/000 --timeout 5", exit_code=1)
+        self.assertEqual(self.confirm_command("volume accept-loss 1 2 3 4 5 6").count("WRITES AFTER"), 6)
+        self.wait_until_serving()
+        self.assertEqual(self.read_records("before"), expected)
+        self.check_south_is_fenced()
+        self.assertEqual(self.read_records("lost"), "")
+
+
+class NoCopyTest(RecoveryTestCase):
+    def test_volume_restarts_empty_and_is_restored(self) -> None:
+        self.write_records("before")
+        self.run_command("backup create backup")
+        self.inject_faults("kill", *NORTH_NODES, *SOUTH_NODES)
+        self.inject_faults("wipe", *NORTH_NODES, *SOUTH_NODES)
+        self.inject_faults("start", *NORTH_NODES, *SOUTH_NODES)
+        self.wait_for_status(lambda status: status["summary"].get("unavailableCount") == 6)
+        for site in ("north", "south"):
+            self.wait_for_site(site, "UP")
+        self.run_command("get north/before/000 --timeout 5", exit_code=1)
+
+        self.assertEqual(self.confirm_command("volume accept-loss 1 2 3 4 5 6").count("ALL ITS RECORDS"), 6)
+        self.wait_until_healthy()
+        self.assertIn("600 missing records written", self.run_command("backup restore backup"))
+        self.assertIn("DATA_LOSS_ACCEPTED", self.run_command("events --audit"))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,104 @@
+"""Adding, replacing, suspending and removing disks and nodes on a running cluster."""
+
+import socket
+import subprocess
+import unittest
+
+from maintenance_test_case import MaintenanceTestCase, Status
+
+
+def find_free_addresses() -> list[str]:
+    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in (first, second)]
+
+
+def has_no_copy(status: Status, name_prefix: str) -> bool:
+    return not any(copy["disk"].startswith(name_prefix) for volume in status["volumes"] for copy in volume["replicas"])
+
+
+class HardwareChangeTest(MaintenanceTestCase):
+    lab_options = "--nodes-per-site 3 --disk-groups 3 --volumes 8"
+
+    def setUp(self) -> None:
+        self.wait_until_healthy()
+
+    def start_node(self, name: str) -> subprocess.Popen[bytes]:
+        command = ["twinstore", "node", "run", "--config", str(self.lab_directory / name / "config.toml")]
+        process = self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        self.addCleanup(process.kill)
+        return process
+
+    def test_add_rebalance_and_remove(self) -> None:
+        expected = self.write_records("added")
+        peer_address, client_address = find_free_addresses()
+        addition = (
+            f"node add north-04 d01 --directory lab --site north --peer-address {peer_address} "
+            f"--client-address {client_address} --disk-group"
+        )
+        self.assertIn("in both sites", self.run_command(f"{addition} south-g1", exit_code=1))
+        self.assertIn("Dry run", self.run_command(f"{addition} north-g4 --dry-run"))
+        self.assertFalse((self.lab_directory / "north-04").exists())
+        # The first run stands for one that was interrupted before it recorded the addition.
+        topology_path = self.lab_directory / "ca/topology.toml"
+        topology = topology_path.read_text()
+        self.run_command(f"{addition} north-g4")
+        topology_path.write_text(topology)
+        self.run_command(f"{addition} north-g4")
+        self.assertIn("already used", self.run_command(f"{addition} north-g4", exit_code=1))
+        self.run_command("certificate renew north-04 --directory lab")
+        node = self.start_node("north-04")
+        self.wait_for_disk_state("north-04-d01", "UP")
+
+        self.assertIn("north-01-d03", self.run_command("disk add north-01 d03 --directory lab"))
+        self.inject_faults("kill", "node:north-01")
+        self.inject_faults("start", "node:north-01")
+        for disk_name in ("north-04-d01", "north-01-d03"):
+            self.wait_for_disk(disk_name, lambda disk: disk.get("replicaCount", 0) >= 2)
+        self.wait_until_healthy()
+
+        self.assertRegex(self.run_command("node remove north-04", exit_code=1), r"volumes have a copy.*: \d+")
+        for kind, name in (("node", "north-04"), ("disk", "north-01-d03")):
+            self.run_command(f"{kind} drain {name}")
+        self.wait_for_status(lambda status: has_no_copy(status, "north-04") and has_no_copy(status, "north-01-d03"))
+        self.assertIn("last disk", self.run_command("disk remove north-04-d01", exit_code=1))
+        self.run_command("node remove north-04 --dry-run")
+        self.run_command("node remove north-04")
+        self.run_command("disk remove north-01-d03")
+        self.assertNotRegex(self.run_command("disk list"), "north-04|north-01-d03")
+        self.assertIsNone(node.poll())
+        node.kill()
+
+        # Every process loads the tombstones from a complete map, and a later disk gets a new id and name.
+        self.assertIn('"firstDiskId":15', self.run_command("disk add north-01 d04 --directory lab --json"))
+        self.run_lab("down")
+        self.run_lab("up")
+        self.wait_for_disk_state("north-01-d04", "UP")
+        self.assertEqual(self.read_records("added"), expected)
+
+    def test_replace_disk(self) -> None:
+        expected = self.write_records("replaced")
+        self.run_command("disk replace south-01-d01")
+        self.wait_for_status(lambda status: has_no_copy(status, "south-01-d01"))
+        self.inject_faults("kill", "node:south-01")
+        self.inject_faults("start", "node:south-01")
+        self.wait_for_disk_state("south-01-d02", "UP")
+        self.wait_for_disk_state("south-01-d01", "FAILED")
+        self.inject_faults("wipe", "disk:south-01-d01")
+        self.wait_for_disk_state("south-01-d01", "UP")
+        self.assertEqual(self.read_records("replaced"), expected)
+
+    def test_only_one_of_concurrent_suspensions_is_accepted(self) -> None:
+        names = ["south-01", "south-02", "south-03"]
+        command = ["twinstore", "node", "suspend", "--config", str(self.config_path)]
+        processes = [subprocess.Popen([*command, name], stderr=subprocess.PIPE, text=True) for name in names]
+        errors = [process.communicate()[1] for process in processes]
+        self.assertEqual(sorted(process.returncode for process in processes), [0, 1, 1], errors)
+        self.assertRegex(max(errors), r"volumes would lack an in-sync copy at one site: \d+")
+        self.write_records("suspended")
+        for name in names:
+            self.run_command(f"node resume {name}")
+        self.wait_until_healthy()
+
+
+if __name__ == "__main__":
+    unittest.main()
