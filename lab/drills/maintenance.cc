@@ -76,7 +76,8 @@ class MaintenanceRun {
       drill_.report_figure(name + "_longest_gap_ms", 1000 * convert_to_seconds(gap));
     ClassResults totals = results.get_total(TrafficClass::kCounter);
     totals.merge(results.get_total(TrafficClass::kLookup));
-    drill_.report_promise("no transaction or lookup fails", totals.succeeded_count > 0 && totals.get_failed_count() == 0,
+    drill_.report_promise("no transaction or lookup fails",
+                          totals.succeeded_count > 0 && totals.get_failed_count() == 0,
                           fmt::format("{} of {} failed", totals.get_failed_count(), totals.scheduled_count));
   }
 
@@ -132,9 +133,10 @@ void run_site_drain(Drill& drill) {
 }  // namespace
 
 DrillDefinition define_maintenance_drill() {
-  DrillDefinition drill{.name = "maintenance",
-                        .description = "Restart every node, and drain each site, with no failed transaction",
-                        .scenarios = {{"rolling-restart", run_rolling_restart}, {"site-drain", run_site_drain}}};
+  DrillDefinition drill{
+      .name = "maintenance",
+      .description = "Restart every node, and drain each site, with no failed transaction",
+      .scenarios = {{"rolling-restart", run_rolling_restart}, {"site-drain", run_site_drain}}};
   drill.defaults.workload.preload_bytes = 50'000'000;
   return drill;
 }

@@ -43,10 +43,12 @@ int print_counts(const RestoreCounts& counts, const BackupArguments& arguments, 
     return 0;
   }
   const bool is_replacing = arguments.existing == ExistingRecords::kReplace;
-  fmt::print("{}: {} missing records written, {} already equal, {} different records {}, {} records outside the backup {}\n",
-             arguments.is_dry_run ? "Dry run" : "Restored", counts.missing_count, counts.equal_count,
-             counts.different_count, is_replacing ? "replaced" : "kept", counts.extra_count,
-             is_replacing ? "deleted" : "kept");
+  fmt::print(
+      "{}: {} missing records written, {} already equal, {} different records {}, {} records outside the "
+      "backup {}\n",
+      arguments.is_dry_run ? "Dry run" : "Restored", counts.missing_count, counts.equal_count,
+      counts.different_count, is_replacing ? "replaced" : "kept", counts.extra_count,
+      is_replacing ? "deleted" : "kept");
   return 0;
 }
 
@@ -67,15 +69,18 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
   Result<RestoreCounts> counts = compare_backup(**client, options, directory, make_observer());
   if (!counts) return make_error(counts.error().code, "{}\nNothing was restored.", counts.error().message);
   if (arguments.existing == ExistingRecords::kRefuse && !counts->first_conflict_key.empty()) {
-    fmt::print(stderr,
-               "twinstore: in the backup's key range, {} records differ from the backup and {} are not in it; the "
-               "first is {}.\nNothing was restored. Choose --existing keep or --existing replace.\n",
-               counts->different_count, counts->extra_count, quote_text(counts->first_conflict_key));
+    fmt::print(
+        stderr,
+        "twinstore: in the backup's key range, {} records differ from the backup and {} are not in it; the "
+        "first is {}.\nNothing was restored. Choose --existing keep or --existing replace.\n",
+        counts->different_count, counts->extra_count, quote_text(counts->first_conflict_key));
     return kExitConditionFailed;
   }
-  if (!arguments.is_dry_run) counts = restore_backup(**client, options, directory, arguments.existing, make_observer());
+  if (!arguments.is_dry_run)
+    counts = restore_backup(**client, options, directory, arguments.existing, make_observer());
   if (counts) return print_counts(*counts, arguments, client_arguments.is_json);
-  fmt::print(stderr, "twinstore: {}\nThe restore may be partial. Run it again to continue.\n", counts.error().message);
+  fmt::print(stderr, "twinstore: {}\nThe restore may be partial. Run it again to continue.\n",
+             counts.error().message);
   return kExitOutcomeUnknown;
 }
 
@@ -88,9 +93,11 @@ void add_backup_commands(CLI::App& app) {
     return command;
   };
 
-  CLI::App* create = add_command("create", "Save one snapshot of the records, or resume an interrupted backup");
+  CLI::App* create =
+      add_command("create", "Save one snapshot of the records, or resume an interrupted backup");
   add_range_options(*create, arguments->range);
-  set_action(*create, [arguments, client = add_client_options(*create, {.priority = "report", .timeout_seconds = 45})] {
+  set_action(*create, [arguments,
+                       client = add_client_options(*create, {.priority = "report", .timeout_seconds = 45})] {
     return run_create(*arguments, *client);
   });
 
@@ -102,18 +109,23 @@ void add_backup_commands(CLI::App& app) {
     });
   });
 
-  CLI::App* restore = add_command("restore", "Commit the records of a backup, or continue an interrupted restore");
-  restore->footer("Exit codes: 0 done, 1 nothing restored, 2 refused because of existing records, 3 interrupted.");
-  const std::map<std::string, ExistingRecords> modes = {
-      {"refuse", ExistingRecords::kRefuse}, {"keep", ExistingRecords::kKeep}, {"replace", ExistingRecords::kReplace}};
+  CLI::App* restore =
+      add_command("restore", "Commit the records of a backup, or continue an interrupted restore");
+  restore->footer(
+      "Exit codes: 0 done, 1 nothing restored, 2 refused because of existing records, 3 interrupted.");
+  const std::map<std::string, ExistingRecords> modes = {{"refuse", ExistingRecords::kRefuse},
+                                                        {"keep", ExistingRecords::kKeep},
+                                                        {"replace", ExistingRecords::kReplace}};
   restore
       ->add_option_function<std::string>(
           "--existing", [arguments, modes](const std::string& name) { arguments->existing = modes.at(name); },
           "For records in the backup's range that differ from it or are not in it; replace also deletes")
       ->check(CLI::IsMember(modes))
       ->default_str("refuse");
-  restore->add_flag("--dry-run", arguments->is_dry_run, "Only verify the backup and compare it with the cluster");
-  set_action(*restore, [arguments, client = add_client_options(*restore, {.priority = "batch", .timeout_seconds = 60})] {
+  restore->add_flag("--dry-run", arguments->is_dry_run,
+                    "Only verify the backup and compare it with the cluster");
+  set_action(*restore, [arguments,
+                        client = add_client_options(*restore, {.priority = "batch", .timeout_seconds = 60})] {
     return run_restore(*arguments, *client);
   });
 }

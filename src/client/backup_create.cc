@@ -56,7 +56,8 @@ Result<> write_remaining_chunks(BlockingClient& client, CallOptions options, con
   v1::ScanRequest request = manifest.scan();
   while (!manifest.is_complete()) {
     Result<v1::ScanResponse> page = client.scan_bulk_page(request, options, [&] {
-      observer.report_progress(fmt::format("the cluster is busy; waiting after {} records", manifest.record_count()));
+      observer.report_progress(
+          fmt::format("the cluster is busy; waiting after {} records", manifest.record_count()));
     });
     if (!page) return tl::unexpected(page.error());
     request.set_page_token(page->next_page_token());
@@ -88,12 +89,13 @@ wire::BackupManifest make_manifest(const v1::GetStatusResponse& status, const v1
 Result<> check_resumable(const BackupDirectory& directory, const wire::BackupManifest& previous,
                          const wire::BackupManifest& manifest) {
   const auto get_source = [](const wire::BackupManifest& backup) {
-    return std::tie(backup.cluster_id(), backup.scan().prefix(), backup.scan().start_key(), backup.scan().end_key());
+    return std::tie(backup.cluster_id(), backup.scan().prefix(), backup.scan().start_key(),
+                    backup.scan().end_key());
   };
   if (!previous.is_complete() && get_source(previous) == get_source(manifest)) return {};
-  return make_error(ErrorCode::kAlreadyExists, "{} holds {}; choose another directory",
-                    directory.get_path().string(),
-                    previous.is_complete() ? "a complete backup" : "part of a backup of another cluster or key range");
+  return make_error(
+      ErrorCode::kAlreadyExists, "{} holds {}; choose another directory", directory.get_path().string(),
+      previous.is_complete() ? "a complete backup" : "part of a backup of another cluster or key range");
 }
 
 // Whether `path` holds nothing but, perhaps, the temporary file of its first manifest.
@@ -120,17 +122,20 @@ Result<wire::BackupManifest> create_backup(BlockingClient& client, CallOptions o
   Result<wire::BackupManifest> previous = directory.read_manifest();
   if (!previous && previous.error().code != ErrorCode::kNotFound) return previous;
   if (!previous && !is_unused_directory(directory.get_path())) {
-    return make_error(ErrorCode::kAlreadyExists, "{} is not empty and holds no backup", directory.get_path().string());
+    return make_error(ErrorCode::kAlreadyExists, "{} is not empty and holds no backup",
+                      directory.get_path().string());
   }
   if (previous) {
-    if (Result<> valid = check_resumable(directory, *previous, manifest); !valid) return tl::unexpected(valid.error());
+    if (Result<> valid = check_resumable(directory, *previous, manifest); !valid)
+      return tl::unexpected(valid.error());
   }
   if (previous && previous->chunk_count() > 0) {
     observer.report_notice(fmt::format("resuming after {} records", previous->record_count()));
     const Result<> resumed = write_remaining_chunks(client, options, directory, *previous, observer);
     if (resumed) return previous;
     if (resumed.error().code != ErrorCode::kAborted) return tl::unexpected(resumed.error());
-    observer.report_notice("the snapshot of the interrupted backup has expired; starting again with a new one");
+    observer.report_notice(
+        "the snapshot of the interrupted backup has expired; starting again with a new one");
     manifest = make_manifest(*status, range);
   }
   if (Result<> written = directory.write_manifest(manifest); !written) return tl::unexpected(written.error());
@@ -142,7 +147,8 @@ Result<wire::BackupManifest> verify_backup(const BackupDirectory& directory, con
   Result<wire::BackupManifest> manifest = directory.read_manifest();
   if (!manifest) return manifest;
   const auto report_chunk = [&](const wire::BackupChunk& chunk) {
-    observer.report_progress(fmt::format("verified {} of {} chunks", chunk.index() + 1, manifest->chunk_count()));
+    observer.report_progress(
+        fmt::format("verified {} of {} chunks", chunk.index() + 1, manifest->chunk_count()));
     return Result<>();
   };
   return directory.read_chunks(*manifest, report_chunk).map([&] { return *manifest; });

@@ -37,7 +37,8 @@ Result<Message> read_message(const fs::path& path) {
   const auto refuse = [&](std::string_view reason) {
     return make_error(ErrorCode::kDataLoss, "{} {}", path.string(), reason);
   };
-  if (contents->size() < kHeaderBytes || !contents->starts_with(kMagic)) return refuse("is not a backup file");
+  if (contents->size() < kHeaderBytes || !contents->starts_with(kMagic))
+    return refuse("is not a backup file");
   if (contents->compare(kMagic.size(), kVersion.size(), kVersion) != 0)
     return refuse("has a format version other than 1");
   const std::string_view body = std::string_view(*contents).substr(kHeaderBytes);

@@ -81,7 +81,8 @@ class BackupComparison {
   Result<const v1::Record*> skip_extra_records(const std::string* end_key) {
     while (true) {
       Result<const v1::Record*> stored = reader_.peek_record();
-      if (!stored || *stored == nullptr || (end_key != nullptr && (*stored)->key() >= *end_key)) return stored;
+      if (!stored || *stored == nullptr || (end_key != nullptr && (*stored)->key() >= *end_key))
+        return stored;
       v1::Record deletion;
       deletion.set_key((*stored)->key());
       reader_.skip_record();
@@ -105,13 +106,15 @@ Result<> check_keyspace(const v1::GetStatusResponse& status, const wire::BackupM
                         std::string_view name) {
   if (std::ranges::count(status.volumes(), name, &v1::VolumeStatus::keyspace) > 0) return {};
   const auto source = std::ranges::find(manifest.keyspaces(), name, &wire::BackupManifest::Keyspace::name);
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "the cluster has no keyspace {0}; create it with `twinstore keyspace add {0} --volumes {1}`", name,
-                    source == manifest.keyspaces().end() ? "N" : std::to_string(source->volume_count()));
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the cluster has no keyspace {0}; create it with `twinstore keyspace add {0} --volumes {1}`", name,
+      source == manifest.keyspaces().end() ? "N" : std::to_string(source->volume_count()));
 }
 
-Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options, const BackupDirectory& directory,
-                                   std::string_view progress_verb, const BackupObserver& observer,
+Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options,
+                                   const BackupDirectory& directory, std::string_view progress_verb,
+                                   const BackupObserver& observer,
                                    BackupComparison::DifferenceHandler handle_difference) {
   const Result<wire::BackupManifest> manifest = directory.read_manifest();
   if (!manifest) return tl::unexpected(manifest.error());
@@ -130,10 +133,13 @@ Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options, 
       if (Result<> added = comparison.add_backup_record(std::move(record)); !added) return added;
     }
     record_count += chunk.records_size();
-    observer.report_progress(fmt::format("{} {} of {} records", progress_verb, record_count, manifest->record_count()));
+    observer.report_progress(
+        fmt::format("{} {} of {} records", progress_verb, record_count, manifest->record_count()));
     return {};
   };
-  return directory.read_chunks(*manifest, merge_chunk).and_then([&] { return comparison.finish_comparison(); });
+  return directory.read_chunks(*manifest, merge_chunk).and_then([&] {
+    return comparison.finish_comparison();
+  });
 }
 
 }  // namespace
@@ -150,16 +156,19 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
   Importer importer(client, options, existing == ExistingRecords::kReplace);
   uint64_t row_count = 0;
   const auto write_record = [&](v1::Record record, bool is_conflict) -> Result<> {
-    if (!is_conflict || existing == ExistingRecords::kReplace) return importer.add_row(++row_count, std::move(record));
+    if (!is_conflict || existing == ExistingRecords::kReplace)
+      return importer.add_row(++row_count, std::move(record));
     if (existing == ExistingRecords::kKeep) return {};
-    return make_error(ErrorCode::kAborted, "another client wrote {} during the restore", quote_text(record.key()));
+    return make_error(ErrorCode::kAborted, "another client wrote {} during the restore",
+                      quote_text(record.key()));
   };
   Result<RestoreCounts> counts = merge_backup(client, options, directory, "restored", observer, write_record);
   if (!counts) return counts;
   if (Result<> finished = importer.finish_import(); !finished) return tl::unexpected(finished.error());
   const uint64_t conflict_count = importer.get_counts().conflict_count;
   if (conflict_count > 0 && existing == ExistingRecords::kRefuse) {
-    return make_error(ErrorCode::kAborted, "another client wrote {} of the backup's keys during the restore", conflict_count);
+    return make_error(ErrorCode::kAborted, "another client wrote {} of the backup's keys during the restore",
+                      conflict_count);
   }
   counts->missing_count -= conflict_count;
   counts->different_count += conflict_count;

@@ -68,7 +68,8 @@ Result<v1::ScanResponse> BlockingClient::scan_bulk_page(v1::ScanRequest request,
   constexpr uint32_t kBulkPageRecordCount = 10000;
   request.set_limit(kBulkPageRecordCount);
   while (true) {
-    auto page = wait_for_call<v1::ScanResponse>([&](Client& client, auto done) { client.scan(request, options, done); });
+    auto page = wait_for_call<v1::ScanResponse>(
+        [&](Client& client, auto done) { client.scan(request, options, done); });
     if (page || page.error().code != ErrorCode::kResourceExhausted) return page;
     on_busy();
     std::this_thread::sleep_for(std::chrono::milliseconds(std::max(page.error().retry_after_ms, 100U)));

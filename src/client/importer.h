@@ -31,7 +31,8 @@ class Importer {
   // `options.timeout` limits how long one batch may fail for reasons other than a busy cluster.
   Importer(BlockingClient& client, CallOptions options, bool should_overwrite);
 
-  // A record without a value deletes its key. Blocks while the row's partition has a full batch and another in flight.
+  // A record without a value deletes its key. Blocks while the row's partition has a full batch and another
+  // in flight.
   Result<> add_row(uint64_t line_number, v1::Record record);
   // Writes the remaining rows and waits for all batches.
   Result<> finish_import();

@@ -36,8 +36,12 @@ class ClusterMap {
     return volumes_.get_rows();
   }
   // Only get_node() and get_disk() also return these.
-  [[nodiscard]] const std::map<NodeId, wire::NodeInfo>& get_removed_nodes() const { return nodes_.get_removed_rows(); }
-  [[nodiscard]] const std::map<DiskId, wire::DiskInfo>& get_removed_disks() const { return disks_.get_removed_rows(); }
+  [[nodiscard]] const std::map<NodeId, wire::NodeInfo>& get_removed_nodes() const {
+    return nodes_.get_removed_rows();
+  }
+  [[nodiscard]] const std::map<DiskId, wire::DiskInfo>& get_removed_disks() const {
+    return disks_.get_removed_rows();
+  }
   // Oldest first.
   [[nodiscard]] const std::deque<wire::Event>& get_events() const { return events_; }
 

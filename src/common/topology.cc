@@ -190,7 +190,9 @@ class TopologyParser {
       read_process(table, site_names, controller);
       controller.etcd_client_address = table.get_address("etcd_client_address");
       if (!is_loopback_address(parse_address(controller.etcd_client_address)->host)) {
-        table.fail_field("etcd_client_address", fmt::format("{} is not a loopback address, such as 127.0.0.1:2379", controller.etcd_client_address));
+        table.fail_field("etcd_client_address",
+                         fmt::format("{} is not a loopback address, such as 127.0.0.1:2379",
+                                     controller.etcd_client_address));
       }
       // Only the controller itself dials this address, so different hosts may repeat a loopback address.
       claim_value(table, "etcd_client_address",

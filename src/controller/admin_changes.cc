@@ -98,7 +98,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   const Result<std::set<DiskId>> selected = select_disks(map, kind, name);
   if (!selected) return tl::unexpected(selected.error());
   const std::set<DiskId>& disks = *selected;
-  for (const DiskId disk : disks) (*change.update.add_disks() = map.get_disk(disk)).set_is_draining(request.is_draining());
+  for (const DiskId disk : disks)
+    (*change.update.add_disks() = map.get_disk(disk)).set_is_draining(request.is_draining());
   if (!request.is_draining()) {
     change.description = fmt::format("Return {} {} to service", kind, name);
     return change;

@@ -36,10 +36,13 @@ Result<std::set<DiskId>> select_disks(const ClusterMap& map, std::string_view ki
   std::set<DiskId> disks;
   for (const auto& [id, disk] : map.get_disks()) {
     const wire::NodeInfo& node = map.get_node(disk.node());
-    if (name == (kind == "disk" ? disk.name() : kind == "node" ? node.name() : get_site_name(map, node.site())))
+    if (name == (kind == "disk"   ? disk.name()
+                 : kind == "node" ? node.name()
+                                  : get_site_name(map, node.site())))
       disks.insert(id);
   }
-  if (disks.empty()) return make_error(ErrorCode::kNotFound, "there is no {} named {}", kind, quote_text(name));
+  if (disks.empty())
+    return make_error(ErrorCode::kNotFound, "there is no {} named {}", kind, quote_text(name));
   return disks;
 }
 

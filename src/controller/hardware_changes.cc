@@ -29,8 +29,8 @@ Result<> validate_addition(const ClusterMap& map, const v1::AddDisksRequest& req
     if (const Result<Address> parsed = parse_address(address); !parsed) return tl::unexpected(parsed.error());
   }
   if (request.disks().empty() || std::cmp_greater(request.disks_size(), kMaxDisksPerNode)) {
-    return make_error(ErrorCode::kInvalidArgument, "disks has {} elements; expected 1 to {}", request.disks_size(),
-                      kMaxDisksPerNode);
+    return make_error(ErrorCode::kInvalidArgument, "disks has {} elements; expected 1 to {}",
+                      request.disks_size(), kMaxDisksPerNode);
   }
   std::set<std::string_view> names;
   for (const v1::AddDisksRequest::Disk& disk : request.disks()) {
@@ -39,8 +39,9 @@ Result<> validate_addition(const ClusterMap& map, const v1::AddDisksRequest& req
     const std::string number = disk.name().substr(std::max<size_t>(disk.name().size(), 2) - 2);
     if (disk.name() != request.node() + "-d" + number || parse_integer("1" + number).value_or(0) <= 100 ||
         !names.insert(disk.name()).second) {
-      return make_error(ErrorCode::kInvalidArgument, "disks.name is {}; expected a distinct name such as {}-d01",
-                        quote_text(disk.name()), request.node());
+      return make_error(ErrorCode::kInvalidArgument,
+                        "disks.name is {}; expected a distinct name such as {}-d01", quote_text(disk.name()),
+                        request.node());
     }
     if (find_named_row(map.get_removed_disks(), disk.name()) != nullptr)
       return make_error(ErrorCode::kAlreadyExists, "{} is the name of a removed disk", disk.name());
@@ -59,7 +60,8 @@ Result<wire::NodeInfo> plan_node_row(const ClusterMap& map, const v1::AddDisksRe
   row.set_site(site);
   row.set_peer_address(request.peer_address());
   row.set_client_url("https://" + request.client_address());
-  std::vector<wire::NodeInfo> others(map.get_settings().controllers().begin(), map.get_settings().controllers().end());
+  std::vector<wire::NodeInfo> others(map.get_settings().controllers().begin(),
+                                     map.get_settings().controllers().end());
   for (const auto& [id, node] : map.get_nodes()) others.push_back(node);
   for (const auto& [id, node] : map.get_removed_nodes()) others.push_back(node);
   for (const wire::NodeInfo& other : others) {
@@ -76,12 +78,13 @@ Result<wire::NodeInfo> plan_node_row(const ClusterMap& map, const v1::AddDisksRe
 }
 
 // The in-sync members of `volume` that are up and not in `excluded`.
-DiskList list_other_copies(const wire::VolumeInfo& volume, const ClusterView& view, const std::set<DiskId>& excluded) {
+DiskList list_other_copies(const wire::VolumeInfo& volume, const ClusterView& view,
+                           const std::set<DiskId>& excluded) {
   DiskList copies;
   for (const wire::Member& member : volume.config().members()) {
     const DiskView& disk = view.disks[member.disk()];
-    if (member.is_in_sync() && disk.condition == DiskCondition::kUp && disk.incarnation == member.incarnation() &&
-        !excluded.contains(member.disk())) {
+    if (member.is_in_sync() && disk.condition == DiskCondition::kUp &&
+        disk.incarnation == member.incarnation() && !excluded.contains(member.disk())) {
       copies.push_back(member.disk());
     }
   }
@@ -99,21 +102,24 @@ Result<> check_remaining_site(const ClusterMap& map, const std::set<DiskId>& rem
     groups.insert(disk.group());
   }
   if (nodes.size() >= 2 && groups.size() >= 2) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "refused: site {} would have {} nodes and {} disk groups; it needs 2 of each to take writes alone",
-                    get_site_name(map, site), nodes.size(), groups.size());
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "refused: site {} would have {} nodes and {} disk groups; it needs 2 of each to take writes alone",
+      get_site_name(map, site), nodes.size(), groups.size());
 }
 
 }  // namespace
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&, const v1::AddDisksRequest& request) {
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
+                                const v1::AddDisksRequest& request) {
   const Result<wire::NodeInfo> node = find_site(map, request.site()).and_then([&](SiteId site) {
     return validate_addition(map, request, site).and_then([&] { return plan_node_row(map, request, site); });
   });
   if (!node) return tl::unexpected(node.error());
   const bool is_new_node = map.find_node(node->id()) == nullptr;
   const wire::DiskInfo* existing = find_named_row(map.get_disks(), request.disks(0).name());
-  DiskId id = existing != nullptr ? existing->id() : map.get_disks().size() + map.get_removed_disks().size() + 1;
+  DiskId id =
+      existing != nullptr ? existing->id() : map.get_disks().size() + map.get_removed_disks().size() + 1;
 
   AdminChange change{.event_code = is_new_node ? "NODE_ADDED" : "DISKS_ADDED"};
   change.response.set_node_id(node->id());
@@ -123,11 +129,13 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&, const
   for (const v1::AddDisksRequest::Disk& disk : request.disks()) {
     const wire::DiskInfo* row = find_named_row(map.get_disks(), disk.name());
     // A disk that has been opened belongs to an addition that was completed, from another cluster directory.
-    const bool is_repeated = row != nullptr && row->id() == id && row->group() == disk.disk_group() && row->incarnation() == 0;
+    const bool is_repeated =
+        row != nullptr && row->id() == id && row->group() == disk.disk_group() && row->incarnation() == 0;
     if (existing != nullptr ? !is_repeated : row != nullptr) {
-      return make_error(ErrorCode::kAlreadyExists,
-                        "disk {} conflicts with an earlier addition; use the cluster directory that recorded it",
-                        disk.name());
+      return make_error(
+          ErrorCode::kAlreadyExists,
+          "disk {} conflicts with an earlier addition; use the cluster directory that recorded it",
+          disk.name());
     }
     if (existing == nullptr) {
       wire::DiskInfo& added = *change.update.add_disks();
@@ -139,11 +147,13 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&, const
     names.push_back(disk.name());
     ++id;
   }
-  change.description = fmt::format("Add {} to {}node {}", summarize_names(names), is_new_node ? "the new " : "", node->name());
+  change.description =
+      fmt::format("Add {} to {}node {}", summarize_names(names), is_new_node ? "the new " : "", node->name());
   return change;
 }
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&, const v1::RemoveDisksRequest& request) {
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
+                                const v1::RemoveDisksRequest& request) {
   const std::string_view kind = request.has_node() ? "node" : "disk";
   const std::string& name = request.has_node() ? request.node() : request.disk();
   const Result<std::set<DiskId>> disks = select_disks(map, kind, name);
@@ -156,8 +166,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&, const
 
   const wire::NodeInfo& node = map.get_node(map.get_disk(*disks->begin()).node());
   if (!request.has_node() && select_disks(map, "node", node.name())->size() == 1) {
-    return make_error(ErrorCode::kFailedPrecondition, "refused: {} is the last disk of node {}; remove the node",
-                      name, node.name());
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "refused: {} is the last disk of node {}; remove the node", name, node.name());
   }
   AdminChange change{.event_code = request.has_node() ? "NODE_REMOVED" : "DISK_REMOVED",
                      .description = fmt::format("Remove {} {}", kind, name)};
@@ -166,37 +176,44 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&, const
   return change;
 }
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::ReplaceDiskRequest& request) {
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::ReplaceDiskRequest& request) {
   const Result<std::set<DiskId>> disks = select_disks(map, "disk", request.disk());
   if (!disks) return tl::unexpected(disks.error());
   const Placement placement(map);
   const Result<> checked = check_volumes(
       map, "would have in-sync copies in fewer than two disk groups", [&](const wire::VolumeInfo& volume) {
-        return has_copy_on(volume, *disks) && placement.count_groups(list_other_copies(volume, view, *disks)) < 2;
+        return has_copy_on(volume, *disks) &&
+               placement.count_groups(list_other_copies(volume, view, *disks)) < 2;
       });
   if (!checked) return tl::unexpected(checked.error());
   AdminChange change{.event_code = "DISK_REPLACED",
-                     .description = fmt::format("Fence the data of disk {}; an empty disk can take its directory", request.disk())};
+                     .description = fmt::format(
+                         "Fence the data of disk {}; an empty disk can take its directory", request.disk())};
   wire::DiskInfo& row = *change.update.add_disks() = map.get_disk(*disks->begin());
   fence_disk(row, "awaits its replacement");
   row.set_is_draining(false);
   return change;
 }
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::SetSuspendedRequest& request) {
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::SetSuspendedRequest& request) {
   const Result<std::set<DiskId>> disks = select_disks(map, "node", request.node());
   if (!disks) return tl::unexpected(disks.error());
   const Result<> checked =
       check_volumes(map, "would lack an in-sync copy at one site", [&](const wire::VolumeInfo& volume) {
         if (!request.is_suspended() || !has_copy_on(volume, *disks)) return false;
         std::set<SiteId> sites;
-        for (const DiskId disk : list_other_copies(volume, view, *disks)) sites.insert(map.get_disk_site(disk));
+        for (const DiskId disk : list_other_copies(volume, view, *disks))
+          sites.insert(map.get_disk_site(disk));
         return sites.size() < 2;
       });
   if (!checked) return tl::unexpected(checked.error());
   AdminChange change{.event_code = request.is_suspended() ? "NODE_SUSPENDED" : "NODE_RESUMED",
-                     .description = fmt::format("{} node {}", request.is_suspended() ? "Suspend" : "Resume", request.node())};
-  for (const DiskId disk : *disks) (*change.update.add_disks() = map.get_disk(disk)).set_is_suspended(request.is_suspended());
+                     .description = fmt::format("{} node {}", request.is_suspended() ? "Suspend" : "Resume",
+                                                request.node())};
+  for (const DiskId disk : *disks)
+    (*change.update.add_disks() = map.get_disk(disk)).set_is_suspended(request.is_suspended());
   return change;
 }
 

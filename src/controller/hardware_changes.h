@@ -6,9 +6,13 @@
 
 namespace twinstore {
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::AddDisksRequest& request);
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::RemoveDisksRequest& request);
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::ReplaceDiskRequest& request);
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::SetSuspendedRequest& request);
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::AddDisksRequest& request);
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::RemoveDisksRequest& request);
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::ReplaceDiskRequest& request);
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::SetSuspendedRequest& request);
 
 }  // namespace twinstore

@@ -45,12 +45,14 @@ class CopyEvidence {
     const auto has_survivor = [&](const wire::VolumeConfig& config) {
       DiskList disks;
       for (const wire::Member& member : config.members()) disks.push_back(member.disk());
-      return placement_.count_groups(disks) < 2 || std::ranges::any_of(disks, [&](DiskId disk) {
-               return get_disk_state(disk) <= worst && is_trusted(disk, config);
-             });
+      return placement_.count_groups(disks) < 2 ||
+             std::ranges::any_of(
+                 disks,
+                 [&](DiskId disk) { return get_disk_state(disk) <= worst && is_trusted(disk, config); });
     };
     const auto is_full = [&](DiskId disk) {
-      return get_disk_state(disk) <= worst && get_last_full_epoch(disk) >= std::max<Epoch>(volume_.activated_epoch(), 1);
+      return get_disk_state(disk) <= worst &&
+             get_last_full_epoch(disk) >= std::max<Epoch>(volume_.activated_epoch(), 1);
     };
     return std::ranges::any_of(get_copy_disks(volume_), is_full) && has_survivor(volume_.config()) &&
            std::ranges::all_of(volume_.history(), has_survivor);
@@ -67,12 +69,14 @@ class CopyEvidence {
   void describe_volume(std::string_view outcome, v1::ChangeResponse& response) const {
     constexpr std::array kStateNames = {"working", "out of service", "lost"};
     response.add_evidence(fmt::format("volume {} ({}), last served in epoch {}: {}", volume_.id(),
-                                      map_.find_volume_keyspace(volume_.id())->name(), volume_.activated_epoch(), outcome));
+                                      map_.find_volume_keyspace(volume_.id())->name(),
+                                      volume_.activated_epoch(), outcome));
     for (const DiskId disk : get_copy_disks(volume_)) {
       const Epoch epoch = get_last_full_epoch(disk);
-      response.add_evidence(fmt::format("  {}: {}, {}", map_.get_disk(disk).name(),
-                                        kStateNames.at(static_cast<size_t>(get_disk_state(disk))),
-                                        epoch == 0 ? "no full copy" : fmt::format("in sync in epoch {}", epoch)));
+      response.add_evidence(
+          fmt::format("  {}: {}, {}", map_.get_disk(disk).name(),
+                      kStateNames.at(static_cast<size_t>(get_disk_state(disk))),
+                      epoch == 0 ? "no full copy" : fmt::format("in sync in epoch {}", epoch)));
     }
   }
 
@@ -89,9 +93,11 @@ class CopyEvidence {
 };
 
 Result<AdminChange> check_confirmation(AdminChange change, const auto& request) {
-  const std::string text = fmt::format("{}\n{}", change.description, fmt::join(change.response.evidence(), "\n"));
+  const std::string text =
+      fmt::format("{}\n{}", change.description, fmt::join(change.response.evidence(), "\n"));
   change.response.set_confirmation_code(fmt::format("{:08x}", XXH32(text.data(), text.size(), 0)));
-  if (request.is_dry_run() || request.confirmation_code() == change.response.confirmation_code()) return change;
+  if (request.is_dry_run() || request.confirmation_code() == change.response.confirmation_code())
+    return change;
   return make_error(ErrorCode::kFailedPrecondition,
                     "refused: confirmation_code {} does not match the current evidence; review it again",
                     quote_text(request.confirmation_code()));
@@ -109,19 +115,22 @@ DiskId choose_salvage_disk(const ClusterMap& map, const ClusterView& view, const
       continue;
     }
     // The hash spreads empty volumes over the disks.
-    best = std::max(best, {evidence.get_last_full_epoch(id), copies.contains(id), XXH32(&id, sizeof(id), volume.id()), id});
+    best = std::max(best, {evidence.get_last_full_epoch(id), copies.contains(id),
+                           XXH32(&id, sizeof(id), volume.id()), id});
   }
   return std::get<3>(best);
 }
 
 // A configuration in one disk group commits nothing. The planner adds members to it.
-wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, const CopyEvidence& evidence, DiskId disk) {
+wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, const CopyEvidence& evidence,
+                                   DiskId disk) {
   const std::set<DiskId> copies = get_copy_disks(row);
   const Epoch epoch = row.config().epoch() + 1;
   row.clear_history();
   row.clear_stale();
   for (const DiskId other : copies) {
-    if (other != disk && evidence.get_disk_state(other) == CopyState::kWorking) row.add_stale()->set_disk(other);
+    if (other != disk && evidence.get_disk_state(other) == CopyState::kWorking)
+      row.add_stale()->set_disk(other);
   }
   row.set_salvage_epoch(epoch);
   row.set_salvage_disk(disk);
@@ -140,13 +149,15 @@ wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, 
 
 }  // namespace
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::DeclareLostRequest& request) {
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::DeclareLostRequest& request) {
   std::set<DiskId> disks;
   for (const std::string& name : request.names()) {
     auto selected = select_disks(map, "disk", name);
     if (!selected) selected = select_disks(map, "node", name);
     if (!selected) selected = select_disks(map, "site", name);
-    if (!selected) return make_error(ErrorCode::kNotFound, "there is no disk, node or site named {}", quote_text(name));
+    if (!selected)
+      return make_error(ErrorCode::kNotFound, "there is no disk, node or site named {}", quote_text(name));
     disks.merge(*selected);
   }
   if (disks.empty()) return make_error(ErrorCode::kInvalidArgument, "names is empty");
@@ -167,15 +178,19 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, 
     const CopyEvidence evidence(map, view, placement, volume, disks);
     if (!has_copy_on(volume, disks) || evidence.has_in_sync_member()) continue;
     if (evidence.is_covered(CopyState::kWorking)) {
-      evidence.describe_volume("recovers; it loses writes only if its working copies were rolled back unnoticed", change.response);
+      evidence.describe_volume(
+          "recovers; it loses writes only if its working copies were rolled back unnoticed", change.response);
     } else if (evidence.is_covered(CopyState::kMayReturn)) {
       evidence.describe_volume("keeps waiting for a disk that is out of service", change.response);
     } else {
-      evidence.describe_volume("MAY LOSE DATA; unless its partial copies add up, it stays unavailable until `volume accept-loss`", change.response);
+      evidence.describe_volume(
+          "MAY LOSE DATA; unless its partial copies add up, it stays unavailable until `volume accept-loss`",
+          change.response);
       losing_volumes.push_back(std::to_string(id));
     }
   }
-  change.description = fmt::format("Declare {} disks lost for good: {}", names.size(), summarize_names(names));
+  change.description =
+      fmt::format("Declare {} disks lost for good: {}", names.size(), summarize_names(names));
   if (!losing_volumes.empty()) {
     change.description += fmt::format("; {} volumes have no other current copy: {}", losing_volumes.size(),
                                       summarize_names(losing_volumes));
@@ -183,7 +198,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, 
   return check_confirmation(std::move(change), request);
 }
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::AcceptLossRequest& request) {
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::AcceptLossRequest& request) {
   if (request.volumes().empty()) return make_error(ErrorCode::kInvalidArgument, "volumes is empty");
   AdminChange change{.event_code = "DATA_LOSS_ACCEPTED"};
   const Placement placement(map);
@@ -217,7 +233,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, 
     *change.update.add_volumes() = make_salvaged_row(map, *volume, evidence, disk);
     names.push_back(std::to_string(id));
   }
-  change.description = fmt::format("Accept the loss of acknowledged writes in {} volumes: {}", names.size(), summarize_names(names));
+  change.description = fmt::format("Accept the loss of acknowledged writes in {} volumes: {}", names.size(),
+                                   summarize_names(names));
   return check_confirmation(std::move(change), request);
 }
 

@@ -7,7 +7,9 @@
 
 namespace twinstore {
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::DeclareLostRequest& request);
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view, const v1::AcceptLossRequest& request);
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::DeclareLostRequest& request);
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
+                                const v1::AcceptLossRequest& request);
 
 }  // namespace twinstore

@@ -55,7 +55,8 @@ std::string format_client_config(const Topology& topology, const fs::path& ca_fi
 }
 
 FileContents generate_process_files(const CertificateAuthority& authority, const Topology& topology,
-                                    const std::string& topology_text, const ProcessConfig& config, const fs::path& root) {
+                                    const std::string& topology_text, const ProcessConfig& config,
+                                    const fs::path& root) {
   const fs::path directory = root / config.name;
   const TlsFiles tls = get_tls_files(directory);
   const std::string key_pem = generate_key_pem();
@@ -64,7 +65,8 @@ FileContents generate_process_files(const CertificateAuthority& authority, const
           {tls.ca_file, authority.get_certificate_pem()},
           {tls.key_file, key_pem},
           {tls.certificate_file,
-           issue_process_certificate(authority, topology, config.name, key_pem, kDefaultCertificateDays).value()}};
+           issue_process_certificate(authority, topology, config.name, key_pem, kDefaultCertificateDays)
+               .value()}};
 }
 
 FileContents generate_files(const Topology& topology, const std::string& topology_text,
@@ -221,7 +223,8 @@ Result<std::vector<std::string>> renew_certificates(const fs::path& cluster_dire
   return replace_files(files).map([&] { return names; });
 }
 
-Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_directory, const Addition& addition,
+Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_directory,
+                                                    const Addition& addition,
                                                     const AdditionRegistrar& register_addition) {
   const auto lock = lock_directory(cluster_directory / kCaDirectoryName);
   if (!lock) return tl::unexpected(lock.error());
@@ -233,12 +236,14 @@ Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_dire
 
   const fs::path topology_path = cluster_directory / kCaDirectoryName / kTopologyFileName;
   const auto parse_extended = [&](NodeId node, DiskId first_disk) {
-    return parse_topology(ca->topology_text + format_addition(addition, node, first_disk), topology_path.string());
+    return parse_topology(ca->topology_text + format_addition(addition, node, first_disk),
+                          topology_path.string());
   };
   // Provisional ids, higher than any that the topology holds.
   const Result<Topology> proposed = parse_extended(kFirstControllerId - 1, kMaxNodeCount * kMaxDisksPerNode);
   if (!proposed) return tl::unexpected(proposed.error());
-  Result<v1::ChangeResponse> response = register_addition(make_addition_request(*proposed, addition, config->cluster_id));
+  Result<v1::ChangeResponse> response =
+      register_addition(make_addition_request(*proposed, addition, config->cluster_id));
   if (!response || response->map_revision() == 0) return response;
   const Result<Topology> topology = parse_extended(response->node_id(), response->first_disk_id());
   if (!topology) return tl::unexpected(topology.error());
@@ -249,20 +254,23 @@ Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_dire
   if (addition.site.empty()) {
     // The node's own topology may have other [storage] settings.
     written = read_file(node_directory / kTopologyFileName).and_then([&](const std::string& text) {
-      return write_file_atomically(node_directory / kTopologyFileName, text.ends_with(addition_text) ? text : text + addition_text);
+      return write_file_atomically(node_directory / kTopologyFileName,
+                                   text.ends_with(addition_text) ? text : text + addition_text);
     });
   } else {
-    const ProcessConfig node_config{
-        .name = addition.node_name, .cluster_id = config->cluster_id, .admin_token_hash = config->admin_token_hash};
+    const ProcessConfig node_config{.name = addition.node_name,
+                                    .cluster_id = config->cluster_id,
+                                    .admin_token_hash = config->admin_token_hash};
     written = create_private_directory(node_directory);
     if (written || written.error().code == ErrorCode::kAlreadyExists) {
-      written = replace_files(generate_process_files(ca->authority, *topology, ca->topology_text + addition_text,
-                                                     node_config, cluster_directory));
+      written = replace_files(generate_process_files(
+          ca->authority, *topology, ca->topology_text + addition_text, node_config, cluster_directory));
     }
   }
   if (written) written = write_file_atomically(topology_path, ca->topology_text + addition_text);
   if (written) return response;
-  return make_error(ErrorCode::kUnknown, "{}; the cluster map has the addition, so repeat this command", written.error().message);
+  return make_error(ErrorCode::kUnknown, "{}; the cluster map has the addition, so repeat this command",
+                    written.error().message);
 }
 
 }  // namespace twinstore

@@ -79,7 +79,8 @@ bool DiskSet::tick(Listener& listener) {
   bool has_new_failure = false;
   for (auto& [id, slot] : slots_) {
     if (!slot.opened.store) {
-      if (!slot.is_opening && runtime_.now() >= slot.reopen_time && !map_.get_removed_disks().contains(id)) open_disk(id, slot);
+      if (!slot.is_opening && runtime_.now() >= slot.reopen_time && !map_.get_removed_disks().contains(id))
+        open_disk(id, slot);
     } else if (auto error = find_error(id, slot)) {
       if (std::exchange(slot.is_attached, false)) listener.detach_disk(id);
       fail_disk(id, slot, std::move(*error));

@@ -69,7 +69,9 @@ RecoveryVerdict judge_highest_reply(const ClusterMap& map, const wire::VolumeInf
     }
   }
   const bool is_loss_accepted = volume.salvage_epoch() > volume.activated_epoch();
-  if (verdict.winner == nullptr || (verdict.winner->last_epoch() < volume.activated_epoch() && !is_loss_accepted)) return {};
+  if (verdict.winner == nullptr ||
+      (verdict.winner->last_epoch() < volume.activated_epoch() && !is_loss_accepted))
+    return {};
   for (const wire::VolumeConfig& config : volume.history()) {
     if (config.epoch() < verdict.winner->last_epoch()) continue;
     const Evidence evidence = weigh_evidence(map, config, replies);

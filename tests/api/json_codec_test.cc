@@ -15,7 +15,8 @@ TEST(JsonCodec, NoPublicMessageHasAMapField) {
   std::vector<const google::protobuf::Descriptor*> types;
   for (const auto* file : {v1::Record::descriptor()->file(), v1::GetStatusRequest::descriptor()->file(),
                            v1::GetStatisticsResponse::descriptor()->file()}) {
-    for (int index = 0; index < file->message_type_count(); ++index) types.push_back(file->message_type(index));
+    for (int index = 0; index < file->message_type_count(); ++index)
+      types.push_back(file->message_type(index));
   }
   ASSERT_GT(types.size(), 30);
   while (!types.empty()) {

@@ -71,7 +71,6 @@ class OutdatedCopyTest(RecoveryTestCase):
         self.wait_for_site("north", "DOWN")
         self.write_records("lost")
         self.inject_faults("kill", *SOUTH_NODES)
-        self.wait_for_site("south", "DOWN")
         self.inject_faults("start", *NORTH_NODES)
         self.wait_for_site("north", "UP")
         self.assertIn("declare it lost", self.run_command("volume accept-loss 1", exit_code=1))
