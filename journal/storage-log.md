@@ -29,7 +29,7 @@ Figures are writes per second.
 
 The noise is as large as the differences. The chosen option beat appending with `fdatasync` in five of six rounds, by
 1.1 to 15 times, and lost one by 2%. The runs do not rank the last three rows. An earlier measurement on the same
-machine when idle gave the chosen option 3,738 and 5,466, against 804 and 2,143 for appending with `fdatasync`, and 2,641
+machine without that load gave the chosen option 3,738 and 5,466, against 804 and 2,143 for appending with `fdatasync`, and 2,641
 and 4,157 for `fdatasync` on a file written in advance.
 
 The other reasons for the choice: a sync changes no file metadata, a commit is one system call, the log does not evict

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <future>
 #include <latch>
+#include <thread>
 
 #include "common/files.h"
 #include "disk/thread_pool.h"
