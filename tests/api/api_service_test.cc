@@ -1,6 +1,7 @@
 #include "node/api_service.h"
 
 #include <gmock/gmock.h>
+#include <google/protobuf/unknown_field_set.h>
 
 #include "common/keys.h"
 #include "common/token.h"
@@ -40,8 +41,10 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
     contexts.push_back(context);
     done(get_result);
   }
-  void commit(RequestContext context, v1::CommitRequest, Completion<v1::CommitResponse> done) override {
+  void commit(RequestContext context, v1::CommitRequest request,
+              Completion<v1::CommitResponse> done) override {
     contexts.push_back(context);
+    last_commit = std::move(request);
     done(v1::CommitResponse());
   }
   void scan(RequestContext, v1::ScanRequest, Completion<v1::ScanResponse>) override { FAIL(); }
@@ -89,6 +92,7 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   AdminForwarder forwarder{runtime, *this, map, {kFirstControllerId, kFirstControllerId + 1}};
   ApiService service{runtime, *this, forwarder, admission, *this};
   Result<v1::GetResponse> get_result;
+  v1::CommitRequest last_commit;
   std::vector<RequestContext> contexts;
   std::vector<std::pair<PeerId, wire::AdminCall>> admin_calls;
 };
@@ -207,6 +211,26 @@ TEST_F(ApiServiceTest, BusyReplyCarriesRetryAfter) {
   EXPECT_EQ(response.body, R"({"code":"resource_exhausted","message":"busy"})");
   EXPECT_EQ(find_header(response.headers, "retry-after"), "2");
   EXPECT_EQ(parse_error_response(response).retry_after_ms, 1200);
+}
+
+// A log entry nests a value two levels deeper than the request does, and protobuf parses 100 levels.
+TEST_F(ApiServiceTest, UnknownFieldsDoNotReachTheLog) {
+  v1::CommitRequest request;
+  request.set_transaction_id("t");
+  v1::Mutation& mutation = *request.add_mutations();
+  mutation.set_key("north/a");
+  mutation.mutable_put()->set_text("x");
+  const std::string expected = request.SerializeAsString();
+  auto* fields = v1::Value::GetReflection()->MutableUnknownFields(mutation.mutable_put());
+  for (int depth = 0; depth < 97; ++depth) fields = fields->AddGroup(1000);
+
+  const HttpResponse response = call_method("RecordService/Commit", request.SerializeAsString(),
+                                            {{"content-type", "application/proto"}});
+  ASSERT_EQ(response.status, 200);
+  wire::CommandBatch batch;
+  *batch.add_commands()->mutable_prepare()->mutable_mutations() = last_commit.mutations();
+  EXPECT_TRUE(wire::CommandBatch().ParseFromString(batch.SerializeAsString()));
+  EXPECT_TRUE(last_commit.SerializeAsString() == expected);
 }
 
 TEST_F(ApiServiceTest, StatusIsUnknownWhenNoControllerAnswers) {
