@@ -11,8 +11,6 @@
 namespace twinstore {
 namespace {
 
-constexpr Duration kMaxTurnInterval = 1ms;
-
 struct NodeArguments {
   std::string config_file;
   // Lets drills fail disks and simulate power loss. Off by default, because a signal can then discard
@@ -81,7 +79,6 @@ Result<int> run_node(const NodeArguments& arguments) {
   const auto host = ProcessHost::start(*config);
   if (!host) return tl::unexpected(host.error());
   EventLoop& loop = (*host)->get_loop();
-  loop.enable_batching(kMaxTurnInterval);
 
   StorageOptions storage_options = make_storage_options(*config, *spec, *mode);
   storage_options.enable_fault_injection = arguments.enable_fault_injection;

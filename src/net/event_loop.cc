@@ -10,7 +10,6 @@
 #include <list>
 #include <mutex>
 #include <random>
-#include <thread>
 #include <tuple>
 #include <vector>
 
@@ -22,8 +21,6 @@ namespace asio = boost::asio;
 constexpr Duration kLoadSampleInterval = 10ms;
 constexpr Duration kLoadWindow = 100ms;
 constexpr int kMaxTaskRounds = 4;
-constexpr double kBatchingStartLoad = 0.25;
-constexpr double kBatchingFullLoad = 0.65;
 
 Duration read_clock(clockid_t clock) {
   timespec value{};
@@ -60,19 +57,7 @@ struct EventLoop::State {
     for (int round = 0; round < kMaxTaskRounds && !tasks.empty(); ++round) run_tasks(tasks);
     run_tasks(end_of_turn_tasks);
     is_turn_requested = false;
-    if (!tasks.empty() || !end_of_turn_tasks.empty()) return request_turn();
-    if (max_turn_interval > 0ns) wait_for_batch();
-  }
-
-  // The busier the loop, the longer it lets events gather between turns.
-  void wait_for_batch() {
-    const double pressure =
-        std::min(1.0, (load.busy_fraction - kBatchingStartLoad) / (kBatchingFullLoad - kBatchingStartLoad));
-    if (pressure <= 0) return;
-    const Time now = read_clock(CLOCK_BOOTTIME);
-    turn_start_time =
-        std::max(now, turn_start_time + std::chrono::duration_cast<Duration>(pressure * max_turn_interval));
-    std::this_thread::sleep_for(turn_start_time - now);
+    if (!tasks.empty() || !end_of_turn_tasks.empty()) request_turn();
   }
 
   // Tasks that are added to `queue` meanwhile stay in it.
@@ -154,8 +139,6 @@ struct EventLoop::State {
   std::vector<Task> end_of_turn_tasks;
   std::vector<Task> running_tasks;
   bool is_turn_requested = false;
-  Duration max_turn_interval{};
-  Time turn_start_time{};
 
   std::mutex foreign_mutex;
   std::vector<Task> foreign_tasks;
@@ -186,8 +169,6 @@ EventLoop::~EventLoop() {
     std::exchange(state.timers, {});
   }
 }
-
-void EventLoop::enable_batching(Duration max_turn_interval) { state_->max_turn_interval = max_turn_interval; }
 
 void EventLoop::run() {
   while (!state_->is_stop_requested.exchange(false)) {

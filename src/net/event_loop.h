@@ -18,10 +18,6 @@ class EventLoop final : public Runtime {
   EventLoop();
   ~EventLoop() override;
 
-  // Makes a busy loop start its turns up to `max_turn_interval` apart, so that each write, sync and wake-up
-  // serves more work. A lightly loaded loop never waits (journal/throughput.md).
-  void enable_batching(Duration max_turn_interval);
-
   // Runs on the calling thread until stop(). May be called again afterwards.
   void run();
   // Makes the current or the next run() return. Thread-safe. Pending tasks are kept.
