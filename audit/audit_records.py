@@ -178,6 +178,16 @@ def check_sum(accesses: list[Access]) -> Iterator[Violation]:
             yield promise, f"{read.describe_access()} with sum {count}; expected {minimum} to {maximum}"
 
 
+def add_real_time_edges(accesses: list[Access], dependencies: dict[str, set[str]]) -> None:
+    """Orders each transaction after all that ended before it started, through a chain of one node per end time."""
+    sources = {access.source: access for access in accesses if access.is_write or access.is_atomic}
+    ordered = sorted(sources.values(), key=lambda access: access.end)
+    ends = [access.end for access in ordered]
+    for index, access in enumerate(ordered):
+        dependencies[f"time {index}"] = {access.source, f"time {index - 1}"}
+        dependencies[access.source].add(f"time {bisect.bisect_left(ends, access.start) - 1}")
+
+
 def check_accesses(accesses: list[Access], transactions: dict[str, Transaction]) -> Iterator[Violation]:
     accesses_by_key = defaultdict(list)
     for access in accesses:
@@ -193,10 +203,12 @@ def check_accesses(accesses: list[Access], transactions: dict[str, Transaction])
         is_written = any(access.is_write for access in key_accesses)
         if is_written and not any(access.is_read_back for access in key_accesses):
             yield "complete", f"{key} was not read back"
+    add_real_time_edges(accesses, dependencies)
     try:
         graphlib.TopologicalSorter(dependencies).prepare()
     except graphlib.CycleError as error:
-        yield "serializable", f"dependency cycle: {' -> '.join(error.args[1])}"
+        sources = [source for source in error.args[1] if not source.startswith("time ")]
+        yield "serializable", f"dependency cycle: {' -> '.join(sources)}"
 
 
 def check_scans(history: History) -> Iterator[Violation]:

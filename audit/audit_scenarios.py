@@ -1,5 +1,6 @@
 """Fault scenarios. Each is a script of `twinstore-lab fault` commands that runs under load."""
 
+import random
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -8,12 +9,15 @@ from pathlib import Path
 from typing import Any
 
 from audit_client import Client, Cluster
+from audit_contract import check_contract
 from audit_history import Json, Window, get_time
 from audit_load import KEYSPACES, make_put
 
 # Longer than STATUS_GRACE_S, so that status is checked during each fault.
 FAULT_DURATION_S = 6
 HEALTH_TIMEOUT_S = 120
+RANDOM_STEP_COUNT = 40
+SITES = ("north", "south")
 RESTORING_ACTIONS = {"kill": "start", "power-loss": "start", "pause": "resume"}
 
 
@@ -27,11 +31,12 @@ def run_lab_command(binary: Path, directory: Path, *arguments: str) -> None:
 class Lab:
     """Injects faults, and records a window for each."""
 
-    def __init__(self, binary: Path, directory: Path, cluster: Cluster, copies_per_site: int) -> None:
+    def __init__(self, binary: Path, directory: Path, cluster: Cluster, copies_per_site: int, seed: int) -> None:
         self.copies_per_site = copies_per_site
+        self.random = random.Random(seed)
         self._binary = binary
         self._directory = directory
-        self._recorder = cluster.recorder
+        self.cluster = cluster
         self._client = Client(cluster, cluster.urls)
         self._open_windows: list[Window] = []
         self._disks: list[Json] = self.wait_until_healthy()["disks"]
@@ -39,7 +44,7 @@ class Lab:
     def run_fault_command(self, action: str, target: str, *options: str) -> None:
         start = get_time()
         run_lab_command(self._binary, self._directory, "fault", action, target, *options)
-        self._recorder.append_entry(Window(f"command {action} {target}", start, get_time()))
+        self.cluster.recorder.append_entry(Window(f"command {action} {target}", start, get_time()))
 
     def open_window(self, description: str, **implications: Any) -> Window:  # noqa: ANN401
         self._open_windows.append(Window(description, get_time(), **implications))
@@ -48,7 +53,7 @@ class Lab:
     def close_window(self, window: Window) -> None:
         window.end = get_time()
         self._open_windows.remove(window)
-        self._recorder.append_entry(window)
+        self.cluster.recorder.append_entry(window)
 
     def finish_scenario(self) -> None:
         self._client.close_connections()
@@ -250,7 +255,49 @@ def slow_survivor(lab: Lab) -> None:
     lab.destroy_site("south")
 
 
+def send_limit_requests(lab: Lab) -> None:
+    """No fault: requests at and beyond each documented limit, and with insufficient roles."""
+    if differences := list(check_contract(lab.cluster)):
+        raise RuntimeError("; ".join(differences))
+
+
+def overlap_random_faults(lab: Lab) -> None:
+    """Seeded faults overlap in any combination, while one disk group is emptied, corrupted or rolled back."""
+    choose = lab.random.choice
+    group = f"group:{choose(SITES)}-g{choose('1234')}"
+    lab.run_fault_command("snapshot", group)
+    window = lab.open_window("overlapping faults", is_outage=True, silent_nodes=list(SITES))
+    active_faults: list[tuple[str, str]] = []
+    destruction_step = lab.random.randrange(RANDOM_STEP_COUNT)
+    for step in range(RANDOM_STEP_COUNT):
+        if step == destruction_step:
+            lab.run_fault_command(choose(["wipe", "rollback", "corrupt"]), group)
+        if len(active_faults) > lab.random.randrange(3):
+            action, target = active_faults.pop(lab.random.randrange(len(active_faults)))
+            lab.run_fault_command(RESTORING_ACTIONS.get(action, "heal"), target)
+        else:
+            site, node = choose(SITES), f"{choose(SITES)}-0{choose('1234')}"
+            process_target = choose([f"node:{node}", f"node:{node}", f"site:{site}", "controller:witness"])
+            active_faults.append(
+                choose(
+                    [
+                        ("power-loss", process_target),
+                        (choose(["kill", "pause"]), process_target),
+                        (choose(["fail", "hang", "slow"]), choose([f"disk:{node}-d01", f"node:{node}"])),
+                        ("cut", choose(["link", "link:north-south", "link:south-north"])),
+                    ]
+                )
+            )
+            lab.run_fault_command(*active_faults[-1])
+        time.sleep(choose([0.05, 0.3, 0.6, 1.2, 2.0]))
+    for action in ("heal", "resume", "start"):
+        lab.run_fault_command(action, "all")
+    lab.close_window(window)
+    lab.destroy_site(choose(SITES))
+
+
 SCENARIOS: dict[str, Callable[[Lab], None]] = {
+    "random": overlap_random_faults,
     "link": cut_link,
     "sites": fail_sites,
     "disks": fail_disks,
@@ -262,5 +309,6 @@ SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "disk-sequence": lose_disks_in_sequence,
     "stale-site": alternate_sites,
     "site-then-group": fail_site_then_group,
+    "limits": send_limit_requests,
     "short": fail_site_briefly,
 }

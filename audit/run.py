@@ -2,6 +2,7 @@
 """Runs the audit's fault scenarios on local labs and checks each history. Exits with 0 only if all promises hold."""
 
 import argparse
+import itertools
 import shutil
 import sys
 import tempfile
@@ -18,7 +19,7 @@ from audit_scenarios import SCENARIOS, Lab, run_lab_command
 LAB_OPTIONS = "--nodes-per-site 4 --disks-per-node 2 --disk-groups 4 --volumes 4 --link-mbit 200 --link-rtt-ms 2"
 
 
-def run_scenario(name: str, copies_per_site: int, directory: Path, options: argparse.Namespace) -> Verdict:
+def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, options: argparse.Namespace) -> Verdict:
     """Keeps `directory`, with the history and the process logs, only if a promise is violated."""
     lab_directory, history_path = directory / "lab", directory / "history.jsonl"
     directory.mkdir()
@@ -29,7 +30,7 @@ def run_scenario(name: str, copies_per_site: int, directory: Path, options: argp
         lab_options = [*LAB_OPTIONS.split(), "--disk-mode", options.disk_mode, f"--copies-per-site={copies_per_site}"]
         run_lab_command(options.lab_binary, lab_directory, "up", *lab_options)
         cluster = Cluster(lab_directory / "client.json", Recorder(history_path))
-        lab = Lab(options.lab_binary, lab_directory, cluster, copies_per_site)
+        lab = Lab(options.lab_binary, lab_directory, cluster, copies_per_site, seed)
         with run_load(cluster, options.offices, options.think_time):
             time.sleep(2)
             try:
@@ -65,6 +66,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--lab-binary", type=Path, default=default_binary, help="path of twinstore-lab")
     parser.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="NAME")
     parser.add_argument("--copies-per-site", nargs="+", type=int, choices=(1, 2), default=[1, 2])
+    parser.add_argument("--seed", nargs="+", type=int, default=[1], help="one run of scenario random per seed")
     parser.add_argument("--jobs", type=int, default=6, help="labs at once; each uses about 2 cores (default 6)")
     parser.add_argument("--offices", type=int, default=8, help="concurrent office clients per site (default 8)")
     parser.add_argument("--think-time", type=float, default=0.03, help="mean seconds between an office's operations")
@@ -79,10 +81,10 @@ def main() -> int:
     failure_count = 0
     with ProcessPoolExecutor(options.jobs) as executor:
         futures = {}
-        for name in options.scenario:
-            for copies_per_site in options.copies_per_site:
-                label = f"{name}.copies{copies_per_site}"
-                futures[executor.submit(run_scenario, name, copies_per_site, output_directory / label, options)] = label
+        for name, copies in itertools.product(options.scenario, options.copies_per_site):
+            for seed in options.seed if name == "random" else [0]:
+                label = f"{name}.copies{copies}" + (f".seed{seed}" if name == "random" else "")
+                futures[executor.submit(run_scenario, name, copies, seed, output_directory / label, options)] = label
         for future in as_completed(futures):
             print(future.result().format_text(futures[future]), flush=True)
             failure_count += bool(future.result().violations)

@@ -21,7 +21,7 @@ class AuditTest(unittest.TestCase):
     def setUpClass(cls) -> None:
         directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "short"
         options = parse_options(["--lab-binary", os.environ["TWINSTORE_LAB"], "--keep", "--offices", "3"])
-        verdict = run_scenario("short", 1, directory, options)
+        verdict = run_scenario("short", 1, 0, directory, options)
         if verdict.violations:
             raise AssertionError(verdict.format_text("short"))
         cls.history_path = directory / "history.jsonl"
@@ -113,6 +113,18 @@ class AuditTest(unittest.TestCase):
             request = {"transactionId": key, "conditions": conditions, "mutations": [make_put(key, key)]}
             call = self.append_call("Commit", request, {"outcome": "OUTCOME_COMMITTED", "version": "1"})
         call.start = self.history.calls[-2].start
+        self.assert_violated("serializable")
+
+    def test_serial_order_against_real_time(self) -> None:
+        """A slow transaction precedes the first write and follows the second, although the first ended earlier."""
+        keys = ["north/audit/left", "south/audit/right"]
+        outcome = {"outcome": "OUTCOME_COMMITTED", "version": "1"}
+        first, _ = (
+            self.append_call("Commit", {"transactionId": key, "mutations": [make_put(key, key)]}, outcome)
+            for key in keys
+        )
+        conditions = [{"key": keys[0], "version": "0"}, {"key": keys[1], "version": "1"}]
+        self.append_call("Commit", {"conditions": conditions}, outcome).start = first.start
         self.assert_violated("serializable")
 
     def test_scan_without_one_account(self) -> None:

@@ -1,0 +1,96 @@
+"""Checks of the limits, roles and error codes in docs/api.md, on a healthy cluster. They use keys outside the load."""
+
+import base64
+import hashlib
+import http.client
+import json
+import time
+import uuid
+from collections.abc import Iterator
+
+from audit_client import Cluster
+from audit_history import Json
+from audit_load import make_put
+
+MIB = 2**20
+PREFIX = "north/contract/"
+COMMITTED = "OUTCOME_COMMITTED"
+INVALID = "invalid_argument"
+
+
+def call_method(cluster: Cluster, method: str, request: Json, token: str) -> Json:
+    """Resends while the node is busy or the outcome is unknown."""
+    service = "AdminService" if method.endswith(("Token", "Draining")) else "RecordService"
+    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Connect-Timeout-Ms": "30000"}
+    for _ in range(30):
+        host = cluster.urls[0].removeprefix("https://")
+        connection = http.client.HTTPSConnection(host, timeout=40, context=cluster.tls_context)
+        connection.request("POST", f"/twinstore.v1.{service}/{method}", json.dumps(request), headers)
+        response: Json = json.load(connection.getresponse())
+        connection.close()
+        if response.get("code") not in ("resource_exhausted", "unavailable", "deadline_exceeded", "unknown"):
+            break
+        time.sleep(1)
+    return response
+
+
+def make_commit(*mutations: Json, transaction_id: str = "") -> Json:
+    return {"transactionId": transaction_id or uuid.uuid4().hex, "mutations": list(mutations)}
+
+
+def make_add(name: str, delta: int) -> Json:
+    return {"key": PREFIX + name, "add": {"delta": str(delta)}}
+
+
+def check_contract(cluster: Cluster) -> Iterator[str]:
+    """Yields a description of each reply that differs from the documented one."""
+    reader_token = uuid.uuid4().hex
+    token_hash = base64.b64encode(hashlib.sha256(reader_token.encode()).digest()).decode()
+    reader = {"name": "audit", "role": "reader", "highestPriority": "counter"}
+    response = call_method(cluster, "CreateToken", {"token": reader, "hash": token_hash}, cluster.token)
+    if "code" in response:
+        yield f"CreateToken: got {response}"
+    time.sleep(1)
+
+    refused = make_put(PREFIX + "refused", "text")
+    stored_values = {
+        (PREFIX + "k" * 1024)[:1024]: "longest key",
+        PREFIX + "largest": "v" * 8 * MIB,
+        PREFIX + "Zoë \0 😀": 'Zoë \0 "😀" \\ \n',
+        PREFIX + "empty": "",
+    }
+    many_puts = [make_put(f"{PREFIX}many/{index}", "text") for index in range(10_000)]
+    commit_cases: list[tuple[str, Json, str]] = [
+        *((f"put {key[:30]!r}", make_commit(make_put(key, text)), COMMITTED) for key, text in stored_values.items()),
+        ("10,000 mutations", make_commit(*many_puts), COMMITTED),
+        ("128-byte id", make_commit(make_add("maximum", 2**63 - 1), transaction_id="i" * 128), COMMITTED),
+        ("1,025-byte key", make_commit(refused, make_put((PREFIX + "k" * 1025)[:1025], "text")), INVALID),
+        ("value over 8 MiB", make_commit(refused, make_put(PREFIX + "large", "v" * (8 * MIB + 1))), INVALID),
+        ("10,001 mutations", make_commit(refused, *many_puts), INVALID),
+        ("129-byte id", make_commit(refused, transaction_id="i" * 129), INVALID),
+        ("no id", {"mutations": [refused]}, INVALID),
+        ("two mutations of one key", make_commit(refused, refused), INVALID),
+        ("unknown keyspace", make_commit(refused, make_put("west/key", "text")), INVALID),
+        ("unknown field", make_commit(refused) | {"condition": []}, INVALID),
+        ("add to text", make_commit(refused, make_add("empty", 1)), INVALID),
+        ("add beyond 64 bits", make_commit(refused, make_add("maximum", 1)), INVALID),
+    ]
+    cases = [(name, "Commit", request, cluster.token, expected) for name, request, expected in commit_cases]
+    cases += [
+        ("Get over 16 MiB", "Get", {"keys": [PREFIX + "largest"] * 3}, cluster.token, INVALID),
+        ("malformed page token", "Scan", {"prefix": PREFIX, "pageToken": "text"}, cluster.token, INVALID),
+        ("unknown token", "Commit", make_commit(refused), "text", "unauthenticated"),
+        ("write by a reader", "Commit", make_commit(refused), reader_token, "permission_denied"),
+        ("drain by a reader", "SetDraining", {"site": "north", "isDraining": True}, reader_token, "permission_denied"),
+    ]
+    for name, method, request, token, expected in cases:
+        response = call_method(cluster, method, request, token)
+        if response.get("code", response.get("outcome")) != expected:
+            yield f"{name}: got {str(response)[:200]}; expected {expected}"
+
+    expected_values: dict[str, Json | None] = {key: {"text": text} for key, text in stored_values.items()}
+    expected_values |= {refused["key"]: None, PREFIX + "maximum": {"integer": str(2**63 - 1)}}
+    for key, expected_value in expected_values.items():
+        response = call_method(cluster, "Get", {"keys": [key]}, reader_token)
+        if [record.get("value") for record in response.get("records", [])] != [expected_value]:
+            yield f"Get {key[:30]!r}: got {str(response)[:200]}; expected {str(expected_value)[:100]}"
