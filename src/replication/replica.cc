@@ -102,6 +102,9 @@ void Replica::append(std::vector<LogEntry> entries, Task on_synced) {
                      lifetime_.bind([this, last, on_synced = std::move(on_synced)] {
                        if (get_epoch_at(lineage_, last.index) == last.epoch) {
                          last_synced_index_ = std::max(last_synced_index_, last.index);
+                       } else if (const std::vector<LogRun> runs = get_valid_runs(); !runs.empty()) {
+                         // The history changed during the sync, and may have kept the first of these entries.
+                         last_synced_index_ = std::max(last_synced_index_, runs.back().last);
                        }
                        on_synced();
                      }));
