@@ -57,6 +57,19 @@ void assess_sites(const ClusterMap& map, const Reachability& reachability, Clust
   }
 }
 
+// Whether `node` has been silent since before a peer found it unreachable. The last report of a dead node
+// may still be current then. Counting it as alive would make a site failure look like a link cut, which
+// the dead site could win.
+bool is_silent_and_accused(const ReportTable& reports, NodeId node, Time receive_time, Time silence_limit) {
+  return receive_time < silence_limit && std::ranges::any_of(
+                                             reports.get_records(),
+                                             [&](const auto& entry) {
+                                               const auto since = entry.second.unreachable_since.find(node);
+                                               return since != entry.second.unreachable_since.end() &&
+                                                      since->second > receive_time;
+                                             });
+}
+
 }  // namespace
 
 ReachabilityGraph FailureDetector::build_graph(const ClusterMap& map, const ReportTable& reports,
@@ -68,7 +81,9 @@ ReachabilityGraph FailureDetector::build_graph(const ClusterMap& map, const Repo
   for (const auto& [id, node] : map.get_nodes()) {
     const NodeRecord* record = reports.find_current_record(id, now);
     // A node without a map has no peers to report on.
-    const bool is_reporting = record != nullptr && record->report.map_revision() > 0;
+    const bool is_reporting =
+        record != nullptr && record->report.map_revision() > 0 &&
+        !is_silent_and_accused(reports, id, record->receive_time, now - timing_.suspicion_timeout / 2);
     graph.nodes[id].site = node.site();
     graph.nodes[id].is_reporting = is_reporting;
     if (!is_reporting) continue;
