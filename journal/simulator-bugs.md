@@ -1,8 +1,8 @@
 # Bugs that the simulator found
 
 The node, the transactions and the controller had passed their first real-process drills when the simulator first ran. The
-first 3,000 seeds gave 14 failures, and the next 30,000, after those were dealt with, 16. A seed reproduces its failure
-only on the commit before the fix, because any change shifts the random sequence.
+first 3,000 seeds gave 14 failures, and the next 30,000, after those were dealt with, 16. Then 50,000 passed, and a run on
+later code found bugs 10 and 11, one seed each. A seed reproduces its failure only on the commit before the fix, because any change shifts the random sequence.
 
 ## In the product
 
@@ -17,6 +17,8 @@ only on the commit before the fix, because any change shifts the random sequence
 | 7 | 7176, 29175 | Two copies shared a disk group for good. | The independent replacement stayed log-only, because the dependent member counted as covering it. | Log-only requires an absent copy that is expected back. | None |
 | 8 | 7523, 7823, 14457 | Status counted evicted copies as healthy. | A controller without a quorum combined its old map with fresh reports. | Such a controller reports the copies as unknown. | `ControllerWithoutAQuorumCountsNoCopy` |
 | 9 | 824, 2755 | A request with a timeout under 20 ms was answered late. | Deadlines were checked only on the periodic tick. | Such a request schedules its own check. | `RequestIsAnsweredBeforeADeadlineThatPrecedesTheNextTick` |
+| 10 | 23168 | **No failover.** A healthy cluster lost North, and a volume stayed unavailable. | The last report of one dead node was still current when South's accusations were confirmed. That looked like a link cut, which North won, so South was evicted for 14 ms. The fix of bug 2 then made recovery wait for North. | A node that has been silent since before it was accused does not count as reporting. | `DeadSiteWithLateReportsDoesNotWinALinkCut` |
+| 11 | 50411 | Recovery never finished. | An append was still syncing when recovery chose a history that kept only its first entries. The replica judged the append by its last entry, so it neither loaded nor fetched the others. | After such a sync, the last synced index is taken from the stored runs. | None |
 
 For bug 1, reading the outcome before every refusal was considered. It is not enough: the refusal is itself retained without
 its reason, so a third copy of the prepare would get a bare refusal again. The cost of retaining was not measured.

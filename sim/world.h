@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <spdlog/fwd.h>
 
 #include <optional>
 #include <string>
@@ -8,10 +9,6 @@
 
 #include "common/runtime.h"
 #include "sim/random.h"
-
-namespace spdlog {
-class logger;
-}
 
 namespace twinstore::sim {
 

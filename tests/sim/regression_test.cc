@@ -51,6 +51,15 @@ TEST_F(Regression, DelayedReportOfAnEarlierIncarnationIsNoRollback) {
   EXPECT_EQ(get_cluster().get_map().get_disk(node).trusted_since_revision(), 0U);
 }
 
+TEST_F(Regression, DeadSiteWithLateReportsDoesNotWinALinkCut) {
+  start_cluster(1);
+  get_network().add_fault(
+      {.sources = get_cluster().list_peers(kNorth), .targets = {kWitness}, .extra_latency = 100ms});
+  run_for(1s);
+  cut_power(get_cluster().list_peers(kNorth));
+  get_scenario().require_progress(kFailoverTimeout);
+}
+
 TEST_F(Regression, ControllerWithoutAQuorumCountsNoCopy) {
   start_cluster(2);
   std::vector<PeerId> others = get_cluster().list_peers(kSouth);
