@@ -9,7 +9,7 @@ namespace {
 
 // By TrafficClass. More arrivals in flight add latency, and little throughput.
 constexpr std::array<size_t, kTrafficClassCount> kSaturatingCounts = {256, 256, 8, 8};
-constexpr double kDefaultDiskMbPerSecond = 6;
+constexpr double kDefaultDiskMbPerSecond = 12;
 
 // Returns the capacity that `measure` finds on a temporary cluster.
 Capacity measure_capacity(DrillOptions options,
@@ -48,7 +48,7 @@ double measure_goodput(Workload& workload, TrafficClass traffic_class, Duration 
 double measure_throughput(Workload& workload, TrafficClass traffic_class, Duration duration) {
   workload.mark_phase("warm-up");
   workload.set_concurrency(traffic_class, kSaturatingCounts[static_cast<size_t>(traffic_class)]);
-  std::this_thread::sleep_for(duration / 3);
+  std::this_thread::sleep_for(duration / 2);
   workload.mark_phase("closed-loop");
   const double throughput = measure_goodput(workload, traffic_class, duration);
   workload.set_concurrency(traffic_class, 0);
@@ -59,7 +59,7 @@ Capacity measure_site_capacity(const DrillOptions& options) {
   return measure_capacity(options, [&](LabCluster& cluster, Workload& workload) {
     get_value_or_throw(inject_fault(cluster, "kill", "site:north"));
     const Duration duration = options.phase_duration / 2;
-    return Capacity{.counter = measure_throughput(workload, TrafficClass::kCounter, duration),
+    return Capacity{.counter = measure_throughput(workload, TrafficClass::kCounter, 2 * duration),
                     .batch = measure_throughput(workload, TrafficClass::kBatch, duration),
                     .report = measure_throughput(workload, TrafficClass::kReport, duration)};
   });
@@ -68,7 +68,7 @@ Capacity measure_site_capacity(const DrillOptions& options) {
 Capacity measure_cluster_capacity(const DrillOptions& options) {
   return measure_capacity(options, [&](LabCluster&, Workload& workload) {
     const Duration duration = options.phase_duration / 2;
-    Capacity capacity{.counter = measure_throughput(workload, TrafficClass::kCounter, duration)};
+    Capacity capacity{.counter = measure_throughput(workload, TrafficClass::kCounter, 2 * duration)};
     workload.set_misbehaving_fraction(1);
     capacity.reconnecting_counter = measure_throughput(workload, TrafficClass::kCounter, duration);
     return capacity;
@@ -94,19 +94,30 @@ void report_capacity(Drill& drill, const Capacity& capacity) {
 
 DrillDefinition define_capacity_drill(std::string name, std::string description,
                                       const std::function<Drill::Scenario(DrillOptions&)>& prepare) {
-  const auto prepare_disk_bound = [prepare](DrillOptions& options) {
-    if (options.disk_mb_s == 0) options.disk_mb_s = kDefaultDiskMbPerSecond;
+  const auto prepare_cpu_bound = [prepare](DrillOptions& options) {
+    // The nodes take the first CPUs. The generator gets the rest, if any.
+    const std::vector<int> cpus = get_value_or_throw(parse_cpu_list(options.lab));
+    const size_t node_cpu_count = size_t{2} * options.lab.nodes_per_site * options.lab.cpus_per_node;
+    if (node_cpu_count < cpus.size())
+      options.workload.cpus.assign(cpus.begin() + static_cast<ptrdiff_t>(node_cpu_count), cpus.end());
     return prepare(options);
   };
-  DrillDefinition drill{
-      .name = std::move(name),
-      .description = std::move(description),
-      .scenarios = {{.name = "cpu", .prepare = prepare}, {.name = "disk", .prepare = prepare_disk_bound}}};
+  const auto prepare_disk_bound = [prepare_cpu_bound](DrillOptions& options) {
+    if (options.disk_mb_s == 0) options.disk_mb_s = kDefaultDiskMbPerSecond;
+    return prepare_cpu_bound(options);
+  };
+  DrillDefinition drill{.name = std::move(name),
+                        .description = std::move(description),
+                        .scenarios = {{.name = "cpu", .prepare = prepare_cpu_bound},
+                                      {.name = "disk", .prepare = prepare_disk_bound}}};
   LabOptions& lab = drill.defaults.lab;
   lab.nodes_per_site = 2;
   lab.disk_groups = 2;
   lab.disk_mode = "modelled";
   lab.cpus_per_node = 1;
+  // Small buffers and log segments, so that a few seconds include the cost of compaction and preallocation.
+  lab.write_buffer_mib = 16;
+  lab.log_retention_mib = 32;
   lab.link_mbit = 2000;
   drill.defaults.workload.preload_bytes = 100'000'000;
   return drill;

@@ -97,7 +97,7 @@ void Drill::describe_setup() {
                         {"link_mbit", lab.link_mbit},
                         {"link_rtt_ms", lab.link_rtt_ms}};
   report_.setup = fmt::format(
-      "{} nodes, {} {} disks, copies per site {}; {} tx/s on {} connections, seed {}\n"
+      "{} nodes, {} {} disks, copies per site {}; {:.0f} tx/s on {} connections, seed {}\n"
       "data scale {} ({} MB preloaded), time compression {}, link rate {}, round trip {} ms",
       2 * lab.nodes_per_site, 2 * lab.nodes_per_site * lab.disks_per_node, lab.disk_mode, lab.copies_per_site,
       rate, spec.connection_count, spec.seed, data_scale > 0 ? fmt::format("1/{:.0f}", 1 / data_scale) : "0",

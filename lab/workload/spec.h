@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/result.h"
 #include "common/runtime.h"
@@ -40,6 +41,8 @@ struct WorkloadSpec {
   // One per service counter. They are spread evenly over the nodes, and used in rotation.
   uint32_t connection_count = 3800;
   uint32_t thread_count = 4;
+  // The CPUs that the threads may use; empty: any.
+  std::vector<int> cpus;
   uint32_t office_count = 190;
   // Office i has a share of the counters proportional to 1 / (i + 1)^office_skew.
   double office_skew = 0.6;

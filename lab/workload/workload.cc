@@ -1,5 +1,8 @@
 #include "lab/workload/workload.h"
 
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/keys.h"
@@ -20,6 +23,13 @@ constexpr Duration kPreloadTimeout = 60s;
 constexpr Duration kRoutesTimeout = 10s;
 
 using Chunk = std::vector<PlannedWrite>;
+
+void pin_thread(const std::vector<int>& cpus) {
+  cpu_set_t set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  if (!cpus.empty() && sched_setaffinity(0, sizeof(set), &set) != 0)
+    spdlog::warn("cannot pin a workload thread to CPUs {}", fmt::join(cpus, ","));
+}
 
 class RegistryWorkload final : public Workload {
  public:
@@ -42,6 +52,7 @@ class RegistryWorkload final : public Workload {
       const auto tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = config_.ca_file});
       if (!tls) return tl::unexpected(tls.error());
       threads_[index].run_task([&] {
+        pin_thread(spec_.cpus);
         workers_.emplace_back(threads_[index].get_loop(), *tls, spec_, config_, offices[index], index,
                               spec_.records_history ? &history_ : nullptr);
       });

@@ -21,17 +21,22 @@ constexpr size_t kMaxDeferrableCount = 64;
 constexpr double kMaxCounterLimit = 4096;
 // A node always takes this many, so that a wrong delay signal cannot stop the counters.
 constexpr double kMinCounterLimit = 32;
-// The limit is never below the work that the node finishes in this time, so a counter is refused only if
-// it would take longer.
-constexpr Duration kCounterLatencyFloor = 100ms;
+// Under congestion the limit lies between the work that the node finishes in these times. A counter is
+// therefore refused only if it would take longer than the first.
+constexpr Duration kMinCounterLatency = 100ms;
+constexpr Duration kMaxCounterLatency = 300ms;
+// Refusals start only after congestion of this length; a stall or a burst is not an overload.
+constexpr Duration kCongestionPeriod = 700ms;
 // A refused commit wastes the reads that came before it, so commits get more room.
-constexpr double kCommitHeadroom = 1.5;
+constexpr double kCommitHeadroom = 2;
 // Room above the limit for offices that use less than their share.
 constexpr double kFairShareHeadroom = 2;
 
 constexpr Duration kCounterRetryDelay = 100ms;
 constexpr Duration kCongestionRetryDelay = 1s;
 constexpr Duration kMaxRetryDelay = 5s;
+
+using Seconds = std::chrono::duration<double>;
 
 Duration get_target(WorkClass priority) {
   return priority == WorkClass::kBatch ? kBatchTarget : kReportTarget;
@@ -111,14 +116,14 @@ Duration AdmissionController::get_counter_wait(const AdmissionRequest& request) 
       office_count + 1 <= limit / static_cast<double>(active_by_office_.size() + 1)) {
     return 0ns;
   }
-  counter_refusal_time_ = runtime_.now();
+  load_.record_counter_refusal();
   return kCounterRetryDelay;
 }
 
 Duration AdmissionController::get_deferrable_wait(WorkClass priority) {
   const Time now = runtime_.now();
   const Duration delay = load_.get_cluster_delay();
-  if (are_counters_refused() || delay > load_.relax_target(kCounterTarget)) return kCongestionRetryDelay;
+  if (load_.are_counters_refused()) return kCongestionRetryDelay;
   if (get_counts(priority).active_count >= kMaxDeferrableCount) return kCounterRetryDelay;
   if (law_ == AdmissionLaw::kRate) return get_budget(priority).get_wait(now);
   return delay > load_.relax_target(get_target(priority)) ? kCounterRetryDelay : 0ns;
@@ -138,30 +143,25 @@ double AdmissionController::get_counter_share() const {
   return total < 1 ? 1 : get_counts(WorkClass::kCounter).recent_cost / total;
 }
 
-bool AdmissionController::are_counters_refused() const {
-  return counter_refusal_time_ && runtime_.now() - *counter_refusal_time_ < kCongestionRetryDelay;
-}
-
 void AdmissionController::adjust_counter_limit() {
   const Time now = runtime_.now();
   const Duration elapsed = std::max<Duration>(now - std::exchange(adjustment_time_, now), 1ms);
   finish_rate_ +=
-      (static_cast<double>(std::exchange(finished_count_, 0)) * (std::chrono::duration<double>(1) / elapsed) -
-       finish_rate_) /
-      4;
+      (static_cast<double>(std::exchange(finished_count_, 0)) * (Seconds(1) / elapsed) - finish_rate_) / 4;
 
-  // Refusals start only after a second of congestion, during which no deferrable work was admitted.
-  const Duration delay = are_counters_refused() ? load_.get_cluster_delay() : load_.get_sustained_delay();
+  const auto count_finished = [&](Duration period) { return finish_rate_ * Seconds(period).count(); };
   const auto active_count = static_cast<double>(get_counts(WorkClass::kCounter).active_count);
-  if (delay <= kCounterTarget) {
+  if (load_.get_cluster_delay() <= kCounterTarget) {
+    uncongested_time_ = now;
     counter_limit_ *= 1.05;
-  } else if (active_count >= kMinCounterLimit) {
+  } else if (active_count >= kMinCounterLimit &&
+             (load_.are_counters_refused() || now - uncongested_time_ >= kCongestionPeriod)) {
     // A node that holds fewer requests is not the cause, and keeps room for those of a failover.
-    counter_limit_ = 0.85 * std::min(counter_limit_, active_count);
+    counter_limit_ =
+        std::min(0.9 * std::min(counter_limit_, active_count), count_finished(kMaxCounterLatency));
   }
-  const double floor =
-      std::max(kMinCounterLimit, finish_rate_ * std::chrono::duration<double>(kCounterLatencyFloor).count());
-  counter_limit_ = std::min(std::max(counter_limit_, floor), kMaxCounterLimit);
+  counter_limit_ = std::clamp(std::max(counter_limit_, count_finished(kMinCounterLatency)), kMinCounterLimit,
+                              kMaxCounterLimit);
 }
 
 }  // namespace twinstore

@@ -71,7 +71,6 @@ class AdmissionController {
     return priority == WorkClass::kBatch ? batch_budget_ : report_budget_;
   }
   void adjust_counter_limit();
-  [[nodiscard]] bool are_counters_refused() const;
 
   const AdmissionLaw law_;
   Runtime& runtime_;
@@ -87,7 +86,8 @@ class AdmissionController {
   size_t finished_count_ = 0;
   double finish_rate_ = 0;
   Time adjustment_time_{};
-  std::optional<Time> counter_refusal_time_;
+  // When the standing delay was last within the counters' target.
+  Time uncongested_time_{};
   const std::shared_ptr<AdmissionController*> self_ = std::make_shared<AdmissionController*>(this);
 };
 

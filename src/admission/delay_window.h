@@ -11,20 +11,15 @@ namespace twinstore {
 // some samples, but only a queue that never drains raises all of them.
 class DelayWindow {
  public:
-  static constexpr size_t kMaxSampleCount = 20;
-
-  void add_sample(Duration delay) {
+  // Returns the standing delay.
+  Duration add_sample(Duration delay) {
     std::shift_right(samples_.begin(), samples_.end(), 1);
     samples_.front() = delay;
-  }
-
-  // Over the latest `sample_count` samples, from 1 to kMaxSampleCount.
-  [[nodiscard]] Duration get_minimum(size_t sample_count) const {
-    return *std::min_element(samples_.begin(), samples_.begin() + sample_count);
+    return std::ranges::min(samples_);
   }
 
  private:
-  std::array<Duration, kMaxSampleCount> samples_{};
+  std::array<Duration, 3> samples_{};
 };
 
 }  // namespace twinstore

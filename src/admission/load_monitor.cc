@@ -4,11 +4,13 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kReportLifetime = 400ms;
-constexpr size_t kShortSampleCount = 3;
+constexpr Duration kRefusalPeriod = 1s;
 constexpr Duration kCounterActivityPeriod = 2s;
 constexpr int kIdleTargetFactor = 10;
 
-bool is_recent(std::optional<Time> time, Time now) { return time && now - *time < kCounterActivityPeriod; }
+bool is_recent(std::optional<Time> time, Time now, Duration period = kCounterActivityPeriod) {
+  return time && now - *time < period;
+}
 
 }  // namespace
 
@@ -23,16 +25,16 @@ void LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
     const Duration excess = baseline.add_sample(health.sync_latency, now);
     local_.disk = std::max(local_.disk, excess + health.queue_delay - baseline.get_minimum());
   }
-  cluster_delay_ = sustained_delay_ = 0ns;
-  add_delay_sample(node_delays_, get_node_delay(node_));
-  add_delay_sample(link_delays_, local_.link);
-  for (auto& [id, peer] : peers_) add_delay_sample(peer.delays, get_node_delay(id));
+  cluster_delay_ =
+      std::max(node_delays_.add_sample(get_node_delay(node_)), link_delays_.add_sample(local_.link));
+  for (auto& [id, peer] : peers_)
+    cluster_delay_ = std::max(cluster_delay_, peer.delays.add_sample(get_node_delay(id)));
 }
 
-void LoadMonitor::add_delay_sample(DelayWindow& window, Duration delay) {
-  window.add_sample(delay);
-  cluster_delay_ = std::max(cluster_delay_, window.get_minimum(kShortSampleCount));
-  sustained_delay_ = std::max(sustained_delay_, window.get_minimum(DelayWindow::kMaxSampleCount));
+bool LoadMonitor::are_counters_refused() const {
+  const Time now = runtime_.now();
+  return is_recent(own_refusal_time_, now, kRefusalPeriod) ||
+         is_recent(peer_refusal_time_, now, kReportLifetime);
 }
 
 Duration LoadMonitor::sample_link(Time now) {
@@ -51,6 +53,7 @@ Duration LoadMonitor::sample_link(Time now) {
 
 void LoadMonitor::fill_heartbeat(wire::Heartbeat& heartbeat) const {
   heartbeat.set_queueing_delay_us(std::min<int64_t>(get_node_delay(node_) / 1us, UINT32_MAX));
+  heartbeat.set_is_refusing_counters(is_recent(own_refusal_time_, runtime_.now(), kRefusalPeriod));
   heartbeat.set_has_counter_load(is_recent(own_counter_time_, runtime_.now()));
 }
 
@@ -59,6 +62,7 @@ void LoadMonitor::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbe
   Peer& peer = peers_[sender];
   peer.delay = heartbeat.queueing_delay_us() * 1us;
   peer.report_time = runtime_.now();
+  if (heartbeat.is_refusing_counters()) peer_refusal_time_ = peer.report_time;
   if (heartbeat.has_counter_load()) peer_counter_time_ = peer.report_time;
 }
 

@@ -29,13 +29,15 @@ class LoadMonitor {
   void fill_heartbeat(wire::Heartbeat& heartbeat) const;
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
   void record_counter_request() { own_counter_time_ = runtime_.now(); }
+  void record_counter_refusal() { own_refusal_time_ = runtime_.now(); }
 
   [[nodiscard]] const Delays& get_local_delays() const { return local_; }
   // At the CPU and disks of `node`; zero if it has not reported lately.
   [[nodiscard]] Duration get_node_delay(NodeId node) const;
-  // The longest standing delay at any node or at the link: over the last 3 samples, and over the last 20.
+  // The longest standing delay at any node or at the link, as of the last sample.
   [[nodiscard]] Duration get_cluster_delay() const { return cluster_delay_; }
-  [[nodiscard]] Duration get_sustained_delay() const { return sustained_delay_; }
+  // Whether this node or another has refused a counter in the last second.
+  [[nodiscard]] bool are_counters_refused() const;
   // `target` while counters are active anywhere; otherwise there is nobody to protect from queues.
   [[nodiscard]] Duration relax_target(Duration target) const;
 
@@ -48,7 +50,6 @@ class LoadMonitor {
   };
 
   [[nodiscard]] Duration sample_link(Time now);
-  void add_delay_sample(DelayWindow& window, Duration delay);
 
   const NodeId node_;
   const Runtime& runtime_;
@@ -58,11 +59,12 @@ class LoadMonitor {
   DelayWindow node_delays_;
   DelayWindow link_delays_;
   Duration cluster_delay_{};
-  Duration sustained_delay_{};
   std::map<DiskId, RollingMinimum> sync_latencies_;
   std::map<NodeId, Peer> peers_;
   std::optional<Time> own_counter_time_;
   std::optional<Time> peer_counter_time_;
+  std::optional<Time> own_refusal_time_;
+  std::optional<Time> peer_refusal_time_;
 };
 
 }  // namespace twinstore

@@ -25,6 +25,8 @@ constexpr size_t kChunkBytes = size_t{64} << 10;
 // Handshakes get a quarter of the time that the rest of the turn took, within these bounds.
 constexpr Duration kMinHandshakeTime = 500us;
 constexpr Duration kMaxHandshakeTime = 20ms;
+constexpr Duration kMaxOrderedAcceptWait = 100ms;
+constexpr Duration kMaxAcceptWait = 3s;
 
 TlsSession copy_session(const SSL_SESSION* session) { return {SSL_SESSION_dup(session), SSL_SESSION_free}; }
 
@@ -40,6 +42,11 @@ void HandshakeQueue::push_task(Task task) {
   if (!is_scheduled_) schedule_tasks();
 }
 
+void HandshakeQueue::push_accept_task(std::function<void(bool)> task) {
+  accept_tasks_.push_back({loop_.now(), std::move(task)});
+  if (!is_scheduled_) schedule_tasks();
+}
+
 void HandshakeQueue::schedule_tasks() {
   is_scheduled_ = true;
   loop_.post(lifetime_.bind([this, post_time = loop_.now()] {
@@ -49,13 +56,26 @@ void HandshakeQueue::schedule_tasks() {
 
 void HandshakeQueue::run_tasks(Duration budget) {
   const Time deadline = loop_.now() + budget;
+  const auto has_tasks = [this] { return !tasks_.empty() || !accept_tasks_.empty(); };
   do {
+    run_next_task();
+  } while (has_tasks() && loop_.now() < deadline);
+  is_scheduled_ = false;
+  if (has_tasks()) schedule_tasks();
+}
+
+void HandshakeQueue::run_next_task() {
+  if (!tasks_.empty()) {
     const Task task = std::move(tasks_.front());
     tasks_.pop_front();
-    task();
-  } while (!tasks_.empty() && loop_.now() < deadline);
-  is_scheduled_ = false;
-  if (!tasks_.empty()) schedule_tasks();
+    return task();
+  }
+  const Duration backlog = loop_.now() - accept_tasks_.front().arrival_time;
+  const bool is_expired = backlog > kMaxAcceptWait;
+  const bool is_newest_first = !is_expired && backlog > kMaxOrderedAcceptWait;
+  const AcceptTask task = std::move(is_newest_first ? accept_tasks_.back() : accept_tasks_.front());
+  is_newest_first ? accept_tasks_.pop_back() : accept_tasks_.pop_front();
+  task.run(is_expired);
 }
 
 TlsStream::TlsStream(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket, Observer& observer)
@@ -178,9 +198,14 @@ void TlsStream::wait_readable() {
 void TlsStream::queue_handshake() {
   is_reading_ = true;
   is_handshake_queued_ = true;
-  handshake_queue_.push_task([weak_self = weak_from_this()] {
-    if (const auto self = weak_self.lock(); self && self->observer_) self->continue_handshake();
-  });
+  const auto run_step = [weak_self = weak_from_this()](bool is_expired) {
+    const auto self = weak_self.lock();
+    if (!self || !self->observer_) return;
+    if (!is_expired) return self->continue_handshake();
+    self->loop_.post([self] { self->fail_stream("the handshake queue is overloaded"); });
+  };
+  if (SSL_is_server(ssl_.get()) && sent_bytes_ == 0) return handshake_queue_.push_accept_task(run_step);
+  handshake_queue_.push_task(std::bind_front(run_step, false));
 }
 
 void TlsStream::continue_handshake() {

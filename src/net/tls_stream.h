@@ -24,15 +24,27 @@ using TlsSession = std::shared_ptr<ssl_session_st>;
 class HandshakeQueue {
  public:
   explicit HandshakeQueue(EventLoop& loop) : loop_(loop) {}
+  // For a step that continues a handshake, or that dials. These run first, in order.
   void push_task(Task task);
+  // For the first step of an accepted connection, which costs the most. Under a backlog the newest runs
+  // first, since the clients of the oldest have probably given up; a task that waits too long is called with
+  // `is_expired`, to close its connection.
+  void push_accept_task(std::function<void(bool is_expired)> task);
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
  private:
+  struct AcceptTask {
+    Time arrival_time;
+    std::function<void(bool)> run;
+  };
+
   void schedule_tasks();
+  void run_next_task();
   void run_tasks(Duration budget);
 
   EventLoop& loop_;
   std::deque<Task> tasks_;
+  std::deque<AcceptTask> accept_tasks_;
   bool is_scheduled_ = false;
   Lifetime lifetime_;
 };
