@@ -82,6 +82,10 @@ void add_fault_command(CLI::App& app) {
       ->required();
   add_directory_option(*command, arguments->directory);
   FaultOptions& options = arguments->options;
+  command
+      ->add_option("--disk-mb-s", options.disk_mb_s,
+                   "slow: limit each disk to this many MB per second instead")
+      ->check(CLI::Range(0.0, 1e6));
   command->add_option("--latency-ms", options.latency_ms, "slow: added to each disk read and sync")
       ->check(CLI::Range(0.0, 60000.0))
       ->capture_default_str();

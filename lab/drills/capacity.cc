@@ -29,7 +29,10 @@ Capacity measure_capacity(DrillOptions options,
   workload->start("calibration");
   const Capacity capacity = measure(*cluster, *workload);
   workload->stop();
-  if (capacity.counter <= 0) throw DrillError("no transaction succeeded while capacity was measured");
+  if (capacity.counter <= 0) {
+    const auto status = cluster->get_status(false);
+    throw DrillError(fmt::format("no transaction succeeded while capacity was measured:\n{}{}", format_workload_results(workload->get_results()), status ? status->DebugString() : status.error().message));
+  }
   return capacity;
 }
 
@@ -119,7 +122,7 @@ DrillDefinition define_capacity_drill(std::string name, std::string description,
   lab.write_buffer_mib = 16;
   lab.log_retention_mib = 32;
   lab.link_mbit = 2000;
-  drill.defaults.workload.preload_bytes = 100'000'000;
+  drill.defaults.workload.preload_bytes = 50'000'000;
   return drill;
 }
 

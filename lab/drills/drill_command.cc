@@ -61,7 +61,14 @@ void run_drill(const DrillArguments& arguments, const CLI::App& command) {
     if (!arguments.options.directory.empty()) options.directory = arguments.options.directory / name;
     observer.report_step("scenario " + name);
     DrillOptions scenario_options = options;
-    const Drill::Scenario prepared = prepare ? prepare(scenario_options) : scenario;
+    Drill::Scenario prepared = scenario;
+    try {
+      if (prepare) prepared = prepare(scenario_options);
+    } catch (const DrillError& error) {
+      reports.push_back({.name = name, .promises = {{"the preparation completes", false, error.what()}}});
+      if (!arguments.prints_json) fmt::print("{}\n", format_promises(reports.back()));
+      continue;
+    }
     reports.push_back(Drill::run_scenario(name, scenario_options, prepared, observer));
     if (!arguments.prints_json) fmt::print("{}\n", format_scenario_report(reports.back()));
     std::fflush(stdout);

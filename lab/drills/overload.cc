@@ -7,9 +7,9 @@ namespace twinstore {
 namespace {
 
 // The load as fractions of one site's capacity. They total 1.2: 170% of a normal load of 70%.
-constexpr double kCounterLoad = 0.6;
-constexpr double kBatchLoad = 0.3;
-constexpr double kReportLoad = 0.3;
+constexpr double kCounterLoad = 0.4;
+constexpr double kBatchLoad = 0.4;
+constexpr double kReportLoad = 0.4;
 constexpr double kMinCounterSuccess = 0.999;
 constexpr double kMaxLatencyRatio = 2;
 // The load after the overload, as a fraction of the above.
@@ -74,7 +74,7 @@ void report_counter_promises(Drill& drill, const std::string& phase_name) {
       fmt::format("{} of {}", counters.succeeded_count, counters.scheduled_count));
   drill.report_speed_promise(
       fmt::format("{}: counter p99 is at most {:g}x normal", phase_name, kMaxLatencyRatio),
-      std::isfinite(p99_ms) && p99_ms <= kMaxLatencyRatio * healthy_ms,
+      std::isfinite(healthy_ms) && p99_ms <= kMaxLatencyRatio * healthy_ms,
       fmt::format("{:.1f} ms against {:.1f} ms", p99_ms, healthy_ms));
   drill.report_speed_promise(
       phase_name + ": no counter gets a busy reply", counters.busy_reply_count == 0,

@@ -59,7 +59,7 @@ void run_recovery(Drill& drill, const std::string& cause, double normal_rate) {
   drill.report_speed_promise(
       fmt::format("{}: p99 is at most {:g}x healthy from {} s on", name, kMaxLatencyRatio,
                   kRecoveryTime / 1s),
-      std::isfinite(get_p99_ms(name)) && get_p99_ms(name) <= kMaxLatencyRatio * get_p99_ms("healthy"),
+      std::isfinite(get_p99_ms("healthy")) && get_p99_ms(name) <= kMaxLatencyRatio * get_p99_ms("healthy"),
       fmt::format("{:.1f} ms against {:.1f} ms", get_p99_ms(name), get_p99_ms("healthy")));
 }
 

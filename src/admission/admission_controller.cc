@@ -9,13 +9,14 @@ namespace {
 constexpr Duration kReportTarget = 3ms;
 constexpr Duration kBatchTarget = 4ms;
 constexpr Duration kCounterTarget = 20ms;
+constexpr Duration kIdleTarget = 100ms;
 
 // One cost unit is a record operation or this many bytes.
 constexpr double kBytesPerUnit = 2048;
 constexpr double kCostDecay = 0.98;
 constexpr double kMinimumRate = 200;
-constexpr double kInitialRate = 20000;
-constexpr size_t kMaxDeferrableCount = 64;
+constexpr double kInitialRate = 10000;
+constexpr size_t kMaxDeferrableCount = 32;
 
 // The limit starts so high that the requests which wait out a failover all fit.
 constexpr double kMaxCounterLimit = 4096;
@@ -25,7 +26,8 @@ constexpr double kMinCounterLimit = 32;
 // therefore refused only if it would take longer than the first.
 constexpr Duration kMinCounterLatency = 100ms;
 constexpr Duration kMaxCounterLatency = 300ms;
-// Refusals start only after congestion of this length; a stall or a burst is not an overload.
+// Refusals start only after congestion of this length, and only if requests then take longer than
+// kMaxCounterLatency: a stall or a burst is not an overload.
 constexpr Duration kCongestionPeriod = 700ms;
 // A refused commit wastes the reads that came before it, so commits get more room.
 constexpr double kCommitHeadroom = 2;
@@ -50,7 +52,13 @@ AdmissionController::Ticket::Ticket(AdmissionController& controller, WorkClass p
       office_(std::move(office)),
       start_time_(controller.runtime_.now()) {
   ++controller.counts_.at(static_cast<size_t>(priority)).active_count;
-  if (priority == WorkClass::kCounter) ++controller.active_by_office_[office_];
+  if (priority == WorkClass::kCounter) {
+    ++controller.active_by_office_[office_];
+  } else {
+    // A read's cost is known only from its reply. Without an estimate, any number could start at once.
+    charged_cost_ = controller.get_counts(priority).mean_cost;
+    controller.charge_budget(priority, charged_cost_);
+  }
 }
 
 AdmissionController::Ticket::~Ticket() {
@@ -59,8 +67,14 @@ AdmissionController::Ticket::~Ticket() {
   AdmissionController& controller = **self;
   ClassCounts& counts = controller.counts_[static_cast<size_t>(priority_)];
   --counts.active_count;
-  counts.latencies.add_sample(controller.runtime_.now() - start_time_);
-  if (priority_ != WorkClass::kCounter) return;
+  const Duration latency = controller.runtime_.now() - start_time_;
+  counts.latencies.add_sample(latency);
+  counts.peak_latency = std::max(counts.peak_latency, latency);
+  counts.mean_cost += (cost_ - counts.mean_cost) / 8;
+  if (priority_ != WorkClass::kCounter) {
+    controller.charge_budget(priority_, cost_ - charged_cost_);
+    return;
+  }
   ++controller.finished_count_;
   const auto office = controller.active_by_office_.find(office_);
   if (--office->second == 0) controller.active_by_office_.erase(office);
@@ -71,7 +85,13 @@ void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
   if (!self) return;
   const double cost = static_cast<double>(operation_count) + static_cast<double>(bytes) / kBytesPerUnit;
   (*self)->counts_.at(static_cast<size_t>(priority_)).recent_cost += cost;
-  if (priority_ != WorkClass::kCounter) (*self)->get_budget(priority_).charge(cost);
+  cost_ += cost;
+  if (priority_ != WorkClass::kCounter && cost_ > charged_cost_)
+    (*self)->charge_budget(priority_, cost_ - std::exchange(charged_cost_, cost_));
+}
+
+void AdmissionController::charge_budget(WorkClass priority, double cost) {
+  if (load_.has_counter_load()) get_budget(priority).charge(cost);
 }
 
 AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, LoadMonitor& load)
@@ -89,7 +109,7 @@ Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
   ClassCounts& counts = counts_.at(static_cast<size_t>(request.priority));
   Duration wait{};
   if (law_ != AdmissionLaw::kOff)
-    wait = is_counter ? get_counter_wait(request) : get_deferrable_wait(request.priority);
+    wait = is_counter ? get_counter_wait(request) : get_deferrable_wait(request);
   if (wait > 0ns) {
     ++counts.refused_count;
     // Between one and two times the wait, so that refused clients do not return together.
@@ -120,21 +140,35 @@ Duration AdmissionController::get_counter_wait(const AdmissionRequest& request) 
   return kCounterRetryDelay;
 }
 
-Duration AdmissionController::get_deferrable_wait(WorkClass priority) {
-  const Time now = runtime_.now();
-  const Duration delay = load_.get_cluster_delay();
+Duration AdmissionController::get_deferrable_wait(const AdmissionRequest& request) {
   if (load_.are_counters_refused()) return kCongestionRetryDelay;
-  if (get_counts(priority).active_count >= kMaxDeferrableCount) return kCounterRetryDelay;
-  if (law_ == AdmissionLaw::kRate) return get_budget(priority).get_wait(now);
-  return delay > load_.relax_target(get_target(priority)) ? kCounterRetryDelay : 0ns;
+  // A client's last retry has little time left. Running it would turn a clear refusal into a timeout.
+  if (request.timeout < std::min(2 * get_counts(request.priority).peak_latency, kCongestionRetryDelay))
+    return kCounterRetryDelay;
+  // Reports yield to batch work, but not the reverse.
+  size_t active_count = get_counts(WorkClass::kBatch).active_count;
+  if (request.priority == WorkClass::kReport) active_count += get_counts(WorkClass::kReport).active_count;
+  if (active_count >= kMaxDeferrableCount) return kCounterRetryDelay;
+  // There is no counter to protect, so only a delay that endangers deadlines is a reason to refuse.
+  if (!load_.has_counter_load()) return load_.get_cluster_delay() > kIdleTarget ? kCounterRetryDelay : 0ns;
+  if (law_ == AdmissionLaw::kThreshold)
+    return load_.get_cluster_delay() > get_target(request.priority) ? kCounterRetryDelay : 0ns;
+
+  RateBudget& budget = get_budget(request.priority);
+  const Duration wait = budget.get_wait(runtime_.now());
+  const double debt = Seconds(wait).count() * budget.get_rate();
+  return request.is_commit && debt <= kCommitHeadroom * get_counts(request.priority).mean_cost ? 0ns : wait;
 }
 
 void AdmissionController::adjust() {
   for (const WorkClass priority : {WorkClass::kBatch, WorkClass::kReport}) {
-    get_budget(priority).adjust(load_.get_cluster_delay(), load_.relax_target(get_target(priority)));
+    get_budget(priority).adjust(load_.get_cluster_delay(), get_target(priority));
   }
   adjust_counter_limit();
-  for (ClassCounts& counts : counts_) counts.recent_cost *= kCostDecay;
+  for (ClassCounts& counts : counts_) {
+    counts.recent_cost *= kCostDecay;
+    counts.peak_latency -= counts.peak_latency / 100;
+  }
 }
 
 double AdmissionController::get_counter_share() const {
@@ -155,7 +189,8 @@ void AdmissionController::adjust_counter_limit() {
     uncongested_time_ = now;
     counter_limit_ *= 1.05;
   } else if (active_count >= kMinCounterLimit &&
-             (load_.are_counters_refused() || now - uncongested_time_ >= kCongestionPeriod)) {
+             (load_.are_counters_refused() || (now - uncongested_time_ >= kCongestionPeriod &&
+                                               active_count > count_finished(kMaxCounterLatency)))) {
     // A node that holds fewer requests is not the cause, and keeps room for those of a failover.
     counter_limit_ =
         std::min(0.9 * std::min(counter_limit_, active_count), count_finished(kMaxCounterLatency));

@@ -19,6 +19,7 @@ struct AdmissionRequest {
   std::string_view office;
   bool is_commit = false;
   size_t body_bytes = 0;
+  Duration timeout = Duration::max();
 };
 
 // Decides once, on entry, whether this node takes a client request. Reports are shed first, then batch
@@ -39,6 +40,9 @@ class AdmissionController {
     const WorkClass priority_;
     const std::string office_;
     const Time start_time_;
+    double cost_ = 0;
+    // Charged to the budget so far: an estimate, until the real cost exceeds it or is known.
+    double charged_cost_ = 0;
   };
 
   struct ClassCounts {
@@ -48,6 +52,10 @@ class AdmissionController {
     LatencyCounts latencies;
     // In cost units, decaying over a few seconds.
     double recent_cost = 0;
+    // Of one request.
+    double mean_cost = 0;
+    // Of the slowest recent request, decaying over a few seconds.
+    Duration peak_latency{};
   };
 
   AdmissionController(AdmissionLaw law, Runtime& runtime, LoadMonitor& load);
@@ -66,10 +74,11 @@ class AdmissionController {
  private:
   // These return how long the client should wait; zero admits.
   Duration get_counter_wait(const AdmissionRequest& request);
-  Duration get_deferrable_wait(WorkClass priority);
+  Duration get_deferrable_wait(const AdmissionRequest& request);
   RateBudget& get_budget(WorkClass priority) {
     return priority == WorkClass::kBatch ? batch_budget_ : report_budget_;
   }
+  void charge_budget(WorkClass priority, double cost);
   void adjust_counter_limit();
 
   const AdmissionLaw law_;

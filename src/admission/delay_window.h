@@ -11,15 +11,20 @@ namespace twinstore {
 // some samples, but only a queue that never drains raises all of them.
 class DelayWindow {
  public:
-  // Returns the standing delay.
-  Duration add_sample(Duration delay) {
+  static constexpr size_t kMaxSampleCount = 20;
+
+  void add_sample(Duration delay) {
     std::shift_right(samples_.begin(), samples_.end(), 1);
     samples_.front() = delay;
-    return std::ranges::min(samples_);
+  }
+
+  // Over the latest `sample_count` samples, from 1 to kMaxSampleCount.
+  [[nodiscard]] Duration get_minimum(size_t sample_count) const {
+    return *std::min_element(samples_.begin(), samples_.begin() + sample_count);
   }
 
  private:
-  std::array<Duration, 3> samples_{};
+  std::array<Duration, kMaxSampleCount> samples_{};
 };
 
 }  // namespace twinstore

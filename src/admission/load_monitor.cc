@@ -4,6 +4,7 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kReportLifetime = 400ms;
+constexpr size_t kStandingSampleCount = 3;
 constexpr Duration kRefusalPeriod = 1s;
 constexpr Duration kCounterActivityPeriod = 2s;
 constexpr int kIdleTargetFactor = 10;
@@ -25,10 +26,14 @@ void LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
     const Duration excess = baseline.add_sample(health.sync_latency, now);
     local_.disk = std::max(local_.disk, excess + health.queue_delay - baseline.get_minimum());
   }
-  cluster_delay_ =
-      std::max(node_delays_.add_sample(get_node_delay(node_)), link_delays_.add_sample(local_.link));
-  for (auto& [id, peer] : peers_)
-    cluster_delay_ = std::max(cluster_delay_, peer.delays.add_sample(get_node_delay(id)));
+  cluster_delay_ = 0ns;
+  const auto add_sample = [this](DelayWindow& window, Duration delay) {
+    window.add_sample(delay);
+    cluster_delay_ = std::max(cluster_delay_, window.get_minimum(kStandingSampleCount));
+  };
+  add_sample(node_delays_, get_node_delay(node_));
+  add_sample(link_delays_, local_.link);
+  for (auto& [id, peer] : peers_) add_sample(peer.delays, get_node_delay(id));
 }
 
 bool LoadMonitor::are_counters_refused() const {
@@ -74,10 +79,13 @@ Duration LoadMonitor::get_node_delay(NodeId node) const {
              : 0ns;
 }
 
-Duration LoadMonitor::relax_target(Duration target) const {
+bool LoadMonitor::has_counter_load() const {
   const Time now = runtime_.now();
-  return is_recent(own_counter_time_, now) || is_recent(peer_counter_time_, now) ? target
-                                                                                 : kIdleTargetFactor * target;
+  return is_recent(own_counter_time_, now) || is_recent(peer_counter_time_, now);
+}
+
+Duration LoadMonitor::relax_target(Duration target) const {
+  return has_counter_load() ? target : kIdleTargetFactor * target;
 }
 
 }  // namespace twinstore

@@ -38,6 +38,8 @@ class LoadMonitor {
   [[nodiscard]] Duration get_cluster_delay() const { return cluster_delay_; }
   // Whether this node or another has refused a counter in the last second.
   [[nodiscard]] bool are_counters_refused() const;
+  // Whether any node has received a counter request in the last two seconds.
+  [[nodiscard]] bool has_counter_load() const;
   // `target` while counters are active anywhere; otherwise there is nobody to protect from queues.
   [[nodiscard]] Duration relax_target(Duration target) const;
 

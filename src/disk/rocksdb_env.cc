@@ -2,6 +2,9 @@
 
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
+#include <unistd.h>
+
+#include <thread>
 
 namespace twinstore {
 namespace {
@@ -132,6 +135,20 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   Disk& disk_;
 };
 
+// On a shared core these jobs would take half of the event loop's time (journal/admission-control.md).
+constexpr int kFlushNiceness = 5;
+constexpr int kCompactionNiceness = 10;
+
+// Blocks until `job` has run on a thread of its own, because a thread cannot regain its priority.
+void run_with_niceness(int increment, const Task& job) {
+  std::thread([&, work_class = current_work_class] {
+    current_work_class = work_class;
+    // On Linux it applies to the calling thread only. An increase cannot fail.
+    std::ignore = nice(increment);
+    job();
+  }).join();
+}
+
 class DiskEnv final : public rocksdb::EnvWrapper {
  public:
   DiskEnv(Disk& disk, const std::shared_ptr<ThreadPool>& pool)
@@ -151,9 +168,9 @@ class DiskEnv final : public rocksdb::EnvWrapper {
   void Schedule(void (*function)(void*), void* argument, Priority priority, void*, void (*)(void*)) override {
     const auto job = [=] { function(argument); };
     if (priority == HIGH) {
-      flush_queue_.submit(WorkClass::kBatch, job);
+      flush_queue_.submit(WorkClass::kBatch, [job] { run_with_niceness(kFlushNiceness, job); });
     } else {
-      compaction_queue_.submit(WorkClass::kResync, job);
+      compaction_queue_.submit(WorkClass::kResync, [job] { run_with_niceness(kCompactionNiceness, job); });
     }
   }
   // Jobs are never cancelled: one that starts during shutdown returns at once.

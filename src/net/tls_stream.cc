@@ -27,6 +27,9 @@ constexpr Duration kMinHandshakeTime = 500us;
 constexpr Duration kMaxHandshakeTime = 20ms;
 constexpr Duration kMaxOrderedAcceptWait = 100ms;
 constexpr Duration kMaxAcceptWait = 3s;
+// While a backlog of new connections delays established ones by this much, it gets a tenth of the time.
+constexpr Duration kBusyLoopDelay = 2ms;
+constexpr int kAcceptPauseFactor = 9;
 
 TlsSession copy_session(const SSL_SESSION* session) { return {SSL_SESSION_dup(session), SSL_SESSION_free}; }
 
@@ -55,13 +58,29 @@ void HandshakeQueue::schedule_tasks() {
 }
 
 void HandshakeQueue::run_tasks(Duration budget) {
-  const Time deadline = loop_.now() + budget;
-  const auto has_tasks = [this] { return !tasks_.empty() || !accept_tasks_.empty(); };
-  do {
+  const Time start = loop_.now();
+  const bool has_backlog = !is_accept_paused_ && !accept_tasks_.empty() &&
+                           start - accept_tasks_.front().arrival_time > kMaxOrderedAcceptWait;
+  while (has_ready_task()) {
     run_next_task();
-  } while (has_tasks() && loop_.now() < deadline);
+    if (loop_.now() - start >= budget) break;
+  }
+  if (has_backlog && loop_.get_load().queueing_delay > kBusyLoopDelay)
+    pause_accept_tasks(kAcceptPauseFactor * std::min(loop_.now() - start, kMaxHandshakeTime));
   is_scheduled_ = false;
-  if (has_tasks()) schedule_tasks();
+  if (has_ready_task()) schedule_tasks();
+}
+
+bool HandshakeQueue::has_ready_task() const {
+  return !tasks_.empty() || (!accept_tasks_.empty() && !is_accept_paused_);
+}
+
+void HandshakeQueue::pause_accept_tasks(Duration duration) {
+  is_accept_paused_ = true;
+  loop_.schedule(duration, lifetime_.bind([this] {
+    is_accept_paused_ = false;
+    if (!is_scheduled_) schedule_tasks();
+  }));
 }
 
 void HandshakeQueue::run_next_task() {
@@ -70,12 +89,15 @@ void HandshakeQueue::run_next_task() {
     tasks_.pop_front();
     return task();
   }
-  const Duration backlog = loop_.now() - accept_tasks_.front().arrival_time;
-  const bool is_expired = backlog > kMaxAcceptWait;
-  const bool is_newest_first = !is_expired && backlog > kMaxOrderedAcceptWait;
+  const auto get_backlog = [this] { return loop_.now() - accept_tasks_.front().arrival_time; };
+  while (accept_tasks_.size() > 1 && get_backlog() > kMaxAcceptWait) {
+    accept_tasks_.front().run(true);
+    accept_tasks_.pop_front();
+  }
+  const bool is_newest_first = get_backlog() > kMaxOrderedAcceptWait;
   const AcceptTask task = std::move(is_newest_first ? accept_tasks_.back() : accept_tasks_.front());
   is_newest_first ? accept_tasks_.pop_back() : accept_tasks_.pop_front();
-  task.run(is_expired);
+  task.run(false);
 }
 
 TlsStream::TlsStream(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket, Observer& observer)

@@ -39,13 +39,16 @@ class HandshakeQueue {
   };
 
   void schedule_tasks();
+  [[nodiscard]] bool has_ready_task() const;
   void run_next_task();
+  void pause_accept_tasks(Duration duration);
   void run_tasks(Duration budget);
 
   EventLoop& loop_;
   std::deque<Task> tasks_;
   std::deque<AcceptTask> accept_tasks_;
   bool is_scheduled_ = false;
+  bool is_accept_paused_ = false;
   Lifetime lifetime_;
 };
 

@@ -235,7 +235,8 @@ Result<ApiService::Call> ApiService::admit_call(const HttpRequest& head, const R
   if (!route.needs_admission) return call;
   AdmissionRequest request{.priority = call.context.priority,
                            .office = call.credential->office(),
-                           .is_commit = route.handler == &ApiService::handle_commit};
+                           .is_commit = route.handler == &ApiService::handle_commit,
+                           .timeout = call.context.deadline - runtime_.now()};
   if (request.office.empty()) {
     request.office = find_header(head.headers, "twinstore-office").value_or(call.credential->name());
   }
