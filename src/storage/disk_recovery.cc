@@ -94,10 +94,15 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& option
   const std::string suspect_path = get_suspect_path(get_cell_directory(disk));
   const Result<bool> is_suspect = disk.has_path(suspect_path);
   TWINSTORE_TRY_IO(is_suspect);
+  // Damage is rarely confined to one file. Each file found later would fail the disk again, and restart
+  // the rebuilds on it.
+  const bool verifies_all_files = *is_suspect || !log->damage.empty();
+  if (verifies_all_files) log = recover_log(disk, LogVerification::kAllSegments);
+  TWINSTORE_TRY_IO(log);
   const auto database = std::make_shared<CellDatabase>(disk, get_cell_directory(disk), options);
   auto headers = select_open_mode(disk, *log).and_then([&](CellOpenMode mode) {
     return open_cells(*database, mode,
-                      {.min_sequence = log->catalog.cell_sequence, .verify_checksums = *is_suspect});
+                      {.min_sequence = log->catalog.cell_sequence, .verify_checksums = verifies_all_files});
   });
   if (!headers) {
     if (headers.error().code != ErrorCode::kDataLoss) return tl::unexpected(headers.error());

@@ -244,6 +244,17 @@ TEST_F(CorruptionTest, VerifierFindsDamagedLogEntryAndOtherEntriesSurvive) {
   wait_for_verification();
 }
 
+TEST_F(CorruptionTest, OneReopenFindsDamageInLogAndCells) {
+  append_entries(1, 2, 30);
+  flip_bit(get_disk_path(kFirstSegment), 100000);
+  flip_bit(get_cell_file(2, ".sst"), 25000);
+  wait_for_failure();
+  restart_process();
+  EXPECT_EQ(get_store().get_runs(1).size(), 2);
+  expect_intact_volumes({1, 3});
+  wait_for_verification();
+}
+
 TEST_F(CorruptionTest, DamagedLastFrameIsNotTakenForTornTail) {
   stop_process();
   flip_bit(get_disk_path(kFirstSegment), 60000);
