@@ -33,9 +33,20 @@ but makes the last copy unreadable while it lives. Reading it was judged more us
 | 58, 253, 617, 1650, 1704, 1754, 1761, 2997 | The status check required a copy to be in sync and running at one instant. In seed 58, the only one traced, a copy was promoted 26 ms after its node paused, on a valid report. | The check tracks the two conditions separately. All eight passed afterwards. With bug 8 it also began to allow a map 5 s old instead of 3 s, since a leader trusts its map for 4 s. |
 | 1228, 1460, 1865, 19965 | A site was destroyed while another fault got the other site evicted. No recovery can prove that nothing was acknowledged in between, so the volumes wait, as designed. | A site is destroyed only from a healthy state, and other faults pause until the failover is decided. `docs/guarantees.md` states the limit. |
 
-## Seen and not fixed
+## Weaknesses seen on the way
 
 - In seed 19965, after a blackout, the controller built a write set from two disks that had no current report, and evicted the
-  one copy that was reporting. That is safe, but it turned a destroyed site into a permanent wait.
+  one copy that was reporting. That is safe, but it turned a destroyed site into a permanent wait. The planner now leaves a
+  volume alone while its disks have not reported.
 - A rebuild target that restarts is replaced within about 100 ms if its site has another disk, and its partial copy is discarded.
   `InterruptedRebuildResumes` therefore leaves the site only one disk.
+
+## Planted bugs
+
+All 24 bugs of `sim/planted_bugs.toml` were caught, in three runs of `sim/plant_bugs.py` as the list grew. Random seeds caught
+17, all within the first 186 seeds. Seven needed a scripted test: the two about unexpired grants, the trusted rollback, and
+bugs 1, 2, 4 and 10 above (300 seeds each, 20 for bug 10). Random seeds are weak on leases, since a stale read needs a
+reader at the old owner within a few hundred milliseconds, on a key that no pending write has locked.
+
+The first version of the C3 tests had that flaw too: the put reached the old owner and blocked its read, so
+`C3NewOwnerWaitsForItsGrant` passed with the grant check removed. The tests now let the new map spread first.

@@ -1,4 +1,5 @@
 // The sequences about mirroring and failover in the table of docs/guarantees.md.
+#include "controller/controller.h"
 #include "node/node.h"
 #include "tests/sim/scenario_test.h"
 
@@ -16,20 +17,24 @@ TEST_F(ReplicationCounterexample, C1RecoveryWaitsForEvidenceFromEveryConfigurati
   const FaultId absence = isolate(b);
   ASSERT_TRUE(wait_until([&] { return !is_member(b); }));
   const DiskId c = get_south_member();
-  // The controller does not learn that the epoch of A and C was activated.
+  // The controllers do not learn that the epoch of A and C was activated: A's reports lose their volumes.
   const FaultId activation = get_network().add_fault(
       {.sources = {a},
        .targets = get_cluster().list_peers(),
-       .selector =
-           [](const Message& message) {
-             return std::ranges::count(message.node_report().volumes(), 1U, &wire::VolumeReport::id) != 0;
-           },
+       .selector = [](const Message& message) { return !message.node_report().volumes().empty(); },
        .loss_probability = 1});
+  get_network().add_observer([this, a](PeerId sender, PeerId receiver, Message message) {
+    if (sender != a || message.node_report().volumes().empty()) return;
+    message.mutable_node_report()->clear_volumes();
+    get_cluster().get_machine(receiver).schedule(
+        10ms, [=, this]() mutable { get_cluster().get_controller(receiver).handle_message(a, message); });
+  });
   ASSERT_TRUE(put_text("x"));
 
   const FaultId appends = drop_messages(Message::kAppend, {b});
   get_network().remove_fault(absence);
   ASSERT_TRUE(wait_until([&] { return is_member(b); }));
+  ASSERT_EQ(get_volume().activated_epoch(), 1U);
   cut_power({a, c});
   get_network().remove_fault(activation);
   get_network().remove_fault(appends);
