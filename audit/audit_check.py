@@ -4,7 +4,14 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from audit_history import History, Json, group_transactions
-from audit_records import check_accesses, check_outcomes, check_scans, list_accesses, list_complete_scans
+from audit_records import (
+    check_accesses,
+    check_outcomes,
+    check_scans,
+    get_staleness_s,
+    list_accesses,
+    list_complete_scans,
+)
 from audit_service import MAX_GAP_S, check_durability, check_replies, check_status, measure_longest_gap
 
 
@@ -42,6 +49,7 @@ def check_history(history: History) -> Verdict:
 
     committed = [transaction for transaction in transactions.values() if transaction.is_committed]
     deferrable_results = Counter(call.result for call in history.calls if call.priority != "counter")
+    scans = list_complete_scans(history)
     figures = {
         "calls": len(history.calls),
         "committed": len(committed),
@@ -51,9 +59,13 @@ def check_history(history: History) -> Verdict:
         "refused": sum(entry.is_refused for entry in transactions.values()),
         "resent": sum(len(entry.attempts) > 1 for entry in transactions.values()),
         "reads": sum(not access.is_write for access in accesses),
-        "scans": len(list_complete_scans(history)),
+        "scans": len(scans),
+        "counter_busy": sum(
+            call.result == "resource_exhausted" and call.priority == "counter" for call in history.calls
+        ),
         "deferrable_busy": deferrable_results["resource_exhausted"],
         "deferrable_deadline_exceeded": deferrable_results["deadline_exceeded"],
+        "max_staleness_s": max(map(get_staleness_s, scans), default=0),
         "gap_s": round(gap_s, 1),
     }
     return Verdict(dict(violations), figures)

@@ -163,10 +163,10 @@ def run_load(cluster: Cluster, office_count: int, think_time_s: float) -> Iterat
 
 def read_back(cluster: Cluster) -> None:
     """Resolves unknown outcomes, reads every key by Get and by Scan, then resends a sample of old transactions."""
-    deadline = get_time() + READ_BACK_TIMEOUT_S
     client = Client(cluster, cluster.urls)
     client.is_read_back = True
     transactions = list(group_transactions(read_history(cluster.recorder.path)).values())
+    deadline = get_time() + READ_BACK_TIMEOUT_S
     answered = [transaction for transaction in transactions if transaction.replies]
     refused = [transaction for transaction in transactions if transaction.is_refused]
     for transaction in transactions:

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from audit_client import Client, Cluster
-from audit_contract import check_contract
+from audit_contract import call_method, check_contract
 from audit_history import Json, Window, get_time
 from audit_load import KEYSPACES, make_put
 
@@ -255,6 +255,23 @@ def slow_survivor(lab: Lab) -> None:
     lab.destroy_site("south")
 
 
+def drain_components(lab: Lab) -> None:
+    """A site and then a node are drained; the node loses power while its copies move."""
+
+    def set_draining(target: Json, is_draining: bool) -> None:
+        lab.wait_until_healthy()
+        response = call_method(lab.cluster, "SetDraining", target | {"isDraining": is_draining}, lab.cluster.token)
+        if "code" in response:
+            raise RuntimeError(f"SetDraining {target} failed: {response}")
+
+    set_draining({"site": "north"}, True)
+    time.sleep(3)
+    set_draining({"site": "north"}, False)
+    set_draining({"node": "south-01"}, True)
+    lab.apply_fault("power-loss", "node:south-01", 2)
+    lab.destroy_site("north")
+
+
 def send_limit_requests(lab: Lab) -> None:
     """No fault: requests at and beyond each documented limit, and with insufficient roles."""
     if differences := list(check_contract(lab.cluster)):
@@ -309,6 +326,7 @@ SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "disk-sequence": lose_disks_in_sequence,
     "stale-site": alternate_sites,
     "site-then-group": fail_site_then_group,
+    "drain": drain_components,
     "limits": send_limit_requests,
     "short": fail_site_briefly,
 }

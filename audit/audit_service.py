@@ -73,12 +73,13 @@ def measure_longest_gap(history: History, transactions: dict[str, Transaction]) 
                     transaction.replies[0].end
                 )
     starts = [transaction.attempts[0].start for transaction in transactions.values()]
+    load_start, load_end = min(starts), max(starts)
     outages = [window for window in history.windows if window.is_outage]
     gaps = []
     for keyspace, volume_count in volume_counts.items():
         for index in range(volume_count):
-            times = sorted(time for time in commit_times[keyspace, index] if time < max(starts))
-            gaps.append((*measure_gap([min(starts), *times, max(starts)], outages), f"{keyspace}[{index}]"))
+            times = sorted(time for time in commit_times[keyspace, index] if time < load_end)
+            gaps.append((*measure_gap([load_start, *times, load_end], outages), f"{keyspace}[{index}]"))
     return max(gaps)
 
 
