@@ -7,9 +7,9 @@ namespace twinstore {
 namespace {
 
 // The load as fractions of one site's capacity. They total 1.2: 170% of a normal load of 70%.
-constexpr double kCounterLoad = 0.4;
-constexpr double kBatchLoad = 0.4;
-constexpr double kReportLoad = 0.4;
+constexpr double kCounterLoad = 0.6;
+constexpr double kBatchLoad = 0.3;
+constexpr double kReportLoad = 0.3;
 constexpr double kMinCounterSuccess = 0.999;
 constexpr double kMaxLatencyRatio = 2;
 // The load after the overload, as a fraction of the above.

@@ -27,7 +27,10 @@ constexpr Duration kMinHandshakeTime = 500us;
 constexpr Duration kMaxHandshakeTime = 20ms;
 constexpr Duration kMaxOrderedAcceptWait = 100ms;
 constexpr Duration kMaxAcceptWait = 3s;
-// While a backlog of new connections delays established ones by this much, it gets a tenth of the time.
+// A backlog of this size gets a tenth of the time while the loop is busy. Clients that keep their connections
+// dial only a few at a time, and slowing those would move the queue into their pools, out of reach of
+// admission control.
+constexpr size_t kFloodAcceptCount = 1024;
 constexpr Duration kBusyLoopDelay = 2ms;
 constexpr int kAcceptPauseFactor = 9;
 
@@ -59,8 +62,7 @@ void HandshakeQueue::schedule_tasks() {
 
 void HandshakeQueue::run_tasks(Duration budget) {
   const Time start = loop_.now();
-  const bool has_backlog = !is_accept_paused_ && !accept_tasks_.empty() &&
-                           start - accept_tasks_.front().arrival_time > kMaxOrderedAcceptWait;
+  const bool has_backlog = !is_accept_paused_ && accept_tasks_.size() > kFloodAcceptCount;
   while (has_ready_task()) {
     run_next_task();
     if (loop_.now() - start >= budget) break;

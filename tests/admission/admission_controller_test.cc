@@ -1,0 +1,129 @@
+#include "admission/admission_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "tests/cluster/cluster_fakes.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kInterval = 50ms;
+
+struct LoadedRuntime : ManualRuntime {
+  [[nodiscard]] LoopLoad get_load() const override { return load; }
+  LoopLoad load;
+};
+
+// One node that finishes 1,000 counter requests a second, in order.
+class AdmissionTest : public testing::TestWithParam<AdmissionLaw> {
+ protected:
+  static constexpr size_t kCapacity = 50;
+
+  // Offers `request_count` counter requests per interval, and returns how many were refused.
+  size_t run_counters(Duration duration, size_t request_count, Duration delay, size_t capacity = kCapacity) {
+    size_t refused_count = 0;
+    runtime.load.queueing_delay = delay;
+    for (const Time end = runtime.now() + duration; runtime.now() < end;) {
+      for (size_t index = 0; index < capacity && !tickets.empty(); ++index) tickets.pop_front();
+      for (size_t index = 0; index < request_count; ++index) {
+        if (auto ticket = admission.admit({.office = "large"})) {
+          tickets.push_back(*ticket);
+        } else {
+          EXPECT_GT(ticket.error().retry_after_ms, 0);
+          ++refused_count;
+        }
+      }
+      runtime.run_for(kInterval);
+      load.sample({});
+      admission.adjust();
+    }
+    return refused_count;
+  }
+
+  // Offers a request of 1,000 operations per interval beside light counter load. Returns how many ran.
+  size_t run_deferrable(WorkClass priority, Duration duration, Duration delay) {
+    size_t admitted_count = 0;
+    for (const Time end = runtime.now() + duration; runtime.now() < end; run_counters(kInterval, 1, delay)) {
+      if (const auto ticket = admission.admit({.priority = priority})) {
+        (*ticket)->charge(1000, 0);
+        ++admitted_count;
+      }
+    }
+    return admitted_count;
+  }
+
+  LoadedRuntime runtime;
+  CallbackTransport transport;
+  ClusterMap map;
+  LeaseTable leases{1, {}, runtime, transport, map};
+  LoadMonitor load{1, runtime, map, leases};
+  AdmissionController admission{GetParam(), runtime, load};
+  std::deque<std::shared_ptr<AdmissionController::Ticket>> tickets;
+};
+
+TEST_P(AdmissionTest, AdmitsCountersThroughLongDelayBelowCapacity) {
+  EXPECT_EQ(run_counters(30s, kCapacity - 5, 200ms), 0);
+}
+
+TEST_P(AdmissionTest, AdmitsCountersThatWaitForFailover) {
+  EXPECT_EQ(run_counters(2s, 30, 0ms, 0), 0);
+  EXPECT_EQ(run_counters(500ms, 30, 100ms), 0);
+  EXPECT_EQ(run_counters(5s, 30, 0ms), 0);
+}
+
+TEST_P(AdmissionTest, BoundsQueueAndKeepsGoodputAtThreeTimesCapacity) {
+  run_counters(5s, 3 * kCapacity, 100ms);
+  EXPECT_NEAR(run_counters(5s, 3 * kCapacity, 100ms), 100 * 2 * kCapacity, 200);
+  EXPECT_LE(tickets.size(), 6 * kCapacity);
+  run_counters(1s, 20, 0ms);
+  EXPECT_EQ(run_counters(5s, 20, 0ms), 0);
+}
+
+TEST_P(AdmissionTest, PrefersSmallOfficesAndCommitsAndShedsLowerClassesUnderOverload) {
+  run_counters(5s, 3 * kCapacity, 100ms);
+  while (auto ticket = admission.admit({.office = "large"})) tickets.push_back(*ticket);
+  EXPECT_TRUE(admission.admit({.office = "small"}));
+  EXPECT_TRUE(admission.admit({.office = "large", .is_commit = true}));
+  EXPECT_FALSE(admission.admit({.priority = WorkClass::kBatch, .is_commit = true}));
+  EXPECT_FALSE(admission.admit({.priority = WorkClass::kReport}));
+  wire::Heartbeat heartbeat;
+  load.fill_heartbeat(heartbeat);
+  EXPECT_TRUE(heartbeat.is_refusing_counters());
+}
+
+TEST_P(AdmissionTest, DefersBatchWorkUnderDelayAndResumesIt) {
+  run_deferrable(WorkClass::kBatch, 2s, 15ms);
+  EXPECT_LE(run_deferrable(WorkClass::kBatch, 10s, 15ms), 3);
+  run_deferrable(WorkClass::kBatch, 10s, 0ms);
+  EXPECT_GE(run_deferrable(WorkClass::kBatch, 10s, 0ms), 180);
+}
+
+TEST_P(AdmissionTest, ShedsReportsBeforeBatchWork) {
+  EXPECT_LE(run_deferrable(WorkClass::kReport, 20s, 3500us), 40);
+  EXPECT_GE(run_deferrable(WorkClass::kBatch, 20s, 3500us), 360);
+}
+
+TEST_P(AdmissionTest, AdmitsDeferrableWorkOfAnySizeWithoutCounters) {
+  run_counters(1s, 0, 50ms);
+  for (int index = 0; index < 100; ++index) {
+    const auto ticket = admission.admit({.priority = WorkClass::kReport});
+    ASSERT_TRUE(ticket);
+    (*ticket)->charge(100'000, 0);
+  }
+}
+
+TEST_P(AdmissionTest, RefusesDeferrableWorkThatWouldMissItsDeadline) {
+  {
+    const auto ticket = admission.admit({.priority = WorkClass::kBatch});
+    runtime.run_for(200ms);
+  }
+  EXPECT_FALSE(admission.admit({.priority = WorkClass::kBatch, .timeout = 100ms}));
+  EXPECT_TRUE(admission.admit({.priority = WorkClass::kBatch, .timeout = 1s}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Laws, AdmissionTest, testing::Values(AdmissionLaw::kRate, AdmissionLaw::kThreshold));
+
+}  // namespace
+}  // namespace twinstore
