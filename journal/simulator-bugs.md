@@ -50,3 +50,9 @@ reader at the old owner within a few hundred milliseconds, on a key that no pend
 
 The first version of the C3 tests had that flaw too: the put reached the old owner and blocked its read, so
 `C3NewOwnerWaitsForItsGrant` passed with the grant check removed. The tests now let the new map spread first.
+
+## Run after the last fix
+
+Seeds 1 to 100,000 passed, on two 8-core virtual machines in 442 s and 491 s: 1.16 million simulated seconds and 24.8 million
+commits. They reached 48 of 49 probes; only `map.fork_refused` needs a scripted test. That build was commit 5e55290 with
+the fixes of bugs 10 and 11. Under ASan and UBSan, 200 seeds passed.
