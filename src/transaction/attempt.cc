@@ -1,6 +1,7 @@
 #include "transaction/attempt.h"
 
 #include <algorithm>
+#include <span>
 
 #include "common/check.h"
 #include "common/keys.h"
@@ -11,6 +12,7 @@ namespace {
 // How long a prepared attempt waits for a reachable coordinator's decision.
 constexpr Duration kOrphanTimeout = 1s;
 constexpr Duration kQueryInterval = 100ms;
+constexpr size_t kMaxQueryCount = 8;
 
 }  // namespace
 
@@ -248,17 +250,27 @@ void Attempt::query_participants(Time now) {
     handle_vote(
         make_prepared_vote(*prepare_, get_settled_durability(owner_.node.map, owner_.mirror.get_config())));
   }
-  for (const VolumeId volume : tally_->get_missing_volumes()) {
-    // The coordinator's map may have had a keyspace that this node's does not have yet.
-    if (!owner_.node.map.get_volumes().contains(volume)) continue;
-    wire::PeerMessage message;
-    wire::VoteQuery& query = *message.mutable_vote_query();
-    query.set_volume(volume);
-    query.set_attempt_id(id_);
-    query.set_start_timestamp(start_timestamp_);
-    query.set_asking_volume(owner_.volume);
-    owner_.node.send_to_owner(volume, std::move(message));
+  // Only the first participant asks all the others at once. The rest ask a few, and ask the first for its
+  // decision, so that the number of queries is not quadratic in the number of participants.
+  std::span<const VolumeId> volumes = tally_->get_missing_volumes();
+  if (const VolumeId first = prepare_->participants(0);
+      first != owner_.volume && volumes.size() > kMaxQueryCount) {
+    volumes = volumes.first(kMaxQueryCount);
+    if (volumes.front() != first) send_query(first);
   }
+  for (const VolumeId volume : volumes) send_query(volume);
+}
+
+void Attempt::send_query(VolumeId volume) {
+  // The coordinator's map may have had a keyspace that this node's does not have yet.
+  if (!owner_.node.map.get_volumes().contains(volume)) return;
+  wire::PeerMessage message;
+  wire::VoteQuery& query = *message.mutable_vote_query();
+  query.set_volume(volume);
+  query.set_attempt_id(id_);
+  query.set_start_timestamp(start_timestamp_);
+  query.set_asking_volume(owner_.volume);
+  owner_.node.send_to_owner(volume, std::move(message));
 }
 
 void Attempt::handle_vote(const wire::Vote& vote) {

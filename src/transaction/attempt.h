@@ -56,6 +56,7 @@ class Attempt final : public LockRequest {
   void log_prepare();
   void log_decision(wire::Decision decision);
   void query_participants(Time now);
+  void send_query(VolumeId volume);
   wire::Vote& get_refusal_reason();
   [[nodiscard]] bool is_single_volume() const { return prepare_->participants_size() == 1; }
 

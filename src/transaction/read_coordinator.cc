@@ -52,12 +52,21 @@ void ReadCoordinator::report_outcome(RequestContext request, wire::StoredOutcome
   }
   v1::GetRequest keys;
   for (const v1::Record& conflict : response.conflicts()) keys.add_keys(conflict.key());
-  get(request, std::move(keys), [response, done = std::move(done)](Result<v1::GetResponse> current) mutable {
-    if (!current)
-      return done(make_error(ErrorCode::kUnavailable, "reading conflicts: {}", current.error().message));
-    response.mutable_conflicts()->Swap(current->mutable_records());
-    done(std::move(response));
-  });
+  auto report_conflicts = [this, request, outcome,
+                           done = std::move(done)](Result<v1::GetResponse> current) mutable {
+    auto& conflicts = *outcome.mutable_response()->mutable_conflicts();
+    if (current) {
+      conflicts.Swap(current->mutable_records());
+      return done(std::move(*outcome.mutable_response()));
+    }
+    if (current.error().code == ErrorCode::kInvalidArgument && conflicts.size() > 1) {
+      // The records have grown beyond one reply. A single record always fits.
+      conflicts.DeleteSubrange(1, conflicts.size() - 1);
+      return report_outcome(request, std::move(outcome), v1::DURABILITY_UNSPECIFIED, std::move(done));
+    }
+    done(make_error(ErrorCode::kUnavailable, "reading conflicts: {}", current.error().message));
+  };
+  get(request, std::move(keys), std::move(report_conflicts));
 }
 
 void ReadCoordinator::start(PendingRead read) {

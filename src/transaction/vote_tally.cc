@@ -11,8 +11,7 @@ VoteTally::VoteTally(const wire::Prepare& prepare)
 }
 
 void VoteTally::add_vote(const wire::Vote& vote) {
-  const auto voter = std::ranges::find(missing_, vote.volume());
-  if (voter == missing_.end() || vote.kind() == wire::Vote::KIND_EXPIRED) return;
+  if (is_decided() || vote.kind() == wire::Vote::KIND_EXPIRED) return;
   if (vote.kind() != wire::Vote::KIND_PREPARED) {
     missing_.clear();
     decision_.set_commit_timestamp(vote.timestamp());
@@ -20,6 +19,8 @@ void VoteTally::add_vote(const wire::Vote& vote) {
     *decision_.mutable_results() = vote.results();
     return;
   }
+  const auto voter = std::ranges::find(missing_, vote.volume());
+  if (voter == missing_.end()) return;
   missing_.erase(voter);
   decision_.set_commit_timestamp(std::max(decision_.commit_timestamp(), vote.timestamp()));
   if (vote.durability() != v1::DURABILITY_UNSPECIFIED &&

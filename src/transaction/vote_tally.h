@@ -13,7 +13,8 @@ class VoteTally {
  public:
   explicit VoteTally(const wire::Prepare& prepare);
 
-  // Ignores repeated votes, and KIND_EXPIRED, which says nothing.
+  // Ignores a repeated KIND_PREPARED, and KIND_EXPIRED, which says nothing. A participant that voted
+  // KIND_PREPARED may later report the decision.
   void add_vote(const wire::Vote& vote);
 
   [[nodiscard]] bool is_decided() const { return missing_.empty(); }

@@ -5,10 +5,12 @@
 namespace twinstore::sim {
 
 void ScenarioTest::start_cluster(uint32_t copies_per_site, DiskOptions disk) {
-  const bool is_tracing = std::getenv("TWINSTORE_SIM_TRACE") != nullptr;
-  scenario_.emplace(ClusterOptions{.copies_per_site = copies_per_site,
-                                   .disk = disk,
-                                   .trace_level = is_tracing ? TraceLevel::kMessages : TraceLevel::kOff});
+  start_cluster({.copies_per_site = copies_per_site, .disk = disk});
+}
+
+void ScenarioTest::start_cluster(ClusterOptions options) {
+  if (std::getenv("TWINSTORE_SIM_TRACE") != nullptr) options.trace_level = TraceLevel::kMessages;
+  scenario_.emplace(std::move(options));
   ASSERT_TRUE(wait_until([&] { return get_cluster().get_metadata().get_leader() == kWitness; }));
   // The leases that a starting process assumes to have granted expire.
   run_for(2s);

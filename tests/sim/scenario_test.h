@@ -20,6 +20,7 @@ class ScenarioTest : public testing::Test {
   static constexpr const char* kKey = "north/x";
 
   void start_cluster(uint32_t copies_per_site, DiskOptions disk = {});
+  void start_cluster(ClusterOptions options);
   void start_workload(WorkloadOptions options = {});
   void TearDown() override;
 
