@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "cluster/evidence_tally.h"
 #include "controller/member_selection.h"
 
 namespace twinstore {
@@ -55,25 +56,26 @@ bool is_recovery_possible(const PlanContext& context, const wire::VolumeInfo& vo
     const wire::VolumeConfig& config =
         index == volume.history_size() ? volume.config() : volume.history(index);
     DiskList disks;
-    size_t witness_count = 0;
-    bool is_any_awaited = false;
+    EvidenceTally tally;
     for (const wire::Member& member : config.members()) {
       const DiskView& view = context.view.disks[member.disk()];
       disks.push_back(member.disk());
       if (!is_trusted(context, member.disk(), config)) continue;
-      if (is_reachable(context, member.disk())) {
-        witness_count += member.incarnation() == view.incarnation ? 2 : 1;
+      if (!is_reachable(context, member.disk())) {
+        if (view.condition != DiskCondition::kFailed) tally.add_awaited_member();
+      } else if (member.incarnation() == view.incarnation) {
+        tally.add_unchanged_member();
       } else {
-        is_any_awaited |= view.condition != DiskCondition::kFailed;
+        tally.add_reopened_member(context.map.get_disk(member.disk()));
       }
     }
     // A configuration in one disk group committed nothing (C11), but its members may hold all earlier
     // entries.
     if (context.placement.count_groups(disks) < 2) {
-      if (witness_count > 0 && !is_history_full) return true;
+      if (tally.has_available_member() && !is_history_full) return true;
       continue;
     }
-    if (witness_count < (is_any_awaited ? 2 : 1)) return false;
+    if (tally.get_evidence() == Evidence::kMissing) return false;
     if (!is_history_full) return true;
   }
   return true;

@@ -1,15 +1,13 @@
 #include "replication/recovery_evidence.h"
 
 #include <algorithm>
-#include <set>
 
+#include "cluster/evidence_tally.h"
 #include "replication/lineage.h"
 #include "replication/write_set.h"
 
 namespace twinstore {
 namespace {
-
-enum class Evidence { kMissing, kSingleSurvivor, kSufficient };
 
 LogPosition get_last_position(const wire::SealReply& reply) {
   return {reply.last_epoch(), reply.last_index()};
@@ -40,23 +38,22 @@ Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeConfig& config,
   if (get_write_durability(map, config) == v1::DURABILITY_UNSPECIFIED) {
     return may_still_serve_reads(map, config, replies) ? Evidence::kMissing : Evidence::kSufficient;
   }
-  std::set<std::string> reopened_groups;
-  bool is_any_awaited = false;
+  EvidenceTally tally;
   for (const wire::Member& member : config.members()) {
     const wire::DiskInfo& disk = map.get_disk(member.disk());
     const auto reply = replies.find(member.disk());
-    if (reply != replies.end() && reply->second.incarnation() == member.incarnation())
-      return Evidence::kSufficient;
-    if (disk.trusted_since_revision() > config.revision()) continue;
-    // Only a registered incarnation has been compared with the disk's write checkpoint.
-    if (reply != replies.end() && reply->second.incarnation() == disk.incarnation()) {
-      reopened_groups.insert(disk.group());
+    if (reply != replies.end() && reply->second.incarnation() == member.incarnation()) {
+      tally.add_unchanged_member();
+    } else if (disk.trusted_since_revision() > config.revision()) {
+      continue;
+    } else if (reply != replies.end() && reply->second.incarnation() == disk.incarnation()) {
+      // Only a registered incarnation has been compared with the disk's write checkpoint.
+      tally.add_reopened_member(disk);
     } else if (disk.state() != wire::DISK_STATE_FAILED) {
-      is_any_awaited = true;
+      tally.add_awaited_member();
     }
   }
-  if (reopened_groups.size() >= 2) return Evidence::kSufficient;
-  return reopened_groups.empty() || is_any_awaited ? Evidence::kMissing : Evidence::kSingleSurvivor;
+  return tally.get_evidence();
 }
 
 RecoveryVerdict judge_highest_reply(const ClusterMap& map, const wire::VolumeInfo& volume,
