@@ -87,7 +87,7 @@ TEST_P(RandomFaultsTest, KeepsInvariantsAndConverges) {
   EXPECT_EQ(count_members([](const auto&) { return true; }), 2 * shape.copies_per_site * shape.volume_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultsTest, testing::Range(0U, 60U));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultsTest, testing::Range(0U, 600U));
 
 }  // namespace
 }  // namespace twinstore

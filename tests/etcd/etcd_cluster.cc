@@ -244,6 +244,7 @@ wire::MapUpdate EtcdClusterTest::make_next_update() const {
 }
 
 Result<> EtcdClusterTest::commit_update(ControllerIndex index, const wire::MapUpdate& update) {
+  ++commit_attempt_count;
   return await_result([&](Completion<> done) { get_supervisor(index).commit(update, std::move(done)); });
 }
 

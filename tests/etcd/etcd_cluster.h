@@ -70,6 +70,7 @@ class EtcdClusterTest : public testing::Test {
   EventLoop loop;
   // The last revision that the test has committed.
   Revision revision = 0;
+  int commit_attempt_count = 0;
   // What every node reports and serves.
   wire::MapUpdate node_map;
   // Drops the messages of this supervisor, as if it hung.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <boost/json.hpp>
 
 #include "tests/etcd/etcd_cluster.h"
 
@@ -21,6 +22,14 @@ class MapStoreTest : public EtcdClusterTest {
                                     const HttpRequest& request) {
     const std::unique_ptr<HttpClient> http = make_client(files);
     return await_result<HttpResponse>([&](auto done) { http->send(origin, request, 30s, std::move(done)); });
+  }
+
+  std::string read_raft_term() {
+    const ProcessConfig& config = get_config(kWitness);
+    const auto response =
+        send_request(get_tls_files(config.directory), get_etcd_client_url(get_controller_spec(config)),
+                     {.target = "/v3/maintenance/status", .body = "{}"});
+    return std::string(boost::json::parse(response.value().body).at("raftTerm").as_string());
   }
 
   wire::MapUpdate make_incompressible_update(size_t byte_count) {
@@ -81,8 +90,11 @@ TEST_F(MapStoreTest, StoresLargeUpdatesAndRefusesOversizedOnes) {
   EXPECT_EQ(commit_update(kWitness, make_incompressible_update(kMaxEtcdRequestBytes)).error().code,
             ErrorCode::kInvalidArgument);
   const wire::MapUpdate update = make_incompressible_update(kMaxEtcdRequestBytes - 8192);
-  // An entry of this size can delay heartbeats enough for an election, which leaves the outcome unknown.
+  const std::string term = read_raft_term();
+  const int earlier_attempt_count = commit_attempt_count;
   ASSERT_NO_FATAL_FAILURE(commit_with_retries(kWitness, update));
+  // An entry of this size can delay heartbeats enough for an election, which leaves the outcome unknown.
+  if (read_raft_term() == term) EXPECT_EQ(commit_attempt_count - earlier_attempt_count, 1);
   EXPECT_TRUE(load_updates(kNorth1, revision - 1).at(0).SerializeAsString() == update.SerializeAsString());
 }
 

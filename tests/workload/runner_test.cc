@@ -188,9 +188,9 @@ TEST_F(WorkloadRunnerTest, RunsEveryClassAgainstACorrectStore) {
   workload_->set_misbehaving_fraction(1);
   store_.refuses_batch = true;
   workload_->start("overload");
-  wait_for_count(TrafficClass::kBatch, &ClassResults::busy_reply_count, 20);
+  wait_for_count(TrafficClass::kBatch, &ClassResults::busy_reply_count, 50);
+  wait_for_count(TrafficClass::kCounter, &ClassResults::succeeded_count, 50);
   store_.refuses_batch = false;
-  wait_for_count(TrafficClass::kCounter, &ClassResults::succeeded_count, 3);
 
   const CheckReport report = finish_run();
   EXPECT_TRUE(report.is_valid()) << format_check_report(report);
