@@ -36,7 +36,6 @@ class Node final : public PeerHandler, private RecordBackend {
   HttpHandler& get_http_handler() { return api_service_; }
 
   [[nodiscard]] const ClusterMap& get_map() const override { return map_follower_.get_map(); }
-  [[nodiscard]] VolumeHost& get_volume_host() { return volumes_; }
 
  private:
   void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) override;
