@@ -1,5 +1,7 @@
 // drill slow-disk: one disk turns slow or hangs, or all disks slow down together.
 
+#include <cmath>
+
 #include "lab/check/checker.h"
 #include "lab/drills/drills.h"
 
@@ -57,7 +59,7 @@ void run_disk_fault(Drill& drill, std::string_view action) {
   drill.report_figure("evicted_p99_ratio", evicted_ms / healthy_ms);
   drill.report_promise(
       fmt::format("counter p99 is back within {}x in {} s", kMaxLatencyRatio, kRecoveryLimit / 1s),
-      evicted_ms > 0 && evicted_ms <= kMaxLatencyRatio * healthy_ms,
+      evicted_ms > 0 && std::isfinite(healthy_ms) && evicted_ms <= kMaxLatencyRatio * healthy_ms,
       fmt::format("{:.1f} ms, against {:.1f} ms when healthy", evicted_ms, healthy_ms));
 }
 
