@@ -34,7 +34,7 @@ class MemberSelector {
     std::ranges::sort(copies_, {}, [&](const Copy& copy) {
       const Epoch staleness = ~copy.last_full_epoch;
       const bool is_owner = copy.disk == volume.config().owner();
-      return std::tuple(!copy.is_in_sync, is_recovering ? staleness : 0, !is_owner, copy.last_full_epoch == 0,
+      return std::tuple(!copy.is_in_sync, is_recovering ? staleness : 0, !is_owner, !copy.has_data(), copy.copy_start_epoch,
                         !copy.is_member, copy.is_log_only, staleness, copy.disk);
     });
   }
@@ -171,13 +171,13 @@ class MemberSelector {
   void set_log_only_flags() {
     std::array<size_t, 2> covered_counts{};
     for (const Copy& copy : copies_) {
-      const bool is_expected = copy.last_full_epoch != 0 && get_view(copy.disk).is_expected_back;
+      const bool is_expected = copy.has_data() && get_view(copy.disk).is_expected_back;
       if (is_expected && !contains_disk(members_, copy.disk)) ++covered_counts[get_slot(copy.disk).site];
     }
     // Without an absent copy, a replacement displaces a member that shares a disk group or node with another.
     const std::array<size_t, 2> expected_counts = covered_counts;
     const auto is_replacement = [](const Copy& copy) {
-      return copy.is_member ? copy.is_log_only : copy.last_full_epoch == 0;
+      return copy.is_member ? copy.is_log_only : !copy.has_data();
     };
     for (const Copy& member : members_) {
       if (!is_replacement(member) && !member.is_leaving) ++covered_counts[get_slot(member.disk).site];

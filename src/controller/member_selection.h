@@ -14,6 +14,11 @@ struct Copy {
   bool is_leaving = false;
   // The last epoch in which the disk was in sync; 0 if it never was, or has lost its data.
   Epoch last_full_epoch = 0;
+  // If it never was in sync, the epoch in which it began to copy the volume; 0 if it holds no partial copy.
+  Epoch copy_start_epoch = 0;
+
+  // Whether a resynchronization would find part of the data there.
+  [[nodiscard]] bool has_data() const { return last_full_epoch != 0 || copy_start_epoch != 0; }
 };
 
 using CopyList = absl::InlinedVector<Copy, 8>;

@@ -31,8 +31,10 @@ CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
     Copy copy{.disk = member.disk()};
     const bool is_full = member.is_in_sync() ||
                          (report != nullptr && std::ranges::count(report->caught_up_disks(), copy.disk) > 0);
-    if (is_trusted(context, copy.disk, config))
+    if (is_trusted(context, copy.disk, config)) {
       copy.last_full_epoch = is_full ? config.epoch() : member.last_full_epoch();
+      copy.copy_start_epoch = is_full ? 0 : member.copy_start_epoch();
+    }
     if (member.incarnation() == context.view.disks[copy.disk].incarnation) {
       copy.is_member = true;
       copy.is_in_sync = is_full;
@@ -43,7 +45,7 @@ CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
   }
   for (const wire::StaleCopy& stale : volume.stale()) {
     const bool is_reset = context.view.disks[stale.disk()].is_reset;
-    copies.push_back({.disk = stale.disk(), .last_full_epoch = is_reset ? 0 : stale.last_full_epoch()});
+    copies.push_back({.disk = stale.disk(), .last_full_epoch = is_reset ? 0 : stale.last_full_epoch(), .copy_start_epoch = is_reset ? 0 : stale.copy_start_epoch()});
   }
   return copies;
 }
@@ -169,6 +171,8 @@ void start_epoch(PlanContext& context, wire::VolumeInfo& row, const CopyList& co
     member.set_is_log_only(copy.is_log_only);
     member.set_is_leaving(copy.is_leaving);
     if (!copy.is_in_sync) member.set_last_full_epoch(copy.last_full_epoch);
+    if (!copy.is_in_sync && !copy.is_log_only)
+      member.set_copy_start_epoch(copy.has_data() ? copy.copy_start_epoch : config.epoch());
     if (copy.is_member && copy.disk == owner && owner == previous.owner()) {
       config.set_owner_since_epoch(previous.owner_since_epoch());
     }
@@ -179,6 +183,7 @@ void start_epoch(PlanContext& context, wire::VolumeInfo& row, const CopyList& co
     wire::StaleCopy& stale = *row.add_stale();
     stale.set_disk(copy.disk);
     stale.set_last_full_epoch(copy.last_full_epoch);
+    stale.set_copy_start_epoch(copy.copy_start_epoch);
   }
   context.placement.count_config(previous, -1);
   context.placement.count_config(config, 1);
@@ -213,8 +218,9 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
   }
   for (int index = 0; index < row.get().stale_size(); ++index) {
     const wire::StaleCopy& stale = row.get().stale(index);
-    if (stale.last_full_epoch() != 0 && context.view.disks[stale.disk()].is_reset) {
+    if ((stale.last_full_epoch() != 0 || stale.copy_start_epoch() != 0) && context.view.disks[stale.disk()].is_reset) {
       row.edit().mutable_stale(index)->clear_last_full_epoch();
+      row.edit().mutable_stale(index)->clear_copy_start_epoch();
     }
   }
 }

@@ -20,13 +20,17 @@ std::vector<DiskId> choose_resync_sources(const ClusterMap& map, const wire::Vol
   if (self.is_in_sync() || self.is_log_only()) return {};
   std::vector<DiskId> local;
   std::vector<DiskId> remote;
+  // The member that probably holds the most data crosses the link.
   const wire::Member* link_user = nullptr;
+  const auto get_rank = [](const wire::Member& member) {
+    return std::pair(~member.last_full_epoch(), member.copy_start_epoch());
+  };
   for (const wire::Member& member : config.members()) {
     const bool is_local = map.get_disk_site(member.disk()) == map.get_disk_site(target);
     if (member.is_in_sync()) {
       (is_local ? local : remote).push_back(member.disk());
     } else if (is_local && !member.is_log_only() &&
-               (link_user == nullptr || member.last_full_epoch() > link_user->last_full_epoch())) {
+               (link_user == nullptr || get_rank(member) < get_rank(*link_user))) {
       link_user = &member;
     }
   }
