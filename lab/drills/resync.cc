@@ -16,7 +16,7 @@ void report_link_bytes(Drill& drill, std::string_view reference_name, uint64_t s
   const double ratio = static_cast<double>(sent_bytes) / static_cast<double>(reference_bytes);
   drill.report_figure("resync_link_mb", convert_to_megabytes(sent_bytes));
   drill.report_figure("resync_link_ratio", ratio);
-  drill.report_promise(
+  drill.report_speed_promise(
       fmt::format("resync sends at most {}x the {} over the link", kMaxResentRatio, reference_name),
       sent_bytes > 0 && ratio <= kMaxResentRatio,
       fmt::format("{:.1f} MB against {:.1f} MB", convert_to_megabytes(sent_bytes),

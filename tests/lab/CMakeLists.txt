@@ -29,3 +29,8 @@ foreach(name overload deferred-work retry-storm)
   add_drill_test(${name} ${name} --scenario cpu --cpus-per-node 0 --correctness-only)
 endforeach()
 add_drill_test(report-totals report-totals --duration 5 --correctness-only)
+
+foreach(copies 1 2)
+  add_drill_test(rebuild-storm.copies${copies} rebuild-storm --correctness-only --copies-per-site ${copies})
+  add_drill_test(resync.copies${copies} resync --correctness-only --copies-per-site ${copies})
+endforeach()

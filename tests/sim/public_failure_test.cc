@@ -148,6 +148,24 @@ TEST_F(PublicFailure, InterruptedRebuildResumes) {
   EXPECT_EQ(*snapshot_count, 1);
 }
 
+TEST_F(PublicFailure, RestartedRebuildTargetDisplacesItsReplacement) {
+  start_with_large_volume();
+  const auto chunk_count =
+      count_messages([](const Message& message) { return message.fetch_reply().volume() == 1; });
+  get_cluster().get_disk(get_south_member()).fail();
+  ASSERT_TRUE(wait_until([&] { return *chunk_count >= 20; }));
+  const DiskId target = get_south_member();
+  ASSERT_FALSE(is_in_sync(target));
+  const auto snapshot_count = count_messages([target](const Message& message) {
+    const wire::Fetch& fetch = message.fetch();
+    return fetch.volume() == 1 && fetch.target_disk() == target && fetch.snapshot().needs_state();
+  });
+  restart({target});
+  ASSERT_TRUE(wait_until([&] { return is_in_sync(get_south_member()); }));
+  EXPECT_EQ(get_south_member(), target);
+  EXPECT_EQ(*snapshot_count, 0);
+}
+
 // https://github.com/patroni/patroni/issues/3314
 TEST_F(PublicFailure, ControllersWithAnOldMapDoNotInterruptTheNewOwners) {
   start_cluster(2);
