@@ -11,16 +11,13 @@ constexpr double kCrashFraction = 0.6;
 
 double convert_to_megabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e6; }
 
-void report_link_bytes(Drill& drill, std::string_view reference_name, uint64_t sent_bytes,
-                       uint64_t reference_bytes) {
+PromiseResult judge_link_bytes(Drill& drill, std::string_view reference_name, uint64_t sent_bytes, uint64_t reference_bytes) {
   const double ratio = static_cast<double>(sent_bytes) / static_cast<double>(reference_bytes);
   drill.report_figure("resync_link_mb", convert_to_megabytes(sent_bytes));
   drill.report_figure("resync_link_ratio", ratio);
-  drill.report_speed_promise(
-      fmt::format("resync sends at most {}x the {} over the link", kMaxResentRatio, reference_name),
+  return {fmt::format("resync sends at most {}x the {} over the link", kMaxResentRatio, reference_name),
       sent_bytes > 0 && ratio <= kMaxResentRatio,
-      fmt::format("{:.1f} MB against {:.1f} MB", convert_to_megabytes(sent_bytes),
-                  convert_to_megabytes(reference_bytes)));
+      fmt::format("{:.1f} MB against {:.1f} MB", convert_to_megabytes(sent_bytes), convert_to_megabytes(reference_bytes))};
 }
 
 void run_short_outage_scenario(Drill& drill) {
@@ -29,11 +26,12 @@ void run_short_outage_scenario(Drill& drill) {
   ResyncMeter meter(drill);
   rebuild_north(drill, "start");
   // North missed exactly the commits that were acknowledged from one site.
-  report_link_bytes(drill, "bytes changed", meter.sample().link_sent,
+  const PromiseResult result = judge_link_bytes(drill, "bytes changed", meter.sample().link_sent,
                     drill.get_counter_totals().two_disk_groups_bytes);
+  drill.report_promise(result.promise, result.holds, result.evidence);
 }
 
-// Rebuilds an empty North, and calls `crash` while no volume has finished.
+// Rebuilds an empty North, and calls `crash` midway.
 void run_interrupted_rebuild(Drill& drill, const std::function<void(ResyncMeter&)>& crash) {
   destroy_north(drill);
   const auto get_stored_bytes = [&] {
@@ -50,7 +48,9 @@ void run_interrupted_rebuild(Drill& drill, const std::function<void(ResyncMeter&
   crash(meter);
   drill.begin_phase("rebuild");
   drill.wait_for_failover_readiness();
-  report_link_bytes(drill, "bytes stored", meter.sample().link_sent, get_stored_bytes());
+  const PromiseResult result = judge_link_bytes(drill, "bytes stored", meter.sample().link_sent, get_stored_bytes());
+  // A crash loses the write buffer, so the bound needs far more data than the short drills preload.
+  drill.report_speed_promise(result.promise, result.holds, result.evidence);
   destroy_south(drill);
 }
 
@@ -101,6 +101,8 @@ Drill::Scenario make_disk_replacement_scenario(std::string_view target) {
 DrillDefinition define_resync_drill() {
   DrillOptions defaults;
   defaults.lab.link_rtt_ms = 4;
+  // With few volumes all are in progress at the crash, so one that restarts from zero exceeds the bound.
+  defaults.lab.volume_count = 1;
   return {
       .name = "resync",
       .description = "Count the bytes that resynchronization sends after outages, crashes and disk failures",

@@ -1,6 +1,7 @@
 #include "controller/revision_planner.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "cluster/health_findings.h"
 #include "cluster/status.h"
@@ -114,6 +115,32 @@ bool has_overloaded_disk(const PlanContext& context, SiteId site) {
   return is_overloaded(heaviest, lightest);
 }
 
+// A transaction on a keyspace whose owners are split between the sites crosses the link several times. So
+// while a returned site is copying a keyspace, none of the keyspace's volumes fails back.
+std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map) {
+  const wire::ClusterSettings& settings = map.get_settings();
+  std::vector<VolumeId> volumes;
+  if (!settings.has_winner_site() || settings.has_drained_site()) return volumes;
+  const auto is_copying = [&](VolumeId id) {
+    const wire::VolumeInfo* volume = map.find_volume(id);
+    if (volume == nullptr) return false;
+    bool has_syncing_member = false;
+    for (const wire::Member& member : volume->config().members()) {
+      if (map.get_disk_site(member.disk()) == settings.winner_site()) continue;
+      if (member.is_in_sync()) return false;
+      has_syncing_member = true;
+    }
+    return has_syncing_member;
+  };
+  for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) {
+    std::vector<VolumeId> ids(keyspace.volume_count());
+    std::iota(ids.begin(), ids.end(), keyspace.first_volume());
+    if (std::ranges::any_of(ids, is_copying)) volumes.insert(volumes.end(), ids.begin(), ids.end());
+  }
+  std::ranges::sort(volumes);
+  return volumes;
+}
+
 void create_volumes(PlanContext& context, const PlanOptions& options, wire::MapUpdate& update) {
   const ClusterMap& map = context.map;
   std::vector<VolumeId> missing;
@@ -202,6 +229,7 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
   PlanContext context{map, view, Placement(map), options.wall_micros, budget, budget};
   context.may_rebalance =
       options.may_rebalance && (has_overloaded_disk(context, 0) || has_overloaded_disk(context, 1));
+  if (options.may_move) context.deferred_failbacks = list_deferred_failbacks(map);
   bool was_degraded = false;
   bool is_degraded = false;
   for (const auto& [id, volume] : map.get_volumes()) {

@@ -119,6 +119,7 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
   if (is_toward_site && context.view.is_site_impaired[current_site] && !context.view.is_site_impaired[site]) {
     return best.disk;
   }
+  if (is_toward_site && std::ranges::binary_search(context.deferred_failbacks, volume.id())) return current->disk;
   const bool is_unbalanced = 2 * get_slot(*current).owned_count > 3 * get_slot(best).owned_count + 4;
   const bool is_settled =
       volume.activated_epoch() == volume.config().epoch() && context.view.disks[best.disk].is_stable;

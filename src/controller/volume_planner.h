@@ -20,6 +20,8 @@ struct PlanContext {
   size_t copy_move_budget = 0;
   // Whether copies may move only to even out the number per disk.
   bool may_rebalance = false;
+  // Volumes that stay with the winner site although they could fail back; ascending.
+  std::vector<VolumeId> deferred_failbacks{};
 };
 
 // Returns the next row of `volume`, or nothing if it stays as it is. `report` is the latest report of its
