@@ -34,8 +34,8 @@ class MemberSelector {
     std::ranges::sort(copies_, {}, [&](const Copy& copy) {
       const Epoch staleness = ~copy.last_full_epoch;
       const bool is_owner = copy.disk == volume.config().owner();
-      return std::tuple(!copy.is_in_sync, is_recovering ? staleness : 0, !is_owner, !copy.has_data(), copy.copy_start_epoch,
-                        !copy.is_member, copy.is_log_only, staleness, copy.disk);
+      return std::tuple(!copy.is_in_sync, is_recovering ? staleness : 0, !is_owner, !copy.has_data(),
+                        copy.copy_start_epoch, !copy.is_member, copy.is_log_only, staleness, copy.disk);
     });
   }
 

@@ -45,7 +45,9 @@ CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
   }
   for (const wire::StaleCopy& stale : volume.stale()) {
     const bool is_reset = context.view.disks[stale.disk()].is_reset;
-    copies.push_back({.disk = stale.disk(), .last_full_epoch = is_reset ? 0 : stale.last_full_epoch(), .copy_start_epoch = is_reset ? 0 : stale.copy_start_epoch()});
+    copies.push_back({.disk = stale.disk(),
+                      .last_full_epoch = is_reset ? 0 : stale.last_full_epoch(),
+                      .copy_start_epoch = is_reset ? 0 : stale.copy_start_epoch()});
   }
   return copies;
 }
@@ -119,7 +121,8 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
   if (is_toward_site && context.view.is_site_impaired[current_site] && !context.view.is_site_impaired[site]) {
     return best.disk;
   }
-  if (is_toward_site && std::ranges::binary_search(context.deferred_failbacks, volume.id())) return current->disk;
+  if (is_toward_site && std::ranges::binary_search(context.deferred_failbacks, volume.id()))
+    return current->disk;
   const bool is_unbalanced = 2 * get_slot(*current).owned_count > 3 * get_slot(best).owned_count + 4;
   const bool is_settled =
       volume.activated_epoch() == volume.config().epoch() && context.view.disks[best.disk].is_stable;
@@ -219,7 +222,8 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
   }
   for (int index = 0; index < row.get().stale_size(); ++index) {
     const wire::StaleCopy& stale = row.get().stale(index);
-    if ((stale.last_full_epoch() != 0 || stale.copy_start_epoch() != 0) && context.view.disks[stale.disk()].is_reset) {
+    if ((stale.last_full_epoch() != 0 || stale.copy_start_epoch() != 0) &&
+        context.view.disks[stale.disk()].is_reset) {
       row.edit().mutable_stale(index)->clear_last_full_epoch();
       row.edit().mutable_stale(index)->clear_copy_start_epoch();
     }
