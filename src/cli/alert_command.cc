@@ -35,7 +35,7 @@ Duration convert_seconds(double seconds) {
 Result<WebhookUrl> parse_webhook_url(const std::string& url) {
   constexpr std::string_view kScheme = "https://";
   const size_t path_start = std::min(url.find('/', kScheme.size()), url.size());
-  const WebhookUrl parsed{url.substr(0, path_start), path_start < url.size() ? url.substr(path_start) : "/"};
+  WebhookUrl parsed{url.substr(0, path_start), path_start < url.size() ? url.substr(path_start) : "/"};
   const bool is_printable = std::ranges::all_of(url, [](char byte) { return byte > ' ' && byte <= '~'; });
   if (!url.starts_with(kScheme) || path_start == kScheme.size() || !is_printable ||
       parsed.origin.find_first_of("@?#") != std::string::npos) {

@@ -67,7 +67,8 @@ wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellP
     }
     const Change* applied = change != changes_end && change->first == key ? &(change++)->second : nullptr;
     CellValue cell = is_stored ? CellValue(std::move((stored++)->second)) : std::nullopt;
-    v1::Record record = decode_record(applied != nullptr && applied->cell ? *applied->cell : std::move(cell));
+    if (applied != nullptr && applied->cell) cell = *applied->cell;
+    v1::Record record = decode_record(std::move(cell));
     if (applied != nullptr && applied->add_version != 0) {
       record.mutable_value()->set_integer(static_cast<int64_t>(record.value().integer() + applied->delta));
       record.set_version(std::max(record.version(), applied->add_version));

@@ -20,7 +20,7 @@ RULES = (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()
 
 
 class Webhook(HTTPServer):
-    """Answers the first post with status 503, and queues the bodies of later ones."""
+    """Answers the first post with status 503, and queues the bodies of later ones. Replies have no length."""
 
     def __init__(self, context: ssl.SSLContext) -> None:
         super().__init__(("127.0.0.1", 0), WebhookHandler)
