@@ -7,6 +7,10 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kDelayTarget = 2ms;
+// A delay that persists while a node fetches less than this many bytes per second has other causes. So below
+// that rate the target grows in inverse proportion, up to kMaxTargetFactor.
+constexpr double kLightNodeRate = 32 << 20;
+constexpr double kMaxTargetFactor = 8;
 // The budget follows the minimum of this many delay samples, so that a single stall does not shrink it.
 constexpr size_t kStandingSampleCount = 3;
 constexpr double kMinimumRate = 256 << 10;
@@ -131,7 +135,11 @@ void DelayPacer::adjust() {
   link_sender_.tick();
   for (auto& [id, disk] : disks_) {
     disk.delays.add_sample(std::max(load_.get_node_delay(node_), std::exchange(disk.source_delay, {})));
-    disk.budget.adjust(disk.delays.get_minimum(kStandingSampleCount), load_.relax_target(kDelayTarget));
+    const double node_rate = disk.budget.get_rate() * static_cast<double>(disks_.size());
+    const auto target = std::chrono::ceil<Duration>(
+        kDelayTarget * std::clamp(kLightNodeRate / node_rate, 1.0, kMaxTargetFactor));
+    disk.budget.adjust(disk.delays.get_minimum(kStandingSampleCount),
+                       std::max(target, load_.relax_target(kDelayTarget)));
   }
   grant_soon(0ns);
 }

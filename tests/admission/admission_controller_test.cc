@@ -11,11 +11,6 @@ namespace {
 
 constexpr Duration kInterval = 50ms;
 
-struct LoadedRuntime : ManualRuntime {
-  [[nodiscard]] LoopLoad get_load() const override { return load; }
-  LoopLoad load;
-};
-
 // One node that finishes 1,000 counter requests a second, in order.
 class AdmissionTest : public testing::TestWithParam<AdmissionLaw> {
  protected:

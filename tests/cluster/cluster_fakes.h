@@ -36,6 +36,11 @@ class ManualRuntime : public Runtime {
   std::multimap<Time, Task> tasks_;
 };
 
+struct LoadedRuntime : ManualRuntime {
+  [[nodiscard]] LoopLoad get_load() const override { return load; }
+  LoopLoad load;
+};
+
 struct MemoryStateFile : StateFile {
   [[nodiscard]] std::string load() const override { return contents; }
   void store(std::string value) override { contents = std::move(value); }

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "tests/api/manual_runtime.h"
+#include "tests/cluster/cluster_fakes.h"
 
 namespace twinstore {
 namespace {
@@ -100,7 +100,7 @@ class SimulatedLink {
     for (const Sender& sender : senders) start_bytes.push_back(sender.get_sent_bytes());
     live_bytes_ = 0;
     live_delays_.clear();
-    runtime_.advance_time(duration);
+    runtime_.run_for(duration);
     for (size_t index = 0; index < senders.size(); ++index) {
       const double mbit =
           static_cast<double>(senders[index].get_sent_bytes() - start_bytes[index]) * mbit_per_byte;

@@ -1,0 +1,74 @@
+#include "admission/delay_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/cluster/cluster_fakes.h"
+
+namespace twinstore {
+namespace {
+
+// One disk that fetches from another in its site. A fetch takes 5 ms, so one unpaced stream has 52 MB/s.
+class DelayPacerTest : public testing::Test {
+ protected:
+  DelayPacerTest() { EXPECT_TRUE(map.apply(make_test_map({}))); }
+
+  void fetch_forever() {
+    pacer.request_permit({.volume = 1, .source = 3, .target = 1, .full_copy_count = 3},
+                         [this](std::shared_ptr<ResyncPermit> permit) {
+                           active_permit = std::move(permit);
+                           runtime.schedule(5ms, [this] {
+                             active_permit->record_reply(active_permit->get_max_bytes());
+                             active_permit.reset();
+                             fetch_forever();
+                           });
+                         });
+  }
+
+  // Returns the MB/s fetched in the last 5 of 10 seconds.
+  double measure_rate(Duration queueing_delay) {
+    runtime.load.queueing_delay = queueing_delay;
+    uint64_t start_bytes = 0;
+    for (int index = 0; index < 200; ++index) {
+      if (index == 100) start_bytes = pacer.get_fetched_bytes();
+      runtime.run_for(50ms);
+      load.record_counter_request();
+      load.sample({});
+      pacer.adjust();
+    }
+    return static_cast<double>(pacer.get_fetched_bytes() - start_bytes) / 5e6;
+  }
+
+  LoadedRuntime runtime;
+  CallbackTransport transport;
+  ClusterMap map;
+  LeaseTable leases{1, {}, runtime, transport, map};
+  LoadMonitor load{1, runtime, map, leases};
+  DelayPacer pacer{1, {}, runtime, transport, map, load};
+  std::shared_ptr<ResyncPermit> active_permit;
+};
+
+TEST_F(DelayPacerTest, YieldsToDelayButKeepsMinimumShareAndRecovers) {
+  fetch_forever();
+  EXPECT_GT(measure_rate(0ms), 50);
+  EXPECT_NEAR(measure_rate(3ms), 22, 5);
+  EXPECT_NEAR(measure_rate(100ms), 10.5, 1.5);
+  EXPECT_GT(measure_rate(0ms), 50);
+}
+
+TEST_F(DelayPacerTest, GrantsByRiskAndThenByGapLength) {
+  std::vector<VolumeId> volumes;
+  for (ResyncDemand demand : std::initializer_list<ResyncDemand>{
+           {.volume = 1, .full_copy_count = 2, .full_site_count = 2, .missing_entry_count = 1},
+           {.volume = 2, .full_copy_count = 2, .full_site_count = 1},
+           {.volume = 3, .full_copy_count = 2, .full_site_count = 1, .missing_entry_count = 900},
+           {.volume = 4, .full_copy_count = 2, .full_site_count = 1, .missing_entry_count = 5},
+           {.volume = 5, .full_copy_count = 1, .full_site_count = 1}}) {
+    demand.target = 1;
+    pacer.request_permit(demand, [&volumes, demand](auto) { volumes.push_back(demand.volume); });
+  }
+  runtime.run_for(1s);
+  EXPECT_EQ(volumes, (std::vector<VolumeId>{5, 4, 3, 2, 1}));
+}
+
+}  // namespace
+}  // namespace twinstore

@@ -1,1 +1,0 @@
-add_twinstore_test(pacing twinstore_admission)
