@@ -31,7 +31,9 @@ Capacity measure_capacity(DrillOptions options,
   workload->stop();
   if (capacity.counter <= 0) {
     const auto status = cluster->get_status(false);
-    throw DrillError(fmt::format("no transaction succeeded while capacity was measured:\n{}{}", format_workload_results(workload->get_results()), status ? status->DebugString() : status.error().message));
+    throw DrillError(fmt::format("no transaction succeeded while capacity was measured:\n{}{}",
+                                 format_workload_results(workload->get_results()),
+                                 status ? status->DebugString() : status.error().message));
   }
   return capacity;
 }

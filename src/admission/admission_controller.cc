@@ -26,9 +26,9 @@ constexpr double kMinCounterLimit = 32;
 // therefore refused only if it would take longer than the first.
 constexpr Duration kMinCounterLatency = 100ms;
 constexpr Duration kMaxCounterLatency = 300ms;
-// Refusals start only after congestion of this length, and only if requests then take longer than
-// kMaxCounterLatency: a stall or a burst is not an overload.
-constexpr Duration kCongestionPeriod = 700ms;
+// Refusals start only after this long above both kCounterTarget and kMaxCounterLatency. A burst, or the
+// backlog of a failover, is not an overload.
+constexpr Duration kCongestionPeriod = 1s;
 // A refused commit wastes the reads that came before it, so commits get more room.
 constexpr double kCommitHeadroom = 2;
 // Room above the limit for offices that use less than their share.
@@ -185,12 +185,12 @@ void AdmissionController::adjust_counter_limit() {
 
   const auto count_finished = [&](Duration period) { return finish_rate_ * Seconds(period).count(); };
   const auto active_count = static_cast<double>(get_counts(WorkClass::kCounter).active_count);
-  if (load_.get_cluster_delay() <= kCounterTarget) {
-    uncongested_time_ = now;
+  const bool has_delay = load_.get_cluster_delay() > kCounterTarget;
+  if (!has_delay || active_count <= count_finished(kMaxCounterLatency)) uncongested_time_ = now;
+  if (!has_delay) {
     counter_limit_ *= 1.05;
   } else if (active_count >= kMinCounterLimit &&
-             (load_.are_counters_refused() || (now - uncongested_time_ >= kCongestionPeriod &&
-                                               active_count > count_finished(kMaxCounterLatency)))) {
+             (load_.are_counters_refused() || now - uncongested_time_ >= kCongestionPeriod)) {
     // A node that holds fewer requests is not the cause, and keeps room for those of a failover.
     counter_limit_ =
         std::min(0.9 * std::min(counter_limit_, active_count), count_finished(kMaxCounterLatency));

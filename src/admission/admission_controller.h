@@ -95,7 +95,7 @@ class AdmissionController {
   size_t finished_count_ = 0;
   double finish_rate_ = 0;
   Time adjustment_time_{};
-  // When the standing delay was last within the counters' target.
+  // When the standing delay or the counters' latency was last within its bound.
   Time uncongested_time_{};
   const std::shared_ptr<AdmissionController*> self_ = std::make_shared<AdmissionController*>(this);
 };
