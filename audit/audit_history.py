@@ -118,6 +118,10 @@ class Transaction:
         return all(call.result in REFUSALS for call in self.attempts)
 
     @property
+    def is_unresolved(self) -> bool:
+        return not self.replies and not self.is_refused
+
+    @property
     def is_committed(self) -> bool:
         return any(call.response["outcome"] == "OUTCOME_COMMITTED" for call in self.replies[:1])
 

@@ -170,7 +170,7 @@ def read_back(cluster: Cluster) -> None:
     answered = [transaction for transaction in transactions if transaction.replies]
     refused = [transaction for transaction in transactions if transaction.is_refused]
     for transaction in transactions:
-        if not transaction.replies and not transaction.is_refused:
+        if transaction.is_unresolved:
             client.retry_request("Commit", transaction.request, deadline)
     keys = sorted({mutation["key"] for transaction in transactions for mutation in transaction.request["mutations"]})
     for offset in range(0, len(keys), 200):

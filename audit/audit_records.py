@@ -197,6 +197,11 @@ def check_accesses(accesses: list[Access], transactions: dict[str, Transaction])
             results = [call.response.get("outcome", call.result) for call in writer.attempts]
             yield "refused-not-applied", f"{access.describe_access()}, from {writer.id} with results {results}"
     dependencies: dict[str, set[str]] = defaultdict(set)
+    # The version of a write with an unknown outcome is unknown too. check_outcomes fails such a history.
+    for transaction in transactions.values():
+        if transaction.is_unresolved:
+            for mutation in transaction.request["mutations"]:
+                accesses_by_key.pop(mutation["key"], None)
     for key, key_accesses in accesses_by_key.items():
         is_sum = any(access.delta and access.value is None for access in key_accesses)
         yield from check_sum(key_accesses) if is_sum else check_register(key_accesses, dependencies)
@@ -235,7 +240,7 @@ def check_outcomes(history: History, transactions: dict[str, Transaction]) -> It
         outcomes = [get_outcome(reply) for reply in transaction.replies]
         if any(outcome != outcomes[0] for outcome in outcomes):
             yield "exactly-once", f"transaction {transaction.id} has outcomes {outcomes}"
-        if not outcomes and not transaction.is_refused:
+        if transaction.is_unresolved:
             yield "complete", f"the outcome of transaction {transaction.id} is still unknown"
         conditions = {entry["key"]: entry["version"] for entry in transaction.request.get("conditions", [])}
         for reply in transaction.replies[:1]:

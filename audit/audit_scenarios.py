@@ -288,6 +288,8 @@ def overlap_random_faults(lab: Lab) -> None:
     destruction_step = lab.random.randrange(RANDOM_STEP_COUNT)
     for step in range(RANDOM_STEP_COUNT):
         if step == destruction_step:
+            # The lab cannot swap the disks of a paused node.
+            lab.run_fault_command("resume", group)
             lab.run_fault_command(choose(["wipe", "rollback", "corrupt"]), group)
         if len(active_faults) > lab.random.randrange(3):
             action, target = active_faults.pop(lab.random.randrange(len(active_faults)))
