@@ -207,10 +207,11 @@ HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view pa
   }
   if (head.method != "GET") return make_method_refusal(head, "GET");
   if (file) return std::move(*file);
-  const bool has_map = backend_.get_map().get_revision() > 0;
-  return {.status = has_map ? 200 : 503,
+  const char* problem = backend_.is_suspended() ? "suspended\n" : nullptr;
+  if (backend_.get_map().get_revision() == 0) problem = "waiting for the cluster map\n";
+  return {.status = problem == nullptr ? 200 : 503,
           .headers = {{"content-type", "text/plain; charset=utf-8"}},
-          .body = has_map ? "ok\n" : "waiting for the cluster map\n"};
+          .body = problem == nullptr ? "ok\n" : problem};
 }
 
 // Every decision that is made from the headers, before the body is buffered.
@@ -233,6 +234,7 @@ Result<ApiService::Call> ApiService::parse_call(const HttpRequest& head, const R
 
 Result<ApiService::Call> ApiService::admit_call(const HttpRequest& head, const Route& route, Call call) {
   if (!route.needs_admission) return call;
+  if (backend_.is_suspended()) return make_error(ErrorCode::kUnavailable, "this node is suspended");
   AdmissionRequest request{.priority = call.context.priority,
                            .office = call.credential->office(),
                            .is_commit = route.handler == &ApiService::handle_commit,

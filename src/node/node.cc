@@ -39,6 +39,13 @@ void Node::repeat(Duration interval, void (Node::*method)()) {
   }));
 }
 
+bool Node::is_suspended() const {
+  return std::ranges::any_of(options_.disks, [&](DiskId id) {
+    const wire::DiskInfo* disk = get_map().find_disk(id);
+    return disk != nullptr && disk->is_suspended();
+  });
+}
+
 void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) {
   schedule_deadline_tick(context);
   reads_.get(context, std::move(request), std::move(done));

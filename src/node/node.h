@@ -38,6 +38,7 @@ class Node final : public PeerHandler, private RecordBackend {
   [[nodiscard]] const ClusterMap& get_map() const override { return map_follower_.get_map(); }
 
  private:
+  [[nodiscard]] bool is_suspended() const override;
   void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) override;
   void commit(RequestContext context, v1::CommitRequest request,
               Completion<v1::CommitResponse> done) override;

@@ -32,10 +32,11 @@ class MaintenanceTestCase(LabTestCase):
     def wait_for_disk_state(self, name: str, state: str) -> None:
         self.wait_for_disk(name, lambda disk: disk.get("state") == f"COMPONENT_STATE_{state}")
 
-    def write_records(self, name: str) -> str:
+    def write_records(self, name: str, value_bytes: int = 10) -> str:
         """Writes to every volume, and returns what read_records() must return."""
         keys = [f"{keyspace}/{name}/{index:03}" for keyspace in ("north", "south", "state") for index in range(200)]
-        (self.directory / "input.csv").write_text("key,value\n" + "".join(f"{key},{name}\n" for key in keys))
+        rows = "".join(f"{key},{name.ljust(value_bytes, '.')}\n" for key in keys)
+        (self.directory / "input.csv").write_text("key,value\n" + rows)
         self.run_command("import input.csv")
         records = self.read_records(name)
         self.assertEqual(len(records.splitlines()), len(keys))

@@ -49,7 +49,7 @@ class SingleSurvivorTest(RecoveryTestCase):
         expected = self.write_records("before")
         self.assertIn("is working", self.run_command("disk declare-lost south", exit_code=1))
         self.assertIn("fewer than two disk groups", self.run_command("disk replace south-01-d01", exit_code=1))
-        self.run_lab("down")
+        self.inject_faults("kill", "all")
         controllers = [f"controller:{name}" for name in ("north-c1", "north-c2", "south-c1", "south-c2", "witness")]
         self.inject_faults("start", *controllers, *NORTH_NODES)
         self.wait_for_site("north", "UP")
@@ -64,15 +64,20 @@ class SingleSurvivorTest(RecoveryTestCase):
 
 
 class OutdatedCopyTest(RecoveryTestCase):
-    def test_volume_stays_unavailable_until_loss_is_accepted(self) -> None:
-        expected = self.write_records("before")
-        self.inject_faults("kill", *NORTH_NODES)
-        self.wait_until_serving()
-        self.wait_for_site("north", "DOWN")
+    def let_north_return(self) -> None:
+        """Writes the records "lost", and ends with North's nodes running and South's dead."""
         self.write_records("lost")
         self.inject_faults("kill", *SOUTH_NODES)
         self.inject_faults("start", *NORTH_NODES)
+
+    def test_volume_stays_unavailable_until_loss_is_accepted(self) -> None:
+        expected = self.write_records("before")
+        self.inject_faults("kill", *NORTH_NODES)
+        self.wait_for_site("north", "DOWN")
+        self.wait_until_serving()
+        self.let_north_return()
         self.wait_for_site("north", "UP")
+        self.wait_for_site("south", "DOWN")
         self.assertIn("declare it lost", self.run_command("volume accept-loss 1", exit_code=1))
 
         self.assertEqual(self.confirm_command("disk declare-lost south").count("MAY LOSE DATA"), 6)
@@ -82,6 +87,19 @@ class OutdatedCopyTest(RecoveryTestCase):
         self.assertEqual(self.read_records("before"), expected)
         self.check_south_is_fenced()
         self.assertEqual(self.read_records("lost"), "")
+
+
+class CopyWithGapTest(OutdatedCopyTest):
+    """South is lost while North holds its old copy, a gap, and the writes since its return."""
+
+    def let_north_return(self) -> None:
+        self.write_records("gap", value_bytes=100_000)
+        self.run_lab("fault", "slow", "link", "--link-mbit", "4")
+        self.inject_faults("start", *NORTH_NODES)
+        self.wait_for_site("north", "UP")
+        self.write_records("lost")
+        self.inject_faults("kill", *SOUTH_NODES)
+        self.inject_faults("heal", "link")
 
 
 class NoCopyTest(RecoveryTestCase):
