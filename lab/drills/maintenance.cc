@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <set>
 
 #include "lab/check/checker.h"
 #include "lab/drills/drills.h"
@@ -38,12 +39,35 @@ class MaintenanceRun {
     drill_.begin_phase("resume");
     request.set_is_suspended(false);
     apply_change("SetSuspended", request);
-    drill_.wait_for_status(node.name + " to return", [&](const v1::GetStatusResponse& status) {
-      return std::ranges::all_of(status.disks(), [&](const v1::DiskStatus& disk) {
-        return disk.node() != node.name || disk.state() == v1::COMPONENT_STATE_UP;
-      });
-    });
+    wait_for_disks(node);
     wait_for_failback();
+  }
+
+  void replace_first_disk(const NodeSpec& node) {
+    v1::SetDrainingRequest drain;
+    drain.set_disk(node.disks.front().name);
+    move_copies(drain, {drain.disk()});
+    v1::ReplaceDiskRequest request;
+    request.set_disk(drain.disk());
+    drill_.begin_phase("replace");
+    apply_change("ReplaceDisk", request);
+    drill_.inject("wipe", "disk:" + request.disk());
+    wait_for_disks(node);
+  }
+
+  void remove_node(const NodeSpec& node) {
+    v1::SetDrainingRequest drain;
+    drain.set_node(node.name);
+    std::set<std::string> disks;
+    for (const DiskSpec& disk : node.disks) disks.insert(disk.name);
+    move_copies(drain, disks);
+    v1::RemoveDisksRequest request;
+    request.set_node(node.name);
+    drill_.begin_phase("remove");
+    apply_change("RemoveDisks", request);
+    drill_.run_for(kSettleDuration);
+    stop_process(node);
+    drill_.run_for(kSettleDuration);
   }
 
   void drain_site(const std::string& site) {
@@ -88,6 +112,26 @@ class MaintenanceRun {
     drill_.report_step(response.description());
   }
 
+  void move_copies(v1::SetDrainingRequest request, const std::set<std::string>& disks) {
+    request.set_is_draining(true);
+    drill_.begin_phase("move");
+    apply_change("SetDraining", request);
+    wait_for_ownership("the drained disks to hold no copy", [&](const v1::GetStatusResponse& status) {
+      return std::ranges::all_of(status.volumes(), [&](const v1::VolumeStatus& volume) {
+        return std::ranges::none_of(volume.replicas(),
+                                    [&](const auto& copy) { return disks.contains(copy.disk()); });
+      });
+    });
+  }
+
+  void wait_for_disks(const NodeSpec& node) {
+    drill_.wait_for_status("the disks of " + node.name, [&](const v1::GetStatusResponse& status) {
+      return std::ranges::all_of(status.disks(), [&](const v1::DiskStatus& disk) {
+        return disk.node() != node.name || disk.state() == v1::COMPONENT_STATE_UP;
+      });
+    });
+  }
+
   // As systemd would.
   void stop_process(const ProcessSpec& process) {
     LabCluster& cluster = drill_.get_cluster();
@@ -130,13 +174,22 @@ void run_site_drain(Drill& drill) {
   run.report_results();
 }
 
+void run_hardware_changes(Drill& drill) {
+  MaintenanceRun run(drill);
+  run.replace_first_disk(drill.get_cluster().get_topology().nodes.front());
+  run.remove_node(drill.get_cluster().get_topology().nodes.back());
+  run.report_results();
+}
+
 }  // namespace
 
 DrillDefinition define_maintenance_drill() {
   DrillDefinition drill{
       .name = "maintenance",
-      .description = "Restart every node, and drain each site, with no failed transaction",
-      .scenarios = {{"rolling-restart", run_rolling_restart}, {"site-drain", run_site_drain}}};
+      .description = "Restart, drain, replace and remove hardware with no failed transaction",
+      .scenarios = {{"rolling-restart", run_rolling_restart},
+                    {"site-drain", run_site_drain},
+                    {"hardware-changes", run_hardware_changes}}};
   drill.defaults.workload.preload_bytes = 50'000'000;
   return drill;
 }

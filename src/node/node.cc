@@ -40,6 +40,7 @@ void Node::repeat(Duration interval, void (Node::*method)()) {
 }
 
 bool Node::is_suspended() const {
+  if (get_map().get_removed_nodes().contains(options_.id)) return true;
   return std::ranges::any_of(options_.disks, [&](DiskId id) {
     const wire::DiskInfo* disk = get_map().find_disk(id);
     return disk != nullptr && disk->is_suspended();

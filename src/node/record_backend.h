@@ -15,7 +15,7 @@ class RecordBackend {
 
   // Revision 0 until the node has received a map.
   [[nodiscard]] virtual const ClusterMap& get_map() const = 0;
-  // A suspended node is about to stop. It takes no record calls, so that it leaves no transaction undecided.
+  // A suspended or removed node is about to stop. It takes no record calls, so it leaves no orphaned prepare.
   [[nodiscard]] virtual bool is_suspended() const { return false; }
 
   virtual void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) = 0;
