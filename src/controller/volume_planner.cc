@@ -251,7 +251,8 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
   // After a blackout, disks are up in the map until someone reports otherwise. A configuration that rests
   // on them alone would need their evidence even if they never return.
   const bool has_reporting_copy = std::ranges::any_of(copies, [&](const Copy& copy) {
-    return copy.is_in_sync && context.view.disks[copy.disk].report != nullptr;
+    const DiskView& view = context.view.disks[copy.disk];
+    return copy.is_in_sync && view.condition == DiskCondition::kUp && view.report != nullptr;
   });
   if (best_condition == DiskCondition::kUp && !has_reporting_copy)
     return TWINSTORE_PROBE("controller.wait_for_report");
