@@ -85,14 +85,16 @@ wire::BackupManifest make_manifest(const v1::GetStatusResponse& status, const v1
   return manifest;
 }
 
-// Fails unless `previous` is an interrupted run of the backup that `manifest` describes.
+// Fails unless `previous` has no chunk, or is an interrupted run of the backup that `manifest` describes.
 Result<> check_resumable(const BackupDirectory& directory, const wire::BackupManifest& previous,
                          const wire::BackupManifest& manifest) {
   const auto get_source = [](const wire::BackupManifest& backup) {
     return std::tie(backup.cluster_id(), backup.scan().prefix(), backup.scan().start_key(),
                     backup.scan().end_key());
   };
-  if (!previous.is_complete() && get_source(previous) == get_source(manifest)) return {};
+  if (previous.chunk_count() == 0 ||
+      (!previous.is_complete() && get_source(previous) == get_source(manifest)))
+    return {};
   return make_error(
       ErrorCode::kAlreadyExists, "{} holds {}; choose another directory", directory.get_path().string(),
       previous.is_complete() ? "a complete backup" : "part of a backup of another cluster or key range");
