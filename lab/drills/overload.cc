@@ -6,23 +6,25 @@
 namespace twinstore {
 namespace {
 
-// The load as fractions of one site's capacity. They total 1.2: 170% of a normal load of 70%.
+// The overload as fractions of one site's capacity. They total 1.2: 170% of a normal load of 70%.
 constexpr double kCounterLoad = 0.6;
 constexpr double kBatchLoad = 0.3;
 constexpr double kReportLoad = 0.3;
 constexpr double kMinCounterSuccess = 0.999;
 constexpr double kMaxLatencyRatio = 2;
-// The load after the overload, as a fraction of the above.
-constexpr double kLightLoad = 0.25;
+// As multiples of the normal load.
+constexpr double kOverload = 1.7;
+constexpr double kLightLoad = 0.425;
 constexpr double kMinIdleThroughput = 0.9;
 constexpr std::array kDeferrableClasses = {TrafficClass::kBatch, TrafficClass::kReport};
 
 // By TrafficClass.
-std::array<double, kTrafficClassCount> get_overload_rates(const Capacity& capacity) {
-  return {kCounterLoad * capacity.counter, 0, kBatchLoad * capacity.batch, kReportLoad * capacity.report};
+std::array<double, kTrafficClassCount> get_normal_rates(const Capacity& capacity) {
+  return {kCounterLoad / kOverload * capacity.counter, 0, kBatchLoad / kOverload * capacity.batch,
+          kReportLoad / kOverload * capacity.report};
 }
 
-// `fraction` 1 is the overload.
+// `fraction` 1 is the normal load.
 void set_load(Drill& drill, double fraction) {
   for (size_t index = 0; index < kTrafficClassCount; ++index) {
     drill.get_workload().set_rate(static_cast<TrafficClass>(index),
@@ -36,6 +38,8 @@ void run_phase(Drill& drill, const std::string& name) {
 }
 
 void lose_north(Drill& drill) {
+  drill.begin_phase("failover");
+  set_load(drill, kOverload);
   fail_north(drill, "kill");
   drill.inject("wipe", "site:north");
 }
@@ -108,6 +112,7 @@ void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
   lose_north(drill);
   run_phase(drill, "outage");
   set_load(drill, 0);
+  drill.begin_phase("drain");
   drill.run_for(std::min(options.workload.background_timeout, options.phase_duration));
   for (const TrafficClass traffic_class : kDeferrableClasses) {
     const double expected = traffic_class == TrafficClass::kBatch ? capacity.batch : capacity.report;
@@ -119,7 +124,8 @@ void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
         fmt::format("{:.1f} of {:.1f} per second", throughput, expected));
   }
 
-  set_load(drill, 1);
+  drill.begin_phase("load-returns");
+  set_load(drill, kOverload);
   run_rebuild_phase(drill);
   drill.begin_phase("load-falls");
   set_load(drill, kLightLoad);
@@ -138,7 +144,7 @@ void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
 auto make_preparation(std::function<void(Drill&, const Capacity&)> scenario) {
   return [scenario = std::move(scenario)](DrillOptions& options) -> Drill::Scenario {
     const Capacity capacity = measure_site_capacity(options);
-    options.workload.rates = get_overload_rates(capacity);
+    options.workload.rates = get_normal_rates(capacity);
     return [scenario, capacity](Drill& drill) {
       report_capacity(drill, capacity);
       scenario(drill, capacity);
