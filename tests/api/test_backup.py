@@ -98,7 +98,9 @@ class BackupTest(LabTestCase):
 
         self.run_command("backup restore empty --existing replace")
         self.assertEqual(self.export_values("state/resumed/"), {})
-        self.interrupt_command("backup restore resumed", lambda: bool(self.run_command("scan state/resumed/ --limit 1")))
+        self.interrupt_command(
+            "backup restore resumed", lambda: bool(self.run_command("scan state/resumed/ --limit 1"))
+        )
         self.assertGreater(json.loads(self.run_command("backup restore resumed --json"))["equalCount"], 0)
         self.assertTrue(self.export_values("state/resumed/") == expected)
 
