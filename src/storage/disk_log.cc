@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxGroupBytes = size_t{4} << 20;
 constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 constexpr uint64_t kMinRetainedSegmentCount = 8;
+constexpr int kMaxRecycledCount = 2;
 constexpr Duration kReaderCacheTimeout = 30s;
 
 struct FrameWrite {
@@ -122,13 +123,18 @@ void DiskLog::rotate_segment() {
     write_checkpoint();
   } else if (!spare_writer_ && !is_creating_spare_ && end_offset > writer_->get_initial_size() / 2) {
     is_creating_spare_ = true;
-    const uint64_t max_size =
-        std::clamp(retention_bytes_ / kMinRetainedSegmentCount, kMinSegmentBytes, kMaxSegmentBytes);
+    std::string recycled_path;
+    if (!recycled_paths_.empty()) {
+      recycled_path = std::move(recycled_paths_.back());
+      recycled_paths_.pop_back();
+      --recycled_count_;
+    }
     executor_.execute(
         maintenance_queue_, WorkClass::kBatch,
-        [&disk = disk_, segment = writer_->get_id() + 1,
-         size = std::min(max_size, 2 * writer_->get_initial_size())] {
-          return SegmentWriter::create(disk, segment, size);
+        [&disk = disk_, segment = writer_->get_id() + 1, recycled_path,
+         size = std::min(get_full_segment_bytes(), 2 * writer_->get_initial_size())] {
+          return recycled_path.empty() ? SegmentWriter::create(disk, segment, size)
+                                       : SegmentWriter::recycle(disk, segment, recycled_path);
         },
         [this](std::shared_ptr<SegmentWriter> writer) {
           spare_writer_ = std::move(writer);
@@ -217,6 +223,8 @@ void DiskLog::write_checkpoint() {
   if (is_writing_checkpoint_) return;
   const std::set<SegmentId> trimmed = select_trimmed_segments();
   if (trimmed.empty() && checkpoint_segment_ == writer_->get_id()) return;
+  std::map<SegmentId, uint64_t> trimmed_sizes;
+  for (const SegmentId segment : trimmed) trimmed_sizes[segment] = catalog_.segment_ends.at(segment);
   catalog_.remove_segments(trimmed);
   catalog_.cell_sequence = cells_.get_durable_sequence();
   checkpoint_segment_ = writer_->get_id();
@@ -226,15 +234,30 @@ void DiskLog::write_checkpoint() {
       [&disk = disk_, catalog = catalog_] {
         return disk.replace_file(get_manifest_path(disk), encode_manifest(catalog));
       },
-      [this, trimmed] {
+      [this, trimmed_sizes] {
         is_writing_checkpoint_ = false;
-        // The lowest class runs after every read that is already queued and may need these files.
-        for (const SegmentId segment : trimmed) {
-          executor_.execute(
-              read_queue_, WorkClass::kScrub,
-              [reader = reader_, segment] { return reader->remove_segment(segment); }, [] {});
-        }
+        for (const auto& [segment, size] : trimmed_sizes) remove_segment(segment, size);
       });
+}
+
+void DiskLog::remove_segment(SegmentId segment, uint64_t size) {
+  // A short or overgrown file would pass its size on for good. Recovery deletes a leftover ".free" file.
+  const uint64_t full_size = get_full_segment_bytes();
+  const bool is_recycled =
+      recycled_count_ < kMaxRecycledCount && size > full_size / 2 && size < 2 * full_size;
+  const std::string recycled_path = is_recycled ? get_segment_path(disk_, segment) + ".free" : "";
+  recycled_count_ += is_recycled ? 1 : 0;
+  // The lowest class runs after every read that is already queued and may need the file.
+  executor_.execute(
+      read_queue_, WorkClass::kScrub,
+      [=, reader = reader_] { return reader->remove_segment(segment, recycled_path); },
+      [this, recycled_path] {
+        if (!recycled_path.empty()) recycled_paths_.push_back(recycled_path);
+      });
+}
+
+uint64_t DiskLog::get_full_segment_bytes() const {
+  return std::clamp(retention_bytes_ / kMinRetainedSegmentCount, kMinSegmentBytes, kMaxSegmentBytes);
 }
 
 DiskHealth DiskLog::get_health() const {

@@ -51,6 +51,8 @@ class DiskLog {
   void probe_device();
   std::set<SegmentId> select_trimmed_segments();
   void write_checkpoint();
+  void remove_segment(SegmentId segment, uint64_t size);
+  [[nodiscard]] uint64_t get_full_segment_bytes() const;
 
   AsyncExecutor& executor_;
   Disk& disk_;
@@ -62,6 +64,10 @@ class DiskLog {
   std::shared_ptr<SegmentWriter> writer_;
   std::shared_ptr<SegmentWriter> spare_writer_;
   std::shared_ptr<SegmentReader> reader_;
+  // Files of trimmed segments that wait for reuse, which halves the bytes that the log writes.
+  std::vector<std::string> recycled_paths_;
+  // Includes those still being renamed.
+  int recycled_count_ = 0;
 
   // The first group is being written if `write_start_` is set.
   std::deque<Group> groups_;

@@ -28,11 +28,15 @@ Result<bool> verify_segment(Disk& disk, SegmentId segment, LogCatalog expected) 
   if (!file && file.error().code == ErrorCode::kNotFound) return false;
   TWINSTORE_TRY_IO(file);
   const auto salt = read_segment_salt(**file, segment);
+  const auto data = read_range(**file, kFirstFrameOffset, expected.segment_ends.at(segment));
+  // The segment may have been trimmed meanwhile, and its file renamed and overwritten as a new one.
+  const auto reopened = disk.open_file(path, FileAccess::kReadDirect);
+  if (!reopened && reopened.error().code == ErrorCode::kNotFound) return false;
+  TWINSTORE_TRY_IO(reopened);
   if (!salt && salt.error().code == ErrorCode::kDataLoss) {
     return report_corruption(disk, path, salt.error().message);
   }
   TWINSTORE_TRY_IO(salt);
-  const auto data = read_range(**file, kFirstFrameOffset, expected.segment_ends.at(segment));
   TWINSTORE_TRY_IO(data);
   LogCatalog readable;
   scan_frames(*data, *salt, kFirstFrameOffset,

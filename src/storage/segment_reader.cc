@@ -76,9 +76,10 @@ Result<std::vector<LogEntry>> SegmentReader::read_entries(VolumeId volume, Segme
   return report_corruption(disk_, get_segment_path(disk_, location.segment), entries.error().message);
 }
 
-Result<> SegmentReader::remove_segment(SegmentId segment) {
+Result<> SegmentReader::remove_segment(SegmentId segment, const std::string& recycled_path) {
   indexes_.remove_if([&](const SegmentIndex& index) { return index.segment == segment; });
-  return disk_.remove_file(get_segment_path(disk_, segment));
+  const std::string path = get_segment_path(disk_, segment);
+  return recycled_path.empty() ? disk_.remove_file(path) : disk_.rename_file(path, recycled_path);
 }
 
 Result<SegmentReader::SegmentIndex*> SegmentReader::load_index(SegmentId segment) {

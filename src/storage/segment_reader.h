@@ -26,7 +26,8 @@ class SegmentReader {
   // must be stored before `end_offset`; one that is missing or corrupt is an error.
   Result<std::vector<LogEntry>> read_entries(VolumeId volume, SegmentRun location, uint64_t end_offset,
                                              size_t max_bytes);
-  Result<> remove_segment(SegmentId segment);
+  // Deletes the file, or moves it to `recycled_path` if that is not empty.
+  Result<> remove_segment(SegmentId segment, const std::string& recycled_path);
   void clear_cache() { indexes_.clear(); }
 
  private:

@@ -7,26 +7,47 @@
 #include "storage/segment_reader.h"
 
 namespace twinstore {
+namespace {
+
+void fill_with_header(SegmentId segment, const AlignedBuffer& buffer) {
+  std::random_device random;
+  std::ranges::fill(buffer.get_span(), 0);
+  std::ranges::copy(encode_segment_header(segment, std::uniform_int_distribution<uint64_t>()(random)),
+                    buffer.data());
+}
+
+// `temporary_path` is synced.
+Result<std::shared_ptr<SegmentWriter>> publish_segment(Disk& disk, SegmentId segment,
+                                                       const std::string& temporary_path) {
+  TWINSTORE_TRY_IO(disk.rename_file(temporary_path, get_segment_path(disk, segment)));
+  TWINSTORE_TRY_IO(disk.sync_directory(get_log_directory(disk)));
+  return SegmentWriter::open(disk, segment, kFirstFrameOffset);
+}
+
+}  // namespace
 
 Result<std::shared_ptr<SegmentWriter>> SegmentWriter::create(Disk& disk, SegmentId segment, uint64_t size) {
-  const std::string path = get_segment_path(disk, segment);
-  const std::string temporary_path = path + ".tmp";
+  const std::string temporary_path = get_segment_path(disk, segment) + ".tmp";
   const auto file = disk.open_file(temporary_path, FileAccess::kCreateDirect);
   TWINSTORE_TRY_IO(file);
-  std::random_device random;
-  const std::string header =
-      encode_segment_header(segment, std::uniform_int_distribution<uint64_t>()(random));
   const AlignedBuffer buffer(kMinSegmentBytes);
-  std::ranges::fill(buffer.get_span(), 0);
-  std::ranges::copy(header, buffer.data());
+  fill_with_header(segment, buffer);
   while ((*file)->get_size() < size) {
     TWINSTORE_TRY_IO((*file)->append({buffer.data(), buffer.size()}));
-    std::fill_n(buffer.data(), header.size(), 0);
+    std::fill_n(buffer.data(), kBlockBytes, 0);
   }
   TWINSTORE_TRY_IO((*file)->sync());
-  TWINSTORE_TRY_IO(disk.rename_file(temporary_path, path));
-  TWINSTORE_TRY_IO(disk.sync_directory(get_log_directory(disk)));
-  return open(disk, segment, kFirstFrameOffset);
+  return publish_segment(disk, segment, temporary_path);
+}
+
+Result<std::shared_ptr<SegmentWriter>> SegmentWriter::recycle(Disk& disk, SegmentId segment,
+                                                              const std::string& path) {
+  const auto file = disk.open_file(path, FileAccess::kUpdateDirect);
+  TWINSTORE_TRY_IO(file);
+  const AlignedBuffer buffer(kFirstFrameOffset);
+  fill_with_header(segment, buffer);
+  TWINSTORE_TRY_IO((*file)->write_synced(0, {buffer.data(), buffer.size()}));
+  return publish_segment(disk, segment, path);
 }
 
 Result<std::shared_ptr<SegmentWriter>> SegmentWriter::open(Disk& disk, SegmentId segment,

@@ -13,6 +13,10 @@ class SegmentWriter {
  public:
   // Creates the segment durably and fills it with zeros, so that a later sync changes no file metadata.
   static Result<std::shared_ptr<SegmentWriter>> create(Disk& disk, SegmentId segment, uint64_t size);
+  // Creates the segment durably from the file of a trimmed one, which needs no filling: the new salt makes
+  // its old frames invalid.
+  static Result<std::shared_ptr<SegmentWriter>> recycle(Disk& disk, SegmentId segment,
+                                                        const std::string& path);
   // Continues an existing segment after the frame that ends at `end_offset`.
   static Result<std::shared_ptr<SegmentWriter>> open(Disk& disk, SegmentId segment, uint64_t end_offset);
 
