@@ -73,6 +73,9 @@ class DiskLog {
   std::deque<Group> groups_;
   size_t backlog_bytes_ = 0;
   std::optional<Time> write_start_;
+  Time last_write_start_{};
+  // Moving average of the time between records.
+  Duration record_interval_ = 1ms;
   std::optional<Time> probe_start_;
   std::optional<Time> last_read_time_;
   Duration sync_latency_{};
