@@ -1,0 +1,58 @@
+# Throughput
+
+The goal is twice the rate of PostgreSQL with a synchronous standby, on the same cores. It is missed; the current figures are in
+[docs/performance.md](../docs/performance.md). The transaction reads 3 records and writes 6 of 300 bytes, with two copies.
+
+## Roofline
+
+| Per transaction | Twinstore | PostgreSQL |
+|---|---|---|
+| Client round trips | 2 | 2 |
+| Messages between servers | 36: 6 for reads, and per written volume a prepare, append, acknowledgement, vote and decision | A share of one WAL stream |
+| Log appends | 12, on as many disks | 2, on two files |
+| Index updates | 14 RocksDB puts, and 4 gets | 12 heap updates, and 9 index look-ups |
+| Sequential hops | about 11 | about 6 |
+
+Measured costs on these virtual machines: a socket write takes 12 us of CPU at both ends whatever it carries, and 1.2 us per message
+when 16 share it. An HTTP call takes 21 to 27 us. RocksDB takes 56 us per six puts. With perfect batching that is 43 + 50 + 130, or
+about 220 us, before any protocol logic. PostgreSQL takes 640 to 750 us, so the goal of half its CPU leaves about 120 us for the logic. Without
+batching the messages alone take 430 us. The one shared device does 8,000 to 25,000 syncs a second.
+
+Batching is the difficulty. Six independent keys make the traffic all-to-all, so with 14 nodes a turn of the event loop has about one message per
+peer until the loop is saturated. CPU per transaction therefore falls with load: 3,900 us at 2,500 tx/s, 1,400 at 10,000 and 730 at 18,000.
+
+A profile at saturation (4 nodes, 864 us): kernel 37%, a third of it page faults; Twinstore 22%; RocksDB 11%; libc 10%; TLS 6%; allocator 5%;
+protobuf 4%. No function of ours exceeded 2%. Halving that needs another design, such as fewer and multi-threaded nodes, not tuning.
+
+## What was tried
+
+Runs lasted 4 to 8 s on virtual machines with other tenants, and they are noisy. "8 cores" is 4 nodes on 5 cores; "32 cores" is 12 to 16 nodes on 20.
+
+| Change | Measurement | Kept |
+|---|---|---|
+| Buffer cells in a hash table, and sort them on the disk thread | 8 cores, saturated: 1,027 and 857 us before; 945 and 840 after | Yes. The ordered map had 7% of the profile. |
+| Huge pages in the allocator | The same: 945 and 840 us before; 805 and 778 after | Yes |
+| Spread the volumes' checkpoints and cleanups over time | 8 cores, 2,000 tx/s, p99: 31, 22, 26 ms before; 19, 21, 26 after | Yes. It removed a 5 to 10 ms stall each second, but the p99 gain is within the noise. |
+| Let a busy loop sleep up to 1 ms between turns (commit c790933) | 8 cores, 2,000 tx/s: 4% less CPU, and p50 from 7 to 10 ms. No gain at 4,500. 32 cores: 8% less CPU. | No |
+| Run flushes and compactions at a lower CPU priority | 8 cores, 4,000 tx/s, p99: 106, 45, 43 ms before; 120, 52, 39 after | No |
+| Memtables of 16 MB instead of 64 | The same: 83, 136, 48 ms | No |
+| Pause while filling a log segment with zeros | 32 cores, 10,000 tx/s: p50 74 ms before, 46 after, p99 379; one run each | No |
+| Reuse trimmed log segments | 32 cores, 14,000 tx/s: the device wrote 2.3 GB instead of 3.4. p99 238 ms against 142, so no gain alone; one run each. | Yes |
+| Sync a very busy log at most every 2 ms | The same: 44% fewer device writes and 8% less CPU, with p99 146 ms against 142. With segment reuse too, 38 ms. At 4 ms, 90 ms. One run each. | Yes |
+| Send each entry across the link once | Four copies, registry workload: 88 and 79 Mb/s before; 54 and 51 after, on other topologies | Yes |
+
+## The wrong guess
+
+The first 32-core result was 3,000 tx/s against PostgreSQL's 17,500, with the event loops saturated, so the first four changes went after CPU. But the loops
+are saturated at any rate: they trade idle time for smaller batches. Moving the files to memory showed the real limit. At 10,000 tx/s, p99 fell from
+unbounded to 13.5 ms with the same CPU, and 16,000 tx/s had a p99 of 25 ms. The tail came from 12 logs, their zero fills and RocksDB's flushes queueing
+on one device. That experiment takes a minute, and should have been the first.
+
+## Hot keys
+
+With Zipf keys and a 4 ms link, both systems hold the hottest key's lock for one round trip per write, and both stop near 800 tx/s. Letting blind puts
+commute would lift that limit, but breaks real-time order ([commit-protocol.md](commit-protocol.md)). Adds do commute, so one statewide ledger costs Twinstore little.
+
+## Not tried
+
+io_uring, several event loops per node, one journal per node, placement that improves batching, and RocksDB built without assertions (Debian's has them).
