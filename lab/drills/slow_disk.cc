@@ -27,8 +27,11 @@ double get_counter_p99_ms(const PhaseResults& phase) {
   return phase.get_class(TrafficClass::kCounter).latency.get_percentile_ms(0.99);
 }
 
-// Runs phases "fault" (kRecoveryLimit), "evicted" and "rebuild", and stops the workload.
+// Runs phases "baseline", "fault" (kRecoveryLimit), "evicted" and "rebuild", and stops the workload.
 void run_disk_fault(Drill& drill, std::string_view action) {
+  // Phase "healthy" follows the preload directly, and its higher latency would make the limit too easy.
+  drill.begin_phase("baseline");
+  drill.run_for(drill.get_options().phase_duration);
   const std::string disk = choose_disk(drill);
   const std::string target = "disk:" + disk;
   drill.begin_phase("fault");
@@ -54,7 +57,7 @@ void run_disk_fault(Drill& drill, std::string_view action) {
   drill.get_workload().stop();
 
   const WorkloadResults results = drill.get_workload().get_results();
-  const double healthy_ms = get_counter_p99_ms(get_phase(results, "healthy"));
+  const double healthy_ms = get_counter_p99_ms(get_phase(results, "baseline"));
   const double evicted_ms = get_counter_p99_ms(get_phase(results, "evicted"));
   drill.report_figure("evicted_p99_ratio", evicted_ms / healthy_ms);
   drill.report_promise(
