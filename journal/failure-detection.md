@@ -33,7 +33,7 @@ of a shared stall looks for one heartbeat like a lone hang; a second report must
 stalled ones is enough, because half of all disks hang when one site's storage does.
 
 Slowness is judged within the site, since a site that receives a resync is always slower than its source. The factor of
-8 and the floors of 30 ms and 250 ms are estimates and have not been tuned on hardware.
+8 and the floors of 30 ms and 250 ms are estimates and have not been tuned on hardware. [disk-drills.md](disk-drills.md) has later changes.
 
 The first version trusted the reported latency at any time. That average changes only with syncs, and an evicted disk gets
 none, so a disk that had recovered would have stayed evicted. A verdict now needs four syncs with a latency that is not

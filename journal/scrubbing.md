@@ -22,4 +22,4 @@ in the interval. Scrubbing every volume that has no result would have made 4,096
 **No automatic repair.** A mismatch means a defect of unknown extent, and with one copy per site there is no majority. The copies are
 kept as evidence, and an operator decides.
 
-**False positives.** The simulator scrubs every 5 s under all of its faults, and treats a mismatch as a violation. None occurred in 2,600 seeds.
+**False positives.** The simulator scrubs every 5 s under all of its faults, and treats a mismatch as a violation. None occurred in three runs of 600 to 2,000 seeds.

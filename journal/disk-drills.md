@@ -1,0 +1,40 @@
+# Slow, hung and silently failing disks
+
+**Problem.** The detection rules had only met model nodes. `drill slow-disk` and `drill silent-loss` run them against real processes.
+
+All runs: one 8-vCPU VM, 8 nodes, 16 modelled SSDs, 400 connections, 300 MB (data scale 1/100,000, time compression 2,000), 200 Mb/s,
+2 ms round trip. Each figure is one run. The history checker found no anomaly in any run that reached its read-back.
+
+## What the drills found
+
+- **A disk 100 times slower was evicted after 2.5 s**, past the 2 s goal, because a verdict needed 2 s of evidence. It now needs 1 s. A
+  modelled SSD then syncs in about 20 ms, below the 30 ms floor, so a second rule has a floor of 8 ms and a factor of 20. The two changes
+  were not measured separately, and neither has been tuned on hardware.
+- **Idle disks kept their old latency in the median.** When all disks slow down under a light load, that would evict the busy ones. This
+  was found by reading; a controller test now covers it. Only disks that synced in the last 0.5 s count.
+- **A corrupt disk failed five times in turn**, once for each damaged log segment, and each failure restarted the rebuilds on it. A disk
+  with confirmed damage now verifies all its files before it reopens. Full redundancy took 54 s before and 32 s after, with other changes in between.
+- **Three mistakes in the drill.** `all-slow` began its exemption from the success rate one phase late. An infinite healthy p99 satisfied
+  the ratio. The baseline directly followed the preload, and its p99 was above that after the fault, so the ratio passed too easily.
+
+## At 2,000 tx/s
+
+**This machine is out of CPU at this rate, so the latency goal is not shown.** With no fault, counter p50 was 68 to 1,203 ms, and p99 0.4 s or more.
+
+| Scenario | Copies | Measured | Result |
+|---|---|---|---|
+| `slow` | 1 | evicted in 1.34 s | passed, against the early baseline |
+| `slow` | 2 | evicted in 1.46 s | failed: 93.9% succeeded, with refusals during the rebuild |
+| `hung` | 1 | gap 0.40 s | failed: gap |
+| `hung` | 2 | gap 0.79 s | failed: gap, and no finite healthy p99 |
+| `all-slow` | 1, 2 | no epoch changed; with two copies 7% of counters were refused meanwhile | passed |
+| `three-disks` | 1 | shown after 0.24 s (idle), 0.32 s (corrupt), 0.14 s (busy) | failed: 74.6% succeeded |
+| `three-disks` | 2 | 0.19, 0.08 and 0.13 s; 7 last copies repaired in 2.2 s, the other 49 in a median of 7.0 s | passed |
+| `unread-corruption` | 1, 2 | shown after 0.11 s | passed |
+
+No sample of the status overstated a copy count, and every last copy was critical and reached the webhook. The fault damages every
+file, so the corruption times are a best case: one damaged block can wait for a whole scrub interval.
+
+Earlier builds: `hung` passed once with two copies (gap 0.27 s), and so did `slow`. With four nodes of four disks the event loops saturated, and
+a rebuild took over 120 s. In one series with one copy, the host was contended; three of five scenarios collapsed before any
+fault, to between 1% and 11% of the offered rate, and all five failed. That collapse was not diagnosed.
