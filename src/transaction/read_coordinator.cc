@@ -8,6 +8,10 @@ namespace {
 
 // Each volume may reply with up to kMaxRequestBytes before the total is known to be too large.
 constexpr int kMaxActivePartCount = 12;
+// While unfinished reads hold more than this, the large ones among them are refused.
+constexpr size_t kMaxHeldBytes = size_t{512} << 20;
+constexpr size_t kLargeReadBytes = size_t{64} << 10;
+constexpr uint32_t kBusyRetryMs = 200;
 
 }  // namespace
 
@@ -106,6 +110,7 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
   PendingRead& read = entry->second;
   const auto part = read.parts.extract(reply.volume());
   if (part.empty()) return;
+  const size_t earlier_bytes = read.bytes;
   for (int position = 0; position < reply.records_size(); ++position) {
     v1::Record& source = *reply.mutable_records(position);
     v1::Record& record = *read.response.mutable_records(part.mapped().indexes.at(position));
@@ -122,8 +127,14 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
   } else if (read.parts.empty()) {
     const auto finished = reads_.extract(entry);
     finished.mapped().done(std::move(finished.mapped().response), reply.durability());
-  } else if (read.parts.size() >= kMaxActivePartCount) {
-    send_parts(entry->first, read, context_.runtime.now());
+  } else if (held_bytes_ > kMaxHeldBytes && read.bytes > kLargeReadBytes) {
+    reads_.extract(entry).mapped().done(
+        tl::unexpected(Error{ErrorCode::kResourceExhausted, "this node has too many large reads in progress",
+                             kBusyRetryMs}),
+        {});
+  } else {
+    held_bytes_ += read.bytes - earlier_bytes;
+    if (read.parts.size() >= kMaxActivePartCount) send_parts(entry->first, read, context_.runtime.now());
   }
 }
 
@@ -138,12 +149,14 @@ Result<> ReadCoordinator::check_progress(const PendingRead& read, Time now) cons
 
 void ReadCoordinator::tick() {
   const Time now = context_.runtime.now();
+  held_bytes_ = 0;
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     auto& [id, read] = *entry;
     if (const Result<> progress = check_progress(read, now); !progress) {
       reads_.extract(entry++).mapped().done(tl::unexpected(progress.error()), {});
       continue;
     }
+    held_bytes_ += read.bytes;
     send_parts(id, read, now);
     ++entry;
   }

@@ -50,6 +50,8 @@ class ReadCoordinator {
   const NodeContext& context_;
   uint64_t next_id_;
   std::map<uint64_t, PendingRead> reads_;
+  // An upper bound on the records that they hold, recounted at each tick.
+  size_t held_bytes_ = 0;
 };
 
 }  // namespace twinstore

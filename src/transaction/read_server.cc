@@ -14,9 +14,11 @@ constexpr int kMaxActiveKeyCount = 4;
 
 void ReadServer::handle_read(NodeId sender, wire::Read& read) {
   if (reads_.size() >= kMaxPendingReadCount) return;
-  PendingRead& pending = reads_[++next_sequence_];
-  pending.sequence = next_sequence_;
-  pending.sender = sender;
+  const auto [entry, is_new] = reads_.try_emplace({sender, read.read_id()});
+  // The first copy of a resent read is still in progress, and answers both.
+  if (!is_new) return;
+  PendingRead& pending = entry->second;
+  pending.id = entry->first;
   pending.expiry = owner_.node.runtime.now() + read.timeout_ms() * 1ms;
   pending.request = std::move(read);
   pending.rank = {pending.request.priority(), owner_.clock.generate_timestamp(), pending.request.read_id()};
@@ -37,7 +39,7 @@ void ReadServer::advance_read(PendingRead& read) {
     if (owner_.locks.acquire(key)) read_key(key);
   }
   read.is_advancing = false;
-  if (read.active_count == 0 && try_reply(read)) reads_.erase(uint64_t{read.sequence});
+  if (read.active_count == 0 && try_reply(read)) reads_.erase(ReadId{read.id});
 }
 
 void ReadServer::read_key(KeyRead& key) {
@@ -66,23 +68,23 @@ bool ReadServer::try_reply(PendingRead& read) {
     reply.clear_records();
     reply.set_is_too_large(true);
   }
-  owner_.node.transport.send(read.sender, Lane::kData, std::move(read.message));
+  owner_.node.transport.send(read.id.first, Lane::kData, std::move(read.message));
   return true;
 }
 
 void ReadServer::tick(Time now) {
   // Releasing one read's locks can finish others, so each step looks its successor up again.
   for (auto entry = reads_.begin(); entry != reads_.end();) {
-    const uint64_t sequence = entry->first;
+    const ReadId id = entry->first;
     PendingRead& read = entry->second;
     if (now >= read.expiry) {
       read.is_advancing = true;
       for (KeyRead& key : read.keys) owner_.locks.release(key);
-      reads_.erase(sequence);
+      reads_.erase(id);
     } else if (read.active_count == 0 && try_reply(read)) {
-      reads_.erase(sequence);
+      reads_.erase(id);
     }
-    entry = reads_.upper_bound(sequence);
+    entry = reads_.upper_bound(id);
   }
 }
 

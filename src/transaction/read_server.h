@@ -18,6 +18,8 @@ class ReadServer {
   void tick(Time now);
 
  private:
+  // The sender and its id for the read.
+  using ReadId = std::pair<NodeId, uint64_t>;
   struct PendingRead;
 
   struct KeyRead final : LockRequest {
@@ -31,8 +33,7 @@ class ReadServer {
   };
 
   struct PendingRead {
-    uint64_t sequence = 0;
-    NodeId sender = 0;
+    ReadId id;
     Time expiry{};
     wire::Read request;
     wire::PeerMessage message;
@@ -52,8 +53,7 @@ class ReadServer {
   bool try_reply(PendingRead& read);
 
   OwnerContext& owner_;
-  uint64_t next_sequence_ = 0;
-  std::map<uint64_t, PendingRead> reads_;
+  std::map<ReadId, PendingRead> reads_;
 };
 
 }  // namespace twinstore
