@@ -42,6 +42,7 @@ void print_sites(const v1::GetStatusResponse& status) {
 }
 
 void print_readiness(const v1::GetStatisticsResponse& statistics) {
+  if (statistics.readiness().empty()) return;
   std::vector<std::vector<std::string>> rows = {
       {"SITE ALONE", "CARRIES COUNTERS", "COUNTER CPU", "TOTAL CPU", "WOULD SHED"}};
   for (const v1::SiteReadiness& site : statistics.readiness()) {

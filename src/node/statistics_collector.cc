@@ -1,5 +1,7 @@
 #include "node/statistics_collector.h"
 
+#include <algorithm>
+
 #include "common/connect_protocol.h"
 
 namespace twinstore {
@@ -24,7 +26,6 @@ void add_readiness(const std::string& site, v1::GetStatisticsResponse& response)
   }
   v1::SiteReadiness& readiness = *response.add_readiness();
   readiness.set_site(site);
-  if (site_node_count == 0) return;
   readiness.set_projected_cpu_utilization(total / site_node_count);
   readiness.set_projected_counter_cpu_utilization(counter_total / site_node_count);
   readiness.set_can_carry_counters(counter_total / site_node_count < kSaturatedUtilization);
@@ -97,7 +98,14 @@ void StatisticsCollector::finish_call() {
   v1::GetStatisticsResponse response;
   for (auto& [id, node] : call.nodes) *response.add_nodes() = std::move(node);
   response.mutable_latency_bounds_ms()->Add(LatencyCounts::kBoundsMs.begin(), LatencyCounts::kBoundsMs.end());
-  for (const std::string& site : context_.map.get_settings().site_names()) add_readiness(site, response);
+  // Without both sites' figures the total load is unknown, and an unheard site would look incapable.
+  const auto& sites = context_.map.get_settings().site_names();
+  const bool has_both_sites = std::ranges::all_of(sites, [&](const std::string& site) {
+    return std::ranges::count(response.nodes(), site, &v1::NodeStatistics::site) > 0;
+  });
+  if (has_both_sites) {
+    for (const std::string& site : sites) add_readiness(site, response);
+  }
   for (const auto& done : call.completions) done(response);
 }
 
