@@ -38,3 +38,17 @@ file, so the corruption times are a best case: one damaged block can wait for a 
 Earlier builds: `hung` passed once with two copies (gap 0.27 s), and so did `slow`. With four nodes of four disks the event loops saturated, and
 a rebuild took over 120 s. In one series with one copy, the host was contended; three of five scenarios collapsed before any
 fault, to between 1% and 11% of the offered rate, and all five failed. That collapse was not diagnosed.
+
+## At 500 tx/s
+
+The machine has spare CPU at this rate. `three-disks` passed at both copy settings. With the early baseline:
+
+| Scenario | Copies | Evicted after, s | Gap, s | Counter p99 before / after, ms | Result |
+|---|---|---|---|---|---|
+| `slow` | 1 | 1.19 | | 31.8 / 45.1 | failed: 1.42 times |
+| `slow` | 2 | 1.20 | | 55.0 / 25.8 | passed |
+| `hung` | 1 | 0.31 | 0.28 | 33.1 / 37.7 | passed |
+| `hung` | 2 | 0.24 | 0.24 | 27.4 / 22.0 | passed |
+
+With one copy, an eviction leaves volumes on their last copy, so their rebuild starts at once and falls into the measured phase. That is
+the likely cause of the miss; it was not confirmed.
