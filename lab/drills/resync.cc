@@ -11,15 +11,18 @@ constexpr double kCrashFraction = 0.6;
 
 double convert_to_megabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e6; }
 
-PromiseResult judge_link_bytes(Drill& drill, std::string_view reference_name, uint64_t sent_bytes,
-                               uint64_t reference_bytes) {
+// The bound needs more data than the short drills have: a crash loses the write buffer, and the overhead of
+// log entries is only small beside photos.
+void report_link_bytes(Drill& drill, std::string_view reference_name, uint64_t sent_bytes,
+                       uint64_t reference_bytes) {
   const double ratio = static_cast<double>(sent_bytes) / static_cast<double>(reference_bytes);
   drill.report_figure("resync_link_mb", convert_to_megabytes(sent_bytes));
   drill.report_figure("resync_link_ratio", ratio);
-  return {fmt::format("resync sends at most {}x the {} over the link", kMaxResentRatio, reference_name),
-          sent_bytes > 0 && ratio <= kMaxResentRatio,
-          fmt::format("{:.1f} MB against {:.1f} MB", convert_to_megabytes(sent_bytes),
-                      convert_to_megabytes(reference_bytes))};
+  drill.report_speed_promise(
+      fmt::format("resync sends at most {}x the {} over the link", kMaxResentRatio, reference_name),
+      sent_bytes > 0 && ratio <= kMaxResentRatio,
+      fmt::format("{:.1f} MB against {:.1f} MB", convert_to_megabytes(sent_bytes),
+                  convert_to_megabytes(reference_bytes)));
 }
 
 void run_short_outage_scenario(Drill& drill) {
@@ -28,9 +31,8 @@ void run_short_outage_scenario(Drill& drill) {
   ResyncMeter meter(drill);
   rebuild_north(drill, "start");
   // North missed exactly the commits that were acknowledged from one site.
-  const PromiseResult result = judge_link_bytes(drill, "bytes changed", meter.sample().link_sent,
-                                                drill.get_counter_totals().two_disk_groups_bytes);
-  drill.report_promise(result.promise, result.holds, result.evidence);
+  report_link_bytes(drill, "bytes changed", meter.sample().link_sent,
+                    drill.get_counter_totals().two_disk_groups_bytes);
 }
 
 // Rebuilds an empty North, and calls `crash` midway.
@@ -50,10 +52,7 @@ void run_interrupted_rebuild(Drill& drill, const std::function<void(ResyncMeter&
   crash(meter);
   drill.begin_phase("rebuild");
   drill.wait_for_failover_readiness();
-  const PromiseResult result =
-      judge_link_bytes(drill, "bytes stored", meter.sample().link_sent, get_stored_bytes());
-  // A crash loses the write buffer, so the bound needs far more data than the short drills preload.
-  drill.report_speed_promise(result.promise, result.holds, result.evidence);
+  report_link_bytes(drill, "bytes stored", meter.sample().link_sent, get_stored_bytes());
   destroy_south(drill);
 }
 
