@@ -85,11 +85,17 @@ ClassResults get_counter_results(Drill& drill, const std::string& phase_name) {
       ->get_class(TrafficClass::kCounter);
 }
 
-// Call once every transaction of both phases has ended.
-void report_latency(Drill& drill, const std::string& phase_name, const std::string& baseline_name) {
+// Call once every transaction of the phases has ended. The baseline is the lowest p99 in `baseline_names`,
+// because compaction after the preload can raise the first.
+void report_latency(Drill& drill, const std::string& phase_name,
+                    const std::vector<std::string>& baseline_names) {
   const ClassResults counters = get_counter_results(drill, phase_name);
-  const double p99_ms = counters.latency.get_percentile_ms(0.99);
-  const double baseline_ms = get_counter_results(drill, baseline_name).latency.get_percentile_ms(0.99);
+  const auto get_p99_ms = [&](const std::string& name) {
+    return get_counter_results(drill, name).latency.get_percentile_ms(0.99);
+  };
+  const std::string baseline_name = std::ranges::min(baseline_names, {}, get_p99_ms);
+  const double baseline_ms = get_p99_ms(baseline_name);
+  const double p99_ms = get_p99_ms(phase_name);
   drill.report_figure(phase_name + "_p99_ratio", p99_ms / baseline_ms);
   drill.report_speed_promise(fmt::format("counter p99 in phase {} is at most {}x that in phase {}",
                                          phase_name, kMaxLatencyRatio, baseline_name),
@@ -152,7 +158,7 @@ void run_constant_link_scenario(Drill& drill) {
   finish_rebuild(drill, meter, start);
   meter.report_phase("rebuild");
   run_restored(drill);
-  report_latency(drill, "rebuild", "healthy");
+  report_latency(drill, "rebuild", {"healthy", "restored"});
 }
 
 // A slower link delays live writes by itself, so each half has a healthy baseline at its own link rate.
@@ -177,8 +183,8 @@ void run_halved_link_scenario(Drill& drill) {
   meter.report_phase("rebuild-half");
   run_restored(drill);
   drill.inject("heal", "link");
-  report_latency(drill, "rebuild", "healthy");
-  report_latency(drill, "rebuild-half", "healthy-half");
+  report_latency(drill, "rebuild", {"healthy"});
+  report_latency(drill, "rebuild-half", {"healthy-half", "restored"});
 }
 
 }  // namespace

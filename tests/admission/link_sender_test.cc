@@ -97,6 +97,7 @@ class SimulatedLink {
     Measurement result;
     const double mbit_per_byte = 8e-6 / Seconds(duration).count();
     std::vector<uint64_t> start_bytes;
+    start_bytes.reserve(senders.size());
     for (const Sender& sender : senders) start_bytes.push_back(sender.get_sent_bytes());
     live_bytes_ = 0;
     live_delays_.clear();

@@ -1,0 +1,82 @@
+# Pacing resynchronization
+
+## Problem
+
+A rebuild should take the link capacity that live traffic leaves, add little to counter latency, and always finish.
+The first pacer, written without measurement, starved: at 2,000 tx/s it rebuilt 4 of 113 volumes in 40 s.
+
+Figures marked *model* come from the simulated FIFO link of `tests/admission/link_sender_test.cc` (200 Mb/s, 4 ms, three
+senders, 60 Mb/s of live traffic, half of it photos). The others come from `drill rebuild-storm` on one 8-vCPU AMD EPYC
+virtual machine with modelled SSDs. Each is a single run; healthy p99 alone varied from 24 to 31 ms at 1,000 tx/s.
+
+## The link window
+
+| Variant | Result |
+|---|---|
+| Median delay below 1 ms | Starves once photo bursts keep the median above the target. |
+| Lower quartile below 1 ms | *Model:* 100% of the spare capacity, p99 queueing 19.4 to 25.4 ms; but 49% with 3 ms of jitter at the receiver and 5% with 8 ms. Real cluster, 6 nodes, 2,000 tx/s: 7-28 Mb/s of 128 spare, no finish. The busy event loops, not the link, kept the round trip above the target. |
+| Target plus both event loops' queueing delay | *Model:* 93% and 85% at those jitters (with the next row). Real, 4 nodes: 108-120 Mb/s while the link was the limit. Kept. |
+| One fragment at a time after a delay above one round trip | *Model:* added p99 fell from 6.0 to 4.2 ms, from 14.8 to 6.3 ms at 150 Mb/s live, and from 12.0 to 5.2 ms with 24 senders. It costs up to 6% of the spare capacity. Kept. |
+| Decrease proportional to window minus minimum | *Model:* after 20 s two senders still differed by over 60%, and a last copy got under twice the share of another. |
+| Decrease proportional to log(window / minimum) | *Model:* both tests pass, and the other figures stay within 0.5 ms. Kept. |
+| A target of 0.33 ms | Real, 1,000 tx/s: spare capacity used fell from 88% to 79%, and p99 did not improve (45.5 to 55.0 ms). Dropped. |
+
+A last copy used to triple the delay target. With one copy per site that would apply to the whole rebuild, so it now gets a
+larger share at the same delay.
+
+About one round trip of added tail delay is inherent in a FIFO link: a full link has that much resync data in flight when a
+burst begins, and senders learn of the burst one round trip later.
+
+## The disk budget
+
+| Variant | Result |
+|---|---|
+| Target 2 ms on each sample | With two copies at 2,000 tx/s, the budget held the link to 56-70 Mb/s once local copies began. |
+| Minimum of three samples, and a 20% duty cycle as a floor | 1,000 tx/s: spare capacity used rose from 74% to 80% (both runs had the floor). At 2,000 tx/s CPU delay stayed at 2-5 ms even when resync fell to 6-15 Mb/s, below the growth of the data; 800 MB did not finish in 250 s. |
+| Target raised in inverse proportion below 32 MB/s per node | Kept: 500 MB with two copies at 2,000 tx/s finished in 103 s, but with a p99 of 605 ms. When CPU is short it favours finishing over latency. |
+
+## What moves p99
+
+The drill measures South owning everything without resync (phase `south-owns`), and logs the rebuild every 5 s. At
+1,000 tx/s with one copy per site:
+
+| State | p50 ms | p99 ms |
+|---|---|---|
+| Healthy | 7.6-8.0 | 24-25 |
+| South owns everything, no resync | 6.9-7.3 | 26-31 |
+| South owns everything, link full of resync | 9.1-10.4 | 27-36 |
+| The 5 s of the first failbacks | 14-18 | 103-112 |
+| Owners split between the sites, link full | 13-19 | 36-53 |
+
+Clients send to the owner, so North's offices pay no extra link crossing while South owns everything. Much of the damage came
+with failback: once a keyspace's owners are split, nearly every transaction on it reads and prepares across the link. A keyspace
+now fails back only when the returned site holds all its volumes. The gain is not established: with 700 MB the ratio went from 1.91 to
+1.76, within the noise, and the disk target changed between those runs too. With 3 GB, 5 s intervals had a p50 of 10-16 ms after the
+first. The cost is that South carries everything for longer.
+
+A wrong guess: log replay applied 1 MiB per event, which looked like the cause of the spike at the first failbacks. At 64 KiB the
+spike was the same (112 ms). The smaller size stayed. A spike of 268 ms later appeared when the first copies finished, with no
+failback at all. Its cause is unknown.
+
+At 2,000 tx/s the machine is 65-75% busy and each hop waits 1-4 ms for a CPU. There `south-owns` alone had a p99 of 124-262 ms in
+three runs, against 40-81 ms healthy, and 47 against 57 ms in a fourth. That machine cannot separate the pacer from its own scheduler.
+
+One 3 GB run passed the p99 bound at 0.87x only because its healthy phase, right after the preload, was slow (45.5 ms, against
+25.8 ms after the rebuild). The drill now takes the lower of the two as its baseline, which makes that run 1.53x.
+
+## Fixed rate and no pacing
+
+At 1,000 tx/s, a fixed 70 Mb/s per node gave a p99 of 57 ms and used 83% of the spare capacity; the delay law gave 53 ms and 85%. They
+are equal within the noise when the rate is chosen to fit. The delay law is the default because it needs no such choice: it followed a
+halved link, where 140 Mb/s would not fit. Without pacing, p50 was 126 ms and p99 350 ms.
+
+## Resuming after a crash
+
+A target node that restarted was replaced for good, because only a disk that had once been in sync counted as expected back.
+`drill resync --scenario target-crash` sent 382 MB for 269 MB stored. The map now records the epoch in which a partial copy began,
+and the oldest partial copy displaces its replacement: 250 MB for 262 MB.
+
+## Not done
+
+A snapshot also carries the records written since the member joined, which it already has in its log. At the lab's scale live
+writes are half of the resync rate, so this lengthens the rebuild markedly; at 10 Gb/s they are under 1%.
