@@ -8,8 +8,6 @@ namespace twinstore::sim {
 namespace {
 
 constexpr Duration kSampleInterval = 100ms;
-// A controller trusts its map for longer after a confirmation than it trusts a report.
-constexpr Duration kExtraMapAge = 2s;
 
 template <typename Message>
 Message parse_message(const std::string& bytes) {
@@ -194,8 +192,7 @@ void InvariantChecker::check_status(const v1::GetStatusResponse& status, Time ev
   for (const v1::VolumeStatus& volume : status.volumes()) {
     std::set<DiskId> healthy_disks;
     for (const auto& [member, time] : volumes_[volume.id()].in_sync_times) {
-      if (std::min(time + kExtraMapAge, usable_times_[member.second]) >= evidence_time)
-        healthy_disks.insert(member.first);
+      if (std::min(time, usable_times_[member.second]) >= evidence_time) healthy_disks.insert(member.first);
     }
     const size_t count = healthy_disks.size();
     const uint32_t claimed_count =

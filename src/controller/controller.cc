@@ -238,7 +238,7 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
                           .voting_controllers = peers_.get_voting_controllers(now),
                           .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
                           .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
-                          .is_map_unconfirmed = !writer_.is_voting(),
+                          .is_map_unconfirmed = !writer_.is_map_confirmed(),
                           .wall_micros = runtime_.get_wall_micros()};
   if (writer_.is_voting()) evidence.voting_controllers.insert(options_.id);
   for (const auto& [id, node] : get_map().get_nodes()) {

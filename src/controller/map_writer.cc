@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kLoadInterval = 1s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kConfirmationTimeout = 4s;
+// With clock drift, this stays below the 3 s that status promises.
+constexpr Duration kMaxStatusMapAge = 2500ms;
 constexpr Revision kCompactionRevisionCount = 128;
 constexpr size_t kCompactionBytes = size_t{8} << 20;
 
@@ -20,6 +22,11 @@ bool MapWriter::is_active() const {
 
 bool MapWriter::is_voting() const {
   return is_active() || (load_time_ && runtime_.now() - *load_time_ < 2 * kLoadInterval);
+}
+
+bool MapWriter::is_map_confirmed() const {
+  const std::optional<Time> latest_time = std::max(load_time_, confirmation_time_);
+  return is_voting() && latest_time && runtime_.now() - *latest_time < kMaxStatusMapAge;
 }
 
 void MapWriter::tick() {

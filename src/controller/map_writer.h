@@ -20,6 +20,8 @@ class MapWriter {
   [[nodiscard]] bool is_active() const;
   // The latest load succeeded and is recent: the member beside this controller votes in a quorum.
   [[nodiscard]] bool is_voting() const;
+  // A load or a commit has succeeded recently enough for status to count copies from the map.
+  [[nodiscard]] bool is_map_confirmed() const;
   [[nodiscard]] bool can_commit() const { return is_active() && !is_committing_ && !needs_load_; }
   // The store keeps refusing commits although it holds no later revision.
   [[nodiscard]] bool has_conflict() const { return refusal_count_ >= kMaxRefusalCount; }

@@ -71,5 +71,14 @@ TEST_F(Regression, ControllerWithoutAQuorumCountsNoCopy) {
   EXPECT_EQ(status.volumes(0).health(), v1::HEALTH_UNKNOWN);
 }
 
+TEST_F(Regression, LeaderWithoutAnEtcdReplyForThreeSecondsCountsNoCopy) {
+  start_cluster(2);
+  MetadataCluster& metadata = get_cluster().get_metadata();
+  metadata.set_timeout_probability(1);
+  run_for(3s);
+  EXPECT_EQ(get_cluster().get_controller(metadata.get_leader()).get_status({}).volumes(0).healthy_copies(),
+            0U);
+}
+
 }  // namespace
 }  // namespace twinstore::sim
