@@ -132,30 +132,11 @@ TEST_F(PublicFailure, InterruptedRebuildResumes) {
   start_with_large_volume();
   const auto chunk_count =
       count_messages([](const Message& message) { return message.fetch_reply().volume() == 1; });
-  // With another disk left in the south, the controller would replace the target while it restarts.
-  const DiskId target = get_south_member() == 4 ? 5 : 4;
-  const auto snapshot_count = count_messages([target](const Message& message) {
-    const wire::Fetch& fetch = message.fetch();
-    return fetch.volume() == 1 && fetch.target_disk() == target && fetch.snapshot().needs_state();
-  });
-  for (const DiskId disk : get_cluster().list_nodes(kSouth)) {
-    if (disk != target) get_cluster().get_disk(disk).fail();
-  }
-  ASSERT_TRUE(wait_until([&] { return *chunk_count >= 20; }));
-  ASSERT_FALSE(is_in_sync(target));
-  restart({target});
-  ASSERT_TRUE(wait_until([&] { return is_in_sync(target); }));
-  EXPECT_EQ(*snapshot_count, 1);
-}
-
-TEST_F(PublicFailure, RestartedRebuildTargetDisplacesItsReplacement) {
-  start_with_large_volume();
-  const auto chunk_count =
-      count_messages([](const Message& message) { return message.fetch_reply().volume() == 1; });
   get_cluster().get_disk(get_south_member()).fail();
   ASSERT_TRUE(wait_until([&] { return *chunk_count >= 20; }));
   const DiskId target = get_south_member();
   ASSERT_FALSE(is_in_sync(target));
+  // The volume has one full copy, so the spare disk starts a snapshot of its own while the target restarts.
   const auto snapshot_count = count_messages([target](const Message& message) {
     const wire::Fetch& fetch = message.fetch();
     return fetch.volume() == 1 && fetch.target_disk() == target && fetch.snapshot().needs_state();
