@@ -4,6 +4,7 @@ foreach(directory cluster replication transaction admission node controller clie
   file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
   list(APPEND simulated_sources ${sources})
 endforeach()
+list(APPEND simulated_sources ${CMAKE_CURRENT_SOURCE_DIR}/fault_injector.cc ${CMAKE_CURRENT_SOURCE_DIR}/seed.cc)
 add_custom_command(OUTPUT probe_names.inc
   COMMAND ${CMAKE_COMMAND} -DOUTPUT=probe_names.inc "-DSOURCES=${simulated_sources}"
           -P ${CMAKE_CURRENT_SOURCE_DIR}/list_probes.cmake

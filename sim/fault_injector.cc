@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+
 namespace twinstore::sim {
 namespace {
 
@@ -36,10 +38,11 @@ FaultInjector::FaultInjector(Cluster& cluster, FaultOptions options)
                                       &Self::corrupt_disks,
                                       &Self::wipe_disks,
                                       &Self::roll_back_disks,
-                                      &Self::destroy_site}) {
+                                      &Self::destroy_site,
+                                      &Self::destroy_site_amid_faults}) {
       if (!random_.draw_chance(options_.kind_probability)) continue;
-      injections_.insert(injections_.end(), injection == &Self::black_out ? 1 : random_.draw_integer(1, 4),
-                         injection);
+      const bool is_rare = injection == &Self::black_out || injection == &Self::destroy_site_amid_faults;
+      injections_.insert(injections_.end(), is_rare ? 1 : random_.draw_integer(1, 4), injection);
     }
   }
   cluster_.get_metadata().add_observer(lifetime_.bind([this](const wire::MapUpdate& update) {
@@ -79,6 +82,7 @@ void FaultInjector::observe_redundancy() {
     destroyed_groups_.clear();
     failed_groups_.clear();
     has_rollback_ = false;
+    may_have_lost_data_ = false;
   }
   if (std::ranges::count(injections_, &FaultInjector::roll_back_disks) == 0) return;
   for (const Disk& disk : cluster_.get_disks()) {
@@ -314,13 +318,23 @@ void FaultInjector::destroy_site() {
   if (!destroyed_groups_.empty() || !cluster_.is_fully_redundant() || random_.draw_chance(0.5)) return;
   cluster_.heal();
   is_suspended_ = true;
-  world_.schedule(kQuietPeriod, lifetime_.bind([this] { wipe_site(); }));
+  world_.schedule(kQuietPeriod, lifetime_.bind([this] {
+    is_suspended_ = cluster_.is_fully_redundant();
+    if (!is_suspended_) return;
+    const SiteId site = random_.draw_index(2);
+    wipe_site(site);
+    resume_after_failover(site);
+  }));
 }
 
-void FaultInjector::wipe_site() {
-  is_suspended_ = cluster_.is_fully_redundant();
-  if (!is_suspended_) return;
-  const SiteId site = random_.draw_index(2);
+void FaultInjector::destroy_site_amid_faults() {
+  if (!destroyed_groups_.empty()) return;
+  TWINSTORE_PROBE("sim.site_destroyed_amid_faults");
+  may_have_lost_data_ = true;
+  wipe_site(random_.draw_index(2));
+}
+
+void FaultInjector::wipe_site(SiteId site) {
   world_.trace("FAULT all disks of site {} emptied", site);
   stop_peers(cluster_.list_peers(site), true);
   for (Disk& disk : cluster_.get_disks()) {
@@ -330,7 +344,6 @@ void FaultInjector::wipe_site() {
     destroyed_groups_.insert(cluster_.get_map().get_disk(disk.get_id()).group());
   }
   failed_groups_.insert(destroyed_groups_.begin(), destroyed_groups_.end());
-  resume_after_failover(site);
 }
 
 void FaultInjector::resume_after_failover(SiteId lost_site) {

@@ -17,15 +17,18 @@ struct FaultOptions {
   double follow_up_probability = 0.05;
 };
 
-// Injects random, overlapping faults until it is stopped. It destroys data only within what the design
-// promises to survive: between two moments of full redundancy, either one disk group or, from a healthy
-// state, one site. It must outlive the simulation's last event.
+// Injects random, overlapping faults until it is stopped. Between two moments of full redundancy it
+// destroys at most one disk group or one site, so the design promises that no answer is wrong. It must
+// outlive the simulation's last event.
 class FaultInjector {
  public:
   FaultInjector(Cluster& cluster, FaultOptions options);
 
   // Faults in progress remain until Cluster::heal().
   void stop() { lifetime_.reset(); }
+  // A site was destroyed amid other faults, and full redundancy has not returned since. Writes may have
+  // been acknowledged in that site alone, so volumes may wait forever.
+  [[nodiscard]] bool may_have_lost_data() const { return may_have_lost_data_; }
 
  private:
   using Injection = void (FaultInjector::*)();
@@ -67,7 +70,8 @@ class FaultInjector {
   void wipe_disks();
   void roll_back_disks();
   void destroy_site();
-  void wipe_site();
+  void destroy_site_amid_faults();
+  void wipe_site(SiteId site);
   void resume_after_failover(SiteId lost_site);
 
   Cluster& cluster_;
@@ -82,6 +86,7 @@ class FaultInjector {
   std::set<std::string> destroyed_groups_;
   std::set<std::string> failed_groups_;
   bool has_rollback_ = false;
+  bool may_have_lost_data_ = false;
   bool is_suspended_ = false;
   Lifetime lifetime_;
 };

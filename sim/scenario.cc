@@ -7,6 +7,7 @@ namespace twinstore::sim {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kReadTimeout = 2s;
 constexpr Duration kStartTimeout = 20s;
 constexpr Duration kSettleTimeout = 20s;
 
@@ -119,6 +120,19 @@ void Scenario::require_valid_history() {
             .has_value();
       },
       kFailoverTimeout);
+  run_history_checker();
+}
+
+void Scenario::require_valid_answers() {
+  // One call per key, so that a waiting volume does not hide the answers of the others.
+  for (const std::string& key : history_.get_written_keys())
+    clients_.front().get({key}, {.timeout = kReadTimeout}, [](const auto&) {});
+  clients_.front().get_status({}, [](const auto&) {});
+  get_world().run_for(2 * kReadTimeout);
+  run_history_checker();
+}
+
+void Scenario::run_history_checker() {
   const CheckReport report = check_history(history_);
   if (report.is_valid()) return;
   get_world().report_violation("history: {}: {}", get_anomaly_name(report.anomalies.front().kind),

@@ -52,8 +52,12 @@ class Scenario {
   void require_recovery();
   // Reads every written key, and runs the history checker.
   void require_valid_history();
+  // The same for a cluster in which volumes may wait forever: a read may fail, but no answer may be wrong.
+  void require_valid_answers();
 
  private:
+  void run_history_checker();
+
   Cluster cluster_;
   History history_;
   std::deque<RecordingClient> clients_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "sim/fault_injector.h"
 #include "sim/scenario.h"
 #include "sim/workload.h"
@@ -102,12 +103,18 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   // Recovery starts under load.
   world.run_for(1s);
   workload.stop();
-  scenario.require_recovery();
-  if (!world.get_violation() && random.draw_chance(0.25)) {
-    inject_lasting_fault(cluster, random);
-    scenario.require_progress(kFailoverTimeout);
+  if (injector.may_have_lost_data() &&
+      !world.run_until([&] { return cluster.is_fully_redundant(); }, kFailoverTimeout)) {
+    TWINSTORE_PROBE("sim.volumes_wait_for_a_destroyed_site");
+    scenario.require_valid_answers();
+  } else {
+    scenario.require_recovery();
+    if (!world.get_violation() && random.draw_chance(0.25)) {
+      inject_lasting_fault(cluster, random);
+      scenario.require_progress(kFailoverTimeout);
+    }
+    scenario.require_valid_history();
   }
-  scenario.require_valid_history();
 
   const auto is_committed = [](const Operation& operation) {
     return operation.kind == Operation::Kind::kCommit && operation.outcome == Operation::Outcome::kSucceeded;
