@@ -41,7 +41,7 @@ fault, to between 1% and 11% of the offered rate, and all five failed. That coll
 
 ## At 500 tx/s
 
-The machine has spare CPU at this rate. `three-disks` passed at both copy settings. With the early baseline:
+`three-disks` passed at both copy settings. With the early baseline:
 
 | Scenario | Copies | Evicted after, s | Gap, s | Counter p99 before / after, ms | Result |
 |---|---|---|---|---|---|
@@ -52,3 +52,13 @@ The machine has spare CPU at this rate. `three-disks` passed at both copy settin
 
 With one copy, an eviction leaves volumes on their last copy, so their rebuild starts at once and falls into the measured phase. That is
 the likely cause of the miss; it was not confirmed.
+
+With the corrected baseline, on a later build. Latency without a fault was 1.4 to 4 times that of the runs above; whether the host or the
+build caused that is not known. **The goal of a 0.3 s gap is not met reliably.**
+
+| Scenario | Copies | Evicted after, s | Gap, s | Counter p99 before / after, ms | Result |
+|---|---|---|---|---|---|
+| `slow` | 1 | 1.28 | | 44.6 / 71.3 | failed: 1.60 times |
+| `slow` | 2 | 1.41 | | 192.8 / 117.2 | passed |
+| `hung` | 1 | 0.50 | 0.33 | 53.9 / 105.1 | failed: gap, and 1.95 times |
+| `hung` | 2 | 0.37 | 0.37 | 109.3 / 93.2 | failed: gap |
