@@ -72,3 +72,30 @@ transaction: the rest were reads whose commit never got a connection, and duplic
 reaches about half of capacity at 3 times the load. The generator's limit of 2,000 connections per thread also drops commits, so
 the measured figure is not the server's alone. Not built: handshakes on other cores, and DAGOR's shedding by source address,
 which would keep a transaction's requests together.
+
+With that limit (variant 4, the present one) the surge reached 2,641 of 3,140 and the storm 20 of 910, and the flood caused no
+failure. Disk-bound: 2,900 of 2,036, 15 of 1,036, and no failure. So 256 transactions in flight do not saturate slow disks.
+
+## The laws compared
+
+CPU-bound, with the full 170% offered in every phase, including the one before the failure.
+
+| `control.admission` | Counters that succeeded in the outage | Counter p50 | Batch per s |
+|---|---|---|---|
+| `rate` (variant 3) | 28,895 of 28,895 | 35 ms | 1.8 |
+| `threshold` | 31,735 of 32,057 | 231 ms | 2.4 |
+| `off` | 0 of 33,101 | none succeeded | 0 |
+
+`threshold` admits every request that arrives while the delay is low, and their cost appears only later. `rate` is the default.
+
+`off` collapsed before North failed, which showed that the drill's baseline was itself an overload. The baseline now runs at
+1/1.7 of the load. Against it, `rate` had a p99 of 88 ms normally and 145 ms in the outage. One batch renewal was admitted and
+then ended with an unknown outcome, which fails the drill. Earlier runs had 0 to 2 such requests. Disk-bound, p99 was
+107 ms normally, 178 ms in the outage and 250 ms in the rebuild, which also fails. `off` had 99 ms normally, and 0 of 29,315
+succeeded in the outage.
+
+## Idle throughput
+
+With no counter for 2 s the budgets do not apply. No batch request was refused in that state, yet batch work reached 40.6 of the
+calibrated 50.2 per second, and reports 37.4 of 50.0 with 19 busy replies. The drill's cluster holds more data by then than the
+calibration's did; whether that is the cause was not tested. `deferred-work --scenario disk` has not been run.
