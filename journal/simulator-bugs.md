@@ -39,7 +39,27 @@ but makes the last copy unreadable while it lives. Reading it was judged more us
   one copy that was reporting. That is safe, but it turned a destroyed site into a permanent wait. The planner now leaves a
   volume alone while its disks have not reported.
 - A rebuild target that restarts is replaced within about 100 ms if its site has another disk, and its partial copy is discarded.
-  `InterruptedRebuildResumes` therefore leaves the site only one disk.
+  `InterruptedRebuildResumes` left the site only one disk until the controller learned to take the target back.
+
+## Review of the three relaxed checks
+
+A model-written review, independent of the changes, found all three weaker than what they replaced.
+
+| Change | Verdict | Repair |
+|---|---|---|
+| A site is destroyed only from a healthy state (491a0aa, 2a8fc65) | The liveness check was wrong for those seeds, but the change also dropped every safety check of that double fault. | That fault stays, with all checks. A second one destroys a site at any time, even during a rebuild. Only if full redundancy does not return are the `liveness` and `convergence` checks skipped; each key is then read separately and the history is checked. |
+| Status may use a map 5 s old (59c23c9) | The check was fitted to the product: a leader with no reply from etcd for 3 s still counted four healthy copies. | Status counts copies only within 2.5 s of a successful load or commit, and the check is 3 s again. `LeaderWithoutAnEtcdReplyForThreeSecondsCountsNoCopy` fails without this. The cost is an earlier `unknown` while etcd stalls. |
+| `InterruptedRebuildResumes` has no spare disk (96a2781) | It hid a product bug, which has since been fixed. | The test has a spare disk, and requires that the restarted target finishes without a new snapshot. The test added with the fix had that form, so the two are now one. |
+
+The first form of that test was never committed. A stricter attempt, which allowed no second snapshot on any disk, failed: the
+spare disk copied for 25 ms while the target restarted. That is the rule for a volume on its last full copy, so the test counts
+the target's snapshots, as both earlier tests did.
+
+Tracking "in sync" and "running" separately in the status check (491a0aa) is sound: a controller can promote a copy on a valid
+report after its node has paused. Both conditions name the same incarnation.
+
+The planted bug `give_up_on_a_destroyed_site` recovers from older copies when every member of a configuration was emptied. Seed 153
+caught it as `one history`, and no scripted test did. One limit remains: a seed that waits does not prove that the wait was necessary.
 
 ## Planted bugs
 
