@@ -20,7 +20,6 @@ namespace asio = boost::asio;
 
 constexpr Duration kLoadSampleInterval = 10ms;
 constexpr Duration kLoadWindow = 100ms;
-constexpr int kMaxTaskRounds = 4;
 
 Duration read_clock(clockid_t clock) {
   timespec value{};
@@ -53,8 +52,7 @@ struct EventLoop::State {
   }
 
   void finish_turn() {
-    // A task often posts the next step of its work, whose output should join this turn's writes.
-    for (int round = 0; round < kMaxTaskRounds && !tasks.empty(); ++round) run_tasks(tasks);
+    run_tasks(tasks);
     run_tasks(end_of_turn_tasks);
     is_turn_requested = false;
     if (!tasks.empty() || !end_of_turn_tasks.empty()) request_turn();
