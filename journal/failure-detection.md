@@ -22,7 +22,7 @@ With all 48 nodes on one machine at a load average of 75 and no fault injected, 
 10 s, up to 300 disks evicted at once and a false winner; each revision added load. A longer timeout for everyone would
 give up the 1 s goal. Instead the controller looks for disjoint pairs of live nodes in one site that lose contact, which no
 single failure and no link cut produces, and then waits 3 s longer. The cost is that a real partition inside a site, or a
-failure during overload, takes about 3.5 s. This is tested with model nodes; the 48-node run has not been repeated.
+failure during overload, takes about 3.5 s. This is tested with model nodes; [scale.md](scale.md) has later runs on 48 separate machines.
 
 ## Disks
 
