@@ -56,3 +56,21 @@ commute would lift that limit, but breaks real-time order ([commit-protocol.md](
 ## Not tried
 
 io_uring, several event loops per node, one journal per node, placement that improves batching, and RocksDB built without assertions (Debian's has them).
+
+## Two-commit comparison
+
+Does segment reuse, with spaced syncs, lower p99? `1aa8f8b` is the commit before both. `af2403e` has both, and 16 other commits. They ran alternately on an
+otherwise idle 32-core virtual machine, for 6 s each at 14,000 tx/s.
+
+```sh
+bench/run.py twinstore --quick --key-count 600000 --measure fixed --start-rate 14000 --fixed-rate 14000 --keyspace state --lab-arguments \
+  "--nodes-per-site 7 --disks-per-node 1 --cache-mib 1024 --write-buffer-mib 256 --volumes 14 --log-retention-mib 16 --bypass-link"
+```
+
+| Commit | p99, ms | Median | p50, ms | CPU, us | Failed transactions | Steal, cores |
+|---|---|---|---|---|---|---|
+| `1aa8f8b` | infinite, 311, 156 | 311 | 37.3, 28.5, 20.1 | 1,075, 1,043, 1,037 | 868, 0, 0 | 0.02, 0.59, 0.10 |
+| `af2403e` | 407, 158, 175 | 175 | 37.3, 19.4, 21.4 | 1,076, 1,025, 1,035 | 0, 0, 0 | 0.25, 0.10, 0.45 |
+
+**No gain is shown.** The later median lies within the earlier commit's range, and both commits got faster after their first run. The single run with a p99
+of 38 ms, and the 8% less CPU, did not reproduce. In three rounds of the rate search, `cbaf0df` kept p99 under 50 ms only up to 3,500 to 4,100 tx/s.
