@@ -1,7 +1,37 @@
-# First runs of the site-failover drill
+# The baseline
 
-**No commit has passed every scenario at 2,000 tx/s yet, so there is no baseline tag.** Failover works. Rebuilds are too slow when the
-CPU is short. The checker found no anomaly in any of these runs; those that timed out did not read their keys back.
+The tag `baseline` is commit 3ce6d93, the first on which the full topology passed the site-failover drill with default timing and two copies per site.
+The fourteen 8-node scenarios passed on its ancestor cbaf0df. Their gaps and rebuild times are in [docs/lab.md](../docs/lab.md#site-failover).
+
+| Scenario `kill` | Commit | Counter p99 healthy / failover / rebuild, ms | Gap, s | Full redundancy, s |
+|---|---|---|---|---|
+| 8 nodes, 1 copy | cbaf0df | 31 / 636 / 83 | 0.67 | 11 |
+| 8 nodes, 2 copies | cbaf0df | 40 / 576 / 135 | 0.62 | 11 |
+| 48 nodes, 1 copy, shared machine | af2403e | 217 / 1,156 / 1,036 | 1.37 | 19 |
+| 48 nodes, 2 copies, dedicated machine | 3ce6d93 | 150 / 643 / 565 | 0.83 | 13 |
+
+The two 8-node runs shared one busy machine. [docs/performance.md](../docs/performance.md) has the throughput of cbaf0df.
+
+## Full-topology runs that failed
+
+Seven runs failed on a shared machine with 3 to 11% steal; one more was interrupted. All had correct answers, as far as their output was read.
+
+| Run, on af2403e unless stated | Succeeded | Gap, s |
+|---|---|---|
+| 2 copies, no cores reserved for the generator | 91% | 21 |
+| The same with heartbeats every 200 ms | 58% | 29 |
+| Default timing, 8 generator threads | 52% | 42 |
+| 576 volumes instead of 4,096, 2 copies and 1 copy | 71%, 73% | 18, 15 |
+| 2 copies, 4 cores reserved | 97% | 34 |
+| The same on a044017 | 54% | 54 |
+
+The first guesses, heartbeats and the number of volumes, were wrong. In the interrupted run the sampled nodes held 0 to 6 requests each during the rebuild,
+and the machine had 129,000 sockets in TIME_WAIT. The likely cause is a loop in the clients: a timeout closes its connection, the next request needs a handshake,
+and handshakes take the CPU that the generator lacks. That is not proven, and real clients on a starved machine could do the same.
+
+# First runs
+
+Failover worked from the start, but rebuilds were too slow when the CPU was short. The checker found no anomaly; runs that timed out did not read their keys back.
 
 Each row is one run, at 2,000 counter transactions and 2,000 lookups a second, with a 2 ms round trip and modelled disks. The code was
 commit 6525e1d plus the first version of "Keep resync from starving". Without that change no rebuild finished at this rate, in 40 to 90 s,
