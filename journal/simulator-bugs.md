@@ -76,3 +76,22 @@ The first version of the C3 tests had that flaw too: the put reached the old own
 Seeds 1 to 100,000 passed, on two 8-core virtual machines in 442 s and 491 s: 1.16 million simulated seconds and 24.8 million
 commits. They reached 48 of 49 probes; only `map.fork_refused` needs a scripted test. That build was commit 5e55290 with
 the fixes of bugs 10 and 11. Under ASan and UBSan, 200 seeds passed.
+
+## Final campaigns
+
+On af2403e, seeds 1 to 100,000 passed, in 213 s to 262 s on each of four 8-core virtual machines. Of these, 12,525 destroyed a site
+amid other faults, and 884 ended without full redundancy. They reached 51 of 53 probes; `map.fork_refused` and `recovery.salvage_copy` were not reached.
+Seeds 200,001 to 228,000 had passed on baa2c7a. Chaos passed all 12 runs (seeds 101, 141, 151 and 171 for 330 s; 111, 112, 121, 122,
+131, 132, 161 and 162 for 300 s): 621 episodes, 1,458,347 acknowledged transactions, and longest gaps of 4.6 s to 14.8 s.
+
+Commit 7689e96 then made the controller hold the disks of a returning site for 2 s. On 3ce6d93, whose only source change that is,
+the same seeds gave these failures. Each was traced; none was fixed, so no diagnosis is confirmed by a fix.
+
+| Seed | Diagnosis | Caused by the hold |
+|---|---|---|
+| 29611 | North's held disk was taken as the second domain and became in sync, and status said `HEALTH_OK`. When a South disk came up, it displaced the held one. South lost power 62 ms later, so the volumes waited. A member should not be held. | Yes |
+| 68849 | North's disks were in sync but still down in the map when the site was destroyed. The injector took the failover as decided, and failed South's disks 15 ms later. Waiting is right for that double fault. | Yes, with the injector's test for a decided failover |
+| 27247 | A variant of bug 5. The only intact member of epoch 2 was failed, so the corrupted log won. Its entry 6 is lost, and recovery fetches it forever, although the intact disk has returned. Recovery should seal and judge again. | No |
+| 69684 | A node was paused for 4.2 s, and its disk hung 0.45 s before it resumed. Its first report showed the disk as working. The check counts a disk as working only when it is reported so, and may be too strict here. The trace fits this; the counted copy was not identified. | No |
+
+The last two did not appear in 128,000 earlier seeds, so 100,000 passing seeds leave failures of that frequency unseen.
