@@ -95,3 +95,6 @@ the same seeds gave these failures. Each was traced; none was fixed, so no diagn
 | 69684 | A node was paused for 4.2 s, and its disk hung 0.45 s before it resumed. Its first report showed the disk as working. The check counts a disk as working only when it is reported so, and may be too strict here. The trace fits this; the counted copy was not identified. | No |
 
 The last two did not appear in 128,000 earlier seeds, so 100,000 passing seeds leave failures of that frequency unseen.
+
+Chaos on 3ce6d93 passed all 8 runs (seeds 201, 241, 251 and 271 for 180 s; 211, 221, 231 and 261 for 450 s): 996,758 acknowledged
+transactions, and longest gaps of 6.0 s to 17.9 s.
