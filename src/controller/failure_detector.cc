@@ -10,9 +10,6 @@ namespace {
 
 constexpr Duration kPersistentCutAge = 3s;
 constexpr Duration kBaseHoldTime = 250ms;
-// The nodes of a restarting site open their disks and connections all at once, and report no cuts during
-// the connect grace period. In a write set they would stall commits (journal/scale.md).
-constexpr Duration kSiteReturnHoldTime = 2s;
 constexpr int kMaxFlapCount = 7;
 // Each such period in service forgives one eviction.
 constexpr Duration kFlapDecayPeriod = 20s;
@@ -58,15 +55,6 @@ void assess_sites(const ClusterMap& map, const Reachability& reachability, Clust
     const size_t up_count = std::ranges::count_if(groups, [](const auto& group) { return group.second; });
     view.is_site_impaired[site] = is_site_impaired(up_count, groups.size());
   }
-}
-
-// The site that lost, as long as the winner serves and can afford to wait for it.
-std::optional<SiteId> find_returning_site(const ClusterMap& map, const Reachability& reachability) {
-  if (!map.get_settings().has_winner_site()) return std::nullopt;
-  const SiteId winner = map.get_settings().winner_site();
-  const bool is_winner_connected = std::ranges::any_of(
-      reachability.connected, [&](NodeId node) { return map.get_node(node).site() == winner; });
-  return is_winner_connected ? std::optional<SiteId>(1 - winner) : std::nullopt;
 }
 
 // Whether `node` has been silent since before a peer found it unreachable. The last report of a dead node
@@ -171,8 +159,7 @@ void FailureDetector::detect_reset(const wire::DiskInfo& disk, DiskView& view) {
   }
 }
 
-void FailureDetector::apply_timers(const wire::DiskInfo& disk, bool is_site_returning, Time now,
-                                   DiskView& view) {
+void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view) {
   const bool is_up = disk.state() == wire::DISK_STATE_UP;
   DiskHistory& history =
       histories_.try_emplace(disk.id(), DiskHistory{.is_up = is_up, .change_time = now}).first->second;
@@ -195,11 +182,6 @@ void FailureDetector::apply_timers(const wire::DiskInfo& disk, bool is_site_retu
     TWINSTORE_PROBE("controller.damp_flapping_disk");
     view.condition = DiskCondition::kSuspect;
     view.reason = "flapping";
-  } else if (!is_up && is_site_returning && history.working_since &&
-             now - *history.working_since < kSiteReturnHoldTime) {
-    TWINSTORE_PROBE("controller.hold_returning_site");
-    view.condition = DiskCondition::kSuspect;
-    view.reason = "its site is returning";
   }
   const bool is_out = view.condition != DiskCondition::kUp;
   view.is_stable = is_up && !is_out && now - history.change_time >= kStablePeriod;
@@ -233,10 +215,9 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   const Duration eviction_delay = overload_.update_eviction_delay(map, reports, now);
   monitor_.add_samples(samples, eviction_delay);
   const Reachability reachability = resolve_cuts(build_graph(map, reports, eviction_delay, now));
-  const std::optional<SiteId> returning_site = find_returning_site(map, reachability);
   for (const auto& [id, disk] : map.get_disks()) {
     assess_disk(disk, reachability, view.disks[id]);
-    apply_timers(disk, returning_site == map.get_disk_site(id), now, view.disks[id]);
+    apply_timers(disk, now, view.disks[id]);
     detect_reset(disk, view.disks[id]);
   }
   assess_sites(map, reachability, view);

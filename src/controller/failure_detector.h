@@ -40,7 +40,7 @@ class FailureDetector {
                                               Duration eviction_delay, Time now) const;
   void assess_disk(const wire::DiskInfo& disk, const Reachability& reachability, DiskView& view) const;
   void detect_reset(const wire::DiskInfo& disk, DiskView& view);
-  void apply_timers(const wire::DiskInfo& disk, bool is_site_returning, Time now, DiskView& view);
+  void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);
 
   Timing timing_;
   DiskMonitor monitor_;

@@ -32,17 +32,6 @@ INSTANTIATE_TEST_SUITE_P(Shapes, SiteLossTest,
                                          ClusterShape{4, 2, 1, 32}, ClusterShape{4, 2, 2, 32},
                                          ClusterShape{24, 12, 2, 4096}));
 
-TEST_F(ControllerTest, ReturningSiteJoinsAfterTheHoldTime) {
-  start_cluster();
-  isolate_peers([&](PeerId peer) { return cluster->get_site(peer) == 0; });
-  cluster->runtime.run_for(3s);
-  isolate_peers([](PeerId) { return false; });
-  cluster->runtime.run_for(1900ms);
-  EXPECT_EQ(get_evicted_nodes(), (std::set<NodeId>{1, 2, 3, 4}));
-  EXPECT_EQ(count_members([&](const auto& member) { return !is_up(member.disk()); }), 0);
-  EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes().empty(); }), 1s);
-}
-
 TEST_F(ControllerTest, LinkCutHasOneWinner) {
   start_cluster();
   cut_link();
