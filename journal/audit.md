@@ -1,7 +1,8 @@
 # Audit of the promises
 
 Model-written. The client, checker and verdicts were written from the requirements, `docs/` and `proto/twinstore/v1`,
-without reading the implementation, the lab's workload or its checker. **The last commit audited is 211dfeb.**
+without reading the implementation, the lab's workload or its checker. **The verdicts below are for commit 211dfeb.** The 30 local
+scenarios were repeated on 2d7dd8c, and all passed.
 
 ```sh
 audit/run.py                                  # 15 scenarios at both copy settings; 3.5 minutes on 32 cores

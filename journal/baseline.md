@@ -14,7 +14,7 @@ The two 8-node runs shared one busy machine. [docs/performance.md](../docs/perfo
 
 ## Full-topology runs that failed
 
-Seven runs failed on a shared machine with 3 to 11% steal; one more was interrupted. All had correct answers, as far as their output was read.
+Seven runs failed on a shared machine with 3 to 11% steal where it was sampled; one more was interrupted. All had correct answers, as far as their output was read.
 
 | Run, on af2403e unless stated | Succeeded | Gap, s |
 |---|---|---|

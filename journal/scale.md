@@ -48,3 +48,9 @@ The 500 tx/s run used the first version.
 - The brief wrong winner under overload is not fixed.
 - Single nodes are still evicted falsely on saturated machines. The event log does not name the reported cuts, so the cause is not known.
 - Throughput is the same with 12 and 48 nodes. Heartbeats go between all pairs, and with more peers fewer messages share a packet; neither effect was isolated.
+
+## The hold was reverted
+
+Of 100,000 simulator seeds, two then failed because a held disk could be in sync while marked down. In one, status said healthy, the other
+site lost power, and no failover followed. A wrong status and a missed failover are worse than a few seconds of failed transactions at a restart,
+so commit fa5a245 removed the hold. A better one must keep held disks out of write sets, or count them in status as down.

@@ -98,3 +98,5 @@ The last two did not appear in 128,000 earlier seeds, so 100,000 passing seeds l
 
 Chaos on 3ce6d93 passed all 8 runs (seeds 201, 241, 251 and 271 for 180 s; 211, 221, 231 and 261 for 450 s): 996,758 acknowledged
 transactions, and longest gaps of 6.0 s to 17.9 s.
+
+Commit fa5a245 reverted the hold, which restores the source of af2403e. The problems of seeds 27247 and 69684 remain open.
