@@ -2,7 +2,7 @@
 
 Model-written. The client, checker and verdicts were written from the requirements, `docs/` and `proto/twinstore/v1`,
 without reading the implementation, the lab's workload or its checker. **The verdicts below are for commit 211dfeb.** The 30 local
-scenarios were repeated on 2d7dd8c, and all passed.
+scenarios were repeated on 2d7dd8c and on fa5a245, and all passed.
 
 ```sh
 audit/run.py                                  # 15 scenarios at both copy settings; 3.5 minutes on 32 cores

@@ -9,6 +9,7 @@ The fourteen 8-node scenarios passed on its ancestor cbaf0df. Their gaps and reb
 | 8 nodes, 2 copies | cbaf0df | 40 / 576 / 135 | 0.62 | 11 |
 | 48 nodes, 1 copy, shared machine | af2403e | 217 / 1,156 / 1,036 | 1.37 | 19 |
 | 48 nodes, 2 copies, dedicated machine | 3ce6d93 | 150 / 643 / 565 | 0.83 | 13 |
+| The same, after the hold of a returning site was reverted | b9ff629 | 139 / 731 / 1,621 | 1.66 | 13 |
 
 The two 8-node runs shared one busy machine. [docs/performance.md](../docs/performance.md) has the throughput of cbaf0df.
 
