@@ -34,7 +34,7 @@ Runs lasted 4 to 8 s on virtual machines with other tenants, and they are noisy.
 | Huge pages in the allocator | The same: 945 and 840 us before; 805 and 778 after | Yes |
 | Spread the volumes' checkpoints and cleanups over time | 8 cores, 2,000 tx/s, p99: 31, 22, 26 ms before; 19, 21, 26 after | Yes. It removed a 5 to 10 ms stall each second, but the p99 gain is within the noise. |
 | Let a busy loop sleep up to 1 ms between turns (commit c790933) | 8 cores, 2,000 tx/s: 4% less CPU, and p50 from 7 to 10 ms. No gain at 4,500. 32 cores: 8% less CPU. | No |
-| Run flushes and compactions at a lower CPU priority | 8 cores, 4,000 tx/s, p99: 106, 45, 43 ms before; 120, 52, 39 after | No |
+| Run flushes and compactions at a lower CPU priority | 8 cores, 4,000 tx/s, p99: 106, 45, 43 ms before; 120, 52, 39 after | Not on this evidence. The overload drills later adopted it ([admission-control.md](admission-control.md)). |
 | Memtables of 16 MB instead of 64 | The same: 83, 136, 48 ms | No |
 | Pause while filling a log segment with zeros | 32 cores, 10,000 tx/s: p50 74 ms before, 46 after, p99 379; one run each | No |
 | Reuse trimmed log segments | 32 cores, 14,000 tx/s: the device wrote 2.3 GB instead of 3.4. p99 238 ms against 142, so no gain alone; one run each. | Yes |
