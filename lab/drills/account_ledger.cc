@@ -52,7 +52,7 @@ AccountLedger::AccountLedger(const ClientConfig& config) {
   for (const auto& client : clients_) {
     threads_.emplace_back([this, &client](const std::stop_token& stop_token) {
       for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kReportInterval))
-        run_report(*client, [] {});
+        std::ignore = run_report(*client, [] {});
     });
   }
 }
@@ -81,7 +81,7 @@ void AccountLedger::run_transfers(const std::stop_token& stop_token, uint64_t se
   }
 }
 
-bool AccountLedger::run_report(BlockingClient& client, const std::function<void()>& interrupt) {
+Result<> AccountLedger::run_report(BlockingClient& client, const std::function<void()>& interrupt) {
   v1::ScanRequest request;
   request.set_prefix(std::string(kPrefix));
   request.set_limit(kPageRecordCount);
@@ -91,7 +91,7 @@ bool AccountLedger::run_report(BlockingClient& client, const std::function<void(
   int64_t transfer_count = 0;
   uint64_t staleness_ms = 0;
   const Clock::time_point start = Clock::now();
-  const Result<> result = client.scan(
+  Result<> result = client.scan(
       request,
       [&](const v1::ScanResponse& page) -> Result<> {
         if (++page_count == 1) staleness_ms = page.staleness_ms();
@@ -106,10 +106,10 @@ bool AccountLedger::run_report(BlockingClient& client, const std::function<void(
       kReportOptions);
 
   const std::lock_guard lock(mutex_);
-  const auto record_problem = [&](uint64_t& count, std::string problem) {
+  const auto record_problem = [&](uint64_t& count, const std::string& problem) {
     ++count;
-    if (results_.first_problem.empty()) results_.first_problem = std::move(problem);
-    return false;
+    if (results_.first_problem.empty()) results_.first_problem = problem;
+    return make_error(ErrorCode::kUnknown, "{}", problem);
   };
   if (!result) {
     const ErrorCode code = result.error().code;
@@ -117,14 +117,14 @@ bool AccountLedger::run_report(BlockingClient& client, const std::function<void(
         code != ErrorCode::kAborted)
       return record_problem(results_.failed_count, result.error().message);
     ++results_.refused_count;
-    return false;
+    return result;
   }
   ++results_.report_count;
   results_.max_staleness_ms = std::max(results_.max_staleness_ms, staleness_ms);
   const auto expected_count =
       std::ranges::lower_bound(acknowledgement_times_, start - staleness_ms * 1ms - kStalenessTolerance) -
       acknowledgement_times_.begin();
-  if (total == 0 && account_count == kAccountCount && transfer_count >= expected_count) return true;
+  if (total == 0 && account_count == kAccountCount && transfer_count >= expected_count) return {};
   results_.first_problem.clear();
   return record_problem(
       results_.wrong_count,

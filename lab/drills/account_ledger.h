@@ -29,8 +29,10 @@ class AccountLedger {
   // Throws DrillError.
   explicit AccountLedger(const ClientConfig& config);
 
-  // Runs one report, and calls `interrupt` after its second page. Returns whether it completed and was right.
-  bool run_report(const std::function<void()>& interrupt) { return run_report(*clients_.front(), interrupt); }
+  // Runs one report, and calls `interrupt` after its second page. Fails unless it completed and was right.
+  Result<> run_report(const std::function<void()>& interrupt) {
+    return run_report(*clients_.front(), interrupt);
+  }
   // Stops the threads.
   Results stop();
 
@@ -38,7 +40,7 @@ class AccountLedger {
   using Clock = std::chrono::steady_clock;
 
   void run_transfers(const std::stop_token& stop_token, uint64_t seed);
-  bool run_report(BlockingClient& client, const std::function<void()>& interrupt);
+  Result<> run_report(BlockingClient& client, const std::function<void()>& interrupt);
 
   // For all nodes, and then for each site's.
   std::vector<std::unique_ptr<BlockingClient>> clients_;

@@ -35,18 +35,18 @@ void interrupt_report(Drill& drill, AccountLedger& ledger, std::string_view acti
                       std::string_view undo_action) {
   drill.wait_for_failover_readiness();
   bool is_interrupted = false;
-  bool is_right = false;
+  Result<> result;
   // A report may be refused before its second page.
   for (const Time start = drill.get_workload().now(); !is_interrupted;) {
     if (drill.get_workload().now() - start > drill.get_options().wait_timeout)
       throw DrillError("no report reached its second page within --wait-timeout");
-    is_right = ledger.run_report([&] {
+    result = ledger.run_report([&] {
       is_interrupted = true;
       fail_north(drill, action);
     });
   }
   drill.report_promise(fmt::format("a report that is open across \"{}\" of North completes", action),
-                       is_right, is_right ? "it balances" : "it failed or was wrong");
+                       result.has_value(), result ? "it balances" : result.error().message);
   rebuild_north(drill, undo_action);
 }
 

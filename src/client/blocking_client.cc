@@ -54,9 +54,13 @@ Result<v1::CommitResponse> BlockingClient::get_transaction(const v1::GetTransact
 Result<> BlockingClient::scan(v1::ScanRequest request,
                               const std::function<Result<>(const v1::ScanResponse&)>& handle_page,
                               CallOptions options) {
+  // The server releases a snapshot after this long without a page.
+  constexpr Duration kMaxPagePause = 60s;
   do {
-    const auto page = wait_for_call<v1::ScanResponse>(
-        [&](Client& client, auto done) { client.scan(request, options, done); });
+    const auto deadline =
+        std::chrono::steady_clock::now() + (request.page_token().empty() ? 0s : kMaxPagePause);
+    const auto page =
+        scan_page(request, options, [&] { return std::chrono::steady_clock::now() < deadline; });
     if (auto handled = page.and_then(handle_page); !handled) return handled;
     request.set_page_token(page->next_page_token());
   } while (!request.page_token().empty());
@@ -67,11 +71,18 @@ Result<v1::ScanResponse> BlockingClient::scan_bulk_page(v1::ScanRequest request,
                                                         const Task& on_busy) {
   constexpr uint32_t kBulkPageRecordCount = 10000;
   request.set_limit(kBulkPageRecordCount);
+  return scan_page(request, options, [&] {
+    on_busy();
+    return true;
+  });
+}
+
+Result<v1::ScanResponse> BlockingClient::scan_page(const v1::ScanRequest& request, CallOptions options,
+                                                   const std::function<bool()>& should_retry_busy) {
   while (true) {
     auto page = wait_for_call<v1::ScanResponse>(
         [&](Client& client, auto done) { client.scan(request, options, done); });
-    if (page || page.error().code != ErrorCode::kResourceExhausted) return page;
-    on_busy();
+    if (page || page.error().code != ErrorCode::kResourceExhausted || !should_retry_busy()) return page;
     std::this_thread::sleep_for(std::chrono::milliseconds(std::max(page.error().retry_after_ms, 100U)));
   }
 }

@@ -21,7 +21,8 @@ class BlockingClient {
   Result<v1::CommitResponse> get_transaction(const v1::GetTransactionRequest& request,
                                              CallOptions options = {});
   // Passes each page to `handle_page` in key order, until the last page or the first error.
-  // `options.timeout` applies to each page.
+  // `options.timeout` applies to each attempt at a page. After the first page, a busy refusal is retried for
+  // as long as the snapshot lasts, because it would discard the pages read so far.
   Result<> scan(v1::ScanRequest request, const std::function<Result<>(const v1::ScanResponse&)>& handle_page,
                 CallOptions options = {});
   // Reads one page of the largest size. While the cluster is busy it calls `on_busy`, waits and retries,
@@ -46,6 +47,8 @@ class BlockingClient {
   explicit BlockingClient(std::unique_ptr<State> state);
 
   void post(std::function<void(Client&)> task);
+  Result<v1::ScanResponse> scan_page(const v1::ScanRequest& request, CallOptions options,
+                                     const std::function<bool()>& should_retry_busy);
 
   template <typename Response, typename Start>
   Result<Response> wait_for_call(const Start& start) {
