@@ -99,4 +99,13 @@ The last two did not appear in 128,000 earlier seeds, so 100,000 passing seeds l
 Chaos on 3ce6d93 passed all 8 runs (seeds 201, 241, 251 and 271 for 180 s; 211, 221, 231 and 261 for 450 s): 996,758 acknowledged
 transactions, and longest gaps of 6.0 s to 17.9 s.
 
-Commit fa5a245 reverted the hold, which restores the source of af2403e. The problems of seeds 27247 and 69684 remain open.
+Commit fa5a245 reverted the hold, which restores the source of af2403e. Seeds 27247 and 69684 led to two more fixes.
+
+| # | Seed | Cause | Fix | Scripted test |
+|---|---|---|---|---|
+| 12 | 27247 | A recovery chose its history once. | A stalled recovery whose replies now support a lower history asks the controller for a new epoch. Choosing again within the epoch would give that epoch two starts. With this change alone, the seed passes on 3ce6d93. | `RecoveryLeavesADamagedLogWhenTheIntactLogReturns` |
+| 13 | 69684 | **Status overstated a copy count**, though not in that seed. The real store measures a stall from the start of an unfinished write, so a disk that hung during a pause of its node looked healthy afterwards. The simulated store hid this: it measured from the hang, which no process can know. | The simulated store now probes as the real one does. A report carries the age of the last finished write or probe, and status says `unknown` above 2 s. | `DiskThatHungDuringAPauseOfItsNodeIsNoCopy` |
+
+In seed 69684 itself the check was wrong: the disk had worked until 0.45 s before the report. The check now counts a reported disk as working until it hung, instead
+of until its last report before that. Both scripted tests fail without their fix. The first took four attempts, because the return of a former full copy
+starts a new epoch anyway; the bug needs an intact log whose return changes no configuration.

@@ -50,6 +50,7 @@ class Disk {
   [[nodiscard]] bool is_open() const;
   [[nodiscard]] bool is_full() const { return is_full_; }
   [[nodiscard]] bool is_hung() const { return hang_start_time_.has_value(); }
+  [[nodiscard]] std::optional<Time> get_hang_start_time() const { return hang_start_time_; }
   // The cells that reads see, flushed or not. The disk must be open.
   [[nodiscard]] const CellTable& get_visible_cells() const;
   [[nodiscard]] uint64_t get_open_count() const { return open_count_; }

@@ -137,8 +137,9 @@ void InvariantChecker::observe_message(const wire::PeerMessage& message) {
     const uint64_t open_count = disks_[report.id() - 1].get_open_count();
     if (report.incarnation() != 0 && known.first != report.incarnation())
       known = {report.incarnation(), open_count};
-    if (is_current(report.id(), report.incarnation()) && !disks_[report.id() - 1].is_hung()) {
-      usable_times_[report.incarnation()] = world_.now();
+    if (is_current(report.id(), report.incarnation())) {
+      usable_times_[report.incarnation()] =
+          disks_[report.id() - 1].get_hang_start_time().value_or(world_.now());
     }
   }
 }

@@ -21,8 +21,10 @@ SimulatedStore::SimulatedStore(Disk& disk)
       world_(disk.world_),
       random_(disk.world_.get_random()),
       options_(disk.options_),
+      evidence_time_(world_.now()),
       visible_cells_(disk.image_.cells) {
   disk_.store_ = this;
+  schedule_probe();
   schedule_background_flush();
 }
 
@@ -58,9 +60,20 @@ DiskHealth SimulatedStore::get_health() const {
                     .used_bytes = disk_.is_full_ ? kCapacityBytes : 0,
                     .capacity_bytes = kCapacityBytes};
   if (sync_start_time_) health.stall = world_.now() - *sync_start_time_;
-  if (disk_.is_hung())
-    health.stall = std::max(health.stall, world_.now() - *disk_.hang_start_time_ - kProbeInterval);
+  if (probe_start_time_) health.stall = std::max(health.stall, world_.now() - *probe_start_time_);
+  health.evidence_age = world_.now() - evidence_time_;
   return health;
+}
+
+void SimulatedStore::schedule_probe() {
+  world_.schedule_on(disk_.machine_, kProbeInterval, lifetime_.bind([this] {
+    probe_start_time_ = world_.now();
+    run_io(options_.read_latency, [this, start_time = world_.now()] {
+      probe_start_time_.reset();
+      evidence_time_ = start_time;
+      schedule_probe();
+    });
+  }));
 }
 
 void SimulatedStore::run_io(Duration latency, Task task) {

@@ -55,6 +55,8 @@ class SimulatedStore final : public DiskStore {
   template <typename Evaluate, typename Done>
   void run_read(Evaluate evaluate, Done done);
 
+  void schedule_probe();
+
   void add_log_write(LogWrite write);
   void start_sync();
   void finish_sync(size_t write_count);
@@ -76,6 +78,8 @@ class SimulatedStore final : public DiskStore {
 
   std::deque<LogWrite> log_writes_;
   std::optional<Time> sync_start_time_;
+  std::optional<Time> probe_start_time_;
+  Time evidence_time_;
   // Removals that are not durable yet, by volume.
   std::map<VolumeId, int> log_removal_counts_;
   std::map<VolumeId, int> cell_removal_counts_;

@@ -10,6 +10,8 @@ namespace {
 
 // A disk with a longer stall is no evidence of a working copy, even if it has not been evicted.
 constexpr uint32_t kMaxHealthyStallMicros = 1'000'000;
+// A working disk finishes a write or a probe more often than this, unless its node was paused.
+constexpr uint32_t kMaxEvidenceAgeMicros = 2 * kMaxHealthyStallMicros;
 
 class StatusBuilder {
  public:
@@ -57,7 +59,9 @@ class StatusBuilder {
     if (report->is_failed()) return v1::COMPONENT_STATE_FAILED;
     const bool is_working = incarnation != 0 && report->incarnation() == incarnation &&
                             report->stall_us() < kMaxHealthyStallMicros;
-    return is_working ? v1::COMPONENT_STATE_UP : v1::COMPONENT_STATE_DOWN;
+    if (!is_working) return v1::COMPONENT_STATE_DOWN;
+    return report->evidence_age_us() < kMaxEvidenceAgeMicros ? v1::COMPONENT_STATE_UP
+                                                             : v1::COMPONENT_STATE_UNKNOWN;
   }
 
   [[nodiscard]] v1::ComponentState get_disk_state(const wire::DiskInfo& disk) const {

@@ -261,7 +261,7 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
   const CopyList members = select_members(context, volume, copies, service);
   if (members.empty()) return;
   const DiskId owner = choose_owner(context, volume, members);
-  if (!is_same_config(volume.config(), members, owner))
+  if (!is_same_config(volume.config(), members, owner) || (report != nullptr && report->needs_new_epoch()))
     start_epoch(context, row.edit(), copies, members, owner);
 }
 

@@ -69,6 +69,7 @@ void Recovery::choose_history() {
   TWINSTORE_PROBE("recovery.choose_history");
   if (verdict.uses_single_survivor) TWINSTORE_PROBE("recovery.use_single_survivor");
   uses_single_survivor_ = verdict.uses_single_survivor;
+  chosen_position_ = get_last_position(*verdict.winner);
   last_index_ = verdict.winner->last_index();
   replica_.adopt_lineage(extend_lineage(verdict.winner->lineage(), *last_index_, volume.config().epoch()));
   update_sources();
@@ -102,8 +103,20 @@ bool Recovery::is_finished() const {
   return last_index_ && replica_.is_complete() && replica_.get_contiguous_index() == *last_index_;
 }
 
+// An epoch has one start, so only a new epoch can switch to another history.
+bool Recovery::is_choice_outdated() const {
+  if (!chosen_position_ || !fetcher_.is_stalled()) return false;
+  const wire::SealReply* winner =
+      judge_recovery_evidence(context_.map, context_.map.get_volume(replica_.get_volume()), replies_).winner;
+  return winner != nullptr && get_last_position(*winner) < *chosen_position_;
+}
+
 void Recovery::fill_report(wire::VolumeReport& report) const {
   if (context_.runtime.now() - start_time_ < kLiveDiskWait) return;
+  if (is_choice_outdated()) {
+    TWINSTORE_PROBE("recovery.request_new_epoch");
+    return report.set_needs_new_epoch(true);
+  }
   const bool has_source = std::ranges::any_of(replies_, [&](const auto& entry) {
     return entry.first != replica_.get_disk().id && entry.second.last_index() != 0;
   });

@@ -18,7 +18,7 @@ class Recovery {
 
   [[nodiscard]] bool is_finished() const;
   [[nodiscard]] bool uses_single_survivor() const { return uses_single_survivor_; }
-  // Names the disks that recovery waits for, if it is blocked.
+  // If recovery is blocked, names the disks that it waits for, or asks for a new epoch.
   void fill_report(wire::VolumeReport& report) const;
 
  private:
@@ -27,6 +27,7 @@ class Recovery {
   // After an operator accepted data loss: ends the history at this copy's first gap.
   void salvage_own_copy(const wire::VolumeInfo& volume);
   void update_sources();
+  [[nodiscard]] bool is_choice_outdated() const;
 
   const NodeContext& context_;
   Replica& replica_;
@@ -36,6 +37,8 @@ class Recovery {
   std::map<DiskId, wire::SealReply> replies_;
   // The last index of the chosen history.
   std::optional<LogIndex> last_index_;
+  // The winner's last entry. Empty after a salvage.
+  std::optional<LogPosition> chosen_position_;
   bool uses_single_survivor_ = false;
 };
 

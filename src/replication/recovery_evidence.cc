@@ -9,10 +9,6 @@
 namespace twinstore {
 namespace {
 
-LogPosition get_last_position(const wire::SealReply& reply) {
-  return {reply.last_epoch(), reply.last_index()};
-}
-
 // A configuration within one disk group committed nothing. But an owner that was serving when it began
 // goes on reading, under leases from that group alone (C3).
 bool may_still_serve_reads(const ClusterMap& map, const wire::VolumeConfig& config,
@@ -79,6 +75,10 @@ RecoveryVerdict judge_highest_reply(const ClusterMap& map, const wire::VolumeInf
 }
 
 }  // namespace
+
+LogPosition get_last_position(const wire::SealReply& reply) {
+  return {reply.last_epoch(), reply.last_index()};
+}
 
 RecoveryVerdict judge_recovery_evidence(const ClusterMap& map, const wire::VolumeInfo& volume,
                                         const std::map<DiskId, wire::SealReply>& replies) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/cluster_map.h"
+#include "replication/lineage.h"
 #include "twinstore/wire/replication.pb.h"
 
 namespace twinstore {
@@ -13,6 +14,8 @@ struct RecoveryVerdict {
   // The proof relies on one reopened member of a configuration whose other members are known failed.
   bool uses_single_survivor = false;
 };
+
+LogPosition get_last_position(const wire::SealReply& reply);
 
 // Every committed entry is on all members of the configuration that committed it. So the highest last
 // entry covers them all if, for each configuration from that entry's epoch on, some member's reply can be

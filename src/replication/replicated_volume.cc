@@ -114,7 +114,8 @@ std::optional<wire::VolumeReport> ReplicatedVolume::make_report() const {
   if (recovery_) recovery_->fill_report(report);
   if (mirror_) mirror_->fill_report(report);
   const bool is_newly_activated = report.is_activated() && get_info().activated_epoch() < epoch_;
-  if (!is_newly_activated && report.caught_up_disks().empty() && report.awaited_disks().empty())
+  if (!is_newly_activated && report.caught_up_disks().empty() && report.awaited_disks().empty() &&
+      !report.needs_new_epoch())
     return std::nullopt;
   report.set_id(replica_.get_volume());
   report.set_epoch(epoch_);

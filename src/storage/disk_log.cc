@@ -36,6 +36,7 @@ DiskLog::DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& poo
       maintenance_queue_(pool, 1),
       writer_(std::move(writer)),
       reader_(std::make_shared<SegmentReader>(disk)),
+      evidence_time_(executor.get_runtime().now()),
       marked_sequence_(catalog_.sequence),
       last_maintenance_sequence_(catalog_.sequence),
       checkpoint_segment_(writer_->get_id()) {}
@@ -111,6 +112,7 @@ void DiskLog::start_write() {
           if (record.type == RecordType::kRemoval) pending_removals_.extract(record.volume);
         }
         sync_latency_ += (write.latency - sync_latency_) / 8;
+        evidence_time_ = last_write_start_;
         finish_write();
       });
 }
@@ -193,7 +195,7 @@ void DiskLog::probe_device() {
       [writer = writer_, is_marked, sequence = catalog_.sequence] {
         return is_marked ? writer->probe_device() : writer->write_sync_mark(sequence);
       },
-      [this] { probe_start_.reset(); });
+      [this] { evidence_time_ = std::exchange(probe_start_, std::nullopt).value_or(evidence_time_); });
 }
 
 // Each segment beyond the retention budget is judged alone, so an unapplied entry keeps only its own.
@@ -277,6 +279,7 @@ DiskHealth DiskLog::get_health() const {
   return {
       .write_counter = catalog_.sequence,
       .stall = now - std::min(write_start_.value_or(now), probe_start_.value_or(now)),
+      .evidence_age = now - evidence_time_,
       .sync_latency = sync_latency_,
       .queue_delay = groups_.size() > first_waiting ? now - groups_[first_waiting].start_time : Duration{}};
 }

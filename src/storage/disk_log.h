@@ -28,7 +28,7 @@ class DiskLog {
   [[nodiscard]] const LogCatalog& get_catalog() const { return catalog_; }
   // Call periodically. Probes the device if the log was idle since the last call, and trims.
   void run_maintenance(uint64_t retention_bytes);
-  // Sets the write counter, stall, sync latency and the log's queue delay.
+  // Sets the write counter, stall, evidence age, sync latency and the log's queue delay.
   [[nodiscard]] DiskHealth get_health() const;
   // Returns a blocking task that waits for running work. Close the session first.
   [[nodiscard]] Task create_close_task() const;
@@ -77,6 +77,8 @@ class DiskLog {
   // Moving average of the time between records.
   Duration record_interval_ = 1ms;
   std::optional<Time> probe_start_;
+  // The start of the last write or probe that finished.
+  Time evidence_time_;
   std::optional<Time> last_read_time_;
   Duration sync_latency_{};
   // One element for each removal that is not synced yet.

@@ -91,6 +91,9 @@ struct DiskHealth {
   uint64_t write_counter = 0;
   // Age of the oldest unfinished log write or idle probe.
   Duration stall{};
+  // Time since the start of the last one that finished. After a pause of the process it is long, although
+  // nothing is unfinished.
+  Duration evidence_age{};
   Duration sync_latency{};
   // How long work currently waits in the disk's queues.
   Duration queue_delay{};

@@ -5,25 +5,86 @@
 namespace twinstore::sim {
 namespace {
 
-using Regression = ScenarioTest;
+class Regression : public ScenarioTest {
+ protected:
+  // Commits "x", and then logs two entries that reach no member because of the returned fault.
+  FaultId write_uncommitted_tail() {
+    EXPECT_TRUE(put_text("x"));
+    const FaultId fault = drop_messages(Message::kAppend);
+    for (const char* key : {"north/first", "north/second"}) {
+      start_commit(make_put(key, key, "uncommitted"), get_owner(), 100ms);
+      run_for(20ms);
+    }
+    return fault;
+  }
+
+  void damage_second_last_entry(DiskId disk) {
+    DiskImage image = get_cluster().get_disk(disk).get_image();
+    auto& entries = image.logs.at(1).entries;
+    entries.erase(std::prev(entries.end(), 2));
+    image.uuid.clear();
+    get_cluster().get_disk(disk).restore_image(image);
+  }
+};
 
 TEST_F(Regression, DamagedLogWithAnUncommittedTailDoesNotWinARecovery) {
   start_cluster(1);
   const DiskId owner = get_owner();
-  ASSERT_TRUE(put_text("x"));
-  drop_messages(Message::kAppend);
-  for (const char* key : {"north/first", "north/second"}) {
-    start_commit(make_put(key, key, "uncommitted"), owner, 100ms);
-    run_for(20ms);
-  }
+  write_uncommitted_tail();
   cut_power(get_cluster().list_nodes());
-  DiskImage image = get_cluster().get_disk(owner).get_image();
-  auto& entries = image.logs.at(1).entries;
-  entries.erase(std::prev(entries.end(), 2));
-  image.uuid.clear();
-  get_cluster().get_disk(owner).restore_image(image);
+  damage_second_last_entry(owner);
   get_cluster().heal();
   EXPECT_EQ(read_value().text(), "x");
+}
+
+TEST_F(Regression, RecoveryLeavesADamagedLogWhenTheIntactLogReturns) {
+  start_cluster(1);
+  const DiskId owner = get_owner();
+  const auto fail_south_member = [&] {
+    const DiskId disk = get_south_member();
+    get_cluster().get_disk(disk).fail();
+    EXPECT_TRUE(wait_until([&] { return !is_member(disk); }));
+    run_for(50ms);
+    return disk;
+  };
+  // The intact log is on a member that never became a full copy, so its return changes no configuration.
+  const FaultId fetch_fault = drop_messages(Message::kFetch);
+  fail_south_member();
+  const FaultId append_fault = write_uncommitted_tail();
+  const DiskId intact_disk = fail_south_member();
+  for (const NodeId node : get_cluster().list_nodes(kNorth)) {
+    if (node != owner) get_cluster().get_disk(node).fail();
+  }
+  run_for(1s);
+  // The second replacement is empty, and its evidence lets the damaged log win.
+  cut_power({owner});
+  damage_second_last_entry(owner);
+  ASSERT_TRUE(wait_until([&] { return get_owner() != owner; }));
+  restart({owner});
+  get_network().remove_fault(append_fault);
+  get_network().remove_fault(fetch_fault);
+  ASSERT_TRUE(wait_until([&] { return is_member(owner); }));
+  run_for(3s);
+  ASSERT_FALSE(is_activated());
+  get_cluster().get_disk(intact_disk).heal();
+  EXPECT_EQ(read_value().text(), "x");
+}
+
+TEST_F(Regression, DiskThatHungDuringAPauseOfItsNodeIsNoCopy) {
+  start_cluster(1);
+  const DiskId member = get_south_member();
+  Machine& machine = get_cluster().get_disk(member).get_machine();
+  // Without any node's report the controller evicts nothing.
+  const FaultId fault = drop_messages(Message::kNodeReport);
+  machine.pause();
+  get_cluster().get_disk(member).hang();
+  run_for(5s);
+  get_network().remove_fault(fault);
+  machine.resume();
+  run_for(60ms);
+  ASSERT_TRUE(is_in_sync(member));
+  const PeerId leader = get_cluster().get_metadata().get_leader();
+  EXPECT_EQ(get_cluster().get_controller(leader).get_status({}).volumes(0).healthy_copies(), 1U);
 }
 
 TEST_F(Regression, DelayedReportOfAnEarlierIncarnationIsNoRollback) {
