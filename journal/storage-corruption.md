@@ -38,3 +38,24 @@ Two more came from reading the code, and now have tests:
   may already be trimmed past that state. The log's manifest now records RocksDB's durable sequence number, and a
   read-only open checks it first.
 - A removed volume's space was freed only if later writes caused a compaction. Removal now schedules one.
+
+## Unreadable sectors
+
+An `EIO` used to fail the disk without marking any file. It reopened unchanged and failed at the next read of the sector, or never
+opened if recovery needed that sector.
+
+- *Count failures and discard the disk.* Rejected: it cannot tell a sector from a cable, and loses every volume for one block.
+- *Return zeros, and let the checksums find them.* Rejected for RocksDB and for log replay, which both take a zeroed tail for a torn write.
+- *Chosen:* the file layer confirms the error block by block against another file of the same device, and reports data loss. Log scans
+  get zeros and a count, so they keep the other frames of the segment, and a count above zero during replay renews the UUID.
+
+It is tested with injected errors, not with a failing device.
+
+## Full file systems
+
+RocksDB cannot open for writing without creating files, so a full disk could never free space. A read-only mode would serve its volumes
+but could not remove one. The disk now keeps a reserve file. A reserve sized from the capacity was rejected, because the lab's 576 disks share one file
+system. Half of the released space goes back into the reserve at once, or live writes could use it all.
+
+The capacity was the file system's size, while the used bytes counted only the disk's own files. A file system that another program filled
+therefore never looked full.

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "disk/aligned_buffer.h"
+
 namespace twinstore {
 namespace {
 
@@ -12,10 +14,23 @@ namespace fs = std::filesystem;
 
 // Long transfers are split, so that a log write waits for at most one part.
 constexpr size_t kMaxTransferBytes = size_t{256} << 10;
+constexpr int kBlockReadAttemptCount = 3;
+constexpr size_t kMaxOtherFileCount = 4;
 
 tl::unexpected<Error> make_io_error(std::string_view verb, const std::string& path, int number = errno) {
   return make_error(number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "cannot {} {}: {}",
                     verb, path, std::generic_category().message(number));
+}
+
+// Linux reports a medium error as EIO, or for direct I/O as ENODATA, and a failed integrity check as EILSEQ.
+tl::unexpected<Error> make_read_error(const std::string& path, uint64_t offset, int number = errno) {
+  if (number != EIO && number != ENODATA && number != EILSEQ) return make_io_error("read", path, number);
+  return make_error(ErrorCode::kDataLoss, "cannot read {} at offset {}: {}", path, offset,
+                    std::generic_category().message(number));
+}
+
+bool is_medium_error(const Result<size_t>& result) {
+  return !result && result.error().code == ErrorCode::kDataLoss;
 }
 
 int get_open_flags(FileAccess access) {
@@ -44,26 +59,82 @@ int64_t get_size_or_zero(const fs::path& path) {
 
 }  // namespace
 
-DiskFile::DiskFile(Disk& disk, std::string path, int descriptor, uint64_t size)
-    : disk_(disk), path_(std::move(path)), descriptor_(descriptor), size_(size) {}
+DiskFile::DiskFile(Disk& disk, std::string path, int descriptor, uint64_t inode, uint64_t size)
+    : disk_(disk), path_(std::move(path)), descriptor_(descriptor), inode_(inode), size_(size) {}
 
 DiskFile::~DiskFile() { ::close(descriptor_); }
 
-Result<size_t> DiskFile::read(uint64_t offset, std::span<char> buffer) const {
+Result<size_t> DiskFile::read(uint64_t offset, std::span<char> buffer, size_t* unreadable_count) const {
   size_t total = 0;
-  bool is_at_end = false;
-  while (total < buffer.size() && !is_at_end) {
-    const size_t size = std::min(kMaxTransferBytes, buffer.size() - total);
-    TWINSTORE_TRY_IO(disk_.scheduler_.perform(IoKind::kRead, size, [&]() -> Result<> {
-      const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_, &buffer[total], size, offset + total));
-      if (count < 0) return make_io_error("read", path_);
-      total += count;
-      is_at_end = count == 0 || (static_cast<size_t>(count) < size && offset + total >= size_);
-      return {};
-    }));
+  // A transfer that had a medium error is repeated block by block, up to this position in `buffer`.
+  size_t retry_end = 0;
+  while (total < buffer.size()) {
+    const uint64_t position = offset + total;
+    const bool is_retry = total < retry_end;
+    const size_t max_size = is_retry ? kBlockBytes - position % kBlockBytes : kMaxTransferBytes;
+    const std::span<char> part = buffer.subspan(total, std::min(max_size, buffer.size() - total));
+    Result<size_t> count = is_retry ? read_block(position, part) : read_once(position, part);
+    if (is_medium_error(count) && !is_retry) {
+      retry_end = total + part.size();
+      continue;
+    }
+    if (is_medium_error(count) && unreadable_count != nullptr) {
+      ++*unreadable_count;
+      std::ranges::fill(part, 0);
+      count = std::min(part.size(), size_ - std::min(size_, position));
+    }
+    TWINSTORE_TRY_IO(count);
+    total += *count;
+    if (*count == 0 || (*count < part.size() && offset + total >= size_)) break;
   }
   if (disk_.enable_fault_injection_) disk_.scheduler_.inject_bit_flip(buffer.first(total));
   return total;
+}
+
+Result<size_t> DiskFile::read_once(uint64_t offset, std::span<char> buffer) const {
+  const DiskFaults faults = disk_.enable_fault_injection_ ? disk_.get_faults() : DiskFaults{};
+  const bool has_injected_error = faults.unreadable_inode != 0 && faults.unreadable_inode == inode_ &&
+                                  faults.unreadable_offset >= offset &&
+                                  faults.unreadable_offset < offset + buffer.size();
+  ssize_t count = 0;
+  TWINSTORE_TRY_IO(disk_.scheduler_.perform(IoKind::kRead, buffer.size(), [&]() -> Result<> {
+    if (has_injected_error) return make_read_error(path_, offset, EIO);
+    count = TEMP_FAILURE_RETRY(::pread(descriptor_, buffer.data(), buffer.size(), offset));
+    if (count < 0) return make_read_error(path_, offset);
+    return {};
+  }));
+  return count;
+}
+
+Result<size_t> DiskFile::read_block(uint64_t offset, std::span<char> buffer) const {
+  for (int attempt = 1;; ++attempt) {
+    Result<size_t> count = read_once(offset, buffer);
+    if (!is_medium_error(count)) return count;
+    // A device that is offline fails every read, and has lost nothing.
+    if (const Result<> other = read_other_file(); !other) {
+      return make_error(ErrorCode::kUnavailable, "{}; {}", count.error().message, other.error().message);
+    }
+    if (attempt == kBlockReadAttemptCount) return count;
+  }
+}
+
+Result<> DiskFile::read_other_file() const {
+  std::vector<std::string> paths;
+  TWINSTORE_TRY_IO(disk_.access_metadata("list", disk_.directory_, [&](std::error_code& error) {
+    fs::recursive_directory_iterator entry(disk_.directory_, fs::directory_options::skip_permission_denied,
+                                           error);
+    for (; !error && entry != end(entry) && paths.size() < kMaxOtherFileCount; entry.increment(error)) {
+      // A file system may store a smaller file in its inode, which is cached.
+      if (entry->path() != path_ && get_size_or_zero(entry->path()) >= static_cast<int64_t>(kBlockBytes))
+        paths.push_back(entry->path());
+    }
+  }));
+  const AlignedBuffer buffer;
+  for (const std::string& path : paths) {
+    const auto file = disk_.open_file(path, FileAccess::kReadDirect);
+    if (file && (*file)->read_once(0, buffer.get_span()).value_or(0) != 0) return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "none of {} other files is readable", paths.size());
 }
 
 Result<> DiskFile::write(IoKind kind, uint64_t offset, std::string_view data) {
@@ -151,7 +222,7 @@ Result<std::unique_ptr<DiskFile>> Disk::open_file(const std::string& path, FileA
       ::close(descriptor);
       return make_io_error("measure", path, number);
     }
-    file = std::make_unique<DiskFile>(*this, path, descriptor, attributes.st_size);
+    file = std::make_unique<DiskFile>(*this, path, descriptor, attributes.st_ino, attributes.st_size);
     return {};
   }));
   if (is_truncated) TWINSTORE_TRY_IO(unsynced_writes_.remove_file(path));

@@ -38,13 +38,16 @@ class Disk;
 // An open file, which must not outlive its Disk. Only read() is thread-safe.
 class DiskFile {
  public:
-  DiskFile(Disk& disk, std::string path, int descriptor, uint64_t size);
+  DiskFile(Disk& disk, std::string path, int descriptor, uint64_t inode, uint64_t size);
   DiskFile(const DiskFile&) = delete;
   DiskFile& operator=(const DiskFile&) = delete;
   ~DiskFile();
 
   // Returns the number of bytes read, which is short only at the end of the file.
-  Result<size_t> read(uint64_t offset, std::span<char> buffer) const;
+  //
+  // A block is unreadable if its reads fail repeatedly while other files of the disk are readable. That is
+  // kDataLoss, unless `unreadable_count` is given: the block then reads as zeros, and increments the count.
+  Result<size_t> read(uint64_t offset, std::span<char> buffer, size_t* unreadable_count = nullptr) const;
   Result<> append(std::string_view data);
   // Starts writing a range to the device, which shortens the next sync().
   Result<> start_writeback(uint64_t offset, uint64_t size);
@@ -58,11 +61,17 @@ class DiskFile {
   [[nodiscard]] uint64_t get_size() const { return size_; }
 
  private:
+  // These fail with kDataLoss on a medium error. Only read_block() confirms it.
+  Result<size_t> read_once(uint64_t offset, std::span<char> buffer) const;
+  Result<size_t> read_block(uint64_t offset, std::span<char> buffer) const;
+  // Succeeds if the device returns the first block of some other file.
+  Result<> read_other_file() const;
   Result<> write(IoKind kind, uint64_t offset, std::string_view data);
 
   Disk& disk_;
   std::string path_;
   int descriptor_;
+  uint64_t inode_;
   uint64_t size_ = 0;
 };
 

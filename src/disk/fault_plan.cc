@@ -26,6 +26,8 @@ void visit_fields(Faults& faults, Visitor visit) {
   visit("bytes_per_second", faults.bytes_per_second);
   visit("operations_per_second", faults.operations_per_second);
   visit("capacity_bytes", faults.capacity_bytes);
+  visit("unreadable_inode", faults.unreadable_inode);
+  visit("unreadable_offset", faults.unreadable_offset);
 }
 
 Result<DiskFaults> parse_disk_faults(DiskId disk, json::object fields) {

@@ -29,6 +29,9 @@ struct DiskFaults {
   uint64_t operations_per_second = 0;
   // A write that would make the disk's files exceed this size fails with "no space".
   uint64_t capacity_bytes = 0;
+  // Reads of the byte at this offset of the file with this inode number fail with EIO. 0 names no file.
+  uint64_t unreadable_inode = 0;
+  uint64_t unreadable_offset = 0;
 
   bool operator==(const DiskFaults&) const = default;
 };

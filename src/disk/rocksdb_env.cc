@@ -20,6 +20,7 @@ template <typename T>
 IOStatus convert_result(const Result<T>& result) {
   if (result) return IOStatus::OK();
   if (result.error().code == ErrorCode::kNotFound) return IOStatus::PathNotFound(result.error().message);
+  if (result.error().code == ErrorCode::kDataLoss) return IOStatus::Corruption(result.error().message);
   return IOStatus::IOError(result.error().message);
 }
 

@@ -4,6 +4,7 @@
 
 #include "storage/cell_store.h"
 #include "storage/disk_log.h"
+#include "storage/space_reserve.h"
 
 namespace twinstore {
 namespace {
@@ -24,6 +25,7 @@ class DirectoryStore final : public DiskStore {
              std::move(recovered.writer)),
         verifier_(executor_, options_.pool, *options_.disk, log_.get_catalog(), recovered.database,
                   options_.scrub_interval, recovered.verification),
+        space_(executor_, options_.pool, *options_.disk),
         quarantined_bytes_(recovered.quarantined_bytes) {
     if (options_.capacity_bytes == 0) options_.capacity_bytes = recovered.file_system_bytes;
     run_maintenance();
@@ -31,14 +33,16 @@ class DirectoryStore final : public DiskStore {
 
   ~DirectoryStore() override {
     options_.session->close();
-    options_.close_queue.submit(WorkClass::kCounter, [disk = options_.disk, lock = std::move(directory_lock_),
-                                                      close_verifier = verifier_.create_close_task(),
-                                                      close_log = log_.create_close_task(),
-                                                      close_cells = cells_.create_close_task()] {
-      close_log();
-      close_verifier();
-      close_cells();
-    });
+    options_.close_queue.submit(
+        WorkClass::kCounter,
+        [disk = options_.disk, lock = std::move(directory_lock_),
+         close_verifier = verifier_.create_close_task(), close_space = space_.create_close_task(),
+         close_log = log_.create_close_task(), close_cells = cells_.create_close_task()] {
+          close_log();
+          close_verifier();
+          close_space();
+          close_cells();
+        });
   }
 
   [[nodiscard]] DiskHealth get_health() const override {
@@ -96,7 +100,8 @@ class DirectoryStore final : public DiskStore {
 
   [[nodiscard]] uint64_t get_capacity_bytes() const {
     const uint64_t injected = options_.disk->get_faults().capacity_bytes;
-    return injected == 0 ? options_.capacity_bytes : std::min(injected, options_.capacity_bytes);
+    return std::min(
+        {injected == 0 ? UINT64_MAX : injected, options_.capacity_bytes, space_.get_usable_bytes()});
   }
 
   void run_maintenance() {
@@ -114,6 +119,7 @@ class DirectoryStore final : public DiskStore {
   CellStore cells_;
   DiskLog log_;
   DiskVerifier verifier_;
+  SpaceMonitor space_;
   const uint64_t quarantined_bytes_;
 };
 

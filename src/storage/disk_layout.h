@@ -17,6 +17,7 @@ inline std::filesystem::path get_cell_directory(const Disk& disk) { return disk.
 inline std::filesystem::path get_verification_path(const Disk& disk) {
   return disk.get_directory() / "verification";
 }
+inline std::filesystem::path get_reserve_path(const Disk& disk) { return disk.get_directory() / "reserve"; }
 // Damaged files are moved here. Only an operator removes them.
 inline std::filesystem::path get_quarantine_directory(const Disk& disk) {
   return disk.get_directory() / "quarantine";

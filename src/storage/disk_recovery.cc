@@ -9,6 +9,7 @@
 #include "storage/cell_recovery.h"
 #include "storage/disk_layout.h"
 #include "storage/log_recovery.h"
+#include "storage/space_reserve.h"
 
 namespace twinstore {
 namespace {
@@ -90,6 +91,9 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& option
   auto log = recover_log(disk, LogVerification::kSuspectSegments);
   TWINSTORE_TRY_IO(log);
 
+  // A segment whose creation ran out of space holds all that was left.
+  for (const std::string& path : log->unused_paths) TWINSTORE_TRY_IO(disk.remove_file(path));
+  TWINSTORE_TRY_IO(release_reserve_if_full(disk));
   TWINSTORE_TRY_IO(resolve_cell_replacement(disk));
   const std::string suspect_path = get_suspect_path(get_cell_directory(disk));
   const Result<bool> is_suspect = disk.has_path(suspect_path);
@@ -125,6 +129,7 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& option
   for (const std::string& path : log->obsolete_paths) TWINSTORE_TRY_IO(disk.remove_file(path));
   auto writer = open_writer(disk, *log);
   TWINSTORE_TRY_IO(writer);
+  TWINSTORE_TRY_IO(grow_reserve(disk));
   const auto verification = read_verification_progress(disk);
   TWINSTORE_TRY_IO(verification);
   const auto quarantined_bytes = disk.measure_directory(get_quarantine_directory(disk));

@@ -28,7 +28,7 @@ Result<bool> verify_segment(Disk& disk, SegmentId segment, LogCatalog expected) 
   if (!file && file.error().code == ErrorCode::kNotFound) return false;
   TWINSTORE_TRY_IO(file);
   const auto salt = read_segment_salt(**file, segment);
-  const auto data = read_range(**file, kFirstFrameOffset, expected.segment_ends.at(segment));
+  const auto data = read_frames(**file, kFirstFrameOffset, expected.segment_ends.at(segment));
   // The segment may have been trimmed meanwhile, and its file renamed and overwritten as a new one.
   const auto reopened = disk.open_file(path, FileAccess::kReadDirect);
   if (!reopened && reopened.error().code == ErrorCode::kNotFound) return false;
@@ -51,7 +51,8 @@ Result<bool> verify_segment(Disk& disk, SegmentId segment, LogCatalog expected) 
 
 Result<VerificationProgress> read_verification_progress(Disk& disk) {
   const auto data = read_whole_file(disk, get_verification_path(disk));
-  if (!data && data.error().code == ErrorCode::kNotFound) return VerificationProgress();
+  if (!data && (data.error().code == ErrorCode::kNotFound || data.error().code == ErrorCode::kDataLoss))
+    return VerificationProgress();
   TWINSTORE_TRY_IO(data);
   ByteReader reader(decode_envelope(kProgressMagic, *data).value_or(""));
   const auto read_field = [&] { return reader.read_integer<uint64_t>(); };

@@ -38,7 +38,10 @@ class LogRecovery {
     }
     log_.is_last_segment_usable = log_.damage.empty() && !catalog_.segment_ends.empty();
     for (const auto& [segment, end_offset] : catalog_.segment_ends) names_.erase(get_segment_name(segment));
-    for (const std::string& name : names_) log_.obsolete_paths.push_back(get_log_directory(disk_) / name);
+    for (const std::string& name : names_) {
+      const bool is_unused = name.ends_with(".tmp") || name.ends_with(".free");
+      (is_unused ? log_.unused_paths : log_.obsolete_paths).push_back(get_log_directory(disk_) / name);
+    }
     return std::move(log_);
   }
 
@@ -82,45 +85,54 @@ class LogRecovery {
   }
 
   // Visits the frames in [begin, end) and reads the sync mark. A segment whose header is damaged is dropped.
-  Result<> scan_segment(SegmentId segment, uint64_t begin, uint64_t end,
-                        absl::FunctionRef<void(const LogFrame&)> visit) {
+  // Returns whether the mark or the range has an unreadable sector.
+  Result<bool> scan_segment(SegmentId segment, uint64_t begin, uint64_t end,
+                            absl::FunctionRef<void(const LogFrame&)> visit) {
     const auto file = disk_.open_file(get_segment_path(disk_, segment), FileAccess::kReadDirect);
     TWINSTORE_TRY_IO(file);
     const auto salt = read_segment_salt(**file, segment);
     if (!salt) {
       catalog_.remove_segments({segment});
       log_.unusable_segments.insert(segment);
-      return report_damage(fmt::format("header of log segment {}", segment), salt.error());
+      TWINSTORE_TRY_IO(report_damage(fmt::format("header of log segment {}", segment), salt.error()));
+      return false;
     }
     if ((*file)->get_size() < begin)
       log_.damage.push_back(fmt::format("log segment {} is truncated", segment));
-    const auto mark = read_range_twice(**file, kSyncMarkOffset, kFirstFrameOffset);
+    size_t unreadable_count = 0;
+    const auto mark = read_range_twice(**file, kSyncMarkOffset, kFirstFrameOffset, &unreadable_count);
     TWINSTORE_TRY_IO(mark);
     scan_frames(*mark, *salt, kSyncMarkOffset, [&](const LogFrame& frame) {
       marked_sequence_ = std::max(marked_sequence_, frame.sequence);
     });
-    const auto data = read_range_twice(**file, begin, std::min(end, (*file)->get_size()));
+    const auto data = read_range_twice(**file, begin, std::min(end, (*file)->get_size()), &unreadable_count);
     TWINSTORE_TRY_IO(data);
     scan_frames(*data, *salt, begin, visit);
-    return {};
+    return unreadable_count != 0;
   }
 
   // A frame is written only after its predecessor is synced, so a gap in the sequence is damage, and
-  // an invalid last frame is a torn tail.
+  // an invalid last frame is a torn tail. An unreadable sector is damage anywhere: it may hold the last
+  // frame.
   Result<> replay_segment(SegmentId segment, uint64_t offset) {
-    return scan_segment(segment, offset, UINT64_MAX, [&](const LogFrame& frame) {
-      if (frame.sequence <= catalog_.sequence) {
-        log_.damage.push_back(
-            fmt::format("log frame {} follows frame {}", frame.sequence, catalog_.sequence));
-        log_.unusable_segments.insert(segment);
-        return;
-      }
-      if (frame.sequence != catalog_.sequence + 1) report_lost_frames(frame.sequence - 1);
-      catalog_.apply_frame(segment, frame);
-      if (log_.replayed_segments.empty() || log_.replayed_segments.back() != segment) {
-        log_.replayed_segments.push_back(segment);
-      }
-    });
+    const Result<bool> has_unreadable_sector =
+        scan_segment(segment, offset, UINT64_MAX, [&](const LogFrame& frame) {
+          if (frame.sequence <= catalog_.sequence) {
+            log_.damage.push_back(
+                fmt::format("log frame {} follows frame {}", frame.sequence, catalog_.sequence));
+            log_.unusable_segments.insert(segment);
+            return;
+          }
+          if (frame.sequence != catalog_.sequence + 1) report_lost_frames(frame.sequence - 1);
+          catalog_.apply_frame(segment, frame);
+          if (log_.replayed_segments.empty() || log_.replayed_segments.back() != segment) {
+            log_.replayed_segments.push_back(segment);
+          }
+        });
+    TWINSTORE_TRY_IO(has_unreadable_sector);
+    if (*has_unreadable_sector)
+      log_.damage.push_back(fmt::format("log segment {} has an unreadable sector", segment));
+    return {};
   }
 
   // Removes from the catalog those entries of `segment` that no valid frame holds.

@@ -17,8 +17,10 @@ struct RecoveredLog {
   std::set<SegmentId> unusable_segments;
   // Whether frames can be appended to the catalog's last segment.
   bool is_last_segment_usable = false;
-  // Paths in the log directory that the catalog does not need.
+  // Paths in the log directory that are not needed once `catalog` is stored.
   std::vector<std::string> obsolete_paths;
+  // Incomplete and recycled segment files, which can be deleted at any time.
+  std::vector<std::string> unused_paths;
 };
 
 enum class LogVerification : uint8_t { kSuspectSegments, kAllSegments };

@@ -15,20 +15,26 @@ constexpr uint64_t kMaxCombinedReadBytes = uint64_t{1} << 20;
 
 }  // namespace
 
-Result<std::string> read_range(const DiskFile& file, uint64_t begin, uint64_t end) {
+Result<std::string> read_range(const DiskFile& file, uint64_t begin, uint64_t end, size_t* unreadable_count) {
   if (begin >= end) return std::string();
   const uint64_t offset = align_down(begin);
   const AlignedBuffer buffer(end - offset);
-  return file.read(offset, buffer.get_span()).map([&](size_t size) {
+  return file.read(offset, buffer.get_span(), unreadable_count).map([&](size_t size) {
     return std::string(buffer.data() + std::min(size, begin - offset),
                        buffer.data() + std::min(size, end - offset));
   });
 }
 
-Result<std::string> read_range_twice(const DiskFile& file, uint64_t begin, uint64_t end) {
-  auto first = read_range(file, begin, end);
+Result<std::string> read_frames(const DiskFile& file, uint64_t begin, uint64_t end) {
+  size_t unreadable_count = 0;
+  return read_range(file, begin, end, &unreadable_count);
+}
+
+Result<std::string> read_range_twice(const DiskFile& file, uint64_t begin, uint64_t end,
+                                     size_t* unreadable_count) {
+  auto first = read_range(file, begin, end, unreadable_count);
   TWINSTORE_TRY_IO(first);
-  const auto second = read_range(file, begin, end);
+  const auto second = read_range(file, begin, end, unreadable_count);
   TWINSTORE_TRY_IO(second);
   if (*first != *second) {
     return make_error(ErrorCode::kUnavailable, "two reads of bytes {} to {} of a file differ", begin, end);
@@ -104,7 +110,7 @@ Result<SegmentReader::SegmentIndex*> SegmentReader::load_index(SegmentId segment
 
 Result<> SegmentReader::extend_index(SegmentIndex& index, uint64_t end_offset) {
   if (index.end_offset >= end_offset) return {};
-  const auto data = read_range(*index.file, index.end_offset, end_offset);
+  const auto data = read_frames(*index.file, index.end_offset, end_offset);
   TWINSTORE_TRY_IO(data);
   const auto sorted_count = std::ssize(index.entries);
   scan_frames(*data, index.salt, index.end_offset, [&](const LogFrame& frame) {
@@ -134,7 +140,7 @@ Result<std::vector<LogEntry>> SegmentReader::read_payloads(const DiskFile& file,
       if (locations[count].offset < end || locations[count].offset > end + kMaxGapBytes) break;
       end = locations[count].offset + locations[count].size;
     }
-    auto data = read_range(file, begin, end);
+    auto data = read_frames(file, begin, end);
     TWINSTORE_TRY_IO(data);
     // A truncated file fails the checksum below.
     data->resize(end - begin);

@@ -8,9 +8,14 @@
 namespace twinstore {
 
 // Reads [begin, end), or less at the end of the file. Neither offset needs to be aligned.
-Result<std::string> read_range(const DiskFile& file, uint64_t begin, uint64_t end);
+// DiskFile::read() describes `unreadable_count`.
+Result<std::string> read_range(const DiskFile& file, uint64_t begin, uint64_t end,
+                               size_t* unreadable_count = nullptr);
+// Like read_range(), with zeros for unreadable blocks. The caller verifies the checksums of what it needs.
+Result<std::string> read_frames(const DiskFile& file, uint64_t begin, uint64_t end);
 // Fails unless two reads agree, so that a transient read error is never taken for the stored bytes.
-Result<std::string> read_range_twice(const DiskFile& file, uint64_t begin, uint64_t end);
+Result<std::string> read_range_twice(const DiskFile& file, uint64_t begin, uint64_t end,
+                                     size_t* unreadable_count = nullptr);
 // Reads the file twice from the device, like read_range_twice().
 Result<std::string> read_whole_file(Disk& disk, const std::string& path);
 // Fails with kDataLoss if the segment's header is damaged.

@@ -1,6 +1,7 @@
 #include "disk/disk.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <future>
@@ -83,6 +84,23 @@ TEST_F(DiskTest, PowerLossKeepsSyncedBytesAndDropsSomeOthers) {
   EXPECT_TRUE(contents.starts_with("synced"));
   EXPECT_LT(contents.size(), 14);
   EXPECT_FALSE(file_->sync());
+}
+
+TEST_F(DiskTest, ReadErrorIsDataLossOnlyIfAnotherFileIsReadable) {
+  ASSERT_TRUE(file_->append(std::string(10000, 'x')));
+  struct stat attributes{};
+  ASSERT_EQ(::stat(path_.c_str(), &attributes), 0);
+  disk_.set_faults({.unreadable_inode = attributes.st_ino, .unreadable_offset = 5000});
+  const auto input = disk_.open_file(path_, FileAccess::kRead).value();
+  std::string buffer(12000, '?');
+  size_t unreadable_count = 0;
+  EXPECT_EQ(input->read(100, buffer, &unreadable_count).error().code, ErrorCode::kUnavailable);
+
+  ASSERT_TRUE(disk_.replace_file(path_ + ".other", std::string(4096, 'y')));
+  EXPECT_EQ(input->read(100, buffer).error().code, ErrorCode::kDataLoss);
+  buffer.resize(input->read(100, buffer, &unreadable_count).value());
+  EXPECT_EQ(unreadable_count, 1);
+  EXPECT_TRUE(buffer == std::string(3996, 'x') + std::string(4096, '\0') + std::string(1808, 'x'));
 }
 
 TEST_F(DiskTest, CapacityCountsWritesAndRemovals) {

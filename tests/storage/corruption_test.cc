@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -81,6 +82,14 @@ class CorruptionTest : public StoreFixture {
     }
   }
 
+  void make_sector_unreadable(const fs::path& path, uint64_t offset) {
+    // The link prevents the reuse of the inode number.
+    fs::create_hard_link(path, root_.get_path() / "unreadable");
+    struct stat attributes{};
+    ASSERT_EQ(::stat(path.c_str(), &attributes), 0);
+    set_faults({.unreadable_inode = attributes.st_ino, .unreadable_offset = offset});
+  }
+
   std::string uuid_;
 };
 
@@ -120,6 +129,17 @@ TEST_P(CellFileCorruptionTest, MissingFileIsDamage) {
   EXPECT_NE(disk_.uuid, uuid_);
   EXPECT_EQ(disk_.volumes.at(0).header, "");
   EXPECT_EQ(find_files(get_disk_path("quarantine"), GetParam()).size(), 2);
+}
+
+TEST_P(CellFileCorruptionTest, UnreadableSectorLosesOnlyItsVolumeAndFailsDiskOnce) {
+  // Empties the block cache, from which the volume could be copied.
+  restart_process();
+  make_sector_unreadable(get_cell_file(2, GetParam()), 25000);
+  EXPECT_THAT(wait_for_failure(), HasSubstr("Input/output error"));
+  reopen_disk();
+  EXPECT_NE(disk_.uuid, uuid_);
+  expect_intact_volumes({1, 3});
+  wait_for_verification();
 }
 
 INSTANTIATE_TEST_SUITE_P(Extensions, CellFileCorruptionTest, testing::Values(".sst", ".blob"));
@@ -206,8 +226,9 @@ TEST_F(CorruptionTest, InspectionReportsStateAndDamageAndChangesNothing) {
 TEST_F(CorruptionTest, OperatorSalvagesQuarantineThatDidNotFitTwice) {
   flip_bit(get_cell_file(2, ".sst"), 25000);
   wait_for_failure();
-  const uint64_t used_bytes = get_store().get_health().used_bytes;
+  const uint64_t used_bytes = get_store().get_health().used_bytes - fs::file_size(get_disk_path("reserve"));
   stop_process();
+  fs::remove(get_disk_path("reserve"));
   set_faults({.capacity_bytes = used_bytes + 320000});
   disk_ = try_open_disk().value();
   expect_intact_volumes({});
@@ -241,6 +262,55 @@ TEST_F(CorruptionTest, VerifierFindsDamagedLogEntryAndOtherEntriesSurvive) {
   ASSERT_EQ(runs.size(), 2);
   EXPECT_EQ(std::tuple(runs[0].last, runs[1].first, runs[1].last), std::tuple(2, 4, 30));
   // Damage that recovery has accounted for does not fail the disk again.
+  wait_for_verification();
+}
+
+TEST_F(CorruptionTest, UnreadableLogSectorLosesOnlyItsEntryAndFailsDiskOnce) {
+  append_entries(1, 2, 30);
+  make_sector_unreadable(get_disk_path(kFirstSegment), 100000);
+  EXPECT_THAT(wait_for_failure(), HasSubstr(kFirstSegment));
+  reopen_disk();
+  EXPECT_NE(disk_.uuid, uuid_);
+  const std::vector<LogRun> runs = get_store().get_runs(1);
+  ASSERT_EQ(runs.size(), 2);
+  EXPECT_EQ(std::tuple(runs[0].last, runs[1].first, runs[1].last), std::tuple(2, 4, 30));
+  EXPECT_EQ(*read_run(1, runs[1]).at(0).payload, *create_payload(4));
+  wait_for_verification();
+  const std::string new_uuid = disk_.uuid;
+  reopen_disk();
+  EXPECT_EQ(disk_.uuid, new_uuid);
+}
+
+TEST_F(CorruptionTest, UnreadableLastFrameWithoutSyncMarkIsNotTakenForTornTail) {
+  stop_process();
+  // Inverts a bit of the sync mark.
+  flip_bit(get_disk_path(kFirstSegment), 4096);
+  make_sector_unreadable(get_disk_path(kFirstSegment), 60000);
+  reopen_disk();
+  EXPECT_NE(disk_.uuid, uuid_);
+  EXPECT_TRUE(get_store().get_runs(3).empty());
+}
+
+class UnreadableHeaderTest : public CorruptionTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(UnreadableHeaderTest, DiskOpensWithNewUuidAndStaysOpen) {
+  stop_process();
+  make_sector_unreadable(get_disk_path(GetParam()), 0);
+  reopen_disk();
+  EXPECT_NE(disk_.uuid, uuid_);
+  append_entries(1, 2, 2);
+  wait_for_verification();
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, UnreadableHeaderTest,
+                         testing::Values("manifest", "cells/CURRENT", kFirstSegment));
+
+TEST_F(CorruptionTest, UnreadableVerificationProgressIsNoDamage) {
+  wait_for_verification();
+  stop_process();
+  make_sector_unreadable(get_disk_path("verification"), 0);
+  reopen_disk();
+  EXPECT_EQ(disk_.uuid, uuid_);
   wait_for_verification();
 }
 

@@ -122,6 +122,38 @@ TEST_F(StoreFaultTest, FlushToFullDiskFailsAndKeepsEarlierCells) {
   EXPECT_EQ(read_cell({1, 0}, "key"), "old");
 }
 
+TEST_F(StoreFaultTest, DiskWithoutFreeSpaceReopensRepeatedly) {
+  const std::string uuid = disk_.uuid;
+  append_entries(1, 1, 2);
+  write_cells(1, {{"key", "value"}});
+  for (int count = 0; count < 3; ++count) {
+    set_faults({.capacity_bytes = get_store().get_health().used_bytes});
+    reopen_disk();
+    EXPECT_EQ(disk_.uuid, uuid);
+    EXPECT_EQ(read_cell({1, 0}, "key"), "value");
+    EXPECT_EQ(read_run(1, {1, 1, 2}).size(), 2);
+  }
+}
+
+TEST_F(StoreFaultTest, FullDiskFreesSpaceOfRemovedVolumeAndRestoresReserve) {
+  const uint64_t reserve_bytes = std::filesystem::file_size(get_disk_path("reserve"));
+  CellMap cells;
+  for (int index = 0; index < 500; ++index) cells[std::to_string(index)] = generate_bytes(index, 4000);
+  write_cells(1, cells);
+  set_faults({.capacity_bytes = get_store().get_health().used_bytes});
+  reopen_disk();
+  EXPECT_LT(std::filesystem::file_size(get_disk_path("reserve")), reserve_bytes);
+  get_store().remove_volume(1);
+  wait_until([&] { return std::filesystem::file_size(get_disk_path("reserve")) > reserve_bytes * 3 / 4; });
+  write_cells(2, {{"key", generate_bytes(2, 1'000'000)}});
+}
+
+TEST_F(StoreFaultTest, CapacityExcludesFilesOfOtherPrograms) {
+  wait_until([this] {
+    return get_store().get_health().capacity_bytes < std::filesystem::space(root_.get_path()).capacity;
+  });
+}
+
 TEST_F(StoreFaultTest, TrimsOnlyAppliedEntriesAndFreesTheirSpace) {
   append_entries(1, 1, 300);
   EXPECT_EQ(get_store().get_runs(1).at(0).first, 1);

@@ -27,6 +27,11 @@ void StoreFixture::stop_process() {
 
 void StoreFixture::restart_process() {
   stop_process();
+  reopen_disk();
+}
+
+void StoreFixture::reopen_disk() {
+  disk_ = {};
   Result<OpenedDisk> opened = try_open_disk();
   if (!opened) throw std::runtime_error("cannot open the disk: " + opened.error().message);
   disk_ = std::move(*opened);

@@ -20,6 +20,8 @@ class StoreFixture : public testing::Test {
   // Closes the disk and its opener, which loses the cells written since the last flush.
   void stop_process();
   void restart_process();
+  // Keeps the injected faults.
+  void reopen_disk();
   Result<OpenedDisk> try_open_disk(DiskId disk = 1);
   void set_faults(const DiskFaults& faults);
 

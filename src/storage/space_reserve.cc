@@ -1,0 +1,86 @@
+#include "storage/space_reserve.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+
+#include "disk/aligned_buffer.h"
+#include "storage/disk_layout.h"
+
+namespace twinstore {
+namespace {
+
+constexpr uint64_t kMinReserveBytes = uint64_t{512} << 10;
+constexpr uint64_t kMaxReserveBytes = uint64_t{1} << 30;
+constexpr uint64_t kUsedBytesPerReserveByte = 100;
+constexpr uint64_t kMinStepBytes = uint64_t{64} << 10;
+constexpr uint64_t kMaxStepBytes = uint64_t{4} << 20;
+constexpr Duration kUpdateInterval = 1s;
+
+// Returns 0 if the reserve does not exist.
+Result<uint64_t> measure_reserve(Disk& disk) {
+  const auto file = disk.open_file(get_reserve_path(disk), FileAccess::kRead);
+  if (!file && file.error().code == ErrorCode::kNotFound) return 0;
+  return file.map([](const auto& opened) { return opened->get_size(); });
+}
+
+}  // namespace
+
+Result<> release_reserve_if_full(Disk& disk) {
+  const Result<uint64_t> reserve_bytes = measure_reserve(disk);
+  TWINSTORE_TRY_IO(reserve_bytes);
+  const Result<uint64_t> free_bytes = disk.measure_free_space();
+  TWINSTORE_TRY_IO(free_bytes);
+  if (*free_bytes >= *reserve_bytes) return {};
+  spdlog::warn("disk {} has {} free bytes; releasing its reserve of {} bytes", disk.get_directory().string(),
+               *free_bytes, *reserve_bytes);
+  TWINSTORE_TRY_IO(disk.remove_file(get_reserve_path(disk)));
+  // A journaling file system reuses the blocks only after the deletion is durable.
+  return disk.sync_directory(disk.get_directory());
+}
+
+Result<> grow_reserve(Disk& disk) {
+  const Result<uint64_t> reserve_bytes = measure_reserve(disk);
+  TWINSTORE_TRY_IO(reserve_bytes);
+  const Result<uint64_t> free_bytes = disk.measure_free_space();
+  TWINSTORE_TRY_IO(free_bytes);
+  const uint64_t target_bytes = std::min(
+      {std::clamp(disk.get_used_bytes() / kUsedBytesPerReserveByte, kMinReserveBytes, kMaxReserveBytes),
+       (*reserve_bytes + *free_bytes) / 2, *reserve_bytes + kMaxStepBytes});
+  const uint64_t offset = align_down(*reserve_bytes);
+  if (offset + kMinStepBytes > target_bytes) return {};
+
+  if (*reserve_bytes == 0) TWINSTORE_TRY_IO(disk.open_file(get_reserve_path(disk), FileAccess::kCreate));
+  const auto file = disk.open_file(get_reserve_path(disk), FileAccess::kUpdateDirect);
+  TWINSTORE_TRY_IO(file);
+  // A file system that compresses would allocate nothing for zeros.
+  const AlignedBuffer buffer(align_down(target_bytes - offset));
+  std::ranges::generate(buffer.get_span(), std::minstd_rand(std::random_device()()));
+  return (*file)->write_synced(offset, {buffer.data(), buffer.size()});
+}
+
+SpaceMonitor::SpaceMonitor(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk)
+    : executor_(executor), disk_(disk), queue_(pool, 1) {
+  executor_.schedule(kUpdateInterval, [this] { update_space(); });
+}
+
+void SpaceMonitor::update_space() {
+  executor_.execute(
+      queue_, WorkClass::kScrub,
+      [&disk = disk_] {
+        return grow_reserve(disk)
+            .and_then([&] { return disk.measure_free_space(); })
+            .map([&](uint64_t free_bytes) { return disk.get_used_bytes() + free_bytes; });
+      },
+      [this](uint64_t usable_bytes) {
+        usable_bytes_ = usable_bytes;
+        executor_.schedule(kUpdateInterval, [this] { update_space(); });
+      });
+}
+
+Task SpaceMonitor::create_close_task() const {
+  return [queue = queue_] { queue.wait_until_idle(); };
+}
+
+}  // namespace twinstore
