@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kCheckpointInterval = 1s;
 constexpr size_t kCheckpointBytes = 1 << 20;
+// Each checkpoint rewrites the header, which is large on a busy volume, so it carries this many times as
+// many bytes of cells.
+constexpr size_t kCellBytesPerHeaderByte = 4;
 // One event applies all that one read returns, and live writes wait meanwhile.
 constexpr size_t kLoadBytes = 64 << 10;
 constexpr size_t kMaxEarlyBytes = 1 << 20;
@@ -145,7 +148,8 @@ void Replica::apply_committed() {
     const auto body = parse_stored<wire::EntryBody>(*entry.payload);
     if (!body.command().empty()) state_machine_.apply(body.command(), cells_);
   }
-  if (cells_.get_buffered_bytes() >= kCheckpointBytes) write_checkpoint(nullptr);
+  if (cells_.get_buffered_bytes() >= std::max(kCheckpointBytes, kCellBytesPerHeaderByte * header_bytes_))
+    write_checkpoint(nullptr);
 }
 
 void Replica::load_entries() {
@@ -194,6 +198,7 @@ std::string Replica::make_header() {
   *header_.mutable_checkpoint() = make_checkpoint(true);
   std::string bytes = header_.SerializeAsString();
   header_.clear_checkpoint();
+  header_bytes_ = bytes.size();
   return bytes;
 }
 

@@ -90,6 +90,7 @@ class Replica {
   int volatile_repair_count_ = 0;
 
   LogIndex checkpoint_index_ = 0;
+  size_t header_bytes_ = 0;
   Time next_checkpoint_time_;
   Lifetime lifetime_;
 };

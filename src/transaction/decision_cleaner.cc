@@ -17,15 +17,22 @@ void WatermarkTable::add_watermarks(const wire::Watermarks& watermarks) {
     // At one timestamp the undecided attempts only become fewer.
     if (std::pair(watermark.timestamp(), known.undecided_attempts_size()) >
         std::pair(known.timestamp(), watermark.undecided_attempts_size())) {
+      for (const AttemptId attempt : watermark.undecided_attempts()) ++undecided_counts_[attempt];
+      for (const AttemptId attempt : known.undecided_attempts()) {
+        if (--undecided_counts_[attempt] == 0) undecided_counts_.erase(attempt);
+      }
       known = watermark;
     }
   }
 }
 
-bool WatermarkTable::has_decided(VolumeId volume, AttemptId attempt, Timestamp commit_timestamp) const {
-  const auto found = watermarks_.find(volume);
-  return found != watermarks_.end() && found->second.timestamp() >= commit_timestamp &&
-         !std::ranges::binary_search(found->second.undecided_attempts(), attempt);
+bool WatermarkTable::is_settled(const RetainedDecision& decision) const {
+  return decision.participants.empty() ||
+         (!undecided_counts_.contains(decision.attempt) &&
+          std::ranges::all_of(decision.participants, [&](VolumeId volume) {
+            const auto found = watermarks_.find(volume);
+            return found != watermarks_.end() && found->second.timestamp() >= decision.commit_timestamp;
+          }));
 }
 
 void DecisionCleaner::tick(Runtime& runtime) {
@@ -35,15 +42,13 @@ void DecisionCleaner::tick(Runtime& runtime) {
   wire::Forget forget;
   forget.set_through_timestamp(std::exchange(previous_timestamp_, state_.get_max_timestamp()));
   bool drops_any = false;
-  for (const auto& [id, decision] : state_.get_decided()) {
+  for (const RetainedDecision& decision : state_.get_decided().get_decisions()) {
     if (decision.get_timestamp() > forget.through_timestamp()) continue;
-    if (std::ranges::all_of(decision.participants, [&](VolumeId participant) {
-          return watermarks_.has_decided(participant, id, decision.commit_timestamp);
-        })) {
+    if (watermarks_.is_settled(decision)) {
       drops_any = true;
     } else {
       TWINSTORE_PROBE("cleanup.retain_decision");
-      forget.add_retained_attempts(id);
+      forget.add_retained_attempts(decision.attempt);
     }
   }
   if (!drops_any) return;

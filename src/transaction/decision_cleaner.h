@@ -12,11 +12,13 @@ namespace twinstore {
 class WatermarkTable {
  public:
   void add_watermarks(const wire::Watermarks& watermarks);
-  // Whether `volume` is known to have committed the decision of an attempt that it prepared.
-  [[nodiscard]] bool has_decided(VolumeId volume, AttemptId attempt, Timestamp commit_timestamp) const;
+  // Whether every participant is known to have committed `decision`.
+  [[nodiscard]] bool is_settled(const RetainedDecision& decision) const;
 
  private:
   absl::flat_hash_map<VolumeId, wire::Watermark> watermarks_;
+  // The number of watermarks that list each attempt as undecided.
+  absl::flat_hash_map<AttemptId, int> undecided_counts_;
 };
 
 // Makes an owner's volume forget the decisions that no participant can still ask for (C7). It costs no

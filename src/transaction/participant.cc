@@ -119,9 +119,9 @@ bool Participant::send_committed_vote(AttemptId id, VoteRecipient recipient) {
     send_vote(id, recipient, make_prepared_vote(*prepared->second, durability));
     return true;
   }
-  const auto decided = state.get_decided().find(id);
-  if (decided == state.get_decided().end()) return false;
-  const VolumeState::RetainedDecision& decision = decided->second;
+  const RetainedDecision* decided = state.get_decided().find_decision(id);
+  if (decided == nullptr) return false;
+  const RetainedDecision& decision = *decided;
   // A single-volume decision is logged before its durability is known.
   const v1::Durability durability = decision.participants.size() == 1
                                         ? get_settled_durability(owner_.node.map, owner_.mirror.get_config())

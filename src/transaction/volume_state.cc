@@ -33,7 +33,8 @@ void VolumeState::apply_prepare(wire::Prepare& prepare) {
 }
 
 void VolumeState::apply_decision(const wire::Decision& decision, CellBuffer& cells) {
-  RetainedDecision retained{.start_timestamp = decision.start_timestamp(),
+  RetainedDecision retained{.attempt = decision.attempt_id(),
+                            .start_timestamp = decision.start_timestamp(),
                             .commit_timestamp = decision.commit_timestamp()};
   max_timestamp_ = std::max(max_timestamp_, retained.get_timestamp());
   const auto prepared = prepared_.extract(decision.attempt_id());
@@ -52,7 +53,7 @@ void VolumeState::apply_decision(const wire::Decision& decision, CellBuffer& cel
   }
   // Kept for a single-volume attempt too: a repeated prepare could time out on a lock before it finds the
   // stored outcome, and the committed attempt would then be refused.
-  decided_.emplace(decision.attempt_id(), std::move(retained));
+  decided_.add_decision(std::move(retained));
   if (observer_ != nullptr) observer_->handle_applied_decision(decision);
 }
 
@@ -72,10 +73,9 @@ bool VolumeState::has_undecided(Timestamp timestamp) const {
 }
 
 void VolumeState::apply_forget(const wire::Forget& forget) {
-  std::erase_if(decided_, [&](const auto& entry) {
-    const auto& [id, decision] = entry;
+  decided_.remove_decisions([&](const RetainedDecision& decision) {
     if (decision.get_timestamp() > forget.through_timestamp() ||
-        std::ranges::binary_search(forget.retained_attempts(), id)) {
+        std::ranges::binary_search(forget.retained_attempts(), decision.attempt)) {
       return false;
     }
     horizon_ = std::max(horizon_, decision.start_timestamp);
@@ -94,15 +94,7 @@ std::string VolumeState::save() const {
   google::protobuf::Arena arena;
   auto& checkpoint = *google::protobuf::Arena::CreateMessage<wire::VolumeCheckpoint>(&arena);
   for (const auto& [id, prepare] : prepared_) *checkpoint.add_prepared() = *prepare;
-  for (const auto& [id, decision] : decided_) {
-    wire::VolumeCheckpoint::RetainedDecision& saved = *checkpoint.add_decided();
-    saved.set_attempt_id(id);
-    saved.set_start_timestamp(decision.start_timestamp);
-    saved.set_commit_timestamp(decision.commit_timestamp);
-    saved.set_durability(decision.durability);
-    saved.mutable_results()->Add(decision.results.begin(), decision.results.end());
-    saved.mutable_participants()->Add(decision.participants.begin(), decision.participants.end());
-  }
+  decided_.save(*checkpoint.mutable_decided());
   checkpoint.set_max_timestamp(max_timestamp_);
   checkpoint.set_horizon(horizon_);
   return checkpoint.SerializeAsString();
@@ -113,18 +105,10 @@ void VolumeState::restore(const std::string& state) {
   TWINSTORE_CHECK(checkpoint.ParseFromString(state));
   snapshots_ = {};
   prepared_.clear();
-  decided_.clear();
   for (const wire::Prepare& prepare : checkpoint.prepared()) {
     prepared_.emplace(prepare.attempt_id(), std::make_shared<const wire::Prepare>(prepare));
   }
-  for (const wire::VolumeCheckpoint::RetainedDecision& saved : checkpoint.decided()) {
-    decided_.emplace(saved.attempt_id(),
-                     RetainedDecision{saved.start_timestamp(),
-                                      saved.commit_timestamp(),
-                                      saved.durability(),
-                                      {saved.results().begin(), saved.results().end()},
-                                      {saved.participants().begin(), saved.participants().end()}});
-  }
+  decided_ = DecisionTable::restore(checkpoint.decided());
   max_timestamp_ = checkpoint.max_timestamp();
   horizon_ = checkpoint.horizon();
 }

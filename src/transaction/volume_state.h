@@ -1,34 +1,19 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <memory>
 
 #include "replication/state_machine.h"
+#include "transaction/decision_table.h"
 #include "transaction/snapshot_set.h"
 #include "twinstore/wire/transaction.pb.h"
 
 namespace twinstore {
 
-using AttemptId = uint64_t;
-
 // A volume's committed transaction state: the same on every copy at the same log index.
 class VolumeState final : public StateMachine {
  public:
-  // Kept until every participant has committed it, for those that may still ask (C7).
-  struct RetainedDecision {
-    Timestamp start_timestamp = 0;
-    // 0 if aborted.
-    Timestamp commit_timestamp = 0;
-    v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
-    std::vector<v1::AddResult> results;
-    // Empty if aborted.
-    absl::InlinedVector<VolumeId, 8> participants;
-
-    [[nodiscard]] Timestamp get_timestamp() const { return std::max(start_timestamp, commit_timestamp); }
-  };
-
   // Told of each prepare and decision after it is applied.
   class Observer {
    public:
@@ -49,7 +34,7 @@ class VolumeState final : public StateMachine {
   [[nodiscard]] bool has_undecided(Timestamp timestamp) const;
 
   [[nodiscard]] const auto& get_prepared() const { return prepared_; }
-  [[nodiscard]] const auto& get_decided() const { return decided_; }
+  [[nodiscard]] const DecisionTable& get_decided() const { return decided_; }
   // Every later prepare has a higher timestamp.
   [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
   // Attempts that started at or before it can no longer be prepared.
@@ -64,7 +49,7 @@ class VolumeState final : public StateMachine {
   void apply_forget(const wire::Forget& forget);
 
   absl::btree_map<AttemptId, std::shared_ptr<const wire::Prepare>> prepared_;
-  std::map<AttemptId, RetainedDecision> decided_;
+  DecisionTable decided_;
   Timestamp max_timestamp_ = 0;
   Timestamp horizon_ = 0;
   SnapshotSet snapshots_;
