@@ -199,7 +199,19 @@ void Controller::decide() {
   if (plan.should_checkpoint) next_checkpoint_time_ = now + kCheckpointInterval;
   if (plan.may_rebalance) next_rebalance_time_ = now + kRebalanceInterval;
   wire::MapUpdate update = plan_revision(get_map(), view, collect_volume_reports(), plan);
+  log_evictions(update, now);
   if (update.ByteSizeLong() > 0) commit(std::move(update), [](Result<>) {});
+}
+
+void Controller::log_evictions(const wire::MapUpdate& update, Time now) const {
+  std::set<NodeId> nodes;
+  for (const wire::DiskInfo& disk : update.disks()) {
+    const bool is_evicted =
+        disk.state() == wire::DISK_STATE_DOWN && get_map().get_disk(disk.id()).state() == wire::DISK_STATE_UP;
+    if (!is_evicted || !nodes.insert(disk.node()).second) continue;
+    spdlog::warn("evicting disks of {} ({}): {}", get_map().get_node(disk.node()).name(), disk.state_reason(),
+                 reports_.describe_node(disk.node(), now));
+  }
 }
 
 void Controller::commit(wire::MapUpdate update, Completion<> done) {

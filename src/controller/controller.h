@@ -58,6 +58,7 @@ class Controller : public PeerHandler {
   void decide();
   [[nodiscard]] bool is_behind_nodes() const;
   [[nodiscard]] VolumeReports collect_volume_reports() const;
+  void log_evictions(const wire::MapUpdate& update, Time now) const;
   void commit(wire::MapUpdate update, Completion<> done);
   void transfer_leadership_if_due();
 

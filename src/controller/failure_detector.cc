@@ -4,40 +4,17 @@
 
 #include "cluster/status.h"
 #include "common/check.h"
+#include "controller/reachability_graph.h"
 
 namespace twinstore {
 namespace {
 
-constexpr Duration kPersistentCutAge = 3s;
 constexpr Duration kBaseHoldTime = 250ms;
 constexpr int kMaxFlapCount = 7;
 // Each such period in service forgives one eviction.
 constexpr Duration kFlapDecayPeriod = 20s;
 constexpr Duration kStablePeriod = 2s;
 constexpr double kRoomFraction = 0.75;
-
-// The site that should win a link cut: current copies first, then capacity, then the configured preference.
-SiteId choose_favoured_site(const ClusterMap& map) {
-  const wire::ClusterSettings& settings = map.get_settings();
-  if (settings.has_winner_site()) return settings.winner_site();
-  std::array<size_t, 2> volume_counts{};
-  for (const auto& [id, volume] : map.get_volumes()) {
-    std::array<bool, 2> has_copy{};
-    for (const wire::Member& member : volume.config().members()) {
-      if (member.is_in_sync()) has_copy[map.get_disk_site(member.disk())] = true;
-    }
-    for (const SiteId site : {0U, 1U}) volume_counts[site] += has_copy[site] ? 1 : 0;
-  }
-  std::array<size_t, 2> disk_counts{};
-  for (const auto& [id, disk] : map.get_disks()) {
-    if (disk.state() == wire::DISK_STATE_UP) ++disk_counts[map.get_disk_site(id)];
-  }
-  const auto rank = [&](SiteId site) {
-    const bool is_drained = settings.has_drained_site() && settings.drained_site() == site;
-    return std::tuple(volume_counts[site], !is_drained, disk_counts[site], settings.preferred_site() == site);
-  };
-  return rank(1) > rank(0) ? 1 : 0;
-}
 
 void assess_sites(const ClusterMap& map, const Reachability& reachability, ClusterView& view) {
   for (const SiteId site : {0U, 1U}) {
@@ -57,49 +34,7 @@ void assess_sites(const ClusterMap& map, const Reachability& reachability, Clust
   }
 }
 
-// Whether `node` has been silent since before a peer found it unreachable. The last report of a dead node
-// may still be current then. Counting it as alive would make a site failure look like a link cut, which
-// the dead site could win.
-bool is_silent_and_accused(const ReportTable& reports, NodeId node, Time receive_time, Time silence_limit) {
-  return receive_time < silence_limit && std::ranges::any_of(
-                                             reports.get_records(),
-                                             [&](const auto& entry) {
-                                               const auto since = entry.second.unreachable_since.find(node);
-                                               return since != entry.second.unreachable_since.end() &&
-                                                      since->second > receive_time;
-                                             });
-}
-
 }  // namespace
-
-ReachabilityGraph FailureDetector::build_graph(const ClusterMap& map, const ReportTable& reports,
-                                               Duration eviction_delay, Time now) const {
-  ReachabilityGraph graph;
-  for (const auto& [id, disk] : map.get_disks()) {
-    graph.nodes[disk.node()].is_in_service |= disk.state() == wire::DISK_STATE_UP;
-  }
-  for (const auto& [id, node] : map.get_nodes()) {
-    const NodeRecord* record = reports.find_current_record(id, now);
-    // A node without a map has no peers to report on.
-    const bool is_reporting =
-        record != nullptr && record->report.map_revision() > 0 &&
-        !is_silent_and_accused(reports, id, record->receive_time, now - timing_.suspicion_timeout / 2);
-    graph.nodes[id].site = node.site();
-    graph.nodes[id].is_reporting = is_reporting;
-    if (!is_reporting) continue;
-    for (const auto& [target, since] : record->unreachable_since) {
-      if (target == id || map.find_node(target) == nullptr) continue;
-      const bool can_evict = graph.nodes[id].is_in_service && graph.nodes[target].is_in_service;
-      const Duration age = record->receive_time - since - (can_evict ? eviction_delay : 0ns);
-      if (age < 0ns) continue;
-      const CutAge recent_age = age >= timing_.heartbeat_interval * 3 / 2 ? CutAge::kConfirmed : CutAge::kNew;
-      graph.cuts.push_back({id, target, age >= kPersistentCutAge ? CutAge::kPersistent : recent_age});
-    }
-  }
-  graph.has_winner = map.get_settings().has_winner_site();
-  if (!graph.cuts.empty()) graph.favoured_site = choose_favoured_site(map);
-  return graph;
-}
 
 void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability& reachability,
                                   DiskView& view) const {
@@ -214,7 +149,7 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   }
   const Duration eviction_delay = overload_.update_eviction_delay(map, reports, now);
   monitor_.add_samples(samples, eviction_delay);
-  const Reachability reachability = resolve_cuts(build_graph(map, reports, eviction_delay, now));
+  const Reachability reachability = resolve_cuts(build_reachability_graph(map, reports, timing_, eviction_delay, now));
   for (const auto& [id, disk] : map.get_disks()) {
     assess_disk(disk, reachability, view.disks[id]);
     apply_timers(disk, now, view.disks[id]);

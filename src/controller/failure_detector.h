@@ -36,8 +36,6 @@ class FailureDetector {
     Incarnation counter_incarnation = 0;
   };
 
-  [[nodiscard]] ReachabilityGraph build_graph(const ClusterMap& map, const ReportTable& reports,
-                                              Duration eviction_delay, Time now) const;
   void assess_disk(const wire::DiskInfo& disk, const Reachability& reachability, DiskView& view) const;
   void detect_reset(const wire::DiskInfo& disk, DiskView& view);
   void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);

@@ -37,17 +37,24 @@ class MemberSelector {
       return std::tuple(!copy.is_in_sync, is_recovering ? staleness : 0, !is_owner, !copy.has_data(),
                         copy.copy_start_epoch, !copy.is_member, copy.is_log_only, staleness, copy.disk);
     });
+    const auto is_working = [&](const Copy& copy) { return copy.is_member && is_in_service(copy.disk); };
+    is_paced_ = service == DiskCondition::kUp && !is_recovering &&
+                std::ranges::count_if(copies_, is_working) == volume.config().members_size();
   }
 
   CopyList select() {
-    select_site(0, copies_per_site_);
-    select_site(1, copies_per_site_);
+    select_sites();
+    if (is_paced_ && !reserve_joins()) {
+      TWINSTORE_PROBE("controller.defer_join");
+      is_join_deferred_ = true;
+      select_sites();
+    }
     const bool has_target =
         members_.size() == 2 * copies_per_site_ && std::ranges::all_of(members_, &Copy::is_in_sync);
     const bool is_settled = has_target && volume_.activated_epoch() == volume_.config().epoch();
     const bool has_surplus = std::ranges::any_of(
         copies_, [&](const Copy& copy) { return copy.is_member && !contains_disk(members_, copy.disk); });
-    if (is_settled && !has_surplus) start_move();
+    if (is_settled && !has_surplus && !is_join_deferred_) start_move();
     if (!is_settled) keep_full_copies();
     if (count_domains() < 2) add_second_domain();
     set_log_only_flags();
@@ -64,13 +71,42 @@ class MemberSelector {
   // A disk with no copy of the volume that is independent of `others`, or 0.
   [[nodiscard]] DiskId choose_new_disk(SiteId site, const DiskList& others) const {
     return context_.placement.choose_disk(site, volume_.id(), [&](DiskId disk) {
-      if (!is_in_service(disk) || !context_.placement.is_independent(disk, others) || is_draining(disk) ||
+      const DiskView& view = get_view(disk);
+      if (!is_in_service(disk) || (is_paced_ && !view.is_stable) ||
+          !context_.placement.is_independent(disk, others) || is_draining(disk) ||
           contains_disk(copies_, disk)) {
         return -1;
       }
-      const DiskView& view = get_view(disk);
       return (view.is_filling ? 2 : 0) + (view.has_room ? 0 : 1);
     });
+  }
+
+  // The first nodes of a returning site must not take the writes of the whole site.
+  [[nodiscard]] bool may_add_new_disk(SiteId site) const {
+    if (is_join_deferred_) return false;
+    return !is_paced_ || !context_.view.is_site_lost[site] ||
+           std::ranges::none_of(copies_, [&](const Copy& copy) {
+             return get_slot(copy.disk).site == site && get_view(copy.disk).is_expected_back;
+           });
+  }
+
+  // Charges the disks that join to their nodes' budgets, or charges nothing and returns false.
+  bool reserve_joins() {
+    if (std::ranges::any_of(members_, [&](const Copy& copy) {
+          return !copy.is_member &&
+                 context_.join_counts[get_slot(copy.disk).node] >= context_.node_join_budget;
+        })) {
+      return false;
+    }
+    for (const Copy& copy : members_) {
+      if (!copy.is_member) ++context_.join_counts[get_slot(copy.disk).node];
+    }
+    return true;
+  }
+
+  void select_sites() {
+    members_.clear();
+    for (const SiteId site : {0U, 1U}) select_site(site, copies_per_site_);
   }
 
   void select_site(SiteId site, size_t target_count) {
@@ -78,7 +114,7 @@ class MemberSelector {
     const auto add_copies = [&](const auto& is_eligible) {
       for (Copy copy : copies_) {
         if (chosen.size() == target_count || get_slot(copy.disk).site != site || !is_in_service(copy.disk) ||
-            !is_eligible(copy) || !context_.placement.is_independent(copy.disk, chosen)) {
+            (is_join_deferred_ && !copy.is_member) || !is_eligible(copy) || !context_.placement.is_independent(copy.disk, chosen)) {
           continue;
         }
         copy.is_leaving = false;
@@ -89,7 +125,7 @@ class MemberSelector {
     add_copies([&](const Copy& copy) {
       return !copy.is_leaving && (copy.is_in_sync || copy.last_full_epoch != 0 || !is_draining(copy.disk));
     });
-    while (chosen.size() < target_count) {
+    while (chosen.size() < target_count && may_add_new_disk(site)) {
       const DiskId disk = choose_new_disk(site, chosen);
       if (disk == 0) break;
       members_.push_back({.disk = disk});
@@ -171,7 +207,8 @@ class MemberSelector {
   void set_log_only_flags() {
     std::array<size_t, 2> covered_counts{};
     for (const Copy& copy : copies_) {
-      const bool is_expected = copy.has_data() && get_view(copy.disk).is_expected_back;
+      const bool is_waiting = is_join_deferred_ && !copy.is_member && is_in_service(copy.disk);
+      const bool is_expected = copy.has_data() && (get_view(copy.disk).is_expected_back || is_waiting);
       if (is_expected && !contains_disk(members_, copy.disk)) ++covered_counts[get_slot(copy.disk).site];
     }
     // Without an absent copy, a replacement displaces a member that shares a disk group or node with another.
@@ -197,6 +234,9 @@ class MemberSelector {
   CopyList copies_;
   DiskCondition service_;
   size_t copies_per_site_;
+  // The write set works as it is, so nothing forces a disk to join it now.
+  bool is_paced_ = false;
+  bool is_join_deferred_ = false;
   CopyList members_;
 };
 

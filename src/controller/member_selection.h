@@ -26,6 +26,7 @@ using CopyList = absl::InlinedVector<Copy, 8>;
 // Chooses the next write set from `copies`, the volume's members and stale copies, and from other disks.
 // `service` is the condition of the disks that the volume uses: kUp, or kCutOff in a site that lost a cut.
 // An in-sync member on a working disk leaves only when both sites have their target without it.
+// Unless a member has failed, disks join only within `context.node_join_budget`.
 CopyList select_members(PlanContext& context, const wire::VolumeInfo& volume, const CopyList& copies,
                         DiskCondition service);
 

@@ -1,5 +1,7 @@
 #include "controller/report_table.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "common/check.h"
@@ -50,6 +52,17 @@ const NodeRecord* ReportTable::find_current_record(NodeId node, Time now) const 
   const bool is_current =
       entry != records_.end() && now - entry->second.receive_time < timing_.suspicion_timeout;
   return is_current ? &entry->second : nullptr;
+}
+
+std::string ReportTable::describe_node(NodeId node, Time now) const {
+  const auto record = records_.find(node);
+  if (record == records_.end()) return "it has sent no report";
+  const auto accuser_count = std::ranges::count_if(records_, [&](const auto& entry) {
+    return find_current_record(entry.first, now) != nullptr && entry.second.unreachable_since.contains(node);
+  });
+  return fmt::format("{} nodes cannot reach it; its last report is {} ms old and lists {} unreachable nodes",
+                     accuser_count, (now - record->second.receive_time) / 1ms,
+                     record->second.unreachable_since.size());
 }
 
 }  // namespace twinstore

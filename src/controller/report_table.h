@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <string>
 
 #include "common/ids.h"
 #include "common/timing.h"
@@ -34,6 +35,8 @@ class ReportTable {
   [[nodiscard]] const std::map<NodeId, NodeRecord>& get_records() const { return records_; }
   // Null unless a report arrived within the suspicion timeout.
   [[nodiscard]] const NodeRecord* find_current_record(NodeId node, Time now) const;
+  // The evidence for and against `node`, for the log.
+  [[nodiscard]] std::string describe_node(NodeId node, Time now) const;
 
  private:
   Timing timing_;

@@ -13,6 +13,8 @@ namespace {
 // One batch moves this share of all volumes, so failback takes about as long at any size.
 constexpr size_t kMoveBatchDivisor = 32;
 constexpr size_t kMinMoveBatchCount = 4;
+// A joining member stalls its volume until it has synced the first entry of the epoch.
+constexpr size_t kNodeJoinBatchCount = 32;
 
 // Collects the rows that an event concerns, so that a revision has one event of each kind.
 class EventBatch {
@@ -117,7 +119,7 @@ bool has_overloaded_disk(const PlanContext& context, SiteId site) {
 
 // A transaction on a keyspace whose owners are split between the sites crosses the link several times. So
 // while a returned site is copying a keyspace, none of the keyspace's volumes fails back.
-std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map) {
+std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map, const ClusterView& view) {
   const wire::ClusterSettings& settings = map.get_settings();
   std::vector<VolumeId> volumes;
   if (!settings.has_winner_site() || settings.has_drained_site()) return volumes;
@@ -130,7 +132,10 @@ std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map) {
       if (member.is_in_sync()) return false;
       has_syncing_member = true;
     }
-    return has_syncing_member;
+    return has_syncing_member || std::ranges::any_of(volume->stale(), [&](const wire::StaleCopy& copy) {
+      return map.get_disk_site(copy.disk()) != settings.winner_site() &&
+             view.disks[copy.disk()].condition == DiskCondition::kUp;
+    });
   };
   for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) {
     std::vector<VolumeId> ids(keyspace.volume_count());
@@ -229,7 +234,10 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
   PlanContext context{map, view, Placement(map), options.wall_micros, budget, budget};
   context.may_rebalance =
       options.may_rebalance && (has_overloaded_disk(context, 0) || has_overloaded_disk(context, 1));
-  if (options.may_move) context.deferred_failbacks = list_deferred_failbacks(map);
+  if (options.may_move) {
+    context.node_join_budget = kNodeJoinBatchCount;
+    context.deferred_failbacks = list_deferred_failbacks(map, view);
+  }
   bool was_degraded = false;
   bool is_degraded = false;
   for (const auto& [id, volume] : map.get_volumes()) {

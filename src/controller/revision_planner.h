@@ -10,7 +10,7 @@ namespace twinstore {
 
 struct PlanOptions {
   uint64_t wall_micros = 0;
-  // Whether this revision may include a batch of failbacks and copy moves.
+  // Whether this revision may include a batch of failbacks, copy moves and joins.
   bool may_move = false;
   bool may_rebalance = false;
   bool should_checkpoint = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "cluster/cluster_map.h"
@@ -18,6 +19,9 @@ struct PlanContext {
   // How many more volumes may change owner, or start to move a copy, without a failure that forces it.
   size_t owner_move_budget = 0;
   size_t copy_move_budget = 0;
+  // How many copies each node may gain in this revision without a failure that forces it, and has gained.
+  size_t node_join_budget = 0;
+  std::map<NodeId, size_t> join_counts{};
   // Whether copies may move only to even out the number per disk.
   bool may_rebalance = false;
   // Volumes that stay with the winner site although they could fail back; ascending.

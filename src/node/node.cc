@@ -173,6 +173,7 @@ void Node::send_report() {
   report.set_persisted_map_revision(map_follower_.get_persisted_revision());
   report.set_has_map_conflict(map_follower_.has_conflict());
   for (const NodeId node : leases_.get_unreachable_nodes()) report.add_unreachable_nodes(node);
+  for (const NodeId node : leases_.get_uncontacted_nodes()) report.add_uncontacted_nodes(node);
   disks_.fill_report(report);
   volumes_.fill_report(report);
   scrubber_.fill_report(report);

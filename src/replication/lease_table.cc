@@ -1,5 +1,7 @@
 #include "replication/lease_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/check.h"
@@ -27,6 +29,10 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
   const Time now = runtime_.now();
   // Time in which this node sent nothing, because it was paused or overloaded, is not held against peers.
   const Duration own_delay = now - last_send_time_ - 2 * timing_.heartbeat_interval;
+  if (now - last_send_time_ > timing_.suspicion_timeout / 2) {
+    spdlog::warn("no heartbeat was sent for {} ms: the event loop was blocked or had no processor",
+                 (now - last_send_time_) / 1ms);
+  }
   for (const auto& [id, info] : map_.get_removed_nodes()) peers_.erase(id);
   for (const auto& [id, info] : map_.get_nodes()) {
     if (id == node_) continue;
@@ -79,6 +85,7 @@ bool LeaseTable::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbea
 void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time now) {
   const Time request_time(static_cast<int64_t>(heartbeat.echoed_send_time()));
   peer.reachable_until = std::max(peer.reachable_until, request_time + timing_.suspicion_timeout);
+  peer.is_contacted = true;
   peer.round_trip_time = std::max(0ns, now - request_time - heartbeat.echo_delay_us() * 1us);
   if (!heartbeat.is_grant()) return;
   accept_pending_grant(peer);
@@ -133,6 +140,17 @@ std::vector<NodeId> LeaseTable::get_unreachable_nodes() const {
   std::vector<NodeId> nodes;
   for (const auto& [id, peer] : peers_) {
     if (last_send_time_ > peer.reachable_until) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> LeaseTable::get_uncontacted_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, info] : map_.get_nodes()) {
+    const auto peer = peers_.find(id);
+    const bool is_known = peer != peers_.end() &&
+                          (peer->second.is_contacted || last_send_time_ > peer->second.reachable_until);
+    if (id != node_ && !is_known) nodes.push_back(id);
   }
   return nodes;
 }

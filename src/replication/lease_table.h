@@ -35,6 +35,8 @@ class LeaseTable {
   // How long `node` has been unreachable; zero while it is reachable.
   [[nodiscard]] Duration get_unreachable_duration(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> get_unreachable_nodes() const;
+  // The nodes that have answered no heartbeat of this process, and are not yet unreachable.
+  [[nodiscard]] std::vector<NodeId> get_uncontacted_nodes() const;
   // The latest heartbeat round trip, without the time that the echo waited at the peer.
   [[nodiscard]] Duration get_round_trip_time(NodeId node) const;
   [[nodiscard]] uint64_t get_process_id() const { return process_id_; }
@@ -52,6 +54,7 @@ class LeaseTable {
     Time receive_time{};
 
     Revision applied_revision = 0;
+    bool is_contacted = false;
     Time reachable_until{};
     Duration round_trip_time{};
     Time lease_expiry{};

@@ -85,6 +85,104 @@ TEST_F(ControllerTest, OverloadDelaysEvictionsButNotFailover) {
   EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes() == std::set<NodeId>{1, 2, 3, 4}; }), 4s);
 }
 
+TEST_F(ControllerTest, SiteThatDiesDuringOverloadNeverWins) {
+  for (Duration cut_duration = 500ms; cut_duration < 3200ms; cut_duration += 300ms) {
+    start_cluster();
+    // Two pairs inside the sites signal overload. The cut across the link is older than the failure.
+    cluster->is_cut = [](PeerId from, PeerId to) { return to == from + 1 && from % 4 != 2 && to < 9; };
+    cluster->runtime.run_for(cut_duration);
+    cluster->observe_update = [&](const wire::MapUpdate& update) {
+      for (const wire::DiskInfo& disk : update.disks())
+        EXPECT_TRUE(disk.node() <= 4 || disk.state() == wire::DISK_STATE_UP) << cut_duration / 1ms << " ms";
+    };
+    isolate_peers([&](PeerId peer) { return cluster->get_site(peer) == 0; });
+    EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes() == std::set<NodeId>{1, 2, 3, 4}; }), 700ms);
+    EXPECT_EQ(get_map().get_settings().winner_site(), 1);
+  }
+}
+
+TEST_F(ControllerTest, StalledConnectionEvictsOnlyIfItLasts) {
+  start_cluster();
+  const auto cut_pair = [](PeerId from, PeerId to) { return from == 2 && to == 6; };
+  cluster->is_cut = cut_pair;
+  cluster->runtime.run_for(1200ms);
+  isolate_peers([](PeerId) { return false; });
+  cluster->runtime.run_for(1s);
+  for (const auto& [id, volume] : get_map().get_volumes()) EXPECT_EQ(volume.config().epoch(), 1);
+  cluster->is_cut = cut_pair;
+  EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes().size() == 1; }), 1600ms);
+}
+
+TEST_F(ControllerTest, NodeThatResumesBeforeItsPeersNoticeIsNotEvicted) {
+  start_cluster();
+  cluster->edit_report = [](wire::NodeReport& report) {
+    if (report.node() != 2) report.add_unreachable_nodes(2);
+  };
+  cluster->runtime.run_for(300ms);
+  EXPECT_TRUE(get_evicted_nodes().empty());
+}
+
+TEST_F(ControllerTest, IsolatedNodeThatStillReportsIsEvictedWithoutDelay) {
+  start_cluster();
+  cluster->is_cut = [](PeerId from, PeerId to) {
+    return (from == 2 && !is_controller(to)) || (to == 2 && !is_controller(from));
+  };
+  EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes() == std::set<NodeId>{2}; }), 700ms);
+}
+
+TEST_F(ControllerTest, RestartedNodesReturnOnlyAfterTheyReachEachOther) {
+  start_cluster();
+  isolate_peers([](PeerId peer) { return peer <= 2; });
+  cluster->runtime.run_for(2s);
+  cluster->edit_report = [](wire::NodeReport& report) {
+    if (report.node() <= 2) report.add_uncontacted_nodes(3 - report.node());
+  };
+  isolate_peers([](PeerId) { return false; });
+  cluster->runtime.run_for(1s);
+  EXPECT_EQ(get_evicted_nodes().size(), 1);
+  cluster->edit_report = [](wire::NodeReport&) {};
+  heal_and_settle();
+}
+
+TEST_F(ControllerTest, ReturningSiteRejoinsInBatchesOnItsOwnCopies) {
+  constexpr NodeId kSiteNodeCount = 8;
+  start_cluster({.nodes_per_site = kSiteNodeCount, .volume_count = 1024});
+  const ClusterMap original = get_map();
+  NodeId returned_count = 0;
+  isolate_peers([&](PeerId peer) { return peer > returned_count && peer <= kSiteNodeCount; });
+  cluster->runtime.run_for(2s);
+  cluster->observe_update = [&](const wire::MapUpdate& update) {
+    std::map<NodeId, size_t> join_counts;
+    for (const wire::VolumeInfo& volume : update.volumes()) {
+      for (const wire::Member& member : volume.config().members()) {
+        if (find_member(get_map().get_volume(volume.id()).config(), member.disk()) != nullptr) continue;
+        ASSERT_LE(++join_counts[get_map().get_disk(member.disk()).node()], 32);
+        ASSERT_NE(find_member(original.get_volume(volume.id()).config(), member.disk()), nullptr);
+      }
+    }
+  };
+  cluster->restart_node(++returned_count);
+  cluster->runtime.run_for(5s);
+  while (returned_count < kSiteNodeCount) cluster->restart_node(++returned_count);
+  EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes().empty(); }), 200ms);
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_DEGRADED);
+  EXPECT_FALSE(cluster->get_status().is_failover_ready());
+  EXPECT_LT(cluster->wait_until_settled(), 10s);
+}
+
+TEST_F(ControllerTest, ReplacementStaysLogOnlyWhileReturningCopyWaitsToJoin) {
+  start_cluster({.volume_count = 512});
+  isolate_peers([](PeerId peer) { return peer == 1; });
+  cluster->runtime.run_for(2s);
+  cluster->observe_update = [&](const wire::MapUpdate& update) {
+    for (const wire::VolumeInfo& volume : update.volumes()) {
+      for (const wire::Member& member : volume.config().members())
+        ASSERT_TRUE(member.is_in_sync() || member.is_log_only() || member.last_full_epoch() != 0);
+    }
+  };
+  heal_and_settle();
+}
+
 TEST_F(ControllerTest, PoorWitnessLinkEvictsNothingAndLosesLeadership) {
   start_cluster();
   cluster->is_cut = [&](PeerId from, PeerId to) {

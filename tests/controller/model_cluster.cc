@@ -132,6 +132,7 @@ void ModelCluster::send_report(NodeId node) {
     *report.add_disks() = disk;
   }
   add_volume_reports(map, report);
+  edit_report(report);
   for (const auto& controller : initial_map_.settings().controllers())
     process.transport.deliver(controller.id(), message);
 }

@@ -37,6 +37,8 @@ class ModelCluster {
   std::set<DiskId> hung_disks;
   std::set<DiskId> idle_disks;
   std::set<PeerId> learners;
+  // Changes a node's report before it is sent.
+  std::function<void(wire::NodeReport&)> edit_report = [](wire::NodeReport&) {};
   std::function<bool(PeerId from, PeerId to)> is_cut = [](PeerId, PeerId) { return false; };
   // False also stops recovery.
   bool is_resync_enabled = true;

@@ -1,0 +1,157 @@
+#include "controller/reachability_graph.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+// With the suspicion timeout, this covers two TCP retransmission timeouts in a row.
+constexpr Duration kPartialCutAge = 1s;
+constexpr Duration kPersistentCutAge = 3s;
+
+using SiteCounts = std::array<size_t, 2>;
+
+// The site that should win a link cut: current copies first, then capacity, then the configured preference.
+SiteId choose_favoured_site(const ClusterMap& map) {
+  const wire::ClusterSettings& settings = map.get_settings();
+  if (settings.has_winner_site()) return settings.winner_site();
+  std::array<size_t, 2> volume_counts{};
+  for (const auto& [id, volume] : map.get_volumes()) {
+    std::array<bool, 2> has_copy{};
+    for (const wire::Member& member : volume.config().members()) {
+      if (member.is_in_sync()) has_copy[map.get_disk_site(member.disk())] = true;
+    }
+    for (const SiteId site : {0U, 1U}) volume_counts[site] += has_copy[site] ? 1 : 0;
+  }
+  std::array<size_t, 2> disk_counts{};
+  for (const auto& [id, disk] : map.get_disks()) {
+    if (disk.state() == wire::DISK_STATE_UP) ++disk_counts[map.get_disk_site(id)];
+  }
+  const auto rank = [&](SiteId site) {
+    const bool is_drained = settings.has_drained_site() && settings.drained_site() == site;
+    return std::tuple(volume_counts[site], !is_drained, disk_counts[site], settings.preferred_site() == site);
+  };
+  return rank(1) > rank(0) ? 1 : 0;
+}
+
+// Whether `node` has been silent since before a peer found it unreachable. The last report of a dead node
+// may still be current then. Counting it as alive would make a site failure look like a link cut, which
+// the dead site could win.
+bool is_silent_and_accused(const ReportTable& reports, NodeId node, Time receive_time, Time silence_limit) {
+  return receive_time < silence_limit && std::ranges::any_of(
+                                             reports.get_records(),
+                                             [&](const auto& entry) {
+                                               const auto since = entry.second.unreachable_since.find(node);
+                                               return since != entry.second.unreachable_since.end() &&
+                                                      since->second > receive_time;
+                                             });
+}
+
+SiteCounts count_nodes(const ReachabilityGraph& graph, const auto& is_selected) {
+  SiteCounts counts{};
+  for (const auto& [id, node] : graph.nodes) counts[node.site] += is_selected(id, node) ? 1 : 0;
+  return counts;
+}
+
+class CutCollector {
+ public:
+  CutCollector(ReachabilityGraph& graph, const ReportTable& reports, const Timing& timing,
+               Duration eviction_delay)
+      : graph_(graph),
+        reports_(reports),
+        timing_(timing),
+        eviction_delay_(eviction_delay),
+        reporting_counts_(count_nodes(graph, [](NodeId, const auto& node) { return node.is_reporting; })) {}
+
+  void add_cuts(NodeId reporter) {
+    const NodeRecord& record = reports_.get_records().at(reporter);
+    // A new process has not timed out on these yet, but a node may not return until it reaches them.
+    for (const NodeId target : record.report.uncontacted_nodes()) {
+      if (is_peer(reporter, target) && !are_in_service(reporter, target))
+        graph_.cuts.push_back({reporter, target, CutAge::kNew});
+    }
+    if (record.unreachable_since.empty()) return;
+    const SiteCounts reached_counts = count_nodes(graph_, [&](NodeId id, const auto& node) {
+      return id != reporter && node.is_reporting && !record.unreachable_since.contains(id);
+    });
+    for (const auto& [target, since] : record.unreachable_since) {
+      if (!is_peer(reporter, target)) continue;
+      const SiteId site = graph_.nodes.at(target).site;
+      // Overload does not silence every node of one site while the other site reports.
+      const bool is_delayed = are_in_service(reporter, target) && reporting_counts_[site] > 0;
+      const Duration age = record.receive_time - since - (is_delayed ? eviction_delay_ : 0ns);
+      if (age < 0ns) continue;
+      const bool is_site_unreachable = 2 * reached_counts[site] < reporting_counts_[site];
+      const bool is_confirmed = age >= get_confirmation_age(reporter, target, is_site_unreachable);
+      const CutAge recent_age = is_confirmed ? CutAge::kConfirmed : CutAge::kNew;
+      graph_.cuts.push_back({reporter, target, age >= kPersistentCutAge ? CutAge::kPersistent : recent_age});
+    }
+  }
+
+  // Whether most nodes of `site` are silent while most of the other site's report.
+  [[nodiscard]] bool is_site_silent(SiteId site) const {
+    const SiteCounts counts = count_nodes(
+        graph_, [](NodeId, const auto& node) { return node.is_in_service || node.is_reporting; });
+    return 2 * reporting_counts_[site] < counts[site] && 2 * reporting_counts_[1 - site] > counts[1 - site];
+  }
+
+ private:
+  [[nodiscard]] bool is_peer(NodeId reporter, NodeId target) const {
+    return target != reporter && graph_.nodes.contains(target);
+  }
+  [[nodiscard]] bool are_in_service(NodeId reporter, NodeId target) const {
+    return graph_.nodes.at(reporter).is_in_service && graph_.nodes.at(target).is_in_service;
+  }
+
+  // A link cut and an isolated node break most connections to a site, and both ends report each of them.
+  // Other cuts between live nodes are usually a retransmission, or a target that has resumed after a pause.
+  [[nodiscard]] Duration get_confirmation_age(NodeId reporter, NodeId target,
+                                              bool is_site_unreachable) const {
+    const bool is_partial =
+        graph_.nodes.at(target).is_reporting &&
+        !(is_site_unreachable && reports_.get_records().at(target).unreachable_since.contains(reporter));
+    return is_partial ? kPartialCutAge : timing_.heartbeat_interval * 3 / 2;
+  }
+
+  ReachabilityGraph& graph_;
+  const ReportTable& reports_;
+  const Timing& timing_;
+  Duration eviction_delay_;
+  SiteCounts reporting_counts_;
+};
+
+}  // namespace
+
+ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTable& reports,
+                                           const Timing& timing, Duration eviction_delay, Time now) {
+  ReachabilityGraph graph;
+  for (const auto& [id, disk] : map.get_disks()) {
+    graph.nodes[disk.node()].is_in_service |= disk.state() == wire::DISK_STATE_UP;
+  }
+  for (const auto& [id, node] : map.get_nodes()) {
+    const NodeRecord* record = reports.find_current_record(id, now);
+    graph.nodes[id].site = node.site();
+    // A node without a map has no peers to report on.
+    graph.nodes[id].is_reporting =
+        record != nullptr && record->report.map_revision() > 0 &&
+        !is_silent_and_accused(reports, id, record->receive_time, now - timing.suspicion_timeout / 2);
+  }
+  CutCollector collector(graph, reports, timing, eviction_delay);
+  for (const auto& [id, node] : graph.nodes) {
+    if (node.is_reporting) collector.add_cuts(id);
+  }
+  graph.has_winner = map.get_settings().has_winner_site();
+  if (graph.cuts.empty()) return graph;
+  graph.favoured_site = choose_favoured_site(map);
+  // Cuts that are older than a site's failure are confirmed first, and look like a link cut.
+  if (!graph.has_winner && collector.is_site_silent(graph.favoured_site)) {
+    TWINSTORE_PROBE("controller.disfavour_silent_site");
+    graph.favoured_site = 1 - graph.favoured_site;
+  }
+  return graph;
+}
+
+}  // namespace twinstore
