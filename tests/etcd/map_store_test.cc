@@ -24,13 +24,18 @@ class MapStoreTest : public EtcdClusterTest {
     return await_result<HttpResponse>([&](auto done) { http->send(origin, request, 30s, std::move(done)); });
   }
 
-  std::string read_raft_term() {
+  boost::json::value call_witness_member(const std::string& target, const std::string& body = "{}") {
     const ProcessConfig& config = get_config(kWitness);
     const auto response =
         send_request(get_tls_files(config.directory), get_etcd_client_url(get_controller_spec(config)),
-                     {.target = "/v3/maintenance/status", .body = "{}"});
-    return std::string(boost::json::parse(response.value().body).at("raftTerm").as_string());
+                     {.target = target, .body = body});
+    return boost::json::parse(response.value().body);
   }
+
+  std::string read_status_field(std::string_view name) {
+    return std::string(call_witness_member("/v3/maintenance/status").at(name).as_string());
+  }
+  std::string read_raft_term() { return read_status_field("raftTerm"); }
 
   wire::MapUpdate make_incompressible_update(size_t byte_count) {
     wire::MapUpdate update = make_next_update();
@@ -96,6 +101,29 @@ TEST_F(MapStoreTest, StoresLargeUpdatesAndRefusesOversizedOnes) {
   // An entry of this size can delay heartbeats enough for an election, which leaves the outcome unknown.
   if (read_raft_term() == term) EXPECT_EQ(commit_attempt_count - earlier_attempt_count, 1);
   EXPECT_TRUE(load_updates(kNorth1, revision - 1).at(0).SerializeAsString() == update.SerializeAsString());
+}
+
+TEST_F(MapStoreTest, SpaceAlarmOfAFormerMemberIsDisarmed) {
+  const auto raised = call_witness_member("/v3/maintenance/alarm",
+                                          R"({"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "7"})");
+  ASSERT_EQ(raised.at("alarms").as_array().size(), 1);
+  commit_next(kWitness);
+}
+
+TEST_F(MapStoreTest, FileShrinksAfterACompaction) {
+  constexpr size_t kUpdateBytes = size_t{1} << 20;
+  while (revision < 36)
+    ASSERT_NO_FATAL_FAILURE(commit_with_retries(kWitness, make_incompressible_update(kUpdateBytes)));
+  ASSERT_GT(std::stoull(read_status_field("dbSize")), 32 * kUpdateBytes);
+  const Time deadline = loop.now() + 120s;
+  while (std::stoull(read_status_field("dbSize")) > 8 * kUpdateBytes) {
+    ASSERT_LT(loop.now(), deadline);
+    // etcd counts pages as free only after later writes.
+    commit_next(kWitness);
+    std::ignore = compact_map(revision);
+    std::ignore = wait_until([] { return false; }, 200ms);
+  }
+  commit_next(kWitness);
 }
 
 TEST_F(MapStoreTest, EtcdRequiresACertificateAndRefusesNodesAsPeers) {

@@ -49,6 +49,26 @@ TEST_F(RestartTest, LiveQuorumReplacesKilledEmptiedAndRolledBackMembers) {
   commit_next(kWitness);
 }
 
+TEST_F(RestartTest, QuorumSurvivesSiteLossBeforeAReplacementHasCaughtUp) {
+  for (const ControllerIndex replaced : {kNorth1, kWitness}) {
+    ASSERT_NO_FATAL_FAILURE(move_leadership(replaced == kWitness ? kSouth1 : kWitness));
+    kill_controllers({replaced});
+    start_controllers({replaced});
+    ASSERT_TRUE(wait_until([&] { return get_supervisor(replaced).get_member_pid() != 0; }));
+    kill_controllers({kSouth1, kSouth2});
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives({kNorth1, kNorth2, kWitness}));
+    start_controllers({kSouth1, kSouth2});
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  }
+}
+
+TEST_F(RestartTest, HungMemberIsReplaced) {
+  const uint64_t old_member_id = get_member_id(kNorth1);
+  ASSERT_EQ(kill(get_supervisor(kNorth1).get_member_pid(), SIGSTOP), 0);
+  ASSERT_TRUE(wait_until([&] { return get_member_id(kNorth1) != old_member_id; }));
+  expect_map_survives(kAll);
+}
+
 TEST_F(RestartTest, ReplacementJoinsFromASnapshotAndResumesOnIt) {
   // etcd keeps 5,000 entries behind its latest snapshot. Each compaction of the map writes two.
   const wire::MapUpdate first = load_updates(kWitness, 0).front();

@@ -96,6 +96,14 @@ void check_conditions(const Conditions& conditions, std::optional<SiteId> winner
     ASSERT_EQ(decide_action(evidence, id), StartAction::kJoin);
 }
 
+TEST(StartPolicyTest, EmptyReplacementCountsAsAVoterThatIsBehind) {
+  StartEvidence evidence = make_evidence({kEmpty, kRestartedBehind, kRunningBehind, kAbsent, kRunning});
+  EXPECT_EQ(decide_action(evidence, 1), StartAction::kResume);
+  evidence.present[0].set_phase(wire::MEMBER_PHASE_JOINING);
+  *evidence.present[0].mutable_state() = evidence.present[kWitnessId].state();
+  EXPECT_EQ(decide_action(evidence, 1), StartAction::kWait);
+}
+
 TEST(StartPolicyTest, FollowsTheRestartRulesInEveryCombination) {
   for (int combination = 0; combination < 6 * 6 * 6 * 6 * 6; ++combination) {
     Conditions conditions{};

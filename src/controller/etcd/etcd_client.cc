@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <boost/json.hpp>
 #include <stdexcept>
 
@@ -11,6 +12,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kMaintenanceTimeout = 2s;
+constexpr Duration kDefragmentationTimeout = 30s;
 constexpr size_t kMaxErrorBytes = 300;
 
 // The gateway omits fields that have their default value, and writes 64-bit integers as strings.
@@ -93,9 +95,16 @@ void call_gateway(HttpClient& http, const std::string& origin, const char* path,
 
 void EtcdClient::get_status(Duration timeout, Completion<EtcdMemberStatus> done) {
   const auto parse = [](const json::value& reply) {
+    const auto is_space_alarm = [](const json::value& error) {
+      return error.as_string().find("NOSPACE") != json::string::npos;
+    };
     return EtcdMemberStatus{.member_id = get_integer(reply.at("header"), "member_id"),
                             .leader_id = get_integer(reply, "leader"),
-                            .applied_index = get_integer(reply, "raftAppliedIndex")};
+                            .applied_index = get_integer(reply, "raftAppliedIndex"),
+                            .revision = get_integer(reply.at("header"), "revision"),
+                            .file_bytes = get_integer(reply, "dbSize"),
+                            .used_bytes = get_integer(reply, "dbSizeInUse"),
+                            .has_space_alarm = std::ranges::any_of(get_array(reply, "errors"), is_space_alarm)};
   };
   call_gateway(http_, origin_, "/v3/maintenance/status", {}, timeout, parse, std::move(done));
 }
@@ -135,7 +144,30 @@ void EtcdClient::commit_transaction(const EtcdTransaction& transaction, Duration
 }
 
 void EtcdClient::compact_history(uint64_t revision, Completion<> done) {
-  call_gateway(http_, origin_, "/v3/kv/compaction", {{"revision", std::to_string(revision)}},
+  call_gateway(http_, origin_, "/v3/kv/compaction", {{"revision", std::to_string(revision)}, {"physical", true}},
+               kMaintenanceTimeout, ignore_reply, std::move(done));
+}
+
+void EtcdClient::defragment_database(Completion<> done) {
+  call_gateway(http_, origin_, "/v3/maintenance/defragment", {}, kDefragmentationTimeout, ignore_reply,
+               std::move(done));
+}
+
+void EtcdClient::list_space_alarms(Completion<std::vector<uint64_t>> done) {
+  const auto parse = [](const json::value& reply) {
+    std::vector<uint64_t> member_ids;
+    for (const json::value& alarm : get_array(reply, "alarms")) {
+      if (get_string(alarm, "alarm") == "NOSPACE") member_ids.push_back(get_integer(alarm, "memberID"));
+    }
+    return member_ids;
+  };
+  call_gateway(http_, origin_, "/v3/maintenance/alarm", {{"action", "GET"}}, kMaintenanceTimeout, parse,
+               std::move(done));
+}
+
+void EtcdClient::disarm_space_alarm(uint64_t member_id, Completion<> done) {
+  call_gateway(http_, origin_, "/v3/maintenance/alarm",
+               {{"action", "DEACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", std::to_string(member_id)}},
                kMaintenanceTimeout, ignore_reply, std::move(done));
 }
 
@@ -153,8 +185,8 @@ void EtcdClient::list_members(Completion<std::vector<EtcdMember>> done) {
   call_gateway(http_, origin_, "/v3/cluster/member/list", {}, kMaintenanceTimeout, parse, std::move(done));
 }
 
-void EtcdClient::add_learner(const std::string& peer_url, Completion<uint64_t> done) {
-  json::object request{{"isLearner", true}};
+void EtcdClient::add_member(const std::string& peer_url, bool is_learner, Completion<uint64_t> done) {
+  json::object request{{"isLearner", is_learner}};
   request["peerURLs"].emplace_array().emplace_back(peer_url);
   const auto parse = [](const json::value& reply) { return get_integer(reply.at("member"), "ID"); };
   call_gateway(http_, origin_, "/v3/cluster/member/add", request, kMaintenanceTimeout, parse,

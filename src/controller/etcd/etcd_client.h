@@ -13,6 +13,12 @@ struct EtcdMemberStatus {
   // 0 while there is no leader.
   uint64_t leader_id = 0;
   uint64_t applied_index = 0;
+  // etcd's revision, which is not the map's.
+  uint64_t revision = 0;
+  uint64_t file_bytes = 0;
+  uint64_t used_bytes = 0;
+  // Some member has exceeded its quota. Until the alarm is disarmed, every member refuses writes.
+  bool has_space_alarm = false;
 };
 
 struct EtcdMember {
@@ -64,10 +70,15 @@ class EtcdClient {
   void commit_transaction(const EtcdTransaction& transaction, Duration timeout, Completion<uint64_t> done);
   // Discards the overwritten and deleted values before `revision`.
   void compact_history(uint64_t revision, Completion<> done);
+  // Shrinks this member's database file. The member serves nothing meanwhile.
+  void defragment_database(Completion<> done);
+  // Returns the members that have raised NOSPACE.
+  void list_space_alarms(Completion<std::vector<uint64_t>> done);
+  void disarm_space_alarm(uint64_t member_id, Completion<> done);
 
   void list_members(Completion<std::vector<EtcdMember>> done);
   // Returns the new member's id.
-  void add_learner(const std::string& peer_url, Completion<uint64_t> done);
+  void add_member(const std::string& peer_url, bool is_learner, Completion<uint64_t> done);
   void promote_learner(uint64_t member_id, Completion<> done);
   void remove_member(uint64_t member_id, Completion<> done);
   void transfer_leadership(uint64_t member_id, Completion<> done);

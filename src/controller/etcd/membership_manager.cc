@@ -24,8 +24,18 @@ const EtcdMember* find_etcd_member(const std::vector<EtcdMember>& members, const
 
 }  // namespace
 
+const wire::SupervisorStatus* MembershipManager::find_joiner_status(const StartEvidence& evidence) const {
+  const auto status = joiner_ ? evidence.present.find(joiner_->controller) : evidence.present.end();
+  const bool is_same_attempt =
+      status != evidence.present.end() && status->second.attempt_id() == joiner_->attempt_id;
+  return is_same_attempt ? &status->second : nullptr;
+}
+
 void MembershipManager::advance_replacement(const StartEvidence& evidence) {
-  const bool has_work = learner_ || std::ranges::any_of(evidence.present, [](const auto& controller) {
+  const wire::SupervisorStatus* status = find_joiner_status(evidence);
+  if (status != nullptr && status->phase() == wire::MEMBER_PHASE_STOPPED) return send_grant(evidence);
+  if (joiner_ && !joiner_->is_learner) joiner_.reset();
+  const bool has_work = joiner_ || std::ranges::any_of(evidence.present, [](const auto& controller) {
                           return controller.second.is_join_requested() ||
                                  controller.second.phase() == wire::MEMBER_PHASE_JOINING;
                         });
@@ -50,34 +60,30 @@ void MembershipManager::advance_replacement(const StartEvidence& evidence) {
 void MembershipManager::handle_members(const std::vector<EtcdMember>& members) {
   // etcd 3.4 allows one learner.
   const auto learner = std::ranges::find_if(members, &EtcdMember::is_learner);
-  if (learner != members.end()) return advance_learner(*learner, members);
-  learner_.reset();
+  if (learner != members.end()) return advance_learner(*learner);
+  joiner_.reset();
   begin_replacement(members);
 }
 
-void MembershipManager::advance_learner(const EtcdMember& learner, const std::vector<EtcdMember>& members) {
-  const auto joiner = learner_ && learner_->member_id == learner.id
-                          ? evidence_.present.find(learner_->controller)
-                          : evidence_.present.end();
-  if (joiner == evidence_.present.end() || joiner->second.attempt_id() != learner_->attempt_id) {
+void MembershipManager::advance_learner(const EtcdMember& learner) {
+  const wire::SupervisorStatus* status = find_joiner_status(evidence_);
+  if (status == nullptr || joiner_->member_id != learner.id) {
+    joiner_.reset();
     client_.remove_member(learner.id,
                           make_step_completion("remove the abandoned learner " + learner.peer_url));
-    return;
-  }
-  const wire::SupervisorStatus& status = joiner->second;
-  if (status.phase() == wire::MEMBER_PHASE_STOPPED) {
-    send_grant(members);
-  } else if (status.member_id() == learner.id && status.applied_index() >= learner_->required_index) {
+  } else if (status->member_id() == learner.id && status->applied_index() >= joiner_->required_index) {
     client_.promote_learner(learner.id, make_step_completion("promote the learner " + learner.peer_url));
   }
 }
 
-void MembershipManager::begin_replacement(const std::vector<EtcdMember>& members) {
+void MembershipManager::begin_replacement(std::vector<EtcdMember> members) {
   std::vector<const ControllerSpec*> candidates;
   size_t live_count = 0;
   for (const ControllerSpec& controller : topology_.controllers) {
     const auto status = evidence_.present.find(controller.id);
     if (status == evidence_.present.end()) continue;
+    // A joining etcd exits if the membership differs from that in its grant.
+    if (status->second.phase() == wire::MEMBER_PHASE_JOINING) return;
     if (status->second.is_join_requested()) candidates.push_back(&controller);
     if (status->second.has_quorum()) ++live_count;
   }
@@ -87,39 +93,46 @@ void MembershipManager::begin_replacement(const std::vector<EtcdMember>& members
     return std::pair(find_etcd_member(members, *candidate) == nullptr, candidate->site == kWitnessSite);
   });
 
-  if (const EtcdMember* member = find_etcd_member(members, controller)) {
-    if (live_count < (members.size() - 1) / 2 + 1) return;
-    client_.remove_member(member->id, make_step_completion("remove the stopped member " + controller.name));
-    return;
-  }
-  const Learner learner{.controller = controller.id,
-                        .attempt_id = evidence_.present.at(controller.id).attempt_id(),
-                        .required_index = evidence_.present.at(evidence_.self).applied_index()};
-  client_.add_learner(
-      get_etcd_peer_url(controller),
-      lifetime_.bind([this, learner, done = make_step_completion("add the learner " + controller.name)](
-                         const Result<uint64_t>& member_id) {
-        done(member_id.map([&](uint64_t id) { learner_.emplace(learner).member_id = id; }));
-      }));
+  const EtcdMember* member = find_etcd_member(members, controller);
+  if (member == nullptr) return add_member(controller, members);
+  if (live_count < (members.size() - 1) / 2 + 1) return;
+  const uint64_t member_id = member->id;
+  std::erase_if(members, [&](const EtcdMember& other) { return other.id == member_id; });
+  const Completion<> done = make_step_completion("remove the stopped member " + controller.name);
+  client_.remove_member(member_id, lifetime_.bind([this, &controller, members, done](const Result<>& result) {
+    done(result);
+    if (result) add_member(controller, members);
+  }));
 }
 
-void MembershipManager::send_grant(const std::vector<EtcdMember>& members) {
-  const std::string& joiner_name =
-      std::ranges::find(topology_.controllers, learner_->controller, &ControllerSpec::id)->name;
-  std::vector<std::string> entries;
-  entries.reserve(members.size());
-  for (const EtcdMember& member : members) {
-    // etcd matches the other entries by URL, and needs only distinct names for them.
-    const bool is_joiner = member.id == learner_->member_id;
-    entries.push_back(
-        format_cluster_entry(is_joiner ? joiner_name : fmt::format("{:x}", member.id), member.peer_url));
-  }
+void MembershipManager::add_member(const ControllerSpec& controller, const std::vector<EtcdMember>& members) {
+  std::vector entries = {format_cluster_entry(controller.name, get_etcd_peer_url(controller))};
+  // etcd matches the other entries by URL, and needs only distinct names for them.
+  for (const EtcdMember& member : members)
+    entries.push_back(format_cluster_entry(fmt::format("{:x}", member.id), member.peer_url));
+  const Joiner joiner{.controller = controller.id,
+                      .attempt_id = evidence_.present.at(controller.id).attempt_id(),
+                      .is_learner = members.size() % 2 == 1,
+                      .required_index = evidence_.present.at(evidence_.self).applied_index(),
+                      .initial_cluster = absl::StrJoin(entries, ",")};
+  const Completion<> done = make_step_completion(
+      fmt::format("add the {} {}", joiner.is_learner ? "learner" : "voter", controller.name));
+  client_.add_member(get_etcd_peer_url(controller), joiner.is_learner,
+                     lifetime_.bind([this, joiner, done](const Result<uint64_t>& member_id) {
+                       done(member_id.map([&](uint64_t id) {
+                         joiner_.emplace(joiner).member_id = id;
+                         send_grant(evidence_);
+                       }));
+                     }));
+}
+
+void MembershipManager::send_grant(const StartEvidence& evidence) {
   wire::PeerMessage message;
   wire::JoinGrant& grant = *message.mutable_join_grant();
-  grant.set_attempt_id(learner_->attempt_id);
-  *grant.mutable_state() = evidence_.present.at(evidence_.self).state();
-  grant.set_initial_cluster(absl::StrJoin(entries, ","));
-  transport_.send(learner_->controller, Lane::kControl, std::move(message));
+  grant.set_attempt_id(joiner_->attempt_id);
+  *grant.mutable_state() = evidence.present.at(evidence.self).state();
+  grant.set_initial_cluster(joiner_->initial_cluster);
+  transport_.send(joiner_->controller, Lane::kControl, std::move(message));
 }
 
 Completion<> MembershipManager::make_step_completion(std::string description) {

@@ -9,9 +9,10 @@
 
 namespace twinstore {
 
-// Runs beside the etcd leader, and replaces stopped members one at a time: it removes the old member, adds
-// a learner, and promotes the learner once it has caught up. A replacement has a new Raft identity, so what
-// its disk held, or forgot, does not matter.
+// Runs beside the etcd leader, and replaces stopped members one at a time. A replacement has a new Raft
+// identity, so what its disk held, or forgot, does not matter. It is added as a voter directly after the
+// removal, because four voters would not survive the loss of a site. Only a member that enlarges the
+// quorum, as after a forced recovery, first catches up as a learner.
 class MembershipManager {
  public:
   MembershipManager(Runtime& runtime, Transport& transport, EtcdClient& client, const Topology& topology)
@@ -21,18 +22,24 @@ class MembershipManager {
   void advance_replacement(const StartEvidence& evidence);
 
  private:
-  struct Learner {
+  // The member that this process has added last, until it has started or, as a learner, is promoted.
+  struct Joiner {
     PeerId controller = 0;
     uint64_t attempt_id = 0;
     uint64_t member_id = 0;
-    // The leader's applied index when the learner was added.
+    bool is_learner = false;
+    // The leader's applied index when the member was added.
     uint64_t required_index = 0;
+    std::string initial_cluster{};
   };
 
+  // Null if the joiner's controller is absent, or has begun another attempt.
+  [[nodiscard]] const wire::SupervisorStatus* find_joiner_status(const StartEvidence& evidence) const;
   void handle_members(const std::vector<EtcdMember>& members);
-  void advance_learner(const EtcdMember& learner, const std::vector<EtcdMember>& members);
-  void begin_replacement(const std::vector<EtcdMember>& members);
-  void send_grant(const std::vector<EtcdMember>& members);
+  void advance_learner(const EtcdMember& learner);
+  void begin_replacement(std::vector<EtcdMember> members);
+  void add_member(const ControllerSpec& controller, const std::vector<EtcdMember>& members);
+  void send_grant(const StartEvidence& evidence);
   Completion<> make_step_completion(std::string description);
 
   Runtime& runtime_;
@@ -40,7 +47,7 @@ class MembershipManager {
   EtcdClient& client_;
   const Topology& topology_;
   StartEvidence evidence_;
-  std::optional<Learner> learner_;
+  std::optional<Joiner> joiner_;
   bool is_busy_ = false;
   Time next_step_at_{};
   Lifetime lifetime_;

@@ -33,6 +33,7 @@ struct Census {
       if (has_current_data(evidence, status)) holders.push_back(&status);
       if (status.state().generation() != generation) continue;
       if (status.has_quorum()) ++live_count;
+      if (status.phase() == wire::MEMBER_PHASE_JOINING) ++joining_count;
       admitted.insert(status.state().admitted_controllers().begin(),
                       status.state().admitted_controllers().end());
     }
@@ -46,6 +47,8 @@ struct Census {
   size_t quorum = 0;
   // The members that belong to a quorum now.
   size_t live_count = 0;
+  // Replacements that may vote with an empty log.
+  size_t joining_count = 0;
 };
 
 StartDecision decide_bootstrap(const StartEvidence& evidence) {
@@ -101,11 +104,11 @@ const char* find_resume_rule(const StartEvidence& evidence, const Census& census
 
 // Whether a quorum of `voters` lacks entries that another of them holds. South wins a link cut, and the
 // witness is rolled back: all five are present, yet North and the witness would fork the map.
-bool can_elect_stale_leader(const std::vector<const Status*>& voters, size_t quorum) {
+bool can_elect_stale_leader(const std::vector<const Status*>& voters, const Census& census) {
   const uint64_t highest = get_progress(std::ranges::max(voters, {}, get_progress));
   const size_t lagging_count =
       std::ranges::count_if(voters, [&](const Status* status) { return get_progress(status) < highest; });
-  return lagging_count >= quorum;
+  return lagging_count > 0 && lagging_count + census.joining_count >= census.quorum;
 }
 
 // The members that run during a resumption: those that never stopped, then the restarted ones with the
@@ -117,7 +120,7 @@ std::vector<const Status*> select_voters(const Census& census) {
     return std::tuple(is_verified(status), status->log_term(), status->log_index());
   });
   // A selected member may have been removed from etcd's membership just before it stopped.
-  if (std::ranges::any_of(voters, is_stalled) && !can_elect_stale_leader(voters, census.quorum))
+  if (std::ranges::any_of(voters, is_stalled) && !can_elect_stale_leader(voters, census))
     return voters;
   // Running members that are a quorum by count are partitioned from each other, and need one more.
   const size_t running_count = std::ranges::count_if(voters, is_verified);
@@ -163,7 +166,7 @@ StartDecision decide_start(const StartEvidence& evidence) {
   if (std::ranges::count(voters, &self) == 0) {
     return {StartAction::kWait, "members with a later or equal log resume first"};
   }
-  if (can_elect_stale_leader(voters, census.quorum) && !is_confirmed(evidence)) {
+  if (can_elect_stale_leader(voters, census) && !is_confirmed(evidence)) {
     return {StartAction::kWait,
             "a majority lacks log entries that another member holds; restore the network between the "
             "running members, or run `twinstore controller confirm-restart`"};

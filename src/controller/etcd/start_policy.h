@@ -36,7 +36,7 @@ enum class StartAction : uint8_t {
   kWait,
   // Create the etcd cluster.
   kBootstrap,
-  // Have the live quorum replace the member with an empty learner.
+  // Have the live quorum replace the member with an empty one.
   kJoin,
   // Start the member as a voter, on its own data.
   kResume,

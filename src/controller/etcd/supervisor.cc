@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "common/check.h"
 
@@ -23,6 +24,7 @@ constexpr Duration kResumeDelay = 1500ms;
 constexpr Duration kVerificationTimeout = 10s;
 // A joining etcd waits up to 20 s for each member that does not answer.
 constexpr Duration kJoinTimeout = 90s;
+constexpr Duration kHangTimeout = 15s;
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
 constexpr Duration kSubstituteDelay = 500ms;
@@ -64,6 +66,7 @@ EtcdSupervisor::EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<Memb
       store_(runtime, client_),
       collector_(config.topology),
       membership_(runtime, transport, client_, config.topology),
+      space_(runtime, client_),
       attempt_id_(runtime.generate_random()),
       last_log_entry_(directory_->read_last_log_entry()),
       decided_at_(runtime.now()) {
@@ -163,8 +166,8 @@ void EtcdSupervisor::run_tick() {
     supervise_unverified_member(evidence);
   } else if (directory_->get_state().is_recovering()) {
     advance_recovery(evidence);
-  } else if (has_quorum && is_member_leader()) {
-    membership_.advance_replacement(evidence);
+  } else {
+    supervise_verified_member(evidence);
   }
 
   wire::PeerMessage message;
@@ -184,6 +187,22 @@ void EtcdSupervisor::supervise_unverified_member(const StartEvidence& evidence) 
     }
   }
   if (runtime_.now() >= member_->deadline) stop_member("it did not join a quorum in time");
+}
+
+void EtcdSupervisor::supervise_verified_member(const StartEvidence& evidence) {
+  if (evidence.present.at(id_).has_quorum()) {
+    member_->hung_tick_count = 0;
+    space_.reclaim_space(member_->status);
+    if (is_member_leader()) membership_.advance_replacement(evidence);
+    return;
+  }
+  // A member that answers, and lacks a quorum because the others do, has nothing to gain from a restart.
+  const bool is_hung = runtime_.now() >= member_->status_expires_at || check_replacement(evidence);
+  member_->hung_tick_count = is_hung ? member_->hung_tick_count + 1 : 0;
+  if (member_->hung_tick_count != kHangTimeout / kTickInterval) return;
+  spdlog::warn("killing the etcd member, which has served no read for {} s", kHangTimeout / 1s);
+  // A later tick sees the exit. Waiting for it here would block this process on a hung disk.
+  member_->process->send_signal(SIGKILL);
 }
 
 void EtcdSupervisor::consider_start(const StartEvidence& evidence) {

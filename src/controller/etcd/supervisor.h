@@ -9,6 +9,7 @@
 #include "controller/etcd/map_store.h"
 #include "controller/etcd/member_directory.h"
 #include "controller/etcd/membership_manager.h"
+#include "controller/etcd/space_manager.h"
 #include "controller/metadata_store.h"
 
 namespace twinstore {
@@ -51,12 +52,15 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
     Time quorum_expires_at{};
     MapSummary summary;
     Time next_recovery_step_at{};
+    // Counts ticks, not time, so that a pause of the whole machine is not taken for a hang.
+    int64_t hung_tick_count = 0;
     bool is_transferring = false;
     Lifetime lifetime;
   };
 
   void run_tick();
   void supervise_unverified_member(const StartEvidence& evidence);
+  void supervise_verified_member(const StartEvidence& evidence);
   void consider_start(const StartEvidence& evidence);
   void start_member(wire::MemberPhase phase, EtcdLaunch launch);
   void stop_member(const std::string& cause);
@@ -87,6 +91,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   MapStore store_;
   EvidenceCollector collector_;
   MembershipManager membership_;
+  SpaceManager space_;
 
   std::optional<RunningMember> member_;
   uint64_t attempt_id_;
