@@ -48,6 +48,27 @@ Both cases were found on paper, and both are tests on real members now.
 - **`--client-cert-allowed-hostname` disables the JSON gateway.** The gateway dials its own member without
   verifying the chain, and the name check then finds no chain. Only the peer port checks the name.
 
+## Four voters do not survive a site
+
+The first replacement removed the member, added a learner and promoted it. For those 0.6 to 1.5 s, or 32 s during a link
+cut, the cluster had four voters. The loss of a site then left two, no learner can be promoted without a quorum, and the old
+identity was gone.
+
+- *Add the learner first, and remove the old member last.* Not built. etcd refuses a second member with the same peer URL, so
+  the old one would need a dummy URL and could no longer resume. Six voters also need four votes.
+- *Chosen: add the replacement as a voter, in the removal's completion.* Four and five voters have the same quorum, so this
+  costs nothing, and an empty member with a new identity may vote. etcd's `raft.go` grants a vote without consulting the
+  member's own configuration. `QuorumSurvivesSiteLossBeforeAReplacementHasCaughtUp` kills a site as soon as the new process
+  exists. A member that enlarges the quorum, after a forced recovery, is still a learner first.
+
+The empty voter would vote for any log, so the start policy counts it as a member that is behind. One commit still separates the
+removal from the addition: etcd's API has no joint change of membership.
+
+## A hung member
+
+A stopped or deadlocked etcd left its controller without a vote until an operator noticed. The supervisor now kills it after 15 s.
+It counts its own ticks, so a pause of the whole machine does not count, and it spares a member that only lacks a quorum.
+
 ## First start
 
 A marker file from `init` would come back with a redeployed directory. The nodes are the only independent

@@ -40,5 +40,8 @@ supervisor, one follower's supervisor reports `is_leader()` too. Compare-and-swa
 ## History
 
 `compact()` replaces the older updates with one complete map, then compacts etcd's history at that revision.
-etcd reuses the freed pages, so the file stays at its peak size, and nothing defragments it. A replaced member
+etcd reuses the freed pages, but the file stays at its peak size, and the 2 GiB quota applies to the file. Above it, one member's
+`NOSPACE` alarm makes all members refuse every transaction with a put (`applierV3Capped` in etcd's source), and stays until it is
+disarmed. That would stop failover. `SpaceManager` follows the order in etcd's maintenance guide: compact, defragment, disarm. The
+test raises the alarm through etcd's API; it does not fill 2 GiB. A replaced member
 starts from the leader's log or a copy of its file.

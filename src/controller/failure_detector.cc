@@ -149,7 +149,8 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   }
   const Duration eviction_delay = overload_.update_eviction_delay(map, reports, now);
   monitor_.add_samples(samples, eviction_delay);
-  const Reachability reachability = resolve_cuts(build_reachability_graph(map, reports, timing_, eviction_delay, now));
+  const Reachability reachability =
+      resolve_cuts(build_reachability_graph(map, reports, timing_, eviction_delay, now));
   for (const auto& [id, disk] : map.get_disks()) {
     assess_disk(disk, reachability, view.disks[id]);
     apply_timers(disk, now, view.disks[id]);

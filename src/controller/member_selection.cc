@@ -114,7 +114,8 @@ class MemberSelector {
     const auto add_copies = [&](const auto& is_eligible) {
       for (Copy copy : copies_) {
         if (chosen.size() == target_count || get_slot(copy.disk).site != site || !is_in_service(copy.disk) ||
-            (is_join_deferred_ && !copy.is_member) || !is_eligible(copy) || !context_.placement.is_independent(copy.disk, chosen)) {
+            (is_join_deferred_ && !copy.is_member) || !is_eligible(copy) ||
+            !context_.placement.is_independent(copy.disk, chosen)) {
           continue;
         }
         copy.is_leaving = false;

@@ -93,8 +93,8 @@ class CutCollector {
 
   // Whether most nodes of `site` are silent while most of the other site's report.
   [[nodiscard]] bool is_site_silent(SiteId site) const {
-    const SiteCounts counts = count_nodes(
-        graph_, [](NodeId, const auto& node) { return node.is_in_service || node.is_reporting; });
+    const SiteCounts counts =
+        count_nodes(graph_, [](NodeId, const auto& node) { return node.is_in_service || node.is_reporting; });
     return 2 * reporting_counts_[site] < counts[site] && 2 * reporting_counts_[1 - site] > counts[1 - site];
   }
 

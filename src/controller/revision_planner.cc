@@ -133,9 +133,9 @@ std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map, const Clust
       has_syncing_member = true;
     }
     return has_syncing_member || std::ranges::any_of(volume->stale(), [&](const wire::StaleCopy& copy) {
-      return map.get_disk_site(copy.disk()) != settings.winner_site() &&
-             view.disks[copy.disk()].condition == DiskCondition::kUp;
-    });
+             return map.get_disk_site(copy.disk()) != settings.winner_site() &&
+                    view.disks[copy.disk()].condition == DiskCondition::kUp;
+           });
   };
   for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) {
     std::vector<VolumeId> ids(keyspace.volume_count());

@@ -148,8 +148,8 @@ std::vector<NodeId> LeaseTable::get_uncontacted_nodes() const {
   std::vector<NodeId> nodes;
   for (const auto& [id, info] : map_.get_nodes()) {
     const auto peer = peers_.find(id);
-    const bool is_known = peer != peers_.end() &&
-                          (peer->second.is_contacted || last_send_time_ > peer->second.reachable_until);
+    const bool is_known =
+        peer != peers_.end() && (peer->second.is_contacted || last_send_time_ > peer->second.reachable_until);
     if (id != node_ && !is_known) nodes.push_back(id);
   }
   return nodes;

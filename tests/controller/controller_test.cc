@@ -96,7 +96,8 @@ TEST_F(ControllerTest, SiteThatDiesDuringOverloadNeverWins) {
         EXPECT_TRUE(disk.node() <= 4 || disk.state() == wire::DISK_STATE_UP) << cut_duration / 1ms << " ms";
     };
     isolate_peers([&](PeerId peer) { return cluster->get_site(peer) == 0; });
-    EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes() == std::set<NodeId>{1, 2, 3, 4}; }), 700ms);
+    EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes() == std::set<NodeId>{1, 2, 3, 4}; }),
+              700ms);
     EXPECT_EQ(get_map().get_settings().winner_site(), 1);
   }
 }

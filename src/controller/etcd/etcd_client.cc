@@ -98,13 +98,14 @@ void EtcdClient::get_status(Duration timeout, Completion<EtcdMemberStatus> done)
     const auto is_space_alarm = [](const json::value& error) {
       return error.as_string().find("NOSPACE") != json::string::npos;
     };
-    return EtcdMemberStatus{.member_id = get_integer(reply.at("header"), "member_id"),
-                            .leader_id = get_integer(reply, "leader"),
-                            .applied_index = get_integer(reply, "raftAppliedIndex"),
-                            .revision = get_integer(reply.at("header"), "revision"),
-                            .file_bytes = get_integer(reply, "dbSize"),
-                            .used_bytes = get_integer(reply, "dbSizeInUse"),
-                            .has_space_alarm = std::ranges::any_of(get_array(reply, "errors"), is_space_alarm)};
+    return EtcdMemberStatus{
+        .member_id = get_integer(reply.at("header"), "member_id"),
+        .leader_id = get_integer(reply, "leader"),
+        .applied_index = get_integer(reply, "raftAppliedIndex"),
+        .revision = get_integer(reply.at("header"), "revision"),
+        .file_bytes = get_integer(reply, "dbSize"),
+        .used_bytes = get_integer(reply, "dbSizeInUse"),
+        .has_space_alarm = std::ranges::any_of(get_array(reply, "errors"), is_space_alarm)};
   };
   call_gateway(http_, origin_, "/v3/maintenance/status", {}, timeout, parse, std::move(done));
 }
@@ -144,8 +145,9 @@ void EtcdClient::commit_transaction(const EtcdTransaction& transaction, Duration
 }
 
 void EtcdClient::compact_history(uint64_t revision, Completion<> done) {
-  call_gateway(http_, origin_, "/v3/kv/compaction", {{"revision", std::to_string(revision)}, {"physical", true}},
-               kMaintenanceTimeout, ignore_reply, std::move(done));
+  call_gateway(http_, origin_, "/v3/kv/compaction",
+               {{"revision", std::to_string(revision)}, {"physical", true}}, kMaintenanceTimeout,
+               ignore_reply, std::move(done));
 }
 
 void EtcdClient::defragment_database(Completion<> done) {

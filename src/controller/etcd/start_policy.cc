@@ -120,8 +120,7 @@ std::vector<const Status*> select_voters(const Census& census) {
     return std::tuple(is_verified(status), status->log_term(), status->log_index());
   });
   // A selected member may have been removed from etcd's membership just before it stopped.
-  if (std::ranges::any_of(voters, is_stalled) && !can_elect_stale_leader(voters, census))
-    return voters;
+  if (std::ranges::any_of(voters, is_stalled) && !can_elect_stale_leader(voters, census)) return voters;
   // Running members that are a quorum by count are partitioned from each other, and need one more.
   const size_t running_count = std::ranges::count_if(voters, is_verified);
   voters.resize(std::min(voters.size(), std::max(census.quorum, running_count + 1)));
