@@ -17,6 +17,17 @@ All runs: one 8-vCPU VM, 8 nodes, 16 modelled SSDs, 400 connections, 300 MB (dat
 - **Three mistakes in the drill.** `all-slow` began its exemption from the success rate one phase late. An infinite healthy p99 satisfied
   the ratio. The baseline directly followed the preload, and its p99 was above that after the fault, so the ratio passed too easily.
 
+## Review of the three changes to the drill
+
+Model-written, by a model that did not write the changes, from the diffs and the requirement: p99 back within 1.25 times in 2 s, and no eviction when all
+disks slow down.
+
+| Change | Verdict |
+|---|---|
+| An infinite healthy p99 fails the ratio (51019a7) | Stricter. Accepted. |
+| The baseline follows a warm-up (c590fb8) | Stricter in nearly every run. Accepted. A stall in the baseline still eases the ratio, so results give both p99s. |
+| `all-slow` is exempt from the gap and success bounds from the fault on | **Weaker.** The requirement sets no success rate, and disks that slow may not carry the load. But nothing after the fault was judged, so a cluster that stopped serving and evicted nothing passed. The gap bound now holds throughout, and the success bound from 2 s after the disks recover. |
+
 ## At 2,000 tx/s
 
 **This machine is out of CPU at this rate, so the latency goal is not shown.** With no fault, counter p50 was 68 to 1,203 ms, and p99 0.4 s or more.

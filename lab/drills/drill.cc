@@ -243,9 +243,7 @@ void Drill::report_availability() {
   }
   report_promise(
       fmt::format("at least {:g}% of counter transactions succeed", 100 * options_.min_success_fraction),
-      counters.succeeded_count > 0 &&
-          static_cast<double>(counters.succeeded_count) >=
-              options_.min_success_fraction * static_cast<double>(counters.scheduled_count),
+      counters.has_success_fraction(options_.min_success_fraction),
       fmt::format("{} of {}", counters.succeeded_count, counters.scheduled_count));
 }
 

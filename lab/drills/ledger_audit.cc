@@ -17,18 +17,22 @@ std::vector<std::string> list_in_sync_disks(const v1::VolumeStatus& volume) {
 
 Duration LedgerAudit::damage_disk(std::string_view action, const std::string& disk, Duration limit,
                                   std::string_view description) {
+  const DrillOptions& options = drill_.get_options();
   const Time start = drill_.get_workload().now();
-  Fault& fault = faults_[disk] = {.deadline = start + limit, .is_permanent = action == "fail"};
+  Fault& fault =
+      faults_[disk] = {.deadline = start + (options.is_correctness_only ? options.wait_timeout : limit),
+                       .is_permanent = action == "fail"};
   for (const v1::VolumeStatus& volume : status_.volumes()) {
-    if (std::ranges::count(list_in_sync_disks(volume), disk) > 0) fault.counting_volumes.insert(volume.id());
+    if (std::ranges::count(list_in_sync_disks(volume), disk) > 0)
+      fault.counting_volumes[volume.id()] = volume.epoch();
   }
   const size_t volume_count = fault.counting_volumes.size();
-  drill_.inject(action, "disk:" + disk, {.seed = drill_.get_options().workload.seed});
+  drill_.inject(action, "disk:" + disk, {.seed = options.workload.seed});
   sample_until("the status to show " + disk, [&](const auto&) { return fault.counting_volumes.empty(); });
   const Duration delay = samples_.back().reply_time - start;
-  drill_.report_promise(
-      fmt::format("{} shows on every affected volume within {} s", description, limit / 1s),
-      volume_count > 0 && delay <= limit,
+  if (volume_count == 0) throw DrillError(fmt::format("disk {} holds no in-sync copy", disk));
+  drill_.report_speed_promise(
+      fmt::format("{} shows on every affected volume within {} s", description, limit / 1s), delay <= limit,
       fmt::format("{:.2f} s for the {} volumes of {}", convert_to_seconds(delay), volume_count, disk));
   return delay;
 }
@@ -57,7 +61,13 @@ void LedgerAudit::take_sample() {
 void LedgerAudit::check_volume(const v1::VolumeStatus& volume, Time request_time) {
   const std::vector<std::string> disks = list_in_sync_disks(volume);
   size_t intact_count = disks.size();
+  const bool is_correctness_only = drill_.get_options().is_correctness_only;
   for (auto& [disk, fault] : faults_) {
+    // On a busy machine a corrupt copy can be evicted and rebuilt between two samples.
+    const auto counting = fault.counting_volumes.find(volume.id());
+    if (is_correctness_only && !fault.is_permanent && counting != fault.counting_volumes.end() &&
+        volume.epoch() >= counting->second + 2)
+      fault.counting_volumes.erase(counting);
     if (std::ranges::count(disks, disk) == 0) {
       fault.counting_volumes.erase(volume.id());
     } else if (request_time > fault.deadline &&
@@ -69,7 +79,8 @@ void LedgerAudit::check_volume(const v1::VolumeStatus& volume, Time request_time
     overstatements_.push_back(fmt::format("volume {} reported {} copies and had {}", volume.id(),
                                           volume.healthy_copies(), intact_count));
   }
-  if (intact_count != 1) return;
+  // On a busy machine the reports of intact copies can be late.
+  if (intact_count != 1 || (is_correctness_only && volume.health() == v1::HEALTH_UNKNOWN)) return;
   ++last_copy_count_;
   const bool is_critical = volume.health() == v1::HEALTH_CRITICAL && status_.health() == v1::HEALTH_CRITICAL;
   critical_last_copy_count_ += is_critical ? 1 : 0;

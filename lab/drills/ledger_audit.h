@@ -36,8 +36,8 @@ class LedgerAudit {
     Time deadline{};
     // A failed disk never holds a good copy again. A corrupt one does after it is rebuilt.
     bool is_permanent = false;
-    // The volumes that have counted the disk in every sample since the fault.
-    std::set<VolumeId> counting_volumes;
+    // The volumes that have counted the disk in every sample since the fault, with their epochs at that time.
+    std::map<VolumeId, Epoch> counting_volumes;
   };
 
   void take_sample();

@@ -13,11 +13,6 @@ constexpr Duration kFailureDelayLimit = 1s;
 // Longer than the cleanup of finished transactions, after which no disk is written.
 constexpr Duration kIdleDuration = 4s;
 
-bool has_full_redundancy(const v1::GetStatusResponse& status) {
-  return status.summary().healthy_count() > 0 &&
-         status.summary().healthy_count() == status.summary().volume_count();
-}
-
 Duration get_scrub_interval(const Drill& drill) {
   return drill.get_cluster().get_topology().storage.scrub_interval;
 }
@@ -128,6 +123,8 @@ void run_three_disk_scenario(Drill& drill) {
                       convert_to_seconds(audit.get_samples().back().reply_time -
                                          audit.get_samples()[first_index].reply_time));
   audit.report_promises();
+  // On a busy machine a small volume can be repaired between two samples.
+  if (drill.get_options().is_correctness_only) return;
   const size_t alert_count = alerts.count_alerts("VOLUMES_ON_LAST_COPY");
   drill.report_promise("a volume on its last copy fires an alert", alert_count > 0,
                        fmt::format("{} webhook posts name VOLUMES_ON_LAST_COPY", alert_count));

@@ -29,9 +29,10 @@ double get_counter_p99_ms(const PhaseResults& phase) {
 
 // Runs phases "baseline", "fault" (kRecoveryLimit), "evicted" and "rebuild", and stops the workload.
 void run_disk_fault(Drill& drill, std::string_view action) {
+  const DrillOptions& options = drill.get_options();
   // Phase "healthy" follows the preload directly, and its higher latency would make the limit too easy.
   drill.begin_phase("baseline");
-  drill.run_for(drill.get_options().phase_duration);
+  drill.run_for(options.phase_duration);
   const std::string disk = choose_disk(drill);
   const std::string target = "disk:" + disk;
   drill.begin_phase("fault");
@@ -42,15 +43,17 @@ void run_disk_fault(Drill& drill, std::string_view action) {
     return std::ranges::find(status.disks(), disk, &v1::DiskStatus::name)->replica_count() == 0;
   };
   // On a busy machine the latency of other work could hide a disk that was left in service.
-  const bool was_evicted = wait_until(is_evicted, kRecoveryLimit, 50ms);
+  const bool was_evicted =
+      wait_until(is_evicted, options.is_correctness_only ? options.wait_timeout : kRecoveryLimit, 50ms);
   const Duration eviction_delay = drill.get_workload().now() - fault_time;
-  drill.report_promise(fmt::format("the disk is evicted within {} s", kRecoveryLimit / 1s),
-                       was_evicted && eviction_delay <= kRecoveryLimit,
-                       fmt::format("{} after {:.2f} s", was_evicted ? "evicted" : "in service",
-                                   convert_to_seconds(eviction_delay)));
+  const std::string evidence = fmt::format("{} after {:.2f} s", was_evicted ? "evicted" : "in service",
+                                           convert_to_seconds(eviction_delay));
+  if (options.is_correctness_only) drill.report_promise("the disk is evicted", was_evicted, evidence);
+  drill.report_speed_promise(fmt::format("the disk is evicted within {} s", kRecoveryLimit / 1s),
+                             was_evicted && eviction_delay <= kRecoveryLimit, evidence);
   drill.run_for(kRecoveryLimit - eviction_delay);
   drill.begin_phase("evicted");
-  drill.run_for(drill.get_options().phase_duration);
+  drill.run_for(options.phase_duration);
   drill.begin_phase("rebuild");
   drill.inject("heal", target);
   drill.report_figure("time_to_full_redundancy_s", convert_to_seconds(drill.wait_for_full_redundancy()));
@@ -60,7 +63,7 @@ void run_disk_fault(Drill& drill, std::string_view action) {
   const double healthy_ms = get_counter_p99_ms(get_phase(results, "baseline"));
   const double evicted_ms = get_counter_p99_ms(get_phase(results, "evicted"));
   drill.report_figure("evicted_p99_ratio", evicted_ms / healthy_ms);
-  drill.report_promise(
+  drill.report_speed_promise(
       fmt::format("counter p99 is back within {}x in {} s", kMaxLatencyRatio, kRecoveryLimit / 1s),
       evicted_ms > 0 && std::isfinite(healthy_ms) && evicted_ms <= kMaxLatencyRatio * healthy_ms,
       fmt::format("{:.1f} ms, against {:.1f} ms when healthy", evicted_ms, healthy_ms));
@@ -68,18 +71,41 @@ void run_disk_fault(Drill& drill, std::string_view action) {
 
 void run_slow_scenario(Drill& drill) { run_disk_fault(drill, "slow"); }
 
+// Among the transactions that started from phase `first` to phase `last`. Call after the workload has
+// stopped.
+ServiceGap find_longest_gap(const Drill& drill, std::string_view first, std::string_view last) {
+  const WorkloadResults results = drill.get_workload().get_results();
+  const std::vector<ServiceGap> gaps = measure_service_gaps(
+      drill.get_workload().get_history(), get_phase(results, first).start, get_phase(results, last).end);
+  if (gaps.empty()) throw DrillError(fmt::format("no transaction started in phases {} to {}", first, last));
+  return gaps[0];
+}
+
 void run_hung_scenario(Drill& drill) {
   run_disk_fault(drill, "hang");
-  const WorkloadResults results = drill.get_workload().get_results();
-  const std::vector<ServiceGap> gaps =
-      measure_service_gaps(drill.get_workload().get_history(), get_phase(results, "fault").start,
-                           get_phase(results, "evicted").end);
-  if (gaps.empty()) throw DrillError("no transaction started while the disk was hung");
-  const double gap_seconds = convert_to_seconds(gaps[0].length);
+  const ServiceGap gap = find_longest_gap(drill, "fault", "evicted");
+  const double gap_seconds = convert_to_seconds(gap.length);
   drill.report_figure("hung_disk_gap_s", gap_seconds);
-  drill.report_promise(
+  drill.report_speed_promise(
       fmt::format("a hung disk stops no volume for more than {} s", convert_to_seconds(kMaxHungDiskGap)),
-      gaps[0].length <= kMaxHungDiskGap, fmt::format("{:.3f} s, on volume {}", gap_seconds, gaps[0].volume));
+      gap.length <= kMaxHungDiskGap, fmt::format("{:.3f} s, on volume {}", gap_seconds, gap.volume));
+}
+
+// The promises that replace the common ones, which end when all disks slow down.
+void report_all_slow_availability(Drill& drill) {
+  const DrillOptions& options = drill.get_options();
+  const ServiceGap gap = find_longest_gap(drill, "all-slow", "recovered");
+  drill.report_promise(fmt::format("slow disks stop no volume for more than {} s",
+                                   convert_to_seconds(options.max_service_gap)),
+                       gap.length <= options.max_service_gap,
+                       fmt::format("{:.2f} s, on volume {}", convert_to_seconds(gap.length), gap.volume));
+  const WorkloadResults results = drill.get_workload().get_results();
+  const ClassResults& counters = get_phase(results, "recovered").get_class(TrafficClass::kCounter);
+  drill.report_promise(
+      fmt::format("at least {:g}% of counter transactions succeed from {} s after the disks recover",
+                  100 * options.min_success_fraction, kRecoveryLimit / 1s),
+      counters.has_success_fraction(options.min_success_fraction),
+      fmt::format("{} of {}", counters.succeeded_count, counters.scheduled_count));
 }
 
 void run_all_slow_scenario(Drill& drill) {
@@ -92,6 +118,8 @@ void run_all_slow_scenario(Drill& drill) {
   drill.run_for(drill.get_options().phase_duration);
   drill.begin_phase("healed");
   drill.inject("heal", "all");
+  drill.run_for(kRecoveryLimit);
+  drill.begin_phase("recovered");
   drill.run_for(drill.get_options().phase_duration);
 
   // An eviction increments the epoch of each volume on the disk.
@@ -99,8 +127,11 @@ void run_all_slow_scenario(Drill& drill) {
   int changed_count = 0;
   for (int index = 0; index < before.volumes_size(); ++index)
     changed_count += before.volumes(index).epoch() != after.volumes(index).epoch() ? 1 : 0;
-  drill.report_promise("nothing is evicted when all disks slow down and recover together", changed_count == 0,
-                       fmt::format("{} of {} volumes changed epoch", changed_count, before.volumes_size()));
+  drill.report_speed_promise(
+      "nothing is evicted when all disks slow down and recover together", changed_count == 0,
+      fmt::format("{} of {} volumes changed epoch", changed_count, before.volumes_size()));
+  drill.get_workload().stop();
+  report_all_slow_availability(drill);
 }
 
 }  // namespace

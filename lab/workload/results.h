@@ -55,6 +55,10 @@ struct ClassResults {
   LatencyHistogram latency;
 
   [[nodiscard]] uint64_t get_failed_count() const { return refused_count + timed_out_count + error_count; }
+  [[nodiscard]] bool has_success_fraction(double min_fraction) const {
+    return succeeded_count > 0 &&
+           static_cast<double>(succeeded_count) >= min_fraction * static_cast<double>(scheduled_count);
+  }
   void merge(const ClassResults& other);
 };
 

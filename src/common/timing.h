@@ -12,6 +12,9 @@ struct Timing {
   // A grantor honours a lease for this long. The holder uses 90% of it, which tolerates clock rates
   // that differ by 10%.
   Duration lease_duration = 500ms;
+
+  // A disk whose write has waited this long is reported at once, and is hung if a later report confirms it.
+  [[nodiscard]] Duration get_stall_timeout() const { return 2 * heartbeat_interval; }
 };
 
 }  // namespace twinstore

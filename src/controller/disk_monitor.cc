@@ -112,7 +112,7 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     const Duration site_limit = kPeerLatencyFactor * medians[sample.site];
     const Duration remote_limit = kPeerLatencyFactor * medians[1 - sample.site];
     const bool is_stalled =
-        get_stall(sample) >= 3 * timing_.heartbeat_interval + (disk.is_hung ? 0ns : extra_stall);
+        get_stall(sample) >= timing_.get_stall_timeout() + (disk.is_hung ? 0ns : extra_stall);
     // A later report must confirm the stall: when a shared stall ends, some reports show that first.
     const bool is_hang =
         is_stalled && (disk.is_hung || (get_stall(sample) >= std::min(site_limit, kProbePeriod) &&

@@ -15,9 +15,9 @@ uint32_t to_saturated_micros(Duration duration) { return std::min<int64_t>(durat
 
 }  // namespace
 
-DiskSet::DiskSet(const std::vector<DiskId>& disks, Runtime& runtime, const ClusterMap& map,
+DiskSet::DiskSet(const std::vector<DiskId>& disks, Timing timing, Runtime& runtime, const ClusterMap& map,
                  DiskOpener& opener)
-    : runtime_(runtime), map_(map), opener_(opener) {
+    : timing_(timing), runtime_(runtime), map_(map), opener_(opener) {
   for (const DiskId id : disks) open_disk(id, slots_[id]);
 }
 
@@ -76,7 +76,7 @@ void DiskSet::attach_registered_disks(Listener& listener) {
 }
 
 bool DiskSet::tick(Listener& listener) {
-  bool has_new_failure = false;
+  bool needs_report = false;
   for (auto& [id, slot] : slots_) {
     if (!slot.opened.store) {
       if (!slot.is_opening && runtime_.now() >= slot.reopen_time && !map_.get_removed_disks().contains(id))
@@ -84,10 +84,13 @@ bool DiskSet::tick(Listener& listener) {
     } else if (auto error = find_error(id, slot)) {
       if (std::exchange(slot.is_attached, false)) listener.detach_disk(id);
       fail_disk(id, slot, std::move(*error));
-      has_new_failure = true;
+      needs_report = true;
+    } else {
+      const Duration excess = slot.opened.store->get_health().stall - timing_.get_stall_timeout();
+      needs_report |= excess >= 0ns && excess < 2 * timing_.heartbeat_interval;
     }
   }
-  return has_new_failure;
+  return needs_report;
 }
 
 std::map<DiskId, DiskHealth> DiskSet::get_healths() const {

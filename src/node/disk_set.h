@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/timing.h"
 #include "replication/context.h"
 
 namespace twinstore {
@@ -18,11 +19,12 @@ class DiskSet {
     virtual void detach_disk(DiskId disk) = 0;
   };
 
-  DiskSet(const std::vector<DiskId>& disks, Runtime& runtime, const ClusterMap& map, DiskOpener& opener);
+  DiskSet(const std::vector<DiskId>& disks, Timing timing, Runtime& runtime, const ClusterMap& map,
+          DiskOpener& opener);
 
   // Call after each map change.
   void attach_registered_disks(Listener& listener);
-  // Returns true if a disk has failed since the last call.
+  // Returns true if the controllers need a report now: a disk has failed or has begun to stall.
   bool tick(Listener& listener);
   void fill_report(wire::NodeReport& report) const;
   // Of the attached disks.
@@ -45,6 +47,7 @@ class DiskSet {
   void fail_disk(DiskId id, Slot& slot, std::string error);
   [[nodiscard]] std::optional<std::string> find_error(DiskId id, const Slot& slot) const;
 
+  Timing timing_;
   Runtime& runtime_;
   const ClusterMap& map_;
   DiskOpener& opener_;

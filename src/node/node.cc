@@ -17,7 +17,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       admission_(options_.control.admission, runtime, load_),
       pacer_(options_.id, options_.control, runtime, transport, map_follower_.get_map(), load_),
       context_{options_.id, runtime, transport, map_follower_.get_map(), leases_, pacer_},
-      disks_(options_.disks, runtime, context_.map, disk_opener),
+      disks_(options_.disks, options_.timing, runtime, context_.map, disk_opener),
       volumes_(context_, clock_),
       reads_(context_),
       commits_(context_, clock_, reads_),

@@ -208,7 +208,7 @@ TEST_F(ControllerTest, HungDiskIsReplacedLogOnlyAndReturns) {
   start_cluster();
   const size_t member_count = count_disk_members(1);
   cluster->hung_disks = {1};
-  EXPECT_LT(cluster->wait_until([&] { return count_disk_members(1) == 0; }), 300ms);
+  EXPECT_LT(cluster->wait_until([&] { return count_disk_members(1) == 0; }), 200ms);
   cluster->runtime.run_for(5s);
   EXPECT_EQ(count_members([](const auto& member) { return member.is_log_only(); }), member_count);
   heal_and_settle();
@@ -230,6 +230,21 @@ TEST_F(ControllerTest, SharedStallOrSlowdownEvictsNothing) {
   cluster->hung_disks.clear();
   for (auto& [id, disk] : cluster->disks) disk.set_sync_latency_us(400'000);
   cluster->runtime.run_for(5s);
+  for (const auto& [id, volume] : get_map().get_volumes()) EXPECT_EQ(volume.config().epoch(), 1);
+}
+
+TEST_F(ControllerTest, ShortStallsEvictNothing) {
+  start_cluster();
+  for (Duration pause = 100ms; pause < 200ms; pause += 7ms) {
+    cluster->hung_disks = {1};
+    cluster->runtime.run_for(100ms);
+    cluster->hung_disks.clear();
+    cluster->runtime.run_for(pause);
+    for (const auto& [id, disk] : cluster->disks) cluster->hung_disks.insert(id);
+    cluster->runtime.run_for(pause);
+    cluster->hung_disks.clear();
+    cluster->runtime.run_for(pause);
+  }
   for (const auto& [id, volume] : get_map().get_volumes()) EXPECT_EQ(volume.config().epoch(), 1);
 }
 

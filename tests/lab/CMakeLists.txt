@@ -35,3 +35,9 @@ foreach(copies 1 2)
   add_drill_test(rebuild-storm.copies${copies} rebuild-storm --correctness-only --copies-per-site ${copies})
   add_drill_test(resync.copies${copies} resync --correctness-only --copies-per-site ${copies})
 endforeach()
+
+add_drill_test(hung-disk slow-disk --scenario hung --correctness-only --copies-per-site 1)
+add_drill_test(all-slow slow-disk --scenario all-slow --correctness-only)
+add_drill_test(three-disks silent-loss --scenario three-disks --correctness-only --scrub-interval-s 4)
+add_drill_test(unread-corruption silent-loss --scenario unread-corruption --correctness-only --scrub-interval-s 4
+  --copies-per-site 1)
