@@ -1,9 +1,6 @@
 #include "replication/mirror.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
-#include <span>
 
 #include "common/check.h"
 
@@ -90,15 +87,11 @@ void Mirror::restart_stream(Follower* follower) {
   }
 }
 
-void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage) {
-  const Time now = context_.runtime.now();
-  absl::InlinedVector<std::pair<NodeId, wire::PeerMessage>, 3> messages;
-  for (Follower& recipient : follower != nullptr ? std::span(follower, 1) : std::span(followers_)) {
-    recipient.sent_commit_index = get_commit_index();
-    recipient.last_send_time = now;
-    if (with_lineage || recipient.synced_index + 1 == first_index) recipient.last_progress_time = now;
+Mirror::AddressedAppends Mirror::address_appends(std::span<const Follower> recipients) {
+  AddressedAppends messages;
+  for (const Follower& recipient : recipients) {
     const auto shared =
-        std::ranges::find(messages, recipient.relay_node, [](const auto& entry) { return entry.first; });
+        std::ranges::find(messages, recipient.relay_node, &AddressedAppends::value_type::first);
     wire::Append& append =
         *(shared != messages.end() ? *shared
                                    : messages.emplace_back(recipient.get_next_hop(), wire::PeerMessage()))
@@ -112,7 +105,18 @@ void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex las
       forwarded.set_incarnation(recipient.incarnation);
     }
   }
-  for (auto& [node, message] : messages) {
+  return messages;
+}
+
+void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage) {
+  const Time now = context_.runtime.now();
+  const std::span<Follower> recipients = follower != nullptr ? std::span(follower, 1) : std::span(followers_);
+  for (Follower& recipient : recipients) {
+    recipient.sent_commit_index = get_commit_index();
+    recipient.last_send_time = now;
+    if (with_lineage || recipient.synced_index + 1 == first_index) recipient.last_progress_time = now;
+  }
+  for (auto& [node, message] : address_appends(recipients)) {
     message.set_required_revision(config_.revision());
     wire::Append& append = *message.mutable_append();
     append.set_volume(replica_.get_volume());

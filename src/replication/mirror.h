@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <span>
 #include <vector>
 
 #include "replication/replica.h"
@@ -50,6 +53,10 @@ class Mirror {
     [[nodiscard]] NodeId get_next_hop() const { return relay_node != 0 ? relay_node : node; }
   };
 
+  using AddressedAppends = absl::InlinedVector<std::pair<NodeId, wire::PeerMessage>, 3>;
+
+  // One empty Append for each next hop. Recipients with a relay share the relay's.
+  static AddressedAppends address_appends(std::span<const Follower> recipients);
   LogEntry append_locally(std::string command);
   // A null `follower` means all of them.
   void restart_stream(Follower* follower);
