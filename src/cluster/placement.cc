@@ -26,6 +26,7 @@ Placement::Placement(const ClusterMap& map) {
     const auto group = groups.try_emplace(disk.group(), groups.size()).first;
     slots_[id] = {.site = map.get_disk_site(id), .node = disk.node(), .group = group->second};
     site_disks_[slots_[id].site].push_back(id);
+    if (disk.node() >= node_loads_.size()) node_loads_.resize(disk.node() + 1);
   }
   for (const auto& [id, volume] : map.get_volumes()) count_config(volume.config(), 1);
 }
@@ -34,7 +35,11 @@ void Placement::count_config(const wire::VolumeConfig& config, int sign) {
   for (const wire::Member& member : config.members()) {
     DiskSlot& slot = slots_[member.disk()];
     (member.is_leaving() ? slot.leaving_count : slot.replica_count) += sign;
-    if (member.disk() == config.owner()) slot.owned_count += sign;
+    NodeLoad& node = node_loads_[slot.node];
+    if (!member.is_leaving()) node.replica_count += sign;
+    if (member.disk() != config.owner()) continue;
+    slot.owned_count += sign;
+    node.owned_count += sign;
   }
 }
 
@@ -53,13 +58,19 @@ size_t Placement::count_groups(std::span<const DiskId> disks) const {
   return count;
 }
 
-DiskId Placement::choose_disk(SiteId site, VolumeId volume, const CostFunction& get_cost) const {
+DiskId Placement::choose_disk(SiteId site, VolumeId volume, const CostFunction& get_cost,
+                              bool is_owner) const {
+  // Other copies go to the disks that own the most, which leaves the rest for the next owners.
+  const int owned_sign = is_owner ? 1 : -1;
   DiskId best = 0;
-  std::tuple<int, int32_t, uint64_t> best_rank;
+  std::tuple<int, int32_t, int32_t, int32_t, int32_t, uint64_t> best_rank;
   for (const DiskId disk : site_disks_[site]) {
     const int cost = get_cost(disk);
     if (cost < 0) continue;
-    const std::tuple rank(cost, slots_[disk].replica_count, hash_pair(volume, disk));
+    const DiskSlot& slot = slots_[disk];
+    const NodeLoad& node = node_loads_[slot.node];
+    const std::tuple rank(cost, slot.replica_count, node.replica_count, owned_sign * node.owned_count,
+                          owned_sign * slot.owned_count, hash_pair(volume, disk));
     if (best != 0 && rank >= best_rank) continue;
     best = disk;
     best_rank = rank;
@@ -68,7 +79,7 @@ DiskId Placement::choose_disk(SiteId site, VolumeId volume, const CostFunction& 
 }
 
 DiskList Placement::choose_site_copies(SiteId site, VolumeId volume, size_t copy_count,
-                                       const CostFunction& get_cost) const {
+                                       const CostFunction& get_cost, bool is_home) const {
   // In an irregular topology the first choice can conflict with every other disk.
   constexpr size_t kMaxAttemptCount = 4;
   DiskList best;
@@ -76,11 +87,14 @@ DiskList Placement::choose_site_copies(SiteId site, VolumeId volume, size_t copy
   while (best.size() < copy_count && excluded.size() < kMaxAttemptCount) {
     DiskList copies;
     while (copies.size() < copy_count) {
-      const DiskId disk = choose_disk(site, volume, [&](DiskId candidate) {
-        const bool is_allowed =
-            is_independent(candidate, copies) && std::ranges::count(excluded, candidate) == 0;
-        return is_allowed ? get_cost(candidate) : -1;
-      });
+      const DiskId disk = choose_disk(
+          site, volume,
+          [&](DiskId candidate) {
+            const bool is_allowed =
+                is_independent(candidate, copies) && std::ranges::count(excluded, candidate) == 0;
+            return is_allowed ? get_cost(candidate) : -1;
+          },
+          is_home && copies.empty());
       if (disk == 0) break;
       copies.push_back(disk);
     }
@@ -100,16 +114,21 @@ std::vector<wire::VolumeConfig> Placement::place_volumes(const ClusterMap& map,
   std::vector<DiskList> sets;
   std::vector<wire::VolumeConfig> configs;
   for (const VolumeId volume : volumes) {
+    const SiteId home = map.get_home_site(volume);
     if (sets.size() < max_set_count) {
-      DiskList& set = sets.emplace_back(choose_site_copies(0, volume, copy_count, get_cost));
-      for (const DiskId disk : choose_site_copies(1, volume, copy_count, get_cost)) set.push_back(disk);
+      DiskList& set = sets.emplace_back();
+      for (const SiteId site : {0, 1}) {
+        for (const DiskId disk : choose_site_copies(site, volume, copy_count, get_cost, site == home))
+          set.push_back(disk);
+      }
     }
     // The sets were chosen least loaded first, so every prefix of them is balanced.
     const DiskList& set = sets[configs.size() % max_set_count];
     wire::VolumeConfig& config = configs.emplace_back();
     for (const DiskId disk : set) config.add_members()->set_disk(disk);
-    const auto owner = std::ranges::min_element(set, {}, [&, home = map.get_home_site(volume)](DiskId disk) {
-      return std::pair(slots_[disk].site != home, slots_[disk].owned_count);
+    const auto owner = std::ranges::min_element(set, {}, [&](DiskId disk) {
+      const DiskSlot& slot = slots_[disk];
+      return std::tuple(slot.site != home, slot.owned_count, node_loads_[slot.node].owned_count);
     });
     if (owner != set.end()) config.set_owner(*owner);
     count_config(config, 1);

@@ -47,9 +47,11 @@ class Placement {
   [[nodiscard]] bool is_independent(DiskId disk, std::span<const DiskId> others) const;
   [[nodiscard]] size_t count_groups(std::span<const DiskId> disks) const;
 
-  // The cheapest and least loaded disk of `site`, or 0. Ties break differently for each volume, which
+  // The cheapest and least loaded disk of `site`, or 0. Among equals it evens out the nodes' copies and
+  // owners, since one event loop serves them all. Further ties break differently for each volume, which
   // spreads a disk's volumes over many peers.
-  [[nodiscard]] DiskId choose_disk(SiteId site, VolumeId volume, const CostFunction& get_cost) const;
+  [[nodiscard]] DiskId choose_disk(SiteId site, VolumeId volume, const CostFunction& get_cost,
+                                   bool is_owner = false) const;
 
   // Chooses the members and owner of each of `volumes`, and counts their load. Copies in a site are
   // independent. Each disk joins a bounded number of distinct replica sets. A volume gets fewer than
@@ -58,10 +60,16 @@ class Placement {
                                                 const CostFunction& get_cost);
 
  private:
+  struct NodeLoad {
+    int32_t replica_count = 0;
+    int32_t owned_count = 0;
+  };
+
   [[nodiscard]] DiskList choose_site_copies(SiteId site, VolumeId volume, size_t copy_count,
-                                            const CostFunction& get_cost) const;
+                                            const CostFunction& get_cost, bool is_home) const;
 
   std::vector<DiskSlot> slots_;
+  std::vector<NodeLoad> node_loads_;
   std::array<std::vector<DiskId>, 2> site_disks_;
 };
 

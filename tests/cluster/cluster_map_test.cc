@@ -100,6 +100,27 @@ TEST(PlacementTest, FullTopologyIsIndependentBalancedAndSpread) {
   }
 }
 
+TEST(PlacementTest, NodesGetEqualSharesOfCopiesAndOwners) {
+  for (const auto& [node_count, disk_count, volume_count] :
+       std::vector<std::array<uint32_t, 3>>{{4, 1, 8}, {8, 2, 16}, {8, 3, 64}, {24, 12, 4096}}) {
+    const ClusterMap map =
+        make_map({.nodes_per_site = node_count, .disks_per_node = disk_count, .volume_count = volume_count});
+    std::vector<VolumeId> volumes(volume_count);
+    std::iota(volumes.begin(), volumes.end(), 1);
+    std::map<NodeId, int> copy_counts;
+    std::map<NodeId, int> owner_counts;
+    for (const auto& config : Placement(map).place_volumes(map, volumes, [](DiskId) { return 0; })) {
+      ++owner_counts[map.get_disk(config.owner()).node()];
+      for (const wire::Member& member : config.members()) ++copy_counts[map.get_disk(member.disk()).node()];
+    }
+    const double share = volume_count / (2.0 * node_count);
+    for (const auto& [id, node] : map.get_nodes()) {
+      EXPECT_NEAR(owner_counts[id], share, 0.05 * share) << volume_count << " volumes";
+      EXPECT_NEAR(copy_counts[id], 4 * share, 0.2 * share) << volume_count << " volumes";
+    }
+  }
+}
+
 TEST(StatusTest, EmptyMapIsUnknown) {
   EXPECT_EQ(build_status(ClusterMap(), {}).health(), v1::HEALTH_UNKNOWN);
 }
