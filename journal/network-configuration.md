@@ -9,7 +9,11 @@ No option here was measured; these are the reasons for the choices.
 - **The peer id is in the certificate** (the subject's UID), and peers do not check host names. A connection through a proxy still
   authenticates, and one node cannot claim another's id.
 - **Renewal keeps the key.** One atomic rename of `certificate.pem` then renews a process; replacing two files could pair
-  a new key with an old certificate. The cost: no key rotation and no revocation.
+  a new key with an old certificate. The cost: a key has several valid certificates.
+- **Revocation is an X.509 list in a file**, reloaded on SIGHUP. `ca/issued.pem` records every certificate, because revoking only the
+  latest would leave an earlier one of the same key valid. A list in the cluster map would need no copying, but etcd and the clients
+  could not read it, and a process needs a connection before it has a map. OpenSSL, Python, Node.js and etcd all read the file. It is
+  not appended to `ca.pem`, which etcd parses as certificates only.
 - **Fault injection is off by default.** With it, a signal discards unsynced writes. The modelled disk modes never sync, so
   they need the same flag: a lab topology copied to production fails at start instead of losing data.
 - **Exit is forced 3 s after SIGTERM.** A thread in a hung disk cannot be joined, and nothing is acknowledged before it is durable.

@@ -12,6 +12,8 @@ struct SetupArguments {
   std::string directory;
   std::vector<std::string> names;
   int valid_days = kDefaultCertificateDays;
+  std::string revoked_name;
+  bool is_dry_run = false;
   bool is_json = false;
 };
 
@@ -44,6 +46,18 @@ Result<int> run_renew(const SetupArguments& arguments) {
       });
 }
 
+Result<int> run_revoke(const SetupArguments& arguments) {
+  const auto names = revoke_certificates(arguments.directory, arguments.revoked_name, arguments.is_dry_run);
+  if (!names) return tl::unexpected(names.error());
+  if (arguments.is_dry_run)
+    return print_result(arguments, *names, "Dry run: revoke the certificates of " + arguments.revoked_name);
+  return print_result(arguments, *names,
+                      fmt::format("Revoked the certificates of {0}; {1}/{0} has a new key and certificate.\n"
+                                  "Copy {1}/ca/crl.pem to every process's directory and send the process SIGHUP.\n"
+                                  "Until then that process accepts the revoked certificates.",
+                                  arguments.revoked_name, arguments.directory));
+}
+
 void add_setup_commands(CLI::App& app) {
   auto arguments = std::make_shared<SetupArguments>();
 
@@ -52,8 +66,8 @@ void add_setup_commands(CLI::App& app) {
   init->add_option("--output", arguments->directory, "Directory to write")->required();
   set_action(*init, [arguments] { return run_init(*arguments); });
 
-  CLI::App* renew = get_command_group(app, "certificate", "Manage TLS certificates")
-                        .add_subcommand("renew", "Reissue certificates in a directory written by init");
+  CLI::App& group = get_command_group(app, "certificate", "Manage TLS certificates");
+  CLI::App* renew = group.add_subcommand("renew", "Reissue certificates in a directory written by init");
   renew->add_option("NAME", arguments->names, "Processes to renew; all by default");
   renew->add_option("--directory", arguments->directory, "The --output directory of init")->required();
   renew->add_option("--days", arguments->valid_days, "Validity period")
@@ -61,7 +75,13 @@ void add_setup_commands(CLI::App& app) {
       ->capture_default_str();
   set_action(*renew, [arguments] { return run_renew(*arguments); });
 
-  for (CLI::App* command : {init, renew}) command->add_flag("--json", arguments->is_json, "Print JSON");
+  CLI::App* revoke = group.add_subcommand("revoke", "Revoke a process's certificates, and issue it a new key");
+  revoke->add_option("NAME", arguments->revoked_name, "The node or controller")->required();
+  revoke->add_option("--directory", arguments->directory, "The --output directory of init")->required();
+  revoke->add_flag("--dry-run", arguments->is_dry_run, "Check the change without applying it");
+  set_action(*revoke, [arguments] { return run_revoke(*arguments); });
+
+  for (CLI::App* command : {init, renew, revoke}) command->add_flag("--json", arguments->is_json, "Print JSON");
 }
 
 const CommandRegistration kRegistration(add_setup_commands);

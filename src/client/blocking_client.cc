@@ -15,7 +15,7 @@ struct BlockingClient::State {
 };
 
 Result<std::unique_ptr<BlockingClient>> BlockingClient::create(ClientConfig config, ClientOptions options) {
-  auto tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = config.ca_file});
+  auto tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = config.ca_file, .crl_file = config.crl_file});
   if (!tls) return tl::unexpected(tls.error());
   auto state = std::make_unique<State>();
   state->http_client = make_http_client(state->loop, *tls);

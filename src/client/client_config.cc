@@ -37,7 +37,7 @@ Result<ClientConfig> parse_client_config(std::string_view text) {
   }
   ClientConfig config;
   const std::map<std::string_view, std::string*> text_fields = {{"ca_file", &config.ca_file},
-                                                                {"token", &config.token},
+                                                                {"crl_file", &config.crl_file}, {"token", &config.token},
                                                                 {"home_site", &config.home_site},
                                                                 {"office", &config.office}};
   for (const auto& [name, value] : document.get_object()) {
@@ -47,7 +47,7 @@ Result<ClientConfig> parse_client_config(std::string_view text) {
       *text_fields.at(name) = value.get_string().subview();
     } else if (name != "version" || value != 1) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "field {} is invalid; expected sites, version 1, or the strings ca_file, token, "
+                        "field {} is invalid; expected sites, version 1, or the strings ca_file, crl_file, token, "
                         "home_site and office",
                         quote_text(name));
     }
@@ -71,9 +71,10 @@ Result<ClientConfig> parse_client_config(std::string_view text) {
 Result<ClientConfig> read_client_config(const std::filesystem::path& path) {
   const Result<std::string> text = read_file(path);
   if (!text) return tl::unexpected(text.error());
-  Result<ClientConfig> config = parse_client_config(*text);
+  Result<ClientConfig> config = parse_client_config(strip_byte_order_mark(*text));
   if (!config) return make_error(config.error().code, "{}: {}", path.string(), config.error().message);
   config->ca_file = path.parent_path() / config->ca_file;
+  if (!config->crl_file.empty()) config->crl_file = path.parent_path() / config->crl_file;
   return config;
 }
 

@@ -14,6 +14,8 @@ struct ClientConfig {
   // Node URLs by site name. The client contacts no node of a site that is absent here.
   std::map<std::string, std::vector<std::string>> sites;
   std::string ca_file;
+  // The CA's certificate revocation list. Empty: revocation is not checked.
+  std::string crl_file;
   std::string token;
   // The site to prefer when a request has no reachable owner. Empty: any.
   std::string home_site;
@@ -21,7 +23,7 @@ struct ClientConfig {
   std::string office;
 };
 
-// A relative `ca_file` is resolved against the directory of `path`.
+// A relative `ca_file` or `crl_file` is resolved against the directory of `path`.
 Result<ClientConfig> read_client_config(const std::filesystem::path& path);
 
 }  // namespace twinstore

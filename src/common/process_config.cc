@@ -47,7 +47,7 @@ std::string ProcessConfig::get_listen_address(const std::string& address) const 
 
 TlsFiles get_tls_files(const std::filesystem::path& process_directory) {
   return {process_directory / kCaFileName, process_directory / "certificate.pem",
-          process_directory / "key.pem"};
+          process_directory / "key.pem", process_directory / kCrlFileName};
 }
 
 Result<ProcessConfig> load_process_config(const std::filesystem::path& config_file) {

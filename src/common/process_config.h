@@ -13,6 +13,7 @@ namespace twinstore {
 // Files in a process's directory, beside config.toml. The CA directory also holds the first two.
 inline constexpr std::string_view kTopologyFileName = "topology.toml";
 inline constexpr std::string_view kCaFileName = "ca.pem";
+inline constexpr std::string_view kCrlFileName = "crl.pem";
 inline constexpr std::string_view kConfigFileName = "config.toml";
 inline constexpr std::string_view kStateFileName = "state";
 

@@ -14,6 +14,8 @@ namespace {
 
 using Bio = OpenSslPointer<BIO, BIO_free>;
 using Certificate = OpenSslPointer<X509, X509_free>;
+using RevocationList = OpenSslPointer<X509_CRL, X509_CRL_free>;
+using Asn1Time = OpenSslPointer<ASN1_TIME, ASN1_TIME_free>;
 using Key = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
 
 constexpr int kAuthorityDays = 20 * 365;
@@ -83,6 +85,24 @@ void sign_certificate(X509* certificate, X509* issuer, EVP_PKEY* issuer_key,
   TWINSTORE_CHECK(X509_sign(certificate, issuer_key, EVP_sha256()) > 0);
 }
 
+std::string get_subject_entry(const X509* certificate, int nid) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const X509_NAME_ENTRY* entry = X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, nid, -1));
+  if (!entry) return "";
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(entry);
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)), static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
+Asn1Time make_time(int days_from_now) { return Asn1Time(X509_time_adj_ex(nullptr, days_from_now, 0, nullptr)); }
+
+void add_revoked_certificate(X509_CRL* list, X509* certificate) {
+  ASN1_INTEGER* serial = X509_get_serialNumber(certificate);
+  if (X509_CRL_get0_by_serial(list, nullptr, serial) == 1) return;
+  X509_REVOKED* entry = X509_REVOKED_new();
+  TWINSTORE_CHECK(X509_REVOKED_set_serialNumber(entry, serial) &&
+                  X509_REVOKED_set_revocationDate(entry, make_time(0).get()) && X509_CRL_add0_revoked(list, entry));
+}
+
 }  // namespace
 
 CertificateAuthority CertificateAuthority::create(const std::string& cluster_id) {
@@ -136,19 +156,38 @@ Result<std::string> CertificateAuthority::issue_certificate(const CertificateReq
   return encode_certificate(certificate.get());
 }
 
+Result<std::string> CertificateAuthority::issue_revocation_list(const std::string& previous_list_pem,
+                                                                const std::string& issued_pem, const std::string& name) const {
+  const Bio previous(BIO_new_mem_buf(previous_list_pem.data(), previous_list_pem.size()));
+  const RevocationList list(previous_list_pem.empty() ? X509_CRL_new()
+                                                      : PEM_read_bio_X509_CRL(previous.get(), nullptr, nullptr, nullptr));
+  if (!list) return make_error(ErrorCode::kInvalidArgument, "the revocation list is invalid: {}", take_openssl_error());
+  const Bio issued(BIO_new_mem_buf(issued_pem.data(), issued_pem.size()));
+  bool is_name_found = name.empty();
+  while (const Certificate certificate{PEM_read_bio_X509(issued.get(), nullptr, nullptr, nullptr)}) {
+    if (get_subject_entry(certificate.get(), NID_commonName) != name) continue;
+    is_name_found = true;
+    add_revoked_certificate(list.get(), certificate.get());
+  }
+  const bool is_at_end = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  const std::string reason = take_openssl_error();
+  if (!is_at_end) return make_error(ErrorCode::kInvalidArgument, "an issued certificate is invalid: {}", reason);
+  if (!is_name_found) return make_error(ErrorCode::kNotFound, "no certificate was issued to {:?}", name);
+  // The list outlasts the CA, because an expired one would refuse every connection.
+  TWINSTORE_CHECK(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) &&
+                  X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(certificate_.get())) &&
+                  X509_CRL_set1_lastUpdate(list.get(), X509_get0_notBefore(certificate_.get())) &&
+                  X509_CRL_set1_nextUpdate(list.get(), make_time(kAuthorityDays).get()) &&
+                  X509_CRL_sort(list.get()) && X509_CRL_sign(list.get(), key_.get(), EVP_sha256()) > 0);
+  return encode_pem([&](BIO* bio) { return PEM_write_bio_X509_CRL(bio, list.get()); });
+}
+
 std::string generate_key_pem() { return encode_key(generate_key().get()); }
 
 std::optional<PeerId> find_peer_id(const X509* certificate) {
   if (!certificate) return std::nullopt;
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const X509_NAME_ENTRY* entry =
-      X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, NID_userId, -1));
-  if (!entry) return std::nullopt;
-  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(entry);
-  const absl::string_view text(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
-                               ASN1_STRING_length(value));
   PeerId id = 0;
-  if (!absl::SimpleAtoi(text, &id) || id == 0) return std::nullopt;
+  if (!absl::SimpleAtoi(get_subject_entry(certificate, NID_userId), &id) || id == 0) return std::nullopt;
   return id;
 }
 

@@ -21,16 +21,28 @@ namespace fs = std::filesystem;
 using FileContents = std::map<fs::path, std::string>;
 
 constexpr std::string_view kCaKeyFileName = "ca-key.pem";
+// Every certificate that the CA has issued. Renewal keeps the key, so revocation must cover them all.
+constexpr std::string_view kIssuedFileName = "issued.pem";
 
-Result<std::string> issue_process_certificate(const CertificateAuthority& authority, const Topology& topology,
-                                              const std::string& name, std::string key_pem, int valid_days) {
+struct CaDirectory {
+  CertificateAuthority authority;
+  Topology topology;
+  std::string topology_text;
+  std::string revocation_list;
+  std::string issued_certificates;
+  // Held while the directory is in use.
+  std::shared_ptr<void> lock;
+};
+
+// Also appends it to `ca.issued_certificates`.
+Result<std::string> issue_process_certificate(CaDirectory& ca, const std::string& name, std::string key_pem, int valid_days) {
   CertificateRequest request{.name = name, .key_pem = std::move(key_pem), .valid_days = valid_days};
   std::vector<std::string> addresses;
   std::set<std::string> hosts;
-  if (const NodeSpec* node = topology.find_node(name)) {
+  if (const NodeSpec* node = ca.topology.find_node(name)) {
     request.peer_id = node->id;
     addresses = {node->peer_address, node->client_address};
-  } else if (const ControllerSpec* controller = topology.find_controller(name)) {
+  } else if (const ControllerSpec* controller = ca.topology.find_controller(name)) {
     request.peer_id = controller->id;
     // etcd's JSON gateway dials its own member over loopback if that listens on all interfaces.
     hosts = {std::string(kControllerDnsName), "127.0.0.1"};
@@ -40,32 +52,34 @@ Result<std::string> issue_process_certificate(const CertificateAuthority& author
   }
   for (const std::string& address : addresses) hosts.insert(parse_address(address)->host);
   request.hosts.assign(hosts.begin(), hosts.end());
-  return authority.issue_certificate(request);
+  Result<std::string> certificate = ca.authority.issue_certificate(request);
+  if (certificate) ca.issued_certificates += *certificate;
+  return certificate;
 }
 
-std::string format_client_config(const Topology& topology, const fs::path& ca_file,
+std::string format_client_config(const Topology& topology, const TlsFiles& tls,
                                  const std::string& token) {
   boost::json::object sites;
   for (const std::string& name : topology.site_names) sites[name].emplace_array();
   for (const NodeSpec& node : topology.nodes) {
     sites[topology.site_names[node.site]].as_array().emplace_back("https://" + node.client_address);
   }
-  const boost::json::object config = {{"sites", sites}, {"ca_file", ca_file.string()}, {"token", token}};
+  const boost::json::object config = {{"sites", sites}, {"ca_file", tls.ca_file.string()}, {"crl_file", tls.crl_file.string()}, {"token", token}};
   return boost::json::serialize(config) + "\n";
 }
 
-FileContents generate_process_files(const CertificateAuthority& authority, const Topology& topology,
-                                    const std::string& topology_text, const ProcessConfig& config,
+FileContents generate_process_files(CaDirectory& ca, const ProcessConfig& config,
                                     const fs::path& root) {
   const fs::path directory = root / config.name;
   const TlsFiles tls = get_tls_files(directory);
   const std::string key_pem = generate_key_pem();
   return {{directory / kConfigFileName, format_process_config(config)},
-          {directory / kTopologyFileName, topology_text},
-          {tls.ca_file, authority.get_certificate_pem()},
+          {directory / kTopologyFileName, ca.topology_text},
+          {tls.ca_file, ca.authority.get_certificate_pem()},
+          {tls.crl_file, ca.revocation_list},
           {tls.key_file, key_pem},
           {tls.certificate_file,
-           issue_process_certificate(authority, topology, config.name, key_pem, kDefaultCertificateDays)
+           issue_process_certificate(ca, config.name, key_pem, kDefaultCertificateDays)
                .value()}};
 }
 
@@ -74,17 +88,20 @@ FileContents generate_files(const Topology& topology, const std::string& topolog
   const std::string token = "twinstore_" + generate_random_hex(32);
   ProcessConfig config{.cluster_id = generate_random_hex(16), .admin_token_hash = hash_token(token)};
   const CertificateAuthority authority = CertificateAuthority::create(config.cluster_id);
+  CaDirectory ca{.authority = authority, .topology = topology, .topology_text = topology_text, .revocation_list = authority.issue_revocation_list().value()};
 
   const fs::path ca_directory = root / kCaDirectoryName;
   FileContents files = {
       {ca_directory / kCaFileName, authority.get_certificate_pem()},
       {ca_directory / kCaKeyFileName, authority.get_key_pem()},
       {ca_directory / kTopologyFileName, topology_text},
-      {root / "client.json", format_client_config(topology, ca_directory / kCaFileName, token)}};
+      {get_tls_files(ca_directory).crl_file, ca.revocation_list},
+      {root / "client.json", format_client_config(topology, get_tls_files(ca_directory), token)}};
   for (const ProcessSpec* process : topology.list_processes()) {
     config.name = process->name;
-    files.merge(generate_process_files(authority, topology, topology_text, config, root));
+    files.merge(generate_process_files(ca, config, root));
   }
+  files[ca_directory / kIssuedFileName] = ca.issued_certificates;
   return files;
 }
 
@@ -110,23 +127,22 @@ std::vector<std::string> list_process_names(const Topology& topology) {
   return names;
 }
 
-Result<> replace_files(const FileContents& files) {
+// Records the issued certificates first, so that none exists that cannot be revoked.
+Result<> replace_files(const fs::path& cluster_directory, const CaDirectory& ca, const FileContents& files) {
+  const fs::path issued_path = cluster_directory / kCaDirectoryName / kIssuedFileName;
+  if (Result<> result = write_file_atomically(issued_path, ca.issued_certificates); !result) return result;
   for (const auto& [path, contents] : files) {
     if (Result<> result = write_file_atomically(path, contents); !result) return result;
   }
   return {};
 }
 
-struct CaDirectory {
-  CertificateAuthority authority;
-  Topology topology;
-  std::string topology_text;
-};
-
 Result<CaDirectory> load_ca_directory(const fs::path& cluster_directory) {
   const fs::path ca_directory = cluster_directory / kCaDirectoryName;
+  auto lock = lock_directory(ca_directory);
+  if (!lock) return tl::unexpected(lock.error());
   std::map<std::string_view, std::string> inputs;
-  for (const std::string_view file_name : {kCaFileName, kCaKeyFileName, kTopologyFileName}) {
+  for (const std::string_view file_name : {kCaFileName, kCaKeyFileName, kTopologyFileName, kCrlFileName, kIssuedFileName}) {
     Result<std::string> contents = read_file(ca_directory / file_name);
     if (!contents) return tl::unexpected(contents.error());
     inputs[file_name] = std::move(*contents);
@@ -135,7 +151,7 @@ Result<CaDirectory> load_ca_directory(const fs::path& cluster_directory) {
   if (!authority) return tl::unexpected(authority.error());
   auto topology = parse_topology(inputs[kTopologyFileName], (ca_directory / kTopologyFileName).string());
   if (!topology) return tl::unexpected(topology.error());
-  return CaDirectory{std::move(*authority), std::move(*topology), inputs[kTopologyFileName]};
+  return CaDirectory{std::move(*authority), std::move(*topology), inputs[kTopologyFileName], inputs[kCrlFileName], inputs[kIssuedFileName], std::move(*lock)};
 }
 
 // JSON's string escapes are valid in TOML.
@@ -207,7 +223,7 @@ Result<std::vector<std::string>> create_cluster_directory(const fs::path& topolo
 
 Result<std::vector<std::string>> renew_certificates(const fs::path& cluster_directory,
                                                     std::vector<std::string> names, int valid_days) {
-  const Result<CaDirectory> ca = load_ca_directory(cluster_directory);
+  Result<CaDirectory> ca = load_ca_directory(cluster_directory);
   if (!ca) return tl::unexpected(ca.error());
   if (names.empty()) names = list_process_names(ca->topology);
 
@@ -215,20 +231,40 @@ Result<std::vector<std::string>> renew_certificates(const fs::path& cluster_dire
   for (const std::string& name : names) {
     const TlsFiles tls = get_tls_files(cluster_directory / name);
     Result<std::string> certificate = read_file(tls.key_file).and_then([&](const std::string& key_pem) {
-      return issue_process_certificate(ca->authority, ca->topology, name, key_pem, valid_days);
+      return issue_process_certificate(*ca, name, key_pem, valid_days);
     });
     if (!certificate) return tl::unexpected(certificate.error());
     files[tls.certificate_file] = std::move(*certificate);
   }
-  return replace_files(files).map([&] { return names; });
+  return replace_files(cluster_directory, *ca, files).map([&] { return names; });
+}
+
+Result<std::vector<std::string>> revoke_certificates(const fs::path& cluster_directory, const std::string& name, bool is_dry_run) {
+  Result<CaDirectory> ca = load_ca_directory(cluster_directory);
+  if (!ca) return tl::unexpected(ca.error());
+  const auto list = ca->authority.issue_revocation_list(ca->revocation_list, ca->issued_certificates, name);
+  if (!list) return tl::unexpected(list.error());
+  const std::string key_pem = generate_key_pem();
+  const auto certificate = issue_process_certificate(*ca, name, key_pem, kDefaultCertificateDays);
+  if (!certificate) return tl::unexpected(certificate.error());
+
+  const TlsFiles tls = get_tls_files(cluster_directory / name);
+  FileContents files = {{tls.key_file, key_pem},
+                        {tls.certificate_file, *certificate},
+                        {cluster_directory / kCaDirectoryName / kCrlFileName, *list}};
+  const std::vector<std::string> names = list_process_names(ca->topology);
+  for (const std::string& process : names) files[cluster_directory / process / kCrlFileName] = *list;
+  // The directory of a removed node may have been deleted.
+  std::error_code error;
+  std::erase_if(files, [&](const auto& file) { return !fs::exists(file.first.parent_path(), error); });
+  if (is_dry_run) return names;
+  return replace_files(cluster_directory, *ca, files).map([&] { return names; });
 }
 
 Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_directory,
                                                     const Addition& addition,
                                                     const AdditionRegistrar& register_addition) {
-  const auto lock = lock_directory(cluster_directory / kCaDirectoryName);
-  if (!lock) return tl::unexpected(lock.error());
-  const Result<CaDirectory> ca = load_ca_directory(cluster_directory);
+  Result<CaDirectory> ca = load_ca_directory(cluster_directory);
   if (!ca) return tl::unexpected(ca.error());
   Result<ProcessConfig> config =
       load_process_config(cluster_directory / ca->topology.controllers.front().name / kConfigFileName);
@@ -249,6 +285,8 @@ Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_dire
   if (!topology) return tl::unexpected(topology.error());
 
   const std::string addition_text = format_addition(addition, response->node_id(), response->first_disk_id());
+  ca->topology = *topology;
+  ca->topology_text += addition_text;
   const fs::path node_directory = cluster_directory / addition.node_name;
   Result<> written;
   if (addition.site.empty()) {
@@ -263,11 +301,10 @@ Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_dire
                                     .admin_token_hash = config->admin_token_hash};
     written = create_private_directory(node_directory);
     if (written || written.error().code == ErrorCode::kAlreadyExists) {
-      written = replace_files(generate_process_files(
-          ca->authority, *topology, ca->topology_text + addition_text, node_config, cluster_directory));
+      written = replace_files(cluster_directory, *ca, generate_process_files(*ca, node_config, cluster_directory));
     }
   }
-  if (written) written = write_file_atomically(topology_path, ca->topology_text + addition_text);
+  if (written) written = write_file_atomically(topology_path, ca->topology_text);
   if (written) return response;
   return make_error(ErrorCode::kUnknown, "{}; the cluster map has the addition, so repeat this command",
                     written.error().message);

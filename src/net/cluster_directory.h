@@ -22,6 +22,11 @@ Result<std::vector<std::string>> create_cluster_directory(const std::filesystem:
 Result<std::vector<std::string>> renew_certificates(const std::filesystem::path& cluster_directory,
                                                     std::vector<std::string> names, int valid_days);
 
+// Adds every certificate ever issued to the process `name` to the revocation list in ca/ and in each process
+// directory, and gives the process a new key and certificate. Returns the names of all processes.
+Result<std::vector<std::string>> revoke_certificates(const std::filesystem::path& cluster_directory,
+                                                     const std::string& name, bool is_dry_run);
+
 // Disks for a node of the topology, or for a new node if `site` is set.
 struct Addition {
   std::string node_name;

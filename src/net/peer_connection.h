@@ -36,6 +36,8 @@ class PeerConnection final : private TlsStream::Observer {
   void close();
 
   // 0 on an accepted connection before its hello.
+  void close_if_revoked(const TlsContext& tls);
+
   [[nodiscard]] PeerId get_peer() const { return peer_; }
   [[nodiscard]] Lane get_lane() const { return lane_; }
   [[nodiscard]] bool is_dialled() const { return is_dialled_; }

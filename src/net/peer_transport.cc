@@ -53,6 +53,12 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   void set_handler(PeerHandler* handler) override { handler_ = handler; }
   [[nodiscard]] uint16_t get_port() const override { return listener_.get_port(); }
 
+  void close_revoked_connections() override {
+    // Closing may add a connection, which invalidates iterators.
+    for (size_t index = 0, count = connections_.size(); index < count; ++index)
+      connections_[index]->close_if_revoked(*tls_);
+  }
+
   void set_peer_address(PeerId peer, const std::string& address) override {
     Peer& state = peers_[peer];
     if (std::exchange(state.address, address) == address) return;
@@ -157,6 +163,9 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   }
 
   void handle_hello(PeerConnection& connection) override {
+    // Its handshake may have started before the last reload.
+    connection.close_if_revoked(*tls_);
+    if (connection.is_closed()) return;
     Channel& channel = peers_[connection.get_peer()].get_channel(connection.get_lane());
     if (!connection.is_dialled()) {
       // The peer dials only after it has abandoned its previous connection.

@@ -32,6 +32,8 @@ class PeerTransport : public Transport {
 
   // Messages that arrive while the handler is null are dropped.
   virtual void set_handler(PeerHandler* handler) = 0;
+  // Call after reloading the TLS context.
+  virtual void close_revoked_connections() = 0;
   [[nodiscard]] virtual uint16_t get_port() const = 0;
 };
 

@@ -66,11 +66,12 @@ Result<std::shared_ptr<TlsContext>> ProcessHost::load_tls_context(TlsRole role) 
 void ProcessHost::reload_certificates() {
   for (const auto& context : tls_contexts_) {
     if (const Result<> result = context->reload(); !result) {
-      spdlog::error("keeping the previous certificate: {}", result.error().message);
+      spdlog::error("keeping the previous certificate and revocation list: {}", result.error().message);
       return;
     }
   }
-  spdlog::info("reloaded {}", tls_files_.certificate_file.string());
+  transport_->close_revoked_connections();
+  spdlog::info("reloaded {} and {}", tls_files_.certificate_file.string(), tls_files_.crl_file.string());
 }
 
 void ProcessHost::run(PeerHandler& handler, Duration shutdown_timeout) {

@@ -37,6 +37,23 @@ tl::unexpected<Error> make_load_error(std::string_view kind, const std::filesyst
                     take_openssl_error());
 }
 
+Result<> load_revocation_list(SSL_CTX* context, const std::filesystem::path& path) {
+  X509_STORE* store = SSL_CTX_get_cert_store(context);
+  if (X509_load_crl_file(X509_STORE_add_lookup(store, X509_LOOKUP_file()), path.c_str(), X509_FILETYPE_PEM) <= 0)
+    return make_load_error("revocation list", path);
+  TWINSTORE_CHECK(X509_STORE_set_flags(store, X509_V_FLAG_CRL_CHECK) == 1);
+  return {};
+}
+
+// Returns X509_V_OK or the reason for refusal.
+int verify_certificate(SSL_CTX* context, X509* certificate, STACK_OF(X509)* intermediates) {
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+  TWINSTORE_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, intermediates) == 1);
+  if (X509_verify_cert(verifier.get()) == 1) return X509_V_OK;
+  ERR_clear_error();
+  return X509_STORE_CTX_get_error(verifier.get());
+}
+
 Result<> load_credentials(SSL_CTX* context, const TlsFiles& files) {
   if (SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()) != 1) {
     return make_load_error("certificate", files.certificate_file);
@@ -48,14 +65,11 @@ Result<> load_credentials(SSL_CTX* context, const TlsFiles& files) {
   // A certificate that every peer would refuse must not replace a working one.
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
-  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
-  TWINSTORE_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
-                                      SSL_CTX_get0_certificate(context), intermediates) == 1);
-  if (X509_verify_cert(verifier.get()) != 1) {
-    ERR_clear_error();
+  const int status = verify_certificate(context, SSL_CTX_get0_certificate(context), intermediates);
+  if (status != X509_V_OK) {
     return make_error(ErrorCode::kInvalidArgument, "certificate {} is not valid under {}: {}",
                       files.certificate_file.string(), files.ca_file.string(),
-                      X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
+                      X509_verify_cert_error_string(status));
   }
   return {};
 }
@@ -74,11 +88,25 @@ Result<> TlsContext::reload() {
   if (SSL_CTX_load_verify_file(context.get(), files_.ca_file.c_str()) != 1) {
     return make_load_error("CA certificate", files_.ca_file);
   }
+  if (!files_.crl_file.empty()) {
+    if (Result<> result = load_revocation_list(context.get(), files_.crl_file); !result) return result;
+  }
   if (role_ != TlsRole::kHttpClient || !files_.certificate_file.empty()) {
     if (Result<> result = load_credentials(context.get(), files_); !result) return result;
   }
   context_ = std::move(context);
   return {};
+}
+
+bool TlsContext::is_revoked(X509* certificate) const {
+  if (certificate == nullptr) return false;
+  // A lookup, because verifying the signatures for each of a node's connections would stall its event loop.
+  STACK_OF(X509_OBJECT)* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context_.get()));
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    X509_CRL* list = X509_OBJECT_get0_X509_CRL(sk_X509_OBJECT_value(objects, index));
+    if (list != nullptr && X509_CRL_get0_by_cert(list, nullptr, certificate) == 1) return true;
+  }
+  return false;
 }
 
 }  // namespace twinstore

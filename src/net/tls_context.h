@@ -6,6 +6,7 @@
 #include "common/tls_files.h"
 
 struct ssl_ctx_st;
+struct x509_st;
 
 namespace twinstore {
 
@@ -25,6 +26,8 @@ class TlsContext {
 
   // Reads the files again for later connections; established ones continue. On error nothing changes.
   Result<> reload();
+  // Whether the revocation list that was loaded last names `certificate`, which may be null.
+  [[nodiscard]] bool is_revoked(x509_st* certificate) const;
   [[nodiscard]] ssl_ctx_st* get_native_handle() const { return context_.get(); }
 
  private:

@@ -1,6 +1,7 @@
 """A lab test case with the steps that the runbooks of docs/maintenance.md share."""
 
 import json
+import os
 import time
 from collections.abc import Callable
 from typing import Any
@@ -44,6 +45,9 @@ class MaintenanceTestCase(LabTestCase):
 
     def read_records(self, name: str) -> str:
         return "".join(self.run_command(f"export {keyspace}/{name}/") for keyspace in ("north", "south", "state"))
+
+    def signal_process(self, name: str, signal_number: int) -> None:
+        os.kill(int((self.lab_directory / name / "pid").read_text().split()[0]), signal_number)
 
     def inject_faults(self, action: str, *targets: str) -> None:
         for target in targets:

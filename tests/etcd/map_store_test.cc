@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <boost/json.hpp>
 
+#include "net/cluster_directory.h"
 #include "tests/etcd/etcd_cluster.h"
 
 namespace twinstore {
@@ -126,7 +127,7 @@ TEST_F(MapStoreTest, FileShrinksAfterACompaction) {
   commit_next(kWitness);
 }
 
-TEST_F(MapStoreTest, EtcdRequiresACertificateAndRefusesNodesAsPeers) {
+TEST_F(MapStoreTest, EtcdRequiresACertificateAndRefusesNodesAndRevokedControllersAsPeers) {
   const ControllerSpec& witness = get_controller_spec(get_config(kWitness));
   const auto is_accepted = [&](const TlsFiles& files, const std::string& origin) {
     return send_request(files, origin, {.method = "GET", .target = "/version"}).has_value();
@@ -136,6 +137,14 @@ TEST_F(MapStoreTest, EtcdRequiresACertificateAndRefusesNodesAsPeers) {
   EXPECT_FALSE(is_accepted({.ca_file = controller.ca_file}, get_etcd_client_url(witness)));
   EXPECT_TRUE(is_accepted(controller, get_etcd_peer_url(witness)));
   EXPECT_FALSE(is_accepted(get_tls_files(root / "node-0"), get_etcd_peer_url(witness)));
+
+  const std::filesystem::path copy = root / "revoked";
+  std::filesystem::create_directory(copy);
+  for (const auto& path : {controller.ca_file, controller.certificate_file, controller.key_file, controller.crl_file})
+    std::filesystem::copy(path, copy);
+  ASSERT_TRUE(revoke_certificates(root, get_config(kNorth1).name, false));
+  EXPECT_FALSE(is_accepted(get_tls_files(copy), get_etcd_peer_url(witness)));
+  EXPECT_TRUE(is_accepted(controller, get_etcd_peer_url(witness)));
 }
 
 TEST_F(MapStoreTest, LeadershipMovesAndASubstituteActsForASilentController) {

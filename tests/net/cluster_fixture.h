@@ -39,6 +39,8 @@ class ClusterFixture : public testing::Test {
     const TlsFiles files = get_tls_files(root / "foreign" / process_name);
     EXPECT_TRUE(write_file_atomically(
         files.ca_file, read_file(files.ca_file).value() + read_file(root / "ca/ca.pem").value()));
+    EXPECT_TRUE(write_file_atomically(
+        files.crl_file, read_file(files.crl_file).value() + read_file(root / "ca/crl.pem").value()));
     return TlsContext::load(role, files).value();
   }
 

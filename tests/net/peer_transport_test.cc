@@ -208,6 +208,30 @@ TEST_F(PeerTransportTest, RefusesADiallerWithAnotherPeersCertificate) {
   expect_refusal();
 }
 
+TEST_F(PeerTransportTest, RevocationClosesConnectionsAndRefusesEarlierCertificatesOfTheKey) {
+  const auto tls = load_tls(TlsRole::kPeer, "north-02");
+  start_endpoint(second, "", {.id = 2}, tls);
+  first.transport->set_peer_address(2, second.get_address());
+  ASSERT_TRUE(send_until_received(1));
+  run_for(100ms);
+
+  ASSERT_TRUE(renew_certificates(root, {"north-01"}, 30));
+  ASSERT_TRUE(revoke_certificates(root, "north-01", false));
+  ASSERT_TRUE(revoke_certificates(root, "south-01", false));
+  ASSERT_TRUE(tls->reload());
+  second.transport->close_revoked_connections();
+  second.numbers.clear();
+  for (int index = 0; index < 20; ++index) {
+    first.send_number(2, 2);
+    run_for(20ms);
+  }
+  EXPECT_THAT(second.numbers, testing::IsEmpty());
+
+  start_endpoint(first, "north-01", {.id = 1});
+  first.transport->set_peer_address(2, second.get_address());
+  EXPECT_TRUE(send_until_received(3));
+}
+
 TEST(FrameDecoder, RefusesAnOversizedFrameFromItsHeader) {
   std::string header(kFrameHeaderBytes, '\0');
   encode_frame_header(kMaxFrameBytes + 1, header.data());

@@ -28,8 +28,11 @@ def decode_response(response: http.client.HTTPResponse, body: bytes) -> JsonObje
 class ConnectionPool:
     """Thread-safe."""
 
-    def __init__(self, ca_file: str) -> None:
+    def __init__(self, ca_file: str, crl_file: str) -> None:
         self._context = ssl.create_default_context(cafile=ca_file)
+        if crl_file:
+            self._context.load_verify_locations(crl_file)
+            self._context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
         self._lock = threading.Lock()
         self._idle: dict[str, list[http.client.HTTPSConnection]] = defaultdict(list)
         self._is_closed = False

@@ -33,6 +33,7 @@ class ClientConfig:
     token: str = ""
     home_site: str = ""
     office: str = ""
+    crl_file: str = ""
 
     def __post_init__(self) -> None:
         if not self.sites or not all(self.sites.values()):
@@ -50,6 +51,8 @@ class ClientConfig:
         fields = json.loads(Path(path).read_bytes())
         fields.pop("version", None)
         fields["ca_file"] = str(Path(path).parent / fields["ca_file"])
+        if fields.get("crl_file"):
+            fields["crl_file"] = str(Path(path).parent / fields["crl_file"])
         return cls(**fields)
 
 
@@ -72,7 +75,7 @@ class Dispatcher:
     """Thread-safe. Each attempt runs on its own thread, so that a silent node delays no other attempt."""
 
     def __init__(self, config: ClientConfig, priority: Priority | None) -> None:
-        self.pool = ConnectionPool(config.ca_file)
+        self.pool = ConnectionPool(config.ca_file, config.crl_file)
         names = sorted(config.sites, key=lambda name: (name != config.home_site, random.random()))
         self._sites = [Site(config.sites[name], random.randrange(len(config.sites[name]))) for name in names]
         headers = {

@@ -69,7 +69,8 @@ export class Dispatcher {
     }
     if (Math.random() < 0.5) sites.reverse();
     sites.sort(([left], [right]) => Number(right === config.home_site) - Number(left === config.home_site));
-    this.agent = new Agent({ ca: readFileSync(config.ca_file), keepAlive: true });
+    const crl = config.crl_file ? readFileSync(config.crl_file) : undefined;
+    this.agent = new Agent({ ca: readFileSync(config.ca_file), crl, keepAlive: true });
     this.sites = sites.map(([, urls]) => ({
       transports: urls.map((baseUrl) =>
         createConnectTransport({ baseUrl, httpVersion: "1.1", nodeOptions: { agent: this.agent } }),

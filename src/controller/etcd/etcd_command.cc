@@ -82,6 +82,8 @@ ChildProcessOptions make_etcd_command(const ProcessConfig& config,
     arguments.push_back(prefix + "cert-file=" + tls.certificate_file.string());
     arguments.push_back(prefix + "key-file=" + tls.key_file.string());
   }
+  // etcd reads this file for each connection that it accepts.
+  arguments.push_back("--peer-crl-file=" + tls.crl_file.string());
   // etcd would obey inherited ETCD_* and proxy variables.
   return {.arguments = std::move(arguments),
           .log_path = get_etcd_log_path(config),
