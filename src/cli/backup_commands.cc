@@ -14,6 +14,7 @@ namespace {
 struct BackupArguments {
   std::string path;
   v1::ScanRequest range;
+  uint32_t partition_count = 8;
   ExistingRecords existing = ExistingRecords::kRefuse;
   bool is_dry_run = false;
   bool is_json = false;
@@ -53,11 +54,10 @@ int print_counts(const RestoreCounts& counts, const BackupArguments& arguments, 
 }
 
 Result<int> run_create(const BackupArguments& arguments, const ClientArguments& client_arguments) {
-  return client_arguments.create_client({})
-      .and_then([&](const auto& client) {
-        return create_backup(*client, client_arguments.get_call_options(), BackupDirectory(arguments.path),
-                             arguments.range, make_observer());
-      })
+  v1::ScanRequest range = arguments.range;
+  range.set_partition_count(arguments.partition_count);
+  return create_backup([&] { return client_arguments.create_client({}); }, client_arguments.get_call_options(),
+                       BackupDirectory(arguments.path), range, make_observer())
       .map([&](const auto& manifest) { return print_manifest(manifest, client_arguments.is_json); });
 }
 
@@ -96,6 +96,9 @@ void add_backup_commands(CLI::App& app) {
   CLI::App* create =
       add_command("create", "Save one snapshot of the records, or resume an interrupted backup");
   add_range_options(*create, arguments->range);
+  create->add_option("--partitions", arguments->partition_count, "Scans that run in parallel; a resumed backup keeps its own count")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
   set_action(*create, [arguments,
                        client = add_client_options(*create, {.priority = "report", .timeout_seconds = 45})] {
     return run_create(*arguments, *client);

@@ -8,7 +8,10 @@
 
 namespace twinstore {
 
-// Both callbacks run on the caller's thread. Neither gets record contents.
+// The number of records between two progress reports of a pass over a backup.
+inline constexpr uint64_t kProgressRecordCount = 256;
+
+// The callbacks run on any thread, one at a time. Neither gets record contents.
 struct BackupObserver {
   // Something that the operator must see.
   std::function<void(const std::string&)> report_notice;
@@ -16,10 +19,13 @@ struct BackupObserver {
   std::function<void(const std::string&)> report_progress;
 };
 
+// A client has one thread for its connections, so parallel transfers each create their own.
+using ClientFactory = std::function<Result<std::unique_ptr<BlockingClient>>()>;
+
 // Writes one snapshot of the key range in `range` to `directory`, which is missing, empty, or holds an
 // interrupted backup of the same cluster and range. That one is resumed if its snapshot still exists, and
-// otherwise replaced.
-Result<wire::BackupManifest> create_backup(BlockingClient& client, CallOptions options,
+// otherwise replaced. `range.partition_count()` scans run in parallel.
+Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, CallOptions options,
                                            const BackupDirectory& directory, const v1::ScanRequest& range,
                                            const BackupObserver& observer);
 

@@ -1,5 +1,7 @@
 #include <future>
 #include <map>
+#include <mutex>
+#include <thread>
 
 #include "client/backup.h"
 #include "common/files.h"
@@ -13,59 +15,121 @@ namespace {
 constexpr size_t kChunkBytes = size_t{16} << 20;
 constexpr int kChunkRecordCount = 100'000;
 
-// Collects pages into chunks, and writes each chunk and then the manifest while the next is being scanned.
-class ChunkWriter {
+// Scans the unfinished partitions of `manifest` in parallel, and rewrites it after each chunk.
+class BackupWriter {
  public:
-  ChunkWriter(const BackupDirectory& directory, wire::BackupManifest& manifest)
-      : directory_(directory), manifest_(manifest) {}
+  BackupWriter(const ClientFactory& create_client, CallOptions options, const BackupDirectory& directory,
+               wire::BackupManifest& manifest, const BackupObserver& observer)
+      : create_client_(create_client), options_(options), directory_(directory), observer_(observer), manifest_(manifest) {}
 
-  Result<> add_page(v1::ScanResponse& page) {
-    byte_count_ += page.ByteSizeLong();
-    for (v1::Record& record : *page.mutable_records()) *chunk_.add_records() = std::move(record);
-    const bool is_last = page.next_page_token().empty();
-    if (!is_last && byte_count_ < kChunkBytes && chunk_.records_size() < kChunkRecordCount) return {};
-    if (Result<> written = wait_for_write(); !written) return written;
-
-    chunk_.set_backup_id(manifest_.backup_id());
-    chunk_.set_index(manifest_.chunk_count());
-    manifest_.set_chunk_count(manifest_.chunk_count() + 1);
-    manifest_.set_record_count(manifest_.record_count() + chunk_.records_size());
-    manifest_.set_byte_count(manifest_.byte_count() + std::exchange(byte_count_, 0));
-    manifest_.mutable_scan()->set_page_token(page.next_page_token());
-    manifest_.set_is_complete(is_last);
-    write_ = std::async(std::launch::async, [this, chunk = std::exchange(chunk_, {}), manifest = manifest_] {
-      return directory_.write_chunk(chunk).and_then([&] { return directory_.write_manifest(manifest); });
-    });
-    return is_last ? wait_for_write() : Result<>();
+  Result<> write_remaining_chunks() {
+    const wire::BackupManifest initial = manifest_;
+    std::vector<std::thread> threads;
+    for (int index = 0; index < initial.partitions_size(); ++index) {
+      if (initial.partitions(index).page_token().empty()) continue;
+      threads.emplace_back([&, index] {
+        Result<> written = write_partition(initial, index);
+        const std::scoped_lock lock(mutex_);
+        if (status_) status_ = std::move(written);
+      });
+    }
+    for (std::thread& thread : threads) thread.join();
+    return status_;
   }
 
  private:
-  Result<> wait_for_write() { return write_.valid() ? write_.get() : Result<>(); }
+  // Writes each chunk while the next is being scanned.
+  Result<> write_partition(const wire::BackupManifest& initial, int partition) {
+    const auto client = create_client_();
+    if (!client) return tl::unexpected(client.error());
+    CallOptions options = options_;
+    options.node_affinity = partition;
+    v1::ScanRequest request = initial.scan();
+    request.set_page_token(initial.partitions(partition).page_token());
+    std::future<Result<>> write;
+    const auto wait_for_write = [&] { return write.valid() ? write.get() : Result<>(); };
+    for (uint64_t index = initial.partitions(partition).chunk_count(); !request.page_token().empty() && !has_failed(); ++index) {
+      Result<wire::BackupChunk> chunk = scan_chunk(**client, options, request);
+      if (!chunk) return tl::unexpected(chunk.error());
+      chunk->set_backup_id(initial.backup_id());
+      chunk->set_partition(partition);
+      chunk->set_index(index);
+      if (Result<> written = wait_for_write(); !written) return written;
+      write = std::async(std::launch::async, [this, chunk = std::move(*chunk), token = request.page_token()] {
+        return directory_.write_chunk(chunk).and_then([&] { return record_chunk(chunk, token); });
+      });
+    }
+    return wait_for_write();
+  }
 
+  // Advances the page token of `request`.
+  Result<wire::BackupChunk> scan_chunk(BlockingClient& client, CallOptions options, v1::ScanRequest& request) {
+    wire::BackupChunk chunk;
+    size_t byte_count = 0;
+    while (!request.page_token().empty() && byte_count < kChunkBytes && chunk.records_size() < kChunkRecordCount) {
+      Result<v1::ScanResponse> page = client.scan_bulk_page(request, options, [&] {
+        const std::scoped_lock lock(mutex_);
+        observer_.report_progress(fmt::format("the cluster is busy; waiting after {} records", manifest_.record_count()));
+      });
+      if (!page) return tl::unexpected(page.error());
+      request.set_page_token(page->next_page_token());
+      byte_count += page->ByteSizeLong();
+      for (v1::Record& record : *page->mutable_records()) *chunk.add_records() = std::move(record);
+    }
+    return chunk;
+  }
+
+  // `chunk` has been written, so its size is cached.
+  Result<> record_chunk(const wire::BackupChunk& chunk, const std::string& next_page_token) {
+    std::unique_lock lock(mutex_);
+    wire::BackupManifest::Partition& partition = *manifest_.mutable_partitions(static_cast<int>(chunk.partition()));
+    partition.set_chunk_count(chunk.index() + 1);
+    partition.set_page_token(next_page_token);
+    manifest_.set_chunk_count(manifest_.chunk_count() + 1);
+    manifest_.set_record_count(manifest_.record_count() + chunk.records_size());
+    manifest_.set_byte_count(manifest_.byte_count() + chunk.GetCachedSize());
+    manifest_.set_is_complete(std::ranges::all_of(manifest_.partitions(), [](const auto& other) { return other.page_token().empty(); }));
+    observer_.report_progress(fmt::format("saved {} records, {} MB", manifest_.record_count(), manifest_.byte_count() / 1'000'000));
+    // The thread that is writing the manifest also writes these changes, so no partition waits for its syncs.
+    if (std::exchange(is_writing_manifest_, true)) return {};
+    for (uint64_t saved_chunk_count = 0; saved_chunk_count != manifest_.chunk_count();) {
+      const wire::BackupManifest manifest = manifest_;
+      lock.unlock();
+      if (Result<> written = directory_.write_manifest(manifest); !written) return written;
+      lock.lock();
+      saved_chunk_count = manifest.chunk_count();
+    }
+    is_writing_manifest_ = false;
+    return {};
+  }
+
+  bool has_failed() {
+    const std::scoped_lock lock(mutex_);
+    return !status_;
+  }
+
+  const ClientFactory& create_client_;
+  const CallOptions options_;
   const BackupDirectory& directory_;
+  // Guards the members below.
+  std::mutex mutex_;
+  const BackupObserver& observer_;
   wire::BackupManifest& manifest_;
-  wire::BackupChunk chunk_;
-  size_t byte_count_ = 0;
-  // Last, because destroying it waits for the write.
-  std::future<Result<>> write_;
+  bool is_writing_manifest_ = false;
+  // The first failure of any partition.
+  Result<> status_;
 };
 
-Result<> write_remaining_chunks(BlockingClient& client, CallOptions options, const BackupDirectory& directory,
-                                wire::BackupManifest& manifest, const BackupObserver& observer) {
-  ChunkWriter writer(directory, manifest);
-  v1::ScanRequest request = manifest.scan();
-  while (!manifest.is_complete()) {
-    Result<v1::ScanResponse> page = client.scan_bulk_page(request, options, [&] {
-      observer.report_progress(
-          fmt::format("the cluster is busy; waiting after {} records", manifest.record_count()));
-    });
-    if (!page) return tl::unexpected(page.error());
-    request.set_page_token(page->next_page_token());
-    if (Result<> added = writer.add_page(*page); !added) return added;
-    observer.report_progress(
-        fmt::format("saved {} records, {} MB", manifest.record_count(), manifest.byte_count() / 1'000'000));
-  }
-  return {};
+// Opens the snapshot of a new backup.
+Result<> add_partitions(BlockingClient& client, CallOptions options, const v1::ScanRequest& range,
+                        wire::BackupManifest& manifest, const BackupObserver& observer) {
+  manifest.set_snapshot_micros(std::chrono::system_clock::now().time_since_epoch() / 1us);
+  return client.scan_bulk_page(range, options, [&] { observer.report_progress("the cluster is busy; waiting to start"); })
+      .map([&](const v1::ScanResponse& response) {
+        for (const std::string& token : response.partition_tokens()) manifest.add_partitions()->set_page_token(token);
+        // No volume holds keys of the range.
+        manifest.set_is_complete(manifest.partitions().empty());
+      });
 }
 
 wire::BackupManifest make_manifest(const v1::GetStatusResponse& status, const v1::ScanRequest& range) {
@@ -73,8 +137,7 @@ wire::BackupManifest make_manifest(const v1::GetStatusResponse& status, const v1
   manifest.set_backup_id(generate_random_hex(16));
   manifest.set_cluster_id(status.cluster_id());
   *manifest.mutable_scan() = range;
-  // A report's snapshot may be one that was opened up to a second earlier.
-  manifest.set_snapshot_micros((std::chrono::system_clock::now().time_since_epoch() - 1s) / 1us);
+  manifest.mutable_scan()->clear_partition_count();
   std::map<std::string, uint32_t> volume_counts;
   for (const v1::VolumeStatus& volume : status.volumes()) ++volume_counts[volume.keyspace()];
   for (const auto& [name, volume_count] : volume_counts) {
@@ -110,10 +173,12 @@ bool is_unused_directory(const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<wire::BackupManifest> create_backup(BlockingClient& client, CallOptions options,
+Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, CallOptions options,
                                            const BackupDirectory& directory, const v1::ScanRequest& range,
                                            const BackupObserver& observer) {
-  const auto status = client.call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), options);
+  const auto client = create_client();
+  if (!client) return tl::unexpected(client.error());
+  const auto status = (*client)->call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), options);
   if (!status) return tl::unexpected(status.error());
   const Result<> created = create_private_directory(directory.get_path());
   if (!created && created.error().code != ErrorCode::kAlreadyExists) return tl::unexpected(created.error());
@@ -133,27 +198,32 @@ Result<wire::BackupManifest> create_backup(BlockingClient& client, CallOptions o
   }
   if (previous && previous->chunk_count() > 0) {
     observer.report_notice(fmt::format("resuming after {} records", previous->record_count()));
-    const Result<> resumed = write_remaining_chunks(client, options, directory, *previous, observer);
+    const Result<> resumed = BackupWriter(create_client, options, directory, *previous, observer).write_remaining_chunks();
     if (resumed) return previous;
     if (resumed.error().code != ErrorCode::kAborted) return tl::unexpected(resumed.error());
     observer.report_notice(
         "the snapshot of the interrupted backup has expired; starting again with a new one");
-    manifest = make_manifest(*status, range);
   }
   if (Result<> written = directory.write_manifest(manifest); !written) return tl::unexpected(written.error());
-  directory.remove_chunks(0);
-  return write_remaining_chunks(client, options, directory, manifest, observer).map([&] { return manifest; });
+  directory.remove_chunks();
+  return add_partitions(**client, options, range, manifest, observer)
+      .and_then([&] {
+        if (manifest.is_complete()) return directory.write_manifest(manifest);
+        return BackupWriter(create_client, options, directory, manifest, observer).write_remaining_chunks();
+      })
+      .map([&] { return manifest; });
 }
 
 Result<wire::BackupManifest> verify_backup(const BackupDirectory& directory, const BackupObserver& observer) {
   Result<wire::BackupManifest> manifest = directory.read_manifest();
   if (!manifest) return manifest;
-  const auto report_chunk = [&](const wire::BackupChunk& chunk) {
-    observer.report_progress(
-        fmt::format("verified {} of {} chunks", chunk.index() + 1, manifest->chunk_count()));
+  uint64_t record_count = 0;
+  const auto count_record = [&](const v1::Record&) {
+    if (++record_count % kProgressRecordCount == 0)
+      observer.report_progress(fmt::format("verified {} of {} records", record_count, manifest->record_count()));
     return Result<>();
   };
-  return directory.read_chunks(*manifest, report_chunk).map([&] { return *manifest; });
+  return directory.read_records(*manifest, count_record).map([&] { return *manifest; });
 }
 
 }  // namespace twinstore

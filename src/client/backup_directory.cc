@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <future>
+#include <queue>
 
 #include "common/files.h"
 
@@ -13,10 +14,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kManifestFileName = "manifest";
+constexpr std::string_view kChunkFilePrefix = "chunk-";
 constexpr std::string_view kMagic = "twinstore-backup ";
-constexpr std::string_view kVersion = "1 ";
+constexpr std::string_view kVersion = "2 ";
 constexpr size_t kHeaderBytes = kMagic.size() + kVersion.size() + 33;
-constexpr size_t kReadAheadCount = 4;
 
 std::string format_header(std::string_view body) {
   const XXH128_hash_t hash = XXH3_128bits(body.data(), body.size());
@@ -40,7 +41,7 @@ Result<Message> read_message(const fs::path& path) {
   if (contents->size() < kHeaderBytes || !contents->starts_with(kMagic))
     return refuse("is not a backup file");
   if (contents->compare(kMagic.size(), kVersion.size(), kVersion) != 0)
-    return refuse("has a format version other than 1");
+    return refuse("has a format version other than 2");
   const std::string_view body = std::string_view(*contents).substr(kHeaderBytes);
   Message message;
   if (!contents->starts_with(format_header(body)) ||
@@ -50,10 +51,50 @@ Result<Message> read_message(const fs::path& path) {
   return message;
 }
 
+// Reads one partition's records in order, with one chunk of read-ahead.
+class PartitionReader {
+ public:
+  PartitionReader(const BackupDirectory& directory, const wire::BackupManifest& manifest, int partition)
+      : directory_(directory), manifest_(manifest), partition_(partition) {
+    start_read({});
+  }
+
+  // Returns null after the last record. The record is valid until the next call.
+  Result<v1::Record*> read_record() {
+    while (record_index_ == chunk_.records_size()) {
+      if (!next_chunk_.valid()) return nullptr;
+      Result<wire::BackupChunk> chunk = next_chunk_.get();
+      if (!chunk) return tl::unexpected(chunk.error());
+      start_read(std::exchange(chunk_, std::move(*chunk)));
+      record_index_ = 0;
+    }
+    return chunk_.mutable_records(record_index_++);
+  }
+
+ private:
+  // Also frees `previous` on the reading thread.
+  void start_read(wire::BackupChunk previous) {
+    if (next_chunk_index_ == manifest_.partitions(partition_).chunk_count()) return;
+    next_chunk_ = std::async(std::launch::async, [this, index = next_chunk_index_++, previous = std::move(previous)]() mutable {
+      wire::BackupChunk().Swap(&previous);
+      return directory_.read_chunk(manifest_.backup_id(), partition_, index);
+    });
+  }
+
+  const BackupDirectory& directory_;
+  const wire::BackupManifest& manifest_;
+  int partition_;
+  wire::BackupChunk chunk_;
+  int record_index_ = 0;
+  uint64_t next_chunk_index_ = 0;
+  // Last, because destroying it waits for the read.
+  std::future<Result<wire::BackupChunk>> next_chunk_;
+};
+
 }  // namespace
 
-fs::path BackupDirectory::get_chunk_path(uint64_t index) const {
-  return path_ / fmt::format("chunk-{:08}", index);
+fs::path BackupDirectory::get_chunk_path(uint32_t partition, uint64_t index) const {
+  return path_ / fmt::format("{}{:03}-{:08}", kChunkFilePrefix, partition, index);
 }
 
 Result<wire::BackupManifest> BackupDirectory::read_manifest() const {
@@ -65,36 +106,49 @@ Result<> BackupDirectory::write_manifest(const wire::BackupManifest& manifest) c
 }
 
 Result<> BackupDirectory::write_chunk(const wire::BackupChunk& chunk) const {
-  return write_message(get_chunk_path(chunk.index()), chunk);
+  return write_message(get_chunk_path(chunk.partition(), chunk.index()), chunk);
 }
 
-void BackupDirectory::remove_chunks(uint64_t first_index) const {
+Result<wire::BackupChunk> BackupDirectory::read_chunk(const std::string& backup_id, uint32_t partition, uint64_t index) const {
+  const fs::path path = get_chunk_path(partition, index);
+  Result<wire::BackupChunk> chunk = read_message<wire::BackupChunk>(path);
+  if (!chunk) return make_error(ErrorCode::kDataLoss, "{}", chunk.error().message);
+  if (chunk->backup_id() == backup_id && chunk->partition() == partition && chunk->index() == index) return chunk;
+  return make_error(ErrorCode::kDataLoss, "{} is not chunk {} of this backup's partition {}", path.string(), index, partition);
+}
+
+void BackupDirectory::remove_chunks() const {
   std::error_code error;
-  while (fs::remove(get_chunk_path(first_index), error)) ++first_index;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_, error)) {
+    if (entry.path().filename().string().starts_with(kChunkFilePrefix)) fs::remove(entry.path(), error);
+  }
 }
 
-Result<> BackupDirectory::read_chunks(const wire::BackupManifest& manifest,
-                                      const std::function<Result<>(wire::BackupChunk&)>& handle_chunk) const {
+Result<> BackupDirectory::read_records(const wire::BackupManifest& manifest,
+                                       const std::function<Result<>(v1::Record&)>& handle_record) const {
   if (!manifest.is_complete()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the backup in {} is incomplete; run `twinstore backup create` again", path_.string());
   }
-  std::deque<std::future<Result<wire::BackupChunk>>> reads;
+  std::deque<PartitionReader> readers;
+  for (int index = 0; index < manifest.partitions_size(); ++index) readers.emplace_back(*this, manifest, index);
+  using Head = std::pair<v1::Record*, PartitionReader*>;
+  const auto is_later = [](const Head& left, const Head& right) { return left.first->key() > right.first->key(); };
+  std::priority_queue<Head, std::vector<Head>, decltype(is_later)> heads;
+  const auto add_head = [&](PartitionReader& reader) {
+    return reader.read_record().map([&](v1::Record* record) {
+      if (record != nullptr) heads.emplace(record, &reader);
+    });
+  };
+  for (PartitionReader& reader : readers) {
+    if (Result<> added = add_head(reader); !added) return added;
+  }
   uint64_t record_count = 0;
-  for (uint64_t index = 0; index < manifest.chunk_count(); ++index) {
-    while (reads.size() < kReadAheadCount && index + reads.size() < manifest.chunk_count()) {
-      reads.push_back(std::async(std::launch::async, read_message<wire::BackupChunk>,
-                                 get_chunk_path(index + reads.size())));
-    }
-    Result<wire::BackupChunk> chunk = reads.front().get();
-    reads.pop_front();
-    if (!chunk) return make_error(ErrorCode::kDataLoss, "{}", chunk.error().message);
-    if (chunk->backup_id() != manifest.backup_id() || chunk->index() != index) {
-      return make_error(ErrorCode::kDataLoss, "{} is not chunk {} of this backup",
-                        get_chunk_path(index).string(), index);
-    }
-    record_count += chunk->records_size();
-    if (Result<> handled = handle_chunk(*chunk); !handled) return handled;
+  for (; !heads.empty(); ++record_count) {
+    const auto [record, reader] = heads.top();
+    heads.pop();
+    if (Result<> handled = handle_record(*record); !handled) return handled;
+    if (Result<> added = add_head(*reader); !added) return added;
   }
   if (record_count == manifest.record_count()) return {};
   return make_error(ErrorCode::kDataLoss, "the chunks in {} hold {} records; the manifest lists {}",

@@ -19,16 +19,17 @@ class BackupDirectory {
   [[nodiscard]] Result<wire::BackupManifest> read_manifest() const;
   [[nodiscard]] Result<> write_manifest(const wire::BackupManifest& manifest) const;
   [[nodiscard]] Result<> write_chunk(const wire::BackupChunk& chunk) const;
-  // Removes the consecutive chunk files from `first_index` on.
-  void remove_chunks(uint64_t first_index) const;
+  // Fails with kDataLoss, naming the file, unless it is intact and is that chunk of the backup `backup_id`.
+  [[nodiscard]] Result<wire::BackupChunk> read_chunk(const std::string& backup_id, uint32_t partition, uint64_t index) const;
+  void remove_chunks() const;
 
-  // Passes each chunk of a complete backup to `handle_chunk` in order, while other threads read ahead. Fails
-  // with kDataLoss, naming the file, unless the chunks are exactly those that `manifest` describes.
-  Result<> read_chunks(const wire::BackupManifest& manifest,
-                       const std::function<Result<>(wire::BackupChunk&)>& handle_chunk) const;
+  // Passes each record of a complete backup to `handle_record` in key order, while other threads read ahead.
+  // Fails with kDataLoss unless the chunks are exactly those that `manifest` describes.
+  Result<> read_records(const wire::BackupManifest& manifest,
+                        const std::function<Result<>(v1::Record&)>& handle_record) const;
 
  private:
-  [[nodiscard]] std::filesystem::path get_chunk_path(uint64_t index) const;
+  [[nodiscard]] std::filesystem::path get_chunk_path(uint32_t partition, uint64_t index) const;
 
   std::filesystem::path path_;
 };

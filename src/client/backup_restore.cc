@@ -124,20 +124,16 @@ Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options,
   BackupComparison comparison(client, options, *manifest, std::move(handle_difference));
   std::string keyspace;
   uint64_t record_count = 0;
-  const auto merge_chunk = [&](wire::BackupChunk& chunk) -> Result<> {
-    for (v1::Record& record : *chunk.mutable_records()) {
-      if (get_keyspace_name(record.key()) != keyspace) {
-        keyspace = get_keyspace_name(record.key());
-        if (Result<> valid = check_keyspace(*status, *manifest, keyspace); !valid) return valid;
-      }
-      if (Result<> added = comparison.add_backup_record(std::move(record)); !added) return added;
+  const auto merge_record = [&](v1::Record& record) -> Result<> {
+    if (get_keyspace_name(record.key()) != keyspace) {
+      keyspace = get_keyspace_name(record.key());
+      if (Result<> valid = check_keyspace(*status, *manifest, keyspace); !valid) return valid;
     }
-    record_count += chunk.records_size();
-    observer.report_progress(
-        fmt::format("{} {} of {} records", progress_verb, record_count, manifest->record_count()));
-    return {};
+    if (++record_count % kProgressRecordCount == 0)
+      observer.report_progress(fmt::format("{} {} of {} records", progress_verb, record_count, manifest->record_count()));
+    return comparison.add_backup_record(std::move(record));
   };
-  return directory.read_chunks(*manifest, merge_chunk).and_then([&] {
+  return directory.read_records(*manifest, merge_record).and_then([&] {
     return comparison.finish_comparison();
   });
 }

@@ -12,6 +12,7 @@ struct BlockingClient::State {
   std::unique_ptr<HttpClient> http_client;
   std::unique_ptr<Client> client;
   std::thread thread;
+  uint32_t node_affinity = static_cast<uint32_t>(loop.generate_random());
 };
 
 Result<std::unique_ptr<BlockingClient>> BlockingClient::create(ClientConfig config, ClientOptions options) {
@@ -71,6 +72,7 @@ Result<v1::ScanResponse> BlockingClient::scan_bulk_page(v1::ScanRequest request,
                                                         const Task& on_busy) {
   constexpr uint32_t kBulkPageRecordCount = 10000;
   request.set_limit(kBulkPageRecordCount);
+  if (!options.node_affinity) options.node_affinity = state_->node_affinity;
   return scan_page(request, options, [&] {
     on_busy();
     return true;

@@ -25,8 +25,8 @@ class BlockingClient {
   // as long as the snapshot lasts, because it would discard the pages read so far.
   Result<> scan(v1::ScanRequest request, const std::function<Result<>(const v1::ScanResponse&)>& handle_page,
                 CallOptions options = {});
-  // Reads one page of the largest size. While the cluster is busy it calls `on_busy`, waits and retries,
-  // without limit.
+  // Reads one page of the largest size, by default through the same node each time. While the cluster is busy
+  // it calls `on_busy`, waits and retries, without limit.
   Result<v1::ScanResponse> scan_bulk_page(v1::ScanRequest request, CallOptions options, const Task& on_busy);
   // `transaction.build_mutations` runs on the event loop thread, and must not call this client.
   Result<v1::CommitResponse> run_transaction(Transaction transaction, CallOptions options = {});

@@ -32,6 +32,9 @@ struct CallOptions {
   std::optional<WorkClass> priority;
   // Covers all attempts.
   Duration timeout = 3s;
+  // Calls with the same value go to the same working node first, and consecutive values to different nodes.
+  // The node that served a scan's last page has read ahead for the next.
+  std::optional<uint32_t> node_affinity = std::nullopt;
 };
 
 struct ClientStatistics {

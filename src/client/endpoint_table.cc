@@ -52,6 +52,19 @@ Endpoint* EndpointTable::find_owner(std::string_view key) const {
   return keyspace->second[get_volume_index(key, keyspace->second.size())];
 }
 
+Endpoint* EndpointTable::find_affine_endpoint(uint32_t affinity) {
+  std::vector<Endpoint*> candidates;
+  for (Endpoint& endpoint : endpoints_) {
+    if (config_.home_site.empty() || endpoint.site == config_.home_site) candidates.push_back(&endpoint);
+  }
+  for (size_t offset = 0; offset < candidates.size(); ++offset) {
+    Endpoint* endpoint = candidates[(affinity + offset) % candidates.size()];
+    if (!endpoint->is_suspect) return endpoint;
+    probe_if_silent(*endpoint);
+  }
+  return nullptr;
+}
+
 Endpoint* EndpointTable::select_endpoint(const Endpoint* avoided,
                                          const std::function<bool(const Endpoint&)>& is_excluded) {
   const auto get_rank = [&](const Endpoint& endpoint) {

@@ -34,6 +34,9 @@ class EndpointTable {
   void update_routes(const v1::GetRoutesResponse& routes);
   // Returns null if the owner is not known.
   [[nodiscard]] Endpoint* find_owner(std::string_view key) const;
+  // Maps `affinity` to an endpoint of the home site, or of any site if there is none. Returns null if all of
+  // those are suspect.
+  Endpoint* find_affine_endpoint(uint32_t affinity);
 
   // Returns an endpoint for which `is_excluded` is false, or null. It prefers, in this order, one that is
   // not suspect, one at another site than `avoided`, one other than `avoided`, and one at the home site.

@@ -49,7 +49,7 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
   if (scan.plan.position) {
     scan.position = *scan.plan.position;
     start_cursor(id, scan);
-  } else if (scan.plan.volumes.size() == 1) {
+  } else if (scan.plan.volumes.size() == 1 && scan.plan.partition_count == 0) {
     return read_directly(id, scan);
   } else {
     open_snapshot(id, scan);
@@ -96,7 +96,7 @@ void ScanCoordinator::read_directly(uint32_t id, Scan& scan) {
 void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan) {
   const uint64_t scan_id = uint64_t{id} << 32 | static_cast<uint32_t>(context_.runtime.generate_random() | 1);
   const auto recent = std::ranges::find(recent_snapshots_, scan.plan.volumes, &RecentSnapshot::volumes);
-  if (scan.request.priority == WorkClass::kReport && recent != recent_snapshots_.end() &&
+  if (scan.request.priority == WorkClass::kReport && scan.plan.partition_count == 0 && recent != recent_snapshots_.end() &&
       context_.runtime.now() < recent->expiry) {
     scan.position = recent->position;
     start_cursor(id, scan);
@@ -151,6 +151,7 @@ void ScanCoordinator::advance(ScanMap::iterator entry) {
     if (!is_open) return finish_scan(entry, tl::unexpected(is_open.error()));
     if (!*is_open) return;
     scan.opener.reset();
+    if (scan.plan.partition_count != 0) return finish_partitioning(entry);
     if (scan.request.priority == WorkClass::kReport) {
       recent_snapshots_.push_back(
           {scan.plan.volumes, scan.position, context_.runtime.now() + kSnapshotSharingPeriod});
@@ -184,6 +185,22 @@ void ScanCoordinator::finish_page(ScanMap::iterator entry) {
   response.set_next_page_token(format_page_token(scan.position));
   scan.timeout_time = now + kIdleCursorTimeout;
   std::exchange(scan.done, nullptr)(std::move(response));
+}
+
+void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
+  const Scan scan = std::move(scans_.extract(entry).mapped());
+  wire::ScanPosition position = scan.position;
+  position.set_next_key(scan.plan.start_key);
+  position.set_partition_count(scan.plan.partition_count);
+  v1::ScanResponse response;
+  for (uint32_t index = 0; index < scan.plan.partition_count; ++index) {
+    // Each partition has its own lease, so the snapshot lasts until the slowest has finished.
+    position.set_scan_id(scan.position.scan_id() + 1 + index);
+    position.set_partition_index(index);
+    broadcast_lease(position, kSnapshotLease);
+    response.add_partition_tokens(format_page_token(position));
+  }
+  scan.done(std::move(response));
 }
 
 void ScanCoordinator::finish_scan(ScanMap::iterator entry, Result<v1::ScanResponse> result) {

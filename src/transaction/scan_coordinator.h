@@ -53,6 +53,7 @@ class ScanCoordinator {
   // These may erase the scan.
   void advance(ScanMap::iterator entry);
   void finish_page(ScanMap::iterator entry);
+  void finish_partitioning(ScanMap::iterator entry);
   void finish_scan(ScanMap::iterator entry, Result<v1::ScanResponse> result);
   void broadcast_lease(const wire::ScanPosition& position, Duration duration);
 

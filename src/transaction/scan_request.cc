@@ -56,6 +56,10 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
     return make_error(ErrorCode::kInvalidArgument, "limit is {}; the maximum is {}", request.limit(),
                       kMaxScanLimit);
   }
+  if (request.partition_count() > (request.page_token().empty() ? kMaxPartitionCount : 0)) {
+    return make_error(ErrorCode::kInvalidArgument, "partitionCount is {}; the maximum is {}, and 0 with a pageToken",
+                      request.partition_count(), kMaxPartitionCount);
+  }
   const std::string_view keyspace = get_keyspace_name(request.prefix());
   if (!keyspace.empty() && map.find_keyspace(keyspace) == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "prefix names keyspace \"{}\", which does not exist",
@@ -69,6 +73,7 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
   plan.volumes = find_volumes(map, request.prefix(), plan);
   plan.range_hash =
       XXH64(plan.end_key.data(), plan.end_key.size(), XXH64(plan.start_key.data(), plan.start_key.size(), 0));
+  plan.partition_count = std::min<size_t>(request.partition_count(), plan.volumes.size());
   if (request.page_token().empty()) return plan;
 
   auto position = parse_page_token(request.page_token());
@@ -77,6 +82,12 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
       position->next_key() >= plan.end_key) {
     return make_error(ErrorCode::kInvalidArgument,
                       "pageToken belongs to a scan with another prefix, startKey or endKey");
+  }
+  if (position->partition_count() != 0) {
+    std::vector<VolumeId> volumes;
+    for (size_t index = position->partition_index(); index < plan.volumes.size(); index += position->partition_count())
+      volumes.push_back(plan.volumes[index]);
+    plan.volumes = std::move(volumes);
   }
   plan.start_key = position->next_key();
   plan.position = std::move(*position);

@@ -11,6 +11,7 @@ namespace twinstore {
 
 inline constexpr uint32_t kDefaultScanLimit = 1000;
 inline constexpr uint32_t kMaxScanLimit = 10000;
+inline constexpr uint32_t kMaxPartitionCount = 256;
 // A page ends before the record that would exceed this, unless that is its first.
 inline constexpr size_t kMaxPageBytes = size_t{4} << 20;
 
@@ -23,6 +24,8 @@ struct ScanPlan {
   // Those that may hold keys of the range, in order.
   std::vector<VolumeId> volumes;
   uint64_t range_hash = 0;
+  // If not 0, the reply has this many partition tokens instead of records.
+  uint32_t partition_count = 0;
   // From the page token.
   std::optional<wire::ScanPosition> position;
 };
