@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <csignal>
 #include <thread>
 
 #include "lab/check/checker.h"
@@ -42,6 +44,15 @@ WorkloadSpec make_spec(const WorkloadArguments& arguments) {
   return spec;
 }
 
+// Returns after `duration_s` or the first SIGINT.
+void sleep_until_interrupted(double duration_s) {
+  static std::atomic<bool> is_interrupted = false;
+  std::signal(SIGINT, [](int) { is_interrupted = true; });
+  const auto end_time = std::chrono::steady_clock::now() + std::chrono::duration<double>(duration_s);
+  while (!is_interrupted && std::chrono::steady_clock::now() < end_time) std::this_thread::sleep_for(1ms);
+  std::signal(SIGINT, SIG_DFL);
+}
+
 void run_workload(const WorkloadArguments& arguments) {
   const WorkloadSpec spec = make_spec(arguments);
   const auto workload = get_value_or_exit(
@@ -53,7 +64,7 @@ void run_workload(const WorkloadArguments& arguments) {
   }
   workload->start("run");
   spdlog::info("running for {} s", arguments.duration_s);
-  std::this_thread::sleep_for(std::chrono::duration<double>(arguments.duration_s));
+  sleep_until_interrupted(arguments.duration_s);
   workload->stop();
 
   // A failed read-back or history file still leaves results worth printing.
@@ -108,7 +119,7 @@ void add_workload_command(CLI::App& app) {
   command.add_option("--config", arguments->config_path,
                      "Any cluster's client.json, in place of the one in --dir");
   command.add_option("--file", arguments->spec_path, "A workload file, such as lab/workload/registry.toml");
-  command.add_option("--duration-s", arguments->duration_s, "How long arrivals last")
+  command.add_option("--duration-s", arguments->duration_s, "How long arrivals last; SIGINT ends them early")
       ->check(CLI::Range(0.0, 1e7))
       ->capture_default_str();
   command.add_option("--rate", arguments->rates[0], "Counter transactions per second");

@@ -61,6 +61,9 @@ void add_volume_findings(v1::GetStatusResponse& status) {
   add_row_finding(status, "VOLUMES_DEGRADED", v1::HEALTH_DEGRADED, volumes,
                   "Volumes below their target of copies or changing configuration",
                   [](const auto& volume) { return volume.health() == v1::HEALTH_DEGRADED; });
+  add_row_finding(status, "RECORDS_LOCKED", v1::HEALTH_DEGRADED, volumes,
+                  "Serving volumes with records locked by transactions that wait for another volume",
+                  [](const auto& volume) { return volume.blocked_transaction_count() > 0; });
   std::vector<std::string> mismatches;
   for (const auto& volume : volumes) {
     if (volume.mismatched_disks().empty()) continue;

@@ -22,6 +22,9 @@ class StatusBuilder {
       for (const auto& volume : report->volumes()) {
         if (map.find_owner_node(volume.id()) == node) volume_reports_[volume.id()] = &volume;
       }
+      for (const auto& volume : report->blocked_volumes()) {
+        if (map.find_owner_node(volume.id()) == node) blocked_counts_[volume.id()] = volume.transaction_count();
+      }
     }
   }
 
@@ -129,6 +132,8 @@ class StatusBuilder {
     }
 
     add_scrub(volume.last_scrub(), status);
+    if (const auto blocked = blocked_counts_.find(volume.id()); blocked != blocked_counts_.end())
+      status.set_blocked_transaction_count(blocked->second);
 
     DiskList healthy;
     DiskList writable;
@@ -298,6 +303,7 @@ class StatusBuilder {
   const Placement placement_;
   std::map<DiskId, const wire::DiskReport*> disk_reports_;
   std::map<VolumeId, const wire::VolumeReport*> volume_reports_;
+  std::map<VolumeId, uint32_t> blocked_counts_;
   std::map<NodeId, NodeTotals> node_totals_;
   v1::GetStatusResponse status_;
 };

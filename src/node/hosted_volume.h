@@ -17,6 +17,7 @@ class HostedVolume {
   [[nodiscard]] DiskId get_disk() const { return disk_; }
   [[nodiscard]] bool is_serving() const { return owner_ != nullptr; }
   [[nodiscard]] const VolumeState& get_state() const { return state_; }
+  [[nodiscard]] uint32_t get_blocked_count() const { return owner_ ? owner_->get_blocked_count() : 0; }
 
   // Holds the message until this owner serves.
   void handle_owner_message(NodeId sender, wire::PeerMessage& message);

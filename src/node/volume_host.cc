@@ -179,6 +179,10 @@ void VolumeHost::broadcast_watermarks() {
 void VolumeHost::fill_report(wire::NodeReport& report) {
   for (const auto& [key, copy] : all_copies_) {
     if (auto volume = copy->get_replication().make_report()) *report.add_volumes() = std::move(*volume);
+    if (copy->get_blocked_count() == 0) continue;
+    wire::BlockedVolume& blocked = *report.add_blocked_volumes();
+    blocked.set_id(key.first);
+    blocked.set_transaction_count(copy->get_blocked_count());
   }
 }
 

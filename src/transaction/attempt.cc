@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kOrphanTimeout = 1s;
 constexpr Duration kQueryInterval = 100ms;
 constexpr size_t kMaxQueryCount = 8;
+// Longer than a failover takes.
+constexpr Duration kBlockedDuration = 3s;
 
 }  // namespace
 
@@ -244,6 +246,7 @@ void Attempt::tick(Time now) {
 
 void Attempt::query_participants(Time now) {
   timeout_time_ = now + kQueryInterval;
+  ++query_round_count_;
   if (!tally_) {
     TWINSTORE_PROBE("attempt.resolve_orphan");
     tally_ = std::make_unique<VoteTally>(*prepare_);
@@ -259,6 +262,10 @@ void Attempt::query_participants(Time now) {
     if (volumes.front() != first) send_query(first);
   }
   for (const VolumeId volume : volumes) send_query(volume);
+}
+
+bool Attempt::is_blocked() const {
+  return stage_ == Stage::kPrepared && query_round_count_ * kQueryInterval > kBlockedDuration;
 }
 
 void Attempt::send_query(VolumeId volume) {

@@ -36,6 +36,9 @@ class Attempt final : public LockRequest {
   void resolve_soon();
   void tick(Time now);
 
+  // Whether it is prepared, and other participants have left several seconds of queries unanswered.
+  [[nodiscard]] bool is_blocked() const;
+
   void add_recipient(VoteRecipient recipient);
   // Those that have not been answered yet.
   auto take_recipients() { return std::exchange(recipients_, {}); }
@@ -71,6 +74,7 @@ class Attempt final : public LockRequest {
   bool is_wounded_ = false;
   bool has_begun_adds_ = false;
   int pending_load_count_ = 0;
+  uint32_t query_round_count_ = 0;
   // When waiting for locks ends; later, when resolution starts or repeats.
   Time timeout_time_{};
   std::unique_ptr<wire::Vote> refusal_reason_;

@@ -153,7 +153,11 @@ bool Participant::is_expired(Timestamp start_timestamp) const {
 }
 
 void Participant::tick(Time now) {
-  for (auto& [id, attempt] : attempts_) attempt.tick(now);
+  blocked_count_ = 0;
+  for (auto& [id, attempt] : attempts_) {
+    attempt.tick(now);
+    blocked_count_ += attempt.is_blocked() ? 1 : 0;
+  }
 }
 
 }  // namespace twinstore

@@ -19,6 +19,8 @@ class Participant final : private VolumeState::Observer {
   void handle_query(NodeId sender, const wire::VoteQuery& query);
   void handle_vote(const wire::Vote& vote);
   void tick(Time now);
+  // As of the last tick; see Attempt::is_blocked().
+  [[nodiscard]] uint32_t get_blocked_count() const { return blocked_count_; }
 
  private:
   void handle_applied_prepare(const wire::Prepare& prepare) override;
@@ -33,6 +35,7 @@ class Participant final : private VolumeState::Observer {
 
   OwnerContext& owner_;
   std::map<AttemptId, Attempt> attempts_;
+  uint32_t blocked_count_ = 0;
 };
 
 }  // namespace twinstore

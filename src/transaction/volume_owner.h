@@ -18,6 +18,7 @@ class VolumeOwner {
   // Call after the mirror may have committed entries.
   void handle_commit() { scan_server_.answer_steps(); }
   void tick();
+  [[nodiscard]] uint32_t get_blocked_count() const { return participant_.get_blocked_count(); }
 
  private:
   OwnerContext context_;

@@ -12,6 +12,10 @@ WAIT_TIMEOUT_SECONDS = 240
 Status = dict[str, Any]
 
 
+def has_finding(status: Status, code: str) -> bool:
+    return any(finding["code"] == code for finding in status.get("findings", []))
+
+
 class MaintenanceTestCase(LabTestCase):
     def get_status(self) -> Status:
         status: Status = json.loads(self.run_program("bash", "-c", "twinstore status --json || true") or "{}")

@@ -1,9 +1,10 @@
 """disk declare-lost and volume accept-loss. Each test has its own cluster, because it destroys disks."""
 
+import json
 import re
 import unittest
 
-from maintenance_test_case import MaintenanceTestCase, Status
+from maintenance_test_case import MaintenanceTestCase, Status, has_finding
 
 NORTH_NODES = ("node:north-01", "node:north-02")
 SOUTH_NODES = ("node:south-01", "node:south-02")
@@ -100,6 +101,35 @@ class CopyWithGapTest(OutdatedCopyTest):
         self.write_records("lost")
         self.inject_faults("kill", *SOUTH_NODES)
         self.inject_faults("heal", "link")
+
+
+class LockedRecordsTest(RecoveryTestCase):
+    lab_options = "--nodes-per-site 3 --disk-groups 3 --volumes 8 --copies-per-site 1 --disk-mode modelled"
+
+    def test_locks_are_reported_and_released_by_accepting_the_loss(self) -> None:
+        keys = [f"state/locked/{index}" for index in range(100)]
+        request = json.dumps({"mutations": [{"key": key, "add": {"delta": "1"}} for key in keys]})
+        self.run_command("commit -", stdin=request)
+        volume = next(volume for volume in self.wait_until_healthy()["volumes"] if volume["keyspace"] == "state")
+        disks = [copy["disk"] for copy in volume["replicas"]]
+        # The second disk must fail before a replacement can copy the volume from it.
+        self.inject_faults("pause", "all")
+        self.inject_faults("fail", *(f"disk:{disk}" for disk in disks))
+        self.inject_faults("resume", "all")
+        self.wait_for_status(lambda status: has_finding(status, "VOLUMES_UNAVAILABLE"))
+        self.run_command("commit - --timeout 10", stdin=request, exit_code=3)
+
+        status = self.wait_for_status(lambda status: has_finding(status, "RECORDS_LOCKED"))
+        blocked = next(volume for volume in status["volumes"] if volume.get("blockedTransactionCount"))
+        self.assertIn("hold locks", self.run_command(f"volume show {blocked['id']}"))
+        self.confirm_command(f"disk declare-lost {' '.join(disks)}")
+        lost_ids = [str(volume["id"]) for volume in self.get_status()["volumes"] if not volume.get("healthyCopies")]
+        self.confirm_command(f"volume accept-loss {' '.join(lost_ids)}")
+        self.wait_until_serving()
+        self.wait_for_status(lambda status: not has_finding(status, "RECORDS_LOCKED"))
+        rows = map(json.loads, self.run_command("export state/locked/").splitlines())
+        self.assertEqual({row["value"]["integer"] for row in rows}, {"1"})
+        self.run_command("commit -", stdin=request)
 
 
 class NoCopyTest(RecoveryTestCase):
