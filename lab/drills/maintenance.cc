@@ -3,9 +3,11 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <deque>
 #include <set>
 
 #include "lab/check/checker.h"
+#include "lab/drills/commit_probe.h"
 #include "lab/drills/drills.h"
 
 namespace twinstore {
@@ -13,6 +15,9 @@ namespace {
 
 // Lets the transactions that a step delayed finish inside its phase.
 constexpr Duration kSettleDuration = 1s;
+constexpr Duration kMaxPlannedMoveGap = 50ms;
+constexpr int kProbeCount = 4;
+constexpr int kProbedDrainCount = 5;
 
 // Runs each step as a phase, and reports the longest service gap of each kind of step.
 class MaintenanceRun {
@@ -70,21 +75,17 @@ class MaintenanceRun {
     drill_.run_for(kSettleDuration);
   }
 
-  void drain_site(const std::string& site) {
+  // Returns when ownership has moved.
+  void set_site_draining(const std::string& site, bool is_draining) {
     v1::SetDrainingRequest request;
     request.set_site(site);
-    request.set_is_draining(true);
-    drill_.begin_phase("drain");
+    request.set_is_draining(is_draining);
+    drill_.begin_phase(is_draining ? "drain" : "undrain");
     apply_change("SetDraining", request);
+    if (!is_draining) return wait_for_failback();
     wait_for_ownership(site + " to own nothing", [&](const v1::GetStatusResponse& status) {
       return std::ranges::count(status.volumes(), site, &v1::VolumeStatus::owner_site) == 0;
     });
-    drill_.begin_phase("drained");
-    drill_.run_for(drill_.get_options().phase_duration);
-    drill_.begin_phase("undrain");
-    request.set_is_draining(false);
-    apply_change("SetDraining", request);
-    wait_for_failback();
   }
 
   // Stops the workload.
@@ -170,7 +171,46 @@ void run_rolling_restart(Drill& drill) {
 
 void run_site_drain(Drill& drill) {
   MaintenanceRun run(drill);
-  for (const std::string& site : drill.get_cluster().get_topology().site_names) run.drain_site(site);
+  for (const std::string& site : drill.get_cluster().get_topology().site_names) {
+    run.set_site_draining(site, true);
+    drill.begin_phase("drained");
+    drill.run_for(drill.get_options().phase_duration);
+    run.set_site_draining(site, false);
+  }
+  run.report_results();
+}
+
+// Each move is followed by an equally long period without one, which shows the gaps that the load causes.
+void run_ownership_moves(Drill& drill) {
+  MaintenanceRun run(drill);
+  const ClientConfig config =
+      get_value_or_throw(read_client_config(drill.get_cluster().get_layout().get_client_config_path()));
+  std::deque<CommitProbe> probes;
+  for (int index = 0; index < kProbeCount; ++index)
+    probes.emplace_back(get_value_or_throw(BlockingClient::create(config)), fmt::format("north/probe/{}", index));
+  drill.run_for(kSettleDuration);
+
+  std::map<std::string, std::vector<Duration>> gaps;
+  const auto measure_step = [&](const std::string& name, const Task& step) {
+    const auto start = CommitProbe::Clock::now();
+    step();
+    for (CommitProbe& probe : probes) gaps[name].push_back(probe.measure_longest_gap(start));
+    return CommitProbe::Clock::now() - start;
+  };
+  for (int index = 0; index < 2 * kProbedDrainCount; ++index) {
+    const Duration duration = measure_step("move", [&] { run.set_site_draining("north", index % 2 == 0); });
+    drill.begin_phase("steady");
+    measure_step("steady", [&] { drill.run_for(duration); });
+  }
+  probes.clear();
+  for (auto& [name, values] : gaps) {
+    std::ranges::sort(values);
+    drill.report_figure("probe_" + name + "_median_gap_ms", 1000 * convert_to_seconds(values[values.size() / 2]));
+    drill.report_figure("probe_" + name + "_longest_gap_ms", 1000 * convert_to_seconds(values.back()));
+  }
+  drill.report_speed_promise(fmt::format("a planned move pauses a volume for at most {} ms", kMaxPlannedMoveGap / 1ms),
+                             gaps["move"].back() <= kMaxPlannedMoveGap,
+                             fmt::format("{} ms, the longest of {} moves", gaps["move"].back() / 1ms, gaps["move"].size()));
   run.report_results();
 }
 
@@ -189,6 +229,7 @@ DrillDefinition define_maintenance_drill() {
       .description = "Restart, drain, replace and remove hardware with no failed transaction",
       .scenarios = {{"rolling-restart", run_rolling_restart},
                     {"site-drain", run_site_drain},
+                    {"ownership-moves", run_ownership_moves},
                     {"hardware-changes", run_hardware_changes}}};
   drill.defaults.workload.preload_bytes = 50'000'000;
   return drill;

@@ -56,8 +56,9 @@ int print_counts(const RestoreCounts& counts, const BackupArguments& arguments, 
 Result<int> run_create(const BackupArguments& arguments, const ClientArguments& client_arguments) {
   v1::ScanRequest range = arguments.range;
   range.set_partition_count(arguments.partition_count);
-  return create_backup([&] { return client_arguments.create_client({}); }, client_arguments.get_call_options(),
-                       BackupDirectory(arguments.path), range, make_observer())
+  return create_backup([&] { return client_arguments.create_client({}); },
+                       client_arguments.get_call_options(), BackupDirectory(arguments.path), range,
+                       make_observer())
       .map([&](const auto& manifest) { return print_manifest(manifest, client_arguments.is_json); });
 }
 
@@ -96,7 +97,9 @@ void add_backup_commands(CLI::App& app) {
   CLI::App* create =
       add_command("create", "Save one snapshot of the records, or resume an interrupted backup");
   add_range_options(*create, arguments->range);
-  create->add_option("--partitions", arguments->partition_count, "Scans that run in parallel; a resumed backup keeps its own count")
+  create
+      ->add_option("--partitions", arguments->partition_count,
+                   "Scans that run in parallel; a resumed backup keeps its own count")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   set_action(*create, [arguments,

@@ -40,7 +40,8 @@ Result<int> show_volume(const ClientArguments& arguments, uint32_t id) {
   }
   print_volumes({volume, volume + 1});
   if (volume->blocked_transaction_count() > 0)
-    fmt::print("\nTransactions that hold locks and wait for another volume: {}\n", volume->blocked_transaction_count());
+    fmt::print("\nTransactions that hold locks and wait for another volume: {}\n",
+               volume->blocked_transaction_count());
   fmt::print("\nLast scrub: {}\n\n", volume->last_scrub_seconds() == 0
                                          ? "never"
                                          : format_utc_time(volume->last_scrub_seconds()) + " UTC");

@@ -51,11 +51,12 @@ Result<int> run_revoke(const SetupArguments& arguments) {
   if (!names) return tl::unexpected(names.error());
   if (arguments.is_dry_run)
     return print_result(arguments, *names, "Dry run: revoke the certificates of " + arguments.revoked_name);
-  return print_result(arguments, *names,
-                      fmt::format("Revoked the certificates of {0}; {1}/{0} has a new key and certificate.\n"
-                                  "Copy {1}/ca/crl.pem to every process's directory and send the process SIGHUP.\n"
-                                  "Until then that process accepts the revoked certificates.",
-                                  arguments.revoked_name, arguments.directory));
+  return print_result(
+      arguments, *names,
+      fmt::format("Revoked the certificates of {0}; {1}/{0} has a new key and certificate.\n"
+                  "Copy {1}/ca/crl.pem to every process's directory and send the process SIGHUP.\n"
+                  "Until then that process accepts the revoked certificates.",
+                  arguments.revoked_name, arguments.directory));
 }
 
 void add_setup_commands(CLI::App& app) {
@@ -75,13 +76,15 @@ void add_setup_commands(CLI::App& app) {
       ->capture_default_str();
   set_action(*renew, [arguments] { return run_renew(*arguments); });
 
-  CLI::App* revoke = group.add_subcommand("revoke", "Revoke a process's certificates, and issue it a new key");
+  CLI::App* revoke =
+      group.add_subcommand("revoke", "Revoke a process's certificates, and issue it a new key");
   revoke->add_option("NAME", arguments->revoked_name, "The node or controller")->required();
   revoke->add_option("--directory", arguments->directory, "The --output directory of init")->required();
   revoke->add_flag("--dry-run", arguments->is_dry_run, "Check the change without applying it");
   set_action(*revoke, [arguments] { return run_revoke(*arguments); });
 
-  for (CLI::App* command : {init, renew, revoke}) command->add_flag("--json", arguments->is_json, "Print JSON");
+  for (CLI::App* command : {init, renew, revoke})
+    command->add_flag("--json", arguments->is_json, "Print JSON");
 }
 
 const CommandRegistration kRegistration(add_setup_commands);

@@ -20,7 +20,11 @@ class BackupWriter {
  public:
   BackupWriter(const ClientFactory& create_client, CallOptions options, const BackupDirectory& directory,
                wire::BackupManifest& manifest, const BackupObserver& observer)
-      : create_client_(create_client), options_(options), directory_(directory), observer_(observer), manifest_(manifest) {}
+      : create_client_(create_client),
+        options_(options),
+        directory_(directory),
+        observer_(observer),
+        manifest_(manifest) {}
 
   Result<> write_remaining_chunks() {
     const wire::BackupManifest initial = manifest_;
@@ -48,7 +52,8 @@ class BackupWriter {
     request.set_page_token(initial.partitions(partition).page_token());
     std::future<Result<>> write;
     const auto wait_for_write = [&] { return write.valid() ? write.get() : Result<>(); };
-    for (uint64_t index = initial.partitions(partition).chunk_count(); !request.page_token().empty() && !has_failed(); ++index) {
+    for (uint64_t index = initial.partitions(partition).chunk_count();
+         !request.page_token().empty() && !has_failed(); ++index) {
       Result<wire::BackupChunk> chunk = scan_chunk(**client, options, request);
       if (!chunk) return tl::unexpected(chunk.error());
       chunk->set_backup_id(initial.backup_id());
@@ -63,13 +68,16 @@ class BackupWriter {
   }
 
   // Advances the page token of `request`.
-  Result<wire::BackupChunk> scan_chunk(BlockingClient& client, CallOptions options, v1::ScanRequest& request) {
+  Result<wire::BackupChunk> scan_chunk(BlockingClient& client, CallOptions options,
+                                       v1::ScanRequest& request) {
     wire::BackupChunk chunk;
     size_t byte_count = 0;
-    while (!request.page_token().empty() && byte_count < kChunkBytes && chunk.records_size() < kChunkRecordCount) {
+    while (!request.page_token().empty() && byte_count < kChunkBytes &&
+           chunk.records_size() < kChunkRecordCount) {
       Result<v1::ScanResponse> page = client.scan_bulk_page(request, options, [&] {
         const std::scoped_lock lock(mutex_);
-        observer_.report_progress(fmt::format("the cluster is busy; waiting after {} records", manifest_.record_count()));
+        observer_.report_progress(
+            fmt::format("the cluster is busy; waiting after {} records", manifest_.record_count()));
       });
       if (!page) return tl::unexpected(page.error());
       request.set_page_token(page->next_page_token());
@@ -82,14 +90,17 @@ class BackupWriter {
   // `chunk` has been written, so its size is cached.
   Result<> record_chunk(const wire::BackupChunk& chunk, const std::string& next_page_token) {
     std::unique_lock lock(mutex_);
-    wire::BackupManifest::Partition& partition = *manifest_.mutable_partitions(static_cast<int>(chunk.partition()));
+    wire::BackupManifest::Partition& partition =
+        *manifest_.mutable_partitions(static_cast<int>(chunk.partition()));
     partition.set_chunk_count(chunk.index() + 1);
     partition.set_page_token(next_page_token);
     manifest_.set_chunk_count(manifest_.chunk_count() + 1);
     manifest_.set_record_count(manifest_.record_count() + chunk.records_size());
     manifest_.set_byte_count(manifest_.byte_count() + chunk.GetCachedSize());
-    manifest_.set_is_complete(std::ranges::all_of(manifest_.partitions(), [](const auto& other) { return other.page_token().empty(); }));
-    observer_.report_progress(fmt::format("saved {} records, {} MB", manifest_.record_count(), manifest_.byte_count() / 1'000'000));
+    manifest_.set_is_complete(std::ranges::all_of(
+        manifest_.partitions(), [](const auto& other) { return other.page_token().empty(); }));
+    observer_.report_progress(
+        fmt::format("saved {} records, {} MB", manifest_.record_count(), manifest_.byte_count() / 1'000'000));
     // The thread that is writing the manifest also writes these changes, so no partition waits for its syncs.
     if (std::exchange(is_writing_manifest_, true)) return {};
     for (uint64_t saved_chunk_count = 0; saved_chunk_count != manifest_.chunk_count();) {
@@ -124,9 +135,12 @@ class BackupWriter {
 Result<> add_partitions(BlockingClient& client, CallOptions options, const v1::ScanRequest& range,
                         wire::BackupManifest& manifest, const BackupObserver& observer) {
   manifest.set_snapshot_micros(std::chrono::system_clock::now().time_since_epoch() / 1us);
-  return client.scan_bulk_page(range, options, [&] { observer.report_progress("the cluster is busy; waiting to start"); })
+  return client
+      .scan_bulk_page(range, options,
+                      [&] { observer.report_progress("the cluster is busy; waiting to start"); })
       .map([&](const v1::ScanResponse& response) {
-        for (const std::string& token : response.partition_tokens()) manifest.add_partitions()->set_page_token(token);
+        for (const std::string& token : response.partition_tokens())
+          manifest.add_partitions()->set_page_token(token);
         // No volume holds keys of the range.
         manifest.set_is_complete(manifest.partitions().empty());
       });
@@ -178,7 +192,8 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
                                            const BackupObserver& observer) {
   const auto client = create_client();
   if (!client) return tl::unexpected(client.error());
-  const auto status = (*client)->call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), options);
+  const auto status =
+      (*client)->call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), options);
   if (!status) return tl::unexpected(status.error());
   const Result<> created = create_private_directory(directory.get_path());
   if (!created && created.error().code != ErrorCode::kAlreadyExists) return tl::unexpected(created.error());
@@ -198,7 +213,8 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
   }
   if (previous && previous->chunk_count() > 0) {
     observer.report_notice(fmt::format("resuming after {} records", previous->record_count()));
-    const Result<> resumed = BackupWriter(create_client, options, directory, *previous, observer).write_remaining_chunks();
+    const Result<> resumed =
+        BackupWriter(create_client, options, directory, *previous, observer).write_remaining_chunks();
     if (resumed) return previous;
     if (resumed.error().code != ErrorCode::kAborted) return tl::unexpected(resumed.error());
     observer.report_notice(
@@ -220,7 +236,8 @@ Result<wire::BackupManifest> verify_backup(const BackupDirectory& directory, con
   uint64_t record_count = 0;
   const auto count_record = [&](const v1::Record&) {
     if (++record_count % kProgressRecordCount == 0)
-      observer.report_progress(fmt::format("verified {} of {} records", record_count, manifest->record_count()));
+      observer.report_progress(
+          fmt::format("verified {} of {} records", record_count, manifest->record_count()));
     return Result<>();
   };
   return directory.read_records(*manifest, count_record).map([&] { return *manifest; });

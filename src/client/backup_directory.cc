@@ -75,10 +75,11 @@ class PartitionReader {
   // Also frees `previous` on the reading thread.
   void start_read(wire::BackupChunk previous) {
     if (next_chunk_index_ == manifest_.partitions(partition_).chunk_count()) return;
-    next_chunk_ = std::async(std::launch::async, [this, index = next_chunk_index_++, previous = std::move(previous)]() mutable {
-      wire::BackupChunk().Swap(&previous);
-      return directory_.read_chunk(manifest_.backup_id(), partition_, index);
-    });
+    next_chunk_ = std::async(std::launch::async,
+                             [this, index = next_chunk_index_++, previous = std::move(previous)]() mutable {
+                               wire::BackupChunk().Swap(&previous);
+                               return directory_.read_chunk(manifest_.backup_id(), partition_, index);
+                             });
   }
 
   const BackupDirectory& directory_;
@@ -109,12 +110,15 @@ Result<> BackupDirectory::write_chunk(const wire::BackupChunk& chunk) const {
   return write_message(get_chunk_path(chunk.partition(), chunk.index()), chunk);
 }
 
-Result<wire::BackupChunk> BackupDirectory::read_chunk(const std::string& backup_id, uint32_t partition, uint64_t index) const {
+Result<wire::BackupChunk> BackupDirectory::read_chunk(const std::string& backup_id, uint32_t partition,
+                                                      uint64_t index) const {
   const fs::path path = get_chunk_path(partition, index);
   Result<wire::BackupChunk> chunk = read_message<wire::BackupChunk>(path);
   if (!chunk) return make_error(ErrorCode::kDataLoss, "{}", chunk.error().message);
-  if (chunk->backup_id() == backup_id && chunk->partition() == partition && chunk->index() == index) return chunk;
-  return make_error(ErrorCode::kDataLoss, "{} is not chunk {} of this backup's partition {}", path.string(), index, partition);
+  if (chunk->backup_id() == backup_id && chunk->partition() == partition && chunk->index() == index)
+    return chunk;
+  return make_error(ErrorCode::kDataLoss, "{} is not chunk {} of this backup's partition {}", path.string(),
+                    index, partition);
 }
 
 void BackupDirectory::remove_chunks() const {
@@ -131,9 +135,12 @@ Result<> BackupDirectory::read_records(const wire::BackupManifest& manifest,
                       "the backup in {} is incomplete; run `twinstore backup create` again", path_.string());
   }
   std::deque<PartitionReader> readers;
-  for (int index = 0; index < manifest.partitions_size(); ++index) readers.emplace_back(*this, manifest, index);
+  for (int index = 0; index < manifest.partitions_size(); ++index)
+    readers.emplace_back(*this, manifest, index);
   using Head = std::pair<v1::Record*, PartitionReader*>;
-  const auto is_later = [](const Head& left, const Head& right) { return left.first->key() > right.first->key(); };
+  const auto is_later = [](const Head& left, const Head& right) {
+    return left.first->key() > right.first->key();
+  };
   std::priority_queue<Head, std::vector<Head>, decltype(is_later)> heads;
   const auto add_head = [&](PartitionReader& reader) {
     return reader.read_record().map([&](v1::Record* record) {

@@ -20,7 +20,8 @@ class BackupDirectory {
   [[nodiscard]] Result<> write_manifest(const wire::BackupManifest& manifest) const;
   [[nodiscard]] Result<> write_chunk(const wire::BackupChunk& chunk) const;
   // Fails with kDataLoss, naming the file, unless it is intact and is that chunk of the backup `backup_id`.
-  [[nodiscard]] Result<wire::BackupChunk> read_chunk(const std::string& backup_id, uint32_t partition, uint64_t index) const;
+  [[nodiscard]] Result<wire::BackupChunk> read_chunk(const std::string& backup_id, uint32_t partition,
+                                                     uint64_t index) const;
   void remove_chunks() const;
 
   // Passes each record of a complete backup to `handle_record` in key order, while other threads read ahead.

@@ -130,7 +130,8 @@ Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options,
       if (Result<> valid = check_keyspace(*status, *manifest, keyspace); !valid) return valid;
     }
     if (++record_count % kProgressRecordCount == 0)
-      observer.report_progress(fmt::format("{} {} of {} records", progress_verb, record_count, manifest->record_count()));
+      observer.report_progress(
+          fmt::format("{} {} of {} records", progress_verb, record_count, manifest->record_count()));
     return comparison.add_backup_record(std::move(record));
   };
   return directory.read_records(*manifest, merge_record).and_then([&] {

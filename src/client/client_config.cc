@@ -30,14 +30,18 @@ Result<> parse_sites(const json::value& sites, ClientConfig& config) {
 
 Result<ClientConfig> parse_client_config(std::string_view text) {
   json::error_code error;
-  const json::value document = json::parse(text, error);
-  if (!document.is_object()) {
-    return make_error(ErrorCode::kInvalidArgument, "expected a JSON object: {}",
-                      error ? error.message() : "wrong type");
+  json::parser parser;
+  const size_t parsed_bytes = parser.write(text.data(), text.size(), error);
+  if (error) {
+    return make_error(ErrorCode::kInvalidArgument, "line {}: invalid JSON: {}",
+                      std::ranges::count(text.substr(0, parsed_bytes), '\n') + 1, error.message());
   }
+  const json::value document = parser.release();
+  if (!document.is_object()) return make_error(ErrorCode::kInvalidArgument, "expected a JSON object");
   ClientConfig config;
   const std::map<std::string_view, std::string*> text_fields = {{"ca_file", &config.ca_file},
-                                                                {"crl_file", &config.crl_file}, {"token", &config.token},
+                                                                {"crl_file", &config.crl_file},
+                                                                {"token", &config.token},
                                                                 {"home_site", &config.home_site},
                                                                 {"office", &config.office}};
   for (const auto& [name, value] : document.get_object()) {
@@ -46,10 +50,11 @@ Result<ClientConfig> parse_client_config(std::string_view text) {
     } else if (text_fields.contains(name) && value.is_string()) {
       *text_fields.at(name) = value.get_string().subview();
     } else if (name != "version" || value != 1) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "field {} is invalid; expected sites, version 1, or the strings ca_file, crl_file, token, "
-                        "home_site and office",
-                        quote_text(name));
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "field {} is invalid; expected sites, version 1, or the strings ca_file, crl_file, token, "
+          "home_site and office",
+          quote_text(name));
     }
   }
   if (config.sites.empty() || config.ca_file.empty() || config.token.empty()) {

@@ -92,7 +92,9 @@ class RecordReader {
       if (auto handled = format_.is_csv ? read_csv_line(line) : read_json_line(line); !handled)
         return handled;
     }
-    return row_bytes_ == 0 ? Result<>() : fail_row("a quoted field is never closed");
+    if (row_bytes_ != 0) return fail_row("a quoted field is never closed");
+    if (format_.is_csv && !columns_) return fail_row("the file is empty; expected a header row");
+    return {};
   }
 
  private:

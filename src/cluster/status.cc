@@ -23,7 +23,8 @@ class StatusBuilder {
         if (map.find_owner_node(volume.id()) == node) volume_reports_[volume.id()] = &volume;
       }
       for (const auto& volume : report->blocked_volumes()) {
-        if (map.find_owner_node(volume.id()) == node) blocked_counts_[volume.id()] = volume.transaction_count();
+        if (map.find_owner_node(volume.id()) == node)
+          blocked_counts_[volume.id()] = volume.transaction_count();
       }
     }
   }
@@ -214,6 +215,7 @@ class StatusBuilder {
     }
     node_totals_[disk.node()].owned_count += slot.owned_count;
     node_totals_[disk.node()].has_up_disk |= disk.state() == wire::DISK_STATE_UP;
+    node_totals_[disk.node()].has_unfailed_disk |= status.state() != v1::COMPONENT_STATE_FAILED;
   }
 
   void add_node(const wire::NodeInfo& node) {
@@ -230,7 +232,7 @@ class StatusBuilder {
     }
     status.set_map_revision(report->second->map_revision());
     status.set_unreachable_node_count(report->second->unreachable_nodes_size());
-    const bool is_cut_off = !has_up_disk && status.unreachable_node_count() > 0;
+    const bool is_cut_off = !has_up_disk && node_totals_[node.id()].has_unfailed_disk && status.unreachable_node_count() > 0;
     status.set_state(is_cut_off ? v1::COMPONENT_STATE_DOWN : v1::COMPONENT_STATE_UP);
   }
 
@@ -296,6 +298,7 @@ class StatusBuilder {
   struct NodeTotals {
     uint32_t owned_count = 0;
     bool has_up_disk = false;
+    bool has_unfailed_disk = false;
   };
 
   const ClusterMap& map_;

@@ -90,17 +90,21 @@ std::string get_subject_entry(const X509* certificate, int nid) {
   const X509_NAME_ENTRY* entry = X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, nid, -1));
   if (!entry) return "";
   const ASN1_STRING* value = X509_NAME_ENTRY_get_data(entry);
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)), static_cast<size_t>(ASN1_STRING_length(value))};
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<size_t>(ASN1_STRING_length(value))};
 }
 
-Asn1Time make_time(int days_from_now) { return Asn1Time(X509_time_adj_ex(nullptr, days_from_now, 0, nullptr)); }
+Asn1Time make_time(int days_from_now) {
+  return Asn1Time(X509_time_adj_ex(nullptr, days_from_now, 0, nullptr));
+}
 
 void add_revoked_certificate(X509_CRL* list, X509* certificate) {
   ASN1_INTEGER* serial = X509_get_serialNumber(certificate);
   if (X509_CRL_get0_by_serial(list, nullptr, serial) == 1) return;
   X509_REVOKED* entry = X509_REVOKED_new();
   TWINSTORE_CHECK(X509_REVOKED_set_serialNumber(entry, serial) &&
-                  X509_REVOKED_set_revocationDate(entry, make_time(0).get()) && X509_CRL_add0_revoked(list, entry));
+                  X509_REVOKED_set_revocationDate(entry, make_time(0).get()) &&
+                  X509_CRL_add0_revoked(list, entry));
 }
 
 }  // namespace
@@ -157,11 +161,15 @@ Result<std::string> CertificateAuthority::issue_certificate(const CertificateReq
 }
 
 Result<std::string> CertificateAuthority::issue_revocation_list(const std::string& previous_list_pem,
-                                                                const std::string& issued_pem, const std::string& name) const {
+                                                                const std::string& issued_pem,
+                                                                const std::string& name) const {
   const Bio previous(BIO_new_mem_buf(previous_list_pem.data(), previous_list_pem.size()));
-  const RevocationList list(previous_list_pem.empty() ? X509_CRL_new()
-                                                      : PEM_read_bio_X509_CRL(previous.get(), nullptr, nullptr, nullptr));
-  if (!list) return make_error(ErrorCode::kInvalidArgument, "the revocation list is invalid: {}", take_openssl_error());
+  const RevocationList list(previous_list_pem.empty()
+                                ? X509_CRL_new()
+                                : PEM_read_bio_X509_CRL(previous.get(), nullptr, nullptr, nullptr));
+  if (!list)
+    return make_error(ErrorCode::kInvalidArgument, "the revocation list is invalid: {}",
+                      take_openssl_error());
   const Bio issued(BIO_new_mem_buf(issued_pem.data(), issued_pem.size()));
   bool is_name_found = name.empty();
   while (const Certificate certificate{PEM_read_bio_X509(issued.get(), nullptr, nullptr, nullptr)}) {
@@ -171,7 +179,8 @@ Result<std::string> CertificateAuthority::issue_revocation_list(const std::strin
   }
   const bool is_at_end = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
   const std::string reason = take_openssl_error();
-  if (!is_at_end) return make_error(ErrorCode::kInvalidArgument, "an issued certificate is invalid: {}", reason);
+  if (!is_at_end)
+    return make_error(ErrorCode::kInvalidArgument, "an issued certificate is invalid: {}", reason);
   if (!is_name_found) return make_error(ErrorCode::kNotFound, "no certificate was issued to {:?}", name);
   // The list outlasts the CA, because an expired one would refuse every connection.
   TWINSTORE_CHECK(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) &&

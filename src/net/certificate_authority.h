@@ -40,7 +40,8 @@ class CertificateAuthority {
   // Returns a PEM revocation list with the entries of `previous_list_pem`, which may be empty, and those
   // certificates in `issued_pem` whose common name is `name`.
   [[nodiscard]] Result<std::string> issue_revocation_list(const std::string& previous_list_pem = "",
-                                                          const std::string& issued_pem = "", const std::string& name = "") const;
+                                                          const std::string& issued_pem = "",
+                                                          const std::string& name = "") const;
 
  private:
   std::shared_ptr<x509_st> certificate_;

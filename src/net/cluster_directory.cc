@@ -35,7 +35,8 @@ struct CaDirectory {
 };
 
 // Also appends it to `ca.issued_certificates`.
-Result<std::string> issue_process_certificate(CaDirectory& ca, const std::string& name, std::string key_pem, int valid_days) {
+Result<std::string> issue_process_certificate(CaDirectory& ca, const std::string& name, std::string key_pem,
+                                              int valid_days) {
   CertificateRequest request{.name = name, .key_pem = std::move(key_pem), .valid_days = valid_days};
   std::vector<std::string> addresses;
   std::set<std::string> hosts;
@@ -57,19 +58,20 @@ Result<std::string> issue_process_certificate(CaDirectory& ca, const std::string
   return certificate;
 }
 
-std::string format_client_config(const Topology& topology, const TlsFiles& tls,
-                                 const std::string& token) {
+std::string format_client_config(const Topology& topology, const TlsFiles& tls, const std::string& token) {
   boost::json::object sites;
   for (const std::string& name : topology.site_names) sites[name].emplace_array();
   for (const NodeSpec& node : topology.nodes) {
     sites[topology.site_names[node.site]].as_array().emplace_back("https://" + node.client_address);
   }
-  const boost::json::object config = {{"sites", sites}, {"ca_file", tls.ca_file.string()}, {"crl_file", tls.crl_file.string()}, {"token", token}};
+  const boost::json::object config = {{"sites", sites},
+                                      {"ca_file", tls.ca_file.string()},
+                                      {"crl_file", tls.crl_file.string()},
+                                      {"token", token}};
   return boost::json::serialize(config) + "\n";
 }
 
-FileContents generate_process_files(CaDirectory& ca, const ProcessConfig& config,
-                                    const fs::path& root) {
+FileContents generate_process_files(CaDirectory& ca, const ProcessConfig& config, const fs::path& root) {
   const fs::path directory = root / config.name;
   const TlsFiles tls = get_tls_files(directory);
   const std::string key_pem = generate_key_pem();
@@ -79,8 +81,7 @@ FileContents generate_process_files(CaDirectory& ca, const ProcessConfig& config
           {tls.crl_file, ca.revocation_list},
           {tls.key_file, key_pem},
           {tls.certificate_file,
-           issue_process_certificate(ca, config.name, key_pem, kDefaultCertificateDays)
-               .value()}};
+           issue_process_certificate(ca, config.name, key_pem, kDefaultCertificateDays).value()}};
 }
 
 FileContents generate_files(const Topology& topology, const std::string& topology_text,
@@ -88,7 +89,10 @@ FileContents generate_files(const Topology& topology, const std::string& topolog
   const std::string token = "twinstore_" + generate_random_hex(32);
   ProcessConfig config{.cluster_id = generate_random_hex(16), .admin_token_hash = hash_token(token)};
   const CertificateAuthority authority = CertificateAuthority::create(config.cluster_id);
-  CaDirectory ca{.authority = authority, .topology = topology, .topology_text = topology_text, .revocation_list = authority.issue_revocation_list().value()};
+  CaDirectory ca{.authority = authority,
+                 .topology = topology,
+                 .topology_text = topology_text,
+                 .revocation_list = authority.issue_revocation_list().value()};
 
   const fs::path ca_directory = root / kCaDirectoryName;
   FileContents files = {
@@ -142,7 +146,8 @@ Result<CaDirectory> load_ca_directory(const fs::path& cluster_directory) {
   auto lock = lock_directory(ca_directory);
   if (!lock) return tl::unexpected(lock.error());
   std::map<std::string_view, std::string> inputs;
-  for (const std::string_view file_name : {kCaFileName, kCaKeyFileName, kTopologyFileName, kCrlFileName, kIssuedFileName}) {
+  for (const std::string_view file_name :
+       {kCaFileName, kCaKeyFileName, kTopologyFileName, kCrlFileName, kIssuedFileName}) {
     Result<std::string> contents = read_file(ca_directory / file_name);
     if (!contents) return tl::unexpected(contents.error());
     inputs[file_name] = std::move(*contents);
@@ -151,7 +156,8 @@ Result<CaDirectory> load_ca_directory(const fs::path& cluster_directory) {
   if (!authority) return tl::unexpected(authority.error());
   auto topology = parse_topology(inputs[kTopologyFileName], (ca_directory / kTopologyFileName).string());
   if (!topology) return tl::unexpected(topology.error());
-  return CaDirectory{std::move(*authority), std::move(*topology), inputs[kTopologyFileName], inputs[kCrlFileName], inputs[kIssuedFileName], std::move(*lock)};
+  return CaDirectory{std::move(*authority), std::move(*topology),    inputs[kTopologyFileName],
+                     inputs[kCrlFileName],  inputs[kIssuedFileName], std::move(*lock)};
 }
 
 // JSON's string escapes are valid in TOML.
@@ -239,7 +245,8 @@ Result<std::vector<std::string>> renew_certificates(const fs::path& cluster_dire
   return replace_files(cluster_directory, *ca, files).map([&] { return names; });
 }
 
-Result<std::vector<std::string>> revoke_certificates(const fs::path& cluster_directory, const std::string& name, bool is_dry_run) {
+Result<std::vector<std::string>> revoke_certificates(const fs::path& cluster_directory,
+                                                     const std::string& name, bool is_dry_run) {
   Result<CaDirectory> ca = load_ca_directory(cluster_directory);
   if (!ca) return tl::unexpected(ca.error());
   const auto list = ca->authority.issue_revocation_list(ca->revocation_list, ca->issued_certificates, name);
@@ -301,7 +308,8 @@ Result<v1::ChangeResponse> extend_cluster_directory(const fs::path& cluster_dire
                                     .admin_token_hash = config->admin_token_hash};
     written = create_private_directory(node_directory);
     if (written || written.error().code == ErrorCode::kAlreadyExists) {
-      written = replace_files(cluster_directory, *ca, generate_process_files(*ca, node_config, cluster_directory));
+      written =
+          replace_files(cluster_directory, *ca, generate_process_files(*ca, node_config, cluster_directory));
     }
   }
   if (written) written = write_file_atomically(topology_path, ca->topology_text);

@@ -39,16 +39,18 @@ tl::unexpected<Error> make_load_error(std::string_view kind, const std::filesyst
 
 Result<> load_revocation_list(SSL_CTX* context, const std::filesystem::path& path) {
   X509_STORE* store = SSL_CTX_get_cert_store(context);
-  if (X509_load_crl_file(X509_STORE_add_lookup(store, X509_LOOKUP_file()), path.c_str(), X509_FILETYPE_PEM) <= 0)
+  if (X509_load_crl_file(X509_STORE_add_lookup(store, X509_LOOKUP_file()), path.c_str(), X509_FILETYPE_PEM) <=
+      0)
     return make_load_error("revocation list", path);
   TWINSTORE_CHECK(X509_STORE_set_flags(store, X509_V_FLAG_CRL_CHECK) == 1);
   return {};
 }
 
 // Returns X509_V_OK or the reason for refusal.
-int verify_certificate(SSL_CTX* context, X509* certificate, STACK_OF(X509)* intermediates) {
+int verify_certificate(SSL_CTX* context, X509* certificate, STACK_OF(X509) * intermediates) {
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
-  TWINSTORE_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, intermediates) == 1);
+  TWINSTORE_CHECK(
+      X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, intermediates) == 1);
   if (X509_verify_cert(verifier.get()) == 1) return X509_V_OK;
   ERR_clear_error();
   return X509_STORE_CTX_get_error(verifier.get());

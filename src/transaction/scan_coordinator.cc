@@ -96,8 +96,8 @@ void ScanCoordinator::read_directly(uint32_t id, Scan& scan) {
 void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan) {
   const uint64_t scan_id = uint64_t{id} << 32 | static_cast<uint32_t>(context_.runtime.generate_random() | 1);
   const auto recent = std::ranges::find(recent_snapshots_, scan.plan.volumes, &RecentSnapshot::volumes);
-  if (scan.request.priority == WorkClass::kReport && scan.plan.partition_count == 0 && recent != recent_snapshots_.end() &&
-      context_.runtime.now() < recent->expiry) {
+  if (scan.request.priority == WorkClass::kReport && scan.plan.partition_count == 0 &&
+      recent != recent_snapshots_.end() && context_.runtime.now() < recent->expiry) {
     scan.position = recent->position;
     start_cursor(id, scan);
   } else {

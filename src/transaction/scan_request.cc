@@ -57,7 +57,8 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
                       kMaxScanLimit);
   }
   if (request.partition_count() > (request.page_token().empty() ? kMaxPartitionCount : 0)) {
-    return make_error(ErrorCode::kInvalidArgument, "partitionCount is {}; the maximum is {}, and 0 with a pageToken",
+    return make_error(ErrorCode::kInvalidArgument,
+                      "partitionCount is {}; the maximum is {}, and 0 with a pageToken",
                       request.partition_count(), kMaxPartitionCount);
   }
   const std::string_view keyspace = get_keyspace_name(request.prefix());
@@ -85,7 +86,8 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
   }
   if (position->partition_count() != 0) {
     std::vector<VolumeId> volumes;
-    for (size_t index = position->partition_index(); index < plan.volumes.size(); index += position->partition_count())
+    for (size_t index = position->partition_index(); index < plan.volumes.size();
+         index += position->partition_count())
       volumes.push_back(plan.volumes[index]);
     plan.volumes = std::move(volumes);
   }

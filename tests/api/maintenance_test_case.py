@@ -2,6 +2,9 @@
 
 import json
 import os
+import re
+import socket
+import subprocess
 import time
 from collections.abc import Callable
 from typing import Any
@@ -10,6 +13,11 @@ from lab_test_case import LabTestCase
 
 WAIT_TIMEOUT_SECONDS = 240
 Status = dict[str, Any]
+
+
+def find_free_addresses() -> list[str]:
+    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in (first, second)]
 
 
 def has_finding(status: Status, code: str) -> bool:
@@ -49,6 +57,19 @@ class MaintenanceTestCase(LabTestCase):
 
     def read_records(self, name: str) -> str:
         return "".join(self.run_command(f"export {keyspace}/{name}/") for keyspace in ("north", "south", "state"))
+
+    def confirm_command(self, line: str) -> str:
+        """Returns the evidence."""
+        evidence = self.run_command(line, exit_code=2)
+        self.assertIn("does not match", self.run_command(f"{line} --confirm 0", exit_code=1))
+        self.run_command(f"{line} --confirm {re.findall(r'--confirm (.+)', evidence)[0]}")
+        return evidence
+
+    def start_node(self, name: str, *options: str) -> subprocess.Popen[bytes]:
+        command = ["twinstore", "node", "run", "--config", str(self.lab_directory / name / "config.toml"), *options]
+        process = self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        self.addCleanup(process.kill)
+        return process
 
     def signal_process(self, name: str, signal_number: int) -> None:
         os.kill(int((self.lab_directory / name / "pid").read_text().split()[0]), signal_number)

@@ -70,6 +70,7 @@ TEST_F(RecordFileTest, NamesTheLineOfABadRow) {
     EXPECT_THAT(read_records(csv + row, {.is_csv = true}), HasSubstr(message));
   }
   EXPECT_THAT(read_records("key, value\nnorth/a, b", {.is_csv = true}), HasSubstr(":2: the value and its"));
+  EXPECT_THAT(read_records("", {.is_csv = true}), HasSubstr(":1: the file is empty"));
   EXPECT_THAT(read_records("key;value\n", {.is_csv = true}), HasSubstr("--delimiter"));
   EXPECT_THAT(read_records("\n{\"key\": \"north/a\"}\n", {}), HasSubstr(":2: expected"));
   EXPECT_THAT(read_records(R"({"key": "north/a", "value": {"integer": 9223372036854775808}})", {}),
@@ -87,6 +88,7 @@ TEST_F(RecordFileTest, ClientConfigErrorNamesTheField) {
   EXPECT_EQ(read_config("")->sites.at("north").at(0), "https://host:1");
   EXPECT_THAT(read_config(R"(, "home": "north")").error().message, HasSubstr("\"home\""));
   EXPECT_THAT(read_config(R"(, "home_site": "west")").error().message, HasSubstr("\"west\""));
+  EXPECT_THAT(read_config(",\n\n").error().message, HasSubstr("line 3: invalid JSON"));
 }
 
 }  // namespace

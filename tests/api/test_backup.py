@@ -11,10 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from lab_test_case import LabTestCase
 
-SNAPSHOT_LEASE_SECONDS = 65
+INITIAL_SNAPSHOT_LEASE_SECONDS = 15
 
 
 class BackupTest(LabTestCase):
+    lab_options = "--nodes-per-site 2 --disk-groups 2 --copies-per-site 1 --disk-mode modelled"
+
     def import_records(self, prefix: str, record_count: int, value_bytes: int) -> None:
         rows = (
             json.dumps({"key": f"{prefix}{index:06}", "value": {"text": f"é{index}".ljust(value_bytes, "x")}})
@@ -61,40 +63,47 @@ class BackupTest(LabTestCase):
 
     def test_damaged_backup_is_refused(self) -> None:
         self.import_records("south/damaged/", 10, 20)
-        self.run_command("backup create damaged south/damaged/")
-        self.run_command("backup create other south/damaged/")
+        self.run_command("backup create damaged south/damaged/ --partitions 2")
+        self.run_command("backup create other south/damaged/ --partitions 2")
         self.run_command("delete south/damaged/000001")
-        chunk = self.directory / "damaged/chunk-00000000"
+        chunk = self.directory / "damaged/chunk-000-00000000"
         original = chunk.read_bytes()
         for contents, message in [
             (original[:-1] + bytes([original[-1] ^ 1]), "checksum"),
             (original[:-5], "checksum"),
-            (original.replace(b"backup 1", b"backup 2", 1), "format version"),
-            ((self.directory / "other/chunk-00000000").read_bytes(), "not chunk 0 of this backup"),
+            (original.replace(b"backup 2", b"backup 3", 1), "format version"),
+            ((self.directory / "other/chunk-000-00000000").read_bytes(), "not chunk 0 of this backup"),
+            ((self.directory / "damaged/chunk-001-00000000").read_bytes(), "not chunk 0 of this backup"),
         ]:
             chunk.write_bytes(contents)
             self.assertIn(message, self.run_command("backup verify damaged", exit_code=1))
             self.assertIn(message, self.run_command("backup restore damaged", exit_code=1))
         chunk.unlink()
-        self.assertIn("chunk-00000000", self.run_command("backup verify damaged", exit_code=1))
+        self.assertIn("chunk-000-00000000", self.run_command("backup verify damaged", exit_code=1))
         self.run_command("get south/damaged/000001", exit_code=2)
         self.assertIn("holds no backup", self.run_command("backup create .", exit_code=1))
 
     def test_interrupted_backup_and_restore_resume(self) -> None:
         self.assertIn("0 records", self.run_command("backup create empty state/resumed/"))
-        self.import_records("state/resumed/", 1000, 100_000)
+        self.import_records("state/resumed/", 2000, 100_000)
         expected = self.export_values("state/resumed/")
+        manifest = self.directory / "resumed/manifest"
         self.interrupt_command(
-            "backup create resumed state/resumed/", (self.directory / "resumed/chunk-00000001").exists
+            "backup create resumed state/resumed/ --partitions 2",
+            # The first manifest has no page tokens, and so no chunks.
+            lambda: (
+                manifest.exists() and manifest.stat().st_size > (self.directory / "empty/manifest").stat().st_size + 64
+            ),
         )
         shutil.copytree(self.directory / "resumed", self.directory / "expired")
         self.assertIn("incomplete", self.run_command("backup verify resumed", exit_code=1))
         self.assertIn("another cluster or key range", self.run_command("backup create resumed north/", exit_code=1))
         self.run_command("put state/resumed/later not-in-the-snapshot")
-        self.assertIn("1000 records", self.run_command("backup create resumed state/resumed/"))
-        time.sleep(SNAPSHOT_LEASE_SECONDS + 2)
-        self.assertIn("1001 records", self.run_command("backup create expired state/resumed/"))
-        self.assertIn("1001 records", self.run_command("backup verify expired"))
+        self.assertIn("2000 records", self.run_command("backup create resumed state/resumed/"))
+        # The last pages shortened their leases. tests/sim/partitioned_scan_test.cc covers the expiry of a paused scan.
+        time.sleep(INITIAL_SNAPSHOT_LEASE_SECONDS + 2)
+        self.assertIn("2001 records", self.run_command("backup create expired state/resumed/"))
+        self.assertIn("2001 records", self.run_command("backup verify expired"))
 
         self.run_command("backup restore empty --existing replace")
         self.assertEqual(self.export_values("state/resumed/"), {})

@@ -1,7 +1,6 @@
 """disk declare-lost and volume accept-loss. Each test has its own cluster, because it destroys disks."""
 
 import json
-import re
 import unittest
 
 from maintenance_test_case import MaintenanceTestCase, Status, has_finding
@@ -16,13 +15,6 @@ def is_waiting(status: Status) -> bool:
 
 class RecoveryTestCase(MaintenanceTestCase):
     lab_options = "--nodes-per-site 2 --disk-groups 2 --volumes 2 --copies-per-site 1"
-
-    def confirm_command(self, line: str) -> str:
-        """Returns the evidence."""
-        evidence = self.run_command(line, exit_code=2)
-        self.assertIn("does not match", self.run_command(f"{line} --confirm 0", exit_code=1))
-        self.run_command(f"{line} --confirm {re.findall(r'--confirm (.+)', evidence)[0]}")
-        return evidence
 
     def wait_for_site(self, site: str, state: str) -> None:
         self.wait_for_status(

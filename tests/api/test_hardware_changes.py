@@ -1,15 +1,9 @@
 """Adding, replacing, suspending and removing disks and nodes on a running cluster."""
 
-import socket
 import subprocess
 import unittest
 
-from maintenance_test_case import MaintenanceTestCase, Status
-
-
-def find_free_addresses() -> list[str]:
-    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
-        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in (first, second)]
+from maintenance_test_case import MaintenanceTestCase, Status, find_free_addresses
 
 
 def has_no_copy(status: Status, name_prefix: str) -> bool:
@@ -21,12 +15,6 @@ class HardwareChangeTest(MaintenanceTestCase):
 
     def setUp(self) -> None:
         self.wait_until_healthy()
-
-    def start_node(self, name: str) -> subprocess.Popen[bytes]:
-        command = ["twinstore", "node", "run", "--config", str(self.lab_directory / name / "config.toml")]
-        process = self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL))
-        self.addCleanup(process.kill)
-        return process
 
     def test_add_rebalance_and_remove(self) -> None:
         expected = self.write_records("added")

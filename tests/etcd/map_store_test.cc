@@ -140,7 +140,8 @@ TEST_F(MapStoreTest, EtcdRequiresACertificateAndRefusesNodesAndRevokedController
 
   const std::filesystem::path copy = root / "revoked";
   std::filesystem::create_directory(copy);
-  for (const auto& path : {controller.ca_file, controller.certificate_file, controller.key_file, controller.crl_file})
+  for (const auto& path :
+       {controller.ca_file, controller.certificate_file, controller.key_file, controller.crl_file})
     std::filesystem::copy(path, copy);
   ASSERT_TRUE(revoke_certificates(root, get_config(kNorth1).name, false));
   EXPECT_FALSE(is_accepted(get_tls_files(copy), get_etcd_peer_url(witness)));

@@ -48,7 +48,10 @@ class ClientConfig:
 
     @classmethod
     def read_file(cls, path: str | Path) -> "ClientConfig":
-        fields = json.loads(Path(path).read_bytes())
+        try:
+            fields = json.loads(Path(path).read_bytes())
+        except json.JSONDecodeError as error:
+            raise ValueError(f"{path}: invalid JSON: {error}") from None
         fields.pop("version", None)
         fields["ca_file"] = str(Path(path).parent / fields["ca_file"])
         if fields.get("crl_file"):
