@@ -187,7 +187,8 @@ void run_ownership_moves(Drill& drill) {
       get_value_or_throw(read_client_config(drill.get_cluster().get_layout().get_client_config_path()));
   std::deque<CommitProbe> probes;
   for (int index = 0; index < kProbeCount; ++index)
-    probes.emplace_back(get_value_or_throw(BlockingClient::create(config)), fmt::format("north/probe/{}", index));
+    probes.emplace_back(get_value_or_throw(BlockingClient::create(config)),
+                        fmt::format("north/probe/{}", index));
   drill.run_for(kSettleDuration);
 
   std::map<std::string, std::vector<Duration>> gaps;
@@ -205,12 +206,14 @@ void run_ownership_moves(Drill& drill) {
   probes.clear();
   for (auto& [name, values] : gaps) {
     std::ranges::sort(values);
-    drill.report_figure("probe_" + name + "_median_gap_ms", 1000 * convert_to_seconds(values[values.size() / 2]));
+    drill.report_figure("probe_" + name + "_median_gap_ms",
+                        1000 * convert_to_seconds(values[values.size() / 2]));
     drill.report_figure("probe_" + name + "_longest_gap_ms", 1000 * convert_to_seconds(values.back()));
   }
-  drill.report_speed_promise(fmt::format("a planned move pauses a volume for at most {} ms", kMaxPlannedMoveGap / 1ms),
-                             gaps["move"].back() <= kMaxPlannedMoveGap,
-                             fmt::format("{} ms, the longest of {} moves", gaps["move"].back() / 1ms, gaps["move"].size()));
+  drill.report_speed_promise(
+      fmt::format("a planned move pauses a volume for at most {} ms", kMaxPlannedMoveGap / 1ms),
+      gaps["move"].back() <= kMaxPlannedMoveGap,
+      fmt::format("{} ms, the longest of {} moves", gaps["move"].back() / 1ms, gaps["move"].size()));
   run.report_results();
 }
 

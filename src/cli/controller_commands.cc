@@ -78,8 +78,8 @@ void print_evidence(const Topology& topology, const wire::ControlReply& reply) {
                state.has_winner_site() ? get_site_name(topology, state.winner_site()) : "-");
     if (!status->reason().empty()) reasons += fmt::format("{}: {}\n", controller.name, status->reason());
   }
-  fmt::print("\n{} of {} nodes report. The highest map revision on a node is {}.\n{}",
-             reply.reporting_node_count(), topology.nodes.size(), reply.highest_node_revision(), reasons);
+  fmt::print("\n{} nodes report. The highest map revision on a node is {}.\n{}", reply.reporting_node_count(),
+             reply.highest_node_revision(), reasons);
 }
 
 struct ControlCommand {

@@ -232,7 +232,8 @@ class StatusBuilder {
     }
     status.set_map_revision(report->second->map_revision());
     status.set_unreachable_node_count(report->second->unreachable_nodes_size());
-    const bool is_cut_off = !has_up_disk && node_totals_[node.id()].has_unfailed_disk && status.unreachable_node_count() > 0;
+    const bool is_cut_off =
+        !has_up_disk && node_totals_[node.id()].has_unfailed_disk && status.unreachable_node_count() > 0;
     status.set_state(is_cut_off ? v1::COMPONENT_STATE_DOWN : v1::COMPONENT_STATE_UP);
   }
 

@@ -120,7 +120,7 @@ void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskVie
   }
   const bool is_out = view.condition != DiskCondition::kUp;
   view.is_stable = is_up && !is_out && now - history.change_time >= kStablePeriod;
-  view.is_expected_back = is_out && view.condition != DiskCondition::kFailed &&
+  view.is_expected_back = is_out && view.condition != DiskCondition::kFailed && !disk.is_draining() &&
                           (is_up || now - history.change_time < kRebuildDelay);
 }
 

@@ -38,6 +38,17 @@ class RetryTest(unittest.TestCase):
         self.commit_with_errors(busy)
         self.assertEqual(self.commit_with_errors(TwinstoreError("unavailable", ""), busy).code, "resource_exhausted")
 
+    def test_scan_retries_a_busy_page_unless_it_is_the_first(self) -> None:
+        busy = TwinstoreError("resource_exhausted", "")
+        pages = [{"records": [], "nextPageToken": token} for token in ("second", "")]
+        with mock.patch.object(
+            self.client, "_call_record_method", side_effect=[pages[0], busy, pages[1], busy]
+        ) as call:
+            self.assertEqual(list(self.client.scan()), [])
+            self.assertEqual(call.call_args.args[1]["pageToken"], "second")
+            with self.assertRaises(TwinstoreError):
+                list(self.client.scan())
+
 
 if __name__ == "__main__":
     unittest.main()

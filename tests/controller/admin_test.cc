@@ -12,6 +12,16 @@ v1::SetDrainingRequest make_node_drain(const std::string& node) {
   return request;
 }
 
+TEST_F(ControllerTest, DrainRebuildsAnAbsentDiskWithoutTheDelay) {
+  start_cluster();
+  cluster->hung_disks = {1};
+  cluster->runtime.run_for(5s);
+  const auto count_log_only_members = [&] { return count_members(&wire::Member::is_log_only); };
+  ASSERT_GT(count_log_only_members(), 0);
+  EXPECT_FALSE(cluster->call_admin("SetDraining", make_node_drain("n1")).has_error_code());
+  EXPECT_LT(cluster->wait_until([&] { return count_log_only_members() == 0; }), 5s);
+}
+
 TEST_F(ControllerTest, DrainEmptiesNodeWithoutLosingRedundancy) {
   start_cluster();
   v1::SetDrainingRequest request = make_node_drain("n1");

@@ -115,7 +115,9 @@ class WorkloadRunnerTest : public testing::Test {
   void SetUp() override {
     const auto authority = CertificateAuthority::create("test");
     const std::string key = generate_key_pem();
-    const TlsFiles files{directory_ / "ca.pem", directory_ / "certificate.pem", directory_ / "key.pem"};
+    const TlsFiles files{.ca_file = directory_ / "ca.pem",
+                         .certificate_file = directory_ / "certificate.pem",
+                         .key_file = directory_ / "key.pem"};
     std::ofstream(files.ca_file) << authority.get_certificate_pem();
     std::ofstream(files.certificate_file)
         << authority.issue_certificate({"store", 1, {"127.0.0.1"}, key}).value();

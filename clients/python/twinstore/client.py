@@ -11,6 +11,9 @@ from .dispatcher import ClientConfig, Dispatcher, Priority
 from .errors import TwinstoreError
 from .records import CommitResult, JsonObject, Mutation, Record, decode_commit_result, decode_record, encode_mutation
 
+# The server releases a snapshot after this long without a page.
+MAX_PAGE_PAUSE_SECONDS = 60
+
 
 class Client:
     """A thread-safe, blocking client. Each call fails over and retries for `timeout` seconds.
@@ -71,11 +74,23 @@ class Client:
         """Yields the records of one snapshot in key order, and fetches pages as needed."""
         request = {"prefix": prefix, "startKey": start_key, "endKey": end_key, "limit": page_size}
         while True:
-            page = self._call_record_method("Scan", request)
+            page = self._scan_page(request)
             yield from map(decode_record, page["records"])
             if not page["nextPageToken"]:
                 return
             request["pageToken"] = page["nextPageToken"]
+
+    def _scan_page(self, request: JsonObject) -> JsonObject:
+        """Retries a busy page after the first while the snapshot lasts, because a new scan would add more load."""
+        deadline = time.monotonic() + (MAX_PAGE_PAUSE_SECONDS if "pageToken" in request else 0)
+        while True:
+            try:
+                return self._call_record_method("Scan", request)
+            except TwinstoreError as error:
+                delay_seconds = max(error.retry_after_seconds, 0.1)
+                if error.code != "resource_exhausted" or time.monotonic() + delay_seconds > deadline:
+                    raise
+                time.sleep(delay_seconds)
 
     def run_transaction(
         self,

@@ -5,7 +5,7 @@ import { create, type DescMessage, type DescMethodUnary, type MessageInitShape, 
 import { Code, ConnectError } from "@connectrpc/connect";
 
 import type { ClientConfig } from "./config.js";
-import { Dispatcher, isOutcomeUnknown } from "./dispatcher.js";
+import { Dispatcher, getRetryAfterMs, isOutcomeUnknown } from "./dispatcher.js";
 import {
   type CommitRequestSchema,
   type CommitResponse,
@@ -14,7 +14,11 @@ import {
   type Record,
   RecordService,
   type ScanRequestSchema,
+  type ScanResponse,
 } from "./generated/twinstore/v1/record_pb.js";
+
+/** The server releases a snapshot after this long without a page. */
+const MAX_PAGE_PAUSE_MS = 60_000;
 
 export interface ClientOptions {
   /** By default the token's highest. */
@@ -57,10 +61,25 @@ export class Client {
   async *scan(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
     let pageToken = "";
     do {
-      const page = await this.callMethod(RecordService.method.scan, { ...range, pageToken });
+      const page = await this.scanPage({ ...range, pageToken });
       yield* page.records;
       pageToken = page.nextPageToken;
     } while (pageToken !== "");
+  }
+
+  /** Retries a busy page after the first while the snapshot lasts, because a new scan would add more load. */
+  private async scanPage(request: MessageInitShape<typeof ScanRequestSchema>): Promise<ScanResponse> {
+    const deadline = performance.now() + (request.pageToken ? MAX_PAGE_PAUSE_MS : 0);
+    for (;;) {
+      try {
+        return await this.callMethod(RecordService.method.scan, request);
+      } catch (error) {
+        if (!(error instanceof ConnectError) || error.code !== Code.ResourceExhausted) throw error;
+        const delayMs = Math.max(getRetryAfterMs(error), 100);
+        if (performance.now() + delayMs > deadline) throw error;
+        await sleep(delayMs);
+      }
+    }
   }
 
   /**

@@ -36,6 +36,11 @@ export interface Call<Response> {
   requestBytes?: number;
 }
 
+/** The delay that a busy reply asks for; 0 if none. */
+export function getRetryAfterMs({ metadata }: ConnectError): number {
+  return Number(metadata.get("twinstore-retry-after-ms")) || 1000 * Number(metadata.get("retry-after")) || 0;
+}
+
 /** False if the call that threw `error` certainly applied nothing. */
 export function isOutcomeUnknown(error: unknown): boolean {
   const codes = [Code.Unknown, Code.DeadlineExceeded, Code.Internal, Code.DataLoss];
@@ -150,9 +155,7 @@ export class Dispatcher {
     const backoffMs = Math.min(10 * 2 ** failureCount, 150);
     const jitter = 1 + Math.random() / 2;
     if (error.code === Code.ResourceExhausted) {
-      const retryAfterMs =
-        Number(error.metadata.get("twinstore-retry-after-ms")) || 1000 * Number(error.metadata.get("retry-after"));
-      return this.takeRetryToken() ? Math.max(backoffMs, retryAfterMs || 0) * jitter : Infinity;
+      return this.takeRetryToken() ? Math.max(backoffMs, getRetryAfterMs(error)) * jitter : Infinity;
     }
     const isLost = error.code === Code.Unknown || error.code === Code.DeadlineExceeded;
     if (error.code !== Code.Unavailable && !(isLost && isIdempotent)) return Infinity;

@@ -6,6 +6,7 @@ import { after, test } from "node:test";
 
 import { Code, ConnectError } from "@connectrpc/connect";
 
+import { Dispatcher } from "../src/dispatcher.js";
 import { AdminService, Client, Durability, isOutcomeUnknown, Outcome, readClientConfig } from "../src/index.js";
 
 const labDirectory = process.env.TWINSTORE_LAB_DIRECTORY ?? assert.fail("TWINSTORE_LAB_DIRECTORY is not set");
@@ -24,6 +25,21 @@ function makeAddRequest(transactionId: string, key: string) {
 async function getValue(key: string): Promise<unknown> {
   return (await client.get([key]))[0].value?.kind.value;
 }
+
+void test("a scan retries a busy page unless it is the first", async (context) => {
+  const mutations = ["a", "b"].flatMap((name) => makeAddRequest("", `south/typescript/busy/${name}`).mutations);
+  await client.commit({ transactionId: "typescript-busy", mutations });
+  const range = { prefix: "south/typescript/busy/", limit: 1 };
+  const rejectAsBusy = () => Promise.reject(new ConnectError("busy", Code.ResourceExhausted));
+  const records = client.scan(range);
+  await records.next();
+  const { mock } = context.mock.method(Dispatcher.prototype, "dispatchCall");
+  mock.mockImplementationOnce(rejectAsBusy);
+  assert.equal((await records.next()).done, false);
+  assert.equal(mock.callCount(), 2);
+  mock.mockImplementationOnce(rejectAsBusy);
+  await assert.rejects(client.scan(range).next(), /busy/);
+});
 
 void test("a resent commit applies once", async () => {
   const request = makeAddRequest("typescript-resend", "south/typescript/resend");
