@@ -259,7 +259,7 @@ Result<std::vector<std::string>> revoke_certificates(const fs::path& cluster_dir
   FileContents files = {{tls.key_file, key_pem},
                         {tls.certificate_file, *certificate},
                         {cluster_directory / kCaDirectoryName / kCrlFileName, *list}};
-  const std::vector<std::string> names = list_process_names(ca->topology);
+  std::vector<std::string> names = list_process_names(ca->topology);
   for (const std::string& process : names) files[cluster_directory / process / kCrlFileName] = *list;
   // The directory of a removed node may have been deleted.
   std::error_code error;

@@ -1,0 +1,382 @@
+"""Follows docs/runbooks.md on lab clusters under registry traffic, and checks each history.
+
+It takes too long for ctest. Run it after changing a runbook, with build/release/bin and ldb (Debian's rocksdb-tools)
+on PATH. TWINSTORE_TRANSCRIPT=1 prints each command and its output.
+"""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+import unittest
+from pathlib import Path
+
+from maintenance_test_case import MaintenanceTestCase, Status, find_free_addresses, has_finding
+
+CONTROLLERS = ("north-c1", "north-c2", "south-c1", "south-c2", "witness")
+
+
+class RunbookTestCase(MaintenanceTestCase):
+    lab_options = "--disk-mode modelled --volumes 16"
+
+    def setUp(self) -> None:
+        command = ["twinstore-lab", "workload", "--dir", str(self.lab_directory), "--duration-s", "3600"]
+        command += ["--rate", "300", "--lookup-rate", "300", "--connections", "64", "--preload-mb", "50"]
+        self.workload = self.enterContext(
+            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        )
+        self.addCleanup(self.workload.kill)
+        assert self.workload.stdout is not None
+        self.assertTrue(any("running for" in line for line in self.workload.stdout))
+        time.sleep(3)
+
+    def check_history(self) -> None:
+        """Waits for health, lets the traffic run on, and then reads back every key."""
+        self.wait_until_healthy()
+        time.sleep(3)
+        self.workload.send_signal(signal.SIGINT)
+        report = self.workload.communicate()[0]
+        print(report)
+        self.assertEqual(self.workload.returncode, 0)
+
+    def run_program(self, *command: str | Path, exit_code: int = 0, stdin: str = "") -> str:
+        output = super().run_program(*command, exit_code=exit_code, stdin=stdin)
+        if os.environ.get("TWINSTORE_TRANSCRIPT") and command[0] != "bash":
+            print("$", *command, "\n" + output[:2000])
+        return output
+
+    def wait_for_codes(self, *codes: str) -> Status:
+        status = self.wait_for_status(lambda status: all(has_finding(status, code) for code in codes))
+        print(*(f"{finding['code']}: {finding['message']}" for finding in status["findings"]), sep="\n")
+        return status
+
+    def wait_for_copy_count(self, disk_name: str, copy_count: int) -> None:
+        self.wait_for_disk(disk_name, lambda disk: disk.get("replicaCount", 0) == copy_count)
+
+    def inject_controller_faults(self, action: str, *names: str) -> None:
+        self.inject_faults(action, *(f"controller:{name}" for name in names))
+
+    def get_disk_directory(self, disk_name: str) -> Path:
+        topology = (self.lab_directory / "ca/topology.toml").read_text()
+        return Path(re.findall(rf'"([^"]*/{disk_name[:-4]}/{disk_name[-3:]})"', topology)[0])
+
+    def restart_node(self, name: str) -> None:
+        self.run_command(f"node suspend {name}")
+        self.wait_for_copy_count(f"{name}-d01", 0)
+        self.inject_faults("kill", f"node:{name}")
+        self.inject_faults("start", f"node:{name}")
+        self.run_command(f"node resume {name}")
+        self.wait_for_disk_state(f"{name}-d01", "UP")
+        self.wait_until_healthy()
+
+
+class UnavailableVolumeTest(RunbookTestCase):
+    lab_options = f"{RunbookTestCase.lab_options} --copies-per-site 1"
+
+    def test_last_copy_and_waiting_volume(self) -> None:
+        first, second = (copy["disk"] for copy in self.get_status()["volumes"][0]["replicas"])
+        self.inject_faults("fail", f"disk:{first}")
+        self.wait_for_codes("VOLUMES_ON_LAST_COPY")
+        self.assertRegex(self.run_command("volume show 1"), rf"{second} .* in sync")
+        self.wait_until_healthy()
+        self.inject_faults("heal", f"disk:{first}")
+        self.wait_for_disk_state(first, "UP")
+
+        disks = [copy["disk"] for copy in self.wait_until_healthy()["volumes"][0]["replicas"]]
+        nodes = [f"node:{disk[:-4]}" for disk in disks]
+        self.inject_faults("power-loss", *nodes)
+        self.wait_for_codes("VOLUMES_UNAVAILABLE", "RECOVERY_WAITING", "RECORDS_LOCKED")
+        self.assertRegex(self.run_command("volume show 1"), rf"AWAITS\n.*({'|'.join(disks)})")
+        self.inject_faults("start", nodes[0])
+        time.sleep(5)
+        self.wait_for_codes("NODES_DOWN")
+        self.inject_faults("start", nodes[1])
+        self.check_history()
+
+
+class DestroyedSiteTest(RunbookTestCase):
+    lab_options = UnavailableVolumeTest.lab_options
+
+    def test_site_is_declared_lost_after_a_blackout(self) -> None:
+        self.inject_faults("power-loss", "all")
+        self.inject_faults("start", "controller:witness", "site:north", "controller:south-c1", "controller:south-c2")
+        self.wait_for_disk_state("south-01-d01", "DOWN")
+        self.wait_for_codes("RECOVERY_WAITING")
+        time.sleep(5)
+        self.assertNotIn("MAY LOSE DATA", self.confirm_command("disk declare-lost south"))
+        self.run_command("put south/recovered yes --timeout 60")
+        self.inject_faults("wipe", "group:south-g1", "group:south-g2", "group:south-g3", "group:south-g4")
+        self.inject_faults("start", "all")
+        self.check_history()
+
+
+class DestroyedCopiesTest(RunbookTestCase):
+    lab_options = UnavailableVolumeTest.lab_options
+
+    def test_accepting_the_loss_releases_locks(self) -> None:
+        """Writes are lost by design, so the history is not checked."""
+        self.run_command("backup create backup")
+        nodes = [copy["disk"][:-4] for copy in self.get_status()["volumes"][0]["replicas"]]
+        self.inject_faults("power-loss", *(f"node:{node}" for node in nodes))
+        self.wait_for_codes("VOLUMES_UNAVAILABLE", "RECORDS_LOCKED")
+        status = self.wait_for_status(lambda status: not has_finding(status, "VOLUMES_ON_LAST_COPY"))
+        self.assertIn("MAY LOSE DATA", self.confirm_command(f"disk declare-lost {' '.join(nodes)}"))
+        lost_ids = [str(volume["id"]) for volume in status["volumes"] if not volume.get("healthyCopies")]
+        self.confirm_command(f"volume accept-loss {' '.join(lost_ids)}")
+        self.wait_until_healthy()
+        self.run_command("backup restore backup --existing keep")
+        self.run_command("backup create later")
+
+
+class RefusedWritesTest(RunbookTestCase):
+    def test_empty_disk_restores_writes(self) -> None:
+        self.inject_faults("kill", *(f"node:north-0{index}" for index in range(1, 5)))
+        self.wait_for_codes("SITE_DOWN")
+        self.inject_faults("fail", "group:south-g2", "group:south-g3", "group:south-g4")
+        status = self.wait_for_codes("VOLUMES_REFUSE_WRITES")
+        readable_count = sum(1 for volume in status["volumes"] if volume.get("healthyCopies"))
+        self.inject_faults("wipe", "disk:south-02-d01")
+        self.inject_faults("heal", "disk:south-02-d01")
+        self.wait_for_status(lambda status: 48 - status["summary"].get("unavailableCount", 0) >= readable_count)
+        self.inject_faults("heal", "all")
+        self.inject_faults("start", "all")
+        self.check_history()
+
+
+class MismatchTest(RunbookTestCase):
+    lab_options = f"{RunbookTestCase.lab_options} --scrub-interval-s 20 --write-buffer-mib 8"
+
+    def edit_copy(self) -> tuple[int, str]:
+        """Changes a record in a copy that is not the owner's, and returns the volume and the disk."""
+        self.run_command("keyspace add edited --volumes 1 --site north")
+        self.run_command("put edited/key right --timeout 30")
+        volume = self.wait_until_healthy()["volumes"][-1]
+        disk = next(copy["disk"] for copy in volume["replicas"] if copy["site"] == "south")
+        ldb = ("ldb", f"--db={self.get_disk_directory(disk)}/cells", "--hex", "--ignore_unknown_options")
+        # The record must have been flushed, or the replay of the log would restore it.
+        time.sleep(45)
+        self.inject_faults("kill", f"node:{disk[:-4]}")
+        cells = self.run_program(*ldb, "scan", f"--from=0x63{volume['id']:08X}")
+        key, value = re.findall(rf"(0x\w+{b'edited/key'.hex().upper()}) : (0x\w+)", cells)[0]
+        self.run_program(*ldb, "put", key, value[:-10] + b"wrong".hex())
+        self.inject_faults("start", f"node:{disk[:-4]}")
+        return volume["id"], disk
+
+    def find_differing_disk(self, volume_id: int, edited_disk: str) -> None:
+        self.assertRegex(self.run_command(f"volume show {volume_id}"), rf"{edited_disk} .*differs")
+
+    def test_differing_copy_is_replaced(self) -> None:
+        volume_id, disk = self.edit_copy()
+        self.wait_for_codes("REPLICA_MISMATCH")
+        self.find_differing_disk(volume_id, disk)
+        self.inject_faults("kill", f"node:{disk[:-4]}")
+        shutil.move(self.get_disk_directory(disk), self.directory / "evidence")
+        self.get_disk_directory(disk).mkdir()
+        self.inject_faults("start", f"node:{disk[:-4]}")
+        self.check_history()
+        self.assertEqual(self.run_command("get edited/key --raw"), "right")
+
+
+class MismatchWithoutMajorityTest(MismatchTest):
+    lab_options = f"{MismatchTest.lab_options} --copies-per-site 1"
+
+    def find_differing_disk(self, volume_id: int, edited_disk: str) -> None:
+        self.assertEqual(self.run_command(f"volume show {volume_id}").count("differs"), 2)
+        for drained_site, site, value in (("north", "south", "wrong"), ("south", "north", "right")):
+            self.run_command(f"site drain {drained_site}")
+            time.sleep(5)
+            self.assertIn(value, self.run_command(f"export edited/ --priority batch --home-site {site}"))
+            self.run_command(f"site undrain {drained_site}")
+
+
+class MapConflictTest(RunbookTestCase):
+    def test_rolled_back_controllers(self) -> None:
+        self.inject_controller_faults("snapshot", *CONTROLLERS)
+        self.restart_node("north-01")
+        self.inject_controller_faults("kill", *CONTROLLERS)
+        self.inject_controller_faults("rollback", *CONTROLLERS)
+        self.inject_controller_faults("start", *CONTROLLERS)
+        self.wait_for_codes("MAP_CONFLICT")
+        self.inject_controller_faults("kill", *CONTROLLERS[1:])
+        time.sleep(3)
+        self.confirm_command("controller recover --config lab/north-c1/config.toml")
+        self.inject_controller_faults("start", *CONTROLLERS[1:])
+        self.wait_until_healthy()
+        self.restart_node("north-02")
+        self.check_history()
+
+
+class ControllerTest(RunbookTestCase):
+    def test_missing_controllers(self) -> None:
+        self.inject_controller_faults("kill", "north-c1")
+        self.wait_for_codes("CONTROLLERS_DOWN")
+        time.sleep(2)
+        self.assertIn("unreachable", self.run_command("controller list --config lab/witness/config.toml"))
+        self.inject_controller_faults("wipe", "north-c1")
+        self.inject_controller_faults("start", "north-c1")
+        self.wait_until_healthy()
+
+        self.inject_controller_faults("kill", *CONTROLLERS[:3])
+        self.wait_for_codes("NO_CONTROLLER_QUORUM")
+        self.inject_faults("kill", "node:north-01")
+        self.wait_for_codes("VOLUMES_UNKNOWN")
+        self.assertRegex(self.run_command("disk list"), "north-01-d01 .*unknown")
+        self.run_command("controller list --config lab/witness/config.toml", exit_code=2)
+        self.inject_faults("start", "all")
+        self.wait_until_healthy()
+
+        self.inject_controller_faults("kill", *CONTROLLERS)
+        self.wait_for_codes("NO_CONTROLLER")
+        for site in ("north", "south"):
+            self.assertIn("NO_CONTROLLER", self.run_command(f"status --home-site {site}", exit_code=3))
+        self.inject_controller_faults("start", *CONTROLLERS[:3])
+        time.sleep(5)
+        self.confirm_command("controller confirm-restart --config lab/north-c1/config.toml")
+        self.wait_for_status(lambda status: status.get("health") == "HEALTH_DEGRADED")
+        self.inject_faults("start", "all")
+        self.wait_until_healthy()
+
+        self.inject_faults("power-loss", "all")
+        self.run_command("status", exit_code=3)
+        self.inject_faults("start", "all")
+        self.check_history()
+
+
+class LostMajorityTest(RunbookTestCase):
+    def test_site_and_witness_are_lost(self) -> None:
+        self.inject_faults("power-loss", "controller:witness", "site:north")
+        self.wait_for_codes("NO_CONTROLLER_QUORUM")
+        time.sleep(3)
+        evidence = self.run_program(
+            "bash", "-c", "twinstore controller recover --config lab/south-c1/config.toml 2>&1; :"
+        )
+        self.confirm_command(
+            f"controller recover --config lab/south-c{1 if '--confirm' in evidence else 2}/config.toml"
+        )
+        self.wait_for_codes("SITE_DOWN")
+        self.run_command("put north/recovered yes --timeout 60")
+        for target in ("controller:witness", "controller:north-c1", "all"):
+            self.inject_faults("start", target)
+            time.sleep(5)
+        self.check_history()
+
+
+class SiteTest(RunbookTestCase):
+    def test_site_down_and_impaired(self) -> None:
+        self.inject_faults("power-loss", "site:north")
+        self.assertFalse(self.wait_for_codes("SITE_DOWN", "VOLUMES_DEGRADED").get("isFailoverReady"))
+        self.assertIn("north", self.run_command("events --limit 20"))
+        self.run_command("site drain north")
+        self.inject_faults("start", "site:north")
+        self.wait_until_healthy()
+        time.sleep(10)
+        self.assertEqual({volume["ownerSite"] for volume in self.get_status()["volumes"]}, {"south"})
+        self.run_command("site undrain north")
+        self.wait_for_status(
+            lambda status: status.get("isFailoverReady") and not status["summary"].get("awayOwnerCount")
+        )
+
+        self.inject_faults("fail", "group:south-g1", "group:south-g2", "group:south-g3")
+        self.wait_for_codes("SITE_IMPAIRED")
+        self.inject_faults("heal", "site:south")
+        self.check_history()
+
+
+class NodeAndDiskTest(RunbookTestCase):
+    def test_node_down_and_disks_down_or_failed(self) -> None:
+        self.inject_faults("power-loss", "node:north-01")
+        status = self.wait_for_codes("NODES_DOWN", "DISKS_DOWN", "VOLUMES_DEGRADED")
+        self.assertIn("its node is unreachable", self.run_command("disk list"))
+        time.sleep(2)
+        volume = next(volume for volume in status["volumes"] if volume["health"] == "HEALTH_DEGRADED")
+        self.assertIn("syncing, log only", self.run_command(f"volume show {volume['id']}"))
+        self.inject_faults("start", "node:north-01")
+        self.wait_until_healthy()
+        self.restart_node("north-02")
+
+        self.inject_faults("hang", "disk:south-01-d01")
+        self.wait_for_codes("DISKS_DOWN")
+        self.assertRegex(self.run_command("disk list"), "south-01-d01 .*(hung|slow)")
+        self.run_command("disk drain south-01-d01")
+        self.wait_until_healthy()
+        self.inject_faults("heal", "disk:south-01-d01")
+
+        self.inject_faults("fail", "disk:north-03-d01")
+        self.wait_for_codes("DISKS_FAILED")
+        self.assertRegex(self.run_command("disk list"), "north-03-d01 .*failed")
+        self.wait_until_healthy()
+        self.run_command("disk replace north-03-d01")
+        self.inject_faults("wipe", "disk:north-03-d01")
+        self.inject_faults("heal", "disk:north-03-d01")
+        self.wait_for_disk_state("north-03-d01", "UP")
+        self.check_history()
+
+
+class QuarantineTest(RunbookTestCase):
+    lab_options = f"{RunbookTestCase.lab_options} --scrub-interval-s 20 --write-buffer-mib 8"
+
+    def test_quarantine_is_deleted(self) -> None:
+        self.wait_for_status(lambda status: all(volume.get("lastScrubSeconds") for volume in status["volumes"]))
+        self.inject_faults("corrupt", "disk:north-01-d01")
+        self.wait_for_disk("north-01-d01", lambda disk: int(disk.get("quarantinedBytes", 0)))
+        self.assertIn("lastVerificationMicros", self.run_command("disk list --json"))
+        self.wait_until_healthy()
+        for path in (self.get_disk_directory("north-01-d01") / "quarantine").iterdir():
+            shutil.rmtree(path)
+        self.restart_node("north-01")
+        self.wait_for_disk("north-01-d01", lambda disk: not int(disk.get("quarantinedBytes", 0)))
+        self.check_history()
+
+
+class CapacityTest(RunbookTestCase):
+    lab_options = f"{RunbookTestCase.lab_options} --nodes-per-site 3 --disk-groups 3 --log-retention-mib 16"
+
+    def test_capacity_is_added(self) -> None:
+        used_mib = max(int(disk["usedBytes"]) for disk in self.get_status()["disks"]) >> 20
+        for name in ("north-01", "north-02", "north-03"):
+            path = self.lab_directory / name / "topology.toml"
+            topology = re.sub(r"capacity_mib = \d+\n", "", path.read_text())
+            path.write_text(topology.replace("[storage]\n", f"[storage]\ncapacity_mib = {used_mib}\n"))
+            self.inject_faults("kill", f"node:{name}")
+            self.inject_faults("start", f"node:{name}")
+            time.sleep(3)
+            self.wait_until_healthy()
+        self.wait_for_codes("DISKS_FILLING", "NO_REBUILD_ROOM")
+        self.assertIn("USED MiB", self.run_command("disk list"))
+
+        for name in ("north-04", "north-05"):
+            peer_address, client_address = find_free_addresses()
+            self.run_command(
+                f"node add {name} d01 d02 --directory lab --site north --peer-address {peer_address} "
+                f"--client-address {client_address} --disk-group {name}-group"
+            )
+            self.start_node(name, "--enable-fault-injection")
+        self.wait_for_status(lambda status: not has_finding(status, "NO_REBUILD_ROOM"))
+        self.wait_for_disk("north-04-d01", lambda disk: disk.get("replicaCount", 0) >= 4)
+        self.check_history()
+
+
+class MonitoringTest(RunbookTestCase):
+    def fetch_metrics(self, token: str) -> str:
+        url = json.loads(self.config_path.read_text())["sites"]["north"][0] + "/metrics"
+        return self.run_program("curl", "-s", "--cacert", "lab/ca/ca.pem", "-H", f"Authorization: Bearer {token}", url)
+
+    def test_slow_counters_and_revoked_scrape_token(self) -> None:
+        token = self.run_command("token create monitoring --role reader").strip()
+        self.run_lab("fault", "slow", "link", "--link-mbit", "3")
+        time.sleep(10)
+        delays = re.findall(r'queueing_delay_seconds{resource="(\w+)"} (\S+)', self.fetch_metrics(token))
+        self.assertEqual(max(delays, key=lambda delay: float(delay[1]))[0], "link")
+        self.inject_faults("heal", "link")
+
+        self.run_command("token revoke monitoring")
+        time.sleep(1)
+        self.assertIn("unauthenticated", self.fetch_metrics(token))
+        self.check_history()
+
+
+if __name__ == "__main__":
+    unittest.main()
