@@ -81,10 +81,11 @@ class MemberSelector {
     });
   }
 
-  // The first nodes of a returning site must not take the writes of the whole site.
+  // The last nodes of a failing site, or the first of a returning one, must not take the writes of the whole
+  // site.
   [[nodiscard]] bool may_add_new_disk(SiteId site) const {
     if (is_join_deferred_) return false;
-    return !is_paced_ || !context_.view.is_site_lost[site] ||
+    return service_ != DiskCondition::kUp || !context_.view.is_site_lost[site] ||
            std::ranges::none_of(copies_, [&](const Copy& copy) {
              return get_slot(copy.disk).site == site && get_view(copy.disk).is_expected_back;
            });

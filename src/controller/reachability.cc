@@ -83,9 +83,17 @@ NodeSet select_live_in_service(const ReachabilityGraph& graph, size_t reporting_
     is_confirmed |= cut.age != CutAge::kNew;
   }
   NodeSet nodes;
+  NodeSet dead;
   for (const auto& [id, node] : graph.nodes) {
     const bool is_dead = is_confirmed && 2 * accuser_counts[id] > reporting_count;
-    if (node.is_in_service && !is_dead) nodes.insert(id);
+    if (node.is_in_service) (is_dead ? dead : nodes).insert(id);
+  }
+  // A site's nodes time out over a few heartbeats. The last ones would cost a second revision, so one
+  // report against each is enough.
+  for (const SiteId site : {0U, 1U}) {
+    if (count_site_nodes(graph, dead, site) <= count_site_nodes(graph, nodes, site)) continue;
+    std::erase_if(nodes,
+                  [&](NodeId id) { return graph.nodes.at(id).site == site && accuser_counts[id] > 0; });
   }
   return nodes;
 }

@@ -102,6 +102,27 @@ TEST_F(ControllerTest, SiteThatDiesDuringOverloadNeverWins) {
   }
 }
 
+TEST_F(ControllerTest, LastNodeOfAFailingSiteTakesNoReplacement) {
+  start_cluster();
+  const size_t member_count = count_disk_members(1) + count_disk_members(2);
+  isolate_peers([](PeerId peer) { return peer >= 2 && peer <= 4; });
+  cluster->runtime.run_for(5s);
+  EXPECT_EQ(get_evicted_nodes(), (std::set<NodeId>{2, 3, 4}));
+  EXPECT_EQ(count_disk_members(1) + count_disk_members(2), member_count);
+  heal_and_settle();
+}
+
+TEST_F(ControllerTest, SiteFailsInOneRevisionAlthoughFewNodesHaveTimedOutOnItsLastNode) {
+  start_cluster();
+  cluster->edit_report = [](wire::NodeReport& report) {
+    auto& nodes = *report.mutable_unreachable_nodes();
+    if (report.node() > 6) nodes.erase(std::remove(nodes.begin(), nodes.end(), 4U), nodes.end());
+  };
+  isolate_peers([&](PeerId peer) { return cluster->get_site(peer) == 0; });
+  cluster->wait_until([&] { return !get_evicted_nodes().empty(); }, 1ms);
+  EXPECT_EQ(get_evicted_nodes(), (std::set<NodeId>{1, 2, 3, 4}));
+}
+
 TEST_F(ControllerTest, StalledConnectionEvictsOnlyIfItLasts) {
   start_cluster();
   const auto cut_pair = [](PeerId from, PeerId to) { return from == 2 && to == 6; };
