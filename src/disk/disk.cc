@@ -12,8 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Long transfers are split, so that a log write waits for at most one part.
-constexpr size_t kMaxTransferBytes = size_t{256} << 10;
 constexpr int kBlockReadAttemptCount = 3;
 constexpr size_t kMaxOtherFileCount = 4;
 
@@ -71,7 +69,8 @@ Result<size_t> DiskFile::read(uint64_t offset, std::span<char> buffer, size_t* u
   while (total < buffer.size()) {
     const uint64_t position = offset + total;
     const bool is_retry = total < retry_end;
-    const size_t max_size = is_retry ? kBlockBytes - position % kBlockBytes : kMaxTransferBytes;
+    const size_t max_size =
+        is_retry ? kBlockBytes - position % kBlockBytes : disk_.scheduler_.get_max_transfer_bytes();
     const std::span<char> part = buffer.subspan(total, std::min(max_size, buffer.size() - total));
     Result<size_t> count = is_retry ? read_block(position, part) : read_once(position, part);
     if (is_medium_error(count) && !is_retry) {
@@ -160,8 +159,10 @@ Result<> DiskFile::write(IoKind kind, uint64_t offset, std::string_view data) {
 
 Result<> DiskFile::append(std::string_view data) {
   if (disk_.enable_fault_injection_) disk_.unsynced_writes_.add_append(path_, size_);
-  for (size_t position = 0; position < data.size(); position += kMaxTransferBytes) {
-    TWINSTORE_TRY_IO(write(IoKind::kWrite, size_, data.substr(position, kMaxTransferBytes)));
+  while (!data.empty()) {
+    const std::string_view part = data.substr(0, disk_.scheduler_.get_max_transfer_bytes());
+    TWINSTORE_TRY_IO(write(IoKind::kWrite, size_, part));
+    data.remove_prefix(part.size());
   }
   return {};
 }

@@ -34,7 +34,7 @@ Result<> IoScheduler::perform(IoKind kind, size_t byte_count, absl::FunctionRef<
   const bool is_background = current_work_class != WorkClass::kCounter;
   Lock lock(mutex_);
   acquire_slot(lock, is_background);
-  if (kind != IoKind::kMetadata) wait_for_service(lock, kind, byte_count);
+  const Duration service_time = kind == IoKind::kMetadata ? 0ns : wait_for_service(lock, kind, byte_count);
   state_changed_.wait(lock, [this] { return !faults_.is_hung || is_powered_off_; });
 
   Result<> result;
@@ -52,12 +52,20 @@ Result<> IoScheduler::perform(IoKind kind, size_t byte_count, absl::FunctionRef<
       const std::chrono::duration<double> elapsed = SteadyClock::now() - start;
       sleep_until(lock, start + convert_seconds(elapsed.count() * faults_.slowdown));
     }
+    const Duration duration = service_time + (mode_ == DiskMode::kReal ? SteadyClock::now() - start : 0ns);
+    if (kind == IoKind::kSync || kind == IoKind::kWrite)
+      transfer_sizer_.record_write(byte_count, kind == IoKind::kSync, duration);
   }
 
   --admitted_count_;
   if (is_background) --background_count_;
   admit_waiters();
   return result;
+}
+
+size_t IoScheduler::get_max_transfer_bytes() const {
+  const Lock lock(mutex_);
+  return transfer_sizer_.get_max_bytes();
 }
 
 void IoScheduler::inject_bit_flip(std::span<char> data) {
@@ -113,7 +121,7 @@ void IoScheduler::admit_waiters() {
   });
 }
 
-void IoScheduler::wait_for_service(Lock& lock, IoKind kind, size_t byte_count) {
+Duration IoScheduler::wait_for_service(Lock& lock, IoKind kind, size_t byte_count) {
   const DeviceModel model = get_device_model(mode_);
   const auto bytes = static_cast<double>(byte_count);
   double transfer_seconds = bytes * model.seconds_per_byte * faults_.slowdown;
@@ -128,9 +136,10 @@ void IoScheduler::wait_for_service(Lock& lock, IoKind kind, size_t byte_count) {
     access_seconds = (kind == IoKind::kRead ? model.read_seconds : model.sync_seconds) * faults_.slowdown +
                      faults_.latency_ms / 1000;
   }
-  if (transfer_seconds + access_seconds == 0) return;
+  if (transfer_seconds + access_seconds == 0) return 0ns;
   transfer_end_ = std::max(transfer_end_, SteadyClock::now()) + convert_seconds(transfer_seconds);
   sleep_until(lock, transfer_end_ + convert_seconds(access_seconds));
+  return convert_seconds(transfer_seconds + access_seconds);
 }
 
 void IoScheduler::sleep_until(Lock& lock, SteadyClock::time_point deadline) {

@@ -10,6 +10,7 @@
 
 #include "disk/disk_mode.h"
 #include "disk/fault_plan.h"
+#include "disk/transfer_sizer.h"
 #include "disk/work_class.h"
 
 namespace twinstore {
@@ -24,6 +25,8 @@ class IoScheduler {
 
   // Blocks until the disk can serve `operation`, and runs it unless an error is injected.
   Result<> perform(IoKind kind, size_t byte_count, absl::FunctionRef<Result<>()> operation);
+  // The size to which long transfers are split, so that a log write waits only briefly for one part.
+  [[nodiscard]] size_t get_max_transfer_bytes() const;
   void inject_bit_flip(std::span<char> data);
 
   void set_faults(const DiskFaults& faults);
@@ -43,7 +46,8 @@ class IoScheduler {
   bool try_admit(bool is_background);
   void acquire_slot(Lock& lock, bool is_background);
   void admit_waiters();
-  void wait_for_service(Lock& lock, IoKind kind, size_t byte_count);
+  // Returns the modelled service time.
+  Duration wait_for_service(Lock& lock, IoKind kind, size_t byte_count);
   void sleep_until(Lock& lock, SteadyClock::time_point deadline);
   bool draw_event(double probability);
 
@@ -57,6 +61,7 @@ class IoScheduler {
   int system_call_count_ = 0;
   // When the bandwidth that admitted operations reserved is used up.
   SteadyClock::time_point transfer_end_;
+  TransferSizer transfer_sizer_;
   bool is_powered_off_ = false;
   std::minstd_rand random_{std::random_device{}()};
 };
