@@ -44,6 +44,9 @@ void ReadServer::advance_read(PendingRead& read) {
 
 void ReadServer::read_key(KeyRead& key) {
   PendingRead& read = key.read;
+  // A background read can wait long for its disk, and must not block a counter's write meanwhile. The grant
+  // has ordered it after the earlier writes, and any later value that it finds is committed.
+  if (static_cast<WorkClass>(read.request.priority()) != WorkClass::kCounter) owner_.locks.release(key);
   owner_.records.read(read.request.keys(key.index), static_cast<WorkClass>(read.request.priority()),
                       read.lifetime.bind([this, &key, &read](v1::Record record) {
                         read.bytes += record.ByteSizeLong();
