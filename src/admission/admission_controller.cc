@@ -17,6 +17,11 @@ constexpr double kCostDecay = 0.98;
 constexpr double kMinimumRate = 200;
 constexpr double kInitialRate = 10000;
 constexpr size_t kMaxDeferrableCount = 32;
+// Beside counters, no read starts while this many requests have run for kSlowLatency.
+constexpr size_t kMaxSlowCount = 2;
+constexpr Duration kSlowLatency = 250ms;
+constexpr Duration kDeferrableMargin = 300ms;
+constexpr Duration kMaxExpectedLatency = 2s;
 
 // The limit starts so high that the requests which wait out a failover all fit.
 constexpr double kMaxCounterLimit = 4096;
@@ -26,9 +31,15 @@ constexpr double kMinCounterLimit = 32;
 // therefore refused only if it would take longer than the first.
 constexpr Duration kMinCounterLatency = 100ms;
 constexpr Duration kMaxCounterLatency = 300ms;
-// Refusals start only after this long above both kCounterTarget and kMaxCounterLatency. A burst, or the
-// backlog of a failover, is not an overload.
+// A backlog has this long to drain before the limit falls below it. Meanwhile it may grow by kBacklogGrowth,
+// or by any amount if it began as a stall, as in a failover.
 constexpr Duration kCongestionPeriod = 1s;
+constexpr double kBacklogGrowth = 1.25;
+constexpr Duration kStallRecoveryPeriod = 3s;
+// A resource is full when it has a standing delay, and counters exceed both this count and this latency.
+constexpr Duration kSaturationDelay = 1ms;
+constexpr double kMinSaturationCount = 16;
+constexpr Duration kSaturationLatency = 25ms;
 // A refused commit wastes the reads that came before it, so commits get more room.
 constexpr double kCommitHeadroom = 2;
 // Room above the limit for offices that use less than their share.
@@ -55,6 +66,7 @@ AdmissionController::Ticket::Ticket(AdmissionController& controller, WorkClass p
   if (priority == WorkClass::kCounter) {
     ++controller.active_by_office_[office_];
   } else {
+    controller.deferrable_start_times_.insert(start_time_);
     // A read's cost is known only from its reply. Without an estimate, any number could start at once.
     charged_cost_ = controller.get_counts(priority).mean_cost;
     controller.charge_budget(priority, charged_cost_);
@@ -72,6 +84,7 @@ AdmissionController::Ticket::~Ticket() {
   counts.peak_latency = std::max(counts.peak_latency, latency);
   counts.mean_cost += (cost_ - counts.mean_cost) / 8;
   if (priority_ != WorkClass::kCounter) {
+    controller.deferrable_start_times_.extract(start_time_);
     controller.charge_budget(priority_, cost_ - charged_cost_);
     return;
   }
@@ -143,7 +156,9 @@ Duration AdmissionController::get_counter_wait(const AdmissionRequest& request) 
 Duration AdmissionController::get_deferrable_wait(const AdmissionRequest& request) {
   if (load_.are_counters_refused()) return kCongestionRetryDelay;
   // A client's last retry has little time left. Running it would turn a clear refusal into a timeout.
-  if (request.timeout < std::min(2 * get_counts(request.priority).peak_latency, kCongestionRetryDelay))
+  // Beside counters, the request that follows it must also have time to hear a refusal.
+  const Duration margin = load_.has_counter_load() ? kDeferrableMargin : 0ns;
+  if (request.timeout < margin + std::min(2 * get_counts(request.priority).peak_latency, kMaxExpectedLatency))
     return kCounterRetryDelay;
   // Reports yield to batch work, but not the reverse.
   size_t active_count = get_counts(WorkClass::kBatch).active_count;
@@ -151,6 +166,11 @@ Duration AdmissionController::get_deferrable_wait(const AdmissionRequest& reques
   if (active_count >= kMaxDeferrableCount) return kCounterRetryDelay;
   // There is no counter to protect, so only a delay that endangers deadlines is a reason to refuse.
   if (!load_.has_counter_load()) return load_.get_cluster_delay() > kIdleTarget ? kCounterRetryDelay : 0ns;
+  // Background reads and locks have queues that the standing delay does not show.
+  if (!request.is_commit && deferrable_start_times_.size() >= kMaxSlowCount &&
+      runtime_.now() - *std::next(deferrable_start_times_.begin(), kMaxSlowCount - 1) > kSlowLatency) {
+    return kSlowLatency;
+  }
   if (law_ == AdmissionLaw::kThreshold)
     return load_.get_cluster_delay() > get_target(request.priority) ? kCounterRetryDelay : 0ns;
 
@@ -162,6 +182,8 @@ Duration AdmissionController::get_deferrable_wait(const AdmissionRequest& reques
 
 void AdmissionController::adjust() {
   for (const WorkClass priority : {WorkClass::kBatch, WorkClass::kReport}) {
+    // Without this refill, the debt of the last request would keep the rate growing until the next one.
+    get_budget(priority).get_wait(runtime_.now());
     get_budget(priority).adjust(load_.get_cluster_delay(), get_target(priority));
   }
   adjust_counter_limit();
@@ -169,6 +191,12 @@ void AdmissionController::adjust() {
     counts.recent_cost *= kCostDecay;
     counts.peak_latency -= counts.peak_latency / 100;
   }
+}
+
+bool AdmissionController::is_congested() const {
+  return law_ != AdmissionLaw::kOff && load_.get_cluster_delay() > kSaturationDelay &&
+         static_cast<double>(get_counts(WorkClass::kCounter).active_count) >
+             std::max(kMinSaturationCount, finish_rate_ * Seconds(kSaturationLatency).count());
 }
 
 double AdmissionController::get_counter_share() const {
@@ -188,12 +216,16 @@ void AdmissionController::adjust_counter_limit() {
   const bool has_delay = load_.get_cluster_delay() > kCounterTarget;
   if (!has_delay || active_count <= count_finished(kMaxCounterLatency)) uncongested_time_ = now;
   if (!has_delay) {
+    if (active_count > std::max(kMinCounterLimit, count_finished(kMaxCounterLatency))) stall_time_ = now;
     counter_limit_ *= 1.05;
   } else if (active_count >= kMinCounterLimit &&
              (load_.are_counters_refused() || now - uncongested_time_ >= kCongestionPeriod)) {
     // A node that holds fewer requests is not the cause, and keeps room for those of a failover.
     counter_limit_ =
         std::min(0.9 * std::min(counter_limit_, active_count), count_finished(kMaxCounterLatency));
+  } else if (uncongested_time_ != now && active_count >= kMinCounterLimit &&
+             now - stall_time_ > kStallRecoveryPeriod) {
+    counter_limit_ = std::min(counter_limit_, kBacklogGrowth * active_count);
   }
   counter_limit_ = std::clamp(std::max(counter_limit_, count_finished(kMinCounterLatency)), kMinCounterLimit,
                               kMaxCounterLimit);

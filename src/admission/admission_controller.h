@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 
 #include "admission/latency_counts.h"
 #include "admission/load_monitor.h"
@@ -68,6 +69,8 @@ class AdmissionController {
   [[nodiscard]] const ClassCounts& get_counts(WorkClass priority) const {
     return counts_.at(static_cast<size_t>(priority));
   }
+  // Whether the counters in progress already fill a resource. This comes well before any is refused.
+  [[nodiscard]] bool is_congested() const;
   // The counters' fraction of recently admitted work; 1 if there was none.
   [[nodiscard]] double get_counter_share() const;
 
@@ -88,6 +91,8 @@ class AdmissionController {
   RateBudget report_budget_;
   std::array<ClassCounts, 3> counts_;
 
+  // Of the batch and report requests in progress.
+  std::multiset<Time> deferrable_start_times_;
   // On counter requests in progress.
   double counter_limit_;
   absl::flat_hash_map<std::string, size_t> active_by_office_;
@@ -97,6 +102,8 @@ class AdmissionController {
   Time adjustment_time_{};
   // When the standing delay or the counters' latency was last within its bound.
   Time uncongested_time_{};
+  // When counters last waited without a queueing delay to explain it.
+  Time stall_time_{};
   const std::shared_ptr<AdmissionController*> self_ = std::make_shared<AdmissionController*>(this);
 };
 

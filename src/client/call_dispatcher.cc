@@ -19,6 +19,8 @@ constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 100ms;
 // A retry with less time left would probably just turn a refusal into an unknown outcome.
 constexpr Duration kMinRetryTimeout = 50ms;
+// A busy node answers slowly, so a retry after its refusal needs this fraction of the call's timeout.
+constexpr int kBusyRetryTimeoutDivisor = 10;
 constexpr Duration kMaxRoutesAge = 2s;
 constexpr Duration kMaxRoutesAgeAfterFailure = 200ms;
 
@@ -215,6 +217,8 @@ void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& err
     ++statistics_.busy_reply_count;
     overload_end_times_[get_priority_index(call.priority)] = now + kOverloadPeriod;
     delay_retry(std::max<Duration>(backoff, std::chrono::milliseconds(error.retry_after_ms)));
+    if (call.next_attempt_time > call.deadline - (call.deadline - call.start_time) / kBusyRetryTimeoutDivisor)
+      call.next_attempt_time = std::max(call.next_attempt_time, call.deadline);
     // While another attempt is in flight, the next one is a hedge, which pays for itself.
     if (call.attempts_in_flight.empty() && call.next_attempt_time < call.deadline && !take_retry_token()) {
       call.next_attempt_time = call.deadline;

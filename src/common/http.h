@@ -46,6 +46,8 @@ class HttpHandler {
   // Decides from the headers alone, before the body is buffered: `head.body` is empty. The error value
   // is the response to a refused request.
   virtual tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) = 0;
+  // Whether more requests would only wait. The server then defers clients that reconnect for each request.
+  [[nodiscard]] virtual bool is_congested() const { return false; }
 };
 
 // HTTP/1.1 with pooled connections. Call from the event loop.

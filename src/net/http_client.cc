@@ -1,5 +1,7 @@
 #include "net/http_client.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <list>
 #include <map>
@@ -22,8 +24,10 @@ class Connection;
 // A request from send() until its completion.
 struct Call {
   HttpRequest request;
+  // Empty once the call has timed out.
   Completion<HttpResponse> done;
   Origin* origin = nullptr;
+  Time deadline{};
   // Null while the call is in Origin::waiting_calls, at `waiting_position`.
   Connection* connection = nullptr;
   std::list<std::shared_ptr<Call>>::iterator waiting_position;
@@ -55,7 +59,7 @@ struct Origin {
 class PooledHttpClient final : public HttpClient {
  public:
   PooledHttpClient(EventLoop& loop, std::shared_ptr<TlsContext> tls, HttpClientOptions options)
-      : loop_(loop), tls_(std::move(tls)), options_(options), handshake_queue_(loop) {
+      : loop_(loop), tls_(std::move(tls)), options_(std::move(options)), handshake_queue_(loop) {
     close_idle_connections();
   }
 
@@ -88,7 +92,10 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
     position_ = origin_.connections.insert(origin_.connections.end(), shared_from_this());
     ++origin_.dial_count;
     stream_ = TlsStream::dial(client_.handshake_queue_, *client_.tls_,
-                              {.address = origin_.address, .session = origin_.session}, *this);
+                              {.address = origin_.address,
+                               .session = origin_.session,
+                               .local_address = client_.options_.local_address},
+                              *this);
     client_.loop_.schedule(client_.options_.connect_timeout, [weak_self = weak_from_this()] {
       const auto self = weak_self.lock();
       if (self && !self->is_established_) self->handle_close("the connection was not established in time");
@@ -109,11 +116,29 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
                 false);
   }
 
+  void expire_call(const std::string& reason) {
+    // The rest of a request must not be sent after its caller has the result.
+    if (stream_->get_unsent_bytes() > 0) return fail_connection(ErrorCode::kDeadlineExceeded, reason);
+    client_.loop_.schedule(client_.options_.late_response_timeout, [weak_call = std::weak_ptr(call_)] {
+      if (const auto call = weak_call.lock()) call->connection->handle_close("no late response");
+    });
+    std::exchange(call_->done,
+                  nullptr)(make_error(ErrorCode::kDeadlineExceeded, "{}: {}", origin_.name, reason));
+  }
+
   [[nodiscard]] Time get_idle_since() const { return idle_since_; }
 
  private:
   void write_request() {
     HttpRequest& request = call_->request;
+    // The time spent waiting for a connection is no longer the server's to use.
+    for (auto& [name, value] : request.headers) {
+      int64_t timeout_ms = 0;
+      if (name != "connect-timeout-ms" || !absl::SimpleAtoi(value, &timeout_ms)) continue;
+      const auto remaining =
+          std::chrono::ceil<std::chrono::milliseconds>(call_->deadline - client_.loop_.now());
+      if (remaining.count() < timeout_ms) value = std::to_string(std::max<int64_t>(remaining.count(), 1));
+    }
     std::string head =
         fmt::format("{} {} HTTP/1.1\r\nhost: {}\r\n", request.method, request.target, origin_.authority);
     append_http_fields(request.headers, request.body.size(), head);
@@ -188,7 +213,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
       origin_.connections.erase(position_);
     }
     client_.assign_waiting_calls(origin_);
-    if (call) call->done(std::move(result));
+    if (call && call->done) call->done(std::move(result));
   }
 
   PooledHttpClient& client_;
@@ -241,7 +266,8 @@ void PooledHttpClient::send(const std::string& origin_name, HttpRequest request,
         lifetime_.bind([done = std::move(done), error = origin.error()] { done(tl::unexpected(error)); }));
     return;
   }
-  const auto call = std::make_shared<Call>(std::move(request), std::move(done), *origin);
+  const auto call =
+      std::make_shared<Call>(std::move(request), std::move(done), *origin, loop_.now() + timeout);
   call->waiting_position = call->origin->waiting_calls.insert(call->origin->waiting_calls.end(), call);
   // The client holds the only strong reference, and drops it when the call finishes.
   loop_.schedule(timeout, [this, weak_call = std::weak_ptr(call), timeout] {
@@ -264,7 +290,7 @@ void PooledHttpClient::assign_waiting_calls(Origin& origin) {
 
 void PooledHttpClient::expire_call(const std::shared_ptr<Call>& call, Duration timeout) {
   const std::string reason = fmt::format("no response within {} ms", timeout / 1ms);
-  if (call->connection) return call->connection->fail_connection(ErrorCode::kDeadlineExceeded, reason);
+  if (call->connection) return call->connection->expire_call(reason);
   call->origin->waiting_calls.erase(call->waiting_position);
   call->done(
       make_error(ErrorCode::kUnavailable, "{}: {}; no connection was free", call->origin->name, reason));
@@ -284,7 +310,7 @@ void PooledHttpClient::close_idle_connections() {
 
 std::unique_ptr<HttpClient> make_http_client(EventLoop& loop, std::shared_ptr<TlsContext> tls,
                                              HttpClientOptions options) {
-  return std::make_unique<PooledHttpClient>(loop, std::move(tls), options);
+  return std::make_unique<PooledHttpClient>(loop, std::move(tls), std::move(options));
 }
 
 }  // namespace twinstore

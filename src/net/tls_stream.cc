@@ -2,7 +2,9 @@
 
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 #include <sys/socket.h>
+#include <xxhash.h>
 
 #include <array>
 #include <boost/asio/connect.hpp>
@@ -22,17 +24,7 @@ constexpr size_t kRecordBytes = size_t{16} << 10;
 // One connection reads and writes at most this much per turn, so that it cannot delay the others.
 constexpr size_t kTurnBytes = size_t{256} << 10;
 constexpr size_t kChunkBytes = size_t{64} << 10;
-// Handshakes get a quarter of the time that the rest of the turn took, within these bounds.
-constexpr Duration kMinHandshakeTime = 500us;
-constexpr Duration kMaxHandshakeTime = 20ms;
-constexpr Duration kMaxOrderedAcceptWait = 100ms;
-constexpr Duration kMaxAcceptWait = 3s;
-// A backlog of this size gets a tenth of the time while the loop is busy. Clients that keep their connections
-// dial only a few at a time, and slowing those would move the queue into their pools, out of reach of
-// admission control.
-constexpr size_t kFloodAcceptCount = 1024;
-constexpr Duration kBusyLoopDelay = 2ms;
-constexpr int kAcceptPauseFactor = 9;
+constexpr const char* kClosedReason = "connection closed by the other end";
 
 TlsSession copy_session(const SSL_SESSION* session) { return {SSL_SESSION_dup(session), SSL_SESSION_free}; }
 
@@ -41,73 +33,37 @@ void clear_openssl_errors() {
   if (ERR_peek_error() != 0) ERR_clear_error();
 }
 
+uint32_t hash_source_address(const TcpSocket& socket) {
+  error_code ignored;
+  const std::string address = socket.remote_endpoint(ignored).address().to_string();
+  return XXH3_64bits(address.data(), address.size());
+}
+
+bool is_closed_by_peer(TcpSocket& socket) {
+  pollfd request{.fd = socket.native_handle(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
+void bind_socket(TcpSocket& socket, const std::string& local_address) {
+  const tcp::endpoint endpoint(boost::asio::ip::make_address(local_address), 0);
+  socket.open(endpoint.protocol());
+  // Defers the choice of a port to connect(), which can share one among destinations.
+  const int enabled = 1;
+  setsockopt(socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &enabled, sizeof(enabled));
+  socket.bind(endpoint);
+}
+
 }  // namespace
-
-void HandshakeQueue::push_task(Task task) {
-  tasks_.push_back(std::move(task));
-  if (!is_scheduled_) schedule_tasks();
-}
-
-void HandshakeQueue::push_accept_task(std::function<void(bool)> task) {
-  accept_tasks_.push_back({loop_.now(), std::move(task)});
-  if (!is_scheduled_) schedule_tasks();
-}
-
-void HandshakeQueue::schedule_tasks() {
-  is_scheduled_ = true;
-  loop_.post(lifetime_.bind([this, post_time = loop_.now()] {
-    run_tasks(std::clamp((loop_.now() - post_time) / 4, kMinHandshakeTime, kMaxHandshakeTime));
-  }));
-}
-
-void HandshakeQueue::run_tasks(Duration budget) {
-  const Time start = loop_.now();
-  const bool has_backlog = !is_accept_paused_ && accept_tasks_.size() > kFloodAcceptCount;
-  while (has_ready_task()) {
-    run_next_task();
-    if (loop_.now() - start >= budget) break;
-  }
-  if (has_backlog && loop_.get_load().queueing_delay > kBusyLoopDelay)
-    pause_accept_tasks(kAcceptPauseFactor * std::min(loop_.now() - start, kMaxHandshakeTime));
-  is_scheduled_ = false;
-  if (has_ready_task()) schedule_tasks();
-}
-
-bool HandshakeQueue::has_ready_task() const {
-  return !tasks_.empty() || (!accept_tasks_.empty() && !is_accept_paused_);
-}
-
-void HandshakeQueue::pause_accept_tasks(Duration duration) {
-  is_accept_paused_ = true;
-  loop_.schedule(duration, lifetime_.bind([this] {
-    is_accept_paused_ = false;
-    if (!is_scheduled_) schedule_tasks();
-  }));
-}
-
-void HandshakeQueue::run_next_task() {
-  if (!tasks_.empty()) {
-    const Task task = std::move(tasks_.front());
-    tasks_.pop_front();
-    return task();
-  }
-  const auto get_backlog = [this] { return loop_.now() - accept_tasks_.front().arrival_time; };
-  while (accept_tasks_.size() > 1 && get_backlog() > kMaxAcceptWait) {
-    accept_tasks_.front().run(true);
-    accept_tasks_.pop_front();
-  }
-  const bool is_newest_first = get_backlog() > kMaxOrderedAcceptWait;
-  const AcceptTask task = std::move(is_newest_first ? accept_tasks_.back() : accept_tasks_.front());
-  is_newest_first ? accept_tasks_.pop_back() : accept_tasks_.pop_front();
-  task.run(false);
-}
 
 TlsStream::TlsStream(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket, Observer& observer)
     : handshake_queue_(queue),
       loop_(queue.get_loop()),
       socket_(std::move(socket)),
-      ssl_(SSL_new(tls.get_native_handle()), SSL_free),
-      observer_(&observer) {
+      tls_(tls),
+      observer_(&observer) {}
+
+void TlsStream::create_ssl() {
+  ssl_.reset(SSL_new(tls_.get_native_handle()), SSL_free);
   static const BIO_METHOD* const kBioMethod = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "twinstore socket");
     BIO_meth_set_read(method, read_bio);
@@ -152,7 +108,7 @@ int TlsStream::write_bio(BIO* bio, const char* data, int size) {
 std::shared_ptr<TlsStream> TlsStream::accept(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket,
                                              Observer& observer) {
   auto stream = std::make_shared<TlsStream>(queue, tls, std::move(socket), observer);
-  SSL_set_accept_state(stream->ssl_.get());
+  stream->source_hash_ = hash_source_address(stream->socket_);
   stream->start_socket();
   stream->wait_readable();
   return stream;
@@ -162,6 +118,7 @@ std::shared_ptr<TlsStream> TlsStream::dial(HandshakeQueue& queue, const TlsConte
                                            Observer& observer) {
   boost::asio::io_context& io = queue.get_loop().get_io_context();
   auto stream = std::make_shared<TlsStream>(queue, tls, TcpSocket(io), observer);
+  stream->create_ssl();
   SSL* ssl = stream->ssl_.get();
   SSL_set_connect_state(ssl);
   // OpenSSL invalidates a session when it is used, so each connection gets a copy.
@@ -173,29 +130,41 @@ std::shared_ptr<TlsStream> TlsStream::dial(HandshakeQueue& queue, const TlsConte
   // SSL_set1_host() also accepts an IP address.
   if (options.verify_host) TWINSTORE_CHECK(SSL_set1_host(ssl, host.c_str()) == 1);
   if (!parse_error) {
-    stream->connect_socket({tcp::endpoint(ip, port)});
+    stream->connect_socket({tcp::endpoint(ip, port)}, options.local_address);
     return stream;
   }
   SSL_set_tlsext_host_name(ssl, host.c_str());
   stream->resolver_ = std::make_unique<tcp::resolver>(io);
   stream->resolver_->async_resolve(
       host, std::to_string(port), tcp::resolver::numeric_service,
-      [stream](const error_code& error, const tcp::resolver::results_type& results) {
+      [stream, local_address = options.local_address](const error_code& error,
+                                                      const tcp::resolver::results_type& results) {
         if (!stream->observer_) return;
         if (error) return stream->fail_stream("cannot resolve the host: " + error.message());
-        stream->connect_socket({results.begin(), results.end()});
+        stream->connect_socket({results.begin(), results.end()}, local_address);
       });
   return stream;
 }
 
-void TlsStream::connect_socket(const std::vector<tcp::endpoint>& endpoints) {
-  boost::asio::async_connect(socket_, endpoints,
-                             [self = shared_from_this()](const error_code& error, const auto&) {
-                               if (!self->observer_) return;
-                               if (error) return self->fail_stream("cannot connect: " + error.message());
-                               self->start_socket();
-                               self->queue_handshake();
-                             });
+void TlsStream::connect_socket(const std::vector<tcp::endpoint>& endpoints,
+                               const std::string& local_address) {
+  const auto done = [self = shared_from_this()](const error_code& error, const auto&...) {
+    self->handle_connect(error);
+  };
+  if (local_address.empty()) return boost::asio::async_connect(socket_, endpoints, done);
+  try {
+    bind_socket(socket_, local_address);
+    socket_.async_connect(endpoints.front(), done);
+  } catch (const boost::system::system_error& error) {
+    loop_.post([done, code = error.code()] { done(code); });
+  }
+}
+
+void TlsStream::handle_connect(const error_code& error) {
+  if (!observer_) return;
+  if (error) return fail_stream("cannot connect: " + error.message());
+  start_socket();
+  queue_handshake();
 }
 
 void TlsStream::start_socket() {
@@ -225,11 +194,21 @@ void TlsStream::queue_handshake() {
   const auto run_step = [weak_self = weak_from_this()](bool is_expired) {
     const auto self = weak_self.lock();
     if (!self || !self->observer_) return;
-    if (!is_expired) return self->continue_handshake();
-    self->loop_.post([self] { self->fail_stream("the handshake queue is overloaded"); });
+    self->ssl_ ? self->continue_handshake() : self->begin_accepted_handshake(is_expired);
   };
-  if (SSL_is_server(ssl_.get()) && sent_bytes_ == 0) return handshake_queue_.push_accept_task(run_step);
+  if (!ssl_) return handshake_queue_.push_accept_task(source_hash_.value_or(0), run_step);
   handshake_queue_.push_task(std::bind_front(run_step, false));
+}
+
+void TlsStream::begin_accepted_handshake(bool is_expired) {
+  if (is_expired || is_closed_by_peer(socket_)) {
+    return loop_.post([self = shared_from_this(), is_expired] {
+      self->fail_stream(is_expired ? "the handshake queue is overloaded" : kClosedReason);
+    });
+  }
+  create_ssl();
+  SSL_set_accept_state(ssl_.get());
+  continue_handshake();
 }
 
 void TlsStream::continue_handshake() {
@@ -380,7 +359,7 @@ bool TlsStream::send_ciphertext() {
 std::string TlsStream::describe_failure(int status) const {
   const bool is_closed = SSL_get_error(ssl_.get(), status) == SSL_ERROR_ZERO_RETURN || read_error_ == 0;
   const std::string tls_error = take_openssl_error();
-  if (is_closed) return "connection closed by the other end";
+  if (is_closed) return kClosedReason;
   if (read_error_) return std::generic_category().message(*read_error_);
   const long verify_result = SSL_get_verify_result(ssl_.get());
   if (verify_result == X509_V_OK) return "TLS: " + tls_error;
@@ -394,6 +373,8 @@ void TlsStream::fail_stream(const std::string& reason) {
 }
 
 void TlsStream::close() {
+  if (const auto source_hash = std::exchange(source_hash_, std::nullopt))
+    handshake_queue_.record_close(*source_hash);
   observer_ = nullptr;
   resolver_.reset();
   error_code ignored;

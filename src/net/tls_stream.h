@@ -1,13 +1,12 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
-#include <deque>
 #include <memory>
 #include <optional>
 
 #include "common/address.h"
 #include "common/ids.h"
-#include "net/event_loop.h"
+#include "net/handshake_queue.h"
 #include "net/tls_context.h"
 
 struct ssl_st;
@@ -19,44 +18,11 @@ namespace twinstore {
 using TcpSocket = boost::asio::ip::tcp::socket;
 using TlsSession = std::shared_ptr<ssl_session_st>;
 
-// Limits the handshake work in one loop turn, so that new and established connections both make progress.
-// It holds at most one task per connection.
-class HandshakeQueue {
- public:
-  explicit HandshakeQueue(EventLoop& loop) : loop_(loop) {}
-  // For a step that continues a handshake, or that dials. These run first, in order.
-  void push_task(Task task);
-  // For the first step of an accepted connection, which costs the most. Under a backlog the newest runs
-  // first, since the clients of the oldest have probably given up; a task that waits too long is called with
-  // `is_expired`, to close its connection.
-  void push_accept_task(std::function<void(bool is_expired)> task);
-  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
-
- private:
-  struct AcceptTask {
-    Time arrival_time;
-    std::function<void(bool)> run;
-  };
-
-  void schedule_tasks();
-  [[nodiscard]] bool has_ready_task() const;
-  void run_next_task();
-  void pause_accept_tasks(Duration duration);
-  void run_tasks(Duration budget);
-
-  EventLoop& loop_;
-  std::deque<Task> tasks_;
-  std::deque<AcceptTask> accept_tasks_;
-  bool is_scheduled_ = false;
-  bool is_accept_paused_ = false;
-  Lifetime lifetime_;
-};
-
 // A TLS connection that drives OpenSSL directly on a non-blocking socket: one recv() per readiness event,
 // one send() per loop turn, and no buffers while idle (journal/network-transport.md).
 //
 // The observer is never called from inside a method of this class, and may call any of them. Its owner
-// calls close() before it destroys the observer or the HandshakeQueue.
+// calls close() before it destroys the observer, the TlsContext or the HandshakeQueue.
 class TlsStream : public std::enable_shared_from_this<TlsStream> {
  public:
   class Observer {
@@ -76,6 +42,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
     // Requires the server's certificate to name `address.host`.
     bool verify_host = true;
     TlsSession session;
+    // The IP address to dial from; empty: any.
+    std::string local_address;
   };
 
   static std::shared_ptr<TlsStream> accept(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket,
@@ -112,10 +80,14 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   static int read_bio(bio_st* bio, char* data, int size);
   static int write_bio(bio_st* bio, const char* data, int size);
 
-  void connect_socket(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints);
+  void create_ssl();
+  void connect_socket(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints,
+                      const std::string& local_address);
+  void handle_connect(const boost::system::error_code& error);
   void start_socket();
   void wait_readable();
   void queue_handshake();
+  void begin_accepted_handshake(bool is_expired);
   void continue_handshake();
   void read_input();
   void request_flush();
@@ -129,7 +101,11 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   EventLoop& loop_;
   TcpSocket socket_;
   std::unique_ptr<boost::asio::ip::tcp::resolver> resolver_;
+  const TlsContext& tls_;
+  // Null while an accepted connection waits for its first handshake step.
   std::shared_ptr<ssl_st> ssl_;
+  // Of an accepted connection, until it is closed.
+  std::optional<uint32_t> source_hash_;
   // Null once closed.
   Observer* observer_;
 

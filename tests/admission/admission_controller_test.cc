@@ -68,6 +68,26 @@ TEST_P(AdmissionTest, AdmitsCountersThatWaitForFailover) {
   EXPECT_EQ(run_counters(5s, 30, 0ms), 0);
 }
 
+TEST_P(AdmissionTest, StopsBacklogFromGrowingSoonAfterSurgeBegins) {
+  run_counters(5s, 25, 0ms);
+  EXPECT_FALSE(admission.is_congested());
+  EXPECT_GT(run_counters(700ms, 3 * kCapacity, 100ms), 0);
+  EXPECT_TRUE(admission.is_congested());
+  EXPECT_LE(tickets.size(), 10 * kCapacity);
+}
+
+TEST_P(AdmissionTest, DefersBatchReadsWhileEarlierOnesAreSlow) {
+  for (int index = 0; index < 2; ++index)
+    tickets.push_back(admission.admit({.priority = WorkClass::kBatch}).value());
+  runtime.run_for(1s);
+  EXPECT_TRUE(admission.admit({.priority = WorkClass::kBatch}));
+  ASSERT_TRUE(admission.admit({}));
+  EXPECT_FALSE(admission.admit({.priority = WorkClass::kBatch}));
+  EXPECT_TRUE(admission.admit({.priority = WorkClass::kBatch, .is_commit = true}));
+  tickets.clear();
+  EXPECT_TRUE(admission.admit({.priority = WorkClass::kBatch}));
+}
+
 TEST_P(AdmissionTest, BoundsQueueAndKeepsGoodputAtThreeTimesCapacity) {
   run_counters(5s, 3 * kCapacity, 100ms);
   EXPECT_NEAR(run_counters(5s, 3 * kCapacity, 100ms), 100 * 2 * kCapacity, 200);
@@ -93,6 +113,15 @@ TEST_P(AdmissionTest, DefersBatchWorkUnderDelayAndResumesIt) {
   EXPECT_LE(run_deferrable(WorkClass::kBatch, 10s, 15ms), 3);
   run_deferrable(WorkClass::kBatch, 10s, 0ms);
   EXPECT_GE(run_deferrable(WorkClass::kBatch, 10s, 0ms), 180);
+}
+
+TEST_P(AdmissionTest, DoesNotGrowBudgetBetweenRareRequests) {
+  run_deferrable(WorkClass::kBatch, kInterval, 0ms);
+  run_counters(10s, 1, 0ms);
+  admission.admit({.priority = WorkClass::kBatch}).value()->charge(10'000, 0);
+  // The threshold law has no budget.
+  EXPECT_EQ(admission.admit({.priority = WorkClass::kBatch}).has_value(),
+            GetParam() == AdmissionLaw::kThreshold);
 }
 
 TEST_P(AdmissionTest, ShedsReportsBeforeBatchWork) {

@@ -9,16 +9,20 @@ namespace {
 using testing::EndsWith;
 using testing::StartsWith;
 
-// Echoes the body. It refuses /refuse, and leaves the response to /hold to the test.
+// Echoes the body. It refuses /refuse, leaves the response to /hold to the test, and is always congested.
 struct EchoHandler : HttpHandler {
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override {
     if (head.target == "/refuse") return tl::unexpected(HttpResponse{429, {}, "refused"});
+    last_head = head;
     return [this, target = head.target](std::string body, HttpResponder respond) {
       if (target == "/hold") return held_responders.push_back(std::move(respond));
       respond({200, {{"x-text", "a\r\nb"}}, std::move(body)});
     };
   }
 
+  [[nodiscard]] bool is_congested() const override { return true; }
+
+  HttpRequest last_head;
   std::vector<HttpResponder> held_responders;
 };
 
@@ -231,6 +235,40 @@ TEST_F(HttpTest, ClientReportsUnavailableOnlyIfNothingWasSent) {
   ASSERT_TRUE(wait_until([&] { return code.has_value(); }));
   EXPECT_EQ(code, ErrorCode::kUnknown);
   EXPECT_EQ(send_request("/").error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(HttpTest, ClientReusesConnectionAfterLateResponse) {
+  client =
+      make_http_client(loop, client_tls, {.max_connections_per_origin = 1, .late_response_timeout = 600s});
+  ASSERT_TRUE(send_request("/"));
+  EXPECT_EQ(send_request("/hold", "", 200ms).error().code, ErrorCode::kDeadlineExceeded);
+  ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));
+  EXPECT_EQ(send_request("/", "", 200ms).error().code, ErrorCode::kUnavailable);
+  handler.held_responders.back()({.body = "late"});
+  EXPECT_EQ(send_request("/", "next").value().body, "next");
+}
+
+TEST_F(HttpTest, ClientReplacesSilentConnectionAndReportsRemainingTimeout) {
+  client =
+      make_http_client(loop, client_tls, {.max_connections_per_origin = 1, .late_response_timeout = 100ms});
+  ASSERT_TRUE(send_request("/"));
+  std::optional<Result<HttpResponse>> result;
+  client->send(origin, {.target = "/hold"}, 200ms, [](const Result<HttpResponse>&) {});
+  client->send(origin, {.target = "/", .headers = {{"connect-timeout-ms", "60000"}}}, 60s,
+               [&](Result<HttpResponse> response) { result = std::move(response); });
+  ASSERT_TRUE(wait_until([&] { return result.has_value(); }));
+  ASSERT_TRUE(*result);
+  EXPECT_LE(std::stoi(std::string(find_header(handler.last_head.headers, "connect-timeout-ms").value())),
+            59800);
+}
+
+TEST_F(HttpTest, CongestedServerStillServesClientThatKeepsReconnecting) {
+  for (int index = 0; index < 10; ++index) {
+    client = make_http_client(loop, client_tls, {.local_address = "127.0.0.3"});
+    EXPECT_EQ(send_request("/", "body").value().body, "body");
+  }
+  client = make_http_client(loop, client_tls, {.local_address = "not-an-address"});
+  EXPECT_THAT(send_request("/").error().message, HasSubstr("cannot connect"));
 }
 
 TEST_F(HttpTest, ClientVerifiesHostAndAuthority) {

@@ -1,0 +1,72 @@
+#include "net/handshake_queue.h"
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+// Handshakes get as much time as the rest of the turn took, within these bounds.
+constexpr Duration kMinHandshakeTime = 500us;
+constexpr Duration kMaxHandshakeTime = 20ms;
+// Sources that keep reconnecting get less, and while the process is congested one handshake per interval.
+constexpr int kRankedTimeDivisor = 4;
+constexpr Duration kCongestedAcceptInterval = 20ms;
+constexpr Duration kCongestionPollInterval = 1ms;
+
+}  // namespace
+
+void HandshakeQueue::push_task(Task task) {
+  tasks_.push_back(std::move(task));
+  schedule_tasks();
+}
+
+void HandshakeQueue::push_accept_task(uint32_t source_hash, AcceptBacklog::AcceptTask task) {
+  accept_backlog_.push_task(source_hash, std::move(task));
+  schedule_tasks();
+}
+
+void HandshakeQueue::schedule_tasks() {
+  if (is_scheduled_) return;
+  if (!has_ready_task()) {
+    if (accept_backlog_.is_empty() || std::exchange(is_polling_, true)) return;
+    return loop_.schedule(kCongestionPollInterval, lifetime_.bind([this] {
+      is_polling_ = false;
+      schedule_tasks();
+    }));
+  }
+  is_scheduled_ = true;
+  loop_.post(lifetime_.bind([this, post_time = loop_.now()] {
+    run_tasks(std::clamp(loop_.now() - post_time, kMinHandshakeTime, kMaxHandshakeTime));
+  }));
+}
+
+void HandshakeQueue::run_tasks(Duration budget) {
+  const Time start = loop_.now();
+  while (has_ready_task()) {
+    run_next_task();
+    const bool is_ranked = tasks_.empty() && !accept_backlog_.has_light_task();
+    if (loop_.now() - start >=
+        (is_ranked ? std::max(budget / kRankedTimeDivisor, kMinHandshakeTime) : budget))
+      break;
+  }
+  is_scheduled_ = false;
+  schedule_tasks();
+}
+
+bool HandshakeQueue::has_ready_task() const {
+  if (!tasks_.empty() || accept_backlog_.has_light_task()) return true;
+  return !accept_backlog_.is_empty() &&
+         (!is_congested_() || loop_.now() - last_accept_time_ >= kCongestedAcceptInterval);
+}
+
+void HandshakeQueue::run_next_task() {
+  if (tasks_.empty()) {
+    if (!accept_backlog_.has_light_task()) last_accept_time_ = loop_.now();
+    return accept_backlog_.run_next_task();
+  }
+  const Task task = std::move(tasks_.front());
+  tasks_.pop_front();
+  task();
+}
+
+}  // namespace twinstore

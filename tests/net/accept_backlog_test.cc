@@ -1,0 +1,87 @@
+#include "net/accept_backlog.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/api/manual_runtime.h"
+
+namespace twinstore {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint32_t kSourceCount = 8;
+
+class AcceptBacklogTest : public testing::Test {
+ protected:
+  // The hashes are evenly spaced.
+  static uint32_t get_hash(uint32_t source_index) { return source_index * (UINT32_MAX / kSourceCount); }
+
+  // Each source opens `connection_count` connections, and has closed as many.
+  void push_storm(int connection_count) {
+    for (int round = 0; round < connection_count; ++round) {
+      for (uint32_t index = 0; index < kSourceCount; ++index) {
+        backlog.record_close(get_hash(index));
+        push_connection(get_hash(index), index);
+      }
+    }
+  }
+
+  void push_connection(uint32_t source_hash, uint32_t label) {
+    backlog.push_task(source_hash, [this, label](bool is_expired) {
+      (is_expired ? expired_labels : served_labels).push_back(label);
+    });
+  }
+
+  void run_tasks(int task_count) {
+    for (int index = 0; index < task_count; ++index) backlog.run_next_task();
+  }
+
+  ManualRuntime runtime;
+  AcceptBacklog backlog{runtime};
+  std::vector<uint32_t> served_labels;
+  std::vector<uint32_t> expired_labels;
+};
+
+TEST_F(AcceptBacklogTest, ServesWholeSourcesInsteadOfPartOfEach) {
+  push_storm(3);
+  run_tasks(6);
+  EXPECT_THAT(served_labels, ElementsAre(0, 0, 0, 1, 1, 1));
+}
+
+TEST_F(AcceptBacklogTest, RotationGivesEverySourceAnEqualShare) {
+  constexpr int kStepCount = 10 * kSourceCount;
+  for (int step = 0; step < kStepCount; ++step) {
+    push_storm(1);
+    run_tasks(2);
+    runtime.advance_time(AcceptBacklog::kRotationPeriod / kStepCount);
+  }
+  for (uint32_t index = 0; index < kSourceCount; ++index)
+    EXPECT_NEAR(std::ranges::count(served_labels, index), 20, 2) << index;
+}
+
+TEST_F(AcceptBacklogTest, SourceThatKeepsItsConnectionsGoesFirst) {
+  push_storm(3);
+  push_connection(UINT32_MAX, 100);
+  push_connection(UINT32_MAX, 101);
+  runtime.advance_time(1s);
+  push_storm(1);
+  run_tasks(2);
+  EXPECT_THAT(served_labels, ElementsAre(100, 101));
+}
+
+TEST_F(AcceptBacklogTest, ServesOldConnectionsLastAndExpiresThem) {
+  backlog.record_close(0);
+  for (const uint32_t label : {1, 2, 3}) {
+    push_connection(0, label);
+    runtime.advance_time(2 * AcceptBacklog::kMaxRecentWait);
+  }
+  run_tasks(2);
+  runtime.advance_time(AcceptBacklog::kMaxWait);
+  run_tasks(1);
+  EXPECT_THAT(served_labels, ElementsAre(3, 2));
+  EXPECT_THAT(expired_labels, ElementsAre(1));
+  EXPECT_TRUE(backlog.is_empty());
+}
+
+}  // namespace
+}  // namespace twinstore
