@@ -6,3 +6,6 @@ endforeach()
 
 add_executable(twinstore-lab main.cc)
 target_link_libraries(twinstore-lab PRIVATE twinstore_lab_drills)
+if(NOT TWINSTORE_SANITIZERS)
+  target_link_libraries(twinstore-lab PRIVATE PkgConfig::jemalloc)
+endif()

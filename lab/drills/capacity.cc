@@ -11,6 +11,19 @@ namespace {
 constexpr std::array<size_t, kTrafficClassCount> kSaturatingCounts = {256, 256, 8, 8};
 constexpr double kDefaultDiskMbPerSecond = 12;
 
+constexpr Duration kDiskIdlePeriod = 500ms;
+
+uint64_t sum_file_sizes(const std::filesystem::path& directory) {
+  uint64_t byte_count = 0;
+  // Files come and go meanwhile.
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    if (const uint64_t size = entry->file_size(error); !error) byte_count += size;
+  }
+  return byte_count;
+}
+
 // Returns the capacity that `measure` finds on a temporary cluster.
 Capacity measure_capacity(DrillOptions options,
                           const std::function<Capacity(LabCluster&, Workload&)>& measure) {
@@ -60,13 +73,39 @@ double measure_throughput(Workload& workload, TrafficClass traffic_class, Durati
   return throughput;
 }
 
+Duration wait_for_idle_disks(const LabCluster& cluster, const DrillOptions& options) {
+  using Clock = std::chrono::steady_clock;
+  const auto start = Clock::now();
+  auto change_time = start;
+  for (uint64_t byte_count = 0; Clock::now() - change_time < kDiskIdlePeriod;) {
+    if (Clock::now() - start > options.wait_timeout)
+      throw DrillError("the disks were not idle within --wait-timeout");
+    const uint64_t current_count = sum_file_sizes(cluster.get_layout().get_storage_directory() / "disks");
+    if (std::exchange(byte_count, current_count) != current_count) change_time = Clock::now();
+    usleep(kDiskIdlePeriod / 10us);
+  }
+  return change_time - start;
+}
+
+double measure_sustained_throughput(const LabCluster& cluster, const DrillOptions& options,
+                                    Workload& workload, TrafficClass traffic_class, Duration duration) {
+  wait_for_idle_disks(cluster, options);
+  const double throughput = measure_throughput(workload, traffic_class, duration);
+  if (options.disk_mb_s == 0) return throughput;
+  const Duration load_time = duration + duration / 2;
+  const Duration drain_time = wait_for_idle_disks(cluster, options);
+  return throughput * convert_to_seconds(load_time) / convert_to_seconds(load_time + drain_time);
+}
+
 Capacity measure_site_capacity(const DrillOptions& options) {
   return measure_capacity(options, [&](LabCluster& cluster, Workload& workload) {
     get_value_or_throw(inject_fault(cluster, "kill", "site:north"));
     const Duration duration = options.phase_duration / 2;
-    return Capacity{.counter = measure_throughput(workload, TrafficClass::kCounter, 2 * duration),
-                    .batch = measure_throughput(workload, TrafficClass::kBatch, duration),
-                    .report = measure_throughput(workload, TrafficClass::kReport, duration)};
+    const auto measure = std::bind_front(measure_sustained_throughput, std::cref(cluster), std::cref(options),
+                                         std::ref(workload));
+    return Capacity{.counter = measure(TrafficClass::kCounter, 2 * duration),
+                    .batch = measure(TrafficClass::kBatch, duration),
+                    .report = measure(TrafficClass::kReport, duration)};
   });
 }
 

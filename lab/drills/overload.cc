@@ -116,7 +116,8 @@ void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
   drill.run_for(std::min(options.workload.background_timeout, options.phase_duration));
   for (const TrafficClass traffic_class : kDeferrableClasses) {
     const double expected = traffic_class == TrafficClass::kBatch ? capacity.batch : capacity.report;
-    const double throughput = measure_throughput(workload, traffic_class, options.phase_duration / 2);
+    const double throughput = measure_sustained_throughput(drill.get_cluster(), options, workload,
+                                                           traffic_class, options.phase_duration / 2);
     drill.report_speed_promise(
         fmt::format("on an idle site, {} work gets {:g}% of its rate without admission control",
                     get_traffic_class_name(traffic_class), 100 * kMinIdleThroughput),

@@ -5,9 +5,11 @@
 namespace twinstore {
 
 ConnectionSet::ConnectionSet(EventLoop& loop, const std::shared_ptr<TlsContext>& tls,
-                             size_t connections_per_node, AttemptObserver observer)
+                             size_t connections_per_node, size_t max_connections_per_node,
+                             AttemptObserver observer)
     : pools_(connections_per_node), observer_(std::move(observer)) {
-  for (auto& pool : pools_) pool = make_http_client(loop, tls);
+  const size_t pool_size = std::max<size_t>(2, max_connections_per_node / connections_per_node);
+  for (auto& pool : pools_) pool = make_http_client(loop, tls, {.max_connections_per_origin = pool_size});
 }
 
 void ConnectionSet::open_connections(const ClientConfig& config, Task done) {

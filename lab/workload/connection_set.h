@@ -13,7 +13,7 @@ namespace twinstore {
 class ConnectionSet final : public HttpClient {
  public:
   ConnectionSet(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, size_t connections_per_node,
-                AttemptObserver observer);
+                size_t max_connections_per_node, AttemptObserver observer);
 
   // Connects to every node of `config`, a few handshakes at a time. Nodes that are down are skipped.
   void open_connections(const ClientConfig& config, Task done);

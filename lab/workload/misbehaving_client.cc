@@ -1,5 +1,7 @@
 #include "lab/workload/misbehaving_client.h"
 
+#include <xxhash.h>
+
 #include "net/http_client.h"
 
 namespace twinstore {
@@ -7,8 +9,13 @@ namespace {
 
 constexpr Duration kResendInterval = 250ms;
 constexpr Duration kRetryDelay = 10ms;
-// Keeps the generator within its file descriptors and ports.
-constexpr size_t kMaxConnectionCount = 2000;
+
+// On one machine, each office dials from a loopback address of its own, as it would from its own network.
+std::string select_local_address(const std::string& url, const std::string& office) {
+  if (!url.starts_with("https://127.")) return "";
+  const uint64_t hash = XXH3_64bits(office.data(), office.size());
+  return fmt::format("127.{}.{}.{}", 128 + hash % 127, (hash >> 16) % 256, 1 + (hash >> 32) % 254);
+}
 
 }  // namespace
 
@@ -32,20 +39,26 @@ struct MisbehavingClient::Call {
 };
 
 MisbehavingClient::MisbehavingClient(EventLoop& loop, std::shared_ptr<TlsContext> tls,
-                                     const ClientConfig& config, AttemptObserver observer)
-    : loop_(loop), tls_(std::move(tls)), token_(config.token), observer_(std::move(observer)) {
+                                     const ClientConfig& config, size_t max_connection_count,
+                                     AttemptObserver observer)
+    : loop_(loop),
+      tls_(std::move(tls)),
+      token_(config.token),
+      office_(config.office),
+      max_connection_count_(max_connection_count),
+      observer_(std::move(observer)) {
   for (const auto& [site, urls] : config.sites) urls_.insert(urls_.end(), urls.begin(), urls.end());
+  local_address_ = select_local_address(urls_.front(), office_);
 }
 
 void MisbehavingClient::call_method(std::string_view method, const google::protobuf::Message& request,
-                                    std::string_view office, CallOptions options,
-                                    Completion<std::string> done) {
+                                    CallOptions options, Completion<std::string> done) {
   auto call = std::make_shared<Call>();
   call->request = {.target = fmt::format("{}{}", kRecordServicePath, method),
                    .headers = {{"authorization", "Bearer " + token_},
                                {"content-type", std::string(get_content_type(Codec::kProtobuf))}},
                    .body = request.SerializeAsString()};
-  if (!office.empty()) call->request.headers.emplace_back("twinstore-office", office);
+  call->request.headers.emplace_back("twinstore-office", office_);
   if (options.priority)
     call->request.headers.emplace_back("twinstore-priority", get_priority_name(*options.priority));
   call->deadline = loop_.now() + options.timeout;
@@ -65,20 +78,22 @@ void MisbehavingClient::send_attempt(const std::shared_ptr<Call>& call) {
   const auto timeout = std::chrono::floor<std::chrono::milliseconds>(call->deadline - loop_.now());
   if (!call->done || timeout <= 0ms) return;
   schedule_attempt(call, kResendInterval);
-  if (connections_.size() >= kMaxConnectionCount) return;
+  if (connections_.size() >= max_connection_count_) return;
 
   HttpRequest request = call->request;
   request.headers.emplace_back("connect-timeout-ms", std::to_string(timeout.count()));
   const auto observe_reply = observer_(request);
   const uint64_t attempt = ++attempt_count_;
   ++call->open_attempt_count;
-  connections_[attempt] = make_http_client(loop_, tls_);
-  connections_[attempt]->send(urls_[loop_.generate_random() % urls_.size()], std::move(request), timeout,
-                              [this, call, attempt, observe_reply](Result<HttpResponse> reply) {
-                                loop_.post(lifetime_.bind([this, attempt] { connections_.erase(attempt); }));
-                                observe_reply(reply);
-                                handle_reply(call, std::move(reply));
-                              });
+  connections_[attempt] = make_http_client(loop_, tls_, {.local_address = local_address_});
+  connections_[attempt]->send(
+      urls_[loop_.generate_random() % urls_.size()], std::move(request), timeout,
+      [this, call, attempt, observe_reply](Result<HttpResponse> reply) {
+        // The call that follows a reply may use this connection's slot.
+        loop_.post([client = std::shared_ptr(std::move(connections_.extract(attempt).mapped()))] {});
+        observe_reply(reply);
+        handle_reply(call, std::move(reply));
+      });
 }
 
 void MisbehavingClient::handle_reply(const std::shared_ptr<Call>& call, Result<HttpResponse> reply) {

@@ -13,16 +13,17 @@ namespace twinstore {
 // Called when an HTTP request is sent. The function that it returns receives the outcome.
 using AttemptObserver = std::function<std::function<void(const Result<HttpResponse>&)>(const HttpRequest&)>;
 
-// A client that makes overload worse: it ignores Retry-After, has no retry budget, opens a new connection
-// to a random node for each attempt, and resends without cancelling the attempts in flight.
+// The client of an office that makes overload worse: it ignores Retry-After, has no retry budget, opens a new
+// connection to a random node for each attempt, and resends without cancelling the attempts in flight.
 class MisbehavingClient {
  public:
+  // Attempts beyond `max_connection_count` are skipped.
   MisbehavingClient(EventLoop& loop, std::shared_ptr<TlsContext> tls, const ClientConfig& config,
-                    AttemptObserver observer);
+                    size_t max_connection_count, AttemptObserver observer);
 
   // Calls a RecordService method. As with Client, an error says whether any attempt may have been applied.
-  void call_method(std::string_view method, const google::protobuf::Message& request, std::string_view office,
-                   CallOptions options, Completion<std::string> done);
+  void call_method(std::string_view method, const google::protobuf::Message& request, CallOptions options,
+                   Completion<std::string> done);
 
  private:
   struct Call;
@@ -35,6 +36,9 @@ class MisbehavingClient {
   std::shared_ptr<TlsContext> tls_;
   std::vector<std::string> urls_;
   std::string token_;
+  std::string office_;
+  std::string local_address_;
+  size_t max_connection_count_;
   AttemptObserver observer_;
   // One per attempt in flight, by attempt number.
   std::map<uint64_t, std::unique_ptr<HttpClient>> connections_;

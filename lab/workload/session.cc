@@ -27,7 +27,7 @@ void call_method(const Session& session, std::string_view method_name,
     return (session.client->*method)(*shared_request, options, std::move(handle_reply));
   }
   session.misbehaving_client->call_method(
-      method_name, *shared_request, session.office, options, [handle_reply](Result<std::string> body) {
+      method_name, *shared_request, options, [handle_reply](Result<std::string> body) {
         handle_reply(body.and_then([](const std::string& bytes) -> Result<Response> {
           Response response;
           if (!response.ParseFromString(bytes))

@@ -17,8 +17,6 @@ struct Session {
   const std::function<void(const Error&)>* handle_wrong_answer = nullptr;
   std::optional<WorkClass> priority;
   Time deadline{};
-  // Sent by `misbehaving_client`; `client` has its own.
-  std::string_view office{};
 
   void get_records(const std::vector<std::string>& keys, Completion<v1::GetResponse> done) const;
   void commit_transaction(v1::CommitRequest request, Completion<v1::CommitResponse> done) const;

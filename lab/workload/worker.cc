@@ -1,5 +1,6 @@
 #include "lab/workload/worker.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "net/http_client.h"
@@ -8,6 +9,10 @@ namespace twinstore {
 namespace {
 
 constexpr size_t kMaxMessageCount = 3;
+// Divided among the workers.
+constexpr size_t kMaxConnectionsPerNode = 2560;
+// Divided among the offices. It keeps the generator within its file descriptors.
+constexpr double kMisbehavingConnectionCount = 8000;
 
 // A lookup names no priority, which means the token's highest. That also tells its HTTP attempts from
 // those of counter transactions.
@@ -45,8 +50,8 @@ Worker::Worker(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, const Wo
         add_message("Wrong answer: " + error.message);
       }),
       connections_(loop, tls, get_connections_per_node(spec, config, worker_index),
+                   kMaxConnectionsPerNode / spec.thread_count,
                    std::bind_front(&Worker::observe_attempt, this)),
-      misbehaving_client_(loop, tls, config, std::bind_front(&Worker::observe_attempt, this)),
       bulk_connections_(make_http_client(loop, tls)) {
   std::vector<double> shares;
   for (const Office& office : offices_) {
@@ -56,7 +61,9 @@ Worker::Worker(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, const Wo
     office_config.home_site = sites_[office.site];
     office_config.office =
         spec.office_name.empty() ? fmt::format("office{}", office.index) : spec.office_name;
-    office_names_.push_back(office_config.office);
+    misbehaving_clients_.emplace_back(
+        loop, tls, office_config, static_cast<size_t>(std::ceil(kMisbehavingConnectionCount * office.share)),
+        std::bind_front(&Worker::observe_attempt, this));
     clients_.push_back(std::make_unique<Client>(loop, connections_, std::move(office_config)));
   }
   office_distribution_ = {shares.begin(), shares.end()};
@@ -68,8 +75,8 @@ Worker::Worker(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, const Wo
 }
 
 void Worker::fetch_routes(v1::GetRoutesResponse& routes, Completion<> done) {
-  misbehaving_client_.call_method(
-      "GetRoutes", v1::GetRoutesRequest(), "", {}, [&routes, done](const Result<std::string>& body) {
+  misbehaving_clients_.front().call_method(
+      "GetRoutes", v1::GetRoutesRequest(), {}, [&routes, done](const Result<std::string>& body) {
         done(body.and_then(
             [&](const std::string& bytes) { return decode_message(bytes, Codec::kProtobuf, routes); }));
       });
@@ -123,10 +130,10 @@ void Worker::start_arrival(TrafficClass traffic_class, bool is_closed_loop, Time
   const bool is_misbehaving = std::bernoulli_distribution(spec_.misbehaving_fraction)(random_);
   const bool is_background = traffic_class == TrafficClass::kBatch || traffic_class == TrafficClass::kReport;
   const auto arrival = std::make_shared<Arrival>(Arrival{
-      .session = {clients_[office_index].get(), is_misbehaving ? &misbehaving_client_ : nullptr, history_,
+      .session = {clients_[office_index].get(),
+                  is_misbehaving ? &misbehaving_clients_[office_index] : nullptr, history_,
                   &handle_wrong_answer_, kPriorities[class_index],
-                  scheduled_start + (is_background ? spec_.background_timeout : spec_.counter_timeout),
-                  office_names_[office_index]},
+                  scheduled_start + (is_background ? spec_.background_timeout : spec_.counter_timeout)},
       .scheduled_start = scheduled_start,
       .results = &phases_.back()[class_index]});
   if (is_closed_loop) arrival->closed_loop = traffic_class;

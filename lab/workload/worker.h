@@ -92,10 +92,9 @@ class Worker {
   std::function<void(const Error&)> handle_wrong_answer_;
 
   ConnectionSet connections_;
-  MisbehavingClient misbehaving_client_;
   // One per office: each has its own routes, view of failed nodes, and retry budget.
   std::vector<std::unique_ptr<Client>> clients_;
-  std::vector<std::string> office_names_;
+  std::deque<MisbehavingClient> misbehaving_clients_;
   std::unique_ptr<HttpClient> bulk_connections_;
   std::map<std::string, std::unique_ptr<Client>> bulk_clients_;
 };

@@ -1,9 +1,11 @@
 #include "lab/workload/workload.h"
 
+#include <openssl/crypto.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "common/keys.h"
 #include "lab/workload/job_queue.h"
@@ -31,6 +33,17 @@ void pin_thread(const std::vector<int>& cpus) {
     spdlog::warn("cannot pin a workload thread to CPUs {}", fmt::join(cpus, ","));
 }
 
+// Threads that share an OpenSSL 3.0 library context spend much of each handshake on its locks. The contexts
+// are never freed, because TLS objects outlive their thread.
+void select_openssl_context(uint32_t thread_index) {
+  static std::mutex mutex;
+  static auto* const kContexts = new std::map<uint32_t, OSSL_LIB_CTX*>();
+  const std::lock_guard lock(mutex);
+  OSSL_LIB_CTX*& context = (*kContexts)[thread_index];
+  if (context == nullptr) context = OSSL_LIB_CTX_new();
+  OSSL_LIB_CTX_set0_default(context);
+}
+
 class RegistryWorkload final : public Workload {
  public:
   RegistryWorkload(WorkloadSpec spec, ClientConfig config)
@@ -49,13 +62,16 @@ class RegistryWorkload final : public Workload {
     for (const Office& office : make_offices(spec_, config_.sites.size()))
       offices[office.index % offices.size()].push_back(office);
     for (uint32_t index = 0; index < threads_.size(); ++index) {
-      const auto tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = config_.ca_file});
-      if (!tls) return tl::unexpected(tls.error());
+      Result<std::shared_ptr<TlsContext>> tls;
       threads_[index].run_task([&] {
         pin_thread(spec_.cpus);
+        select_openssl_context(index);
+        tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = config_.ca_file});
+        if (!tls) return;
         workers_.emplace_back(threads_[index].get_loop(), *tls, spec_, config_, offices[index], index,
                               spec_.records_history ? &history_ : nullptr);
       });
+      if (!tls) return tl::unexpected(tls.error());
     }
     return load_volume_counts();
   }
