@@ -35,6 +35,8 @@ constexpr Duration kMaxCounterLatency = 300ms;
 // or by any amount if it began as a stall, as in a failover.
 constexpr Duration kCongestionPeriod = 1s;
 constexpr double kBacklogGrowth = 1.25;
+// Longer than the standing delay takes to show a surge.
+constexpr Duration kMinStallDuration = 250ms;
 constexpr Duration kStallRecoveryPeriod = 3s;
 // A resource is full when it has a standing delay, and counters exceed both this count and this latency.
 constexpr Duration kSaturationDelay = 1ms;
@@ -215,8 +217,10 @@ void AdmissionController::adjust_counter_limit() {
   const auto active_count = static_cast<double>(get_counts(WorkClass::kCounter).active_count);
   const bool has_delay = load_.get_cluster_delay() > kCounterTarget;
   if (!has_delay || active_count <= count_finished(kMaxCounterLatency)) uncongested_time_ = now;
+  if (has_delay || active_count <= std::max(kMinCounterLimit, count_finished(kMaxCounterLatency)))
+    unstalled_time_ = now;
+  if (now - unstalled_time_ >= kMinStallDuration) stall_time_ = now;
   if (!has_delay) {
-    if (active_count > std::max(kMinCounterLimit, count_finished(kMaxCounterLatency))) stall_time_ = now;
     counter_limit_ *= 1.05;
   } else if (active_count >= kMinCounterLimit &&
              (load_.are_counters_refused() || now - uncongested_time_ >= kCongestionPeriod)) {

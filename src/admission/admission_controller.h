@@ -102,7 +102,8 @@ class AdmissionController {
   Time adjustment_time_{};
   // When the standing delay or the counters' latency was last within its bound.
   Time uncongested_time_{};
-  // When counters last waited without a queueing delay to explain it.
+  // In a stall, counters wait without a queueing delay to explain it.
+  Time unstalled_time_{};
   Time stall_time_{};
   const std::shared_ptr<AdmissionController*> self_ = std::make_shared<AdmissionController*>(this);
 };
