@@ -137,11 +137,15 @@ void report_capacity(Drill& drill, const Capacity& capacity) {
 }
 
 DrillDefinition define_capacity_drill(std::string name, std::string description,
-                                      const std::function<Drill::Scenario(DrillOptions&)>& prepare) {
-  const auto prepare_cpu_bound = [prepare](DrillOptions& options) {
+                                      const std::function<Drill::Scenario(DrillOptions&)>& prepare,
+                                      size_t nodes_per_cpu) {
+  const auto prepare_cpu_bound = [prepare, nodes_per_cpu](DrillOptions& options) {
     // The nodes take the first CPUs. The generator gets the rest, if any.
-    const std::vector<int> cpus = get_value_or_throw(parse_cpu_list(options.lab));
+    std::vector<int> cpus = get_value_or_throw(parse_cpu_list(options.lab));
     const size_t node_cpu_count = size_t{2} * options.lab.nodes_per_site * options.lab.cpus_per_node;
+    for (size_t index = 0; index < std::min(node_cpu_count, cpus.size()); index += nodes_per_cpu)
+      cpus.insert(cpus.begin() + static_cast<ptrdiff_t>(index), nodes_per_cpu - 1, int{cpus[index]});
+    options.lab.cpus = fmt::to_string(fmt::join(cpus, ","));
     if (node_cpu_count < cpus.size())
       options.workload.cpus.assign(cpus.begin() + static_cast<ptrdiff_t>(node_cpu_count), cpus.end());
     return prepare(options);

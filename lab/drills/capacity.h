@@ -36,9 +36,10 @@ ClassResults sum_phase_results(Workload& workload, std::string_view phase_name, 
 // Adds the figures that are above 0 to the report.
 void report_capacity(Drill& drill, const Capacity& capacity);
 
-// A drill on a small cluster with one CPU per node, and scenarios "cpu" and "disk". The latter limits the
-// disks' bandwidth before it calls `prepare`.
+// A drill on a small cluster whose nodes are pinned to one CPU each, and scenarios "cpu" and "disk". The
+// latter limits the disks' bandwidth before it calls `prepare`.
 DrillDefinition define_capacity_drill(std::string name, std::string description,
-                                      const std::function<Drill::Scenario(DrillOptions&)>& prepare);
+                                      const std::function<Drill::Scenario(DrillOptions&)>& prepare,
+                                      size_t nodes_per_cpu = 1);
 
 }  // namespace twinstore

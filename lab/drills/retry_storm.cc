@@ -119,13 +119,16 @@ void run_retry_storm_scenario(Drill& drill, const Capacity& capacity) {
 }  // namespace
 
 DrillDefinition define_retry_storm_drill() {
+  // A handshake costs the generator more than it costs a node, so the nodes get few of the CPUs.
+  constexpr size_t kNodesPerCpu = 2;
   return define_capacity_drill(
       "retry-storm", "Offer 3x capacity in counter transactions, from clients that misbehave",
       [](DrillOptions& options) -> Drill::Scenario {
         const Capacity capacity = measure_cluster_capacity(options);
         options.workload.rates = {kNormalLoad * capacity.counter};
         return [capacity](Drill& drill) { run_retry_storm_scenario(drill, capacity); };
-      });
+      },
+      kNodesPerCpu);
 }
 
 }  // namespace twinstore
