@@ -6,6 +6,10 @@
 
 #include <thread>
 
+// RocksDB is not instrumented, so ThreadSanitizer sees its memcpy() calls but not the atomics that order
+// them. NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" const char* __tsan_default_options() { return "ignore_interceptors_accesses=1"; }
+
 namespace twinstore {
 namespace {
 
