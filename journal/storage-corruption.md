@@ -59,3 +59,6 @@ system. Half of the released space goes back into the reserve at once, or live w
 
 The capacity was the file system's size, while the used bytes counted only the disk's own files. A file system that another program filled
 therefore never looked full.
+
+Refusing writes whenever a member is over 95% would let one disk stop most transactions, since they span several volumes. Evicting it always would
+cascade through a site that is full everywhere. So it is evicted only while the site has room. That also keeps a reopened full disk from taking writes again.

@@ -55,6 +55,7 @@ void Disk::hang() {
 void Disk::heal() {
   is_failed_ = false;
   is_full_ = false;
+  used_percent_ = 0;
   hang_start_time_.reset();
   extra_latency_ = {};
   if (store_ != nullptr) store_->resume_blocked_io();

@@ -62,6 +62,8 @@ class Disk {
   void slow_down(Duration extra_latency) { extra_latency_ = extra_latency; }
   // The disk opens, and fails at its first write.
   void fill() { is_full_ = true; }
+  // Changes only the reported usage.
+  void set_used_percent(uint32_t percent) { used_percent_ = percent; }
   // Ends the four faults above.
   void heal();
 
@@ -94,6 +96,7 @@ class Disk {
 
   bool is_failed_ = false;
   bool is_full_ = false;
+  uint32_t used_percent_ = 0;
   bool has_altered_cell_ = false;
   std::optional<Time> hang_start_time_;
   Duration extra_latency_{};

@@ -53,12 +53,13 @@ void SimulatedStore::discard_unsynced_writes() {
 }
 
 DiskHealth SimulatedStore::get_health() const {
-  DiskHealth health{.error = error_,
-                    .write_counter = disk_.image_.write_counter,
-                    .sync_latency = options_.sync_latency + disk_.extra_latency_,
-                    .queue_delay = disk_.extra_latency_,
-                    .used_bytes = disk_.is_full_ ? kCapacityBytes : 0,
-                    .capacity_bytes = kCapacityBytes};
+  DiskHealth health{
+      .error = error_,
+      .write_counter = disk_.image_.write_counter,
+      .sync_latency = options_.sync_latency + disk_.extra_latency_,
+      .queue_delay = disk_.extra_latency_,
+      .used_bytes = disk_.is_full_ ? kCapacityBytes : kCapacityBytes / 100 * disk_.used_percent_,
+      .capacity_bytes = kCapacityBytes};
   if (sync_start_time_) health.stall = world_.now() - *sync_start_time_;
   if (probe_start_time_) health.stall = std::max(health.stall, world_.now() - *probe_start_time_);
   health.evidence_age = world_.now() - evidence_time_;

@@ -91,8 +91,8 @@ void add_component_findings(v1::GetStatusResponse& status) {
                   "Sites without half of their disk groups",
                   make_state_predicate(v1::COMPONENT_STATE_IMPAIRED));
   add_row_finding(status, "NODES_DOWN", v1::HEALTH_OK, status.nodes(), "Nodes down or cut off", is_down);
-  add_row_finding(status, "DISKS_DOWN", v1::HEALTH_OK, status.disks(), "Disks unreachable, hung or slow",
-                  is_down);
+  add_row_finding(status, "DISKS_DOWN", v1::HEALTH_OK, status.disks(),
+                  "Disks unreachable, hung, slow or full", is_down);
   add_row_finding(status, "DISKS_FAILED", v1::HEALTH_OK, status.disks(), "Disks with I/O errors",
                   make_state_predicate(v1::COMPONENT_STATE_FAILED));
   add_row_finding(status, "DISKS_FILLING", v1::HEALTH_OK, status.disks(), "Disks nearly full",

@@ -16,7 +16,7 @@ enum class DiskCondition : uint8_t {
   kFailed,
   // Working, in a site that lost a link cut. It serves only volumes that have no other current copy.
   kCutOff,
-  // Working, but slow or flapping. It is a member only where a volume has no alternative.
+  // Working, but slow, full or flapping. It is a member only where a volume has no alternative.
   kSuspect,
   kUp
 };
@@ -34,6 +34,7 @@ struct DiskView {
   // Up for long enough to take ownership back.
   bool is_stable = false;
   bool is_filling = false;
+  bool is_full = false;
   // Has room for copies that other disks shed.
   bool has_room = true;
   // The node's current report, or null. Valid until the next report arrives.

@@ -15,6 +15,26 @@ constexpr int kMaxFlapCount = 7;
 constexpr Duration kFlapDecayPeriod = 20s;
 constexpr Duration kStablePeriod = 2s;
 constexpr double kRoomFraction = 0.75;
+constexpr double kFullFraction = 0.95;
+constexpr double kStillFullFraction = 0.9;
+
+// Without room in the site, evicting a full disk would only fill the others.
+void suspect_full_disks(const ClusterMap& map, ClusterView& view) {
+  std::array<bool, 2> has_room{};
+  for (const auto& [id, disk] : map.get_disks()) {
+    const DiskView& candidate = view.disks[id];
+    if (candidate.condition == DiskCondition::kUp && candidate.report != nullptr && candidate.has_room &&
+        !disk.is_draining())
+      has_room[map.get_disk_site(id)] = true;
+  }
+  for (const auto& [id, disk] : map.get_disks()) {
+    DiskView& candidate = view.disks[id];
+    if (!candidate.is_full || candidate.condition != DiskCondition::kUp || !has_room[map.get_disk_site(id)])
+      continue;
+    candidate.condition = DiskCondition::kSuspect;
+    candidate.reason = "full";
+  }
+}
 
 void assess_sites(const ClusterMap& map, const Reachability& reachability, ClusterView& view) {
   for (const SiteId site : {0U, 1U}) {
@@ -46,6 +66,8 @@ void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability
   const bool is_open = report != nullptr && !report->is_failed() && report->incarnation() != 0;
   view.incarnation = is_open ? report->incarnation() : disk.incarnation();
 
+  view.is_full = is_open ? is_filled_above(*report, disk.is_full() ? kStillFullFraction : kFullFraction)
+                         : disk.is_full();
   if (is_open) {
     view.is_filling = is_filled_above(*report, kFillingFraction);
     view.has_room = !is_filled_above(*report, kRoomFraction);
@@ -121,7 +143,7 @@ void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskVie
   const bool is_out = view.condition != DiskCondition::kUp;
   view.is_stable = is_up && !is_out && now - history.change_time >= kStablePeriod;
   view.is_expected_back = is_out && view.condition != DiskCondition::kFailed && !disk.is_draining() &&
-                          (is_up || now - history.change_time < kRebuildDelay);
+                          !view.is_full && (is_up || now - history.change_time < kRebuildDelay);
 }
 
 ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now) {
@@ -151,8 +173,9 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   monitor_.add_samples(samples, eviction_delay);
   const Reachability reachability =
       resolve_cuts(build_reachability_graph(map, reports, timing_, eviction_delay, now));
+  for (const auto& [id, disk] : map.get_disks()) assess_disk(disk, reachability, view.disks[id]);
+  suspect_full_disks(map, view);
   for (const auto& [id, disk] : map.get_disks()) {
-    assess_disk(disk, reachability, view.disks[id]);
     apply_timers(disk, now, view.disks[id]);
     detect_reset(disk, view.disks[id]);
   }

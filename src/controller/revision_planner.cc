@@ -41,13 +41,14 @@ void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView
       view.report != nullptr && view.incarnation != 0 && view.report->incarnation() == view.incarnation;
   const uint64_t counter =
       has_counter ? std::max(view.report->write_counter(), view.report->write_counter_at_open()) : 0;
-  const bool is_changed =
-      state != disk.state() || (view.reason != disk.state_reason() && view.incarnation != 0);
+  const bool is_changed = state != disk.state() || view.is_full != disk.is_full() ||
+                          (view.reason != disk.state_reason() && view.incarnation != 0);
   if (!is_reopened && !is_changed && !(should_checkpoint && counter > disk.write_checkpoint())) return;
 
   wire::DiskInfo& row = *update.add_disks() = disk;
   row.set_state(state);
   row.set_state_reason(view.reason);
+  row.set_is_full(view.is_full);
   row.set_write_checkpoint(view.is_reset ? counter : std::max(counter, disk.write_checkpoint()));
   if (is_reopened) {
     row.set_incarnation(view.incarnation);
@@ -59,6 +60,8 @@ void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView
     row.set_trusted_since_revision(map.get_revision() + 1);
     events.add_name("DISKS_RESET", "Disks that returned empty or rolled back", disk.name());
   }
+  if (view.is_full && !disk.is_full())
+    events.add_name("DISKS_FULL", "Disks that take no more data", disk.name());
   if (state == disk.state()) return;
   if (state == wire::DISK_STATE_UP) {
     events.add_name("DISKS_UP", "Disks up", disk.name());

@@ -53,6 +53,8 @@ void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::Ge
 }
 
 void Node::commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done) {
+  if (const Result<> space = space_guard_.check_commit(request); !space)
+    return done(tl::unexpected(space.error()));
   schedule_deadline_tick(context);
   commits_.commit(context, std::move(request), std::move(done));
 }
@@ -117,6 +119,7 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
 
 void Node::handle_map_update(const wire::MapUpdate& update) {
   disks_.attach_registered_disks(volumes_);
+  space_guard_.apply_map();
   const bool has_lost_ownership = volumes_.apply_map(update);
   for (MessageQueue::Entry& entry : early_messages_.take_all()) {
     if (entry.message.required_revision() > get_map().get_revision()) {

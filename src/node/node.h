@@ -7,6 +7,7 @@
 #include "cluster/map_follower.h"
 #include "common/timing.h"
 #include "node/api_service.h"
+#include "node/space_guard.h"
 #include "node/statistics_collector.h"
 #include "node/volume_host.h"
 #include "transaction/commit_coordinator.h"
@@ -68,6 +69,7 @@ class Node final : public PeerHandler, private RecordBackend {
   const NodeContext context_;
   // Before volumes_, whose replicas use its stores.
   DiskSet disks_;
+  SpaceGuard space_guard_{context_.map};
   VolumeHost volumes_;
   ReadCoordinator reads_;
   CommitCoordinator commits_;
