@@ -26,6 +26,22 @@ constexpr double kLastCopyCostFactor = 0.25;
 // Whatever the budget, a disk pauses for at most this multiple of its latest fetch's duration. That is a
 // minimum share in proportion to the hardware's speed, for when other work keeps the delay above the target.
 constexpr int kMaxPauseFactor = 4;
+// While any last copy is being repaired, a disk fetches for other volumes only once in this interval. Repairs
+// on different disks share their sources, the nodes' CPUs and the link.
+constexpr Duration kDeferredFetchInterval = 1s;
+
+bool has_last_copy_repair(const ClusterMap& map) {
+  return std::ranges::any_of(map.get_volumes(), [&](const auto& entry) {
+    int source_count = 0;
+    bool has_target = false;
+    for (const wire::Member& member : entry.second.config().members()) {
+      if (map.get_disk(member.disk()).state() != wire::DISK_STATE_UP) continue;
+      source_count += member.is_in_sync() ? 1 : 0;
+      has_target |= !member.is_in_sync() && !member.is_log_only();
+    }
+    return source_count == 1 && has_target;
+  });
+}
 
 }  // namespace
 
@@ -102,11 +118,15 @@ void DelayPacer::grant_soon(Duration wait) {
 
 void DelayPacer::grant_permits() {
   const Time now = runtime_.now();
+  if (std::exchange(checked_revision_, map_.get_revision()) != map_.get_revision())
+    has_last_copy_repair_ = has_last_copy_repair(map_);
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto entry = next++;
     const ResyncDemand demand = entry->second.first;
     TargetDisk& disk = disks_[demand.target];
     if (is_paced_) {
+      const bool is_deferred = has_last_copy_repair_ && demand.full_copy_count > 1;
+      if (is_deferred && now < disk.deferred_fetch_time) continue;
       if (disk.active_counts[demand.crosses_link ? 1 : 0] >=
           (demand.crosses_link ? kMaxRemoteFetchCount : kMaxLocalFetchCount))
         continue;
@@ -116,6 +136,7 @@ void DelayPacer::grant_permits() {
         grant_soon(wait);
         continue;
       }
+      if (is_deferred) disk.deferred_fetch_time = now + kDeferredFetchInterval;
     }
     waiting_.extract(entry).mapped().second(std::make_unique<Permit>(*this, demand));
   }

@@ -42,6 +42,8 @@ class DelayPacer final : public ResyncPacer {
     DelayWindow delays;
     // From then on, one fetch may start without budget.
     Time pause_end_time{};
+    // Until then, only last copies are fetched while one is being repaired.
+    Time deferred_fetch_time = Time::min();
   };
 
   void grant_soon(Duration wait);
@@ -60,6 +62,8 @@ class DelayPacer final : public ResyncPacer {
   std::map<DiskId, TargetDisk> disks_;
   std::optional<Time> grant_time_;
   uint64_t fetched_bytes_ = 0;
+  Revision checked_revision_ = 0;
+  bool has_last_copy_repair_ = false;
   Lifetime lifetime_;
 };
 

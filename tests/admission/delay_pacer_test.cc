@@ -55,6 +55,30 @@ TEST_F(DelayPacerTest, YieldsToDelayButKeepsMinimumShareAndRecovers) {
   EXPECT_GT(measure_rate(0ms), 50);
 }
 
+TEST_F(DelayPacerTest, YieldsToLastCopyRepairOnOtherDisks) {
+  const auto set_volume = [this](wire::DiskState source_state, bool is_repaired) {
+    wire::MapUpdate update;
+    (*update.add_disks() = map.get_disk(5)).set_state(source_state);
+    (*update.add_disks() = map.get_disk(7)).set_state(wire::DISK_STATE_UP);
+    wire::VolumeInfo& volume = *update.add_volumes();
+    volume.set_id(2);
+    for (const DiskId disk : {5, 7}) {
+      wire::Member& member = *volume.mutable_config()->add_members();
+      member.set_disk(disk);
+      member.set_is_in_sync(disk == 5 || is_repaired);
+    }
+    map.stamp_update(update);
+    ASSERT_TRUE(map.apply(update));
+  };
+  fetch_forever();
+  set_volume(wire::DISK_STATE_UP, false);
+  EXPECT_NEAR(measure_rate(0ms), 0.26, 0.06);
+  set_volume(wire::DISK_STATE_DOWN, false);
+  EXPECT_GT(measure_rate(0ms), 50) << "a repair without a source delays no other";
+  set_volume(wire::DISK_STATE_UP, true);
+  EXPECT_GT(measure_rate(0ms), 50);
+}
+
 TEST_F(DelayPacerTest, GrantsByRiskAndThenByGapLength) {
   std::vector<VolumeId> volumes;
   for (ResyncDemand demand : std::initializer_list<ResyncDemand>{
