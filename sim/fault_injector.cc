@@ -260,7 +260,12 @@ void FaultInjector::fail_disks() {
 }
 
 void FaultInjector::fill_disks() {
-  if (const auto disks = draw_disks(); reserve_failure(disks)) impair_disks("full", disks, &Disk::fill);
+  const auto disks = draw_disks();
+  if (random_.draw_chance(0.3)) {
+    impair_disks("filling", disks, [](Disk& disk) { disk.set_used_percent(88); });
+  } else if (reserve_failure(disks)) {
+    impair_disks("full", disks, &Disk::fill);
+  }
 }
 
 void FaultInjector::hang_disks() { impair_disks("hung", draw_disks(), &Disk::hang); }
