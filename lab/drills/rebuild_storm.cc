@@ -67,8 +67,8 @@ class LinkMeter {
     LatencyHistogram latency = drill_.get_counter_totals().latency;
     latency.subtract(std::exchange(earlier_latency_, latency));
     drill_.report_step(fmt::format(
-        "{} syncing, {} away; resync {:.0f} Mb/s, live {:.0f} Mb/s; p50 {:.1f} ms, p99 {:.1f} ms; {}",
-        status.summary().syncing_replica_count(), status.summary().away_owner_count(), resync_mbit, live_mbit,
+        "{} syncing, {} MB and {} s left; {} away; resync {:.0f} Mb/s, live {:.0f} Mb/s; p50 {:.1f} ms, p99 {:.1f} ms; {}",
+        status.summary().syncing_replica_count(), status.summary().repair().remaining_bytes() / 1'000'000, status.summary().repair().remaining_seconds(), status.summary().away_owner_count(), resync_mbit, live_mbit,
         latency.get_percentile_ms(0.5), latency.get_percentile_ms(0.99), resync_.describe_load()));
   }
 

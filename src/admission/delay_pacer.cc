@@ -50,13 +50,14 @@ class DelayPacer::Permit final : public ResyncPermit {
   Permit(DelayPacer& pacer, const ResyncDemand& demand)
       : pacer_(pacer),
         disk_(pacer.disks_[demand.target]),
-        demand_(demand),
+        demand_(pacer.active_.insert(pacer.active_.end(), demand)),
         start_time_(pacer.runtime_.now()),
         is_charged_(disk_.budget.get_wait(start_time_) == 0ns) {
     ++disk_.active_counts[demand.crosses_link ? 1 : 0];
   }
   ~Permit() override {
-    --disk_.active_counts[demand_.crosses_link ? 1 : 0];
+    --disk_.active_counts[demand_->crosses_link ? 1 : 0];
+    pacer_.active_.erase(demand_);
     const Time now = pacer_.runtime_.now();
     disk_.pause_end_time = now + kMaxPauseFactor * (now - start_time_);
     pacer_.grant_soon(0ns);
@@ -68,18 +69,19 @@ class DelayPacer::Permit final : public ResyncPermit {
 
   void record_reply(size_t bytes) override {
     pacer_.fetched_bytes_ += bytes;
+    disk_.rates[demand_->crosses_link ? 1 : 0].add_bytes(bytes, start_time_, pacer_.runtime_.now());
     if (is_charged_) {
       disk_.budget.charge(static_cast<double>(bytes) *
-                          (demand_.full_copy_count <= 1 ? kLastCopyCostFactor : 1));
+                          (demand_->full_copy_count <= 1 ? kLastCopyCostFactor : 1));
     }
     disk_.source_delay = std::max(disk_.source_delay,
-                                  pacer_.load_.get_node_delay(pacer_.map_.get_disk(demand_.source).node()));
+                                  pacer_.load_.get_node_delay(pacer_.map_.get_disk(demand_->source).node()));
   }
 
  private:
   DelayPacer& pacer_;
   TargetDisk& disk_;
-  const ResyncDemand demand_;
+  const std::list<ResyncDemand>::iterator demand_;
   const Time start_time_;
   // The minimum share is free, or its debt would outlast the congestion.
   const bool is_charged_;
@@ -97,11 +99,13 @@ DelayPacer::DelayPacer(NodeId node, ControlOptions options, Runtime& runtime, Tr
       load_(load),
       link_sender_(options, runtime, transport) {}
 
+DelayPacer::Rank DelayPacer::get_rank(const ResyncDemand& demand) {
+  return {demand.full_copy_count, demand.full_site_count,
+          demand.missing_entry_count.value_or(std::numeric_limits<LogIndex>::max()), demand.volume};
+}
+
 void DelayPacer::request_permit(ResyncDemand demand, Grant grant) {
-  waiting_.emplace(
-      std::tuple(demand.full_copy_count, demand.full_site_count,
-                 demand.missing_entry_count.value_or(std::numeric_limits<LogIndex>::max()), demand.volume),
-      std::pair(demand, std::move(grant)));
+  waiting_.emplace(get_rank(demand), std::pair(demand, std::move(grant)));
   grant_soon(0ns);
 }
 
@@ -150,6 +154,26 @@ void DelayPacer::send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerM
   } else {
     link_sender_.send_reply(target, reply.fetch_reply(), fetch.is_last_copy());
   }
+}
+
+wire::RepairReport DelayPacer::make_report() const {
+  std::vector<ResyncDemand> demands(active_.begin(), active_.end());
+  for (const auto& [rank, entry] : waiting_) demands.push_back(entry.first);
+  std::ranges::sort(demands, {}, get_rank);
+  wire::RepairReport report;
+  std::map<std::pair<DiskId, bool>, uint64_t> queued_bytes;
+  for (const ResyncDemand& demand : demands) {
+    wire::RepairReport::Copy& copy = *report.add_copies();
+    copy.set_volume(demand.volume);
+    copy.set_disk(demand.target);
+    copy.set_remaining_bytes(demand.remaining_bytes);
+    const uint64_t bytes = queued_bytes[{demand.target, demand.crosses_link}] += demand.remaining_bytes;
+    const auto disk = disks_.find(demand.target);
+    if (disk == disks_.end()) continue;
+    if (const double rate = disk->second.rates[demand.crosses_link ? 1 : 0].get_rate(); rate > 0)
+      copy.set_remaining_seconds(1 + static_cast<uint64_t>(static_cast<double>(bytes) / rate));
+  }
+  return report;
 }
 
 void DelayPacer::adjust() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <tuple>
 
@@ -7,6 +8,7 @@
 #include "admission/link_sender.h"
 #include "admission/load_monitor.h"
 #include "admission/rate_budget.h"
+#include "admission/rate_meter.h"
 #include "replication/resync_pacer.h"
 
 namespace twinstore {
@@ -25,6 +27,7 @@ class DelayPacer final : public ResyncPacer {
   [[nodiscard]] const LinkSender& get_link_sender() const { return link_sender_; }
   [[nodiscard]] bool is_waiting_for_budget() const { return grant_time_ > runtime_.now(); }
   [[nodiscard]] uint64_t get_fetched_bytes() const { return fetched_bytes_; }
+  [[nodiscard]] wire::RepairReport make_report() const;
   // Call after each sample of the load monitor.
   void adjust();
 
@@ -37,6 +40,7 @@ class DelayPacer final : public ResyncPacer {
     RateBudget budget;
     // By whether the fetch crosses the link.
     std::array<int, 2> active_counts{};
+    std::array<RateMeter, 2> rates;
     // The longest delay at a source since the last adjustment.
     Duration source_delay{};
     DelayWindow delays;
@@ -46,6 +50,11 @@ class DelayPacer final : public ResyncPacer {
     Time deferred_fetch_time = Time::min();
   };
 
+  // By risk. Ties go to the shortest gap and then the lowest volume, so that volumes finish one after
+  // another.
+  using Rank = std::tuple<int, int, LogIndex, VolumeId>;
+
+  static Rank get_rank(const ResyncDemand& demand);
   void grant_soon(Duration wait);
   void grant_permits();
 
@@ -56,9 +65,8 @@ class DelayPacer final : public ResyncPacer {
   const ClusterMap& map_;
   const LoadMonitor& load_;
   LinkSender link_sender_;
-  // By risk. Ties go to the shortest gap and then the lowest volume, so that volumes finish one after
-  // another.
-  std::multimap<std::tuple<int, int, LogIndex, VolumeId>, std::pair<ResyncDemand, Grant>> waiting_;
+  std::multimap<Rank, std::pair<ResyncDemand, Grant>> waiting_;
+  std::list<ResyncDemand> active_;
   std::map<DiskId, TargetDisk> disks_;
   std::optional<Time> grant_time_;
   uint64_t fetched_bytes_ = 0;

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "client/blocking_client.h"
+#include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
 
@@ -38,6 +39,8 @@ void add_range_options(CLI::App& command, v1::ScanRequest& request);
 std::string get_short_name(const std::string& enum_name);
 // Seconds since 1970 become "2027-01-31 23:59:59".
 std::string format_utc_time(uint64_t seconds);
+// As "120 MiB left, about 35 s".
+std::string format_repair(const v1::RepairEstimate& repair);
 // Prints `message` on one line.
 void print_json(const google::protobuf::Message& message);
 // Prints left-aligned columns. The first row is the heading.

@@ -13,13 +13,14 @@ using Table = std::vector<std::vector<std::string>>;
 
 void print_volumes(const google::protobuf::RepeatedPtrField<v1::VolumeStatus>& volumes) {
   Table rows = {
-      {"ID", "KEYSPACE", "HEALTH", "COPIES", "WRITE GROUPS", "EPOCH", "OWNER", "DEGRADED", "AWAITS"}};
+      {"ID", "KEYSPACE", "HEALTH", "COPIES", "WRITE GROUPS", "EPOCH", "OWNER", "DEGRADED", "REPAIR", "AWAITS"}};
   for (const v1::VolumeStatus& volume : volumes) {
     rows.push_back(
         {std::to_string(volume.id()), volume.keyspace(), get_short_name(v1::Health_Name(volume.health())),
          fmt::format("{}/{}", volume.healthy_copies(), volume.target_copies()),
          std::to_string(volume.write_domain_count()), std::to_string(volume.epoch()), volume.owner_disk(),
          volume.degraded_seconds() == 0 ? "" : fmt::format("{} s", volume.degraded_seconds()),
+         volume.has_repair() ? format_repair(volume.repair()) : "",
          fmt::to_string(fmt::join(volume.awaited_disks(), ", "))});
   }
   print_table(rows);
@@ -45,7 +46,7 @@ Result<int> show_volume(const ClientArguments& arguments, uint32_t id) {
   fmt::print("\nLast scrub: {}\n\n", volume->last_scrub_seconds() == 0
                                          ? "never"
                                          : format_utc_time(volume->last_scrub_seconds()) + " UTC");
-  Table rows = {{"DISK", "SITE", "GROUP", "STATE"}};
+  Table rows = {{"DISK", "SITE", "GROUP", "STATE", "REPAIR"}};
   for (const v1::ReplicaStatus& replica : volume->replicas()) {
     const std::string state = replica.state() == v1::REPLICA_STATE_IN_SYNC
                                   ? "in sync"
@@ -53,7 +54,8 @@ Result<int> show_volume(const ClientArguments& arguments, uint32_t id) {
     rows.push_back(
         {replica.disk(), replica.site(), replica.disk_group(),
          state + (replica.is_log_only() ? ", log only" : "") +
-             (std::ranges::count(volume->mismatched_disks(), replica.disk()) > 0 ? ", differs" : "")});
+             (std::ranges::count(volume->mismatched_disks(), replica.disk()) > 0 ? ", differs" : ""),
+         replica.has_repair() ? format_repair(replica.repair()) : ""});
   }
   print_table(rows);
   return 0;

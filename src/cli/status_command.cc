@@ -72,12 +72,15 @@ void print_status(const v1::GetStatusResponse& status, const Result<v1::GetStati
   std::string scrubs = fmt::format("{} of {} volumes", summary.scrubbed_count(), summary.volume_count());
   if (summary.scrubbed_count() > 0)
     scrubs += fmt::format(", the oldest at {} UTC", format_utc_time(summary.oldest_scrub_seconds()));
+  std::string repair = fmt::format("{} copies syncing", summary.syncing_replica_count());
+  if (summary.has_repair()) repair += ", " + format_repair(summary.repair());
   print_table({
       {"Health:", get_short_name(v1::Health_Name(status.health()))},
       {"Failover ready:", status.is_failover_ready() ? "yes" : "no"},
       {"Volumes:", fmt::format("{} healthy, {} degraded, {} critical, {} unknown", summary.healthy_count(),
                                summary.degraded_count(), summary.critical_count(), summary.unknown_count())},
       {"Healthy copies:", fmt::to_string(fmt::join(copies, ", "))},
+      {"Repair:", repair},
       {"Scrubbed:", scrubs},
       {"Controllers:", fmt::to_string(fmt::join(controllers, ", "))},
   });

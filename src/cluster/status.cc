@@ -13,12 +13,22 @@ constexpr uint32_t kMaxHealthyStallMicros = 1'000'000;
 // A working disk finishes a write or a probe more often than this, unless its node was paused.
 constexpr uint32_t kMaxEvidenceAgeMicros = 2 * kMaxHealthyStallMicros;
 
+// Copies are fetched concurrently, so the total takes as long as the slowest, and is unknown if any part is.
+void add_repair(const v1::RepairEstimate& part, auto& status) {
+  const bool is_known =
+      part.remaining_seconds() != 0 && (!status.has_repair() || status.repair().remaining_seconds() != 0);
+  v1::RepairEstimate& total = *status.mutable_repair();
+  total.set_remaining_bytes(total.remaining_bytes() + part.remaining_bytes());
+  total.set_remaining_seconds(is_known ? std::max(total.remaining_seconds(), part.remaining_seconds()) : 0);
+}
+
 class StatusBuilder {
  public:
   StatusBuilder(const ClusterMap& map, const StatusEvidence& evidence)
       : map_(map), evidence_(evidence), placement_(map) {
     for (const auto& [node, report] : evidence.node_reports) {
       for (const auto& disk : report->disks()) disk_reports_[disk.id()] = &disk;
+      for (const auto& copy : report->repairs().copies()) repairs_[{copy.volume(), copy.disk()}] = &copy;
       for (const auto& volume : report->volumes()) {
         if (map.find_owner_node(volume.id()) == node) volume_reports_[volume.id()] = &volume;
       }
@@ -113,6 +123,16 @@ class StatusBuilder {
     summary.set_scrubbed_count(summary.scrubbed_count() + 1);
   }
 
+  void add_replica_repair(DiskId disk, v1::ReplicaStatus& replica, v1::VolumeStatus& volume) {
+    const auto copy = repairs_.find({volume.id(), disk});
+    if (copy == repairs_.end()) return;
+    v1::RepairEstimate& repair = *replica.mutable_repair();
+    repair.set_remaining_bytes(copy->second->remaining_bytes());
+    repair.set_remaining_seconds(copy->second->remaining_seconds());
+    add_repair(repair, volume);
+    add_repair(repair, *status_.mutable_summary());
+  }
+
   void add_volume(const wire::VolumeInfo& volume) {
     const wire::VolumeConfig& config = volume.config();
     v1::VolumeStatus& status = *status_.add_volumes();
@@ -155,7 +175,9 @@ class StatusBuilder {
         ++site_copy_counts[map_.get_disk_site(member.disk())];
       }
       summary.set_syncing_replica_count(summary.syncing_replica_count() + (member.is_in_sync() ? 0 : 1));
-      add_replica(status, member.disk(), state).set_is_log_only(member.is_log_only());
+      v1::ReplicaStatus& replica = add_replica(status, member.disk(), state);
+      replica.set_is_log_only(member.is_log_only());
+      if (state == v1::REPLICA_STATE_SYNCING) add_replica_repair(member.disk(), replica, status);
     }
     for (const wire::StaleCopy& copy : volume.stale())
       add_replica(status, copy.disk(), v1::REPLICA_STATE_STALE);
@@ -308,6 +330,7 @@ class StatusBuilder {
   std::map<DiskId, const wire::DiskReport*> disk_reports_;
   std::map<VolumeId, const wire::VolumeReport*> volume_reports_;
   std::map<VolumeId, uint32_t> blocked_counts_;
+  std::map<std::pair<VolumeId, DiskId>, const wire::RepairReport::Copy*> repairs_;
   std::map<NodeId, NodeTotals> node_totals_;
   v1::GetStatusResponse status_;
 };

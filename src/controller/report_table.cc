@@ -42,7 +42,9 @@ bool ReportTable::add_report(const wire::NodeReport& report, bool is_direct, Tim
   }
   record.unreachable_since = std::move(unreachable_since);
   if (is_first || report.process_id() != record.report.process_id()) record.process_start_time = now;
+  wire::RepairReport repairs = std::move(*record.report.mutable_repairs());
   record.report = report;
+  if (!report.has_repairs()) *record.report.mutable_repairs() = std::move(repairs);
   record.receive_time = now;
   return true;
 }

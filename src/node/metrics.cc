@@ -76,6 +76,16 @@ void add_node(const v1::NodeStatistics& node, MetricSet& metrics) {
                       node.resync_link_sent_bytes());
 }
 
+// An unknown time has no series.
+void add_repair(const std::string& prefix, const v1::RepairEstimate& repair, const Labels& labels,
+                MetricSet& metrics) {
+  metrics.add_gauge(prefix + "repair_remaining_bytes", "Estimated bytes left to fetch.",
+                    static_cast<double>(repair.remaining_bytes()), labels);
+  if (repair.remaining_seconds() == 0) return;
+  metrics.add_gauge(prefix + "repair_remaining_seconds", "Estimated time left to fetch them.",
+                    static_cast<double>(repair.remaining_seconds()), labels);
+}
+
 // Each node exports only the volumes and disks that it holds, so that the series do not multiply.
 void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& status, MetricSet& metrics) {
   std::set<std::string> local_disks;
@@ -107,6 +117,7 @@ void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& 
     metrics.add_gauge("volume_last_scrub_timestamp_seconds",
                       "When the copies were last compared; 0 if never.",
                       static_cast<double>(volume.last_scrub_seconds()), labels);
+    if (volume.has_repair()) add_repair("volume_", volume.repair(), labels, metrics);
   }
 }
 
@@ -128,6 +139,7 @@ void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
   }
   metrics.add_gauge("volumes_unavailable", "Volumes that cannot take writes.", summary.unavailable_count());
   metrics.add_gauge("replicas_syncing", "Copies that are closing a gap.", summary.syncing_replica_count());
+  if (summary.has_repair()) add_repair("", summary.repair(), {}, metrics);
   for (const v1::SiteStatus& site : status.sites()) {
     metrics.add_gauge("disks_not_up", "Disks that are down, failed or unknown.",
                       site.disk_count() - site.up_disk_count(), {{"site", site.name()}});

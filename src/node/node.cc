@@ -3,6 +3,12 @@
 #include "common/check.h"
 
 namespace twinstore {
+namespace {
+
+// In reports.
+constexpr uint64_t kRepairReportPeriod = 20;
+
+}  // namespace
 
 Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpener& disk_opener,
            StateFile& state_file)
@@ -180,6 +186,7 @@ void Node::send_report() {
   disks_.fill_report(report);
   volumes_.fill_report(report);
   scrubber_.fill_report(report);
+  if (report_sequence_ % kRepairReportPeriod == 1) *report.mutable_repairs() = pacer_.make_report();
   for (const PeerId controller : options_.controllers) transport_.send(controller, Lane::kControl, message);
 }
 

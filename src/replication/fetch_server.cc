@@ -41,10 +41,25 @@ void FetchServer::serve_entries(NodeId requester, const wire::Fetch& fetch, Work
       }));
 }
 
+void FetchServer::add_cells(CellPage page, uint64_t max_version, wire::FetchReply& reply) const {
+  reply.set_is_last_chunk(page.is_last);
+  if (!page.cells.empty()) reply.set_next_key(page.cells.back().first + '\0');
+  for (auto& [key, value] : page.cells) {
+    if (max_version != 0 && replica_.get_state_machine().get_cell_version(key, value) > max_version) {
+      TWINSTORE_PROBE("resync.omit_logged_cell");
+      continue;
+    }
+    wire::Cell& cell = *reply.add_cells();
+    cell.set_key(std::move(key));
+    cell.set_value(std::move(value));
+  }
+}
+
 void FetchServer::serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkClass work_class) {
   const CellScan scan{.space = replica_.get_cells().get_space(),
                       .start_key = fetch.snapshot().start_key(),
-                      .max_bytes = fetch.max_bytes()};
+                      .max_bytes = fetch.snapshot().omits_cells() ? 1 : fetch.max_bytes(),
+                      .estimates_size = fetch.snapshot().needs_state()};
   auto send_page =
       lifetime_.bind([this, requester, fetch, generation = scan.space.generation,
                       checkpoint = replica_.make_checkpoint(fetch.snapshot().needs_state())](CellPage page) {
@@ -54,12 +69,8 @@ void FetchServer::serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkCl
         wire::FetchReply& reply = *message.mutable_fetch_reply();
         *reply.mutable_checkpoint() = checkpoint;
         reply.set_newest_index(std::max(replica_.get_applied().index, replica_.get_consistent_index()));
-        reply.set_is_last_chunk(page.is_last);
-        for (auto& [key, value] : page.cells) {
-          wire::Cell& cell = *reply.add_cells();
-          cell.set_key(std::move(key));
-          cell.set_value(std::move(value));
-        }
+        reply.set_volume_bytes(page.range_bytes);
+        if (!fetch.snapshot().omits_cells()) add_cells(std::move(page), fetch.snapshot().max_version(), reply);
         context_.pacer.send_reply(requester, fetch, std::move(message));
       });
   // The scan reads the store, which must first hold everything up to the checkpoint.

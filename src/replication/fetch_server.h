@@ -15,6 +15,7 @@ class FetchServer {
  private:
   void serve_entries(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
   void serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
+  void add_cells(CellPage page, uint64_t max_version, wire::FetchReply& reply) const;
 
   const NodeContext& context_;
   Replica& replica_;

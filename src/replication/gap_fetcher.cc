@@ -48,6 +48,9 @@ void GapFetcher::set_goal(std::vector<DiskId> sources, LogIndex last_index, bool
   is_urgent_ = is_urgent;
   lifetime_.reset();
   cursor_ = {};
+  // A snapshot without cells is cheaper to replace than the log after it is to fetch.
+  if (const auto* staging = replica_.find_staging(); staging != nullptr && staging->next_key().empty())
+    cursor_.starts_new_snapshot = !replica_.has_entries_after(staging->checkpoint().index());
   is_busy_ = false;
   outstanding_.reset();
   permit_.reset();
@@ -66,6 +69,10 @@ void GapFetcher::tick() {
 
 bool GapFetcher::is_snapshot_step() const {
   return (cursor_.step < sources_.size()) == cursor_.prefers_snapshot;
+}
+
+const wire::ReplicaHeader::Staging* GapFetcher::find_continued_staging() const {
+  return cursor_.starts_new_snapshot ? nullptr : replica_.find_staging();
 }
 
 void GapFetcher::request_next() {
@@ -90,8 +97,15 @@ ResyncDemand GapFetcher::make_demand() const {
   ResyncDemand demand{
       .volume = replica_.get_volume(), .source = get_source(), .target = replica_.get_disk().id};
   demand.crosses_link = map.get_disk_site(demand.source) != map.get_disk_site(demand.target);
-  if (const auto gap = replica_.find_gap(last_index_); gap && !is_snapshot_step())
+  if (const auto gap = replica_.find_gap(last_index_); gap && !is_snapshot_step()) {
     demand.missing_entry_count = gap->last - gap->first + 1;
+    demand.remaining_bytes = *demand.missing_entry_count * mean_entry_bytes_;
+  } else if (const auto* staging = find_continued_staging()) {
+    demand.remaining_bytes = staging->remaining_bytes();
+  } else {
+    // The earlier the state is taken, the more cells the snapshot omits.
+    demand.missing_entry_count = 0;
+  }
   std::set<SiteId> sites;
   for (const wire::Member& member : map.get_volume(demand.volume).config().members()) {
     if (!member.is_in_sync()) continue;
@@ -119,13 +133,14 @@ void GapFetcher::send_fetch() {
     fetch.mutable_entries()->set_epoch(gap->epoch);
     fetch.mutable_entries()->set_first(gap->first);
     fetch.mutable_entries()->set_last(gap->last);
-  } else if (const auto* staging = replica_.find_staging();
-             staging != nullptr && !cursor_.starts_new_snapshot) {
+  } else if (const auto* staging = find_continued_staging()) {
+    fetch.mutable_snapshot()->set_max_version(staging->checkpoint().max_version());
     fetch.mutable_snapshot()->set_minimum_index(staging->checkpoint().index());
     fetch.mutable_snapshot()->set_start_key(staging->next_key());
   } else if (cursor_.prefers_snapshot || cursor_.is_log_trimmed) {
     fetch.mutable_snapshot()->set_minimum_index(gap ? gap->first : 1);
     fetch.mutable_snapshot()->set_needs_state(true);
+    fetch.mutable_snapshot()->set_omits_cells(!is_urgent_);
   } else {
     // A source that is merely slow or busy is no reason for a full copy.
     return handle_failure();
@@ -164,6 +179,7 @@ void GapFetcher::handle_fragment(const wire::FetchReply::Fragment& fragment) {
 
 bool GapFetcher::store_entries(wire::FetchReply& reply) {
   const wire::EntryRun& requested = outstanding_->entries();
+  const size_t reply_bytes = reply.ByteSizeLong();
   std::vector<LogEntry> entries;
   for (std::string& payload : *reply.mutable_entries()) {
     const LogIndex index = requested.first() + entries.size();
@@ -172,6 +188,7 @@ bool GapFetcher::store_entries(wire::FetchReply& reply) {
   }
   if (entries.empty()) return false;
   TWINSTORE_PROBE("resync.store_entries");
+  mean_entry_bytes_ = reply_bytes / reply.entries_size();
   replica_.append_fetched(std::move(entries), lifetime_.bind([this] { handle_success(); }));
   return true;
 }

@@ -41,6 +41,7 @@ class GapFetcher {
   bool store_entries(wire::FetchReply& reply);
   bool store_chunk(wire::FetchReply& reply);
   [[nodiscard]] bool is_snapshot_step() const;
+  [[nodiscard]] const wire::ReplicaHeader::Staging* find_continued_staging() const;
   [[nodiscard]] DiskId get_source() const { return sources_[cursor_.step % sources_.size()]; }
   [[nodiscard]] ResyncDemand make_demand() const;
 
@@ -58,6 +59,8 @@ class GapFetcher {
   std::optional<wire::Fetch> outstanding_;
   // The fragments received of the outstanding fetch's reply.
   std::string partial_reply_;
+  // In the latest reply; a guess before the first.
+  size_t mean_entry_bytes_ = 1024;
   Time timeout_time_{};
   Time resume_time_{};
   Lifetime lifetime_;

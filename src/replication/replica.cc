@@ -75,6 +75,13 @@ std::optional<LogRun> Replica::find_gap(LogIndex last_index) const {
   return clip_run(lineage_, gap).value_or(gap);
 }
 
+bool Replica::has_entries_after(LogIndex index) const {
+  for (const LogRun& run : get_valid_runs()) {
+    if (run.first <= index + 1) index = std::max(index, run.last);
+  }
+  return index >= last_synced_index_;
+}
+
 void Replica::adopt_lineage(wire::Lineage lineage) {
   lineage_ = std::move(lineage);
   disk_.store.write_metadata(volume_, lineage_.SerializeAsString());
@@ -190,6 +197,7 @@ wire::Checkpoint Replica::make_checkpoint(bool with_state) const {
   wire::Checkpoint checkpoint;
   checkpoint.set_epoch(applied_.epoch);
   checkpoint.set_index(applied_.index);
+  checkpoint.set_max_version(state_machine_.get_max_version());
   if (with_state) checkpoint.set_state(state_machine_.save());
   return checkpoint;
 }
@@ -222,12 +230,16 @@ void Replica::install_chunk(wire::FetchReply& chunk, bool is_first, Task on_stor
   if (is_first) {
     discard_staging();
     *header_.mutable_staging()->mutable_checkpoint() = std::move(*chunk.mutable_checkpoint());
+    header_.mutable_staging()->set_remaining_bytes(chunk.volume_bytes());
   }
   wire::ReplicaHeader::Staging& staging = *header_.mutable_staging();
   staging.set_consistent_index(std::max(staging.consistent_index(), chunk.newest_index()));
   if (!chunk.cells().empty()) staging.set_next_key(chunk.cells().rbegin()->key() + '\0');
+  if (!chunk.next_key().empty()) staging.set_next_key(chunk.next_key());
   auto cells = std::make_shared<CellMap>();
   for (wire::Cell& cell : *chunk.mutable_cells()) {
+    const uint64_t bytes = cell.key().size() + cell.value().size();
+    staging.set_remaining_bytes(staging.remaining_bytes() - std::min(bytes, staging.remaining_bytes()));
     cells->emplace(std::move(*cell.mutable_key()), std::move(*cell.mutable_value()));
   }
 

@@ -19,6 +19,7 @@ class Replica {
   [[nodiscard]] VolumeId get_volume() const { return volume_; }
   [[nodiscard]] const LocalDisk& get_disk() const { return disk_; }
   [[nodiscard]] CellBuffer& get_cells() { return cells_; }
+  [[nodiscard]] const StateMachine& get_state_machine() const { return state_machine_; }
   [[nodiscard]] const wire::Lineage& get_lineage() const { return lineage_; }
   [[nodiscard]] LogPosition get_applied() const { return applied_; }
   // The contiguous entries after the applied one.
@@ -37,6 +38,9 @@ class Replica {
   // The first entries that are missing up to max(`last_index`, the last entry). Empty while stored
   // entries remain to be applied first.
   [[nodiscard]] std::optional<LogRun> find_gap(LogIndex last_index) const;
+
+  // Whether the log holds every entry after `index`, through the last one.
+  [[nodiscard]] bool has_entries_after(LogIndex index) const;
 
   // Switches to the history of the current owner.
   void adopt_lineage(wire::Lineage lineage);

@@ -18,8 +18,10 @@ struct ResyncDemand {
   // The volume's risk: fewer in-sync copies go first, then fewer sites that hold one.
   int full_copy_count = 0;
   int full_site_count = 0;
-  // The length of the gap. Empty if the replica needs a snapshot.
+  // The length of the gap. Empty if the replica needs the cells of a snapshot, and 0 for its state alone.
   std::optional<LogIndex> missing_entry_count;
+  // An estimate of the whole gap; 0 before a snapshot's size is known.
+  uint64_t remaining_bytes = 0;
 };
 
 // Permission for one fetch. Destroying it ends the fetch, successful or not.

@@ -17,6 +17,9 @@ class StateMachine {
   // The state outside the cells. Empty is the initial state.
   [[nodiscard]] virtual std::string save() const = 0;
   virtual void restore(const std::string& state) = 0;
+  // No applied command wrote a cell with a higher get_cell_version().
+  [[nodiscard]] virtual uint64_t get_max_version() const = 0;
+  [[nodiscard]] virtual uint64_t get_cell_version(const std::string& key, const std::string& cell) const = 0;
 };
 
 }  // namespace twinstore

@@ -93,6 +93,19 @@ rocksdb::ReadOptions create_scan_options() {
   return options;
 }
 
+// RocksDB does not know a range's share of the blob files, so it is taken to be its share of the tables.
+uint64_t estimate_size(rocksdb::DB& database, const rocksdb::Range& range) {
+  rocksdb::ColumnFamilyMetaData metadata;
+  database.GetColumnFamilyMetaData(&metadata);
+  uint64_t table_bytes = 0;
+  uint64_t memtable_bytes = 0;
+  uint64_t memtable_count = 0;
+  database.GetApproximateMemTableStats(range, &memtable_count, &memtable_bytes);
+  if (metadata.size == 0 || !database.GetApproximateSizes(&range, 1, &table_bytes).ok()) return memtable_bytes;
+  const double blob_ratio = static_cast<double>(metadata.blob_file_size) / static_cast<double>(metadata.size);
+  return memtable_bytes + static_cast<uint64_t>(static_cast<double>(table_bytes) * (1 + blob_ratio));
+}
+
 }  // namespace
 
 CellDatabase::CellDatabase(Disk& disk, std::string directory, CellDatabaseOptions options)
@@ -315,6 +328,7 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const rocksdb::Snapsho
   }
   TWINSTORE_TRY_IO(check_status(iterator->status()));
   page.is_last = !iterator->Valid();
+  if (scan.estimates_size) page.range_bytes = estimate_size(*database_, {start_key, end_key});
   return page;
 }
 

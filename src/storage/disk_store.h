@@ -76,12 +76,15 @@ struct CellScan {
   size_t max_count = SIZE_MAX;
   // Null reads the latest state.
   std::shared_ptr<const StoreSnapshot> snapshot;
+  bool estimates_size = false;
 };
 
 struct CellPage {
   std::vector<std::pair<std::string, std::string>> cells;
   // No cell of the range follows.
   bool is_last = false;
+  // With `estimates_size`: the approximate bytes of the whole range.
+  uint64_t range_bytes = 0;
 };
 
 struct DiskHealth {

@@ -14,6 +14,8 @@ namespace twinstore {
 std::string encode_record(Timestamp version, const v1::Value& value);
 // The record has no key.
 v1::Record decode_record(CellValue cell);
+// Of the transaction that wrote `cell`, which may be an outcome.
+Timestamp get_commit_timestamp(std::string_view key, const std::string& cell);
 
 std::string make_outcome_key(std::string_view transaction_id);
 // Empty if `record`, read under an outcome key, is absent.

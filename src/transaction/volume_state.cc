@@ -90,6 +90,10 @@ wire::Watermark VolumeState::make_watermark() const {
   return watermark;
 }
 
+uint64_t VolumeState::get_cell_version(const std::string& key, const std::string& cell) const {
+  return get_commit_timestamp(key, cell);
+}
+
 std::string VolumeState::save() const {
   google::protobuf::Arena arena;
   auto& checkpoint = *google::protobuf::Arena::CreateMessage<wire::VolumeCheckpoint>(&arena);
