@@ -119,9 +119,10 @@ void History::set_volume_count(const std::string& keyspace, uint32_t volume_coun
 
 KeyIndex History::intern_key(std::string_view key) {
   const std::lock_guard lock(mutex_);
-  if (const auto found = key_indexes_.find(key); found != key_indexes_.end()) return found->second;
+  KeyShard& shard = key_shards_[std::hash<std::string_view>()(key) % key_shards_.size()];
+  if (const auto found = shard.find(key); found != shard.end()) return found->second;
   const auto index = static_cast<KeyIndex>(keys_.size());
-  key_indexes_.emplace(keys_.emplace_back(key), index);
+  shard.emplace(keys_.emplace_back(key), index);
   return index;
 }
 

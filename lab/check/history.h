@@ -115,8 +115,10 @@ class History {
   mutable std::mutex mutex_;
   std::deque<Operation> operations_;
   std::deque<std::string> keys_;
-  // The views point into `keys_`.
-  absl::flat_hash_map<std::string_view, KeyIndex> key_indexes_;
+  // The views point into `keys_`. Sharded, because rehashing one table of millions of keys would stall every
+  // thread of the load generator for hundreds of milliseconds.
+  using KeyShard = absl::flat_hash_map<std::string_view, KeyIndex>;
+  std::vector<KeyShard> key_shards_ = std::vector<KeyShard>(4096);
   std::map<std::string, uint32_t, std::less<>> volume_counts_;
 };
 

@@ -22,6 +22,7 @@ class DelayPacer final : public ResyncPacer {
 
   void request_permit(ResyncDemand demand, Grant grant) override;
   void send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) override;
+  void handle_notice(NodeId sender, const wire::BurstNotice& notice);
 
   [[nodiscard]] LinkSender& get_link_sender() { return link_sender_; }
   [[nodiscard]] const LinkSender& get_link_sender() const { return link_sender_; }
@@ -50,11 +51,12 @@ class DelayPacer final : public ResyncPacer {
     Time deferred_fetch_time = Time::min();
   };
 
-  // By risk. Ties go to the shortest gap and then the lowest volume, so that volumes finish one after
-  // another.
-  using Rank = std::tuple<int, int, LogIndex, VolumeId>;
+  // By risk. Ties go to the shortest gap, to a volume that waits to fail back, and then to the lowest
+  // volume, so that volumes finish one after another.
+  using Rank = std::tuple<int, int, LogIndex, bool, VolumeId>;
 
   static Rank get_rank(const ResyncDemand& demand);
+  [[nodiscard]] bool is_remote(NodeId node) const;
   void grant_soon(Duration wait);
   void grant_permits();
 

@@ -11,16 +11,27 @@ namespace {
 constexpr Duration kMinDelayTarget = 1ms;
 // The share that a sender keeps whatever the delay.
 constexpr double kMinWindow = 2 << 10;
-constexpr double kLastCopyWeight = 4;
+// Between a priority and the next.
+constexpr double kWeightRatio = 4;
+// One fragment in this many ignores priority, so that every fetch makes progress.
+constexpr uint64_t kRoundRobinPeriod = 8;
 constexpr double kMaxWindow = 16 << 20;
 constexpr size_t kMaxFragmentBytes = 64 << 10;
 constexpr int kFragmentsPerWindow = 8;
 // The fractions by which the window changes per round trip; the decrease is per unit of log(window /
-// minimum). For a window of 40 KiB they balance when a quarter of the delays are below the target.
+// weight). For a window of 40 KiB at the first priority, they balance when a quarter of the delays are below the target.
 constexpr double kIncrease = 0.09;
 constexpr double kDecrease = 0.01;
 constexpr size_t kMaxQueuedBytes = 256 << 20;
 constexpr Duration kAckTimeout = 2s;
+
+// Fragments may catch up on this much lateness of the event loop.
+constexpr Duration kPacingSlack = 1ms;
+// Acknowledgements also wait while the queue behind a burst drains.
+constexpr double kReverseBurstFactor = 1.3;
+constexpr Duration kMaxBurstDuration = 250ms;
+// Two clocks drift apart by at most one part in this many.
+constexpr int kClockDriftDivisor = 2000;
 
 using Seconds = std::chrono::duration<double>;
 
@@ -33,10 +44,10 @@ LinkSender::LinkSender(ControlOptions options, Runtime& runtime, Transport& tran
       next_sequence_(runtime.generate_random() >> 1),
       window_(options.resync_pacing == ResyncPacing::kDelay ? kMinWindow : kMaxWindow) {}
 
-void LinkSender::send_reply(NodeId target, const wire::FetchReply& reply, bool is_last_copy) {
+void LinkSender::send_reply(NodeId target, const wire::FetchReply& reply, int priority) {
   if (queued_bytes_ >= kMaxQueuedBytes) return;
   Transfer& transfer = transfers_.emplace_back(
-      Transfer{.target = target, .bytes = reply.SerializeAsString(), .is_last_copy = is_last_copy});
+      Transfer{.target = target, .bytes = reply.SerializeAsString(), .priority = priority});
   transfer.head.set_volume(reply.volume());
   transfer.head.set_target_disk(reply.target_disk());
   transfer.head.set_fetch_id(reply.fetch_id());
@@ -45,7 +56,36 @@ void LinkSender::send_reply(NodeId target, const wire::FetchReply& reply, bool i
 }
 
 bool LinkSender::has_room() const {
-  return is_behind_burst_ ? in_flight_.empty() : static_cast<double>(in_flight_bytes_) < window_;
+  const Time now = runtime_.now();
+  // Refilling the window would prolong a burst's queue, so single fragments probe it.
+  if (is_behind_burst_ || now < forward_burst_end_time_) return in_flight_.empty();
+  return static_cast<double>(in_flight_bytes_) < window_ || now < reverse_burst_end_time_;
+}
+
+size_t LinkSender::get_active_window() const {
+  return options_.resync_pacing == ResyncPacing::kDelay && is_limiting() ? static_cast<size_t>(window_) : 0;
+}
+
+Duration LinkSender::get_delay_target() const {
+  return std::max(kMinDelayTarget, round_trip_time_.get_minimum() / 4);
+}
+
+Duration LinkSender::get_window_interval() const {
+  return reverse_baselines_.empty() ? 0ns : round_trip_time_.get_minimum() + get_delay_target();
+}
+
+void LinkSender::handle_burst(double window_count, bool is_forward) {
+  if (get_active_window() == 0) return;
+  const Time now = runtime_.now();
+  const Seconds duration = get_window_interval() * window_count * (is_forward ? 1 : kReverseBurstFactor);
+  Time& end_time = is_forward ? forward_burst_end_time_ : reverse_burst_end_time_;
+  end_time = now + std::chrono::ceil<Duration>(
+                       std::min<Seconds>(std::max(end_time - now, 0ns) + duration, kMaxBurstDuration));
+  if (is_forward) {
+    forward_burst_start_time_ = now;
+    runtime_.schedule(end_time - now, lifetime_.bind([this] { send_fragments(); }));
+  }
+  send_fragments();
 }
 
 void LinkSender::send_fragments() {
@@ -63,14 +103,17 @@ void LinkSender::send_fragments() {
 }
 
 void LinkSender::send_fragment() {
-  Transfer transfer = std::move(transfers_.front());
-  transfers_.pop_front();
+  const auto next = ++next_sequence_ % kRoundRobinPeriod == 0
+                        ? transfers_.begin()
+                        : std::ranges::min_element(transfers_, {}, &Transfer::priority);
+  Transfer transfer = std::move(*next);
+  transfers_.erase(next);
   const size_t bytes = std::min({transfer.bytes.size() - transfer.offset, kMaxFragmentBytes,
                                  static_cast<size_t>(std::max(kMinWindow, window_ / kFragmentsPerWindow))});
   wire::PeerMessage message;
   *message.mutable_fetch_reply() = transfer.head;
   wire::FetchReply::Fragment& fragment = *message.mutable_fetch_reply()->mutable_fragment();
-  fragment.set_sequence(++next_sequence_);
+  fragment.set_sequence(next_sequence_);
   fragment.set_offset(transfer.offset);
   fragment.set_total_bytes(transfer.bytes.size());
   fragment.set_data(transfer.bytes.data() + transfer.offset, bytes);
@@ -81,10 +124,12 @@ void LinkSender::send_fragment() {
   in_flight_bytes_ += bytes;
   queued_bytes_ -= bytes;
   sent_bytes_ += bytes;
-  if (options_.resync_pacing == ResyncPacing::kFixedRate) {
-    next_send_time_ =
-        std::max(next_send_time_, now - 1ms) +
-        std::chrono::ceil<Duration>(Seconds(static_cast<double>(bytes) / options_.resync_bytes_per_second));
+  if (options_.resync_pacing != ResyncPacing::kOff) {
+    const Seconds interval_per_byte = options_.resync_pacing == ResyncPacing::kDelay
+                                          ? get_window_interval() / window_
+                                          : Seconds(1.0 / options_.resync_bytes_per_second);
+    next_send_time_ = std::max(next_send_time_, now - kPacingSlack) +
+                      std::chrono::ceil<Duration>(interval_per_byte * bytes);
   }
   transfer.offset += bytes;
   if (transfer.offset < transfer.bytes.size()) transfers_.push_back(std::move(transfer));
@@ -94,28 +139,41 @@ void LinkSender::handle_ack(NodeId sender, const wire::FragmentAck& ack) {
   const auto fragment = std::ranges::lower_bound(in_flight_, ack.sequence(), {}, &Fragment::sequence);
   if (fragment == in_flight_.end() || fragment->sequence != ack.sequence() || fragment->target != sender)
     return;
-  const Time now = runtime_.now();
   if (options_.resync_pacing == ResyncPacing::kDelay)
-    adjust_window(fragment->bytes, now - fragment->send_time, ack.loop_delay_us() * 1us);
+    adjust_window(*fragment, ack);
   in_flight_bytes_ -= fragment->bytes;
   in_flight_.erase(fragment);
   send_fragments();
 }
 
-void LinkSender::adjust_window(size_t acked_bytes, Duration round_trip_time, Duration receiver_delay) {
-  const Duration delay = round_trip_time_.add_sample(round_trip_time, runtime_.now());
-  // Busy event loops lengthen the round trip too, and a smaller window would not shorten their queues.
-  const Duration target = std::max(kMinDelayTarget, round_trip_time_.get_minimum() / 4) +
-                          runtime_.get_load().queueing_delay + receiver_delay;
+Duration LinkSender::measure_forward_delay(const Fragment& fragment, const wire::FragmentAck& ack) {
+  const Time now = runtime_.now();
+  const Duration total_delay = round_trip_time_.add_sample(now - fragment.send_time, now);
+  const Duration transit_time = now - Time(ack.receive_time());
+  ReverseBaseline& baseline = reverse_baselines_[fragment.target];
+  // The bounds also absorb a step of either clock.
+  const Duration drift = (now - std::exchange(baseline.update_time, now)) / kClockDriftDivisor;
+  baseline.transit_time = std::clamp(baseline.transit_time + drift, transit_time - total_delay, transit_time);
+  return total_delay - (transit_time - baseline.transit_time);
+}
+
+void LinkSender::adjust_window(const Fragment& fragment, const wire::FragmentAck& ack) {
+  const Duration delay = measure_forward_delay(fragment, ack);
+  // Busy event loops lengthen the delay too, and a smaller window would not shorten their queues.
+  const Duration target = get_delay_target() + runtime_.get_load().queueing_delay + ack.loop_delay_us() * 1us;
   const bool is_below_target = delay < target;
-  is_behind_burst_ = delay > target + round_trip_time_.get_minimum();
+  // Windows that do not fill the link overestimate a burst's duration.
+  if (is_below_target && fragment.send_time > forward_burst_start_time_) forward_burst_end_time_ = {};
+  is_behind_burst_ =
+      delay > target + round_trip_time_.get_minimum() && fragment.send_time >= forward_burst_end_time_;
   // A window that is not used proves nothing about a larger one.
   if (is_below_target && transfers_.empty()) return;
-  // A larger window decreases faster, so senders converge on windows in the ratio of their minimums.
-  const double min_window =
-      kMinWindow * (std::ranges::any_of(transfers_, &Transfer::is_last_copy) ? kLastCopyWeight : 1);
-  const double change = is_below_target ? kIncrease : -kDecrease * std::log(window_ / min_window);
-  window_ = std::clamp(window_ + change * static_cast<double>(acked_bytes), kMinWindow, kMaxWindow);
+  // A larger window decreases faster, so senders converge on windows in the ratio of their weights.
+  const int priority =
+      transfers_.empty() ? 0 : std::ranges::min_element(transfers_, {}, &Transfer::priority)->priority;
+  const double weight = kMinWindow / std::pow(kWeightRatio, priority);
+  const double change = is_below_target ? kIncrease : -kDecrease * std::log(window_ / weight);
+  window_ = std::clamp(window_ + change * static_cast<double>(fragment.bytes), kMinWindow, kMaxWindow);
 }
 
 void LinkSender::tick() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "admission/rolling_minimum.h"
 #include "common/control_options.h"
@@ -14,17 +15,25 @@ namespace twinstore {
 // queueing delay is below a target for about a quarter of the fragments. That low quantile is the standing
 // queue, which bursts of live traffic do not move. Every sender aims at the same delay, so together they
 // share one budget without exchanging messages.
+//
+// Acknowledgements reveal a burst one round trip late, and a burst in their own direction stalls them. So the
+// sender also acts on notices from BurstAnnouncer.
 class LinkSender {
  public:
   LinkSender(ControlOptions options, Runtime& runtime, Transport& transport);
 
-  // A sender that holds data of a volume on its last copy takes a larger share of the link.
-  void send_reply(NodeId target, const wire::FetchReply& reply, bool is_last_copy);
+  // `priority` is 0 to 3. Lower numbers go first, and give their sender a larger share of the link.
+  void send_reply(NodeId target, const wire::FetchReply& reply, int priority);
   void handle_ack(NodeId sender, const wire::FragmentAck& ack);
+  // A live message of `window_count` times the site's windows is entering the link, in the direction of the
+  // data or of the acknowledgements.
+  void handle_burst(double window_count, bool is_forward);
   void tick();
 
   [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
   [[nodiscard]] bool is_limiting() const { return !transfers_.empty(); }
+  // 0 unless the window is in use and follows the delay.
+  [[nodiscard]] size_t get_active_window() const;
 
  private:
   struct Transfer {
@@ -33,7 +42,7 @@ class LinkSender {
     wire::FetchReply head;
     std::string bytes;
     size_t offset = 0;
-    bool is_last_copy = false;
+    int priority = 0;
   };
 
   struct Fragment {
@@ -43,25 +52,39 @@ class LinkSender {
     Time send_time{};
   };
 
+  // The transit time of a target's acknowledgements through an empty queue, plus the offset of its clock.
+  struct ReverseBaseline {
+    Duration transit_time{};
+    Time update_time{};
+  };
+
   [[nodiscard]] bool has_room() const;
   void send_fragments();
   void send_fragment();
-  void adjust_window(size_t acked_bytes, Duration round_trip_time, Duration receiver_delay);
+  [[nodiscard]] Duration get_delay_target() const;
+  // Fragments are spaced so that one window takes this long.
+  [[nodiscard]] Duration get_window_interval() const;
+  Duration measure_forward_delay(const Fragment& fragment, const wire::FragmentAck& ack);
+  void adjust_window(const Fragment& fragment, const wire::FragmentAck& ack);
 
   const ControlOptions options_;
   Runtime& runtime_;
   Transport& transport_;
-  // Served in turn, so that every fetch makes progress.
+  // Least recently served first.
   std::deque<Transfer> transfers_;
   size_t queued_bytes_ = 0;
   std::deque<Fragment> in_flight_;
   size_t in_flight_bytes_ = 0;
   uint64_t next_sequence_;
   double window_;
-  // The latest fragment met a long queue. Refilling the window would prolong it, so single fragments probe
-  // it.
+  // The latest fragment met a long queue that no notice had announced.
   bool is_behind_burst_ = false;
   RollingMinimum round_trip_time_;
+  std::map<NodeId, ReverseBaseline> reverse_baselines_;
+  Time forward_burst_start_time_{};
+  Time forward_burst_end_time_{};
+  // Until then a burst holds up the acknowledgements, so the window does not apply.
+  Time reverse_burst_end_time_{};
   Time next_send_time_{};
   bool is_timer_set_ = false;
   uint64_t sent_bytes_ = 0;

@@ -22,7 +22,8 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       load_(options_.id, runtime, map_follower_.get_map(), leases_),
       admission_(options_.control.admission, runtime, load_),
       pacer_(options_.id, options_.control, runtime, transport, map_follower_.get_map(), load_),
-      context_{options_.id, runtime, transport, map_follower_.get_map(), leases_, pacer_},
+      announcer_(options_.id, runtime, transport, map_follower_.get_map()),
+      context_{options_.id, runtime, announcer_, map_follower_.get_map(), leases_, pacer_},
       disks_(options_.disks, options_.timing, runtime, context_.map, disk_opener),
       volumes_(context_, clock_),
       reads_(context_),
@@ -102,6 +103,8 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return scans_.handle_read_reply(*message.mutable_scan_read_reply());
     case wire::PeerMessage::kFragmentAck:
       return pacer_.get_link_sender().handle_ack(sender, message.fragment_ack());
+    case wire::PeerMessage::kBurstNotice:
+      return pacer_.handle_notice(sender, message.burst_notice());
     case wire::PeerMessage::kStatisticsRequest:
       return statistics_.handle_request(sender, message.statistics_request());
     case wire::PeerMessage::kStatisticsReply:
@@ -119,6 +122,7 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
 void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   clock_.observe(heartbeat.timestamp());
   load_.handle_heartbeat(sender, heartbeat);
+  announcer_.set_window(sender, heartbeat.link_window_bytes());
   if (leases_.handle_heartbeat(sender, heartbeat)) volumes_.advance_new_owners();
   map_follower_.observe_revision(sender, heartbeat.map_revision());
 }
@@ -169,6 +173,8 @@ void Node::send_heartbeats() {
   wire::Heartbeat heartbeat;
   heartbeat.set_timestamp(clock_.generate_timestamp());
   load_.fill_heartbeat(heartbeat);
+  heartbeat.set_link_window_bytes(pacer_.get_link_sender().get_active_window());
+  announcer_.set_window(options_.id, heartbeat.link_window_bytes());
   leases_.send_heartbeats(heartbeat);
 }
 

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "admission/admission_controller.h"
+#include "admission/burst_announcer.h"
 #include "admission/delay_pacer.h"
 #include "cluster/map_follower.h"
 #include "common/timing.h"
@@ -66,6 +67,7 @@ class Node final : public PeerHandler, private RecordBackend {
   LoadMonitor load_;
   AdmissionController admission_;
   DelayPacer pacer_;
+  BurstAnnouncer announcer_;
   const NodeContext context_;
   // Before volumes_, whose replicas use its stores.
   DiskSet disks_;

@@ -118,6 +118,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
         wire::PeerMessage ack;
         ack.mutable_fragment_ack()->set_sequence(message.fetch_reply().fragment().sequence());
         ack.mutable_fragment_ack()->set_loop_delay_us(context_.runtime.get_load().queueing_delay / 1us);
+        ack.mutable_fragment_ack()->set_receive_time(context_.runtime.now().count());
         context_.transport.send(sender, Lane::kControl, std::move(ack));
       }
       if (auto* copy = find_copy(message.fetch_reply().volume(), message.fetch_reply().target_disk())) {

@@ -106,8 +106,12 @@ ResyncDemand GapFetcher::make_demand() const {
     // The earlier the state is taken, the more cells the snapshot omits.
     demand.missing_entry_count = 0;
   }
+  const wire::VolumeConfig& config = map.get_volume(demand.volume).config();
+  const SiteId home_site = map.get_home_site(demand.volume);
+  demand.awaits_failback = map.get_disk_site(demand.target) == home_site && config.owner() != 0 &&
+                           map.get_disk_site(config.owner()) != home_site;
   std::set<SiteId> sites;
-  for (const wire::Member& member : map.get_volume(demand.volume).config().members()) {
+  for (const wire::Member& member : config.members()) {
     if (!member.is_in_sync()) continue;
     ++demand.full_copy_count;
     sites.insert(map.get_disk_site(member.disk()));
@@ -125,7 +129,11 @@ void GapFetcher::send_fetch() {
   fetch.set_fetch_id(context_.runtime.generate_random());
   fetch.set_max_bytes(permit_ ? permit_->get_max_bytes() : kUrgentFetchBytes);
   fetch.set_is_urgent(is_urgent_);
-  fetch.set_is_last_copy(!is_urgent_ && make_demand().full_copy_count <= 1);
+  if (!is_urgent_) {
+    const ResyncDemand demand = make_demand();
+    fetch.set_is_last_copy(demand.full_copy_count <= 1);
+    fetch.set_awaits_failback(demand.awaits_failback);
+  }
 
   const std::optional<LogRun> gap = replica_.is_base_usable() ? replica_.find_gap(last_index_) : std::nullopt;
   if (!is_snapshot_step()) {

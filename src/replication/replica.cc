@@ -13,7 +13,7 @@ constexpr size_t kCheckpointBytes = 1 << 20;
 // many bytes of cells.
 constexpr size_t kCellBytesPerHeaderByte = 4;
 // One event applies all that one read returns, and live writes wait meanwhile.
-constexpr size_t kLoadBytes = 64 << 10;
+constexpr size_t kLoadBytes = 32 << 10;
 constexpr size_t kMaxEarlyBytes = 1 << 20;
 // The loader pauses while the store is this many batches behind.
 constexpr size_t kMaxUnfinishedWrites = 4;

@@ -18,6 +18,8 @@ struct ResyncDemand {
   // The volume's risk: fewer in-sync copies go first, then fewer sites that hold one.
   int full_copy_count = 0;
   int full_site_count = 0;
+  // The target is in the volume's home site, and the owner is not.
+  bool awaits_failback = false;
   // The length of the gap. Empty if the replica needs the cells of a snapshot, and 0 for its state alone.
   std::optional<LogIndex> missing_entry_count;
   // An estimate of the whole gap; 0 before a snapshot's size is known.

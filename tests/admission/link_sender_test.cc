@@ -11,19 +11,25 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 constexpr NodeId kTarget = 100;
+constexpr int kForward = 0;
+constexpr int kReverse = 1;
 
 struct LinkOptions {
   double mbit = 200;
   Duration round_trip_time = 4ms;
   int sender_count = 3;
-  // Poisson arrivals: half of the bytes in 2 KB writes, and half in photos of 10 to 600 KB.
+  // Poisson arrivals of 2 KB writes, and of photos of 10 to 600 KB, which are this fraction of the bytes.
+  double photo_fraction = 0.5;
   double live_mbit = 0;
+  double reverse_live_mbit = 0;
+  // Whether the senders get notice of photos.
+  bool announces_bursts = false;
   // The mean of an exponential delay of each acknowledgement, as on a busy receiver.
   Duration mean_jitter{};
   ControlOptions control;
 };
 
-// One FIFO bottleneck, shared by open-loop live traffic and by senders that always have data.
+// One FIFO bottleneck per direction, shared by open-loop live traffic and by senders that always have data.
 class SimulatedLink {
  public:
   struct Measurement {
@@ -32,6 +38,8 @@ class SimulatedLink {
     // The time that live writes spent in the queue.
     Duration median_delay{};
     Duration p99_delay{};
+    // The same for a write that crosses in both directions, one after the other.
+    Duration p99_round_trip_delay{};
     std::vector<double> sender_mbit;
   };
 
@@ -48,10 +56,15 @@ class SimulatedLink {
       wire::FragmentAck ack;
       ack.set_sequence(fragment.sequence());
       ack.set_loop_delay_us(link_.options.mean_jitter / 1us);
-      const Duration delay = link_.transmit(static_cast<double>(fragment.data().size())) +
-                             link_.options.round_trip_time +
+      const Duration delay = link_.transmit(kForward, static_cast<double>(fragment.data().size())) +
+                             link_.options.round_trip_time / 2 +
                              link_.draw_exponential(link_.options.mean_jitter);
-      link_.runtime_.schedule(delay, [this, ack] {
+      link_.runtime_.schedule(delay, [this, ack] { send_ack(ack); });
+    }
+
+    void send_ack(wire::FragmentAck ack) {
+      ack.set_receive_time((link_.runtime_.now() + link_.target_clock_offset).count());
+      link_.runtime_.schedule(link_.transmit(kReverse, 0) + link_.options.round_trip_time / 2, [this, ack] {
         sender_.handle_ack(kTarget, ack);
         add_replies();
       });
@@ -64,8 +77,9 @@ class SimulatedLink {
       link_.runtime_.schedule(50ms, [this] { tick(); });
     }
     [[nodiscard]] uint64_t get_sent_bytes() const { return sender_.get_sent_bytes(); }
+    LinkSender& get_link_sender() { return sender_; }
 
-    bool is_last_copy = false;
+    int priority = 2;
     bool is_enabled = true;
 
    private:
@@ -74,7 +88,7 @@ class SimulatedLink {
       for (int count = kReplyCount - std::exchange(reply_count_, kReplyCount); count > 0; --count) {
         wire::FetchReply reply;
         reply.add_entries(std::string(256 << 10, 'x'));
-        sender_.send_reply(kTarget, reply, is_last_copy);
+        sender_.send_reply(kTarget, reply, priority);
       }
     }
 
@@ -89,8 +103,10 @@ class SimulatedLink {
       Sender& sender = senders.emplace_back(*this);
       runtime_.schedule(index * 7ms, [&sender] { sender.tick(); });
     }
-    send_live_traffic(2000, 2000);
-    send_live_traffic(10'000, 600'000);
+    for (const int direction : {kForward, kReverse}) {
+      send_live_traffic(direction, 2000, 2000);
+      send_live_traffic(direction, 10'000, 600'000);
+    }
   }
 
   Measurement run_for(Duration duration) {
@@ -101,6 +117,7 @@ class SimulatedLink {
     for (const Sender& sender : senders) start_bytes.push_back(sender.get_sent_bytes());
     live_bytes_ = 0;
     live_delays_.clear();
+    round_trip_delays_.clear();
     runtime_.run_for(duration);
     for (size_t index = 0; index < senders.size(); ++index) {
       const double mbit =
@@ -112,19 +129,39 @@ class SimulatedLink {
     std::ranges::sort(live_delays_);
     result.median_delay = live_delays_[live_delays_.size() / 2];
     result.p99_delay = live_delays_[live_delays_.size() * 99 / 100];
+    std::ranges::sort(round_trip_delays_);
+    result.p99_round_trip_delay = round_trip_delays_[round_trip_delays_.size() * 99 / 100];
     return result;
   }
 
   LinkOptions options;
   bool is_cut = false;
+  Duration target_clock_offset = 1000h;
   std::deque<Sender> senders;
 
  private:
   // Returns the time until the bytes have left the bottleneck.
-  Duration transmit(double bytes) {
-    idle_time_ = std::max(idle_time_, runtime_.now()) +
-                 std::chrono::ceil<Duration>(Seconds(bytes * 8e-6 / options.mbit));
-    return idle_time_ - runtime_.now();
+  Duration transmit(int direction, double bytes) {
+    Time& idle_time = idle_times_[direction];
+    idle_time = std::max(idle_time, runtime_.now()) +
+                std::chrono::ceil<Duration>(Seconds(bytes * 8e-6 / options.mbit));
+    return idle_time - runtime_.now();
+  }
+
+  void announce_burst(int direction, double bytes) {
+    double window_sum = 0;
+    for (Sender& sender : senders) window_sum += static_cast<double>(sender.get_link_sender().get_active_window());
+    if (window_sum == 0 || bytes < window_sum / 2) return;
+    const Duration delay = direction == kForward ? 300us : transmit(kReverse, 0) + options.round_trip_time / 2;
+    runtime_.schedule(delay, [=, this] {
+      for (Sender& sender : senders) sender.get_link_sender().handle_burst(bytes / window_sum, direction == kForward);
+    });
+  }
+
+  void measure_delays() {
+    const Duration delay = transmit(kForward, 0);
+    live_delays_.push_back(delay);
+    runtime_.schedule(delay + options.round_trip_time / 2, [=, this] { round_trip_delays_.push_back(delay + transmit(kReverse, 0)); });
   }
 
   static double draw_uniform(std::mt19937_64& generator) {
@@ -134,26 +171,29 @@ class SimulatedLink {
     return std::chrono::ceil<Duration>(-std::log(draw_uniform(jitter_generator_)) * mean);
   }
 
-  void send_live_traffic(double min_bytes, double max_bytes) {
-    if (options.live_mbit == 0) return;
-    live_delays_.push_back(std::max(0ns, idle_time_ - runtime_.now()));
+  void send_live_traffic(int direction, double min_bytes, double max_bytes) {
+    const double mbit = direction == kForward ? options.live_mbit : options.reverse_live_mbit;
+    if (mbit == 0) return;
+    if (direction == kForward) measure_delays();
     const double bytes = min_bytes * std::pow(max_bytes / min_bytes, draw_uniform(live_generator_));
-    transmit(bytes);
-    live_bytes_ += bytes;
+    if (options.announces_bursts) announce_burst(direction, bytes);
+    transmit(direction, bytes);
+    if (direction == kForward) live_bytes_ += bytes;
     const double mean_bytes =
         max_bytes > min_bytes ? (max_bytes - min_bytes) / std::log(max_bytes / min_bytes) : min_bytes;
-    const Seconds gap(-std::log(draw_uniform(live_generator_)) * mean_bytes * 8e-6 / (options.live_mbit / 2));
+    const Seconds gap(-std::log(draw_uniform(live_generator_)) * mean_bytes * 8e-6 / (mbit * (max_bytes > min_bytes ? options.photo_fraction : 1 - options.photo_fraction)));
     runtime_.schedule(std::chrono::ceil<Duration>(gap),
-                      [=, this] { send_live_traffic(min_bytes, max_bytes); });
+                      [=, this] { send_live_traffic(direction, min_bytes, max_bytes); });
   }
 
   ManualRuntime runtime_;
   // Separate, so that the live traffic is the same with and without senders.
   std::mt19937_64 live_generator_{runtime_.generate_random()};
   std::mt19937_64 jitter_generator_{runtime_.generate_random()};
-  Time idle_time_{};
+  std::array<Time, 2> idle_times_{};
   double live_bytes_ = 0;
   std::vector<Duration> live_delays_;
+  std::vector<Duration> round_trip_delays_;
 };
 
 SimulatedLink::Measurement measure_steady_state(const LinkOptions& options) {
@@ -188,6 +228,15 @@ TEST(LinkSenderTest, UsesSpareCapacityAndAddsLittleDelay) {
   }
 }
 
+TEST(X, Sweep) {
+  for (bool last : {false, true}) { for (auto [mbit, f, r, pf] : {std::tuple(200., 72., 0., .32), {200., 46., 42., .28}, {100., 72., 0., .32}, {100., 46., 42., .28}}) {
+    LinkOptions o{.mbit = mbit, .sender_count = 4, .photo_fraction = pf, .live_mbit = f, .reverse_live_mbit = r, .announces_bursts = !getenv("NOANN"), .mean_jitter = 200us};
+    auto run = [&] { SimulatedLink l(o); for (auto& s : l.senders) s.priority = last ? 0 : 3; l.run_for(2s); return l.run_for(60s); };
+    auto a = run(); o.sender_count = 0; auto b = run();
+    printf("%3.0f%% m%.1f %4.1f+%.1f | ", 100 * a.spare_capacity_fraction, a.median_delay / 1us / 1e3, b.p99_round_trip_delay / 1us / 1e3, (a.p99_round_trip_delay - b.p99_round_trip_delay) / 1us / 1e3);
+  } printf("|"); } puts("SW");
+}
+
 TEST(LinkSenderTest, FollowsChangesOfLinkRateWithinOneSecond) {
   SimulatedLink link({.live_mbit = 1});
   link.run_for(2s);
@@ -212,7 +261,7 @@ TEST(LinkSenderTest, LateSenderConvergesOnEqualShare) {
 
 TEST(LinkSenderTest, LastCopyTakesLargerShare) {
   SimulatedLink link({.live_mbit = 60});
-  link.senders[0].is_last_copy = true;
+  link.senders[0].priority = 0;
   link.run_for(10s);
   const auto result = link.run_for(20s);
   EXPECT_GT(result.sender_mbit[0], 2 * std::max(result.sender_mbit[1], result.sender_mbit[2]));

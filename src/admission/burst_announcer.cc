@@ -1,0 +1,40 @@
+#include "admission/burst_announcer.h"
+
+namespace twinstore {
+namespace {
+
+// Below either bound, a message delays others too little to be worth the notices.
+constexpr size_t kMinBurstBytes = 16 << 10;
+constexpr double kMinWindowCount = 0.5;
+constexpr Duration kWindowLifetime = 400ms;
+
+}  // namespace
+
+void BurstAnnouncer::set_window(NodeId node, size_t bytes) {
+  const Time now = runtime_.now();
+  if (bytes != 0 && map_.get_nodes().contains(node))
+    windows_[node] = {map_.get_node(node).site(), bytes, now + kWindowLifetime};
+  if (node == node_) std::erase_if(windows_, [&](const auto& entry) { return entry.second.expiry_time < now; });
+}
+
+void BurstAnnouncer::send(PeerId peer, Lane lane, wire::PeerMessage message) {
+  if (!windows_.empty() && lane == Lane::kData && map_.get_nodes().contains(peer) &&
+      map_.get_nodes().contains(node_) && map_.get_node(peer).site() != map_.get_node(node_).site()) {
+    if (const size_t bytes = message.ByteSizeLong(); bytes >= kMinBurstBytes) announce_burst(bytes);
+  }
+  transport_.send(peer, lane, std::move(message));
+}
+
+void BurstAnnouncer::announce_burst(size_t bytes) {
+  std::array<double, 2> site_bytes{};
+  for (const auto& [node, window] : windows_) site_bytes.at(window.site) += static_cast<double>(window.bytes);
+  for (const auto& [node, window] : windows_) {
+    const double window_count = static_cast<double>(bytes) / site_bytes[window.site];
+    if (window_count < kMinWindowCount) continue;
+    wire::PeerMessage notice;
+    notice.mutable_burst_notice()->set_window_count(static_cast<float>(window_count));
+    transport_.send(node, Lane::kControl, std::move(notice));
+  }
+}
+
+}  // namespace twinstore
