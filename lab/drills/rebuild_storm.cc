@@ -187,6 +187,22 @@ void run_halved_link_scenario(Drill& drill) {
   report_latency(drill, "rebuild-half", {"healthy-half", "restored"});
 }
 
+// At time compression 1 a rebuild takes over six hours at any data scale, so this measures its start. The rest
+// runs on an unlimited link, as the preload does.
+void run_partial_scenario(Drill& drill) {
+  destroy_north(drill);
+  LinkMeter meter(drill);
+  const Time end = start_rebuild(drill) + drill.get_options().duration;
+  meter.wait_for_status("the end of the measurement", [&](const v1::GetStatusResponse& status) {
+    return drill.get_workload().now() >= end || has_full_redundancy(status);
+  });
+  meter.report_phase("rebuild");
+  drill.begin_phase("unlimited");
+  drill.get_cluster().get_link().set_shape({.rtt_ms = drill.get_options().lab.link_rtt_ms});
+  drill.wait_for_full_redundancy();
+  report_latency(drill, "rebuild", {"healthy"});
+}
+
 }  // namespace
 
 DrillDefinition define_rebuild_storm_drill() {
@@ -198,7 +214,7 @@ DrillDefinition define_rebuild_storm_drill() {
   return {
       .name = "rebuild-storm",
       .description = "Rebuild an empty North under load, and measure counter latency and link use",
-      .scenarios = {{"constant-link", run_constant_link_scenario}, {"halved-link", run_halved_link_scenario}},
+      .scenarios = {{"constant-link", run_constant_link_scenario}, {"halved-link", run_halved_link_scenario}, {"partial", run_partial_scenario}},
       .defaults = defaults};
 }
 

@@ -26,7 +26,7 @@ constexpr size_t kMaxQueuedBytes = 256 << 20;
 constexpr Duration kAckTimeout = 2s;
 
 // Fragments may catch up on this much lateness of the event loop.
-constexpr Duration kPacingSlack = 1ms;
+constexpr Duration kPacingSlack = 500us;
 // Acknowledgements also wait while the queue behind a burst drains.
 constexpr double kReverseBurstFactor = 1.3;
 constexpr Duration kMaxBurstDuration = 250ms;
@@ -71,7 +71,7 @@ Duration LinkSender::get_delay_target() const {
 }
 
 Duration LinkSender::get_window_interval() const {
-  return reverse_baselines_.empty() ? 0ns : round_trip_time_.get_minimum() + get_delay_target();
+  return reverse_baselines_.empty() ? 0ns : round_trip_time_.get_minimum() + get_delay_target() / 2;
 }
 
 void LinkSender::handle_burst(double window_count, bool is_forward) {
@@ -126,7 +126,7 @@ void LinkSender::send_fragment() {
   sent_bytes_ += bytes;
   if (options_.resync_pacing != ResyncPacing::kOff) {
     const Seconds interval_per_byte = options_.resync_pacing == ResyncPacing::kDelay
-                                          ? get_window_interval() / window_
+                                          ? Seconds(get_window_interval()) / window_
                                           : Seconds(1.0 / options_.resync_bytes_per_second);
     next_send_time_ = std::max(next_send_time_, now - kPacingSlack) +
                       std::chrono::ceil<Duration>(interval_per_byte * bytes);
