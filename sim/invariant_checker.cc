@@ -120,6 +120,13 @@ void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
              }) > 0;
     });
     if (!is_durable || !has_version || response.durability() == v1::DURABILITY_UNSPECIFIED) continue;
+    // A fenced owner may have logged another attempt with the same timestamp.
+    if (std::ranges::any_of(attempt, [&](const auto& participant) {
+          const auto& [volume, prepares] = participant;
+          return prepares.size() == 1 && !volumes_[volume].history.can_commit(prepares[0].position);
+        })) {
+      continue;
+    }
     for (const auto& [volume, prepares] : attempt) {
       if (prepares.size() == 1) add_committed(volume, prepares[0].position);
       check_in_sync_members(volume);
@@ -127,7 +134,7 @@ void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
     return;
   }
   world_.report_violation(
-      "durability: transaction {} was acknowledged with {}, but is not synced that widely", transaction_id,
+      "durability: transaction {} was acknowledged with {}, but is not synced that widely on the committed branch", transaction_id,
       v1::Durability_Name(response.durability()));
 }
 

@@ -17,10 +17,14 @@ LogPosition VolumeHistory::get_ancestor(LogPosition descendant, LogIndex index) 
   return {epoch, index};
 }
 
+bool VolumeHistory::can_commit(LogPosition position) const {
+  return position.index <= committed_.index ? get_ancestor(committed_, position.index) == position
+                                            : get_ancestor(position, committed_.index) == committed_;
+}
+
 bool VolumeHistory::add_committed(LogPosition position) {
-  if (position.index <= committed_.index) return get_ancestor(committed_, position.index) == position;
-  if (get_ancestor(position, committed_.index) != committed_) return false;
-  committed_ = position;
+  if (!can_commit(position)) return false;
+  if (position.index > committed_.index) committed_ = position;
   return true;
 }
 

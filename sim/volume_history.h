@@ -18,6 +18,8 @@ class VolumeHistory {
 
   // Returns false if `position` and an earlier committed position are on different branches.
   bool add_committed(LogPosition position);
+  // Whether `position` is on the same branch as every committed entry.
+  [[nodiscard]] bool can_commit(LogPosition position) const;
   [[nodiscard]] LogPosition get_committed() const { return committed_; }
 
   // The first committed index that is in neither the cells nor the log of `volume` in `image`.
