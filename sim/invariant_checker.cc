@@ -134,8 +134,9 @@ void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
     return;
   }
   world_.report_violation(
-      "durability: transaction {} was acknowledged with {}, but is not synced that widely on the committed branch", transaction_id,
-      v1::Durability_Name(response.durability()));
+      "durability: transaction {} was acknowledged with {}, but is not synced that widely on the committed "
+      "branch",
+      transaction_id, v1::Durability_Name(response.durability()));
 }
 
 void InvariantChecker::observe_message(const wire::PeerMessage& message) {

@@ -67,9 +67,11 @@ class LinkMeter {
     LatencyHistogram latency = drill_.get_counter_totals().latency;
     latency.subtract(std::exchange(earlier_latency_, latency));
     drill_.report_step(fmt::format(
-        "{} syncing, {} MB and {} s left; {} away; resync {:.0f} Mb/s, live {:.0f} Mb/s; p50 {:.1f} ms, p99 {:.1f} ms; {}",
-        status.summary().syncing_replica_count(), status.summary().repair().remaining_bytes() / 1'000'000, status.summary().repair().remaining_seconds(), status.summary().away_owner_count(), resync_mbit, live_mbit,
-        latency.get_percentile_ms(0.5), latency.get_percentile_ms(0.99), resync_.describe_load()));
+        "{} syncing, {} MB and {} s left; {} away; resync {:.0f} Mb/s, live {:.0f} Mb/s; p50 {:.1f} ms, p99 "
+        "{:.1f} ms; {}",
+        status.summary().syncing_replica_count(), status.summary().repair().remaining_bytes() / 1'000'000,
+        status.summary().repair().remaining_seconds(), status.summary().away_owner_count(), resync_mbit,
+        live_mbit, latency.get_percentile_ms(0.5), latency.get_percentile_ms(0.99), resync_.describe_load()));
   }
 
   Drill& drill_;
@@ -187,8 +189,8 @@ void run_halved_link_scenario(Drill& drill) {
   report_latency(drill, "rebuild-half", {"healthy-half", "restored"});
 }
 
-// At time compression 1 a rebuild takes over six hours at any data scale, so this measures its start. The rest
-// runs on an unlimited link, as the preload does.
+// At time compression 1 a rebuild takes over six hours at any data scale, so this measures its start. The
+// rest runs on an unlimited link, as the preload does.
 void run_partial_scenario(Drill& drill) {
   destroy_north(drill);
   LinkMeter meter(drill);
@@ -211,11 +213,12 @@ DrillDefinition define_rebuild_storm_drill() {
   defaults.workload.preload_bytes = 3'000'000'000;
   defaults.phase_duration = 30s;
   defaults.wait_timeout = 1800s;
-  return {
-      .name = "rebuild-storm",
-      .description = "Rebuild an empty North under load, and measure counter latency and link use",
-      .scenarios = {{"constant-link", run_constant_link_scenario}, {"halved-link", run_halved_link_scenario}, {"partial", run_partial_scenario}},
-      .defaults = defaults};
+  return {.name = "rebuild-storm",
+          .description = "Rebuild an empty North under load, and measure counter latency and link use",
+          .scenarios = {{"constant-link", run_constant_link_scenario},
+                        {"halved-link", run_halved_link_scenario},
+                        {"partial", run_partial_scenario}},
+          .defaults = defaults};
 }
 
 }  // namespace twinstore

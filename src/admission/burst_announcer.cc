@@ -14,7 +14,8 @@ void BurstAnnouncer::set_window(NodeId node, size_t bytes) {
   const Time now = runtime_.now();
   if (bytes != 0 && map_.get_nodes().contains(node))
     windows_[node] = {map_.get_node(node).site(), bytes, now + kWindowLifetime};
-  if (node == node_) std::erase_if(windows_, [&](const auto& entry) { return entry.second.expiry_time < now; });
+  if (node == node_)
+    std::erase_if(windows_, [&](const auto& entry) { return entry.second.expiry_time < now; });
 }
 
 void BurstAnnouncer::send(PeerId peer, Lane lane, wire::PeerMessage message) {

@@ -101,7 +101,8 @@ DelayPacer::DelayPacer(NodeId node, ControlOptions options, Runtime& runtime, Tr
 
 DelayPacer::Rank DelayPacer::get_rank(const ResyncDemand& demand) {
   return {demand.full_copy_count, demand.full_site_count,
-          demand.missing_entry_count.value_or(std::numeric_limits<LogIndex>::max()), !demand.awaits_failback, demand.volume};
+          demand.missing_entry_count.value_or(std::numeric_limits<LogIndex>::max()), !demand.awaits_failback,
+          demand.volume};
 }
 
 void DelayPacer::request_permit(ResyncDemand demand, Grant grant) {
@@ -150,7 +151,8 @@ void DelayPacer::send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerM
   if (fetch.is_urgent() || !is_remote(target)) {
     transport_.send(target, Lane::kBulk, std::move(reply));
   } else {
-    link_sender_.send_reply(target, reply.fetch_reply(), (fetch.is_last_copy() ? 0 : 2) + (fetch.awaits_failback() ? 0 : 1));
+    link_sender_.send_reply(target, reply.fetch_reply(),
+                            (fetch.is_last_copy() ? 0 : 2) + (fetch.awaits_failback() ? 0 : 1));
   }
 }
 
@@ -160,7 +162,8 @@ void DelayPacer::handle_notice(NodeId sender, const wire::BurstNotice& notice) {
 
 bool DelayPacer::is_remote(NodeId node) const {
   const auto& nodes = map_.get_nodes();
-  return nodes.contains(node) && nodes.contains(node_) && map_.get_node(node).site() != map_.get_node(node_).site();
+  return nodes.contains(node) && nodes.contains(node_) &&
+         map_.get_node(node).site() != map_.get_node(node_).site();
 }
 
 wire::RepairReport DelayPacer::make_report() const {

@@ -19,7 +19,8 @@ constexpr double kMaxWindow = 16 << 20;
 constexpr size_t kMaxFragmentBytes = 64 << 10;
 constexpr int kFragmentsPerWindow = 8;
 // The fractions by which the window changes per round trip; the decrease is per unit of log(window /
-// weight). For a window of 40 KiB at the first priority, they balance when a quarter of the delays are below the target.
+// weight). For a window of 40 KiB at the first priority, they balance when a quarter of the delays are below
+// the target.
 constexpr double kIncrease = 0.09;
 constexpr double kDecrease = 0.01;
 constexpr size_t kMaxQueuedBytes = 256 << 20;
@@ -139,8 +140,7 @@ void LinkSender::handle_ack(NodeId sender, const wire::FragmentAck& ack) {
   const auto fragment = std::ranges::lower_bound(in_flight_, ack.sequence(), {}, &Fragment::sequence);
   if (fragment == in_flight_.end() || fragment->sequence != ack.sequence() || fragment->target != sender)
     return;
-  if (options_.resync_pacing == ResyncPacing::kDelay)
-    adjust_window(*fragment, ack);
+  if (options_.resync_pacing == ResyncPacing::kDelay) adjust_window(*fragment, ack);
   in_flight_bytes_ -= fragment->bytes;
   in_flight_.erase(fragment);
   send_fragments();

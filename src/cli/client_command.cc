@@ -58,9 +58,9 @@ std::string format_utc_time(uint64_t seconds) {
 }
 
 std::string format_repair(const v1::RepairEstimate& repair) {
-  return fmt::format(
-      "{} MiB left, {}", repair.remaining_bytes() >> 20,
-      repair.remaining_seconds() == 0 ? "time unknown" : fmt::format("about {} s", repair.remaining_seconds()));
+  return fmt::format("{} MiB left, {}", repair.remaining_bytes() >> 20,
+                     repair.remaining_seconds() == 0 ? "time unknown"
+                                                     : fmt::format("about {} s", repair.remaining_seconds()));
 }
 
 void print_json(const google::protobuf::Message& message) {

@@ -12,8 +12,8 @@ namespace {
 using Table = std::vector<std::vector<std::string>>;
 
 void print_volumes(const google::protobuf::RepeatedPtrField<v1::VolumeStatus>& volumes) {
-  Table rows = {
-      {"ID", "KEYSPACE", "HEALTH", "COPIES", "WRITE GROUPS", "EPOCH", "OWNER", "DEGRADED", "REPAIR", "AWAITS"}};
+  Table rows = {{"ID", "KEYSPACE", "HEALTH", "COPIES", "WRITE GROUPS", "EPOCH", "OWNER", "DEGRADED", "REPAIR",
+                 "AWAITS"}};
   for (const v1::VolumeStatus& volume : volumes) {
     rows.push_back(
         {std::to_string(volume.id()), volume.keyspace(), get_short_name(v1::Health_Name(volume.health())),

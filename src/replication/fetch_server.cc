@@ -70,7 +70,8 @@ void FetchServer::serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkCl
         *reply.mutable_checkpoint() = checkpoint;
         reply.set_newest_index(std::max(replica_.get_applied().index, replica_.get_consistent_index()));
         reply.set_volume_bytes(page.range_bytes);
-        if (!fetch.snapshot().omits_cells()) add_cells(std::move(page), fetch.snapshot().max_version(), reply);
+        if (!fetch.snapshot().omits_cells())
+          add_cells(std::move(page), fetch.snapshot().max_version(), reply);
         context_.pacer.send_reply(requester, fetch, std::move(message));
       });
   // The scan reads the store, which must first hold everything up to the checkpoint.

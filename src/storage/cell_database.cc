@@ -101,7 +101,8 @@ uint64_t estimate_size(rocksdb::DB& database, const rocksdb::Range& range) {
   uint64_t memtable_bytes = 0;
   uint64_t memtable_count = 0;
   database.GetApproximateMemTableStats(range, &memtable_count, &memtable_bytes);
-  if (metadata.size == 0 || !database.GetApproximateSizes(&range, 1, &table_bytes).ok()) return memtable_bytes;
+  if (metadata.size == 0 || !database.GetApproximateSizes(&range, 1, &table_bytes).ok())
+    return memtable_bytes;
   const double blob_ratio = static_cast<double>(metadata.blob_file_size) / static_cast<double>(metadata.size);
   return memtable_bytes + static_cast<uint64_t>(static_cast<double>(table_bytes) * (1 + blob_ratio));
 }

@@ -86,12 +86,31 @@ TEST_F(DelayPacerTest, GrantsByRiskAndThenByGapLength) {
            {.volume = 2, .full_copy_count = 2, .full_site_count = 1},
            {.volume = 3, .full_copy_count = 2, .full_site_count = 1, .missing_entry_count = 900},
            {.volume = 4, .full_copy_count = 2, .full_site_count = 1, .missing_entry_count = 5},
+           {.volume = 6, .full_copy_count = 2, .full_site_count = 1, .awaits_failback = true},
            {.volume = 5, .full_copy_count = 1, .full_site_count = 1}}) {
     demand.target = 1;
     pacer.request_permit(demand, [&volumes, demand](auto) { volumes.push_back(demand.volume); });
   }
   runtime.run_for(1s);
-  EXPECT_EQ(volumes, (std::vector<VolumeId>{5, 4, 3, 2, 1}));
+  EXPECT_EQ(volumes, (std::vector<VolumeId>{5, 4, 3, 6, 2, 1}));
+}
+
+TEST_F(DelayPacerTest, EstimateIncludesVolumesAheadOnSameDisk) {
+  fetch_forever();
+  const double rate = measure_rate(0ms) * 1e6;
+  for (const auto& [volume, target] : {std::pair(2U, 1U), {3, 1}, {4, 2}}) {
+    pacer.request_permit({.volume = volume,
+                          .target = target,
+                          .full_copy_count = 3,
+                          .remaining_bytes = static_cast<uint64_t>(100 * rate)},
+                         [](auto) {});
+  }
+  const wire::RepairReport report = pacer.make_report();
+  ASSERT_EQ(report.copies_size(), 4);
+  EXPECT_NEAR(report.copies(1).remaining_seconds(), 100, 10);
+  EXPECT_NEAR(report.copies(2).remaining_seconds(), 200, 20);
+  // Disk 2 has fetched nothing yet.
+  EXPECT_EQ(report.copies(3).remaining_seconds(), 0);
 }
 
 }  // namespace

@@ -150,18 +150,22 @@ class SimulatedLink {
 
   void announce_burst(int direction, double bytes) {
     double window_sum = 0;
-    for (Sender& sender : senders) window_sum += static_cast<double>(sender.get_link_sender().get_active_window());
+    for (Sender& sender : senders)
+      window_sum += static_cast<double>(sender.get_link_sender().get_active_window());
     if (window_sum == 0 || bytes < window_sum / 2) return;
-    const Duration delay = direction == kForward ? 300us : transmit(kReverse, 0) + options.round_trip_time / 2;
+    const Duration delay =
+        direction == kForward ? 300us : transmit(kReverse, 0) + options.round_trip_time / 2;
     runtime_.schedule(delay, [=, this] {
-      for (Sender& sender : senders) sender.get_link_sender().handle_burst(bytes / window_sum, direction == kForward);
+      for (Sender& sender : senders)
+        sender.get_link_sender().handle_burst(bytes / window_sum, direction == kForward);
     });
   }
 
   void measure_delays() {
     const Duration delay = transmit(kForward, 0);
     live_delays_.push_back(delay);
-    runtime_.schedule(delay + options.round_trip_time / 2, [=, this] { round_trip_delays_.push_back(delay + transmit(kReverse, 0)); });
+    runtime_.schedule(delay + options.round_trip_time / 2,
+                      [=, this] { round_trip_delays_.push_back(delay + transmit(kReverse, 0)); });
   }
 
   static double draw_uniform(std::mt19937_64& generator) {
@@ -181,7 +185,8 @@ class SimulatedLink {
     if (direction == kForward) live_bytes_ += bytes;
     const double mean_bytes =
         max_bytes > min_bytes ? (max_bytes - min_bytes) / std::log(max_bytes / min_bytes) : min_bytes;
-    const Seconds gap(-std::log(draw_uniform(live_generator_)) * mean_bytes * 8e-6 / (mbit * (max_bytes > min_bytes ? options.photo_fraction : 1 - options.photo_fraction)));
+    const Seconds gap(-std::log(draw_uniform(live_generator_)) * mean_bytes * 8e-6 /
+                      (mbit * (max_bytes > min_bytes ? options.photo_fraction : 1 - options.photo_fraction)));
     runtime_.schedule(std::chrono::ceil<Duration>(gap),
                       [=, this] { send_live_traffic(direction, min_bytes, max_bytes); });
   }
@@ -228,13 +233,37 @@ TEST(LinkSenderTest, UsesSpareCapacityAndAddsLittleDelay) {
   }
 }
 
-TEST(X, Sweep) {
-  for (bool last : {false, true}) { for (auto [mbit, f, r, pf] : {std::tuple(200., 72., 0., .32), {200., 46., 42., .28}, {100., 72., 0., .32}, {100., 46., 42., .28}}) {
-    LinkOptions o{.mbit = mbit, .sender_count = 4, .photo_fraction = pf, .live_mbit = f, .reverse_live_mbit = r, .announces_bursts = !getenv("NOANN"), .mean_jitter = 200us};
-    auto run = [&] { SimulatedLink l(o); for (auto& s : l.senders) s.priority = last ? 0 : 3; l.run_for(2s); return l.run_for(60s); };
-    auto a = run(); o.sender_count = 0; auto b = run();
-    printf("%3.0f%% m%.1f %4.1f+%.1f | ", 100 * a.spare_capacity_fraction, a.median_delay / 1us / 1e3, b.p99_round_trip_delay / 1us / 1e3, (a.p99_round_trip_delay - b.p99_round_trip_delay) / 1us / 1e3);
-  } printf("|"); } puts("SW");
+TEST(LinkSenderTest, BurstNoticesKeepLinkFullAndBoundAddedDelay) {
+  for (LinkOptions options : std::initializer_list<LinkOptions>{
+           {.photo_fraction = 0.32, .live_mbit = 72},
+           {.photo_fraction = 0.28, .live_mbit = 46, .reverse_live_mbit = 42},
+           {.mbit = 100, .photo_fraction = 0.28, .live_mbit = 46, .reverse_live_mbit = 42}}) {
+    SCOPED_TRACE(testing::Message() << options.mbit << " Mb/s, live " << options.live_mbit << " Mb/s");
+    options.announces_bursts = true;
+    const auto result = measure_steady_state(options);
+    options.sender_count = 0;
+    const auto baseline = measure_steady_state(options);
+    EXPECT_GE(result.spare_capacity_fraction, 0.93);
+    EXPECT_LE((result.p99_round_trip_delay - baseline.p99_round_trip_delay) / 1us, 600'000 / options.mbit);
+  }
+}
+
+TEST(LinkSenderTest, FalseBurstNoticeCostsAboutOneRoundTrip) {
+  SimulatedLink link({.sender_count = 1});
+  link.run_for(2s);
+  link.senders[0].get_link_sender().handle_burst(1e6, true);
+  EXPECT_GE(link.run_for(100ms).spare_capacity_fraction, 0.85);
+}
+
+TEST(LinkSenderTest, IgnoresStepsOfTargetClock) {
+  SimulatedLink link({.live_mbit = 1});
+  link.run_for(2s);
+  for (const Duration offset : {0h, 5000h}) {
+    link.target_clock_offset = offset;
+    const auto result = link.run_for(2s);
+    EXPECT_GE(result.spare_capacity_fraction, 0.9);
+    EXPECT_LE(result.median_delay / 1us, 3000);
+  }
 }
 
 TEST(LinkSenderTest, FollowsChangesOfLinkRateWithinOneSecond) {

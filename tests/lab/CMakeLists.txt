@@ -32,9 +32,12 @@ endforeach()
 add_drill_test(report-totals report-totals --duration 5 --correctness-only)
 
 foreach(copies 1 2)
-  add_drill_test(rebuild-storm.copies${copies} rebuild-storm --correctness-only --copies-per-site ${copies})
+  add_drill_test(rebuild-storm.copies${copies} rebuild-storm --scenario constant-link,halved-link
+                 --correctness-only --copies-per-site ${copies})
   add_drill_test(resync.copies${copies} resync --correctness-only --copies-per-site ${copies})
 endforeach()
+
+add_drill_test(rebuild-storm.partial rebuild-storm --scenario partial --duration 1 --correctness-only)
 
 add_drill_test(hung-disk slow-disk --scenario hung --correctness-only --copies-per-site 1)
 add_drill_test(all-slow slow-disk --scenario all-slow --correctness-only)

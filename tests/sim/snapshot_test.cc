@@ -1,0 +1,44 @@
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+TEST_F(ScenarioTest, SnapshotOmitsRecordsWrittenAfterItsState) {
+  start_cluster(1);
+  ASSERT_TRUE(put_text("kept", "north/a"));
+  ASSERT_TRUE(put_text("replaced", "north/b"));
+  run_for(1s);
+  const auto count_cells = [&](const std::string& text) {
+    return count_messages([text](const Message& message) {
+      return message.fetch_reply().fragment().data().find(text) != std::string::npos;
+    });
+  };
+  const auto old_cell_count = count_cells("kept");
+  const auto new_cell_count = count_cells("logged");
+  const auto chunk_fetch_count = count_messages([](const Message& message) {
+    return message.fetch().volume() == 1 && message.fetch().snapshot().max_version() != 0;
+  });
+  const FaultId hold = get_network().add_fault(
+      {.sources = get_cluster().list_peers(),
+       .targets = get_cluster().list_peers(),
+       .selector = [](const Message& message) { return message.fetch().snapshot().max_version() != 0; },
+       .is_buffering = true});
+  const DiskId disk = get_south_member();
+  cut_power({disk});
+  get_cluster().get_disk(disk).wipe();
+  restart({disk});
+  ASSERT_TRUE(wait_until([&] { return *chunk_fetch_count > 0; }));
+  ASSERT_TRUE(put_text("logged", "north/b"));
+  run_for(500ms);
+  get_network().remove_fault(hold);
+  ASSERT_TRUE(wait_for_full_redundancy());
+  EXPECT_EQ(*old_cell_count, 1);
+  EXPECT_EQ(*new_cell_count, 0);
+
+  cut_power({get_owner()});
+  EXPECT_EQ(read_value("north/a").text(), "kept");
+  EXPECT_EQ(read_value("north/b").text(), "logged");
+}
+
+}  // namespace
+}  // namespace twinstore::sim
