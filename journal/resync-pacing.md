@@ -24,7 +24,7 @@ virtual machine with modelled SSDs. Each is a single run; healthy p99 alone vari
 A last copy used to triple the delay target. With one copy per site that would apply to the whole rebuild, so it now gets a
 larger share at the same delay.
 
-About one round trip of added tail delay is inherent in a FIFO link: a full link has that much resync data in flight when a
+Without the notices described below, about one round trip of added tail delay is inherent in a FIFO link: a full link has that much resync data in flight when a
 burst begins, and senders learn of the burst one round trip later.
 
 ## The disk budget
@@ -50,7 +50,7 @@ The drill measures South owning everything without resync (phase `south-owns`), 
 
 Clients send to the owner, so North's offices pay no extra link crossing while South owns everything. Much of the damage came
 with failback: once a keyspace's owners are split, nearly every transaction on it reads and prepares across the link. A keyspace
-now fails back only when the returned site holds all its volumes. The gain is not established: with 700 MB the ratio went from 1.91 to
+then failed back only when the returned site holds all its volumes. The gain is not established: with 700 MB the ratio went from 1.91 to
 1.76, within the noise, and the disk target changed between those runs too. With 3 GB, 5 s intervals had a p50 of 10-16 ms after the
 first. The cost is that South carries everything for longer.
 
@@ -64,6 +64,61 @@ three runs, against 40-81 ms healthy, and 47 against 57 ms in a fourth. That mac
 One 3 GB run passed the p99 bound at 0.87x only because its healthy phase, right after the preload, was slow (45.5 ms, against
 25.8 ms after the rebuild). The drill now takes the lower of the two as its baseline, which makes that run 1.53x.
 
+## Where the tail came from
+
+On 16 cores the standard drill gave 60 ms against 37 ms. To split that by cause, a temporary trace recorded each transaction, both link
+queues every millisecond, and each event loop delay or log sync above 3 ms. One run: 32 vCPUs, two copies, 2,000 tx/s, 600 MB, with
+snapshots already omitting logged cells. Times are p99 in ms.
+
+| Phase | Counters | Commit less the link queues | Queue from South | Queue from North |
+|---|---|---|---|---|
+| Healthy | 32.6 | 22.4 | 12.1 | 13.6 |
+| South owns everything | 31.4 | 11.5 | 18.2 | 0 |
+| Rebuild | 41.9 | 25.1 | 22.4 | 9.5 |
+
+| Cause | Evidence | Action |
+|---|---|---|
+| The load generator | The worst second had a p99 of 269 ms, and 570 and 842 ms in two other runs, each at about the same key count. The generator's loops were late by 200 ms, and the nodes' were not. The history rehashed its one table of keys under a mutex. This was probably the unexplained spike above. | The table is sharded. |
+| Live photos | Even without resync, they make most of the p99. A 600 KB photo holds the link for 24 ms. | None; it is in the baseline too. |
+| Resync behind photos | It added 4 ms to the queue's p99. | Burst notices. |
+| Failback | Two seconds at 69 and 55 ms. After it, single seconds were 25-56 ms, against 24-47 ms before. | None. |
+| Ingestion, replay and compaction | North's loops were over 3 ms late for 0.2% of the time. | None needed. |
+| The machine | With two clusters on the same 32 vCPUs, healthy p50 was 13 ms instead of 8 ms, and the rebuild's p99 was 82 ms. | Measure one cluster at a time. |
+
+The cluster, emulator and generator use 11 cores at 2,000 tx/s. On 8 or 10 cores the drill measures the scheduler.
+
+## Burst notices
+
+The round trip of added delay is inherent only while senders learn of a burst from acknowledgements. The node that sends a photo
+knows at once. A burst in the other direction is the opposite problem: it stalls the acknowledgements, and the link idles.
+
+*Model*, with four senders and 60 s. Each cell is the share of spare capacity used, and the ms added to the p99 of a crossing in both directions.
+
+| Variant | 200 Mb/s, South owns all | 200 Mb/s, owners at home | 100 Mb/s, owners at home |
+|---|---|---|---|
+| Round-trip delay, no notices | 97%, 4.8 | 93%, 3.3 | 86%, 3.8 |
+| One-way delay | 97%, 4.8 | 94%, 3.5 | 89%, 4.2 |
+| One-way delay, and fragments spaced evenly | 97%, 5.0 | 94%, 3.5 | 89%, 4.6 |
+| That, and a pause for forward bursts | 99%, 1.9 | 96%, 1.6 | 90%, 2.2 |
+| That, but sending through reverse bursts instead | 97%, 5.0 | 98%, 3.7 | 97%, 10.1 |
+| Both notices (kept) | 99%, 1.9 | 100%, 1.8 | 98%, 3.5 |
+
+- Spacing gains nothing alone. It supplies the rate at which to send through a reverse burst.
+- A notice gives the message's size as a multiple of the site's windows, so nobody needs the link's rate. Windows that do not fill the
+  link overestimate the pause, so a probe that meets no queue ends it.
+- Sending through every stall, without reverse notices, was rejected: it would lengthen the bursts of other users of the link.
+- The last copy's larger share came from a weaker decrease. With one copy per site every volume is a last copy, and at 100 Mb/s the median
+  queue was 6.3 ms against 3.8 ms. Lower priorities now get a stronger decrease instead, and the median is 4.1 ms.
+
+## A halved link
+
+While South owns everything, live writes take 72 of 100 Mb/s in one direction. *Model:* the p99 of queueing is then 81 ms with no resync at
+all, against 48 ms with owners at home. No pacer can meet 1.25x in that state; only failback ends it. With 500 MB, failback came 70 s
+after the halving, because the last few of North's volumes shared the link equally with all the others.
+
+So volumes that wait to fail back now go first at the target and the source, and a keyspace fails back at three quarters instead of at
+its last volume. That run already had the first change. The threshold is a compromise by reasoning; other values were not measured.
+
 ## Fixed rate and no pacing
 
 At 1,000 tx/s, a fixed 70 Mb/s per node gave a p99 of 57 ms and used 83% of the spare capacity; the delay law gave 53 ms and 85%. They
@@ -75,8 +130,3 @@ halved link, where 140 Mb/s would not fit. Without pacing, p50 was 126 ms and p9
 A target node that restarted was replaced for good, because only a disk that had once been in sync counted as expected back.
 `drill resync --scenario target-crash` sent 382 MB for 269 MB stored. The map now records the epoch in which a partial copy began,
 and the oldest partial copy displaces its replacement: 250 MB for 262 MB.
-
-## Not done
-
-A snapshot also carries the records written since the member joined, which it already has in its log. At the lab's scale live
-writes are half of the resync rate, so this lengthens the rebuild markedly; at 10 Gb/s they are under 1%.
