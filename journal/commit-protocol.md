@@ -31,3 +31,11 @@ The options were compared on paper.
 - Blind puts could commute like adds, the highest timestamp winning, which would remove the hot-key limit. But a put
   that starts after another was acknowledged can be prepared before that one's decision arrives, get the lower
   timestamp, and be lost. Puts stay exclusive.
+
+## Wide transactions
+
+Every prepare listed every participant, so a commit over n volumes sent, logged and retained n² ids: 16 million for 4,096 volumes. Beyond 12
+participants, only the first now has the list, and the others ask it for the decision. Using that form always would be simpler, but an ordinary
+orphan would then wait for one particular volume, although any other might know its decision.
+
+Random seeds have at most six volumes, so 8,000 of them were run once with the limit set to 1, and passed. `make test` has two scripted tests.

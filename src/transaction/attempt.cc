@@ -1,7 +1,6 @@
 #include "transaction/attempt.h"
 
 #include <algorithm>
-#include <span>
 
 #include "common/check.h"
 #include "common/keys.h"
@@ -12,7 +11,6 @@ namespace {
 // How long a prepared attempt waits for a reachable coordinator's decision.
 constexpr Duration kOrphanTimeout = 1s;
 constexpr Duration kQueryInterval = 100ms;
-constexpr size_t kMaxQueryCount = 8;
 // Longer than a failover takes.
 constexpr Duration kBlockedDuration = 3s;
 
@@ -253,15 +251,7 @@ void Attempt::query_participants(Time now) {
     handle_vote(
         make_prepared_vote(*prepare_, get_settled_durability(owner_.node.map, owner_.mirror.get_config())));
   }
-  // Only the first participant asks all the others at once. The rest ask a few, and ask the first for its
-  // decision, so that the number of queries is not quadratic in the number of participants.
-  std::span<const VolumeId> volumes = tally_->get_missing_volumes();
-  if (const VolumeId first = prepare_->participants(0);
-      first != owner_.volume && volumes.size() > kMaxQueryCount) {
-    volumes = volumes.first(kMaxQueryCount);
-    if (volumes.front() != first) send_query(first);
-  }
-  for (const VolumeId volume : volumes) send_query(volume);
+  for (const VolumeId volume : tally_->get_missing_volumes()) send_query(volume);
 }
 
 bool Attempt::is_blocked() const {
@@ -282,6 +272,10 @@ void Attempt::send_query(VolumeId volume) {
 
 void Attempt::handle_vote(const wire::Vote& vote) {
   if (!tally_) return;
+  // A partial list cannot show that all have prepared, so only the first participant's decision counts.
+  if (prepare_->has_partial_participants() && vote.kind() == wire::Vote::KIND_PREPARED &&
+      vote.volume() != owner_.volume)
+    return;
   tally_->add_vote(vote);
   if (tally_->is_decided()) decide(tally_->get_decision());
 }

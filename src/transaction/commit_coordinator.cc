@@ -15,6 +15,9 @@ constexpr uint32_t kContentionRetryMs = 100;
 constexpr int kLockTimePercent = 70;
 constexpr Duration kMinimumRetryTime = 100ms;
 constexpr int kMaxStoredConflictCount = 3;
+// Up to this many participants each list all the others, so that any of them can resolve an orphan. Beyond
+// it only the first does, since the lists would grow with the square of their number.
+constexpr size_t kMaxListedParticipantCount = 12;
 
 uint64_t hash_request(const v1::CommitRequest& body) {
   const std::string bytes = body.SerializeAsString();
@@ -57,6 +60,12 @@ void CommitCoordinator::commit(RequestContext request, v1::CommitRequest body,
     part.prepare.set_coordinator(context_.node);
     part.prepare.set_priority(static_cast<uint32_t>(request.priority));
     part.prepare.set_age(age);
+    if (parts.size() > kMaxListedParticipantCount && &part != &parts.front()) {
+      part.prepare.set_has_partial_participants(true);
+      part.prepare.add_participants(parts.front().prepare.volume());
+      part.prepare.add_participants(part.prepare.volume());
+      continue;
+    }
     part.prepare.mutable_participants()->Reserve(static_cast<int>(parts.size()));
     for (const Part& other : parts) part.prepare.add_participants(other.prepare.volume());
   }

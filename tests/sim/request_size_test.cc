@@ -13,6 +13,21 @@ class RequestSizeTest : public ScenarioTest {
     start_cluster({.copies_per_site = 1, .network = {.link_bytes_per_second = 1'250'000'000}});
   }
 
+  // Returns one key of each volume.
+  std::vector<std::string> start_wide_cluster(uint32_t volume_count) {
+    start_cluster(
+        {.copies_per_site = 1, .keyspaces = {{"north", kNorth, volume_count}}, .scrub_interval = 24h});
+    std::map<uint32_t, std::string> volume_keys;
+    for (int index = 0; volume_keys.size() < volume_count; ++index) {
+      const std::string key = fmt::format("north/{}", index);
+      volume_keys.emplace(get_volume_index(key, volume_count), key);
+    }
+    std::vector<std::string> keys;
+    keys.reserve(volume_count);
+    for (const auto& [index, key] : volume_keys) keys.push_back(key);
+    return keys;
+  }
+
   void put_records(const std::vector<std::string>& keys, size_t value_bytes) {
     for (const std::string& key : keys) {
       ASSERT_TRUE(put_text(fmt::format("{:-<{}}", value_bytes, value_bytes), key));
@@ -59,20 +74,13 @@ TEST_F(RequestSizeTest, FailedConditionIsReportedAgainAfterItsRecordsOutgrowOneR
 
 TEST_F(RequestSizeTest, OrphanInManyVolumesIsResolvedWithoutQuadraticTraffic) {
   constexpr int kVolumeCount = 400;
-  start_cluster(
-      {.copies_per_site = 1, .keyspaces = {{"north", kNorth, kVolumeCount}}, .scrub_interval = 24h});
-  std::map<uint32_t, std::string> volume_keys;
-  for (int index = 0; volume_keys.size() < kVolumeCount; ++index) {
-    const std::string key = fmt::format("north/{}", index);
-    volume_keys.emplace(get_volume_index(key, kVolumeCount), key);
-  }
-  std::vector<std::string> keys;
-  keys.reserve(kVolumeCount);
-  for (const auto& [index, key] : volume_keys) keys.push_back(key);
-
+  const std::vector<std::string> keys = start_wide_cluster(kVolumeCount);
+  const auto long_list_count =
+      count_messages([](const Message& message) { return message.prepare().participants_size() > 2; });
   drop_messages(Message::kDecision);
   const auto query_count = count_messages([](const Message& message) { return message.has_vote_query(); });
   ASSERT_TRUE(is_committed(get_scenario().commit(make_increments("wide", keys))));
+  EXPECT_EQ(*long_list_count, 1);
   run_for(1500ms);
   EXPECT_LT(*query_count, kVolumeCount * kVolumeCount / 8);
   const int resolved_query_count = *query_count;
@@ -80,6 +88,23 @@ TEST_F(RequestSizeTest, OrphanInManyVolumesIsResolvedWithoutQuadraticTraffic) {
   ASSERT_TRUE(response) << response.error().message;
   for (const v1::Record& record : response->records()) EXPECT_EQ(record.value().integer(), 5);
   EXPECT_EQ(*query_count, resolved_query_count);
+}
+
+TEST_F(RequestSizeTest, WideOrphanThatOneVolumeNeverPreparedIsAborted) {
+  const std::vector<std::string> keys = start_wide_cluster(20);
+  const NodeId coordinator = get_south_member();
+  const NodeId first_owner = get_owner(1);
+  VolumeId missing_volume = 2;
+  while (get_owner(missing_volume) == first_owner) ++missing_volume;
+  const FaultId fault = drop_messages(Message::kPrepare, {get_owner(missing_volume)});
+  start_commit(make_increments("wide", keys), coordinator, 300ms);
+  run_for(100ms);
+  cut_power({coordinator});
+  run_for(2s);
+  get_network().remove_fault(fault);
+  const Result<v1::GetResponse> response = get_records(keys);
+  ASSERT_TRUE(response) << response.error().message;
+  for (const v1::Record& record : response->records()) EXPECT_EQ(record.version(), 0U) << record.key();
 }
 
 }  // namespace
