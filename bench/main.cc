@@ -8,6 +8,7 @@
 #include "bench/generator.h"
 #include "lab/command.h"
 #include "lab/link/link_emulator.h"
+#include "net/process_host.h"
 
 namespace twinstore {
 namespace {
@@ -133,6 +134,7 @@ void add_link_command(CLI::App& app) {
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
+  twinstore::raise_open_file_limit();
   CLI::App app("The load generator and link relay that bench/run.py drives.", "twinstore-bench");
   twinstore::add_load_command(app);
   twinstore::add_link_command(app);

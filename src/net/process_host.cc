@@ -1,9 +1,11 @@
 #include "net/process_host.h"
 
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -20,6 +22,8 @@ void raise_open_file_limit() {
   limit.rlim_cur = limit.rlim_max;
   if (setrlimit(RLIMIT_NOFILE, &limit) != 0)
     spdlog::warn("cannot raise RLIMIT_NOFILE: {}", get_errno_message());
+  constexpr rlim_t kReservedDescriptorCount = 65536;
+  close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kReservedDescriptorCount) - 1));
 }
 
 Result<std::unique_ptr<ProcessHost>> ProcessHost::start(const ProcessConfig& config) {

@@ -38,7 +38,9 @@ class ProcessHost {
   std::unique_ptr<StateFile> state_file_;
 };
 
-// Raises the soft RLIMIT_NOFILE to the hard limit.
+// Raises the soft RLIMIT_NOFILE to the hard limit, and grows the kernel's descriptor table. Call it before
+// starting threads: afterwards each doubling of the table blocks the caller for tens of milliseconds
+// (journal/throughput.md).
 void raise_open_file_limit();
 
 }  // namespace twinstore
