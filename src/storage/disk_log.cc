@@ -12,9 +12,9 @@ constexpr size_t kMaxGroupBytes = size_t{4} << 20;
 constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 constexpr uint64_t kMinRetainedSegmentCount = 8;
 constexpr int kMaxRecycledCount = 2;
-// A log that takes over 6,000 records a second syncs less often than it could. Its groups grow, and the
-// device has time left for flushes (journal/throughput.md).
-constexpr Duration kBusyRecordInterval = 166us;
+// While the event loop is this busy, the log syncs less often than it could. Its groups grow, which saves
+// wake-ups and device interrupts (journal/throughput.md).
+constexpr double kBusyLoopFraction = 0.6;
 constexpr Duration kBusySyncInterval = 2ms;
 constexpr Duration kReaderCacheTimeout = 30s;
 
@@ -86,11 +86,9 @@ void DiskLog::start_write() {
   if (group.records.empty()) return finish_write();
   const Time now = executor_.get_runtime().now();
   const Duration elapsed = now - last_write_start_;
-  if (record_interval_ < kBusyRecordInterval && elapsed < kBusySyncInterval) {
+  if (executor_.get_runtime().get_load().busy_fraction > kBusyLoopFraction && elapsed < kBusySyncInterval) {
     return executor_.schedule(kBusySyncInterval - elapsed, [this] { start_write(); });
   }
-  record_interval_ +=
-      (std::min(elapsed, kBusySyncInterval * 2) / std::ssize(group.records) - record_interval_) / 16;
   rotate_segment();
   write_start_ = last_write_start_ = now;
   // Shared with the disk thread, which may outlive this object.

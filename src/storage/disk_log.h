@@ -74,8 +74,6 @@ class DiskLog {
   size_t backlog_bytes_ = 0;
   std::optional<Time> write_start_;
   Time last_write_start_{};
-  // Moving average of the time between records.
-  Duration record_interval_ = 1ms;
   std::optional<Time> probe_start_;
   // The start of the last write or probe that finished.
   Time evidence_time_;
