@@ -167,10 +167,12 @@ Result<> DiskFile::append(std::string_view data) {
   return {};
 }
 
-Result<> DiskFile::start_writeback(uint64_t offset, uint64_t size) {
+Result<> DiskFile::write_back(uint64_t offset, uint64_t size) {
   if (disk_.mode_ != DiskMode::kReal) return {};
   return disk_.scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
-    if (::sync_file_range(descriptor_, offset, size, SYNC_FILE_RANGE_WRITE) == 0) return {};
+    constexpr unsigned kFlags =
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    if (::sync_file_range(descriptor_, offset, size, kFlags) == 0) return {};
     return make_io_error("write back", path_);
   });
 }

@@ -49,8 +49,9 @@ class DiskFile {
   // kDataLoss, unless `unreadable_count` is given: the block then reads as zeros, and increments the count.
   Result<size_t> read(uint64_t offset, std::span<char> buffer, size_t* unreadable_count = nullptr) const;
   Result<> append(std::string_view data);
-  // Starts writing a range to the device, which shortens the next sync().
-  Result<> start_writeback(uint64_t offset, uint64_t size);
+  // Waits until the device has the range, so that little background data is queued ahead of a log write.
+  // The range is not durable yet.
+  Result<> write_back(uint64_t offset, uint64_t size);
   Result<> sync();
   // The data is durable on return.
   Result<> write_synced(uint64_t offset, std::string_view data);

@@ -75,7 +75,7 @@ class WritableFile final : public rocksdb::FSWritableFile {
     return convert_result(file_->append(data.ToStringView()));
   }
   IOStatus RangeSync(uint64_t offset, uint64_t size, const IOOptions&, IODebugContext*) override {
-    return convert_result(file_->start_writeback(offset, size));
+    return convert_result(file_->write_back(offset, size));
   }
   IOStatus Sync(const IOOptions&, IODebugContext*) override { return convert_result(file_->sync()); }
   IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }

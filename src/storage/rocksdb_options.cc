@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <random>
 
 #include "storage/encoding.h"
 
@@ -110,6 +111,8 @@ rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options,
   // memtables of a hung disk would force the others to flush early.
   result.max_write_buffer_number = 2;
   result.write_buffer_size = std::clamp(options.write_buffer_bytes / 2, 256 * kKibibyte, 64 * kMebibyte);
+  // Disks take equal shares of the writes, so with equal sizes they would all flush and compact at once.
+  result.write_buffer_size -= std::random_device()() % (result.write_buffer_size / 3);
   result.allow_concurrent_memtable_write = false;
   result.memtable_whole_key_filtering = true;
   result.memtable_prefix_bloom_size_ratio = 0.02;
