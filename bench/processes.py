@@ -81,6 +81,18 @@ def measure_cpu_seconds(root_pids: list[int]) -> float:
     return sum(int(ticks) for pid in members for ticks in fields[pid][11:15]) / TICKS_PER_SECOND
 
 
+def find_disk_interrupt_core() -> int | None:
+    """Return the core that has taken the most interrupts of one virtio or NVMe queue."""
+    rows = [line.split() for line in Path("/proc/interrupts").read_text().splitlines()]
+    counts = [
+        (int(count), int(name.removeprefix("CPU")))
+        for row in rows[1:]
+        if "-req." in row[-1] or row[-1].startswith("nvme")
+        for name, count in zip(rows[0], row[1:], strict=False)
+    ]
+    return max(counts)[1] if counts else None
+
+
 def measure_steal_seconds() -> float:
     """Return the CPU time that the hypervisor has withheld from this machine."""
     return int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND

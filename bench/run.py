@@ -19,7 +19,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from processes import BenchError, measure_cpu_seconds, measure_steal_seconds, pin_command
+from processes import BenchError, find_disk_interrupt_core, measure_cpu_seconds, measure_steal_seconds, pin_command
 from systems import STARTERS, Deployment, Environment
 
 Figures = dict[str, float]
@@ -27,6 +27,8 @@ Figures = dict[str, float]
 P99_LIMIT_MS = 50
 # The search for the highest rate ends when its bounds are within this ratio.
 SEARCH_RESOLUTION = 1.07
+# A step far above the limit would leave a backlog of compaction for the next.
+SEARCH_GROWTH = 1.3
 MIN_RATE = 50
 KEY_ARGUMENTS: dict[str, list[str]] = {"uniform": [], "zipf": ["--zipf-exponent", "0.9"], "ledger": ["--ledger"]}
 STEP_FIGURES = [
@@ -92,7 +94,7 @@ class LoadGenerator:
         return figures
 
     def find_highest_rate(self, start_rate: float, step_s: float) -> Figures:
-        """Return the figures of the highest rate with p99 under the limit: double the rate, then bisect."""
+        """Return the figures of the highest rate with p99 under the limit: raise the rate, then bisect."""
         best = dict.fromkeys(STEP_FIGURES, math.nan) | {"rate": 0.0}
         passed_rate, failed_rate, rate = 0.0, math.inf, start_rate
         while failed_rate > passed_rate * SEARCH_RESOLUTION and rate >= MIN_RATE:
@@ -104,7 +106,7 @@ class LoadGenerator:
                 passed_rate, best = rate, figures
             else:
                 failed_rate = rate
-            rate = min(2 * rate, math.sqrt(passed_rate * failed_rate) or rate / 2)
+            rate = min(SEARCH_GROWTH * rate, math.sqrt(passed_rate * failed_rate) or rate / SEARCH_GROWTH)
         return best
 
 
@@ -113,6 +115,9 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
     cores = sorted(os.sched_getaffinity(0))
     generator_count = min(arguments.generator_cores or max(1, len(cores) // 4), len(cores))
     link_count = max(1, len(cores) // 8)
+    # The scheduler does not move a server thread off a core that interrupts keep busy, so the link gets that core.
+    if (interrupt_core := find_disk_interrupt_core()) in cores[generator_count:]:
+        cores.insert(generator_count, cores.pop(cores.index(interrupt_core)))
     environment = Environment(
         binary_directory=arguments.bin.resolve(),
         postgresql_directory=arguments.postgresql_bin.resolve(),
