@@ -169,7 +169,8 @@ Result<> DiskFile::append(std::string_view data) {
 
 Result<> DiskFile::write_back(uint64_t offset, uint64_t size) {
   if (disk_.mode_ != DiskMode::kReal) return {};
-  return disk_.scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+  TWINSTORE_TRY_IO(write_back_result_);
+  return write_back_result_ = disk_.scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
     constexpr unsigned kFlags =
         SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
     if (::sync_file_range(descriptor_, offset, size, kFlags) == 0) return {};
@@ -178,6 +179,7 @@ Result<> DiskFile::write_back(uint64_t offset, uint64_t size) {
 }
 
 Result<> DiskFile::sync() {
+  TWINSTORE_TRY_IO(write_back_result_);
   TWINSTORE_TRY_IO(disk_.scheduler_.perform(IoKind::kSync, 0, [&]() -> Result<> {
     if (disk_.mode_ != DiskMode::kReal || ::fsync(descriptor_) == 0) return {};
     return make_io_error("sync", path_);

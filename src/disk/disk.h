@@ -74,6 +74,8 @@ class DiskFile {
   int descriptor_;
   uint64_t inode_;
   uint64_t size_ = 0;
+  // Linux reports a write error once, so a later fsync() would succeed.
+  Result<> write_back_result_;
 };
 
 // The path to one disk's files: every operation is scheduled, and subject to injected faults. All
