@@ -88,12 +88,15 @@ NodeSet select_live_in_service(const ReachabilityGraph& graph, size_t reporting_
     const bool is_dead = is_confirmed && 2 * accuser_counts[id] > reporting_count;
     if (node.is_in_service) (is_dead ? dead : nodes).insert(id);
   }
-  // A site's nodes time out over a few heartbeats. The last ones would cost a second revision, so one
-  // report against each is enough.
+  // A site's nodes time out over a few heartbeats. The later ones would cost a second revision, so one
+  // report against each is enough once most of the site is silent and reported.
   for (const SiteId site : {0U, 1U}) {
-    if (count_site_nodes(graph, dead, site) <= count_site_nodes(graph, nodes, site)) continue;
-    std::erase_if(nodes,
-                  [&](NodeId id) { return graph.nodes.at(id).site == site && accuser_counts[id] > 0; });
+    NodeSet remaining = nodes;
+    const size_t accused_count = std::erase_if(
+        remaining, [&](NodeId id) { return graph.nodes.at(id).site == site && accuser_counts[id] > 0; });
+    const size_t dead_count = count_site_nodes(graph, dead, site);
+    if (dead_count > 0 && dead_count + accused_count > count_site_nodes(graph, remaining, site))
+      nodes = std::move(remaining);
   }
   return nodes;
 }

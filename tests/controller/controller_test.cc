@@ -112,15 +112,17 @@ TEST_F(ControllerTest, LastNodeOfAFailingSiteTakesNoReplacement) {
   heal_and_settle();
 }
 
-TEST_F(ControllerTest, SiteFailsInOneRevisionAlthoughFewNodesHaveTimedOutOnItsLastNode) {
-  start_cluster();
-  cluster->edit_report = [](wire::NodeReport& report) {
-    auto& nodes = *report.mutable_unreachable_nodes();
-    if (report.node() > 6) nodes.erase(std::remove(nodes.begin(), nodes.end(), 4U), nodes.end());
-  };
-  isolate_peers([&](PeerId peer) { return cluster->get_site(peer) == 0; });
-  cluster->wait_until([&] { return !get_evicted_nodes().empty(); }, 1ms);
-  EXPECT_EQ(get_evicted_nodes(), (std::set<NodeId>{1, 2, 3, 4}));
+TEST_F(ControllerTest, SiteFailsInOneRevisionAlthoughFewNodesHaveTimedOutOnSomeOfIt) {
+  for (const NodeId first_late_node : {2U, 4U}) {
+    start_cluster();
+    cluster->edit_report = [=](wire::NodeReport& report) {
+      auto& nodes = *report.mutable_unreachable_nodes();
+      if (report.node() > 6) nodes.erase(std::ranges::find(nodes, first_late_node), nodes.end());
+    };
+    isolate_peers([&](PeerId peer) { return cluster->get_site(peer) == 0; });
+    cluster->wait_until([&] { return !get_evicted_nodes().empty(); }, 1ms);
+    EXPECT_EQ(get_evicted_nodes(), (std::set<NodeId>{1, 2, 3, 4}));
+  }
 }
 
 TEST_F(ControllerTest, StalledConnectionEvictsOnlyIfItLasts) {
