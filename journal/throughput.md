@@ -45,8 +45,34 @@ Runs lasted 4 to 8 s on virtual machines with other tenants, and they are noisy.
 
 The first 32-core result was 3,000 tx/s against PostgreSQL's 17,500, with the event loops saturated, so the first four changes went after CPU. But the loops
 are saturated at any rate: they trade idle time for smaller batches. Moving the files to memory showed the real limit. At 10,000 tx/s, p99 fell from
-unbounded to 13.5 ms with the same CPU, and 16,000 tx/s had a p99 of 25 ms. The tail came from 12 logs, their zero fills and RocksDB's flushes queueing
-on one device. That experiment takes a minute, and should have been the first.
+unbounded to 13.5 ms with the same CPU, and 16,000 tx/s had a p99 of 25 ms. We concluded that the tail came from 12 logs, their zero fills and RocksDB's flushes queueing
+on one device. That was the second wrong guess; see [the stalls](#finding-the-stalls).
+
+## Finding the stalls
+
+Every transaction touches most nodes, so the slowest event loop sets the latency. Profiles of the whole machine had hidden that. Three cheap probes found
+three causes: each loop's CPU share, a line for every disk operation or loop turn over 12 or 25 ms, and sampling `/proc/PID/wchan`. The runs below are single, with
+14 nodes on 20 cores, a million keys and 3 s steps.
+
+| Cause | Evidence | Change | Effect |
+|---|---|---|---|
+| Uneven ownership | Loops were 30% to 100% busy. Placement balanced copies per disk, but a node owned 0 to 2 of the 14 volumes. | Ties go to the node with the fewest copies and owners. | Loops within 3 points. On tmpfs, p99 at 20,000, 24,000 and 28,000 tx/s: 250 ms, 559 ms and infinite before; 20, 48 and 34 ms after. No gain on the disk, and none with 4 volumes a node. |
+| Disk interrupts | No disk operation was slow. Instead about one loop at a time had turns of 50 to 300 ms while on a CPU, only with real syncs. The device's one queue interrupts one core, 30,000 times a second. | The benchmark gives that core to the link, for every system. | p99 at 14,000 and 18,000 tx/s: 207 to 511 ms and 559 ms or more before; 29 and 40 ms after. |
+| The same | Syncing every 2 ms at most halves the interrupts. The trigger, 6,000 records a second, did not fire because entries batch too. | Syncs are spaced while the loop is over 60% busy. | With servers on the interrupt core and forced spacing, p99 at 10,000 tx/s: 144 to 293 ms before; 26 to 31 after. Off that core, at 14,000 and 18,000: 29 and 40 ms before; 22 and 34 after. |
+| Descriptor table | Loops slept 20 to 60 ms in `synchronize_rcu`. A slow moment opens connections, and Linux waits for a grace period whenever a threaded process doubles its table. | The table grows at start, in generators too. | Not measured alone. |
+
+Smaller changes:
+
+| Change | Measurement | Kept |
+|---|---|---|
+| Retained decisions in a vector and in packed columns, with rarer checkpoints on a busy volume | 10 cores, saturated: 678 us before, 660 after. On 32 cores with 4 volumes a node: p99 at 24,000 tx/s 209 ms before, 73 after, and no change at other rates. | Yes. The tree had 3.5% of the profile, and each megabyte of cells rewrote a header of about that size. |
+| Wait for each megabyte of a flush to reach the device | 14 writers with `O_DSYNC` beside 220 MB/s of buffered files: the slowest write took 75 ms without waiting, 16 with it, and 7 with pacing. In the cluster: no clear gain. | Yes |
+| Also sleep three times as long as each background write took | p99 at 22,000 tx/s: 163 and 73 ms before, 112 and 46 after, but steal fell from 1.6 to 0.4 cores. | No; it would slow imports. |
+| Memtable sizes that differ by up to a third | All 14 nodes flushed within one step, which had the worst p99 of each run. Not measured alone. | Yes |
+| Memtables of 24 MB | More compaction: p99 224 ms at 22,000 tx/s. | No |
+
+With the loops saturated, the remaining CPU divides as follows: RocksDB 30% (memtable inserts 13, flushes and compactions 11, reads 7), sockets 14%, TLS 8%, and protocol
+logic with its allocations and protobuf about 40%, in which no function has more than 3.5%.
 
 ## Hot keys
 
