@@ -11,6 +11,16 @@ namespace {
 constexpr size_t kMaxBatchRows = 500;
 constexpr size_t kMaxBatchBytes = size_t{512} << 10;
 
+void add_mutation(const v1::Record& record, v1::CommitRequest& request) {
+  v1::Mutation& mutation = *request.add_mutations();
+  mutation.set_key(record.key());
+  if (record.has_value()) {
+    *mutation.mutable_put() = record.value();
+  } else {
+    mutation.mutable_delete_();
+  }
+}
+
 }  // namespace
 
 bool is_same_value(const v1::Value& left, const v1::Value& right) {
@@ -67,7 +77,7 @@ Result<> Importer::start_batch(Partition& partition) {
   return {};
 }
 
-Result<ImportCounts> Importer::write_batch(std::span<const Row> rows) const {
+Result<ImportCounts> Importer::write_batch(std::span<const Row> rows) {
   Result<ImportCounts> counts = commit_rows(rows);
   while (!counts && counts.error().code == ErrorCode::kResourceExhausted) {
     std::this_thread::sleep_for(std::chrono::milliseconds(std::max(counts.error().retry_after_ms, 100U)));
@@ -87,12 +97,33 @@ Result<ImportCounts> Importer::write_batch(std::span<const Row> rows) const {
   });
 }
 
-Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) const {
+Result<bool> Importer::insert_rows(std::span<const Row> rows) const {
+  v1::CommitRequest request;
+  request.set_transaction_id(client_.generate_transaction_id());
+  for (const Row& row : rows) {
+    v1::Condition& condition = *request.add_conditions();
+    condition.set_key(row.record.key());
+    condition.set_version(0);
+    add_mutation(row.record, request);
+  }
+  return client_.commit(request, options_).map([](const v1::CommitResponse& response) {
+    return response.outcome() == v1::OUTCOME_COMMITTED;
+  });
+}
+
+Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
+  if (is_inserting_ && std::ranges::all_of(rows, [](const Row& row) { return row.record.has_value(); })) {
+    const Result<bool> is_inserted = insert_rows(rows);
+    if (!is_inserted) return tl::unexpected(is_inserted.error());
+    if (*is_inserted) return ImportCounts{.written_count = rows.size()};
+  }
   ImportCounts counts;
   Transaction transaction;
   for (const Row& row : rows) transaction.keys.push_back(row.record.key());
   transaction.build_mutations = [&](const v1::GetResponse& stored, v1::CommitRequest& request) -> Result<> {
     counts = {};
+    is_inserting_ =
+        std::ranges::all_of(stored.records(), [](const v1::Record& record) { return record.version() == 0; });
     for (size_t index = 0; index < rows.size(); ++index) {
       const v1::Record& record = stored.records().at(static_cast<int>(index));
       if (is_same_value(record.value(), rows[index].record.value())) {
@@ -101,13 +132,7 @@ Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) const {
         counts.add_counts({.conflict_count = 1, .first_conflict_line = rows[index].line_number});
       } else {
         ++counts.written_count;
-        v1::Mutation* mutation = request.add_mutations();
-        mutation->set_key(record.key());
-        if (rows[index].record.has_value()) {
-          *mutation->mutable_put() = rows[index].record.value();
-        } else {
-          mutation->mutable_delete_();
-        }
+        add_mutation(rows[index].record, request);
       }
     }
     return {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <future>
 #include <span>
 #include <string>
@@ -53,13 +54,18 @@ class Importer {
 
   Result<> wait_for_batch(Partition& partition);
   Result<> start_batch(Partition& partition);
-  [[nodiscard]] Result<ImportCounts> write_batch(std::span<const Row> rows) const;
-  [[nodiscard]] Result<ImportCounts> commit_rows(std::span<const Row> rows) const;
+  [[nodiscard]] Result<ImportCounts> write_batch(std::span<const Row> rows);
+  [[nodiscard]] Result<ImportCounts> commit_rows(std::span<const Row> rows);
+  // Commits `rows` without reading them first. Returns false, with nothing written, if any of their keys
+  // exists.
+  [[nodiscard]] Result<bool> insert_rows(std::span<const Row> rows) const;
 
   BlockingClient& client_;
   CallOptions options_;
   bool should_overwrite_;
   ImportCounts counts_;
+  // None of the last batch's keys existed, so the next batch tries insert_rows().
+  std::atomic<bool> is_inserting_ = false;
   // Last, because destroying it waits for the batches in flight.
   std::array<Partition, 32> partitions_;
 };

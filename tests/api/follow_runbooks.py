@@ -158,11 +158,12 @@ class MismatchTest(RunbookTestCase):
         ldb = ("ldb", f"--db={self.get_disk_directory(disk)}/cells", "--hex", "--ignore_unknown_options")
         # The record must have been flushed, or the replay of the log would restore it.
         time.sleep(45)
-        self.inject_faults("kill", f"node:{disk[:-4]}")
+        # If only its node stopped, a volume with one copy per site would be rebuilt without the edited copy.
+        self.inject_faults("kill", "all")
         cells = self.run_program(*ldb, "scan", f"--from=0x63{volume['id']:08X}")
         key, value = re.findall(rf"(0x\w+{b'edited/key'.hex().upper()}) : (0x\w+)", cells)[0]
         self.run_program(*ldb, "put", key, value[:-10] + b"wrong".hex())
-        self.inject_faults("start", f"node:{disk[:-4]}")
+        self.inject_faults("start", "all")
         return volume["id"], disk
 
     def find_differing_disk(self, volume_id: int, edited_disk: str) -> None:
