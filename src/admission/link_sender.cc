@@ -1,6 +1,7 @@
 #include "admission/link_sender.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "common/check.h"
@@ -11,8 +12,8 @@ namespace {
 constexpr Duration kMinDelayTarget = 1ms;
 // The share that a sender keeps whatever the delay.
 constexpr double kMinWindow = 2 << 10;
-// Between a priority and the next.
-constexpr double kWeightRatio = 4;
+// By priority, in bytes.
+constexpr std::array<double, 4> kWeights = {2048, 128, 64, 4};
 // One fragment in this many ignores priority, so that every fetch makes progress.
 constexpr uint64_t kRoundRobinPeriod = 8;
 constexpr double kMaxWindow = 16 << 20;
@@ -28,8 +29,9 @@ constexpr Duration kAckTimeout = 2s;
 
 // Fragments may catch up on this much lateness of the event loop.
 constexpr Duration kPacingSlack = 500us;
-// Acknowledgements also wait while the queue behind a burst drains.
-constexpr double kReverseBurstFactor = 1.3;
+// Windows include the standing queue, so they overstate the spare rate. Both factors favour live traffic.
+constexpr double kForwardBurstFactor = 1.5;
+constexpr double kReverseBurstFactor = 0.65;
 constexpr Duration kMaxBurstDuration = 250ms;
 // Two clocks drift apart by at most one part in this many.
 constexpr int kClockDriftDivisor = 2000;
@@ -78,7 +80,8 @@ Duration LinkSender::get_window_interval() const {
 void LinkSender::handle_burst(double window_count, bool is_forward) {
   if (get_active_window() == 0) return;
   const Time now = runtime_.now();
-  const Seconds duration = get_window_interval() * window_count * (is_forward ? 1 : kReverseBurstFactor);
+  const Seconds duration =
+      get_window_interval() * window_count * (is_forward ? kForwardBurstFactor : kReverseBurstFactor);
   Time& end_time = is_forward ? forward_burst_end_time_ : reverse_burst_end_time_;
   end_time = now + std::chrono::ceil<Duration>(
                        std::min<Seconds>(std::max(end_time - now, 0ns) + duration, kMaxBurstDuration));
@@ -171,8 +174,7 @@ void LinkSender::adjust_window(const Fragment& fragment, const wire::FragmentAck
   // A larger window decreases faster, so senders converge on windows in the ratio of their weights.
   const int priority =
       transfers_.empty() ? 0 : std::ranges::min_element(transfers_, {}, &Transfer::priority)->priority;
-  const double weight = kMinWindow / std::pow(kWeightRatio, priority);
-  const double change = is_below_target ? kIncrease : -kDecrease * std::log(window_ / weight);
+  const double change = is_below_target ? kIncrease : -kDecrease * std::log(window_ / kWeights.at(priority));
   window_ = std::clamp(window_ + change * static_cast<double>(fragment.bytes), kMinWindow, kMaxWindow);
 }
 
