@@ -6,6 +6,7 @@
 
 #include "common/result.h"
 #include "net/event_loop.h"
+#include "twinstore/v1/record.pb.h"
 
 namespace twinstore {
 
@@ -40,6 +41,9 @@ struct BackendOptions {
 };
 
 inline constexpr Duration kBenchCallTimeout = 10s;
+
+// A commit on one site is cheaper than what the other systems do, so it does not count.
+Result<> check_two_site_commit(const v1::CommitResponse& response);
 
 Result<std::unique_ptr<Backend>> create_twinstore_backend(EventLoop& loop, const BackendOptions& options);
 // Needs the tables that bench/systems.py creates.

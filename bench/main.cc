@@ -5,9 +5,12 @@
 #include <csignal>
 #include <iostream>
 
+#include "bench/call_timer.h"
 #include "bench/generator.h"
+#include "common/keys.h"
 #include "lab/command.h"
 #include "lab/link/link_emulator.h"
+#include "lab/workload/payload.h"
 #include "net/process_host.h"
 
 namespace twinstore {
@@ -95,6 +98,46 @@ void add_load_command(CLI::App& app) {
   command.callback([arguments] { run_load(*arguments); });
 }
 
+struct CallsArguments {
+  std::filesystem::path config_path;
+  CallTimerOptions options;
+};
+
+void run_calls(const CallsArguments& arguments) {
+  const ClientConfig config = get_value_or_exit(read_client_config(arguments.config_path));
+  const CallTimings timings = get_value_or_exit(time_calls(config, arguments.options));
+  std::cout << boost::json::object{{"call_count", timings.call_count},
+                                   {"elapsed_s", std::chrono::duration<double>(timings.elapsed).count()},
+                                   {"p50_ms", timings.latency.get_percentile_ms(0.5)},
+                                   {"p99_ms", timings.latency.get_percentile_ms(0.99)}}
+            << '\n';
+}
+
+void add_calls_command(CLI::App& app) {
+  const auto arguments = std::make_shared<CallsArguments>();
+  CallTimerOptions& options = arguments->options;
+  CLI::App& command = *app.add_subcommand(
+      "calls", "Put, get or scan a Twinstore data set once in a closed loop, and print a JSON line");
+  command.option_defaults()->always_capture_default();
+  const std::map<std::string, CallKind> kinds = {
+      {"put", CallKind::kPut}, {"get", CallKind::kGet}, {"scan", CallKind::kScan}};
+  command.add_option("kind", options.kind, "A get or a scan needs an earlier put of the same data set")
+      ->required()
+      ->transform(CLI::CheckedTransformer(kinds));
+  command.add_option("config", arguments->config_path, "A client.json")->required();
+  command.add_option("--prefix", options.prefix, "Begins every key of the data set");
+  command.add_option("--group-count", options.group_count, "A put or a get covers one group of records")
+      ->check(CLI::Range(1, 99'999'999));
+  command.add_option("--group-size", options.group_size, "Records in each group")
+      ->check(CLI::Range(size_t{1}, kMaxOperationCount));
+  command.add_option("--value-bytes", options.value_bytes, "The size of each value")
+      ->check(CLI::Range(kMinPayloadBytes, kMaxValueBytes));
+  command.add_option("--concurrency", options.concurrency, "Calls in flight")->check(CLI::Range(1, 1000));
+  command.add_flag("--tagged", options.is_tagged, "Each group has a tag, and a scan covers one group");
+  command.add_flag("--json", options.uses_json, "Send JSON instead of protobuf");
+  command.callback([arguments] { run_calls(*arguments); });
+}
+
 struct LinkArguments {
   std::filesystem::path state_path;
   LinkShape shape;
@@ -135,8 +178,9 @@ void add_link_command(CLI::App& app) {
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   twinstore::raise_open_file_limit();
-  CLI::App app("The load generator and link relay that bench/run.py drives.", "twinstore-bench");
+  CLI::App app("The load generators and link relay that the scripts in bench/ drive.", "twinstore-bench");
   twinstore::add_load_command(app);
+  twinstore::add_calls_command(app);
   twinstore::add_link_command(app);
   app.require_subcommand(1);
   CLI11_PARSE(app, argc, argv);

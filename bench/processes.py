@@ -71,6 +71,16 @@ def read_process_files(name: str) -> dict[int, str]:
     return contents
 
 
+def read_counter(path: Path, name: str) -> int:
+    """Return the number after `name` in a file such as /proc/meminfo."""
+    return int(path.read_text().partition(f"{name}:")[2].split()[0])
+
+
+def read_process_counters(pids: list[int], file_name: str, name: str) -> list[int]:
+    """Return the counter `name` in /proc/PID/`file_name` for each of `pids`."""
+    return [read_counter(Path(f"/proc/{pid}/{file_name}"), name) for pid in pids]
+
+
 def measure_cpu_seconds(root_pids: list[int]) -> float:
     """Return the user and system time of `root_pids` and all their descendants, exited ones included."""
     # After the command name: field 1 is the parent; fields 11 to 14 are utime, stime, cutime and cstime.

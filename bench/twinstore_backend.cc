@@ -44,13 +44,7 @@ class TwinstoreBackend final : public Backend {
       mutation.mutable_add()->set_delta(ledger_delta);
     }
     client_.commit(request, kCallOptions, [done = std::move(done)](const Result<v1::CommitResponse>& reply) {
-      done(reply.and_then([](const v1::CommitResponse& response) -> Result<> {
-        // A commit on one site is cheaper than what the peers do, so it does not count.
-        if (response.outcome() == v1::OUTCOME_COMMITTED && response.durability() == v1::DURABILITY_TWO_SITES)
-          return {};
-        return make_error(ErrorCode::kUnknown, "the commit is not durable at two sites: {}",
-                          response.ShortDebugString());
-      }));
+      done(reply.and_then(check_two_site_commit));
     });
   }
 
@@ -74,6 +68,13 @@ class TwinstoreBackend final : public Backend {
 };
 
 }  // namespace
+
+Result<> check_two_site_commit(const v1::CommitResponse& response) {
+  if (response.outcome() == v1::OUTCOME_COMMITTED && response.durability() == v1::DURABILITY_TWO_SITES)
+    return {};
+  return make_error(ErrorCode::kUnknown, "the commit is not durable at two sites: {}",
+                    response.ShortDebugString());
+}
 
 Result<std::unique_ptr<Backend>> create_twinstore_backend(EventLoop& loop, const BackendOptions& options) {
   const auto config = read_client_config(options.target);
