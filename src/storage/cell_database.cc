@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "disk/rocksdb_env.h"
+#include "storage/blob_collector.h"
 #include "storage/disk_layout.h"
 #include "storage/encoding.h"
 #include "storage/rocksdb_options.h"
@@ -131,6 +132,8 @@ Result<> CellDatabase::open(CellOpenMode mode) {
   });
   options.env = env_.get();
   options.compaction_filter = expiry_filter_.get();
+  blob_collector_ = std::make_shared<BlobCollector>();
+  options.listeners.push_back(blob_collector_);
   options.create_if_missing = mode == CellOpenMode::kCreate;
   if (mode == CellOpenMode::kReadOnly) {
     // Files are opened on demand, and a damaged one fails only the reads that need it.
@@ -247,6 +250,7 @@ Result<> CellDatabase::write(std::span<const CellMutation> mutations) {
 }
 
 Result<> CellDatabase::write_batch(rocksdb::WriteBatch& batch) {
+  TWINSTORE_TRY_IO(check_status(blob_collector_->apply_cutoff(*database_)));
   rocksdb::WriteOptions options;
   options.disableWAL = true;
   return check_status(database_->Write(options, &batch));
@@ -272,7 +276,8 @@ Result<> CellDatabase::compact_range(const CellRange& range) {
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.canceled = &is_compaction_cancelled_;
-  return check_status(database_->CompactRange(options, &keys.start, &keys.limit));
+  TWINSTORE_TRY_IO(check_status(database_->CompactRange(options, &keys.start, &keys.limit)));
+  return check_status(blob_collector_->apply_cutoff(*database_));
 }
 
 uint64_t CellDatabase::get_sequence() const { return database_->GetLatestSequenceNumber(); }

@@ -23,6 +23,8 @@ class WriteBatch;
 
 namespace twinstore {
 
+class BlobCollector;
+
 struct VolumeRemoval {
   VolumeId volume = 0;
 };
@@ -105,6 +107,7 @@ class CellDatabase {
   std::atomic<bool> is_compaction_cancelled_ = false;
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::CompactionFilter> expiry_filter_;
+  std::shared_ptr<BlobCollector> blob_collector_;
   std::unique_ptr<rocksdb::DB> database_;
   std::mutex snapshot_mutex_;
   std::set<const rocksdb::Snapshot*> snapshots_;

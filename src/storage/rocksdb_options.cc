@@ -80,7 +80,7 @@ class WarningLogger final : public rocksdb::Logger {
 }  // namespace
 
 std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes) {
-  // Few shards, so that each can hold whole filter blocks.
+  // Few shards, so that each can hold the unpartitioned filters of tables that earlier releases wrote.
   constexpr int kShardBits = 3;
   return rocksdb::NewLRUCache(capacity_bytes, kShardBits);
 }
@@ -98,6 +98,8 @@ rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options,
   result.max_bgerror_resume_count = 0;
   result.stats_dump_period_sec = 0;
   result.stats_persist_period_sec = 0;
+  // A full disk has tens of thousands of files. With a limit, a restart also opens tables only on demand.
+  result.max_open_files = 8192;
   result.max_file_opening_threads = 1;
   result.skip_stats_update_on_db_open = true;
   result.avoid_flush_during_shutdown = true;
@@ -125,6 +127,8 @@ rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options,
   result.enable_blob_files = true;
   result.min_blob_size = 8 * kKibibyte;
   result.enable_blob_garbage_collection = true;
+  // BlobCollector raises it when there is garbage.
+  result.blob_garbage_collection_age_cutoff = 0;
   result.blob_garbage_collection_force_threshold = 0.5;
 
   rocksdb::BlockBasedTableOptions table;
@@ -132,6 +136,11 @@ rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options,
   table.checksum = rocksdb::kXXH3;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
+  // A whole index or filter is hundreds of KiB. Once they outgrow the cache, every read would load them
+  // (journal/other-paths.md). Only the index of the partitions stays in memory.
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.pin_top_level_index_and_filter = true;
   table.pin_l0_filter_and_index_blocks_in_cache = true;
   // Recently written cells stay readable without I/O after a flush.
   table.prepopulate_block_cache = rocksdb::BlockBasedTableOptions::PrepopulateBlockCache::kFlushOnly;
