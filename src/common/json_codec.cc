@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
+#include <array>
 #include <boost/json.hpp>
 #include <cmath>
 
@@ -14,68 +15,103 @@ namespace {
 
 namespace json = boost::json;
 using google::protobuf::Message;
+using google::protobuf::Reflection;
 using Field = google::protobuf::FieldDescriptor;
 
-json::object encode_object(const Message& message);
+void append_object(std::string& output, const Message& message);
 
-json::value encode_double(double number) {
-  if (std::isfinite(number)) return number;
-  return std::isnan(number) ? "NaN" : number > 0 ? "Infinity" : "-Infinity";
+// `text` must need no escapes.
+void append_quoted(std::string& output, std::string_view text) {
+  output += '"';
+  output += text;
+  output += '"';
 }
 
-// Encodes element `index` of a repeated field, or a singular field.
-json::value encode_value(const Message& message, const Field* field, int index) {
-  const auto& reflection = *message.GetReflection();
+void append_text(std::string& output, std::string_view text) {
+  // Without an early exit the loop is vectorized.
+  uint8_t needs_escapes = 0;
+  for (const uint8_t byte : text)
+    needs_escapes |= static_cast<uint8_t>(byte < ' ' || byte == '"' || byte == '\\');
+  if (needs_escapes == 0) return append_quoted(output, text);
+  json::serializer serializer;
+  serializer.reset(json::string_view(text));
+  std::array<char, 4096> buffer{};
+  while (!serializer.done()) output += serializer.read(buffer.data(), buffer.size());
+}
+
+void append_double(std::string& output, double number) {
+  if (!std::isfinite(number))
+    return append_quoted(output, std::isnan(number) ? "NaN" : number > 0 ? "Infinity" : "-Infinity");
+  output += json::serialize(json::value(number));
+}
+
+// Appends element `index` of a repeated field, or a singular field.
+void append_value(std::string& output, const Message& message, const Reflection& reflection,
+                  const Field* field, int index) {
 #define TWINSTORE_GET(type, ...)                                                                         \
   (field->is_repeated() ? reflection.GetRepeated##type(message, field, index __VA_OPT__(, ) __VA_ARGS__) \
                         : reflection.Get##type(message, field __VA_OPT__(, ) __VA_ARGS__))
   switch (field->cpp_type()) {
     case Field::CPPTYPE_INT32:
-      return TWINSTORE_GET(Int32);
+      output += fmt::format_int(TWINSTORE_GET(Int32)).c_str();
+      return;
     case Field::CPPTYPE_UINT32:
-      return TWINSTORE_GET(UInt32);
+      output += fmt::format_int(TWINSTORE_GET(UInt32)).c_str();
+      return;
     case Field::CPPTYPE_INT64:
-      return json::string(std::to_string(TWINSTORE_GET(Int64)));
+      return append_quoted(output, fmt::format_int(TWINSTORE_GET(Int64)).c_str());
     case Field::CPPTYPE_UINT64:
-      return json::string(std::to_string(TWINSTORE_GET(UInt64)));
+      return append_quoted(output, fmt::format_int(TWINSTORE_GET(UInt64)).c_str());
     case Field::CPPTYPE_FLOAT:
-      return encode_double(TWINSTORE_GET(Float));
+      return append_double(output, TWINSTORE_GET(Float));
     case Field::CPPTYPE_DOUBLE:
-      return encode_double(TWINSTORE_GET(Double));
+      return append_double(output, TWINSTORE_GET(Double));
     case Field::CPPTYPE_BOOL:
-      return TWINSTORE_GET(Bool);
+      output += TWINSTORE_GET(Bool) ? "true" : "false";
+      return;
     case Field::CPPTYPE_ENUM: {
       const int number = TWINSTORE_GET(EnumValue);
-      const auto* known = field->enum_type()->FindValueByNumber(number);
-      return known == nullptr ? json::value(number) : json::string(known->name());
+      if (const auto* known = field->enum_type()->FindValueByNumber(number))
+        return append_quoted(output, known->name());
+      output += fmt::format_int(number).c_str();
+      return;
     }
     case Field::CPPTYPE_STRING: {
       std::string scratch;
       const std::string& text = TWINSTORE_GET(StringReference, &scratch);
-      return field->type() == Field::TYPE_BYTES ? json::string(absl::Base64Escape(text)) : json::string(text);
+      if (field->type() != Field::TYPE_BYTES) return append_text(output, text);
+      return append_quoted(output, absl::Base64Escape(text));
     }
     case Field::CPPTYPE_MESSAGE:
-      return encode_object(TWINSTORE_GET(Message));
+      return append_object(output, TWINSTORE_GET(Message));
   }
 #undef TWINSTORE_GET
-  return nullptr;
 }
 
-json::object encode_object(const Message& message) {
+void append_object(std::string& output, const Message& message) {
   const auto& type = *message.GetDescriptor();
-  json::object object(type.field_count());
+  const Reflection& reflection = *message.GetReflection();
+  output += '{';
   for (int field_index = 0; field_index < type.field_count(); ++field_index) {
     const Field* field = type.field(field_index);
     TWINSTORE_CHECK(!field->is_map());
-    if (field->is_repeated()) {
-      json::array& elements = object[field->json_name()].emplace_array();
-      const int count = message.GetReflection()->FieldSize(message, field);
-      for (int index = 0; index < count; ++index) elements.push_back(encode_value(message, field, index));
-    } else if (!field->has_presence() || message.GetReflection()->HasField(message, field)) {
-      object[field->json_name()] = encode_value(message, field, 0);
+    if (field->has_presence() && !reflection.HasField(message, field)) continue;
+    if (output.back() != '{') output += ',';
+    append_quoted(output, field->json_name());
+    output += ':';
+    if (!field->is_repeated()) {
+      append_value(output, message, reflection, field, 0);
+      continue;
     }
+    output += '[';
+    const int count = reflection.FieldSize(message, field);
+    for (int index = 0; index < count; ++index) {
+      if (index != 0) output += ',';
+      append_value(output, message, reflection, field, index);
+    }
+    output += ']';
   }
-  return object;
+  output += '}';
 }
 
 // The message of an error below continues the path of its value; each caller prepends its own part.
@@ -127,7 +163,6 @@ Result<> decode_object(const json::value& value, Message& message);
 // Appends to a repeated field, or sets a singular field.
 Result<> decode_value(const json::value& value, Message& message, const Field* field) {
   const auto& reflection = *message.GetReflection();
-  using Reflection = google::protobuf::Reflection;
   const auto store = [&](auto decoded, auto add, auto set, std::string_view expected) -> Result<> {
     if (!decoded) return make_type_error(value, expected);
     (reflection.*(field->is_repeated() ? add : set))(&message, field, std::move(*decoded));
@@ -214,16 +249,23 @@ struct PunctuationCounts {
   size_t element_count = 0;
 };
 
+// Returns the index of the quote that closes the string at `start`, or one beyond `text`.
+size_t find_string_end(std::string_view text, size_t start) {
+  size_t index = std::min(text.find('"', start + 1), text.size());
+  if (text[index - 1] != '\\') return index;
+  for (index = start + 1; index < text.size() && text[index] != '"'; ++index) {
+    if (text[index] == '\\') ++index;
+  }
+  return index;
+}
+
 PunctuationCounts count_punctuation(std::string_view text) {
   PunctuationCounts counts;
   for (size_t index = 0; index < text.size(); ++index) {
     const char character = text[index];
     if (character == ':') ++counts.colon_count;
     if (character == ',' || character == '{' || character == '[') ++counts.element_count;
-    if (character != '"') continue;
-    for (++index; index < text.size() && text[index] != '"'; ++index) {
-      if (text[index] == '\\') ++index;
-    }
+    if (character == '"') index = find_string_end(text, index);
   }
   return counts;
 }
@@ -237,7 +279,13 @@ Result<> check_element_count(size_t count) {
                     kMaxOperationCount);
 }
 
-std::string encode_json(const Message& message) { return json::serialize(encode_object(message)); }
+std::string encode_json(const Message& message) {
+  std::string output;
+  // Enough for base64, so that a large value is not copied again.
+  output.reserve((message.ByteSizeLong() / 2 * 3) + 64);
+  append_object(output, message);
+  return output;
+}
 
 Result<> decode_json(std::string_view text, Message& message) {
   const PunctuationCounts counts = count_punctuation(text);
@@ -245,7 +293,8 @@ Result<> decode_json(std::string_view text, Message& message) {
   if (!is_valid_utf8(text))
     return make_error(ErrorCode::kInvalidArgument, "the JSON body is not valid UTF-8");
   json::error_code error;
-  const json::value document = json::parse(text, error);
+  json::monotonic_resource arena;
+  const json::value document = json::parse(text, error, &arena);
   if (error) return make_error(ErrorCode::kInvalidArgument, "invalid JSON: {}", error.message());
   // The parser keeps the last of two members with one name, which would drop conditions or mutations.
   if (count_members(document) != counts.colon_count) {

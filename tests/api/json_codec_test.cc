@@ -52,6 +52,14 @@ TEST(JsonCodecTest, AgreesWithTheProtobufLibrary) {
   expect_same_as_reference<v1::GetStatisticsResponse>(R"({"latencyBoundsMs": [0.5, 2, "Infinity", "NaN"]})");
 }
 
+TEST(JsonCodecTest, IgnoresPunctuationInStrings) {
+  expect_same_as_reference<v1::GetRequest>(
+      R"({"keys": ["", "\\", "\":", "\\\":{", "\\\\", "{", "\u001f", "\u007f"]})");
+  v1::GetRequest request;
+  EXPECT_FALSE(decode_json(R"({"keys": ["\\"], "keys": ["\""]})", request));
+  EXPECT_FALSE(decode_json(R"({"keys": ["\")", request));
+}
+
 TEST(JsonCodecTest, PrintsDefaultScalars) {
   EXPECT_EQ(encode_json(v1::Record()), R"({"key":"","version":"0"})");
 }
