@@ -1,6 +1,5 @@
 """A temporary Twinstore cluster on all cores, with one copy in each site and no link."""
 
-import json
 import os
 import shlex
 import tempfile
@@ -9,7 +8,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from processes import read_process_files, run_command, wait_until
+from processes import BenchError, read_process_files, run_command, wait_until
 from systems import Deployment, Environment, start_twinstore
 
 HEALTH_TIMEOUT_S = 300
@@ -32,7 +31,12 @@ class Lab:
         )
 
     def is_healthy(self) -> bool:
-        return bool(json.loads(self.run_status("--json"))["health"] == "HEALTH_OK")
+        """`twinstore status` exits with 0 only if the cluster is healthy."""
+        try:
+            self.run_status()
+        except BenchError:
+            return False
+        return True
 
     def wait_until_healthy(self) -> None:
         wait_until(self.is_healthy, "a healthy cluster", HEALTH_TIMEOUT_S)
