@@ -187,7 +187,7 @@ TEST_F(CorruptionTest, SuspectCellsWithoutDamageAreKept) {
 TEST_F(CorruptionTest, TruncatedRocksdbManifestIsDamageOnceLogIsTrimmed) {
   append_entries(1, 2, 200);
   write_cells(1, {}, 200);
-  wait_until([this] { return get_store().get_health().used_bytes < 3 << 20; });
+  wait_until([this] { return !fs::exists(get_disk_path(kFirstSegment)); });
   stop_process();
   const std::string current = read_file(get_disk_path("cells/CURRENT")).value();
   const fs::path manifest = get_disk_path("cells") / current.substr(0, current.size() - 1);
