@@ -38,10 +38,11 @@ void run_short_outage_scenario(Drill& drill) {
 // Rebuilds an empty North, and calls `crash` midway.
 void run_interrupted_rebuild(Drill& drill, const std::function<void(ResyncMeter&)>& crash) {
   destroy_north(drill);
-  const auto get_stored_bytes = [&] {
-    return drill.get_options().workload.preload_bytes + drill.get_counter_totals().committed_bytes;
-  };
-  const double crash_bytes = kCrashFraction * static_cast<double>(get_stored_bytes());
+  // Snapshots omit the later writes that North's logs hold, so only those that North missed count.
+  const uint64_t stored_bytes =
+      drill.get_options().workload.preload_bytes + drill.get_counter_totals().committed_bytes;
+  const uint64_t outage_bytes = drill.get_counter_totals().two_disk_groups_bytes;
+  const double crash_bytes = kCrashFraction * static_cast<double>(stored_bytes);
   ResyncMeter meter(drill);
   drill.begin_phase("interrupted");
   drill.inject("start", "site:north");
@@ -52,7 +53,8 @@ void run_interrupted_rebuild(Drill& drill, const std::function<void(ResyncMeter&
   crash(meter);
   drill.begin_phase("rebuild");
   drill.wait_for_failover_readiness();
-  report_link_bytes(drill, "bytes stored", meter.sample().link_sent, get_stored_bytes());
+  const uint64_t missed_bytes = drill.get_counter_totals().two_disk_groups_bytes - outage_bytes;
+  report_link_bytes(drill, "bytes stored", meter.sample().link_sent, stored_bytes + missed_bytes);
   destroy_south(drill);
 }
 
