@@ -15,6 +15,10 @@ constexpr Duration kMinSlowFastLatency = 8ms;
 // A whole site is slow only above this latency, because a resync target is always somewhat slower.
 constexpr Duration kMinSlowSiteLatency = 250ms;
 constexpr Duration kSlowPeriod = 1s;
+// Requests pile up behind a disk far above the limit, so its period shrinks in proportion, down to this.
+constexpr Duration kMinSlowPeriod = 400ms;
+// Below kMinSlowPeriod, so that every verdict rests on peers that synced after the disk turned slow.
+constexpr Duration kMaxPeerSyncAge = 300ms;
 constexpr uint64_t kMinSlowSyncCount = 4;
 constexpr Duration kFirstVerdictPeriod = 15s;
 constexpr int kMaxSlowVerdictCount = 7;
@@ -80,7 +84,8 @@ void DiskMonitor::update_slowness(DiskHistory& disk, const DiskSample& sample, D
     disk.slow_start_latency = latency;
     disk.slow_start_counter = disk.write_counter;
   }
-  if (!update_condition(disk.slow_since, latency >= limit, now, kSlowPeriod) ||
+  const Duration period = std::max(kMinSlowPeriod, kSlowPeriod / std::max<int64_t>(1, latency / limit));
+  if (!update_condition(disk.slow_since, latency >= limit, now, period) ||
       disk.write_counter - disk.slow_start_counter < kMinSlowSyncCount) {
     return;
   }
@@ -102,7 +107,7 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     disk.write_counter = sample.report->write_counter();
     disk.receive_time = sample.receive_time;
     // An idle disk's average is old. It would make the busy disks look slow when all slow down together.
-    if (disk.progress_time > sample.receive_time - kSlowPeriod / 2)
+    if (disk.progress_time > sample.receive_time - kMaxPeerSyncAge)
       site_latencies[sample.site].push_back(get_latency(sample));
   }
   const std::array medians{get_median(site_latencies[0]), get_median(site_latencies[1])};

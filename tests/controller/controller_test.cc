@@ -282,7 +282,15 @@ TEST_F(ControllerTest, SlowDiskAndHungSiteAreEvicted) {
 TEST_F(ControllerTest, FastDiskThatTurnsHundredTimesSlowerIsEvicted) {
   start_cluster();
   for (auto& [id, disk] : cluster->disks) disk.set_sync_latency_us(id == 1 ? 20'000 : 200);
-  EXPECT_LT(cluster->wait_until([&] { return count_disk_members(1) == 0; }), 1500ms);
+  EXPECT_LT(cluster->wait_until([&] { return count_disk_members(1) == 0; }), 700ms);
+}
+
+TEST_F(ControllerTest, DiskJustAboveLatencyLimitIsEvictedOnlyAfterOneSecond) {
+  start_cluster();
+  cluster->disks[1].set_sync_latency_us(25'000);
+  const Duration delay = cluster->wait_until([&] { return count_disk_members(1) == 0; });
+  EXPECT_GT(delay, 1s);
+  EXPECT_LT(delay, 1500ms);
 }
 
 TEST_F(ControllerTest, OldLatencyOfIdleDisksEvictsNoBusyDisk) {
