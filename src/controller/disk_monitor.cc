@@ -24,11 +24,22 @@ constexpr Duration kFirstVerdictPeriod = 15s;
 constexpr int kMaxSlowVerdictCount = 7;
 // Within this time every idle disk has been probed, so a peer without a stall is working.
 constexpr Duration kProbePeriod = 1s;
+// A hang lasts this many times the site's median latency, and as much again for each kHangUnitBytes written.
+constexpr int kHangLatencyFactor = 16;
+constexpr uint64_t kHangUnitBytes = 256 << 10;
+// A stall this long is a hang if any peer works.
+constexpr Duration kMaxStall = 5s;
 
 Duration get_stall(const DiskSample& sample) { return std::chrono::microseconds(sample.report->stall_us()); }
 
 Duration get_latency(const DiskSample& sample) {
   return std::chrono::microseconds(sample.report->sync_latency_us());
+}
+
+// When all disks are slow, a large write outlasts the small ones of the peers without being hung.
+Duration get_hang_limit(const DiskSample& sample, Duration median_latency) {
+  const auto unit_count = static_cast<int64_t>(1 + sample.report->stalled_bytes() / kHangUnitBytes);
+  return std::min(kMaxStall, kHangLatencyFactor * unit_count * median_latency);
 }
 
 // The lower median.
@@ -66,7 +77,7 @@ bool DiskMonitor::is_stalled_alone(const DiskSample& sample, const std::vector<D
     }
   }
   // Half of all disks hang when a site's storage does. A very long stall needs only one working peer.
-  return working_count > 0 && (stalled_count <= 2 * working_count || stall >= 5 * kProbePeriod);
+  return working_count > 0 && (stalled_count <= 2 * working_count || stall >= kMaxStall);
 }
 
 // The reported latency is a moving average that only syncs update, and an evicted disk gets none. So a
@@ -120,7 +131,7 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
         get_stall(sample) >= timing_.get_stall_timeout() + (disk.is_hung ? 0ns : extra_stall);
     // A later report must confirm the stall: when a shared stall ends, some reports show that first.
     const bool is_hang =
-        is_stalled && (disk.is_hung || (get_stall(sample) >= std::min(site_limit, kProbePeriod) &&
+        is_stalled && (disk.is_hung || (get_stall(sample) >= get_hang_limit(sample, medians[sample.site]) &&
                                         is_stalled_alone(sample, samples)));
     disk.is_hung =
         update_condition(disk.hung_since, is_hang, sample.receive_time, timing_.heartbeat_interval * 4 / 5);

@@ -117,6 +117,7 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     disk.set_write_counter(health.write_counter);
     disk.set_stall_us(to_saturated_micros(health.stall));
     disk.set_evidence_age_us(to_saturated_micros(health.evidence_age));
+    disk.set_stalled_bytes(health.stalled_bytes);
     disk.set_sync_latency_us(to_saturated_micros(health.sync_latency));
     disk.set_used_bytes(health.used_bytes);
     disk.set_capacity_bytes(health.capacity_bytes);

@@ -277,6 +277,7 @@ DiskHealth DiskLog::get_health() const {
   return {
       .write_counter = catalog_.sequence,
       .stall = now - std::min(write_start_.value_or(now), probe_start_.value_or(now)),
+      .stalled_bytes = static_cast<uint32_t>(write_start_ ? groups_.front().byte_count : 0),
       .evidence_age = now - evidence_time_,
       .sync_latency = sync_latency_,
       .queue_delay = groups_.size() > first_waiting ? now - groups_[first_waiting].start_time : Duration{}};

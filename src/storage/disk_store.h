@@ -94,6 +94,8 @@ struct DiskHealth {
   uint64_t write_counter = 0;
   // Age of the oldest unfinished log write or idle probe.
   Duration stall{};
+  // The size of the log write in progress.
+  uint32_t stalled_bytes = 0;
   // Time since the start of the last one that finished. After a pause of the process it is long, although
   // nothing is unfinished.
   Duration evidence_age{};

@@ -256,6 +256,16 @@ TEST_F(ControllerTest, SharedStallOrSlowdownEvictsNothing) {
   for (const auto& [id, volume] : get_map().get_volumes()) EXPECT_EQ(volume.config().epoch(), 1);
 }
 
+TEST_F(ControllerTest, LargeWriteAmongSlowDisksIsNoHangUntilItsSizeIsAccountedFor) {
+  start_cluster();
+  for (auto& [id, disk] : cluster->disks) disk.set_sync_latency_us(20'000);
+  cluster->disks[1].set_stalled_bytes(2 << 20);
+  cluster->hung_disks = {1};
+  const Duration delay = cluster->wait_until([&] { return count_disk_members(1) == 0; });
+  EXPECT_GT(delay, 2s);
+  EXPECT_LT(delay, 4s);
+}
+
 TEST_F(ControllerTest, ShortStallsEvictNothing) {
   start_cluster();
   for (Duration pause = 100ms; pause < 200ms; pause += 7ms) {
