@@ -33,6 +33,10 @@ constexpr Duration kPacingSlack = 500us;
 constexpr double kForwardBurstFactor = 1.5;
 constexpr double kReverseBurstFactor = 0.65;
 constexpr Duration kMaxBurstDuration = 250ms;
+// All senders pause together, by the wall clock. Otherwise their standing queue would enter the minimum round
+// trip, and grow each time that the minimum expires.
+constexpr Duration kDrainPeriod = 1min;
+constexpr Duration kDrainDuration = 200ms;
 // Two clocks drift apart by at most one part in this many.
 constexpr int kClockDriftDivisor = 2000;
 
@@ -59,6 +63,9 @@ void LinkSender::send_reply(NodeId target, const wire::FetchReply& reply, int pr
 }
 
 bool LinkSender::has_room() const {
+  if (options_.resync_pacing == ResyncPacing::kDelay &&
+      runtime_.get_wall_micros() % (kDrainPeriod / 1us) >= (kDrainPeriod - kDrainDuration) / 1us)
+    return false;
   const Time now = runtime_.now();
   // Refilling the window would prolong a burst's queue, so single fragments probe it.
   if (is_behind_burst_ || now < forward_burst_end_time_) return in_flight_.empty();

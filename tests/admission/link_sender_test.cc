@@ -266,6 +266,13 @@ TEST(LinkSenderTest, IgnoresStepsOfTargetClock) {
   }
 }
 
+TEST(LinkSenderTest, StandingQueueDoesNotGrowDuringLongRebuild) {
+  SimulatedLink link({.mbit = 50, .sender_count = 4, .photo_fraction = 1e-9, .live_mbit = 0.5});
+  const Duration first_delay = link.run_for(1min).median_delay;
+  link.run_for(30min);
+  EXPECT_LE((link.run_for(1min).median_delay - first_delay) / 1us, 300);
+}
+
 TEST(LinkSenderTest, FollowsChangesOfLinkRateWithinOneSecond) {
   SimulatedLink link({.live_mbit = 1});
   link.run_for(2s);
