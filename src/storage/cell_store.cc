@@ -14,6 +14,9 @@ constexpr size_t kMaxGroupBytes = size_t{1} << 20;
 // Lets ranges that are deleted together share one flush.
 constexpr Duration kCompactionDelay = 5s;
 constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
+// The delay starts at this backlog, and grows by kBackpressureStep with each further multiple of it.
+constexpr size_t kBackpressureBytes = size_t{128} << 20;
+constexpr Duration kBackpressureStep = 150ms;
 
 class CellSnapshot final : public StoreSnapshot {
  public:
@@ -183,6 +186,12 @@ Duration CellStore::get_queue_delay() const {
   const Duration write_delay =
       groups_.empty() ? Duration{} : executor_.get_runtime().now() - groups_.front().start_time;
   return std::max(write_delay, counter_read_queue_.get_delay());
+}
+
+Duration CellStore::get_backpressure_delay() const {
+  if (backlog_bytes_ <= kBackpressureBytes) return {};
+  return kBackpressureStep * static_cast<int64_t>(backlog_bytes_ - kBackpressureBytes) /
+         int64_t{kBackpressureBytes};
 }
 
 Task CellStore::create_close_task() const {

@@ -86,9 +86,9 @@ void DiskLog::start_write() {
   if (group.records.empty()) return finish_write();
   const Time now = executor_.get_runtime().now();
   const Duration elapsed = now - last_write_start_;
-  if (executor_.get_runtime().get_load().busy_fraction > kBusyLoopFraction && elapsed < kBusySyncInterval) {
-    return executor_.schedule(kBusySyncInterval - elapsed, [this] { start_write(); });
-  }
+  const bool is_busy = executor_.get_runtime().get_load().busy_fraction > kBusyLoopFraction;
+  const Duration interval = std::max(min_write_interval_, is_busy ? kBusySyncInterval : 0ns);
+  if (elapsed < interval) return executor_.schedule(interval - elapsed, [this] { start_write(); });
   rotate_segment();
   write_start_ = last_write_start_ = now;
   // Shared with the disk thread, which may outlive this object.

@@ -247,6 +247,15 @@ TEST_F(StoreFaultTest, SnapshotMayOutliveStore) {
   EXPECT_EQ(read_cell({1, 0}, "key"), std::nullopt);
 }
 
+TEST_F(StoreFaultTest, CellBacklogSpacesLogWrites) {
+  const auto start = std::chrono::steady_clock::now();
+  append_entries(1, 1, 1);
+  const auto cells = std::make_shared<CellMap>(CellMap{{"key", std::string(1 << 20, 'v')}});
+  for (int index = 0; index < 300; ++index) get_store().write({.space = {1, 0}, .cells = cells}, [] {});
+  append_entries(1, 2, 2);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 200ms);
+}
+
 TEST_F(StoreFaultTest, RefusesDirectoryInUseAndUnknownDisk) {
   EXPECT_THAT(try_open_disk().error().message, HasSubstr("in use"));
   EXPECT_EQ(try_open_disk(3).error().code, ErrorCode::kNotFound);
