@@ -49,7 +49,8 @@ constexpr double kFairShareHeadroom = 2;
 
 constexpr Duration kCounterRetryDelay = 100ms;
 constexpr Duration kCongestionRetryDelay = 1s;
-constexpr Duration kMaxRetryDelay = 5s;
+// A budget's rate can grow fivefold in this time, so a longer estimate would be wrong.
+constexpr Duration kMaxRetryDelay = 1s;
 
 using Seconds = std::chrono::duration<double>;
 

@@ -71,6 +71,7 @@ class AdmissionController {
   }
   // Whether the counters in progress already fill a resource. This comes well before any is refused.
   [[nodiscard]] bool is_congested() const;
+  [[nodiscard]] bool is_refusing_counters() const { return load_.is_refusing_counters(); }
   // The counters' fraction of recently admitted work; 1 if there was none.
   [[nodiscard]] double get_counter_share() const;
 

@@ -36,10 +36,12 @@ void LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
   for (auto& [id, peer] : peers_) add_sample(peer.delays, get_node_delay(id));
 }
 
+bool LoadMonitor::is_refusing_counters() const {
+  return is_recent(own_refusal_time_, runtime_.now(), kRefusalPeriod);
+}
+
 bool LoadMonitor::are_counters_refused() const {
-  const Time now = runtime_.now();
-  return is_recent(own_refusal_time_, now, kRefusalPeriod) ||
-         is_recent(peer_refusal_time_, now, kReportLifetime);
+  return is_refusing_counters() || is_recent(peer_refusal_time_, runtime_.now(), kReportLifetime);
 }
 
 Duration LoadMonitor::sample_link(Time now) {
@@ -58,7 +60,7 @@ Duration LoadMonitor::sample_link(Time now) {
 
 void LoadMonitor::fill_heartbeat(wire::Heartbeat& heartbeat) const {
   heartbeat.set_queueing_delay_us(std::min<int64_t>(get_node_delay(node_) / 1us, UINT32_MAX));
-  heartbeat.set_is_refusing_counters(is_recent(own_refusal_time_, runtime_.now(), kRefusalPeriod));
+  heartbeat.set_is_refusing_counters(is_refusing_counters());
   heartbeat.set_has_counter_load(is_recent(own_counter_time_, runtime_.now()));
 }
 

@@ -36,6 +36,8 @@ class LoadMonitor {
   [[nodiscard]] Duration get_node_delay(NodeId node) const;
   // The longest standing delay at any node or at the link, as of the last sample.
   [[nodiscard]] Duration get_cluster_delay() const { return cluster_delay_; }
+  // Whether this node has refused a counter in the last second.
+  [[nodiscard]] bool is_refusing_counters() const;
   // Whether this node or another has refused a counter in the last second.
   [[nodiscard]] bool are_counters_refused() const;
   // Whether any node has received a counter request in the last two seconds.

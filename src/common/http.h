@@ -36,6 +36,14 @@ struct HttpResponse {
 
 using HttpResponder = std::function<void(HttpResponse)>;
 
+enum class HandlerLoad : uint8_t {
+  kNormal,
+  // More requests would only wait.
+  kCongested,
+  // More requests would be refused.
+  kOverloaded,
+};
+
 class HttpHandler {
  public:
   // Receives the body of an accepted request, and calls the responder once, possibly inline.
@@ -46,8 +54,8 @@ class HttpHandler {
   // Decides from the headers alone, before the body is buffered: `head.body` is empty. The error value
   // is the response to a refused request.
   virtual tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) = 0;
-  // Whether more requests would only wait. The server then defers clients that reconnect for each request.
-  [[nodiscard]] virtual bool is_congested() const { return false; }
+  // The server defers new connections under load.
+  [[nodiscard]] virtual HandlerLoad get_load() const { return HandlerLoad::kNormal; }
 };
 
 // HTTP/1.1 with pooled connections. Call from the event loop.

@@ -21,7 +21,7 @@ class AcceptBacklog {
   // Runs the handshake, or closes the connection if `is_expired`.
   using AcceptTask = std::function<void(bool is_expired)>;
 
-  static constexpr Duration kMaxRecentWait = 150ms;
+  static constexpr Duration kMaxRecentWait = 100ms;
   static constexpr Duration kMaxWait = 3s;
   // In this period each source has each rank once.
   static constexpr Duration kRotationPeriod = 30s;

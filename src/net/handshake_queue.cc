@@ -8,9 +8,11 @@ namespace {
 // Handshakes get as much time as the rest of the turn took, within these bounds.
 constexpr Duration kMinHandshakeTime = 500us;
 constexpr Duration kMaxHandshakeTime = 20ms;
-// Sources that keep reconnecting get less, and while the process is congested one handshake per interval.
+// Sources that keep reconnecting get less.
 constexpr int kRankedTimeDivisor = 4;
-constexpr Duration kCongestedAcceptInterval = 20ms;
+// Between the handshakes of those sources under congestion, and of the others under overload.
+constexpr Duration kRankedInterval = 50ms;
+constexpr Duration kLightInterval = 10ms;
 constexpr Duration kCongestionPollInterval = 1ms;
 
 }  // namespace
@@ -54,14 +56,16 @@ void HandshakeQueue::run_tasks(Duration budget) {
 }
 
 bool HandshakeQueue::has_ready_task() const {
-  if (!tasks_.empty() || accept_backlog_.has_light_task()) return true;
-  return !accept_backlog_.is_empty() &&
-         (!is_congested_() || loop_.now() - last_accept_time_ >= kCongestedAcceptInterval);
+  if (!tasks_.empty()) return true;
+  if (accept_backlog_.is_empty()) return false;
+  if (accept_backlog_.has_light_task())
+    return get_load_() != HandlerLoad::kOverloaded || loop_.now() - last_light_time_ >= kLightInterval;
+  return get_load_() == HandlerLoad::kNormal || loop_.now() - last_ranked_time_ >= kRankedInterval;
 }
 
 void HandshakeQueue::run_next_task() {
   if (tasks_.empty()) {
-    if (!accept_backlog_.has_light_task()) last_accept_time_ = loop_.now();
+    (accept_backlog_.has_light_task() ? last_light_time_ : last_ranked_time_) = loop_.now();
     return accept_backlog_.run_next_task();
   }
   const Task task = std::move(tasks_.front());

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/http.h"
 #include "net/accept_backlog.h"
 #include "net/event_loop.h"
 
@@ -11,10 +12,10 @@ namespace twinstore {
 // It holds at most one task per connection.
 class HandshakeQueue {
  public:
-  // While `is_congested` returns true, sources that keep reconnecting get a minimum rate of handshakes.
+  // `get_load` describes the handler of the accepted connections.
   explicit HandshakeQueue(
-      EventLoop& loop, std::function<bool()> is_congested = [] { return false; })
-      : loop_(loop), is_congested_(std::move(is_congested)), accept_backlog_(loop) {}
+      EventLoop& loop, std::function<HandlerLoad()> get_load = [] { return HandlerLoad::kNormal; })
+      : loop_(loop), get_load_(std::move(get_load)), accept_backlog_(loop) {}
   // For a step that continues a handshake, or that dials. These run first, in order.
   void push_task(Task task);
   // For the first step of an accepted connection, which costs the most.
@@ -29,10 +30,11 @@ class HandshakeQueue {
   void run_tasks(Duration budget);
 
   EventLoop& loop_;
-  std::function<bool()> is_congested_;
+  std::function<HandlerLoad()> get_load_;
   std::deque<Task> tasks_;
   AcceptBacklog accept_backlog_;
-  Time last_accept_time_{};
+  Time last_light_time_{};
+  Time last_ranked_time_{};
   bool is_scheduled_ = false;
   bool is_polling_ = false;
   Lifetime lifetime_;

@@ -13,7 +13,7 @@ class TlsHttpServer final : public HttpServer {
   TlsHttpServer(EventLoop& loop, std::shared_ptr<TlsContext> tls, HttpServerOptions options,
                 HttpHandler& handler)
       : tls_(std::move(tls)),
-        handshake_queue_(loop, [&handler] { return handler.is_congested(); }),
+        handshake_queue_(loop, [&handler] { return handler.get_load(); }),
         state_{.loop = loop, .options = std::move(options), .handler = handler},
         listener_(loop, [this](TcpSocket socket) { accept_connection(std::move(socket)); }) {}
 

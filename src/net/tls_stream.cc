@@ -109,7 +109,7 @@ std::shared_ptr<TlsStream> TlsStream::accept(HandshakeQueue& queue, const TlsCon
                                              Observer& observer) {
   auto stream = std::make_shared<TlsStream>(queue, tls, std::move(socket), observer);
   stream->source_hash_ = hash_source_address(stream->socket_);
-  stream->start_socket();
+  fcntl(stream->socket_.native_handle(), F_SETFD, FD_CLOEXEC);
   stream->wait_readable();
   return stream;
 }
@@ -206,6 +206,7 @@ void TlsStream::begin_accepted_handshake(bool is_expired) {
       self->fail_stream(is_expired ? "the handshake queue is overloaded" : kClosedReason);
     });
   }
+  start_socket();
   create_ssl();
   SSL_set_accept_state(ssl_.get());
   continue_handshake();

@@ -198,6 +198,11 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_
   };
 }
 
+HandlerLoad ApiService::get_load() const {
+  if (admission_.is_refusing_counters()) return HandlerLoad::kOverloaded;
+  return admission_.is_congested() ? HandlerLoad::kCongested : HandlerLoad::kNormal;
+}
+
 // Answers the paths that need no token.
 HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view path) const {
   std::optional<HttpResponse> file = find_dashboard_file(path);

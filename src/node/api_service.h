@@ -25,7 +25,7 @@ class ApiService : public HttpHandler {
              AdmissionController& admission, StatisticsSource& statistics);
 
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override;
-  [[nodiscard]] bool is_congested() const override { return admission_.is_congested(); }
+  [[nodiscard]] HandlerLoad get_load() const override;
 
  private:
   // What the headers of an authenticated RPC say.

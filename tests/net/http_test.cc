@@ -9,7 +9,7 @@ namespace {
 using testing::EndsWith;
 using testing::StartsWith;
 
-// Echoes the body. It refuses /refuse, leaves the response to /hold to the test, and is always congested.
+// Echoes the body. It refuses /refuse, leaves the response to /hold to the test, and is always overloaded.
 struct EchoHandler : HttpHandler {
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override {
     if (head.target == "/refuse") return tl::unexpected(HttpResponse{429, {}, "refused"});
@@ -20,7 +20,7 @@ struct EchoHandler : HttpHandler {
     };
   }
 
-  [[nodiscard]] bool is_congested() const override { return true; }
+  [[nodiscard]] HandlerLoad get_load() const override { return HandlerLoad::kOverloaded; }
 
   HttpRequest last_head;
   std::vector<HttpResponder> held_responders;
@@ -262,7 +262,7 @@ TEST_F(HttpTest, ClientReplacesSilentConnectionAndReportsRemainingTimeout) {
             59800);
 }
 
-TEST_F(HttpTest, CongestedServerStillServesClientThatKeepsReconnecting) {
+TEST_F(HttpTest, OverloadedServerStillServesClientThatKeepsReconnecting) {
   for (int index = 0; index < 10; ++index) {
     client = make_http_client(loop, client_tls, {.local_address = "127.0.0.3"});
     EXPECT_EQ(send_request("/", "body").value().body, "body");
