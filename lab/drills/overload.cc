@@ -16,6 +16,8 @@ constexpr double kMaxLatencyRatio = 2;
 constexpr double kOverload = 1.7;
 constexpr double kLightLoad = 0.425;
 constexpr double kMinIdleThroughput = 0.9;
+// After its last counter request, a cluster takes this long to count as idle.
+constexpr Duration kCounterActivityPeriod = 2500ms;
 constexpr std::array kDeferrableClasses = {TrafficClass::kBatch, TrafficClass::kReport};
 
 // By TrafficClass.
@@ -106,6 +108,33 @@ void run_overload_scenario(Drill& drill) {
                   deferrable.timed_out_count, deferrable.error_count));
 }
 
+void report_idle_throughput(Drill& drill, std::string_view subject, std::string_view baseline_name,
+                            double throughput, double baseline) {
+  drill.report_speed_promise(fmt::format("on an idle site, {} {:g}% of the rate {}", subject,
+                                         100 * kMinIdleThroughput, baseline_name),
+                             baseline > 0 && throughput >= kMinIdleThroughput * baseline,
+                             fmt::format("{:.1f} of {:.1f} per second", throughput, baseline));
+}
+
+// The baseline is the same work at counter priority, on the same data. The runs alternate in mirrored order,
+// so that a drift in the data or in the machine's speed affects both alike.
+void report_idle_batch_throughput(Drill& drill) {
+  const DrillOptions& options = drill.get_options();
+  // Indexed by whether the priority is raised.
+  std::array<double, 2> throughputs{};
+  constexpr std::array kRuns = {false, true, true, false, true, false, false, true};
+  for (const bool is_raised : kRuns) {
+    drill.get_workload().set_priority_raised(is_raised);
+    throughputs.at(is_raised ? 1 : 0) +=
+        measure_sustained_throughput(drill.get_cluster(), options, drill.get_workload(), TrafficClass::kBatch,
+                                     options.phase_duration / 4) /
+        (0.5 * kRuns.size());
+    drill.get_workload().set_priority_raised(false);
+    if (is_raised) drill.run_for(std::min(kCounterActivityPeriod, options.phase_duration / 4));
+  }
+  report_idle_throughput(drill, "batch work gets", "at counter priority", throughputs[0], throughputs[1]);
+}
+
 void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
   Workload& workload = drill.get_workload();
   const DrillOptions& options = drill.get_options();
@@ -114,16 +143,12 @@ void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
   set_load(drill, 0);
   drill.begin_phase("drain");
   drill.run_for(std::min(options.workload.background_timeout, options.phase_duration));
-  for (const TrafficClass traffic_class : kDeferrableClasses) {
-    const double expected = traffic_class == TrafficClass::kBatch ? capacity.batch : capacity.report;
-    const double throughput = measure_sustained_throughput(drill.get_cluster(), options, workload,
-                                                           traffic_class, options.phase_duration / 2);
-    drill.report_speed_promise(
-        fmt::format("on an idle site, {} work gets {:g}% of its rate without admission control",
-                    get_traffic_class_name(traffic_class), 100 * kMinIdleThroughput),
-        throughput >= kMinIdleThroughput * expected,
-        fmt::format("{:.1f} of {:.1f} per second", throughput, expected));
-  }
+  report_idle_batch_throughput(drill);
+  // At counter priority reports would not share snapshots, so their baseline is the calibration.
+  report_idle_throughput(drill, "reports get", "without admission control",
+                         measure_sustained_throughput(drill.get_cluster(), options, workload,
+                                                      TrafficClass::kReport, options.phase_duration / 2),
+                         capacity.report);
 
   drill.begin_phase("load-returns");
   set_load(drill, kOverload);

@@ -132,7 +132,9 @@ void Worker::start_arrival(TrafficClass traffic_class, bool is_closed_loop, Time
   const auto arrival = std::make_shared<Arrival>(Arrival{
       .session = {clients_[office_index].get(),
                   is_misbehaving ? &misbehaving_clients_[office_index] : nullptr, history_,
-                  &handle_wrong_answer_, kPriorities[class_index],
+                  &handle_wrong_answer_,
+                  traffic_class == TrafficClass::kBatch && is_priority_raised_ ? WorkClass::kCounter
+                                                                               : kPriorities[class_index],
                   scheduled_start + (is_background ? spec_.background_timeout : spec_.counter_timeout)},
       .scheduled_start = scheduled_start,
       .results = &phases_.back()[class_index]});

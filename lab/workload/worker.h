@@ -26,6 +26,7 @@ class Worker {
   void set_rate(TrafficClass traffic_class, double total_rate);
   void set_concurrency(TrafficClass traffic_class, size_t arrival_count);
   void set_misbehaving_fraction(double fraction) { spec_.misbehaving_fraction = fraction; }
+  void set_priority_raised(bool is_raised) { is_priority_raised_ = is_raised; }
   // Calls `done` once no arrival is in flight.
   void wait_until_idle(Task done);
   // `results` has one entry for each phase begun.
@@ -80,6 +81,7 @@ class Worker {
     size_t active_count = 0;
   };
   std::array<ClosedLoop, kTrafficClassCount> closed_loops_;
+  bool is_priority_raised_ = false;
   uint64_t transaction_count_ = 0;
   size_t in_flight_count_ = 0;
   Task idle_callback_;

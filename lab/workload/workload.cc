@@ -120,6 +120,10 @@ class RegistryWorkload final : public Workload {
     visit_workers([&](Worker& worker) { worker.set_misbehaving_fraction(fraction); });
   }
 
+  void set_priority_raised(bool is_raised) override {
+    visit_workers([&](Worker& worker) { worker.set_priority_raised(is_raised); });
+  }
+
   void stop() override {
     if (!std::exchange(is_running_, false)) return;
     apply_rates();

@@ -34,6 +34,8 @@ class Workload {
   // measures capacity. stop() resets it to 0.
   virtual void set_concurrency(TrafficClass traffic_class, size_t arrival_count) = 0;
   virtual void set_misbehaving_fraction(double fraction) = 0;
+  // Later batch work claims counter priority, as a baseline for what its own class costs it.
+  virtual void set_priority_raised(bool is_raised) = 0;
   // Ends arrivals, and blocks until each one in flight has succeeded or failed.
   virtual void stop() = 0;
 
