@@ -17,11 +17,23 @@ constexpr int kMaxComparedCount = 4096;
 void AcceptBacklog::push_task(uint32_t source_hash, AcceptTask task) {
   const Time now = runtime_.now();
   decay_counts(now);
+  (is_light(source_hash) ? light_entries_ : ranked_entries_).push_back({now, source_hash, std::move(task)});
+}
+
+bool AcceptBacklog::is_light(uint32_t source_hash) const {
   const auto closes = close_counts_.find(source_hash);
-  const bool is_light =
-      closes == close_counts_.end() ||
-      closes->second * static_cast<double>(close_counts_.size()) <= kLightShare * handshake_count_;
-  (is_light ? light_entries_ : ranked_entries_).push_back({now, source_hash, std::move(task)});
+  return closes == close_counts_.end() ||
+         closes->second * static_cast<double>(close_counts_.size()) <= kLightShare * handshake_count_;
+}
+
+// A storm's first connections arrive before any has closed.
+void AcceptBacklog::demote_entries() {
+  std::list<Entry> demoted;
+  while (!light_entries_.empty() && !is_light(light_entries_.front().source_hash))
+    demoted.splice(demoted.end(), light_entries_, light_entries_.begin());
+  if (demoted.empty()) return;
+  ranked_entries_.merge(
+      demoted, [](const Entry& left, const Entry& right) { return left.arrival_time < right.arrival_time; });
 }
 
 void AcceptBacklog::record_close(uint32_t source_hash) {
@@ -39,6 +51,7 @@ void AcceptBacklog::decay_counts(Time now) {
 
 void AcceptBacklog::run_next_task() {
   const Time now = runtime_.now();
+  demote_entries();
   for (std::list<Entry>* entries : {&light_entries_, &ranked_entries_}) {
     for (; !entries->empty() && now - entries->front().arrival_time >= kMaxWait; entries->pop_front())
       entries->front().task(true);

@@ -44,6 +44,8 @@ class AcceptBacklog {
     AcceptTask task;
   };
 
+  [[nodiscard]] bool is_light(uint32_t source_hash) const;
+  void demote_entries();
   void decay_counts(Time now);
   std::list<Entry>::iterator select_ranked_entry(Time now);
 

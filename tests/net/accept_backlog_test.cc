@@ -69,6 +69,14 @@ TEST_F(AcceptBacklogTest, SourceThatKeepsItsConnectionsGoesFirst) {
   EXPECT_THAT(served_labels, ElementsAre(100, 101));
 }
 
+TEST_F(AcceptBacklogTest, WaitingConnectionsLosePrecedenceWhenTheirSourceReconnects) {
+  push_connection(0, 1);
+  push_connection(1, 2);
+  backlog.record_close(0);
+  run_tasks(2);
+  EXPECT_THAT(served_labels, ElementsAre(2, 1));
+}
+
 TEST_F(AcceptBacklogTest, ServesOldConnectionsLastAndExpiresThem) {
   backlog.record_close(0);
   for (const uint32_t label : {1, 2, 3}) {
