@@ -128,6 +128,7 @@ Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
     wait = is_counter ? get_counter_wait(request) : get_deferrable_wait(request);
   if (wait > 0ns) {
     ++counts.refused_count;
+    if (request.priority == WorkClass::kBatch && load_.has_counter_load()) load_.record_batch_refusal();
     // Between one and two times the wait, so that refused clients do not return together.
     const auto wait_ms = static_cast<uint32_t>(std::min(wait, kMaxRetryDelay) / 1ms + 1);
     return tl::unexpected(

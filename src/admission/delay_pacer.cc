@@ -26,6 +26,9 @@ constexpr double kLastCopyCostFactor = 0.25;
 // Whatever the budget, a disk pauses for at most this multiple of its latest fetch's duration. That is a
 // minimum share in proportion to the hardware's speed, for when other work keeps the delay above the target.
 constexpr int kMaxPauseFactor = 4;
+// Resynchronization ranks below batch work. While that is refused, the target does not grow, and only a last
+// copy keeps the full minimum share.
+constexpr int kOverloadPauseFactor = 16;
 // While any last copy is being repaired, a disk fetches for other volumes only once in this interval. Repairs
 // on different disks share their sources, the nodes' CPUs and the link.
 constexpr Duration kDeferredFetchInterval = 1s;
@@ -57,9 +60,10 @@ class DelayPacer::Permit final : public ResyncPermit {
   }
   ~Permit() override {
     --disk_.active_counts[demand_->crosses_link ? 1 : 0];
+    const bool is_yielding = demand_->full_copy_count > 1 && pacer_.load_.is_batch_work_refused();
     pacer_.active_.erase(demand_);
     const Time now = pacer_.runtime_.now();
-    disk_.pause_end_time = now + kMaxPauseFactor * (now - start_time_);
+    disk_.pause_end_time = now + (is_yielding ? kOverloadPauseFactor : kMaxPauseFactor) * (now - start_time_);
     pacer_.grant_soon(0ns);
   }
 
@@ -192,7 +196,8 @@ void DelayPacer::adjust() {
     disk.delays.add_sample(std::max(load_.get_node_delay(node_), std::exchange(disk.source_delay, {})));
     const double node_rate = disk.budget.get_rate() * static_cast<double>(disks_.size());
     const auto target = std::chrono::ceil<Duration>(
-        kDelayTarget * std::clamp(kLightNodeRate / node_rate, 1.0, kMaxTargetFactor));
+        kDelayTarget *
+        std::clamp(kLightNodeRate / node_rate, 1.0, load_.is_batch_work_refused() ? 1 : kMaxTargetFactor));
     disk.budget.adjust(disk.delays.get_minimum(kStandingSampleCount),
                        std::max(target, load_.relax_target(kDelayTarget)));
   }

@@ -44,6 +44,12 @@ bool LoadMonitor::are_counters_refused() const {
   return is_refusing_counters() || is_recent(peer_refusal_time_, runtime_.now(), kReportLifetime);
 }
 
+bool LoadMonitor::is_batch_work_refused() const {
+  const Time now = runtime_.now();
+  return is_recent(own_batch_refusal_time_, now, kRefusalPeriod) ||
+         is_recent(peer_batch_refusal_time_, now, kReportLifetime);
+}
+
 Duration LoadMonitor::sample_link(Time now) {
   // The link is common to all remote peers, so the least delayed one shows its queue without their own.
   std::optional<Duration> delay;
@@ -61,6 +67,7 @@ Duration LoadMonitor::sample_link(Time now) {
 void LoadMonitor::fill_heartbeat(wire::Heartbeat& heartbeat) const {
   heartbeat.set_queueing_delay_us(std::min<int64_t>(get_node_delay(node_) / 1us, UINT32_MAX));
   heartbeat.set_is_refusing_counters(is_refusing_counters());
+  heartbeat.set_is_refusing_batch_work(is_recent(own_batch_refusal_time_, runtime_.now(), kRefusalPeriod));
   heartbeat.set_has_counter_load(is_recent(own_counter_time_, runtime_.now()));
 }
 
@@ -70,6 +77,7 @@ void LoadMonitor::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbe
   peer.delay = heartbeat.queueing_delay_us() * 1us;
   peer.report_time = runtime_.now();
   if (heartbeat.is_refusing_counters()) peer_refusal_time_ = peer.report_time;
+  if (heartbeat.is_refusing_batch_work()) peer_batch_refusal_time_ = peer.report_time;
   if (heartbeat.has_counter_load()) peer_counter_time_ = peer.report_time;
 }
 

@@ -29,6 +29,7 @@ class LoadMonitor {
   void fill_heartbeat(wire::Heartbeat& heartbeat) const;
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
   void record_counter_request() { own_counter_time_ = runtime_.now(); }
+  void record_batch_refusal() { own_batch_refusal_time_ = runtime_.now(); }
   void record_counter_refusal() { own_refusal_time_ = runtime_.now(); }
 
   [[nodiscard]] const Delays& get_local_delays() const { return local_; }
@@ -40,6 +41,8 @@ class LoadMonitor {
   [[nodiscard]] bool is_refusing_counters() const;
   // Whether this node or another has refused a counter in the last second.
   [[nodiscard]] bool are_counters_refused() const;
+  // The same for batch work.
+  [[nodiscard]] bool is_batch_work_refused() const;
   // Whether any node has received a counter request in the last two seconds.
   [[nodiscard]] bool has_counter_load() const;
   // `target` while counters are active anywhere; otherwise there is nobody to protect from queues.
@@ -69,6 +72,8 @@ class LoadMonitor {
   std::optional<Time> peer_counter_time_;
   std::optional<Time> own_refusal_time_;
   std::optional<Time> peer_refusal_time_;
+  std::optional<Time> own_batch_refusal_time_;
+  std::optional<Time> peer_batch_refusal_time_;
 };
 
 }  // namespace twinstore

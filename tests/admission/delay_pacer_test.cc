@@ -32,6 +32,7 @@ class DelayPacerTest : public testing::Test {
       if (index == 100) start_bytes = pacer.get_fetched_bytes();
       runtime.run_for(50ms);
       load.record_counter_request();
+      if (is_batch_work_refused) load.record_batch_refusal();
       load.sample({});
       pacer.adjust();
     }
@@ -45,6 +46,7 @@ class DelayPacerTest : public testing::Test {
   LoadMonitor load{1, runtime, map, leases};
   DelayPacer pacer{1, {}, runtime, transport, map, load};
   std::shared_ptr<ResyncPermit> active_permit;
+  bool is_batch_work_refused = false;
 };
 
 TEST_F(DelayPacerTest, YieldsToDelayButKeepsMinimumShareAndRecovers) {
@@ -52,6 +54,13 @@ TEST_F(DelayPacerTest, YieldsToDelayButKeepsMinimumShareAndRecovers) {
   EXPECT_GT(measure_rate(0ms), 50);
   EXPECT_NEAR(measure_rate(3ms), 22, 5);
   EXPECT_NEAR(measure_rate(100ms), 10.5, 1.5);
+  EXPECT_GT(measure_rate(0ms), 50);
+}
+
+TEST_F(DelayPacerTest, YieldsFurtherWhileBatchWorkIsRefused) {
+  fetch_forever();
+  is_batch_work_refused = true;
+  EXPECT_NEAR(measure_rate(3ms), 3.2, 0.5);
   EXPECT_GT(measure_rate(0ms), 50);
 }
 
