@@ -24,7 +24,7 @@ class AcceptBacklog {
   static constexpr Duration kMaxRecentWait = 100ms;
   static constexpr Duration kMaxWait = 3s;
   // In this period each source has each rank once.
-  static constexpr Duration kRotationPeriod = 30s;
+  static constexpr Duration kRotationPeriod = 120s;
 
   explicit AcceptBacklog(const Runtime& runtime) : runtime_(runtime) {}
 

@@ -9,7 +9,7 @@ namespace {
 using testing::EndsWith;
 using testing::StartsWith;
 
-// Echoes the body. It refuses /refuse, leaves the response to /hold to the test, and is always overloaded.
+// Echoes the body. It refuses /refuse, and leaves the response to /hold to the test.
 struct EchoHandler : HttpHandler {
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override {
     if (head.target == "/refuse") return tl::unexpected(HttpResponse{429, {}, "refused"});
@@ -20,8 +20,9 @@ struct EchoHandler : HttpHandler {
     };
   }
 
-  [[nodiscard]] HandlerLoad get_load() const override { return HandlerLoad::kOverloaded; }
+  [[nodiscard]] HandlerLoad get_load() const override { return load; }
 
+  HandlerLoad load = HandlerLoad::kNormal;
   HttpRequest last_head;
   std::vector<HttpResponder> held_responders;
 };
@@ -263,6 +264,7 @@ TEST_F(HttpTest, ClientReplacesSilentConnectionAndReportsRemainingTimeout) {
 }
 
 TEST_F(HttpTest, OverloadedServerStillServesClientThatKeepsReconnecting) {
+  handler.load = HandlerLoad::kOverloaded;
   for (int index = 0; index < 10; ++index) {
     client = make_http_client(loop, client_tls, {.local_address = "127.0.0.3"});
     EXPECT_EQ(send_request("/", "body").value().body, "body");
