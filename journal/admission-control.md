@@ -10,16 +10,17 @@ starve reports.
 
 | Source | Taken | Left |
 |---|---|---|
-| CoDel, with adaptive LIFO | The minimum over a window separates a burst from a standing queue. Newest first under a backlog. | LIFO is only for handshakes; admitted work keeps its order. |
+| CoDel, with adaptive LIFO | The minimum over a window separates a burst from a standing queue. Newest first under a backlog. | LIFO is only for stale handshakes; admitted work keeps its order. |
 | CockroachDB | Token budgets, charged by an estimate and corrected afterwards. | Queueing without early refusal. |
-| DAGOR | 20 ms of queueing as the sign of overload. | Shedding whole users by hash; see the storm below. |
+| DAGOR | 20 ms of queueing as the sign of overload. Shedding whole users by a rotating hash, for handshakes. | The same for requests, where a commit can be told from a read. |
 | FoundationDB | Batch work slows first, with an explicit error. | A central rate keeper. |
 
 ## Method
 
 One AMD EPYC virtual machine with 8 cores; 4 nodes, each pinned to one core, with 2 modelled disks; a 2,000 Mb/s link with
 a 2 ms round trip. Every row is **one run**, not alternated, and capacity moved between 2,380 and 2,780 tx/s from run to run.
-Small differences mean nothing. Rows that name several changes do not show what each gains alone.
+In the second series of experiments, which starts at "Handshakes", the machines were noisier: one build's capacity ranged from
+2,400 to 4,400 tx/s, and one machine lost 40% of its time to other tenants. Small differences mean nothing. Rows that name several changes do not show what each gains alone.
 
 ## Site failure, CPU-bound
 
@@ -48,10 +49,9 @@ At 6 MB/s with 32 MiB log segments, capacity measured 101 tx/s; with 12 MB/s and
 during calibration. The cause was not established; the compaction backlog of the preload is the likely one. With 50 MB it
 measured 2,030 tx/s. At 0.4 of that, p99 was 101 ms normally and 116 ms in the outage.
 
-One 256 KiB background write takes 21 ms on such a disk, so the disk delay is always 20 to 40 ms. Two things follow.
-Batch work and reports stay at their minimum rate even in the normal phase: a fixed target of 4 ms does not suit slow disks,
-and this is not solved. And the backlog of the failover looked like overload, so 9 counters were refused. Both conditions must
-now hold for a whole second.
+One 256 KiB background write takes 21 ms on such a disk, so the disk delay was always 20 to 40 ms, and batch work and reports stayed
+at their minimum rate. The backlog of the failover also looked like overload, so 9 counters were refused.
+[Slow disks](#slow-disks) has the fix.
 
 ## Counters at 3 times capacity
 
@@ -66,15 +66,7 @@ Goodput against capacity, in tx/s. The storm's capacity is that of clients that 
 Variant 3 stopped the flood, whose cost is in handshakes, but broke the surge. Well-behaved clients could not grow their pools,
 so the queue moved there, and the nodes sent only 4 busy replies. The limit now applies only above 1,024 waiting connections.
 
-**The storm is not solved.** A node cannot tell a read from a commit, or one office from another, before the handshake, and the
-handshake is most of the cost. In variant 2 the nodes answered about 3,000 requests a second, of which about 100 completed a
-transaction: the rest were reads whose commit never got a connection, and duplicates. By calculation, a choice at random
-reaches about half of capacity at 3 times the load. The generator's limit of 2,000 connections per thread also drops commits, so
-the measured figure is not the server's alone. Not built: handshakes on other cores, and DAGOR's shedding by source address,
-which would keep a transaction's requests together.
-
-With that limit (variant 4, the present one) the surge reached 2,641 of 3,140 and the storm 20 of 910, and the flood caused no
-failure. Disk-bound: 2,900 of 2,036, 15 of 1,036, and no failure. So 256 transactions in flight do not saturate slow disks.
+With that limit (variant 4) the surge reached 2,641 of 3,140 and the storm 20 of 910. [Handshakes](#handshakes) continues from there.
 
 ## The laws compared
 
@@ -94,8 +86,78 @@ then ended with an unknown outcome, which fails the drill. Earlier runs had 0 to
 107 ms normally, 178 ms in the outage and 250 ms in the rebuild, which also fails. `off` had 99 ms normally, and 0 of 29,315
 succeeded in the outage.
 
+## Handshakes
+
+A node cannot tell a read from a commit, or one office from another, before the handshake, and the handshake is most of the cost. By
+calculation, a choice at random completes about half of capacity at 3 times the load. The measured 2% had three more causes, all in
+the generator:
+
+- Its four cores were full. 13% of its time went to OpenSSL's global locks and 20% to glibc's allocator. It now has a library context
+  per thread, and jemalloc. With one node per core it still saturated, so two nodes now share a core.
+- At its connection limit, a finished read released its slot only after the commit had been skipped, so new reads always won.
+- All offices shared one address and one connection limit. Each now has its own, as real offices do.
+
+| Variant | Storm: goodput of capacity, tx/s | Flood: others that succeeded |
+|---|---|---|
+| Before | 26 of 971 | 100% |
+| 5. Sources ranked by a rotating hash; the generator saturated | 25 of 1,597 | 72% |
+| 6. The cheaper generator, on six cores | 456 of 673 | 66% |
+| 7. Sources that keep connections go first; ranked ones wait while over 16 counters queue | 407 of 481, 691 of 887 | 100% |
+| 8. Handshakes get half of a turn instead of a fifth | 528 of 896, 383 of 933 | 100%, 99.2% |
+| 9. Only light sources get half; the slot fix | 441 of 497, 377 of 533 | 100% |
+| 10. Thresholds of 24, 32 and 48 queued counters; light sources limited under overload | 362 of 760, 338 of 599, 250 of 460 | 100%, 100%, 98.9% |
+| 11. Threshold 16; a storm's first connections are demoted | 498 of 652 | 100% |
+| 11, with threshold 10 | 622 of 836 | 100% |
+| 11 again, on two machines | 364 of 445, 409 of 432 | 99% or more |
+| 12. The ranks rotate in 120 s instead of 30 s; three machines at the same time | 479 of 417, 591 of 576, 341 of 407 | 99% or more |
+
+A source that reaches the top brings 3 s of waiting transactions, which displace the sources near the cutoff. A slower rotation has fewer such
+bursts, and makes a reconnecting office wait longer for its turn. Goodput can exceed the measured capacity because the closed loop sends
+duplicate commits too.
+
+Holding and closing 4,500 connections a second takes about a tenth of the nodes' time. In variant 9 a fifth of the answered reads never got their
+commit, because the nodes' cutoffs differ and move, and a tenth of the commits were duplicates. Handshake threads and cheaper keys were
+not built: on a node limited to one core they raise capacity and the storm alike. Dropping a ranked source's SYNs in the kernel
+would save the tenth, and was not tried.
+
+## The start of a surge
+
+After 7 s, goodput in the surge was 95% of capacity. The misses came from its start.
+
+| Variant | Seconds to full goodput | Lowest second, of capacity |
+|---|---|---|
+| Refusals start after 1 s of congestion. The backlog grew in the clients' pools, and was admitted with stale timeouts. | 7 | 16% |
+| The limit stops a growing backlog at once; the client subtracts its own wait from `Connect-Timeout-Ms` | 3 to 5 | 9 to 16% |
+| At most 100 handshakes a second while counters are refused. The pools had been dialing thousands of connections that nobody needed. | 1 to 3 | 47% or more |
+
+Stopping the backlog at once also refused 258 counters as a failover's backlog drained. A backlog that began without a queueing delay
+is now exempt.
+
+A timeout used to close its connection, so a starved client paid a handshake for each one, and stayed starved. The connection now waits
+for the late reply.
+
+## Slow disks
+
+| Problem | Cause | Change | Effect |
+|---|---|---|---|
+| Counter p50 of 52 ms at any load | Each log write waited for a 256 KiB part | Parts take about twice as long as a small log write | 13 ms at 870 tx/s. A part sized by the wall clock would shrink on a starved CPU, so modelled time is used. |
+| The cell backlog reached 14 s, and would have failed the disk at 1 GiB | Nothing slowed the log | Log writes are spaced above 128 MiB | A 165 s closed loop fell from 2,500 to 1,200 tx/s and stayed there. |
+| Capacity measured 2,000 to 3,300 tx/s | 15 s of load left 24 to 29 s of flushes and compactions | The calibration counts that time | 1,080 to 1,150 tx/s, which agrees with the long run |
+| Report capacity of 0.2 a second | It was measured during those compactions, and each 4 KiB read waited for one of their writes | Each measurement starts from idle disks | 9 to 11 a second |
+| Counter p99 of up to 1.5 s in the rebuild, with no queueing delay | Batch reads held shared locks while they waited behind scans for the disk | They release the lock first; no read starts while two are slow | 89 ms |
+
+## Smaller findings
+
+- A budget grew by 8% per interval for as long as its last request's debt was not refilled, which happened only at the next request.
+  Rare requests therefore met huge budgets.
+- The batch requests that timed out had little time left. The client now stops retrying in the last tenth of its timeout, and a node
+  requires 300 ms more beside counters. No later run had one.
+- Resynchronization tolerated 16 ms of delay while batch work was refused at 4 ms. It now yields while batch work is refused.
+  CPU-bound, the rebuild's p99 was 3.3 times normal before and 2.3 times after, in one run each. Mirroring to North costs South CPU
+  that admission cannot shed.
+
 ## Idle throughput
 
-With no counter for 2 s the budgets do not apply. No batch request was refused in that state, yet batch work reached 40.6 of the
-calibrated 50.2 per second, and reports 37.4 of 50.0 with 19 busy replies. The drill's cluster holds more data by then than the
-calibration's did; whether that is the cause was not tested. `deferred-work --scenario disk` has not been run.
+With no counter for 2 s the budgets do not apply, and no batch request was refused. Yet batch work reached only 60 to 81% of the
+calibration's rate, on other data and minutes later. Against the same work at counter priority, alternated on the same cluster, it
+reached 88% and 103%. That comparison fails for reports: at counter priority they do not share snapshots, and fell from 59 to 15 a second.
