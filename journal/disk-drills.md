@@ -2,7 +2,7 @@
 
 **Problem.** The detection rules had only met model nodes. `drill slow-disk` and `drill silent-loss` run them against real processes.
 
-All runs: one 8-vCPU VM, 8 nodes, 16 modelled SSDs, 400 connections, 300 MB (data scale 1/100,000, time compression 2,000), 200 Mb/s,
+The first series: one 8-vCPU VM, 8 nodes, 16 modelled SSDs, 400 connections, 300 MB (data scale 1/100,000, time compression 2,000), 200 Mb/s,
 2 ms round trip. Each figure is one run. The history checker found no anomaly in any run that reached its read-back.
 
 ## What the drills found
@@ -28,7 +28,7 @@ disks slow down.
 | The baseline follows a warm-up (c590fb8) | Stricter in nearly every run. Accepted. A stall in the baseline still eases the ratio, so results give both p99s. |
 | `all-slow` is exempt from the gap and success bounds from the fault on | **Weaker.** The requirement sets no success rate, and disks that slow may not carry the load. But nothing after the fault was judged, so a cluster that stopped serving and evicted nothing passed. The gap bound now holds throughout, and the success bound from 2 s after the disks recover. |
 
-## At 2,000 tx/s
+## The first series, at 2,000 tx/s
 
 **This machine is out of CPU at this rate, so the latency goal is not shown.** With no fault, counter p50 was 68 to 1,203 ms, and p99 0.4 s or more.
 
@@ -48,9 +48,9 @@ file, so the corruption times are a best case: one damaged block can wait for a 
 
 Earlier builds: `hung` passed once with two copies (gap 0.27 s), and so did `slow`. With four nodes of four disks the event loops saturated, and
 a rebuild took over 120 s. In one series with one copy, the host was contended; three of five scenarios collapsed before any
-fault, to between 1% and 11% of the offered rate, and all five failed. That collapse was not diagnosed.
+fault, to between 1% and 11% of the offered rate, and all five failed. [The collapse](#the-collapse) has the probable cause.
 
-## At 500 tx/s
+## The first series, at 500 tx/s
 
 `three-disks` passed at both copy settings. With the early baseline:
 
@@ -73,3 +73,50 @@ build caused that is not known. **The goal of a 0.3 s gap is not met reliably.**
 | `slow` | 2 | 1.41 | | 192.8 / 117.2 | passed |
 | `hung` | 1 | 0.50 | 0.33 | 53.9 / 105.1 | failed: gap, and 1.95 times |
 | `hung` | 2 | 0.37 | 0.37 | 109.3 / 93.2 | failed: gap |
+
+## The second series
+
+One 8-vCPU VM at 2,000 tx/s, with four or six nodes instead of eight. Old and new builds did not alternate, and the host's load varied, so only
+large differences count. [docs/disks.md](../docs/disks.md#measurements) has the current figures.
+
+### The collapse
+
+Six of six runs with one generator thread collapsed before any fault, with a quarter to a half of the CPU idle. Minutes later the same command ran normally.
+Forty busy processes for 4 s reproduced it: the rate stayed below 5 tx/s for the remaining minute, with the nodes 18% busy and the generator's thread saturated
+in dials, handshakes and `malloc`. The C++ client closed a connection at each timeout, and the replacements caused the next timeouts. With two threads it recovered
+in 6 s. Since the client keeps such connections and the lab uses jemalloc (7480956), one thread recovers too. The first series kept no profile, so its three
+collapses match this one only by their symptoms.
+
+### Hung disks
+
+Eviction came 0.23 to 0.25 s after the fault: 150 ms of stall, the wait for a periodic report, and one more to confirm. Now the node reports every 20 ms from
+100 ms on. With four nodes and two copies the gap fell from 0.31 s to 0.20, 0.23 and 0.29 s.
+
+**That made `all-slow` evict, in both runs with two copies.** At 5 MB/s a photo takes 140 ms, and a backlog longer, while the peers finish small writes. The old
+threshold had passed its one run. The report now carries the write's size, and the limit is 16 times the site's median latency per 256 KiB, instead of 8 times
+and at most 1 s. The next eight runs with two copies evicted nothing.
+
+### Slow disks
+
+In one run the backlog of 1.25 s behind the slow disk took 2.5 s to drain, and p99 was 947 ms. The period of evidence now shrinks with the excess, to 0.4 s,
+and eviction takes 0.6 to 0.7 s. A minimum of 0.3 s evicted busy disks in the model, because idle peers still counted with their old latency; they now count for
+0.3 s.
+
+With one copy the evicted disk's volumes are rebuilt over the link during the measured phase. With four nodes:
+
+| Resync | p50 before / after, ms | p99 before / after, ms |
+|---|---|---|
+| Fixed, 1 Mb/s a node | 18 / 23 | 73 / 69 |
+| Fixed, 20 Mb/s | 18 / 24 | 67 / 68 |
+| Fixed, 40 Mb/s | 15 / 27 | 71 / 79 |
+| Paced by delay | 13 / 27 | 43 / 68 |
+
+The pacer fills the link, and on eight shared cores the CPU for that delays every process. At 1,000 tx/s the ratio was 1.10. Holding the rebuild back would
+pass the drill, but would prolong the time on the last copy, so it was not done.
+
+### Last copies
+
+With two copies per site, `three-disks` failed its order of repair in two of three runs: the last copies took 2.1, 3.9 and 5.0 s, and the others a median of
+1.8, 4.2 and 3.6 s. Priority held only within one target disk, and local repairs took the CPU from those that cross the link. Now every disk slows its other
+repairs to one fetch a second while any last copy is repaired: 1.6, 1.4 and 1.5 s against 3.5, 2.9 and 3.1 s. Other changes landed in between. A complete
+pause was rejected, because one stuck repair would then stop all others.

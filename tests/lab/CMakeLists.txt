@@ -9,11 +9,13 @@ math(EXPR drill_rate "25 * ${cpu_count}")
 if(drill_rate GREATER 400)
   set(drill_rate 400)
 endif()
+set(drill_min_success 0.5)
 
 function(add_drill_test name)
   add_test(NAME Drill.${name} COMMAND twinstore-lab drill ${ARGN}
     --rate ${drill_rate} --connections 40 --workload-threads 1 --data-mb 5 --volumes 4
-    --nodes-per-site 3 --disk-groups 3 --phase-duration 2 --max-gap 30 --min-success 0.5 --wait-timeout 180)
+    --nodes-per-site 3 --disk-groups 3 --phase-duration 2 --max-gap 30 --min-success ${drill_min_success}
+    --wait-timeout 180)
   set_tests_properties(Drill.${name} PROPERTIES PROCESSORS 4 TIMEOUT 900 LABELS drill)
 endfunction()
 
@@ -39,6 +41,9 @@ endforeach()
 
 add_drill_test(rebuild-storm.partial rebuild-storm --scenario partial --duration 1 --correctness-only)
 
+# These last a few seconds, so on a busy machine any success rate would measure its speed. One success is still required.
+set(drill_rate 50)
+set(drill_min_success 0)
 add_drill_test(hung-disk slow-disk --scenario hung --correctness-only --copies-per-site 1)
 add_drill_test(all-slow slow-disk --scenario all-slow --correctness-only)
 add_drill_test(three-disks silent-loss --scenario three-disks --correctness-only --scrub-interval-s 4)
