@@ -10,6 +10,9 @@ namespace {
 // Small enough that a counter transaction never waits long behind one batch.
 constexpr size_t kMaxBatchRows = 500;
 constexpr size_t kMaxBatchBytes = size_t{512} << 10;
+// Consecutive rows of one tag fill several batches of one partition. Those queue, so that the other
+// partitions stay busy.
+constexpr size_t kMaxBatchCount = 64;
 
 void add_mutation(const v1::Record& record, v1::CommitRequest& request) {
   v1::Mutation& mutation = *request.add_mutations();
@@ -56,22 +59,32 @@ Result<> Importer::finish_import() {
   for (Partition& partition : partitions_) {
     if (auto started = start_batch(partition); !started) return started;
   }
-  for (Partition& partition : partitions_) {
-    if (auto finished = wait_for_batch(partition); !finished) return finished;
+  while (!batches_.empty()) {
+    if (auto finished = wait_for_oldest_batch(); !finished) return finished;
   }
   return {};
 }
 
-Result<> Importer::wait_for_batch(Partition& partition) {
-  if (!partition.batch_in_flight.valid()) return {};
-  return partition.batch_in_flight.get().map(
-      [this](const ImportCounts& counts) { counts_.add_counts(counts); });
+Result<> Importer::wait_for_oldest_batch() {
+  const Result<ImportCounts> counts = batches_.front().get();
+  batches_.pop_front();
+  return counts.map([this](const ImportCounts& batch_counts) { counts_.add_counts(batch_counts); });
 }
 
 Result<> Importer::start_batch(Partition& partition) {
-  if (auto finished = wait_for_batch(partition); !finished || partition.rows.empty()) return finished;
-  partition.batch_in_flight = std::async(
-      std::launch::async, [this, rows = std::exchange(partition.rows, {})] { return write_batch(rows); });
+  if (partition.rows.empty()) return {};
+  while (!batches_.empty() &&
+         (batches_.size() >= kMaxBatchCount || batches_.front().wait_for(0s) == std::future_status::ready)) {
+    if (auto finished = wait_for_oldest_batch(); !finished) return finished;
+  }
+  partition.last_batch = std::async(std::launch::async, [this, previous = partition.last_batch,
+                                                         rows = std::exchange(partition.rows, {})]() mutable {
+    // A future keeps its function, so captures that stayed here would retain every earlier batch.
+    const Batch awaited = std::move(previous);
+    const std::vector<Row> batch_rows = std::move(rows);
+    return awaited.valid() && !awaited.get() ? awaited.get() : write_batch(batch_rows);
+  });
+  batches_.push_back(partition.last_batch);
   partition.keys.clear();
   partition.byte_count = 0;
   return {};

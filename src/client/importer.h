@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <future>
 #include <span>
 #include <string>
@@ -32,8 +33,7 @@ class Importer {
   // `options.timeout` limits how long one batch may fail for reasons other than a busy cluster.
   Importer(BlockingClient& client, CallOptions options, bool should_overwrite);
 
-  // A record without a value deletes its key. Blocks while the row's partition has a full batch and another
-  // in flight.
+  // A record without a value deletes its key. Blocks while too many batches are unfinished.
   Result<> add_row(uint64_t line_number, v1::Record record);
   // Writes the remaining rows and waits for all batches.
   Result<> finish_import();
@@ -45,14 +45,16 @@ class Importer {
     uint64_t line_number = 0;
     v1::Record record;
   };
+  using Batch = std::shared_future<Result<ImportCounts>>;
   struct Partition {
     std::vector<Row> rows;
     std::unordered_set<std::string> keys;
     size_t byte_count = 0;
-    std::future<Result<ImportCounts>> batch_in_flight;
+    // The next batch waits for this one.
+    Batch last_batch;
   };
 
-  Result<> wait_for_batch(Partition& partition);
+  Result<> wait_for_oldest_batch();
   Result<> start_batch(Partition& partition);
   [[nodiscard]] Result<ImportCounts> write_batch(std::span<const Row> rows);
   [[nodiscard]] Result<ImportCounts> commit_rows(std::span<const Row> rows);
@@ -66,8 +68,9 @@ class Importer {
   ImportCounts counts_;
   // None of the last batch's keys existed, so the next batch tries insert_rows().
   std::atomic<bool> is_inserting_ = false;
-  // Last, because destroying it waits for the batches in flight.
+  // Last, because destroying them waits for the unfinished batches.
   std::array<Partition, 32> partitions_;
+  std::deque<Batch> batches_;
 };
 
 }  // namespace twinstore

@@ -1,0 +1,49 @@
+# Installing and following the runbooks as a new user
+
+The package, the two README commands and most runbooks had never been run outside a development machine.
+
+## A fresh machine
+
+The machine was a debootstrap of Debian 12 with `git`, `make`, `sudo` and a user who is not root. The source was a clone of a `file://` URL.
+
+| Trial | Result |
+|---|---|
+| `make demo` | Installed the packages, built and passed; the longest pause was 0.58 s. |
+| `make test` | Started. Its lints were run separately, clang-tidy on one file, with 12 of its tests. **The dashboard test failed:** Playwright 1.66 needs Node.js 20 and Debian has 18. With 1.58.2 it passes. |
+| The README's lab commands, the Python and TypeScript examples of `clients.md`, `pip install`, `find_package(Twinstore)` | Worked outside the checkout. |
+| `apt install` of the package, under systemd in qemu | Nine units became healthy, and a write succeeded with North's units stopped. Software emulation was too slow for five etcd members to keep a quorum under an import. |
+| One unit of each kind, in qemu | Reload, restart after SIGKILL, start at boot and an upgrade that restarts nothing all worked. A mount point owned by root was reported as a failed disk, so the steps that replace a disk gained a `chown`. The package had no `prerm`; removal now stops the units. |
+| The units' commands as user `twinstore`, at native speed | Import, loss and return of North, revocation and replacement of a controller, and backup all worked. |
+
+## Runbooks
+
+`tests/api/follow_runbooks.py` runs each on its own cluster with 300 transactions and 300 lookups a second. Every history but the one
+marked passed the checker, with every key read back.
+
+| Code or alert | Fault | Steps | Outcome |
+|---|---|---|---|
+| `VOLUMES_ON_LAST_COPY` | A disk fails, with one copy per site | `volume show`, wait | Rebuilt. |
+| `VOLUMES_UNAVAILABLE`, `RECOVERY_WAITING`, `RECORDS_LOCKED` | Both nodes of a volume lose power | `volume show`, start the nodes | Recovered. **Status did not show the locks**, which 5 waiting volumes held on up to 37 of the other 43. The runbook said that one disk is enough, which a power loss makes untrue. |
+| The same | A blackout, then South is destroyed | `disk declare-lost south` | Recovered without loss. |
+| The same | Both copies are destroyed | `declare-lost`, `accept-loss`, `backup restore --existing keep` | Locks released. Writes are lost by design, so the history was not checked. |
+| `VOLUMES_REFUSE_WRITES` | North and three South groups fail | Add one empty disk | Writes resumed. **`NODES_DOWN` named running nodes** whose disks had all failed; fixed. |
+| `REPLICA_MISMATCH` | A record is edited with `ldb` | Move the marked disk aside | Rebuilt with the right value. |
+| The same, with two copies | The same | Drain each site and export | The exports showed both values. |
+| `MAP_CONFLICT` | All controllers are rolled back | `controller recover` on one | Recovered. **The linked steps said to power off nodes**, which hold the only current map; it now has its own. |
+| `CONTROLLERS_DOWN`, `NO_CONTROLLER_QUORUM`, `VOLUMES_UNKNOWN`, `NO_CONTROLLER`, `CLUSTER_UNREACHABLE` | One, three and five controllers, then all processes, die | `controller list`, start them, `confirm-restart` | Recovered. **The first run elected no leader:** etcd had not flushed the commit index of the last promotion, so the logs replayed to four voters. Replacements are now added as voters (c2ddac8). |
+| `NO_CONTROLLER_QUORUM` | North and the witness lose power | `controller recover`, then return them | Recovered. |
+| `SITE_DOWN`, `SITE_IMPAIRED`, `TwinstoreFailoverNotReady` | Power loss; three groups fail | `site drain`, start, `site undrain` | Failback waited for the undrain. |
+| `NODES_DOWN`, `VOLUMES_DEGRADED` | A node loses power | Start it | Caught up. |
+| `DISKS_DOWN` | A disk hangs | `disk drain` | **Nothing happened**, because its copies were still expected back for ten minutes. A drain now ends that wait. |
+| `DISKS_FAILED` | A disk fails | `disk replace`, empty disk | In service again. |
+| `DISKS_FILLING`, `NO_REBUILD_ROOM` | One node's capacity is cut to its use | `node add`, twice | Room restored, and copies moved. |
+| `TwinstoreDataQuarantined` | Files are corrupted | Delete the quarantine, restart | Cleared. |
+| `TwinstoreCountersSlow`, `TwinstoreNodeNotScraped` | A 3 Mb/s link; a revoked token | Read `/metrics` | It named the link; the reply named the token. |
+
+`STARTING` and the two overdue alerts have no step but waiting or starting processes, and were not provoked. The Prometheus alerts themselves fire only in the rule tests.
+
+## Input variants
+
+CSV, JSON Lines, the topology, `config.toml` and `client.json` were rewritten in about 240 ways, as spreadsheets and editors save them. None was misread. An empty CSV
+file imported with exit code 0, and a syntax error in `client.json` named no line, or in Python no file; those are fixed.
+Semicolons, tabs, title rows and formatted numbers are refused with the line and the remedy.
