@@ -161,3 +161,15 @@ for the late reply.
 With no counter for 2 s the budgets do not apply, and no batch request was refused. Yet batch work reached only 60 to 81% of the
 calibration's rate, on other data and minutes later. Against the same work at counter priority, alternated on the same cluster, it
 reached 88% and 103%. That comparison fails for reports: at counter priority they do not share snapshots, and fell from 59 to 15 a second.
+
+## Open
+
+The results in [admission.md](../docs/admission.md#results) are from c6b325c without the four commits from 3e0341d to 651899c.
+
+- Two of three CPU-bound `overload` runs refused counters. The code before this series did so too in `deferred-work`, but whether stopping
+  a backlog at once made it more frequent was not tested.
+- Counting the deferred flushes lowered the disk-bound load from 0.6 of about 2,000 tx/s to 0.6 of about 1,100. The old load exceeded what the disks
+  sustain with counters alone; the new one is too short to collapse without admission control. A longer phase should show it.
+- A few reports are refused under light load after an overload. The clients' retry budgets may still be empty; that was not checked.
+- The cause of the flood in which 17% of the other offices' transactions failed was not found.
+- The storm was not measured with all offices on one address after the generator was fixed.
