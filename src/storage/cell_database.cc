@@ -6,6 +6,7 @@
 
 #include "disk/rocksdb_env.h"
 #include "storage/blob_collector.h"
+#include "storage/cell_iterator.h"
 #include "storage/disk_layout.h"
 #include "storage/encoding.h"
 #include "storage/rocksdb_options.h"
@@ -14,6 +15,8 @@ namespace twinstore {
 namespace {
 
 constexpr char kHeaderKeyTag = 'h';
+// Follows all tags.
+constexpr const char* kEndKey = "\xff";
 constexpr int kReadOnlyOpenFileCount = 256;
 constexpr size_t kCopyBatchBytes = size_t{1} << 20;
 
@@ -70,6 +73,8 @@ class BatchBuilder {
     headers_.erase(removal.volume);
   }
 
+  [[nodiscard]] const std::vector<EncodedKeyRange>& get_deleted_ranges() const { return deleted_ranges_; }
+
   rocksdb::WriteBatch& finish() {
     for (const auto& [volume, batch] : headers_) {
       std::string value;
@@ -81,18 +86,14 @@ class BatchBuilder {
 
  private:
   void delete_prefix(const std::string& prefix) {
-    TWINSTORE_CHECK(batch_.DeleteRange(prefix, get_prefix_end(prefix)).ok());
+    deleted_ranges_.push_back({prefix, get_prefix_end(prefix)});
+    TWINSTORE_CHECK(batch_.DeleteRange(prefix, deleted_ranges_.back().end).ok());
   }
 
   rocksdb::WriteBatch batch_;
+  std::vector<EncodedKeyRange> deleted_ranges_;
   std::map<VolumeId, const StoreBatch*> headers_;
 };
-
-rocksdb::ReadOptions create_scan_options() {
-  rocksdb::ReadOptions options;
-  options.fill_cache = false;
-  return options;
-}
 
 // RocksDB does not know a range's share of the blob files, so it is taken to be its share of the tables.
 uint64_t estimate_size(rocksdb::DB& database, const rocksdb::Range& range) {
@@ -133,6 +134,7 @@ Result<> CellDatabase::open(CellOpenMode mode) {
   options.env = env_.get();
   options.compaction_filter = expiry_filter_.get();
   blob_collector_ = std::make_shared<BlobCollector>();
+  tombstones_ = std::make_unique<MemtableTombstones>();
   options.listeners.push_back(blob_collector_);
   options.create_if_missing = mode == CellOpenMode::kCreate;
   if (mode == CellOpenMode::kReadOnly) {
@@ -171,10 +173,9 @@ Result<> CellDatabase::verify_checksums() {
   // A block that was damaged in memory, before it was written, has a matching file checksum.
   TWINSTORE_TRY_IO(convert_status(database_->VerifyChecksum()));
   // VerifyChecksum() does not read blob files; an iterator does.
-  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(create_scan_options()));
-  iterator->SeekToFirst();
-  while (iterator->Valid()) iterator->Next();
-  return convert_status(iterator->status());
+  CellIterator iterator(*database_, *tombstones_, nullptr, {"", kEndKey});
+  while (iterator.is_valid()) iterator.advance();
+  return convert_status(iterator.get_status());
 }
 
 std::vector<CellFile> CellDatabase::list_files() {
@@ -209,43 +210,41 @@ Result<> CellDatabase::verify_file(const CellFile& file) {
 Result<> CellDatabase::copy_volume(VolumeId volume, CellDatabase& target) {
   const std::string header_key = encode_volume_key(kHeaderKeyTag, volume);
   std::string header;
-  const rocksdb::Status status = database_->Get(create_scan_options(), header_key, &header);
+  const rocksdb::Status status = database_->Get({}, header_key, &header);
   if (status.IsNotFound()) return {};
   TWINSTORE_TRY_IO(convert_status(status));
 
   const std::string prefix = encode_volume_key(kCellKeyTag, volume);
-  const std::string end_key = get_prefix_end(prefix);
-  const rocksdb::Slice upper_bound(end_key);
-  rocksdb::ReadOptions options = create_scan_options();
-  options.iterate_upper_bound = &upper_bound;
-  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+  CellIterator iterator(*database_, *tombstones_, nullptr, {prefix, get_prefix_end(prefix)});
   rocksdb::WriteBatch batch;
-  for (iterator->Seek(prefix); iterator->Valid(); iterator->Next()) {
-    TWINSTORE_CHECK(batch.Put(iterator->key(), iterator->value()).ok());
+  for (; iterator.is_valid(); iterator.advance()) {
+    TWINSTORE_CHECK(batch.Put(iterator.get_key(), iterator.get_value()).ok());
     if (batch.GetDataSize() < kCopyBatchBytes) continue;
     TWINSTORE_TRY_IO(target.write_batch(batch));
     batch.Clear();
   }
-  TWINSTORE_TRY_IO(convert_status(iterator->status()));
+  TWINSTORE_TRY_IO(convert_status(iterator.get_status()));
   TWINSTORE_CHECK(batch.Put(header_key, header).ok());
   return target.write_batch(batch);
 }
 
 Result<std::map<VolumeId, VolumeHeader>> CellDatabase::read_headers() {
   std::map<VolumeId, VolumeHeader> headers;
-  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(create_scan_options()));
-  for (iterator->Seek(encode_volume_key(kHeaderKeyTag, 0)); iterator->Valid(); iterator->Next()) {
-    ByteReader value(iterator->value().ToStringView());
-    headers[ByteReader(iterator->key().ToStringView().substr(1)).read_integer<VolumeId>()] = {
+  CellIterator iterator(*database_, *tombstones_, nullptr, {encode_volume_key(kHeaderKeyTag, 0), kEndKey});
+  for (; iterator.is_valid(); iterator.advance()) {
+    ByteReader value(iterator.get_value());
+    headers[ByteReader(iterator.get_key().substr(1)).read_integer<VolumeId>()] = {
         .applied_index = value.read_integer<LogIndex>(), .header = std::string(value.get_remainder())};
   }
-  TWINSTORE_TRY_IO(convert_status(iterator->status()));
+  TWINSTORE_TRY_IO(convert_status(iterator.get_status()));
   return headers;
 }
 
 Result<> CellDatabase::write(std::span<const CellMutation> mutations) {
   BatchBuilder builder;
   for (const CellMutation& mutation : mutations) std::visit(builder, mutation);
+  for (const EncodedKeyRange& range : builder.get_deleted_ranges())
+    tombstones_->add_range(range, get_sequence() + 1);
   return write_batch(builder.finish());
 }
 
@@ -261,6 +260,7 @@ Result<uint64_t> CellDatabase::flush() {
   rocksdb::FlushOptions options;
   options.allow_write_stall = true;
   TWINSTORE_TRY_IO(check_status(database_->Flush(options)));
+  tombstones_->remove_flushed_ranges(sequence);
   return sequence;
 }
 
@@ -317,23 +317,18 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const rocksdb::Snapsho
   std::string end_key = encode_cell_key(scan.space, scan.end_key);
   if (scan.end_key.empty()) end_key = get_prefix_end(std::move(end_key));
   if (start_key >= end_key) return CellPage{.is_last = true};
-  const rocksdb::Slice upper_bound(end_key);
-  rocksdb::ReadOptions options = create_scan_options();
-  options.snapshot = snapshot;
-  options.iterate_upper_bound = &upper_bound;
-
-  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+  CellIterator iterator(*database_, *tombstones_, snapshot, {start_key, end_key});
   CellPage page;
   size_t total_bytes = 0;
   bool is_full = false;
-  for (iterator->Seek(start_key); iterator->Valid() && !is_full; iterator->Next()) {
-    const auto& [key, value] = page.cells.emplace_back(
-        iterator->key().ToStringView().substr(kCellKeyPrefixBytes), iterator->value().ToStringView());
+  for (; iterator.is_valid() && !is_full; iterator.advance()) {
+    const auto& [key, value] =
+        page.cells.emplace_back(iterator.get_key().substr(kCellKeyPrefixBytes), iterator.get_value());
     total_bytes += key.size() + value.size();
     is_full = total_bytes >= scan.max_bytes || page.cells.size() >= scan.max_count;
   }
-  TWINSTORE_TRY_IO(check_status(iterator->status()));
-  page.is_last = !iterator->Valid();
+  TWINSTORE_TRY_IO(check_status(iterator.get_status()));
+  page.is_last = !iterator.is_valid();
   if (scan.estimates_size) page.range_bytes = estimate_size(*database_, {start_key, end_key});
   return page;
 }

@@ -24,6 +24,7 @@ class WriteBatch;
 namespace twinstore {
 
 class BlobCollector;
+class MemtableTombstones;
 
 struct VolumeRemoval {
   VolumeId volume = 0;
@@ -72,7 +73,7 @@ class CellDatabase {
   // Copies the volume's header and cells. After an error `target` may hold a part of them.
   Result<> copy_volume(VolumeId volume, CellDatabase& target);
 
-  // Applies all of `mutations` atomically.
+  // Applies all of `mutations` atomically. Calls must not overlap.
   Result<> write(std::span<const CellMutation> mutations);
   // Returns a sequence number through which all writes are durable.
   Result<uint64_t> flush();
@@ -108,6 +109,7 @@ class CellDatabase {
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::CompactionFilter> expiry_filter_;
   std::shared_ptr<BlobCollector> blob_collector_;
+  std::unique_ptr<MemtableTombstones> tombstones_;
   std::unique_ptr<rocksdb::DB> database_;
   std::mutex snapshot_mutex_;
   std::set<const rocksdb::Snapshot*> snapshots_;

@@ -74,7 +74,7 @@ struct CellScan {
   // The scan stops after the cell that reaches either limit.
   size_t max_bytes = SIZE_MAX;
   size_t max_count = SIZE_MAX;
-  // Null reads the latest state.
+  // Null reads the latest state, and a cell may also show writes made during the scan.
   std::shared_ptr<const StoreSnapshot> snapshot;
   bool estimates_size = false;
 };

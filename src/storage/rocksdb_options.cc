@@ -12,6 +12,7 @@
 #include <random>
 
 #include "storage/encoding.h"
+#include "storage/range_tombstones.h"
 
 namespace twinstore {
 namespace {
@@ -80,7 +81,7 @@ class WarningLogger final : public rocksdb::Logger {
 }  // namespace
 
 std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes) {
-  // Few shards, so that each can hold the unpartitioned filters of tables that earlier releases wrote.
+  // Few shards, so that each can hold many index and filter blocks.
   constexpr int kShardBits = 3;
   return rocksdb::NewLRUCache(capacity_bytes, kShardBits);
 }
@@ -95,6 +96,7 @@ rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options,
   result.info_log = std::make_shared<WarningLogger>();
   result.listeners.push_back(std::make_shared<ErrorListener>(std::move(on_background_error)));
   result.file_checksum_gen_factory = create_file_checksum_factory();
+  result.table_properties_collector_factories.push_back(create_tombstone_collector_factory());
   result.max_bgerror_resume_count = 0;
   result.stats_dump_period_sec = 0;
   result.stats_persist_period_sec = 0;

@@ -1,0 +1,171 @@
+// The behaviour of the installed RocksDB on which right answers depend.
+
+#include "storage/cell_database.h"
+
+#include <gtest/gtest.h>
+#include <xxhash.h>
+
+#include <fstream>
+
+#include "tests/storage/store_fixture.h"
+#include "tests/support/temporary_directory.h"
+
+namespace twinstore {
+namespace {
+
+class CellDatabaseTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(database_.open(CellOpenMode::kCreate)); }
+
+  static std::string make_key(int index) { return fmt::format("r{:06}", index); }
+
+  void write_mutation(const CellMutation& mutation) { ASSERT_TRUE(database_.write({&mutation, 1})); }
+
+  void write_cells(int first_index, int count, size_t value_bytes) {
+    auto cells = std::make_shared<CellMap>();
+    for (int index = first_index; index < first_index + count; ++index)
+      (*cells)[make_key(index)] = expected_[make_key(index)] = generate_bytes(++seed_, value_bytes);
+    write_mutation(StoreBatch{.space = kSpace, .cells = cells});
+  }
+
+  void remove_volume() {
+    write_mutation(VolumeRemoval{kSpace.volume});
+    expected_.clear();
+  }
+
+  void write_two_tables_in_one_level() {
+    for (int index = 0; index < 10'000; index += 500) write_cells(index, 500, 4000);
+    ASSERT_TRUE(database_.flush());
+    ASSERT_TRUE(database_.compact_range({kSpace.volume, std::nullopt}));
+    ASSERT_EQ(database_.list_files().size(), 2);
+  }
+
+  // Closes the database.
+  void damage_first_block_of_second_table() {
+    const std::string path = database_.list_files().at(1).path;
+    database_.close();
+    std::fstream(path, std::ios::in | std::ios::out).seekp(100) << "damage";
+  }
+
+  Result<CellPage> scan_cells(const rocksdb::Snapshot* snapshot = nullptr) {
+    return database_.scan({.space = kSpace, .max_bytes = SIZE_MAX}, snapshot);
+  }
+
+  void expect_cells(const std::map<std::string, std::string>& expected, const rocksdb::Snapshot* snapshot) {
+    const CellPage page = scan_cells(snapshot).value();
+    EXPECT_EQ(page.cells.size(), expected.size());
+    EXPECT_TRUE(std::map(page.cells.begin(), page.cells.end()) == expected);
+  }
+
+  static constexpr CellSpace kSpace{1, 1};
+  TemporaryDirectory directory_;
+  Disk disk_{directory_.get_path(), DiskMode::kModelledSsd, false};
+  const CellDatabaseOptions options_{.pool = std::make_shared<ThreadPool>(),
+                                     .block_cache = create_block_cache(1 << 20),
+                                     .write_buffer_bytes = 256 << 20,
+                                     .on_background_error = [](const Error& error) {
+                                       EXPECT_EQ(error.code, ErrorCode::kDataLoss) << error.message;
+                                     }};
+  CellDatabase database_{disk_, directory_.get_path() / "cells", options_};
+  std::map<std::string, std::string> expected_;
+  uint64_t seed_ = 0;
+};
+
+TEST_F(CellDatabaseTest, ScanReportsDamageAtStartOfTable) {
+  write_two_tables_in_one_level();
+  damage_first_block_of_second_table();
+  ASSERT_TRUE(database_.open(CellOpenMode::kExisting));
+  const Result<CellPage> page = scan_cells();
+  ASSERT_FALSE(page) << "the scan returned " << page->cells.size() << " of " << expected_.size() << " cells";
+  EXPECT_EQ(page.error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(CellDatabaseTest, CopyReportsDamageAtStartOfTable) {
+  write_two_tables_in_one_level();
+  // Moves the header out of the damaged table.
+  write_cells(0, 1, 10);
+  ASSERT_TRUE(database_.flush());
+  damage_first_block_of_second_table();
+  ASSERT_TRUE(database_.open(CellOpenMode::kReadOnly));
+  CellDatabase target(disk_, directory_.get_path() / "target", options_);
+  ASSERT_TRUE(target.open(CellOpenMode::kCreate));
+  const Result<> result = database_.copy_volume(kSpace.volume, target);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(CellDatabaseTest, CompactionReportsDamageAtStartOfTable) {
+  write_two_tables_in_one_level();
+  damage_first_block_of_second_table();
+  ASSERT_TRUE(database_.open(CellOpenMode::kExisting));
+  const Result<> result = database_.compact_range({kSpace.volume, std::nullopt});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(CellDatabaseTest, ScanOmitsCellsOfRemovedVolume) {
+  write_two_tables_in_one_level();
+  const auto earlier_cells = expected_;
+  const rocksdb::Snapshot* earlier_snapshot = database_.create_snapshot();
+  write_cells(20'000, 10, 10);
+  remove_volume();
+  write_cells(9000, 10, 10);
+  expect_cells(expected_, nullptr);
+  ASSERT_TRUE(database_.flush());
+  expect_cells(expected_, nullptr);
+  // The snapshot keeps the removed cells in the last level, beside the range tombstone.
+  ASSERT_TRUE(database_.compact_range({kSpace.volume, std::nullopt}));
+  expect_cells(expected_, nullptr);
+  expect_cells(earlier_cells, earlier_snapshot);
+  for (const CellOpenMode mode : {CellOpenMode::kExisting, CellOpenMode::kReadOnly}) {
+    ASSERT_TRUE(database_.open(mode));
+    expect_cells(expected_, nullptr);
+  }
+}
+
+TEST_F(CellDatabaseTest, ScanOmitsCellsOfDroppedGenerationBesideOtherTombstones) {
+  write_cells(0, 100, 10);
+  ASSERT_TRUE(database_.flush());
+  write_mutation(VolumeRemoval{0});
+  write_mutation(StoreBatch{.space = {kSpace.volume, 0}, .dropped_generation = kSpace.generation});
+  write_mutation(VolumeRemoval{2});
+  expected_.clear();
+  write_cells(50, 10, 10);
+  expect_cells(expected_, nullptr);
+  ASSERT_TRUE(database_.flush());
+  expect_cells(expected_, nullptr);
+}
+
+TEST_F(CellDatabaseTest, CacheOnlyReadIsNeverStaleOrWronglyAbsent) {
+  constexpr int kKeyCount = 60'000;
+  write_cells(0, kKeyCount, 100);
+  ASSERT_TRUE(database_.flush());
+  ASSERT_TRUE(database_.compact_range({kSpace.volume, std::nullopt}));
+  write_cells(kKeyCount / 4, kKeyCount / 2, 100);
+  write_cells(0, 100, 10'000);
+  ASSERT_TRUE(database_.flush());
+  ASSERT_TRUE(database_.open(CellOpenMode::kExisting));
+  std::map<bool, int> counts;
+  for (int step = 0; step < 5000; ++step) {
+    const std::string key = make_key(static_cast<int>(XXH3_64bits(&step, sizeof(step)) % kKeyCount));
+    CellValue value;
+    const bool is_cached = database_.try_read(kSpace, key, value);
+    ++counts[is_cached];
+    ASSERT_TRUE((is_cached ? value : database_.read(kSpace, key).value()) == expected_[key]) << key;
+  }
+  EXPECT_GT(counts[true], 100);
+  EXPECT_GT(counts[false], 100);
+}
+
+TEST_F(CellDatabaseTest, ReopenKeepsFlushedSequenceAndDropsLaterBatches) {
+  write_cells(0, 100, 100);
+  const uint64_t sequence = database_.flush().value();
+  const auto flushed_cells = expected_;
+  write_cells(50, 100, 100);
+  ASSERT_TRUE(database_.open(CellOpenMode::kExisting));
+  EXPECT_EQ(database_.get_sequence(), sequence);
+  expect_cells(flushed_cells, nullptr);
+}
+
+}  // namespace
+}  // namespace twinstore
