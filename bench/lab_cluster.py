@@ -1,5 +1,6 @@
 """A temporary Twinstore cluster on all cores, with one copy in each site and no link."""
 
+import json
 import os
 import shlex
 import tempfile
@@ -31,12 +32,12 @@ class Lab:
         )
 
     def is_healthy(self) -> bool:
-        """`twinstore status` exits with 0 only if the cluster is healthy."""
+        """Status exits with 0 once redundancy is full, which small volumes can reach without the stopped node."""
         try:
-            self.run_status()
+            disks = json.loads(self.run_status("--json"))["disks"]
         except BenchError:
             return False
-        return True
+        return all(disk["state"] == "COMPONENT_STATE_UP" for disk in disks)
 
     def wait_until_healthy(self) -> None:
         wait_until(self.is_healthy, "a healthy cluster", HEALTH_TIMEOUT_S)
