@@ -84,7 +84,7 @@ large differences count. [docs/disks.md](../docs/disks.md#measurements) has the 
 Six of six runs with one generator thread collapsed before any fault, with a quarter to a half of the CPU idle. Minutes later the same command ran normally.
 Forty busy processes for 4 s reproduced it: the rate stayed below 5 tx/s for the remaining minute, with the nodes 18% busy and the generator's thread saturated
 in dials, handshakes and `malloc`. The C++ client closed a connection at each timeout, and the replacements caused the next timeouts. With two threads it recovered
-in 6 s. Since the client keeps such connections and the lab uses jemalloc (7480956), one thread recovers too. The first series kept no profile, so its three
+in 6 s. Since the client keeps such connections and the lab uses jemalloc (11799c9, 7480956), one thread recovers too. The first series kept no profile, so its three
 collapses match this one only by their symptoms.
 
 ### Hung disks
