@@ -69,18 +69,26 @@ class CommandTest(MaintenanceTestCase):
     def test_documented_curl_examples(self) -> None:
         """Runs the sh blocks in one shell. A json block is a subset of what the block before it prints."""
         blocks = re.findall(r"```(sh|json)\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.DOTALL)
-        script = "\n".join(text if language == "sh" else "echo" for language, text in blocks)
+        script = "\n".join(repeat_until_healthy(text) if language == "sh" else "echo" for language, text in blocks)
         replies = [json.loads(line) for line in self.run_program("bash", "-euc", script).splitlines()]
         expected_replies = [json.loads(text) for language, text in blocks if language == "json"]
         self.assertGreater(len(expected_replies), 4)
         for reply, expected in zip(replies, expected_replies, strict=True):
-            self.assertEqual(mask_values({name: reply.get(name) for name in expected}), mask_values(expected))
+            self.assertEqual(mask_versions({name: reply.get(name) for name in expected}), mask_versions(expected))
 
 
-def mask_values(document: object) -> str:
-    """Masks the values that depend on timing. test_a_healthy_status checks the health."""
-    text = re.sub(r'"version": "[1-9]\d*"', '"version": "N"', json.dumps(document, sort_keys=True))
-    return re.sub(r'"HEALTH_(OK|DEGRADED|CRITICAL|UNKNOWN)"', '"HEALTH"', text)
+def mask_versions(document: object) -> str:
+    return re.sub(r'"version": "[1-9]\d*"', '"version": "N"', json.dumps(document, sort_keys=True))
+
+
+def repeat_until_healthy(block: str) -> str:
+    """Repeats a block that calls GetStatus for up to 60 s, since a stalled disk degrades the health briefly."""
+    if "GetStatus" not in block:
+        return block
+    return (
+        f"for _ in $(seq 300); do reply=$({block}); [[ $reply == *'\"HEALTH_OK\"'* ]] && break; sleep 0.2; done\n"
+        'printf %s "$reply"\n'
+    )
 
 
 if __name__ == "__main__":

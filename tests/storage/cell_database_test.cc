@@ -3,9 +3,8 @@
 #include "storage/cell_database.h"
 
 #include <gtest/gtest.h>
+#include <rocksdb/cache.h>
 #include <xxhash.h>
-
-#include <fstream>
 
 #include "tests/storage/store_fixture.h"
 #include "tests/support/temporary_directory.h"
@@ -44,7 +43,7 @@ class CellDatabaseTest : public testing::Test {
   void damage_first_block_of_second_table() {
     const std::string path = database_.list_files().at(1).path;
     database_.close();
-    std::fstream(path, std::ios::in | std::ios::out).seekp(100) << "damage";
+    flip_bit(path, 100);
   }
 
   Result<CellPage> scan_cells(const rocksdb::Snapshot* snapshot = nullptr) {
@@ -101,6 +100,53 @@ TEST_F(CellDatabaseTest, CompactionReportsDamageAtStartOfTable) {
   const Result<> result = database_.compact_range({kSpace.volume, std::nullopt});
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kDataLoss);
+}
+
+// The offsets reach data, index, filter, tombstone and property blocks, and the blobs.
+TEST_F(CellDatabaseTest, DamageAnywhereIsAnErrorOrHarmless) {
+  write_cells(0, 60, 100);
+  ASSERT_TRUE(database_.flush());
+  remove_volume();
+  write_cells(20, 60, 100);
+  ASSERT_TRUE(database_.flush());
+  write_cells(30, 10, 100);
+  write_cells(50, 1, 8192);
+  ASSERT_TRUE(database_.flush());
+  int failed_scan_count = 0;
+  for (const CellFile& file : database_.list_files()) {
+    for (uint64_t offset = 0; offset < file.size; offset += offset + 1800 < file.size ? 2003 : 3) {
+      SCOPED_TRACE(fmt::format("{} at offset {} of {}", file.path, offset, file.size));
+      database_.close();
+      flip_bit(file.path, offset);
+      options_.block_cache->EraseUnRefEntries();
+      if (database_.open(CellOpenMode::kReadOnly)) {
+        const Result<CellPage> page = scan_cells();
+        failed_scan_count += page ? 0 : 1;
+        EXPECT_TRUE(!page || std::map(page->cells.begin(), page->cells.end()) == expected_);
+        for (const int index : {0, 20, 35, 50, 79}) {
+          const std::string key = make_key(index);
+          const CellValue expected = expected_.contains(key) ? CellValue(expected_[key]) : std::nullopt;
+          EXPECT_TRUE(database_.read(kSpace, key).value_or(expected) == expected) << key;
+        }
+      }
+      flip_bit(file.path, offset);
+    }
+  }
+  EXPECT_GT(failed_scan_count, 10);
+}
+
+TEST_F(CellDatabaseTest, DamagedIndexPartitionFailsScanAndCompaction) {
+  write_cells(0, 1000, 4000);
+  ASSERT_TRUE(database_.flush());
+  ASSERT_TRUE(database_.compact_range({kSpace.volume, std::nullopt}));
+  const CellFile file = database_.list_files().at(0);
+  database_.close();
+  // The index partitions precede the few small blocks that end the table.
+  flip_bit(file.path, file.size - 3000);
+  options_.block_cache->EraseUnRefEntries();
+  ASSERT_TRUE(database_.open(CellOpenMode::kExisting));
+  EXPECT_FALSE(scan_cells());
+  EXPECT_FALSE(database_.compact_range({kSpace.volume, std::nullopt}));
 }
 
 TEST_F(CellDatabaseTest, ScanOmitsCellsOfRemovedVolume) {

@@ -32,11 +32,6 @@ std::map<fs::path, std::string> read_directory(const fs::path& directory) {
   return files;
 }
 
-void flip_bit(const fs::path& path, uint64_t offset) {
-  const char byte = read_file(path).value().at(offset);
-  std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ 1));
-}
-
 class CorruptionTest : public StoreFixture {
  protected:
   // Volumes 1 to 3 each get one log entry, and a table file and a blob file of their own.

@@ -3,9 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
 #include <random>
 
+#include "common/files.h"
+
 namespace twinstore {
+
+void flip_bit(const std::filesystem::path& path, uint64_t offset) {
+  const char byte = read_file(path).value().at(offset);
+  std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ 1));
+}
 
 std::string generate_bytes(uint64_t seed, size_t size) {
   std::string bytes(size, '\0');

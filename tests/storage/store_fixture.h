@@ -10,6 +10,7 @@ namespace twinstore {
 
 // Incompressible bytes that depend only on `seed`.
 std::string generate_bytes(uint64_t seed, size_t size);
+void flip_bit(const std::filesystem::path& path, uint64_t offset);
 
 // Runs disk 1 of a DirectoryOpener on a real event loop. Its helpers throw on a timeout or a failed open.
 class StoreFixture : public testing::Test {
