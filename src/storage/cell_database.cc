@@ -172,10 +172,11 @@ Result<> CellDatabase::verify_checksums() {
   }
   // A block that was damaged in memory, before it was written, has a matching file checksum.
   TWINSTORE_TRY_IO(convert_status(database_->VerifyChecksum()));
-  // VerifyChecksum() does not read blob files; an iterator does.
-  CellIterator iterator(*database_, *tombstones_, nullptr, {"", kEndKey});
-  while (iterator.is_valid()) iterator.advance();
-  return convert_status(iterator.get_status());
+  // VerifyChecksum() does not read blob files; an iterator does. Deleted cells need not be told apart.
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(create_iterator_options()));
+  iterator->SeekToFirst();
+  while (iterator->Valid()) iterator->Next();
+  return convert_status(iterator->status());
 }
 
 std::vector<CellFile> CellDatabase::list_files() {

@@ -2,6 +2,13 @@
 
 namespace twinstore {
 
+rocksdb::ReadOptions create_iterator_options() {
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;
+  options.ignore_range_deletions = true;
+  return options;
+}
+
 CellIterator::CellIterator(rocksdb::DB& database, const MemtableTombstones& tombstones,
                            const rocksdb::Snapshot* snapshot, EncodedKeyRange range)
     : database_(database),
@@ -9,10 +16,9 @@ CellIterator::CellIterator(rocksdb::DB& database, const MemtableTombstones& tomb
       // Before the iterator lists the tables, so that no flush hides a tombstone.
       has_range_tombstones_(tombstones.overlaps(range_)) {
   lookup_options_.snapshot = snapshot;
-  rocksdb::ReadOptions options = lookup_options_;
-  options.fill_cache = false;
+  rocksdb::ReadOptions options = create_iterator_options();
+  options.snapshot = snapshot;
   options.iterate_upper_bound = &upper_bound_;
-  options.ignore_range_deletions = true;
   // The iterator opens a table before it returns any key in that table's range.
   options.table_filter = [this](const rocksdb::TableProperties& table) {
     has_range_tombstones_ |= has_range_tombstone(table, range_);

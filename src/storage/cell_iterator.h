@@ -9,11 +9,13 @@
 
 namespace twinstore {
 
-// Iterates forward over the keys in a range, and reports every read error.
-//
-// While it applies range tombstones, an iterator of RocksDB 7.8 drops an error in the first block of a
-// level's next table, and omits the rest of that level (journal/code-audit.md). This one ignores range
-// tombstones instead. If one overlaps the range, it confirms each key with a Get(), which applies them.
+// Every RocksDB iterator needs these options, which ignore range tombstones. While it applies them, an
+// iterator of RocksDB 7.8 drops an error in the first block of a level's next table, and omits the rest of
+// that level (journal/code-audit.md).
+rocksdb::ReadOptions create_iterator_options();
+
+// Iterates forward over the keys in a range, and reports every read error. If a range tombstone overlaps the
+// range, it confirms each key with a Get(), which applies the tombstone.
 class CellIterator {
  public:
   // With a null `snapshot`, a cell may also show writes that follow this call.
