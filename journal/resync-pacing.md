@@ -119,6 +119,26 @@ after the halving, because the last few of North's volumes shared the link equal
 So volumes that wait to fail back now go first at the target and the source, and a keyspace fails back at three quarters instead of at
 its last volume. That run already had the first change. The threshold is a compromise by reasoning; other values were not measured.
 
+A second round made the weights steeper (16 times between failback and other volumes, from 4), the forward pause 1.5 times the
+estimate, and the reverse period 0.65 times instead of 1.3. *Model*, 100 Mb/s with 0.7 ms of jitter: the weights cut the added p99 from 6.6 to 5.6 ms,
+the pause to 4.5 ms, and a reverse factor of 0.78 or 0.39 to 4.3 or 2.6 ms, at 96% or 93% of the spare capacity.
+
+With two copies per site, failback then began after 45% of the rebuild's time, and the standard halved-link drill passed. With one copy it began after
+81%, and the drill failed. The cause is not established. A guess: South makes second copies of the lowest volumes first, which are North's,
+and risk then ranks them behind every last copy.
+
+## The minimum round trip drifts
+
+A light load never empties the queue, so each new minimum includes part of the standing queue. *Model*, 100 Mb/s with 1 Mb/s live, over 40
+minutes: the median queue grew from 1.3 to 5.9 ms with 4 senders, and from 5.3 to 15.3 ms with 24. All senders now pause for the same 200 ms of
+each minute, and it levels off at 1.5 and 8.0 ms. The drills were too short to show this.
+
+## Result
+
+On 32 vCPUs the standard drill gives 1.17x and 1.14x in 227 and 214 s; before, on 16, it gave 1.61x and 1.70x in 294 s. The machines differ and
+the versions were not alternated, so the changes' shares of that are unknown. One benchmark on a contended host (1,048 s of vCPU wait) had a healthy p99
+of 146 ms and 153 ms in the rebuild, against 61 ms afterwards, with 69% of the spare link.
+
 ## Fixed rate and no pacing
 
 At 1,000 tx/s, a fixed 70 Mb/s per node gave a p99 of 57 ms and used 83% of the spare capacity; the delay law gave 53 ms and 85%. They
