@@ -32,7 +32,7 @@ constexpr double kMinCounterLimit = 32;
 constexpr Duration kMinCounterLatency = 100ms;
 constexpr Duration kMaxCounterLatency = 300ms;
 // A backlog has this long to drain before the limit falls below it. Meanwhile it may grow by kBacklogGrowth,
-// or by any amount if it began as a stall, as in a failover.
+// or by any amount if it began as a stall, as in a failover, or if shedding batch work may yet drain it.
 constexpr Duration kCongestionPeriod = 1s;
 constexpr double kBacklogGrowth = 1.25;
 // Longer than the standing delay takes to show a surge.
@@ -230,7 +230,7 @@ void AdmissionController::adjust_counter_limit() {
     counter_limit_ =
         std::min(0.9 * std::min(counter_limit_, active_count), count_finished(kMaxCounterLatency));
   } else if (uncongested_time_ != now && active_count >= kMinCounterLimit &&
-             now - stall_time_ > kStallRecoveryPeriod) {
+             now - stall_time_ > kStallRecoveryPeriod && !load_.is_batch_work_refused()) {
     counter_limit_ = std::min(counter_limit_, kBacklogGrowth * active_count);
   }
   counter_limit_ = std::clamp(std::max(counter_limit_, count_finished(kMinCounterLatency)), kMinCounterLimit,
