@@ -109,3 +109,9 @@ Commit fa5a245 reverted the hold, which restores the source of af2403e. Seeds 27
 In seed 69684 itself the check was wrong: the disk had worked until 0.45 s before the report. The check now counts a reported disk as working until it hung, instead
 of until its last report before that. Both scripted tests fail without their fix. The first took four attempts, because the return of a former full copy
 starts a new epoch anyway; the bug needs an intact log whose return changes no configuration.
+
+## Planted bugs that stopped being caught
+
+After the controller gained two more defences against a dead site winning a cut, removing the first one failed no test; the planted bug now removes all three.
+`give_up_on_a_destroyed_site` had been caught by one seed in 500, and a changed schedule lost it. It now has a scripted test, `OlderCopiesDoNotServeInItsPlace`,
+and also removes the controller's check, which otherwise stops the recovery first.

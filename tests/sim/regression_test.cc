@@ -70,6 +70,21 @@ TEST_F(Regression, RecoveryLeavesADamagedLogWhenTheIntactLogReturns) {
   EXPECT_EQ(read_value().text(), "x");
 }
 
+TEST(DestroyedSiteTest, OlderCopiesDoNotServeInItsPlace) {
+  Scenario scenario({.copies_per_site = 1});
+  Cluster& cluster = scenario.get_cluster();
+  ASSERT_TRUE(is_committed(scenario.put("north/x", "old")));
+  for (const NodeId node : cluster.list_nodes(kSouth)) cluster.get_disk(node).get_machine().pause();
+  ASSERT_TRUE(is_committed(scenario.put("north/x", "new", kFailoverTimeout)));
+  scenario.get_world().run_for(1s);
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.get_disk(node).wipe();
+  cluster.heal();
+  const Result<v1::Record> record = scenario.get("north/x", kFailoverTimeout);
+  ASSERT_FALSE(record) << record->value().text();
+  EXPECT_EQ(record.error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(scenario.get_world().get_violation().value_or(""), "");
+}
+
 TEST_F(Regression, DiskThatHungDuringAPauseOfItsNodeIsNoCopy) {
   start_cluster(1);
   const DiskId member = get_south_member();
