@@ -123,7 +123,7 @@ A second round made the weights steeper (16 times between failback and other vol
 estimate, and the reverse period 0.65 times instead of 1.3. *Model*, 100 Mb/s with 0.7 ms of jitter: the weights cut the added p99 from 6.6 to 5.6 ms,
 the pause to 4.5 ms, and a reverse factor of 0.78 or 0.39 to 4.3 or 2.6 ms, at 96% or 93% of the spare capacity.
 
-With two copies per site, failback then began after 45% of the rebuild's time, and the standard halved-link drill passed. With one copy it began after
+With two copies per site, failback then began after about half of the rebuild's time, and the standard halved-link drill passed. With one copy it began after
 81%, and the drill failed. The cause is not established. A guess: South makes second copies of the lowest volumes first, which are North's,
 and risk then ranks them behind every last copy.
 
