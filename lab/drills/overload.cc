@@ -116,9 +116,10 @@ void report_idle_throughput(Drill& drill, std::string_view subject, std::string_
                              fmt::format("{:.1f} of {:.1f} per second", throughput, baseline));
 }
 
-// The baseline is the same work at counter priority, on the same data. The runs alternate in mirrored order,
-// so that a drift in the data or in the machine's speed affects both alike.
-void report_idle_batch_throughput(Drill& drill) {
+// One baseline is the same work at counter priority, on the same data. The runs alternate in mirrored order,
+// so that a drift in the data or in the machine's speed affects both alike. Only the other, the calibration,
+// shows a cost of admission control that both priorities pay.
+void report_idle_batch_throughput(Drill& drill, double calibrated_throughput) {
   const DrillOptions& options = drill.get_options();
   // Indexed by whether the priority is raised.
   std::array<double, 2> throughputs{};
@@ -133,6 +134,8 @@ void report_idle_batch_throughput(Drill& drill) {
     if (is_raised) drill.run_for(std::min(kCounterActivityPeriod, options.phase_duration / 4));
   }
   report_idle_throughput(drill, "batch work gets", "at counter priority", throughputs[0], throughputs[1]);
+  report_idle_throughput(drill, "batch work gets", "without admission control", throughputs[0],
+                         calibrated_throughput);
 }
 
 void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
@@ -143,7 +146,7 @@ void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
   set_load(drill, 0);
   drill.begin_phase("drain");
   drill.run_for(std::min(options.workload.background_timeout, options.phase_duration));
-  report_idle_batch_throughput(drill);
+  report_idle_batch_throughput(drill, capacity.batch);
   // At counter priority reports would not share snapshots, so their baseline is the calibration.
   report_idle_throughput(drill, "reports get", "without admission control",
                          measure_sustained_throughput(drill.get_cluster(), options, workload,
