@@ -1,7 +1,7 @@
 # Code audit
 
 Model-written, by a model that wrote none of the audited code. The method was reading, and a failing test for each
-suspected fault. It covers the code of 7 January 2027.
+suspected fault. It covers the code of 7 January 2027. A [second review](#second-review) covers the later changes.
 
 Read in full: `src/transaction`, `src/replication`, `src/storage`, and the implementation files of `src/controller/etcd`.
 Read in part: `src/node`, `src/controller`, `src/net`, `src/common`, `src/client`, `src/disk`, `src/cluster` and
@@ -62,7 +62,7 @@ From the history of `tests/`, `sim/`, `lab/drills/` and `lab/check/`.
 
 ## What remains
 
-None of these was reproduced.
+None of these was reproduced. Later commits removed the quadratic lists (5eac9cd) and handle `NOSPACE` (c2ddac8).
 
 - **Memory for reads is bounded per request, not per node.** One `Get` can hold 16 MiB for each of 12 volumes, and
   admission counts requests. Thousands of concurrent reads of 8 MiB records can exhaust a node.
@@ -73,3 +73,79 @@ None of these was reproduced.
   acknowledged entries with it, and recovery may take that for a torn tail. The other copies then hold them.
 - A scan aborts its node if a large record is listed by one copy and absent from another, which needs diverged copies.
 - A disk's error text is a protobuf `string`. If RocksDB ever put invalid UTF-8 in it, the node's report would not parse.
+
+## Second review
+
+Model-written, by another model that wrote none of the reviewed code. It covers the changes since c41fa1a. The fix below is that
+model's own, and nobody else has reviewed it. Not read: `src/admission`, `src/cli`, placement, the TLS stream and the handshake queue.
+
+### A damaged block could end a scan without an error
+
+RocksDB 7.8.3 drops an iterator's error if it occurs in the first block of a level's next table. The iterator then omits the rest of
+that level, and its status is OK. RocksDB fixed this in 2023 (pull requests 11782 and 11786). With one damaged block, a scan
+returned 8,305 of 10,000 cells, and the salvage of a volume reported success. Reports, backups and the snapshots of a rebuild use
+the same scan, so they could lack records or hold old ones.
+
+| Option (the first three were not built) | Result |
+|---|---|
+| Record read errors in our file system layer | It does not see a checksum mismatch. |
+| Seek again after each change of table | A seek can cross to the next table too, past hidden keys. |
+| Ignore range tombstones, which avoids the faulty path | Alone, it returns the old cells of a volume that was removed and added again. |
+| The same, and confirm each key with `Get` once any tombstone is met | Correct, but every snapshot install leaves a tombstone, which would slow all scans of that disk. |
+| The same, only if a tombstone overlaps the scanned range (7b345c4) | Chosen. A table property and a list for the memtables name the ranges. |
+
+The cost is in scans of a reused range. Until compaction removes the old cells, a scan reads past them and looks each key up:
+the test of this case takes 11 s instead of 2.7 s on the modelled SSD. Other scans were not timed. The first version took a RocksDB snapshot for each scan.
+A table was then rewritten after the snapshot's release, which failed `VerificationResumesAfterRestart`, so scans take none.
+
+### Assumptions about other software
+
+Tests named here are in `tests/storage/cell_database_test.cc`, and run against the installed RocksDB. The source of 7.8 itself was not opened.
+
+| Assumption | Checked against | Verdict |
+|---|---|---|
+| An iterator reports every read error. | RocksDB pull request 11782; `ScanReportsDamageAtStartOfTable`, `CopyReportsDamageAtStartOfTable` | **False; fixed.** |
+| A compaction or a `Get` reports damage. | Three tests that damage data, index, filter and tombstone blocks and blobs | Holds. |
+| A cache-only `Get` is never stale or wrongly absent. | Issue 8453, pull request 12443, `GetContext::MarkKeyMayExist`; a test with partitioned indexes | Holds. A miss can be OK with an empty value, which `try_read` treats as a miss. |
+| Without a WAL, a reopen keeps exactly the flushed batches. | `options.h` (`disableWAL`, `atomic_flush`); a test; `StoreModelTest` | Holds for our one column family. |
+| Flushes are ordered. | The change log of 7.8.2 | The known misordering needs more than two memtables, and is fixed in 7.8.2. We use two. |
+| `DeleteRange` hides old cells, and not later ones. | Two tests: in the memtable, flushed, compacted under a snapshot, reopened | Holds. |
+| A failed `RangeSync` fails the file. | sync_file_range(2); `DiskFile::write_back` | The call returns I/O errors and makes nothing durable. We keep its error for the later `fsync`, so RocksDB's handling does not matter. |
+| `O_DSYNC` and `fsync` reach stable storage. | open(2), fsync(2) of man-pages 6.03 | Holds, with the device's cache. A new name also needs the directory's sync, as the first review found it done. |
+| An etcd value comparison fails for an absent key, and version 0 means absent. | etcd's `applyCompare` | Holds. |
+| `NOSPACE` refuses writes, and allows compaction. | `applierV3Capped`; `SpaceAlarmOfAFormerMemberIsDisarmed` | Holds. |
+| A crash during defragmentation is safe. | etcd pull requests 11613 and 14685; Kubernetes pull request 114093 | Holds for 3.4.23: one bug ends at 3.4.4, and the other is in 3.5.0 to 3.5.5. On a full disk etcd crashes instead (issue 18810). |
+| etcd allows one learner. | `maxLearners` in its membership package | Holds. |
+| etcd reads the revocation list for each accepted connection. | `checkCRL` of a later release; `EtcdRequiresACertificateAndRefusesNodesAndRevokedControllersAsPeers` | Holds. It checks no established connection, and we give it no list for its client port. |
+| Connect's error codes map to our HTTP statuses. | connect-go, `connectCodeToHTTP` | All 14 match current releases. The timeout header was not checked against the specification. |
+
+### Changed checks
+
+| Change | Verdict |
+|---|---|
+| The simulator counts a hung disk as usable until its hang began, not until its last earlier report (80f3551). | More lenient by the time between the two, and true to the promise. A new regression test asserts the copy count directly. |
+| The simulator skips an attempt on a dead branch (c0036ae). | As strict: without another durable attempt it still reports a violation. |
+| The simulated store runs probes instead of deriving the stall from the hang. | Stricter: the node no longer knows more than a real one. |
+| 30% of the simulator's full-disk faults became filling disks (9827062). | A new fault, and 30% fewer full disks per seed. |
+| The curl example masked the health (65c2bcb). | **Was weaker; restored.** It accepted any health, and now must print `HEALTH_OK`. |
+| The health is polled for 60 s in the command tests (65c2bcb). | Weaker: a briefly wrong health passes. The old check failed on a correct status. |
+| Idle batch work was compared with counter priority instead of the calibration (a4d62c6). | **Was weaker; restored.** The change followed misses at 60 to 81%, and cannot show a cost that both priorities pay. Both are judged now. |
+| Disk-bound capacity includes the time to finish flushes (7480956). | A lower capacity, so less load is offered. It is the sustainable rate that the drill calls for, but results before and after cannot be compared. |
+| Retry storm: two nodes share a CPU, each office has its own address, and 8,000 connections replace 2,000 per thread (bee2b94, 7480956). | The limits are unchanged. The cluster is smaller, and the server can now tell offices apart before the handshake. The drill no longer covers offices behind one address. |
+| A resumed rebuild may resend only the writes that North missed (3e0341d). | Stricter. |
+| `all-slow` also bounds the service gap and the recovery (c849fa9). | Stricter. |
+| With `--correctness-only`, the disk drills judge no delay, alert or "nothing is evicted", and need one success (c849fa9, cff31f0). | Full runs are as strict. These short runs are new, and show only a clean history, the eviction and the repair. |
+| The backup test waits 17 s instead of 67 s for a snapshot to expire (1e44c6f). | As strict with `SnapshotExpiresAMinuteAfterTheLastPage`. |
+| The capacity runbook fills one node instead of three (211e6ff). | Weaker: it no longer covers a whole full site. |
+| The controller's limits for a hung and a slow disk fell to 200 and 700 ms. | Stricter. |
+| The link model has two directions; two corruption tests account for the reserve file; three planted bugs follow moved code. | As strict. |
+
+### Design and what remains
+
+The duplicate search found no repeated logic in `src/`. Reading found no fault in the partial participant lists, the snapshots that
+omit logged cells, the early release of background reads' locks, or the partitioned backup. None of these was reproduced:
+
+- Checkpoints and prepares changed incompatibly under format and protocol version 1. No version has been released, but a cluster of c41fa1a must not be
+  upgraded in place: an old node would take a partial participant list for a whole one.
+- An import retries without limit or message while a full disk refuses its writes.
+- `BlockingClient::scan` and the server each define the 60 s of a snapshot's lease.
