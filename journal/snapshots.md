@@ -23,3 +23,9 @@ makes every volume capture its state before any timestamp is chosen.
 
 The pin is answered only once all earlier prepares are decided. A transaction can be acknowledged with a commit timestamp
 that came from a volume outside the scan; waiting for its decision puts that timestamp below T.
+
+## Snapshots that outlived their scans
+
+The black-box audit found that about 20 scans a second could get every scan refused, counters' included, for minutes. A refused scan released its snapshot at once, but a
+node forgot the release before the pin was committed, and then gave the pin a new 15 s lease. Refusals on one volume thus filled all the others. A node now remembers an
+ended lease for 15 s. A partitioned scan also releases its initial lease, and 32 of a volume's 128 snapshots are reserved for counters. `SnapshotLimitTest` covers the three.

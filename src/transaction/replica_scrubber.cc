@@ -26,7 +26,7 @@ ReplicaScrubber::Scrub::Scrub(const NodeContext& context, const wire::VolumeInfo
     : volume(info.id()),
       epoch(info.config().epoch()),
       snapshot(context.runtime.generate_random() | 1),
-      opener(context, snapshot, {volume}) {
+      opener(context, snapshot, {volume}, WorkClass::kScrub) {
   for (const wire::Member& member : info.config().members())
     copies[member.disk()].progress_time = context.runtime.now();
 }

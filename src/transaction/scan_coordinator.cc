@@ -103,7 +103,8 @@ void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan) {
   } else {
     scan.position.set_snapshot_id(scan_id);
     scan.position.set_snapshot_wall_micros(context_.runtime.get_wall_micros());
-    scan.opener = std::make_unique<SnapshotOpener>(context_, scan_id, scan.plan.volumes);
+    scan.opener =
+        std::make_unique<SnapshotOpener>(context_, scan_id, scan.plan.volumes, scan.request.priority);
   }
   scan.position.set_scan_id(scan_id);
   scan.position.set_range_hash(scan.plan.range_hash);
@@ -200,6 +201,7 @@ void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
     broadcast_lease(position, kSnapshotLease);
     response.add_partition_tokens(format_page_token(position));
   }
+  broadcast_lease(scan.position, 0s);
   scan.done(std::move(response));
 }
 

@@ -2,8 +2,9 @@
 
 namespace twinstore {
 
-SnapshotOpener::SnapshotOpener(const NodeContext& context, SnapshotId id, std::vector<VolumeId> volumes)
-    : context_(context), id_(id), volumes_(std::move(volumes)) {
+SnapshotOpener::SnapshotOpener(const NodeContext& context, SnapshotId id, std::vector<VolumeId> volumes,
+                               WorkClass priority)
+    : context_(context), id_(id), volumes_(std::move(volumes)), priority_(priority) {
   start_round();
 }
 
@@ -16,6 +17,7 @@ void SnapshotOpener::send_step(VolumeId volume, OwnerCall& call) {
   message.mutable_snapshot_step()->set_volume(volume);
   message.mutable_snapshot_step()->set_snapshot_id(id_);
   message.mutable_snapshot_step()->set_timestamp(timestamp_);
+  message.mutable_snapshot_step()->set_priority(static_cast<uint32_t>(priority_));
   call.send(context_, volume, std::move(message));
 }
 

@@ -11,7 +11,8 @@ namespace twinstore {
 // they report. It holds every transaction that was acknowledged before the first round.
 class SnapshotOpener {
  public:
-  SnapshotOpener(const NodeContext& context, SnapshotId id, std::vector<VolumeId> volumes);
+  SnapshotOpener(const NodeContext& context, SnapshotId id, std::vector<VolumeId> volumes,
+                 WorkClass priority);
 
   void handle_reply(const wire::SnapshotStepReply& reply);
   void tick();
@@ -26,6 +27,7 @@ class SnapshotOpener {
   const NodeContext& context_;
   const SnapshotId id_;
   const std::vector<VolumeId> volumes_;
+  const WorkClass priority_;
   // 0 in the first round.
   Timestamp timestamp_ = 0;
   Timestamp max_timestamp_ = 0;

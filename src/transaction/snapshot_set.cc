@@ -1,11 +1,14 @@
 #include "transaction/snapshot_set.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 
 namespace twinstore {
 namespace {
 
 constexpr size_t kMaxSnapshotCount = 128;
+constexpr size_t kCounterReserveCount = 32;
 
 void apply_commit(RecordSnapshot& records, const wire::Prepare& prepare, Timestamp commit_timestamp) {
   TWINSTORE_PROBE("snapshot.apply_late_commit");
@@ -30,12 +33,14 @@ void SnapshotLeases::set_lease(const wire::SnapshotLease& lease) {
 
 void SnapshotLeases::remove_expired() {
   if (expiries_.empty()) return;
-  std::erase_if(expiries_, [now = runtime_.now()](const auto& entry) { return entry.second <= now; });
+  std::erase_if(expiries_, [now = runtime_.now()](const auto& entry) {
+    return entry.second + kInitialSnapshotLease <= now;
+  });
 }
 
 bool SnapshotLeases::is_leased(SnapshotId snapshot) const {
-  const auto lease = expiries_.lower_bound({snapshot, 0});
-  return lease != expiries_.end() && lease->first.first == snapshot;
+  return std::any_of(expiries_.lower_bound({snapshot, 0}), expiries_.upper_bound({snapshot, UINT64_MAX}),
+                     [now = runtime_.now()](const auto& entry) { return entry.second > now; });
 }
 
 void SnapshotSet::pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells) {
@@ -82,6 +87,9 @@ const SnapshotSet::Snapshot* SnapshotSet::find_snapshot(SnapshotId id) const {
   return found == snapshots_.end() ? nullptr : &found->second;
 }
 
-bool SnapshotSet::is_full() const { return snapshots_.size() >= kMaxSnapshotCount; }
+bool SnapshotSet::is_full(WorkClass priority) const {
+  return snapshots_.size() + (priority == WorkClass::kCounter ? 0 : kCounterReserveCount) >=
+         kMaxSnapshotCount;
+}
 
 }  // namespace twinstore

@@ -25,7 +25,8 @@ class SnapshotLeases {
 
  private:
   const Runtime& runtime_;
-  // By snapshot and scan.
+  // By snapshot and scan. An ended lease stays for a while, because a release can overtake the pin, which
+  // would then get a new initial lease.
   std::map<std::pair<SnapshotId, uint64_t>, Time> expiries_;
 };
 
@@ -51,7 +52,7 @@ class SnapshotSet {
   };
   // Null if this copy does not have it.
   [[nodiscard]] const Snapshot* find_snapshot(SnapshotId id) const;
-  [[nodiscard]] bool is_full() const;
+  [[nodiscard]] bool is_full(WorkClass priority) const;
 
  private:
   std::map<SnapshotId, Snapshot> snapshots_;

@@ -23,6 +23,25 @@ class PartitionedScanTest : public ScenarioTest {
     });
   }
 
+  // Sends one attempt, which the client has no time to repeat.
+  bool open_snapshot(const std::string& prefix, WorkClass priority) {
+    v1::ScanRequest request;
+    request.set_prefix(prefix);
+    request.set_partition_count(1);
+    return get_scenario()
+        .wait_for_call<v1::ScanResponse>([&](auto done) {
+          get_cluster().add_client(kSouth).scan(request, {.priority = priority, .timeout = 900ms},
+                                                std::move(done));
+        })
+        .has_value();
+  }
+
+  int fill_snapshot_slots(const std::string& prefix, WorkClass priority) {
+    int count = 0;
+    while (count < 200 && open_snapshot(prefix, priority)) ++count;
+    return count;
+  }
+
   // Appends the keys of one partition, whose values must be those of the snapshot.
   void scan_partition(std::string page_token, std::vector<std::string>& scanned_keys) {
     while (!page_token.empty()) {
@@ -55,6 +74,40 @@ TEST_F(PartitionedScanTest, SnapshotExpiresAMinuteAfterTheLastPage) {
       scan_page(scan_page("", 1).value().partition_tokens(0)).value().next_page_token();
   run_for(67s);
   EXPECT_EQ(scan_page(page_token).error().code, ErrorCode::kAborted);
+}
+
+class SnapshotLimitTest : public PartitionedScanTest {
+ protected:
+  // A scrub would take one of the snapshots that the tests count.
+  void SetUp() override { start_cluster({.copies_per_site = 1, .scrub_interval = 24h}); }
+};
+
+TEST_F(SnapshotLimitTest, CountersHaveReservedSnapshots) {
+  EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kBatch), 96);
+  EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 32);
+  run_for(70s);
+}
+
+TEST_F(SnapshotLimitTest, FinishedScansLeaveNoSnapshots) {
+  for (int index = 0; index < 50; ++index) {
+    std::vector<std::string> scanned_keys;
+    const v1::ScanResponse opened = scan_page("", 3).value();
+    for (const std::string& token : opened.partition_tokens()) scan_partition(token, scanned_keys);
+  }
+  run_for(6s);
+  EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 128);
+  run_for(70s);
+}
+
+TEST_F(SnapshotLimitTest, RefusedScansLeaveNoSnapshotsOnOtherVolumes) {
+  ASSERT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 128);
+  // The release then arrives well before the pin is committed.
+  for (const NodeId node : get_cluster().list_nodes(kSouth)) get_cluster().get_disk(node).slow_down(25ms);
+  for (int index = 0; index < 10; ++index) ASSERT_FALSE(open_snapshot("", WorkClass::kCounter));
+  get_cluster().heal();
+  run_for(200ms);
+  EXPECT_EQ(fill_snapshot_slots("south/", WorkClass::kCounter), 128);
+  run_for(70s);
 }
 
 TEST_F(PartitionedScanTest, PartitionCountIsBounded) {
