@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from audit_history import History, Json, group_transactions
+from audit_history import OK, REFUSALS, History, Json, group_transactions
 from audit_records import (
     check_accesses,
     check_outcomes,
@@ -12,7 +12,18 @@ from audit_records import (
     list_accesses,
     list_complete_scans,
 )
-from audit_service import MAX_GAP_S, check_durability, check_replies, check_status, measure_longest_gap
+from audit_service import (
+    MAX_GAP_S,
+    check_durability,
+    check_replies,
+    check_status,
+    count_keyspace_volumes,
+    list_written_volumes,
+    measure_longest_gap,
+)
+
+# Above this many volumes, docs/architecture.md resolves a lost coordinator's transaction through its first participant.
+MAX_NARROW_VOLUME_COUNT = 12
 
 
 @dataclass
@@ -50,6 +61,12 @@ def check_history(history: History) -> Verdict:
     committed = [transaction for transaction in transactions.values() if transaction.is_committed]
     deferrable_results = Counter(call.result for call in history.calls if call.priority != "counter")
     scans = list_complete_scans(history)
+    volume_counts = count_keyspace_volumes(history)
+    wide = [
+        entry
+        for entry in transactions.values()
+        if len(list_written_volumes(entry, volume_counts)) > MAX_NARROW_VOLUME_COUNT
+    ]
     figures = {
         "calls": len(history.calls),
         "committed": len(committed),
@@ -58,8 +75,11 @@ def check_history(history: History) -> Verdict:
         ),
         "refused": sum(entry.is_refused for entry in transactions.values()),
         "resent": sum(len(entry.attempts) > 1 for entry in transactions.values()),
+        "wide_committed": sum(entry.is_committed for entry in wide),
+        "wide_interrupted": sum(any(call.result not in {OK, *REFUSALS} for call in entry.attempts) for entry in wide),
         "reads": sum(not access.is_write for access in accesses),
         "scans": len(scans),
+        "partitioned_scans": sum("partitionCount" in pages[0].request for pages in scans),
         "counter_busy": sum(
             call.result == "resource_exhausted" and call.priority == "counter" for call in history.calls
         ),

@@ -76,11 +76,18 @@ class Client:
             if result != OK:
                 time.sleep(0.05)
 
-    def scan_prefix(self, prefix: str, page_size: int) -> bool:
-        """Reads all pages, each from any node. Returns whether it reached the last one."""
-        scan_id, page_token = uuid.uuid4().hex, ""
+    def scan_prefix(self, prefix: str, page_size: int, partition_count: int = 0) -> bool:
+        """Reads all pages, each from any node, and one partition after another. Returns whether it read them all."""
+        scan_id, request = uuid.uuid4().hex, {"prefix": prefix, "limit": page_size}
+        if not partition_count:
+            return self._read_pages(request, scan_id, "")
+        call = self.send_request("Scan", request | {"partitionCount": partition_count}, scan_id)
+        tokens = call.response.get("partitionTokens", [])
+        return call.result == OK and all(self._read_pages(request, scan_id, token) for token in tokens)
+
+    def _read_pages(self, request: Json, scan_id: str, page_token: str) -> bool:
         for _ in range(1000):
-            call = self.send_request("Scan", {"prefix": prefix, "limit": page_size, "pageToken": page_token}, scan_id)
+            call = self.send_request("Scan", request | {"pageToken": page_token}, scan_id)
             if call.result == OK:
                 page_token = call.response.get("nextPageToken", "")
                 if not page_token:

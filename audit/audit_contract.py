@@ -18,11 +18,11 @@ COMMITTED = "OUTCOME_COMMITTED"
 INVALID = "invalid_argument"
 
 
-def call_method(cluster: Cluster, method: str, request: Json, token: str) -> Json:
-    """Resends while the node is busy or the outcome is unknown."""
+def call_method(cluster: Cluster, method: str, request: Json, token: str, attempt_count: int = 30) -> Json:
+    """Resends, without recording, while the node is busy or the outcome is unknown."""
     service = "AdminService" if method.endswith(("Token", "Draining")) else "RecordService"
     headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Connect-Timeout-Ms": "30000"}
-    for _ in range(30):
+    for _ in range(attempt_count):
         host = cluster.urls[0].removeprefix("https://")
         connection = http.client.HTTPSConnection(host, timeout=40, context=cluster.tls_context)
         connection.request("POST", f"/twinstore.v1.{service}/{method}", json.dumps(request), headers)

@@ -6,7 +6,7 @@ import time
 import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 
 from audit_client import Client, Cluster
 from audit_history import OK, Json, Transaction, get_time, group_transactions, read_history
@@ -15,12 +15,19 @@ KEYSPACES = ("north", "south", "state")
 BANK_PREFIX = "state/audit/bank/"
 LEDGER_KEY = BANK_PREFIX + "transfer-count"
 ACCOUNT_KEYS = [f"{BANK_PREFIX}{index:02}" for index in range(24)]
+WIDE_KEYS = [f"{keyspace}/audit/wide/{index}" for keyspace in KEYSPACES for index in range(64)]
+# Out of 24 volumes, this many keys fall into 17 on average.
+WIDE_KEY_COUNT = 30
 READ_BACK_TIMEOUT_S = 120
 
 
 def choose_key(kind: str, key_count: int) -> str:
     """Returns one of `key_count` keys per keyspace. Low indexes are far more frequent."""
     return f"{random.choice(KEYSPACES)}/audit/{kind}/{int(key_count * random.random() ** 3)}"
+
+
+def make_transaction_id() -> str:
+    return uuid.uuid4().hex[:16]
 
 
 def make_put(key: str, text: str) -> Json:
@@ -39,7 +46,7 @@ def parse_account(record: Json) -> tuple[int, int]:
 
 def commit_with_receipt(client: Client, make_mutations: Callable[[str], list[Json]], records: list[Json]) -> None:
     """Adds a record that is never overwritten, so that the read-back shows whether the transaction was applied."""
-    transaction_id = uuid.uuid4().hex[:16]
+    transaction_id = make_transaction_id()
     mutations = make_mutations(transaction_id)
     mutations.append(make_put(f"{random.choice(KEYSPACES)}/audit/r/{transaction_id}", transaction_id))
     random.shuffle(mutations)
@@ -59,7 +66,7 @@ def read_register(client: Client) -> None:
 
 def write_register(client: Client) -> None:
     """Commits a single-volume transaction."""
-    transaction_id = uuid.uuid4().hex[:16]
+    transaction_id = make_transaction_id()
     client.commit_transaction(
         {"transactionId": transaction_id, "mutations": [make_put(choose_key("register", 4), transaction_id)]}
     )
@@ -114,6 +121,33 @@ def attempt_write_skew(client: Client) -> None:
         commit_with_receipt(client, lambda text: [make_put(random.choice(records)["key"], text)], records)
 
 
+def insert_wide_batch(client: Client) -> None:
+    """Inserts records that are never overwritten, so that the read-back shows a partly applied transaction."""
+
+    def make_mutations(transaction_id: str) -> list[Json]:
+        keys = [f"{random.choice(KEYSPACES)}/audit/b/{transaction_id[:12]}.{index}" for index in range(WIDE_KEY_COUNT)]
+        return [make_put(key, transaction_id) for key in keys]
+
+    commit_with_receipt(client, make_mutations, [])
+
+
+def overwrite_wide_keys(client: Client) -> None:
+    """Reads contended keys, takes some as conditions, and overwrites the others and one of the conditions."""
+    keys = random.sample(WIDE_KEYS, WIDE_KEY_COUNT)
+    condition_count = random.choice([1, 2, WIDE_KEY_COUNT // 2])
+    if records := get_records(client, keys[:condition_count]):
+        commit_with_receipt(client, lambda text: [make_put(key, text) for key in keys[condition_count - 1 :]], records)
+
+
+def validate_wide_reads(client: Client) -> None:
+    if records := get_records(client, random.sample(WIDE_KEYS, WIDE_KEY_COUNT)):
+        client.send_request("Commit", {"conditions": make_conditions(records)})
+
+
+def scan_bank_partitions(client: Client) -> None:
+    client.scan_prefix(BANK_PREFIX, random.choice([2, 100]), partition_count=random.choice([2, 5, 256]))
+
+
 def scan_bank(client: Client) -> None:
     client.scan_prefix(BANK_PREFIX, random.choice([7, 100]))
 
@@ -130,11 +164,13 @@ OFFICE_OPERATIONS: list[Operation] = [
     *[insert_record, transfer_balance, attempt_write_skew] * 2,
     *[add_to_sum, increment_sequence, toggle_hold],
 ]
+WIDE_OPERATIONS: list[Operation] = [insert_wide_batch, overwrite_wide_keys, overwrite_wide_keys, validate_wide_reads]
+# A client, the operations that it chooses from, and the mean seconds between them.
+Worker = tuple[Client, list[Operation], float]
 
 
 @contextmanager
-def run_load(cluster: Cluster, office_count: int, think_time_s: float) -> Iterator[None]:
-    """Runs `office_count` clients per site that fail over, two pinned to each node, scans and status polls."""
+def run_workers(workers: list[Worker]) -> Iterator[None]:
     stop_event = threading.Event()
 
     def run_worker(client: Client, operations: list[Operation], mean_delay_s: float) -> None:
@@ -142,15 +178,6 @@ def run_load(cluster: Cluster, office_count: int, think_time_s: float) -> Iterat
             random.choice(operations)(client)
         client.close_connections()
 
-    workers: list[tuple[Client, list[Operation], float]] = []
-    for urls in cluster.sites.values():
-        workers += [(Client(cluster, urls), OFFICE_OPERATIONS, think_time_s) for _ in range(office_count)]
-        workers += [(Client(cluster, urls, priority), [scan_bank], 0.3) for priority in ("counter", "batch", "report")]
-        workers.append((Client(cluster, urls, "batch"), [insert_record, add_to_sum], think_time_s))
-        workers.append((Client(cluster, urls), [poll_status], 0.05))
-    for url in cluster.urls:
-        workers.append((Client(cluster, [url], is_pinned=True), [read_register], 0.05))
-        workers.append((Client(cluster, [url], is_pinned=True), REGISTER_OPERATIONS, 0.05))
     with ThreadPoolExecutor(len(workers)) as executor:
         futures = [executor.submit(run_worker, *worker) for worker in workers]
         try:
@@ -159,6 +186,22 @@ def run_load(cluster: Cluster, office_count: int, think_time_s: float) -> Iterat
             stop_event.set()
         for future in futures:
             future.result()
+
+
+def run_load(cluster: Cluster, office_count: int, think_time_s: float) -> AbstractContextManager[None]:
+    """Runs `office_count` offices per site, wide transactions, two clients pinned to each node, scans and polls."""
+    workers: list[Worker] = []
+    for urls in cluster.sites.values():
+        workers += [(Client(cluster, urls), OFFICE_OPERATIONS, think_time_s) for _ in range(office_count)]
+        workers += [(Client(cluster, urls, priority), [scan_bank], 0.3) for priority in ("counter", "batch", "report")]
+        workers.append((Client(cluster, urls, "batch"), [insert_record, add_to_sum], think_time_s))
+        workers += [(Client(cluster, urls), WIDE_OPERATIONS, 5 * think_time_s) for _ in range(2)]
+        workers += [(Client(cluster, urls, priority), [scan_bank_partitions], 4.0) for priority in ("batch", "report")]
+        workers.append((Client(cluster, urls), [poll_status], 0.05))
+    for url in cluster.urls:
+        workers.append((Client(cluster, [url], is_pinned=True), [read_register], 0.05))
+        workers.append((Client(cluster, [url], is_pinned=True), REGISTER_OPERATIONS, 0.05))
+    return run_workers(workers)
 
 
 def read_back(cluster: Cluster) -> None:

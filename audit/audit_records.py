@@ -65,12 +65,26 @@ def list_commit_accesses(source: str, start: float, call: Call) -> Iterator[Acce
         yield Access(source, key, start, call.end, int(call.response["version"]), value, is_write=True, delta=delta)
 
 
+def split_partitions(pages: list[Call]) -> list[list[Call]]:
+    """Returns the pages of each partition that was read to its end. A scan without partitionCount has one."""
+    partitions: list[list[Call]] = [[]]
+    for page in pages[1:] if "partitionCount" in pages[0].request else pages:
+        partitions[-1].append(page)
+        if not page.response.get("nextPageToken"):
+            partitions.append([])
+    return partitions[:-1]
+
+
+def count_partitions(pages: list[Call]) -> int:
+    return len(pages[0].response.get("partitionTokens", [])) if "partitionCount" in pages[0].request else 1
+
+
 def list_complete_scans(history: History) -> list[list[Call]]:
     scans = defaultdict(list)
     for call in history.calls:
         if call.method == "Scan" and call.result == OK:
             scans[call.scan_id].append(call)
-    return [pages for pages in scans.values() if not pages[-1].response.get("nextPageToken")]
+    return [pages for pages in scans.values() if len(split_partitions(pages)) == count_partitions(pages)]
 
 
 def list_scanned_records(pages: list[Call]) -> list[Json]:
@@ -216,20 +230,29 @@ def check_accesses(accesses: list[Access], transactions: dict[str, Transaction])
         yield "serializable", f"dependency cycle: {' -> '.join(sources)}"
 
 
+def check_bank(name: str, records: list[Json]) -> Iterator[Violation]:
+    """Checks that the accounts among `records` total 0 and reflect as many transfers as the ledger."""
+    bank = {record["key"]: record for record in records if record["key"].startswith(BANK_PREFIX)}
+    transfer_count = int(bank.pop(LEDGER_KEY, {}).get("value", {}).get("integer", 0))
+    accounts = [parse_account(record) for record in bank.values()]
+    totals = (sum(balance for balance, _ in accounts), sum(count for _, count in accounts))
+    if totals != (0, 2 * transfer_count):
+        yield "consistent-scan", f"{name} has (balance, updates) {totals}; expected {(0, 2 * transfer_count)}"
+
+
 def check_scans(history: History) -> Iterator[Violation]:
     for pages in list_complete_scans(history):
         name, prefix, records = f"scan {pages[0].scan_id}", pages[0].request["prefix"], list_scanned_records(pages)
         keys = [record["key"] for record in records]
-        if keys != sorted(set(keys)) or not all(key.startswith(prefix) for key in keys):
-            yield "consistent-scan", f"{name} has keys that are unordered, repeated or outside {prefix}"
+        if len(keys) != len(set(keys)) or not all(key.startswith(prefix) for key in keys):
+            yield "consistent-scan", f"{name} has keys that are repeated or outside {prefix}"
+        for partition in split_partitions(pages):
+            partition_keys = [record["key"] for record in list_scanned_records(partition)]
+            if partition_keys != sorted(partition_keys):
+                yield "consistent-scan", f"{name} has a partition whose keys are unordered"
         if get_staleness_s(pages) > MAX_STALENESS_S:
             yield "consistent-scan", f"{name} is {get_staleness_s(pages)} s stale; the limit is {MAX_STALENESS_S}"
-        bank = {record["key"]: record for record in records if record["key"].startswith(BANK_PREFIX)}
-        transfer_count = int(bank.pop(LEDGER_KEY, {}).get("value", {}).get("integer", 0))
-        accounts = [parse_account(record) for record in bank.values()]
-        totals = (sum(balance for balance, _ in accounts), sum(count for _, count in accounts))
-        if totals != (0, 2 * transfer_count):
-            yield "consistent-scan", f"{name} has (balance, updates) {totals}; expected {(0, 2 * transfer_count)}"
+        yield from check_bank(name, records)
 
 
 def check_outcomes(history: History, transactions: dict[str, Transaction]) -> Iterator[Violation]:

@@ -1,120 +1,16 @@
 """Fault scenarios. Each is a script of `twinstore-lab fault` commands that runs under load."""
 
-import random
-import subprocess
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from pathlib import Path
-from typing import Any
+from collections.abc import Callable
 
-from audit_client import Client, Cluster
+from audit_client import Client
 from audit_contract import call_method, check_contract
-from audit_history import Json, Window, get_time
-from audit_load import KEYSPACES, make_put
+from audit_history import Json
+from audit_lab import FAULT_DURATION_S, RESTORING_ACTIONS, SITES, Lab
+from audit_load import WIDE_OPERATIONS, run_workers
+from audit_procedures import back_up_under_faults, fill_all_disks, recover_lost_majority, revoke_certificate
 
-# Longer than STATUS_GRACE_S, so that status is checked during each fault.
-FAULT_DURATION_S = 6
-HEALTH_TIMEOUT_S = 120
 RANDOM_STEP_COUNT = 40
-SITES = ("north", "south")
-RESTORING_ACTIONS = {"kill": "start", "power-loss": "start", "pause": "resume"}
-
-
-def run_lab_command(binary: Path, directory: Path, *arguments: str) -> None:
-    command = [str(binary), *arguments, "--dir", str(directory)]
-    process = subprocess.run(command, capture_output=True, text=True, check=False)
-    if process.returncode:
-        raise RuntimeError(f"{' '.join(command)} exited with {process.returncode}: {process.stderr[-500:]}")
-
-
-class Lab:
-    """Injects faults, and records a window for each."""
-
-    def __init__(self, binary: Path, directory: Path, cluster: Cluster, copies_per_site: int, seed: int) -> None:
-        self.copies_per_site = copies_per_site
-        self.random = random.Random(seed)
-        self._binary = binary
-        self._directory = directory
-        self.cluster = cluster
-        self._client = Client(cluster, cluster.urls)
-        self._open_windows: list[Window] = []
-        self._disks: list[Json] = self.wait_until_healthy()["disks"]
-
-    def run_fault_command(self, action: str, target: str, *options: str) -> None:
-        start = get_time()
-        run_lab_command(self._binary, self._directory, "fault", action, target, *options)
-        self.cluster.recorder.append_entry(Window(f"command {action} {target}", start, get_time()))
-
-    def open_window(self, description: str, **implications: Any) -> Window:  # noqa: ANN401
-        self._open_windows.append(Window(description, get_time(), **implications))
-        return self._open_windows[-1]
-
-    def close_window(self, window: Window) -> None:
-        window.end = get_time()
-        self._open_windows.remove(window)
-        self.cluster.recorder.append_entry(window)
-
-    def finish_scenario(self) -> None:
-        self._client.close_connections()
-        while self._open_windows:
-            self.close_window(self._open_windows[-1])
-
-    def start_fault(self, action: str, target: str, *options: str) -> Window:
-        self.run_fault_command(action, target, *options)
-        kind, _, name = target.partition(":")
-        field = {"disk": "name", "group": "diskGroup"}.get(kind, kind)
-        disks = [disk for disk in self._disks if kind == "all" or disk.get(field) == name]
-        is_stopped = action != "slow"
-        return self.open_window(
-            f"{action} {target}",
-            down_disks=[disk["name"] for disk in disks if is_stopped],
-            silent_nodes=[disk["node"] for disk in disks if action == "pause"],
-            is_single_site=is_stopped and kind in ("site", "link"),
-        )
-
-    @contextmanager
-    def hold_fault(self, action: str, target: str, *options: str, duration_s: float = 0) -> Iterator[None]:
-        """Injects the fault, waits for `duration_s`, runs the block, and ends the fault."""
-        window = self.start_fault(action, target, *options)
-        time.sleep(duration_s)
-        yield
-        self.close_window(window)
-        self.run_fault_command(RESTORING_ACTIONS.get(action, "heal"), target)
-
-    def apply_fault(self, action: str, target: str, duration_s: float = FAULT_DURATION_S) -> None:
-        with self.hold_fault(action, target):
-            time.sleep(duration_s)
-
-    @contextmanager
-    def allow_outage(self, reason: str) -> Iterator[None]:
-        window = self.open_window(reason, is_outage=True)
-        yield
-        self.close_window(window)
-
-    def wait_until_healthy(self) -> Json:
-        """Waits until status claims that either site could fail now."""
-        deadline = get_time() + HEALTH_TIMEOUT_S
-        while True:
-            time.sleep(1)
-            status = self._client.retry_request("GetStatus", {}, deadline).response
-            if status.get("health") == "HEALTH_OK" and status.get("isFailoverReady"):
-                return status
-            if get_time() > deadline:
-                raise TimeoutError(f"not healthy after {HEALTH_TIMEOUT_S} s: {status.get('findings')}")
-
-    def wait_for_commits(self) -> None:
-        """Keeps the load running until a write to every volume commits, so that the last gap is measured in full."""
-        keys = [f"{keyspace}/audit/last/{index}" for keyspace in KEYSPACES for index in range(32)]
-        request = {"transactionId": "last", "mutations": [make_put(key, "last") for key in keys]}
-        self._client.retry_request("Commit", request, get_time() + HEALTH_TIMEOUT_S)
-
-    def destroy_site(self, site: str) -> None:
-        """Tests the claim of a healthy status: the read-back that follows has only the other site."""
-        self.wait_until_healthy()
-        self.start_fault("power-loss", f"site:{site}")
-        self.run_fault_command("wipe", f"site:{site}")
-        time.sleep(FAULT_DURATION_S)
 
 
 def fail_site_briefly(lab: Lab) -> None:
@@ -272,6 +168,54 @@ def drain_components(lab: Lab) -> None:
     lab.destroy_site("north")
 
 
+def interrupt_wide_transactions(lab: Lab) -> None:
+    """Coordinators and participants of transactions over more than 12 volumes fail, singly and in pairs."""
+    clients = [Client(lab.cluster, urls) for urls in lab.cluster.sites.values() for _ in range(6)]
+    with run_workers([(client, WIDE_OPERATIONS, 0.1) for client in clients]):
+        for action in ("power-loss", "pause", "kill"):
+            for site in SITES:
+                lab.apply_fault(action, f"node:{site}-0{lab.random.choice('1234')}", 1.5)
+                lab.wait_until_healthy()
+        # The second fault interrupts the participants that resolve the first one's transactions.
+        for delay_s in (0.3, 0.6, 1.0):
+            with lab.hold_fault("power-loss", "node:north-01", duration_s=delay_s):
+                lab.apply_fault("power-loss", f"node:south-0{lab.random.choice('1234')}", 1.5)
+            lab.wait_until_healthy()
+        lab.apply_fault("cut", "link", 2)
+        lab.wait_until_healthy()
+        with lab.allow_outage("blackout"):
+            lab.apply_fault("power-loss", "all", 1)
+        lab.destroy_site("north")
+
+
+def interrupt_rejoining(lab: Lab) -> None:
+    """North's nodes lose power again at several stages of rejoining the write sets."""
+    nodes = [f"node:north-0{number}" for number in "1234"]
+    lab.apply_fault("power-loss", "site:north", 3)
+    for delay_s in (0.3, 0.7, 1.2, 2.0, 3.0):
+        time.sleep(delay_s)
+        for action in ("power-loss", "start"):
+            for node in nodes:
+                lab.run_fault_command(action, node)
+            time.sleep(1 if action == "power-loss" else 0)
+    lab.destroy_site("south")
+
+
+def replace_controllers(lab: Lab) -> None:
+    """Each controller is emptied in turn; North then fails just after a South controller has restarted empty."""
+    for controller in ("witness", "north-c1", "south-c1", "north-c2", "south-c2"):
+        lab.run_fault_command("wipe", f"controller:{controller}")
+        lab.wait_until_healthy()
+    lab.run_fault_command("wipe", "controller:south-c1")
+    time.sleep(0.5)
+    with lab.allow_outage("failover waits for the new member"):
+        window = lab.start_fault("power-loss", "site:north")
+        lab.wait_for_commits()
+    lab.close_window(window)
+    lab.run_fault_command("start", "site:north")
+    lab.destroy_site("south")
+
+
 def send_limit_requests(lab: Lab) -> None:
     """No fault: requests at and beyond each documented limit, and with insufficient roles."""
     if differences := list(check_contract(lab.cluster)):
@@ -317,6 +261,13 @@ def overlap_random_faults(lab: Lab) -> None:
 
 SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "random": overlap_random_faults,
+    "wide": interrupt_wide_transactions,
+    "full-disks": fill_all_disks,
+    "backup": back_up_under_faults,
+    "controllers": replace_controllers,
+    "lost-majority": recover_lost_majority,
+    "revocation": revoke_certificate,
+    "rejoin": interrupt_rejoining,
     "link": cut_link,
     "sites": fail_sites,
     "disks": fail_disks,

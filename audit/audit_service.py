@@ -50,6 +50,16 @@ def get_first_status(history: History) -> Json:
     return next(call.response for call in history.calls if call.method == "GetStatus" and call.response.get("volumes"))
 
 
+def count_keyspace_volumes(history: History) -> Counter[str]:
+    return Counter(volume["keyspace"] for volume in get_first_status(history)["volumes"])
+
+
+def list_written_volumes(transaction: Transaction, volume_counts: Counter[str]) -> set[tuple[str, int]]:
+    """Returns the keyspace and index of each volume that `transaction` mutates."""
+    keys = [(mutation["key"].partition("/")[0], mutation["key"]) for mutation in transaction.request["mutations"]]
+    return {(keyspace, hash_key(key) % volume_counts[keyspace]) for keyspace, key in keys}
+
+
 def measure_gap(times: list[float], outages: list[Window]) -> tuple[float, float]:
     """Returns the length and start of the longest interval without one of `times`, outside `outages`."""
     points = sorted([*times, *(bound for window in outages for bound in (window.start, window.end))])
@@ -63,15 +73,12 @@ def measure_gap(times: list[float], outages: list[Window]) -> tuple[float, float
 
 def measure_longest_gap(history: History, transactions: dict[str, Transaction]) -> tuple[float, float, str]:
     """Returns the length and start of the longest interval in which a volume acknowledged no new counter write."""
-    volume_counts = Counter(volume["keyspace"] for volume in get_first_status(history)["volumes"])
+    volume_counts = count_keyspace_volumes(history)
     commit_times = defaultdict(list)
     for transaction in transactions.values():
         if transaction.is_committed and transaction.attempts[0].priority == "counter":
-            for mutation in transaction.request["mutations"]:
-                keyspace = mutation["key"].partition("/")[0]
-                commit_times[keyspace, hash_key(mutation["key"]) % volume_counts[keyspace]].append(
-                    transaction.replies[0].end
-                )
+            for volume in list_written_volumes(transaction, volume_counts):
+                commit_times[volume].append(transaction.replies[0].end)
     starts = [transaction.attempts[0].start for transaction in transactions.values()]
     load_start, load_end = min(starts), max(starts)
     outages = [window for window in history.windows if window.is_outage]

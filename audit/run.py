@@ -13,10 +13,11 @@ from pathlib import Path
 from audit_check import Verdict, check_history
 from audit_client import Cluster
 from audit_history import Recorder, read_history
+from audit_lab import Lab, run_lab_command
 from audit_load import read_back, run_load
-from audit_scenarios import SCENARIOS, Lab, run_lab_command
+from audit_scenarios import SCENARIOS
 
-LAB_OPTIONS = "--nodes-per-site 4 --disks-per-node 2 --disk-groups 4 --volumes 4 --link-mbit 200 --link-rtt-ms 2"
+LAB_OPTIONS = "--nodes-per-site 4 --disks-per-node 2 --disk-groups 4 --volumes 8 --link-mbit 200 --link-rtt-ms 2"
 
 
 def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, options: argparse.Namespace) -> Verdict:

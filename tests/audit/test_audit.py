@@ -59,7 +59,9 @@ class AuditTest(unittest.TestCase):
 
     def find_bank_page(self) -> list[Json]:
         pages = next(
-            pages for pages in reversed(list_complete_scans(self.history)) if pages[0].request["prefix"] == BANK_PREFIX
+            pages
+            for pages in reversed(list_complete_scans(self.history))
+            if pages[0].request["prefix"] == BANK_PREFIX and "partitionCount" not in pages[0].request
         )
         records: list[Json] = pages[0].response["records"]
         return records
@@ -133,6 +135,15 @@ class AuditTest(unittest.TestCase):
 
     def test_scan_out_of_order(self) -> None:
         self.find_bank_page().reverse()
+        self.assert_violated("consistent-scan")
+
+    def test_record_in_two_partitions(self) -> None:
+        request = {"prefix": "north/audit/partitioned/"}
+        page = {"records": [{"key": "north/audit/partitioned/0"}]}
+        calls = [self.append_call("Scan", request | {"partitionCount": 2}, {"partitionTokens": ["a", "b"]})]
+        calls += [self.append_call("Scan", request | {"pageToken": token}, page) for token in "ab"]
+        for call in calls:
+            call.scan_id = "partitioned"
         self.assert_violated("consistent-scan")
 
     def test_two_sites_label_while_site_is_down(self) -> None:

@@ -1,0 +1,123 @@
+"""Controls a local lab, and records the interval of each fault."""
+
+import random
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from audit_client import Client, Cluster
+from audit_history import Json, Window, get_time
+from audit_load import KEYSPACES, make_put, make_transaction_id
+
+# Longer than STATUS_GRACE_S, so that status is checked during each fault.
+FAULT_DURATION_S = 6
+HEALTH_TIMEOUT_S = 120
+SITES = ("north", "south")
+RESTORING_ACTIONS = {"kill": "start", "power-loss": "start", "pause": "resume"}
+
+
+def run_command(*arguments: str | Path, expected_code: int = 0) -> str:
+    """Returns the standard output and error. Raises RuntimeError unless the exit code is `expected_code`."""
+    command = [str(argument) for argument in arguments]
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    if process.returncode != expected_code:
+        raise RuntimeError(f"{' '.join(command)} exited with {process.returncode}: {process.stderr[-500:]}")
+    return process.stdout + process.stderr
+
+
+def run_lab_command(binary: Path, directory: Path, *arguments: str) -> None:
+    run_command(binary, *arguments, "--dir", directory)
+
+
+class Lab:
+    """Injects faults, and records a window for each."""
+
+    def __init__(self, binary: Path, directory: Path, cluster: Cluster, copies_per_site: int, seed: int) -> None:
+        self.copies_per_site = copies_per_site
+        self.random = random.Random(seed)
+        self.binary = binary
+        self.cli_binary = binary.with_name("twinstore")
+        self.directory = directory
+        self.cluster = cluster
+        self._client = Client(cluster, cluster.urls)
+        self._open_windows: list[Window] = []
+        self._disks: list[Json] = self.wait_until_healthy()["disks"]
+
+    def run_fault_command(self, action: str, target: str, *options: str) -> None:
+        start = get_time()
+        run_lab_command(self.binary, self.directory, "fault", action, target, *options)
+        self.cluster.recorder.append_entry(Window(f"command {action} {target}", start, get_time()))
+
+    def open_window(self, description: str, **implications: Any) -> Window:  # noqa: ANN401
+        self._open_windows.append(Window(description, get_time(), **implications))
+        return self._open_windows[-1]
+
+    def close_window(self, window: Window) -> None:
+        window.end = get_time()
+        self._open_windows.remove(window)
+        self.cluster.recorder.append_entry(window)
+
+    def finish_scenario(self) -> None:
+        self._client.close_connections()
+        while self._open_windows:
+            self.close_window(self._open_windows[-1])
+
+    def start_fault(self, action: str, target: str, *options: str) -> Window:
+        self.run_fault_command(action, target, *options)
+        kind, _, name = target.partition(":")
+        field = {"disk": "name", "group": "diskGroup"}.get(kind, kind)
+        disks = [disk for disk in self._disks if kind == "all" or disk.get(field) == name]
+        is_stopped = action != "slow"
+        return self.open_window(
+            f"{action} {target}",
+            down_disks=[disk["name"] for disk in disks if is_stopped],
+            silent_nodes=[disk["node"] for disk in disks if action == "pause"],
+            is_single_site=is_stopped and kind in ("site", "link"),
+        )
+
+    @contextmanager
+    def hold_fault(self, action: str, target: str, *options: str, duration_s: float = 0) -> Iterator[None]:
+        """Injects the fault, waits for `duration_s`, runs the block, and ends the fault."""
+        window = self.start_fault(action, target, *options)
+        time.sleep(duration_s)
+        yield
+        self.close_window(window)
+        self.run_fault_command(RESTORING_ACTIONS.get(action, "heal"), target)
+
+    def apply_fault(self, action: str, target: str, duration_s: float = FAULT_DURATION_S) -> None:
+        with self.hold_fault(action, target):
+            time.sleep(duration_s)
+
+    @contextmanager
+    def allow_outage(self, reason: str) -> Iterator[None]:
+        window = self.open_window(reason, is_outage=True)
+        yield
+        self.close_window(window)
+
+    def wait_until_healthy(self) -> Json:
+        """Waits until status claims that either site could fail now."""
+        deadline = get_time() + HEALTH_TIMEOUT_S
+        while True:
+            time.sleep(1)
+            status = self._client.retry_request("GetStatus", {}, deadline).response
+            if status.get("health") == "HEALTH_OK" and status.get("isFailoverReady"):
+                return status
+            if get_time() > deadline:
+                raise TimeoutError(f"not healthy after {HEALTH_TIMEOUT_S} s: {status.get('findings')}")
+
+    def wait_for_commits(self) -> None:
+        """Keeps the load running until a write to every volume commits, so that the last gap is measured in full."""
+        keys = [f"{keyspace}/audit/last/{index}" for keyspace in KEYSPACES for index in range(64)]
+        transaction_id = make_transaction_id()
+        request = {"transactionId": transaction_id, "mutations": [make_put(key, transaction_id) for key in keys]}
+        self._client.retry_request("Commit", request, get_time() + HEALTH_TIMEOUT_S)
+
+    def destroy_site(self, site: str) -> None:
+        """Tests the claim of a healthy status: the read-back that follows has only the other site."""
+        self.wait_until_healthy()
+        self.start_fault("power-loss", f"site:{site}")
+        self.run_fault_command("wipe", f"site:{site}")
+        time.sleep(FAULT_DURATION_S)

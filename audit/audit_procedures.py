@@ -1,0 +1,191 @@
+"""Scenarios that follow a documented operator procedure under load. Each raises RuntimeError if a step misbehaves."""
+
+import base64
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from audit_client import Client
+from audit_contract import COMMITTED, call_method, make_commit
+from audit_history import OK, Json, Transaction, get_time, group_transactions, read_history
+from audit_lab import FAULT_DURATION_S, Lab, run_command, run_lab_command
+from audit_load import KEYSPACES
+from audit_records import check_bank
+
+# docs/architecture.md: a report's snapshot is at most the request's timeout plus 1 s old.
+BACKUP_TIMEOUT_S = 10
+BACKUP_STALENESS_S = BACKUP_TIMEOUT_S + 1
+SMALL_CAPACITY_MIB = 64
+FILLER_SIZE = 512 * 1024
+# Twice what 16 small disks hold with one copy per site.
+MAX_FILLER_COUNT = 2048
+
+
+def check_backup(records: list[Json], transactions: list[Transaction], start: float, end: float) -> Iterator[str]:
+    """Checks a backup made in [start, end] by the bank's totals, and by the records that are never overwritten."""
+    yield from (evidence for _, evidence in check_bank("the backup", records))
+    values = {record["key"]: record["value"] for record in records}
+    for transaction in transactions:
+        puts = [entry for entry in transaction.request["mutations"] if re.search("/audit/[rb]/", entry["key"])]
+        present_count = sum(values.get(entry["key"]) == entry["put"] for entry in puts)
+        expected_counts = {0, len(puts)}
+        if transaction.is_committed and transaction.replies[0].end < start - BACKUP_STALENESS_S:
+            expected_counts = {len(puts)}
+        elif (
+            transaction.is_refused or transaction.start > end or (transaction.replies and not transaction.is_committed)
+        ):
+            expected_counts = {0}
+        if present_count not in expected_counts:
+            yield f"the backup has {present_count} records of {transaction.id}; expected one of {expected_counts}"
+
+
+def restore_backup(lab: Lab, backup_directory: Path) -> list[Json]:
+    """Restores into a new cluster with other volume counts, and returns its records."""
+    directory = lab.directory.with_name("restored-lab")
+    config, export_path = ("--config", directory / "client.json"), directory / "export.jsonl"
+    run_lab_command(lab.binary, directory, "up", "--nodes-per-site=2", "--disk-groups=2", "--volumes=3")
+    try:
+        run_command(lab.cli_binary, "backup", "restore", backup_directory, *config)
+        run_command(lab.cli_binary, "export", "--output", export_path, *config)
+        return [json.loads(line) for line in export_path.read_text().splitlines()]
+    finally:
+        run_lab_command(lab.binary, directory, "down", "--destroy")
+
+
+def back_up_under_faults(lab: Lab) -> None:
+    """Parallel backups run back to back while North loses power; the slowest is restored into another cluster."""
+    backups: list[tuple[float, float, Path]] = []
+
+    def create_backups(deadline: float) -> None:
+        while (start := get_time()) < deadline:
+            directory = lab.directory.with_name(f"backup-{len(backups)}")
+            options = ("--timeout", str(BACKUP_TIMEOUT_S), "--config", str(lab.directory / "client.json"))
+            run_command(lab.cli_binary, "backup", "create", directory, *options)
+            backups.append((start, get_time(), directory))
+
+    time.sleep(BACKUP_STALENESS_S + 3)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(create_backups, get_time() + 4)
+        time.sleep(1)
+        lab.apply_fault("power-loss", "site:north")
+        future.result()
+    for _, _, directory in backups:
+        run_command(lab.cli_binary, "backup", "verify", directory)
+    start, end, directory = max(backups, key=lambda backup: backup[1] - backup[0])
+    transactions = list(group_transactions(read_history(lab.cluster.recorder.path)).values())
+    if differences := list(check_backup(restore_backup(lab, directory), transactions, start, end)):
+        raise RuntimeError("; ".join(differences[:3]))
+    lab.destroy_site("south")
+
+
+def set_disk_capacity(lab: Lab, capacity_mib: int) -> None:
+    """Edits each node's topology, and restarts the cluster."""
+    for path in lab.directory.glob("*-0?/topology.toml"):
+        text = re.sub(r"(?m)^(capacity|log_retention)_mib = .*\n", "", path.read_text())
+        path.write_text(
+            text.replace("[storage]\n", f"[storage]\ncapacity_mib = {capacity_mib}\nlog_retention_mib = 4\n")
+        )
+    lab.apply_fault("kill", "all", 0)
+    lab.wait_until_healthy()
+
+
+def make_filler(key: str) -> Json:
+    return {"data": base64.b64encode(random.Random(key).randbytes(FILLER_SIZE)).decode()}
+
+
+def write_fillers(lab: Lab) -> list[str]:
+    """Returns the acknowledged keys once a commit is refused with the name of a disk."""
+    keys: list[str] = []
+    for index in range(MAX_FILLER_COUNT):
+        key = f"{KEYSPACES[index % len(KEYSPACES)]}/filler/{index}"
+        request = make_commit({"key": key, "put": make_filler(key)})
+        response = call_method(lab.cluster, "Commit", request, lab.cluster.token, attempt_count=5)
+        if response.get("code") == "resource_exhausted" and re.search(r"th-0\d-d0\d", response["message"]):
+            return keys
+        if response.get("outcome") != COMMITTED:
+            raise RuntimeError(f"filler {index}: got {response}; expected a commit, or a refusal that names a disk")
+        keys.append(key)
+    raise RuntimeError(f"{MAX_FILLER_COUNT} values of {FILLER_SIZE} bytes fit on disks of {SMALL_CAPACITY_MIB} MiB")
+
+
+def verify_fillers(lab: Lab, keys: list[str], deleted_keys: list[str]) -> None:
+    for key in keys:
+        response = call_method(lab.cluster, "Get", {"keys": [key]}, lab.cluster.token, attempt_count=5)
+        expected_value = None if key in deleted_keys else make_filler(key)
+        if [record.get("value") for record in response.get("records", [])] != [expected_value]:
+            raise RuntimeError(f"Get {key}: got {str(response)[:200]}; expected {str(expected_value)[:40]}")
+
+
+def fill_all_disks(lab: Lab) -> None:
+    """Large values fill every disk until commits are refused; reads and deletions continue; the disks are enlarged."""
+    with lab.allow_outage("full disks, and two restarts"):
+        set_disk_capacity(lab, SMALL_CAPACITY_MIB)
+        keys = write_fillers(lab)
+        deleted_keys = keys[::10]
+        request = make_commit(*({"key": key, "delete": {}} for key in deleted_keys))
+        response = call_method(lab.cluster, "Commit", request, lab.cluster.token, attempt_count=5)
+        if response.get("outcome") != COMMITTED:
+            raise RuntimeError(f"deletion on full disks: got {response}; expected {COMMITTED}")
+        verify_fillers(lab, keys[::5], deleted_keys)
+        set_disk_capacity(lab, 64 * SMALL_CAPACITY_MIB)
+    lab.destroy_site("south")
+    verify_fillers(lab, keys, deleted_keys)
+
+
+def reload_processes(lab: Lab, names: list[str]) -> None:
+    """Gives each of the lab's processes in `names` the CA's revocation list, and sends it SIGHUP."""
+    for name in names:
+        shutil.copy(lab.directory / "ca/crl.pem", lab.directory / name)
+        os.kill(int((lab.directory / name / "pid").read_text().split()[0]), signal.SIGHUP)
+
+
+def revoke_certificate(lab: Lab) -> None:
+    """A running node's certificate is revoked; it must leave service, and return after it loads the new one."""
+    revoked_node = "north-01"
+    run_command(lab.cli_binary, "certificate", "revoke", revoked_node, "--directory", lab.directory)
+    names = [path.parent.name for path in lab.directory.glob("*/certificate.pem")]
+    reload_processes(lab, [name for name in names if name != revoked_node])
+    window = lab.open_window(f"{revoked_node} is revoked", down_disks=[revoked_node])
+    time.sleep(FAULT_DURATION_S)
+    client = Client(lab.cluster, lab.cluster.sites["north"][:1], is_pinned=True)
+    results = [client.send_request("Get", {"keys": [f"{keyspace}/audit/register/0"]}).result for keyspace in KEYSPACES]
+    client.close_connections()
+    lab.close_window(window)
+    if OK in results:
+        raise RuntimeError(f"reads at the revoked node {revoked_node} had results {results}; expected only errors")
+    reload_processes(lab, [revoked_node])
+    lab.destroy_site("south")
+
+
+def recover_controller(lab: Lab, name: str) -> None:
+    command = (lab.cli_binary, "controller", "recover", "--config", lab.directory / name / "config.toml")
+    evidence = run_command(*command, expected_code=2)
+    if not (match := re.search(r"--confirm (\w+)", evidence)):
+        raise RuntimeError(f"controller recover on {name} printed no confirmation code: {evidence[-500:]}")
+    run_command(*command, "--confirm", match[1])
+
+
+def recover_lost_majority(lab: Lab) -> None:
+    """North and the witness are lost together, `controller recover` restores service, and both return unchanged."""
+    with lab.allow_outage("two of five controllers remain"):
+        lab.run_fault_command("kill", "controller:witness")
+        window = lab.start_fault("power-loss", "site:north")
+        time.sleep(FAULT_DURATION_S)
+        try:
+            recover_controller(lab, "south-c1")
+        except RuntimeError:
+            # The command refuses a controller whose log is behind the other survivor's.
+            recover_controller(lab, "south-c2")
+    lab.wait_for_commits()
+    lab.close_window(window)
+    for target in ("controller:witness", "controller:north-c1", "controller:north-c2", "site:north"):
+        lab.run_fault_command("start", target)
+        time.sleep(3)
+    lab.destroy_site("south")
