@@ -18,6 +18,7 @@ from audit_service import (
     check_replies,
     check_status,
     count_keyspace_volumes,
+    is_snapshot_refusal,
     list_written_volumes,
     measure_longest_gap,
 )
@@ -80,6 +81,7 @@ def check_history(history: History) -> Verdict:
         "reads": sum(not access.is_write for access in accesses),
         "scans": len(scans),
         "partitioned_scans": sum("partitionCount" in pages[0].request for pages in scans),
+        "snapshot_refusals": sum(map(is_snapshot_refusal, history.calls)),
         "counter_busy": sum(
             call.result == "resource_exhausted" and call.priority == "counter" for call in history.calls
         ),

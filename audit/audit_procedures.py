@@ -1,6 +1,7 @@
 """Scenarios that follow a documented operator procedure under load. Each raises RuntimeError if a step misbehaves."""
 
 import base64
+import itertools
 import json
 import os
 import random
@@ -10,6 +11,7 @@ import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from audit_client import Client
@@ -24,6 +26,7 @@ BACKUP_TIMEOUT_S = 10
 BACKUP_STALENESS_S = BACKUP_TIMEOUT_S + 1
 SMALL_CAPACITY_MIB = 64
 FILLER_SIZE = 512 * 1024
+FILLER_CONCURRENCY = 8
 # Twice what 16 small disks hold with one copy per site.
 MAX_FILLER_COUNT = 2048
 
@@ -100,27 +103,39 @@ def make_filler(key: str) -> Json:
     return {"data": base64.b64encode(random.Random(key).randbytes(FILLER_SIZE)).decode()}
 
 
+def write_filler(lab: Lab, key: str) -> bool:
+    """Returns whether the put committed. It may only be refused with the name of a disk."""
+    request = make_commit({"key": key, "put": make_filler(key)})
+    response = call_method(lab.cluster, "Commit", request, lab.cluster.token, attempt_count=5)
+    if response.get("code") == "resource_exhausted" and re.search(r"th-0\d-d0\d", response["message"]):
+        return False
+    if response.get("outcome") != COMMITTED:
+        raise RuntimeError(f"put {key}: got {response}; expected a commit, or a refusal that names a disk")
+    return True
+
+
 def write_fillers(lab: Lab) -> list[str]:
-    """Returns the acknowledged keys once a commit is refused with the name of a disk."""
+    """Writes until a put is refused, and returns the acknowledged keys."""
     keys: list[str] = []
-    for index in range(MAX_FILLER_COUNT):
-        key = f"{KEYSPACES[index % len(KEYSPACES)]}/filler/{index}"
-        request = make_commit({"key": key, "put": make_filler(key)})
-        response = call_method(lab.cluster, "Commit", request, lab.cluster.token, attempt_count=5)
-        if response.get("code") == "resource_exhausted" and re.search(r"th-0\d-d0\d", response["message"]):
-            return keys
-        if response.get("outcome") != COMMITTED:
-            raise RuntimeError(f"filler {index}: got {response}; expected a commit, or a refusal that names a disk")
-        keys.append(key)
+    with ThreadPoolExecutor(FILLER_CONCURRENCY) as executor:
+        for offset in range(0, MAX_FILLER_COUNT, FILLER_CONCURRENCY):
+            batch = [f"{random.choice(KEYSPACES)}/filler/{offset + index}" for index in range(FILLER_CONCURRENCY)]
+            commit_flags = list(executor.map(partial(write_filler, lab), batch))
+            keys += itertools.compress(batch, commit_flags)
+            if not all(commit_flags):
+                return keys
     raise RuntimeError(f"{MAX_FILLER_COUNT} values of {FILLER_SIZE} bytes fit on disks of {SMALL_CAPACITY_MIB} MiB")
 
 
 def verify_fillers(lab: Lab, keys: list[str], deleted_keys: list[str]) -> None:
-    for key in keys:
+    def verify_filler(key: str) -> None:
         response = call_method(lab.cluster, "Get", {"keys": [key]}, lab.cluster.token, attempt_count=5)
         expected_value = None if key in deleted_keys else make_filler(key)
         if [record.get("value") for record in response.get("records", [])] != [expected_value]:
             raise RuntimeError(f"Get {key}: got {str(response)[:200]}; expected {str(expected_value)[:40]}")
+
+    with ThreadPoolExecutor(FILLER_CONCURRENCY) as executor:
+        list(executor.map(verify_filler, keys))
 
 
 def fill_all_disks(lab: Lab) -> None:
@@ -161,6 +176,26 @@ def revoke_certificate(lab: Lab) -> None:
     if OK in results:
         raise RuntimeError(f"reads at the revoked node {revoked_node} had results {results}; expected only errors")
     reload_processes(lab, [revoked_node])
+    lab.destroy_site("south")
+
+
+def restart_suspended_nodes(lab: Lab) -> None:
+    """A node of each site is suspended, or with one copy drained, and restarted; a disk is drained and replaced."""
+
+    def run_admin_command(*arguments: str) -> None:
+        lab.wait_until_healthy()
+        run_command(lab.cli_binary, *arguments, "--config", lab.directory / "client.json")
+
+    leave_command, return_command = ("suspend", "resume") if lab.copies_per_site == 2 else ("drain", "undrain")
+    for node in ("north-02", "south-03"):
+        run_admin_command("node", leave_command, node)
+        time.sleep(3)
+        lab.apply_fault("power-loss", f"node:{node}", 1)
+        run_command(lab.cli_binary, "node", return_command, node, "--config", lab.directory / "client.json")
+    run_admin_command("disk", "drain", "north-01-d01")
+    time.sleep(3)
+    run_admin_command("disk", "replace", "north-01-d01")
+    lab.run_fault_command("wipe", "disk:north-01-d01")
     lab.destroy_site("south")
 
 

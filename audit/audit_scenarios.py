@@ -7,8 +7,15 @@ from audit_client import Client
 from audit_contract import call_method, check_contract
 from audit_history import Json
 from audit_lab import FAULT_DURATION_S, RESTORING_ACTIONS, SITES, Lab
-from audit_load import WIDE_OPERATIONS, run_workers
-from audit_procedures import back_up_under_faults, fill_all_disks, recover_lost_majority, revoke_certificate
+from audit_load import BANK_PREFIX, WIDE_OPERATIONS, make_transaction_id, run_workers
+from audit_procedures import (
+    back_up_under_faults,
+    fill_all_disks,
+    recover_lost_majority,
+    restart_suspended_nodes,
+    revoke_certificate,
+)
+from audit_service import is_snapshot_refusal
 
 RANDOM_STEP_COUNT = 40
 
@@ -201,6 +208,30 @@ def interrupt_rejoining(lab: Lab) -> None:
     lab.destroy_site("south")
 
 
+def scan_across_restarts(lab: Lab) -> None:
+    """Single-page counter scans, which leave no snapshot open, run while North and then everything restarts."""
+    refusal_times = []
+
+    def scan_bank_once(client: Client) -> None:
+        call = client.send_request("Scan", {"prefix": BANK_PREFIX}, make_transaction_id())
+        if is_snapshot_refusal(call):
+            refusal_times.append(call.start)
+
+    with run_workers([(Client(lab.cluster, lab.cluster.urls), [scan_bank_once], 0.02)]):
+        time.sleep(5)
+        lab.apply_fault("power-loss", "site:north", 10)
+        lab.wait_until_healthy()
+        time.sleep(5)
+        with lab.allow_outage("blackout"):
+            lab.apply_fault("power-loss", "all", 1)
+        lab.wait_until_healthy()
+        time.sleep(5)
+    lab.destroy_site("south")
+    if refusal_times:
+        duration_s = refusal_times[-1] - refusal_times[0]
+        raise RuntimeError(f"{len(refusal_times)} scans in {duration_s:.1f} s met the snapshot limit; expected none")
+
+
 def replace_controllers(lab: Lab) -> None:
     """Each controller is emptied in turn; North then fails just after a South controller has restarted empty."""
     for controller in ("witness", "north-c1", "south-c1", "north-c2", "south-c2"):
@@ -268,6 +299,8 @@ SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "lost-majority": recover_lost_majority,
     "revocation": revoke_certificate,
     "rejoin": interrupt_rejoining,
+    "scans": scan_across_restarts,
+    "maintenance": restart_suspended_nodes,
     "link": cut_link,
     "sites": fail_sites,
     "disks": fail_disks,

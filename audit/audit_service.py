@@ -4,7 +4,7 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from audit_history import BROKEN, NO_REPLY, NOT_SENT, OK, PENDING, History, Json, Transaction, Window
+from audit_history import BROKEN, NO_REPLY, NOT_SENT, OK, PENDING, Call, History, Json, Transaction, Window
 from audit_records import Violation
 
 MAX_GAP_S = 30
@@ -104,6 +104,10 @@ def check_replies(history: History) -> Iterator[Violation]:
             if window.start - WINDOW_MARGIN_S < call.end and call.start < window.end + WINDOW_MARGIN_S
         ):
             yield "explicit-refusal", f"{description} got no reply in {call.end - call.start:.1f} s"
+
+
+def is_snapshot_refusal(call: Call) -> bool:
+    return call.result == "resource_exhausted" and "open snapshots" in call.response["message"]
 
 
 def check_durability(history: History, transactions: dict[str, Transaction]) -> Iterator[Violation]:
