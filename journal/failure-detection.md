@@ -16,13 +16,37 @@ The options below were compared by reasoning. Only the chosen design was built a
 Nodes in service have priority over returning ones, whose connections come up one by one. That alone would let a single
 isolated node keep everyone else out, so a larger connected set replaces it once the cuts have lasted 3 s.
 
+## False evictions
+
+On 2-core machines at 2,000 tx/s, three live nodes were evicted in 8 minutes, and the log did not say why. The guess was that heartbeats
+wait behind other work in the event loop. We logged every pause and every change of a node's unreachable list, and ran `f21204f` on 48
+machines for 150 s with four busy processes beside each node. There were 8 pauses of over 150 ms. The longest, 246 ms, made four peers report
+the node, from 89 to 220 ms *after* it had resumed and was reporting again: its first heartbeats echo what it read before the pause. One
+such report that lasted 75 ms was enough for an eviction. That run missed one narrowly and evicted no node, so the three evictions
+themselves were not reproduced.
+
+- *Send heartbeats from another thread.* Not built. The pauses we saw were on machines with stolen time, which stops every thread, and a
+  node whose loop is stuck should be evicted.
+- *A longer timeout for all.* Rejected: it adds to every failover.
+- *Chosen: a cut between two reporting nodes must last 1 s more, unless it looks like a link cut or an isolated node.* Those break most
+  connections to a site, and both ends report each one. A node that has paused accuses nobody. The cost is that a real cut between a few
+  live nodes stops their volumes for 1.5 s instead of 0.5 s.
+
+A pause of over about 0.4 s still evicts the node: it cannot be told from a crash.
+
+## A dead site that won
+
+Under overload, cuts count only after 3 s. A cut across the link that began before a site died was therefore confirmed first, alone, and was
+resolved as a link cut in favour of the dead site. Now a site whose nodes are mostly silent is not favoured, and the delay does not apply to
+a site in which no node reports.
+
 ## Overload
 
 With all 48 nodes on one machine at a load average of 75 and no fault injected, missed heartbeats caused 30 revisions in
 10 s, up to 300 disks evicted at once and a false winner; each revision added load. A longer timeout for everyone would
 give up the 1 s goal. Instead the controller looks for disjoint pairs of live nodes in one site that lose contact, which no
 single failure and no link cut produces, and then waits 3 s longer. The cost is that a real partition inside a site, or a
-failure during overload, takes about 3.5 s. This is tested with model nodes; [scale.md](scale.md) has later runs on 48 separate machines.
+node failure during overload, takes about 3.5 s. This is tested with model nodes; [scale.md](scale.md) has later runs on 48 separate machines.
 
 ## Disks
 
