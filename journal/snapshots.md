@@ -28,4 +28,7 @@ that came from a volume outside the scan; waiting for its decision puts that tim
 
 The black-box audit found that about 20 scans a second could get every scan refused, counters' included, for minutes. A refused scan released its snapshot at once, but a
 node forgot the release before the pin was committed, and then gave the pin a new 15 s lease. Refusals on one volume thus filled all the others. A node now remembers an
-ended lease for 15 s. A partitioned scan also releases its initial lease, and 32 of a volume's 128 snapshots are reserved for counters. `SnapshotLimitTest` covers the three.
+ended lease for 15 s. A partitioned scan also releases its initial lease, and 32 of a volume's 128 snapshots are reserved for counters.
+
+That first diagnosis was a real bug, but not the one that the audit had hit. A returning copy replayed the pins of long-finished scans, gave each a new lease, and then took
+ownership with no free slot, for 13 to 17 s after every site return. A copy that is not in sync now grants no initial lease. `SnapshotLimitTest` covers all four changes.

@@ -37,7 +37,7 @@ void HostedVolume::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
 }
 
 void HostedVolume::tick(SnapshotLeases& snapshot_leases) {
-  state_.get_snapshots().release_expired(snapshot_leases);
+  state_.get_snapshots().release_expired(snapshot_leases, !is_serving() && !replication_.is_in_sync());
   replication_.tick();
   if (owner_) owner_->tick();
 }

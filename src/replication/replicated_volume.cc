@@ -22,6 +22,7 @@ void ReplicatedVolume::apply_map() {
   const bool is_member =
       member != nullptr && member->incarnation() == disk.incarnation && config.owner() != 0;
   is_owner_ = is_member && config.owner() == disk.id;
+  is_in_sync_ = is_member && member->is_in_sync();
 
   stream_.reset();
   recovery_.reset();

@@ -34,6 +34,7 @@ class ReplicatedVolume {
 
   [[nodiscard]] Replica& get_replica() { return replica_; }
   [[nodiscard]] bool is_owner() const { return is_owner_; }
+  [[nodiscard]] bool is_in_sync() const { return is_in_sync_; }
   // What the owner knows and the map does not show yet.
   [[nodiscard]] std::optional<wire::VolumeReport> make_report() const;
 
@@ -49,6 +50,7 @@ class ReplicatedVolume {
   GapFetcher fetcher_;
   Epoch epoch_ = 0;
   bool is_owner_ = false;
+  bool is_in_sync_ = false;
   bool is_serving_ = false;
   bool used_single_survivor_ = false;
   // Used once the stream has started.

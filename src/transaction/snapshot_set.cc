@@ -75,9 +75,9 @@ void SnapshotSet::record_commit(const std::shared_ptr<const wire::Prepare>& prep
   }
 }
 
-void SnapshotSet::release_expired(SnapshotLeases& leases) {
+void SnapshotSet::release_expired(SnapshotLeases& leases, bool is_catching_up) {
   for (auto& [id, snapshot] : snapshots_) {
-    if (!std::exchange(snapshot.has_initial_lease, true)) leases.add_initial_lease(id);
+    if (!std::exchange(snapshot.has_initial_lease, true) && !is_catching_up) leases.add_initial_lease(id);
   }
   std::erase_if(snapshots_, [&](const auto& entry) { return !leases.is_leased(entry.first); });
 }

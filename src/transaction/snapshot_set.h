@@ -39,7 +39,8 @@ class SnapshotSet {
   void pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells);
   void close(SnapshotId id, Timestamp timestamp);
   void record_commit(const std::shared_ptr<const wire::Prepare>& prepare, Timestamp commit_timestamp);
-  void release_expired(SnapshotLeases& leases);
+  // A copy that is catching up replays the pins of scans that ended long ago, so they get no initial lease.
+  void release_expired(SnapshotLeases& leases, bool is_catching_up);
 
   struct Snapshot {
     std::unique_ptr<RecordSnapshot> records;

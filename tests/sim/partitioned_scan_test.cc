@@ -99,6 +99,17 @@ TEST_F(SnapshotLimitTest, FinishedScansLeaveNoSnapshots) {
   run_for(70s);
 }
 
+TEST_F(SnapshotLimitTest, LogReplayRevivesNoSnapshots) {
+  cut_power(get_cluster().list_peers(kNorth));
+  get_scenario().require_progress(kFailoverTimeout);
+  for (int index = 0; index < 50; ++index) ASSERT_TRUE(scan_page(""));
+  run_for(70s);
+  get_cluster().heal();
+  ASSERT_TRUE(wait_until([&] { return get_cluster().get_map().get_disk_site(get_owner()) == kNorth; }));
+  EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 128);
+  run_for(70s);
+}
+
 TEST_F(SnapshotLimitTest, RefusedScansLeaveNoSnapshotsOnOtherVolumes) {
   ASSERT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 128);
   // The release then arrives well before the pin is committed.
