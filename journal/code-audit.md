@@ -76,7 +76,7 @@ None of these was reproduced. Later commits removed the quadratic lists (5eac9cd
 
 ## Second review
 
-Model-written, by another model that wrote none of the reviewed code. It covers the changes since c41fa1a. The fix below is that
+Model-written, by another model that wrote none of the reviewed code. It covers the changes from c41fa1a to be9f93e. The fix below is that
 model's own, and nobody else has reviewed it. Not read: `src/admission`, `src/cli`, placement, the TLS stream and the handshake queue.
 
 ### A damaged block could end a scan without an error
@@ -138,6 +138,8 @@ Tests named here are in `tests/storage/cell_database_test.cc`, and run against t
 | The backup test waits 17 s instead of 67 s for a snapshot to expire (1e44c6f). | As strict with `SnapshotExpiresAMinuteAfterTheLastPage`. |
 | The capacity runbook fills one node instead of three (211e6ff). | Weaker: it no longer covers a whole full site. |
 | The controller's limits for a hung and a slow disk fell to 200 and 700 ms. | Stricter. |
+| Two planted bugs also remove the guards that were added since (a8f9d3c). | As strict for the whole bug. They no longer show that the first guard alone is checked. Not run by this review. |
+| The audit's checker accepts partitioned scans (295dedb). | As strict: keys are ordered within each partition and unique across all. Its load is heavier. |
 | The link model has two directions; two corruption tests account for the reserve file; three planted bugs follow moved code. | As strict. |
 
 ### Design and what remains
