@@ -328,6 +328,14 @@ void FaultInjector::destroy_site() {
     if (!is_suspended_) return;
     const SiteId site = random_.draw_index(2);
     wipe_site(site);
+    // An eviction of the other site that was still in transit makes this the double fault of
+    // docs/guarantees.md.
+    cluster_.get_metadata().add_observer(
+        lifetime_.bind([this, site, wipe_time = world_.now()](const wire::MapUpdate& update) {
+          may_have_lost_data_ |=
+              cluster_.get_metadata().get_late_submit_time().value_or(wipe_time) < wipe_time &&
+              update.settings().has_winner_site() && update.settings().winner_site() == site;
+        }));
     resume_after_failover(site);
   }));
 }

@@ -119,9 +119,12 @@ void MetadataCluster::submit(Member& member, std::function<Result<T>()> execute,
   if (!is_reachable || random.draw_chance(timeout_probability_)) {
     // An entry that a leader has logged may commit long after the caller's timeout.
     if ((is_reachable || member.is_leader()) && random.draw_chance(0.5)) {
-      world_.schedule(random.draw_logarithmic_duration(1ms, 3 * kRequestTimeout), [this, execute] {
-        if (leader_ != nullptr && has_quorum(*leader_)) static_cast<void>(execute());
-      });
+      world_.schedule(random.draw_logarithmic_duration(1ms, 3 * kRequestTimeout),
+                      [this, execute, submit_time = world_.now()] {
+                        late_submit_time_ = submit_time;
+                        if (leader_ != nullptr && has_quorum(*leader_)) static_cast<void>(execute());
+                        late_submit_time_.reset();
+                      });
     }
     member.machine.schedule(random.draw_duration(1ms, kRequestTimeout), [done = std::move(done)] {
       done(make_error(ErrorCode::kDeadlineExceeded, "etcd request timed out"));

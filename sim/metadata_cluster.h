@@ -27,6 +27,9 @@ class MetadataCluster {
   [[nodiscard]] PeerId get_leader() const;
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
 
+  // For observers: when the update was submitted, if it commits after its request timed out.
+  [[nodiscard]] std::optional<Time> get_late_submit_time() const { return late_submit_time_; }
+
   // With this probability a request times out, having taken effect, taking effect later, or never.
   void set_timeout_probability(double probability) { timeout_probability_ = probability; }
   // Deposes the leader, as a slow disk under etcd would.
@@ -52,6 +55,7 @@ class MetadataCluster {
   Member* leader_ = nullptr;
   Time election_time_{};
   double timeout_probability_ = 0;
+  std::optional<Time> late_submit_time_;
 
   ClusterMap map_;
   // Consecutive revisions; the first is complete.
