@@ -115,3 +115,13 @@ starts a new epoch anyway; the bug needs an intact log whose return changes no c
 After the controller gained two more defences against a dead site winning a cut, removing the first one failed no test; the planted bug now removes all three.
 `give_up_on_a_destroyed_site` had been caught by one seed in 500, and a changed schedule lost it. It now has a scripted test, `OlderCopiesDoNotServeInItsPlace`,
 and also removes the controller's check, which otherwise stops the recovery first.
+
+## Late evictions
+
+On be9f93e, seeds 60428 and 98521 of 101,000 failed `liveness`. In both, the controller decided to evict South during a real cut, and its request to etcd timed out. The cut healed,
+the injector found the cluster healthy and destroyed North, and then the request committed, 1.5 s and 2.3 s after it was sent. Both members of the new epoch were now empty.
+Nothing had been acknowledged in that epoch, but no survivor can prove it, so the volumes waited for an operator. That is the documented double fault, and it lasts a little longer than
+the guarantee said: until the eviction's outcome is known.
+
+The injector now classes exactly that sequence with the other double faults, which keep every safety check and skip `liveness`. No schedule changed. Seeds 1 to 100,000 then passed,
+with 19.2 million commits, and reached 55 of 57 probes. A controller could shorten the window by committing an empty revision after an unconfirmed one; that was not built.
