@@ -125,3 +125,6 @@ the guarantee said: until the eviction's outcome is known.
 
 The injector now classes exactly that sequence with the other double faults, which keep every safety check and skip `liveness`. No schedule changed. Seeds 1 to 100,000 then passed,
 with 19.2 million commits, and reached 55 of 57 probes. A controller could shorten the window by committing an empty revision after an unconfirmed one; that was not built.
+
+A model-written review, independent of the change, confirmed the diagnosis and accepted the exemption. It noted that the etcd model is more permissive than Raft, which would commit
+or drop the entry at the next election, and that the two changed planted bugs no longer show that removing a single defence is noticed.
