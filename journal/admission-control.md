@@ -173,3 +173,5 @@ The results in [admission.md](../docs/admission.md#results) are from c6b325c wit
 - A few reports are refused under light load after an overload. The clients' retry budgets may still be empty; that was not checked.
 - The cause of the flood in which 17% of the other offices' transactions failed was not found.
 - The storm was not measured with all offices on one address after the generator was fixed.
+- The early limit on a growing backlog now waits while batch work is being refused. No counter was refused in three CPU-bound runs with that change, but neither in
+  one run without it on the same machine, so its effect is not shown. Their outage p99 was 3.5, 1.2 and 2.4 times normal.
