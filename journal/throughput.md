@@ -100,3 +100,16 @@ bench/run.py twinstore --quick --key-count 600000 --measure fixed --start-rate 1
 
 **No gain is shown.** The later median lies within the earlier commit's range, and both commits got faster after their first run. The single run with a p99
 of 38 ms, and the 8% less CPU, did not reproduce. In three rounds of the rate search, `cbaf0df` kept p99 under 50 ms only up to 3,500 to 4,100 tx/s.
+
+## Against the baseline
+
+`3ce6d93` (tag `baseline`) and `be9f93e` ran alternately under the same, newer harness, with the options of the first row of docs/performance.md. The searches started at different rates.
+
+| Commit | Highest rate with p99 under 50 ms | CPU, us |
+|---|---|---|
+| `3ce6d93` | 20,562; 20,561; 20,562 | 776, 761, 771 |
+| `be9f93e` | 24,790; 19,064; 23,032 | 637, 826, 685 |
+
+The median rose by 12%, but one run was below the baseline, so the product's own gain is small and not certain. **Nearly all of the rise from 0.18 to 1.1 times PostgreSQL came
+from the setup**: servers off the interrupt core, owners in one site, 20 nodes and a longer log retention. A 30 s run at 16,000 tx/s failed 3.7% of its transactions, with 2.4 cores
+of steal; whether compaction or the steal caused that is not known.
