@@ -14,7 +14,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from lab_cluster import start_lab
+from lab_cluster import add_lab_options, start_lab
 from processes import BenchError, read_counter, read_process_counters, wait_until
 from run import Figures, LoadGenerator, format_figures
 
@@ -80,25 +80,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_option = parser.add_argument
     add_option("--key-counts", type=int, nargs="+", default=[1_000_000, 10_000_000], help="the sizes to alternate")
-    add_option(
-        "--bin",
-        type=Path,
-        nargs="+",
-        default=[Path(__file__).parent.parent / "build/release/bin"],
-        help="directories with Twinstore's programs, to alternate",
-    )
     add_option("--rounds", type=int, default=3, help="runs of each size and version")
     add_option("--rate", type=float, default=1000, help="transactions per second")
     add_option("--warm-up-s", type=float, default=15, help="load before the measurement")
     add_option("--duration-s", type=float, default=45, help="the length of the measurement")
     add_option("--available-mib", type=int, default=300, help="the memory to leave for the page cache")
-    add_option("--data-directory", type=Path, default=Path("/var/tmp"), help="on the disk to measure")
-    add_option(
-        "--lab-arguments",
-        default="--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 8 "
-        "--cache-mib 2 --write-buffer-mib 8 --log-retention-mib 16",
-        help="arguments for twinstore-lab up",
-    )
+    add_lab_options(parser, "--cache-mib 2 --write-buffer-mib 8 --log-retention-mib 16")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:

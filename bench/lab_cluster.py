@@ -1,5 +1,6 @@
 """A temporary Twinstore cluster on all cores, with one copy in each site and no link."""
 
+import argparse
 import json
 import os
 import shlex
@@ -55,6 +56,23 @@ class Lab:
         self.inject_fault("start", "node:north-01")
         self.wait_until_healthy()
         return time.monotonic() - start_time
+
+
+def add_lab_options(parser: argparse.ArgumentParser, extra_lab_arguments: str = "") -> None:
+    """Add the options that start_lab takes. `extra_lab_arguments` extends the default of --lab-arguments."""
+    parser.add_argument(
+        "--bin",
+        type=Path,
+        nargs="+",
+        default=[Path(__file__).parent.parent / "build/release/bin"],
+        help="directories with Twinstore's programs, to alternate",
+    )
+    parser.add_argument("--data-directory", type=Path, default=Path("/var/tmp"), help="on the disk to measure")
+    parser.add_argument(
+        "--lab-arguments",
+        default=f"--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 8 {extra_lab_arguments}".strip(),
+        help="arguments for twinstore-lab up",
+    )
 
 
 def start_lab(stack: ExitStack, programs: Path, data_directory: Path, lab_arguments: str) -> Lab:

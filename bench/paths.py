@@ -10,9 +10,8 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
-from pathlib import Path
 
-from lab_cluster import Lab, start_lab
+from lab_cluster import Lab, add_lab_options, start_lab
 from processes import BenchError, measure_cpu_seconds, measure_steal_seconds, read_process_counters, run_command
 from run import Figures, format_figures
 
@@ -105,20 +104,8 @@ def main() -> None:
     add_option = parser.add_argument
     add_option("--paths", nargs="+", choices=names, default=default_names, metavar="PATH", help=f"any of {names}")
     add_option("--codecs", nargs="+", choices=codecs, default=codecs, help="the encodings of the calls")
-    add_option(
-        "--bin",
-        type=Path,
-        nargs="+",
-        default=[Path(__file__).parent.parent / "build/release/bin"],
-        help="directories with Twinstore's programs, to alternate",
-    )
     add_option("--rounds", type=int, default=3, help="runs of each version, each on a new cluster")
-    add_option("--data-directory", type=Path, default=Path("/var/tmp"), help="on the disk to measure")
-    add_option(
-        "--lab-arguments",
-        default="--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 8",
-        help="arguments for twinstore-lab up",
-    )
+    add_lab_options(parser)
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     for round_number in range(1, 1 + arguments.rounds):

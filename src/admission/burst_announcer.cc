@@ -19,8 +19,7 @@ void BurstAnnouncer::set_window(NodeId node, size_t bytes) {
 }
 
 void BurstAnnouncer::send(PeerId peer, Lane lane, wire::PeerMessage message) {
-  if (!windows_.empty() && lane == Lane::kData && map_.get_nodes().contains(peer) &&
-      map_.get_nodes().contains(node_) && map_.get_node(peer).site() != map_.get_node(node_).site()) {
+  if (!windows_.empty() && lane == Lane::kData && map_.are_in_different_sites(node_, peer)) {
     if (const size_t bytes = message.ByteSizeLong(); bytes >= kMinBurstBytes) announce_burst(bytes);
   }
   transport_.send(peer, lane, std::move(message));

@@ -152,7 +152,7 @@ void DelayPacer::grant_permits() {
 }
 
 void DelayPacer::send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) {
-  if (fetch.is_urgent() || !is_remote(target)) {
+  if (fetch.is_urgent() || !map_.are_in_different_sites(node_, target)) {
     transport_.send(target, Lane::kBulk, std::move(reply));
   } else {
     link_sender_.send_reply(target, reply.fetch_reply(),
@@ -161,13 +161,7 @@ void DelayPacer::send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerM
 }
 
 void DelayPacer::handle_notice(NodeId sender, const wire::BurstNotice& notice) {
-  link_sender_.handle_burst(notice.window_count(), !is_remote(sender));
-}
-
-bool DelayPacer::is_remote(NodeId node) const {
-  const auto& nodes = map_.get_nodes();
-  return nodes.contains(node) && nodes.contains(node_) &&
-         map_.get_node(node).site() != map_.get_node(node_).site();
+  link_sender_.handle_burst(notice.window_count(), !map_.are_in_different_sites(node_, sender));
 }
 
 wire::RepairReport DelayPacer::make_report() const {

@@ -56,7 +56,7 @@ class DelayPacer final : public ResyncPacer {
   using Rank = std::tuple<int, int, LogIndex, bool, VolumeId>;
 
   static Rank get_rank(const ResyncDemand& demand);
-  [[nodiscard]] bool is_remote(NodeId node) const;
+
   void grant_soon(Duration wait);
   void grant_permits();
 

@@ -147,6 +147,12 @@ NodeId ClusterMap::find_owner_node(VolumeId volume) const {
   return row == nullptr || row->config().owner() == 0 ? 0 : get_disk(row->config().owner()).node();
 }
 
+bool ClusterMap::are_in_different_sites(NodeId left, NodeId right) const {
+  const wire::NodeInfo* left_node = find_node(left);
+  const wire::NodeInfo* right_node = find_node(right);
+  return left_node != nullptr && right_node != nullptr && left_node->site() != right_node->site();
+}
+
 SiteId ClusterMap::get_home_site(VolumeId volume) const {
   const auto* keyspace = find_volume_keyspace(volume);
   return keyspace != nullptr && keyspace->has_home_site() ? keyspace->home_site() : volume % 2;

@@ -63,6 +63,8 @@ class ClusterMap {
 
   // The site that owns `volume` while both are healthy.
   [[nodiscard]] SiteId get_home_site(VolumeId volume) const;
+  // False if either node is unknown or removed.
+  [[nodiscard]] bool are_in_different_sites(NodeId left, NodeId right) const;
 
  private:
   void put_rows(const wire::MapUpdate& update);

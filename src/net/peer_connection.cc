@@ -125,8 +125,8 @@ void PeerConnection::handle_tick() {
   }
 }
 
-void PeerConnection::close_if_revoked(const TlsContext& tls) {
-  if (!is_closed_ && stream_->is_peer_revoked(tls)) handle_close("the certificate has been revoked");
+void PeerConnection::close_if_revoked() {
+  if (!is_closed_ && stream_->is_peer_revoked()) handle_close("the certificate has been revoked");
 }
 
 void PeerConnection::handle_close(const std::string& reason) {

@@ -35,8 +35,9 @@ class PeerConnection final : private TlsStream::Observer {
   void handle_tick();
   void close();
 
+  void close_if_revoked();
+
   // 0 on an accepted connection before its hello.
-  void close_if_revoked(const TlsContext& tls);
 
   [[nodiscard]] PeerId get_peer() const { return peer_; }
   [[nodiscard]] Lane get_lane() const { return lane_; }

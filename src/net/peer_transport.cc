@@ -56,7 +56,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   void close_revoked_connections() override {
     // Closing may add a connection, which invalidates iterators.
     for (size_t index = 0, count = connections_.size(); index < count; ++index)
-      connections_[index]->close_if_revoked(*tls_);
+      connections_[index]->close_if_revoked();
   }
 
   void set_peer_address(PeerId peer, const std::string& address) override {
@@ -164,7 +164,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
 
   void handle_hello(PeerConnection& connection) override {
     // Its handshake may have started before the last reload.
-    connection.close_if_revoked(*tls_);
+    connection.close_if_revoked();
     if (connection.is_closed()) return;
     Channel& channel = peers_[connection.get_peer()].get_channel(connection.get_lane());
     if (!connection.is_dialled()) {

@@ -386,8 +386,8 @@ std::optional<PeerId> TlsStream::get_peer_id() const {
   return find_peer_id(SSL_get0_peer_certificate(ssl_.get()));
 }
 
-bool TlsStream::is_peer_revoked(const TlsContext& tls) const {
-  return is_established_ && tls.is_revoked(SSL_get0_peer_certificate(ssl_.get()));
+bool TlsStream::is_peer_revoked() const {
+  return is_established_ && tls_.is_revoked(SSL_get0_peer_certificate(ssl_.get()));
 }
 
 TlsSession TlsStream::get_session() const {

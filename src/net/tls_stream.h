@@ -72,7 +72,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   // Whether the next handshake step waits for this process, not for the other end.
   [[nodiscard]] bool is_handshake_queued() const { return is_handshake_queued_; }
   [[nodiscard]] std::optional<PeerId> get_peer_id() const;
-  [[nodiscard]] bool is_peer_revoked(const TlsContext& tls) const;
+  [[nodiscard]] bool is_peer_revoked() const;
   // Null unless the server has sent a resumption ticket.
   [[nodiscard]] TlsSession get_session() const;
 

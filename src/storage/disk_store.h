@@ -96,8 +96,8 @@ struct DiskHealth {
   Duration stall{};
   // The size of the log write in progress.
   uint32_t stalled_bytes = 0;
-  // Time since the start of the last one that finished. After a pause of the process it is long, although
-  // nothing is unfinished.
+  // Time since the start of the last log write or idle probe that finished. After a pause of the process it
+  // is long, although nothing is unfinished.
   Duration evidence_age{};
   Duration sync_latency{};
   // How long work currently waits in the disk's queues.
