@@ -99,10 +99,11 @@ void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan) {
   if (scan.request.priority == WorkClass::kReport && scan.plan.partition_count == 0 &&
       recent != recent_snapshots_.end() && context_.runtime.now() < recent->expiry) {
     scan.position = recent->position;
+    scan.snapshot_start_time = recent->start_time;
     start_cursor(id, scan);
   } else {
     scan.position.set_snapshot_id(scan_id);
-    scan.position.set_snapshot_wall_micros(context_.runtime.get_wall_micros());
+    scan.snapshot_start_time = context_.runtime.now();
     scan.opener =
         std::make_unique<SnapshotOpener>(context_, scan_id, scan.plan.volumes, scan.request.priority);
   }
@@ -154,8 +155,8 @@ void ScanCoordinator::advance(ScanMap::iterator entry) {
     scan.opener.reset();
     if (scan.plan.partition_count != 0) return finish_partitioning(entry);
     if (scan.request.priority == WorkClass::kReport) {
-      recent_snapshots_.push_back(
-          {scan.plan.volumes, scan.position, context_.runtime.now() + kSnapshotSharingPeriod});
+      recent_snapshots_.push_back({scan.plan.volumes, scan.position, scan.snapshot_start_time,
+                                   context_.runtime.now() + kSnapshotSharingPeriod});
       // The initial lease now serves all the reports that share the snapshot, so this scan takes its own.
       scan.position.set_scan_id(scan.position.scan_id() - 1);
     }
@@ -171,9 +172,8 @@ void ScanCoordinator::finish_page(ScanMap::iterator entry) {
   Scan& scan = entry->second;
   const Time now = context_.runtime.now();
   v1::ScanResponse response = scan.cursor->take_page();
-  const uint64_t wall_micros =
-      std::max(context_.runtime.get_wall_micros(), scan.position.snapshot_wall_micros());
-  response.set_staleness_ms((wall_micros - scan.position.snapshot_wall_micros()) / 1000);
+  if (!scan.plan.position) scan.position.set_staleness_ms((now - scan.snapshot_start_time) / 1ms);
+  response.set_staleness_ms(scan.position.staleness_ms());
   scan.position.set_next_key(scan.cursor->get_next_key());
   if (scan.position.next_key().empty()) {
     if (scan.plan.position) broadcast_lease(scan.position, kFinalSnapshotLease);
@@ -193,7 +193,9 @@ void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
   wire::ScanPosition position = scan.position;
   position.set_next_key(scan.plan.start_key);
   position.set_partition_count(scan.plan.partition_count);
+  position.set_staleness_ms((context_.runtime.now() - scan.snapshot_start_time) / 1ms);
   v1::ScanResponse response;
+  response.set_staleness_ms(position.staleness_ms());
   for (uint32_t index = 0; index < scan.plan.partition_count; ++index) {
     // Each partition has its own lease, so the snapshot lasts until the slowest has finished.
     position.set_scan_id(scan.position.scan_id() + 1 + index);

@@ -31,6 +31,8 @@ class ScanCoordinator {
     RequestContext request;
     std::unique_ptr<SnapshotOpener> opener;
     std::unique_ptr<ScanCursor> cursor;
+    // When this node began to open the snapshot. Not set for a scan that continues from a token.
+    Time snapshot_start_time{};
     // Ends the wait for the direct reply, or for the next page request.
     Time timeout_time{};
     Time lease_renewal_time{};
@@ -41,6 +43,7 @@ class ScanCoordinator {
   struct RecentSnapshot {
     std::vector<VolumeId> volumes;
     wire::ScanPosition position;
+    Time start_time{};
     Time expiry{};
   };
 

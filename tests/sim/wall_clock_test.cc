@@ -1,0 +1,68 @@
+// Answers that must not depend on wall clocks, which may differ between nodes and may jump.
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+class WallClockTest : public ScenarioTest, public testing::WithParamInterface<Duration> {
+ protected:
+  using PendingPage = std::shared_ptr<std::optional<Result<v1::ScanResponse>>>;
+
+  void SetUp() override {
+    start_cluster(1);
+    for (const char* key : {"north/a", "south/a", "state/a"}) ASSERT_TRUE(put_text("text", key));
+  }
+
+  void step_wall_clock(NodeId node) { get_cluster().get_machine(node).set_wall_clock_skew(GetParam()); }
+
+  PendingPage start_page(NodeId node, const std::string& page_token = "", uint32_t partition_count = 0) {
+    v1::ScanRequest request;
+    request.set_limit(1);
+    request.set_page_token(page_token);
+    request.set_partition_count(partition_count);
+    auto page = std::make_shared<PendingPage::element_type>();
+    get_cluster()
+        .add_client(kNorth, {node}, {.route_to_owners = false})
+        .scan(request, {.priority = WorkClass::kReport, .timeout = 10s},
+              [page](Result<v1::ScanResponse> response) { *page = std::move(response); });
+    return page;
+  }
+
+  v1::ScanResponse wait_for_page(const PendingPage& page) {
+    TWINSTORE_CHECK(wait_until([&] { return page->has_value(); }));
+    return page->value().value();
+  }
+};
+
+TEST_P(WallClockTest, StalenessIgnoresAStepWhileTheSnapshotOpens) {
+  for (const auto& [node, partition_count] : {std::pair(1U, 0U), std::pair(2U, 2U)}) {
+    const FaultId hold = hold_messages(Message::kSnapshotStepReply);
+    const PendingPage page = start_page(node, "", partition_count);
+    run_for(300ms);
+    step_wall_clock(node);
+    get_network().remove_fault(hold);
+    EXPECT_NEAR(wait_for_page(page).staleness_ms(), 350, 100);
+  }
+}
+
+TEST_P(WallClockTest, StalenessOfASharedSnapshotIgnoresAStep) {
+  wait_for_page(start_page(1));
+  step_wall_clock(1);
+  run_for(600ms);
+  EXPECT_NEAR(wait_for_page(start_page(1)).staleness_ms(), 650, 100);
+}
+
+TEST_P(WallClockTest, NodeWithAnotherClockRepeatsTheStalenessOfTheFirstPage) {
+  step_wall_clock(4);
+  wait_for_page(start_page(1));
+  run_for(600ms);
+  const v1::ScanResponse first = wait_for_page(start_page(1));
+  EXPECT_NEAR(first.staleness_ms(), 650, 100);
+  EXPECT_EQ(wait_for_page(start_page(4, first.next_page_token())).staleness_ms(), first.staleness_ms());
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, WallClockTest, testing::Values(600s, -600s),
+                         [](const auto& test) { return test.param > 0s ? "Forward" : "Backward"; });
+
+}  // namespace
+}  // namespace twinstore::sim
