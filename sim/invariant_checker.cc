@@ -3,18 +3,14 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/stored_message.h"
+#include "replication/entry_body.h"
+#include "transaction/command_codec.h"
 
 namespace twinstore::sim {
 namespace {
 
 constexpr Duration kSampleInterval = 100ms;
-
-template <typename Message>
-Message parse_message(const std::string& bytes) {
-  Message message;
-  TWINSTORE_CHECK(message.ParseFromString(bytes));
-  return message;
-}
 
 }  // namespace
 
@@ -24,7 +20,7 @@ InvariantChecker::InvariantChecker(World& world, const ClusterMap& map, const st
 }
 
 void InvariantChecker::observe_metadata(VolumeId volume, const std::string& metadata) {
-  if (!volumes_[volume].history.add_lineage(parse_message<wire::Lineage>(metadata))) {
+  if (!volumes_[volume].history.add_lineage(parse_stored<wire::Lineage>(metadata))) {
     world_.report_violation("one history: an epoch of volume {} has two different starts", volume);
   }
 }
@@ -43,21 +39,20 @@ void InvariantChecker::observe_durable_entry(DiskId disk, VolumeId volume, const
 
 void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
   const LogPosition position{entry.epoch, entry.index};
-  const auto body = parse_message<wire::EntryBody>(*entry.payload);
-  add_committed(volume, volumes_[volume].history.get_ancestor(position, body.commit_index()));
-  const auto batch = parse_message<wire::CommandBatch>(body.command());
-  for (const wire::CommandBatch::Command& command : batch.commands()) {
-    if (!command.has_prepare()) continue;
-    const wire::Prepare& prepare = command.prepare();
+  const EntryBody body = decode_entry_body(*entry.payload);
+  add_committed(volume, volumes_[volume].history.get_ancestor(position, body.commit_index));
+  visit_commands(body.command, [&](CommandKind kind, std::string_view message) {
+    if (kind != CommandKind::kPrepare) return;
+    const auto prepare = parse_stored<wire::Prepare>(message);
     LoggedAttempt& attempt = attempts_[prepare.attempt_id()];
     for (const VolumeId participant : prepare.participants()) attempt.try_emplace(participant);
     attempt[volume].push_back({position, prepare.timestamp(), !prepare.mutations().empty()});
     transaction_attempts_[prepare.transaction_id()].insert(prepare.attempt_id());
-  }
+  });
 }
 
 void InvariantChecker::observe_batch(DiskId disk, const StoreBatch& batch) {
-  const auto header = parse_message<wire::ReplicaHeader>(batch.header);
+  const auto header = parse_stored<wire::ReplicaHeader>(batch.header);
   const wire::Checkpoint& checkpoint = header.checkpoint();
   if (checkpoint.index() == 0) return;
   add_committed(batch.space.volume, {checkpoint.epoch(), checkpoint.index()});

@@ -62,12 +62,7 @@ Result<> decode_protobuf(std::string_view body, protobuf::Message& message) {
   if (body.size() > kMaxElementCount) {
     if (auto valid = check_element_count(count_top_level_fields(body)); !valid) return valid;
   }
-  if (message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
-    // Parts of a request are copied into log entries, which nest them deeper. Nested unknown fields could
-    // exceed the parser's depth limit there, and no copy could apply the entry.
-    message.DiscardUnknownFields();
-    return {};
-  }
+  if (message.ParseFromArray(body.data(), static_cast<int>(body.size()))) return {};
   if (const auto path = find_invalid_string(body, *message.GetDescriptor())) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not valid UTF-8", *path);
   }

@@ -56,16 +56,18 @@ class Lifetime {
 
   template <typename Callback>
   auto bind(Callback callback) const {
+    if (!token_) token_ = std::make_shared<bool>();
     return [token = std::weak_ptr(token_), callback = std::move(callback)](auto&&... args) mutable {
       if (!token.expired()) callback(std::forward<decltype(args)>(args)...);
     };
   }
 
   // Cancels every callback bound so far.
-  void reset() { token_ = std::make_shared<bool>(); }
+  void reset() { token_.reset(); }
 
  private:
-  std::shared_ptr<bool> token_ = std::make_shared<bool>();
+  // Created on demand, since most short-lived owners bind nothing.
+  mutable std::shared_ptr<bool> token_;
 };
 
 }  // namespace twinstore

@@ -24,6 +24,7 @@ constexpr size_t kRecordBytes = size_t{16} << 10;
 // One connection reads and writes at most this much per turn, so that it cannot delay the others.
 constexpr size_t kTurnBytes = size_t{256} << 10;
 constexpr size_t kChunkBytes = size_t{64} << 10;
+constexpr size_t kInitialChunkBytes = 4000;
 constexpr const char* kClosedReason = "connection closed by the other end";
 
 TlsSession copy_session(const SSL_SESSION* session) { return {SSL_SESSION_dup(session), SSL_SESSION_free}; }
@@ -280,7 +281,8 @@ void TlsStream::write(std::string data) {
 }
 
 char* TlsStream::append_output(size_t size) {
-  if (plaintext_.empty() || plaintext_.back().size() + size > kChunkBytes) plaintext_.emplace_back();
+  if (plaintext_.empty() || plaintext_.back().size() + size > kChunkBytes)
+    plaintext_.emplace_back().reserve(std::max(size, kInitialChunkBytes));
   std::string& chunk = plaintext_.back();
   chunk.resize(chunk.size() + size);
   plaintext_bytes_ += size;

@@ -312,6 +312,9 @@ Result<> ApiService::handle_get_statistics(const Call& call, std::string_view bo
 Result<> ApiService::handle_admin_call(const Call& call, std::string_view body, HttpResponder& respond) {
   const auto request = create_message(call.method->input_type());
   if (auto decoded = decode_message(body, call.codec, *request); !decoded) return decoded;
+  // The controller copies parts of a request into the map, where deeper nesting could exceed the parser's
+  // limit.
+  request->DiscardUnknownFields();
   wire::AdminCall forwarded;
   forwarded.set_method(call.method->name());
   forwarded.set_request(request->SerializeAsString());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "replication/entry_body.h"
 
 namespace twinstore {
 namespace {
@@ -54,11 +55,9 @@ void Mirror::start_epoch() {
 }
 
 LogEntry Mirror::append_locally(std::string command) {
-  wire::EntryBody body;
-  body.set_commit_index(get_commit_index());
-  body.set_command(std::move(command));
-  LogEntry entry{config_.epoch(), replica_.get_contiguous_index() + 1,
-                 std::make_shared<const std::string>(body.SerializeAsString())};
+  LogEntry entry{
+      config_.epoch(), replica_.get_contiguous_index() + 1,
+      std::make_shared<const std::string>(encode_entry_body(std::move(command), get_commit_index()))};
   replica_.append({entry}, lifetime_.bind([this, index = entry.index] {
     local_synced_index_ = index;
     advance_commit();

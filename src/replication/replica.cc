@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/stored_message.h"
+#include "replication/entry_body.h"
 
 namespace twinstore {
 namespace {
@@ -17,13 +19,6 @@ constexpr size_t kLoadBytes = 32 << 10;
 constexpr size_t kMaxEarlyBytes = 1 << 20;
 // The loader pauses while the store is this many batches behind.
 constexpr size_t kMaxUnfinishedWrites = 4;
-
-template <typename Message>
-Message parse_stored(const std::string& bytes) {
-  Message message;
-  TWINSTORE_CHECK(message.ParseFromString(bytes));
-  return message;
-}
 
 }  // namespace
 
@@ -152,8 +147,7 @@ void Replica::apply_committed() {
     unapplied_bytes_ -= entry.payload->size();
     cells_.set_exact(applied_.index >= get_consistent_index());
     applied_ = {entry.epoch, entry.index};
-    const auto body = parse_stored<wire::EntryBody>(*entry.payload);
-    if (!body.command().empty()) state_machine_.apply(body.command(), cells_);
+    state_machine_.apply(decode_entry_body(*entry.payload).command, cells_);
   }
   if (cells_.get_buffered_bytes() >= std::max(kCheckpointBytes, kCellBytesPerHeaderByte * header_bytes_))
     write_checkpoint(nullptr);
@@ -187,7 +181,7 @@ void Replica::load_entries() {
                          for (const LogEntry& entry : entries) add_contiguous(entry);
                          if (const LogEntry& last = entries.back();
                              last.epoch == get_epoch_at(lineage_, last.index)) {
-                           advance_commit(parse_stored<wire::EntryBody>(*last.payload).commit_index());
+                           advance_commit(decode_entry_body(*last.payload).commit_index);
                          }
                          load_entries();
                        }));

@@ -12,8 +12,8 @@ class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  // Applies the command of a committed entry.
-  virtual void apply(const std::string& command, CellBuffer& cells) = 0;
+  // Applies the command of a committed entry. An empty one changes nothing.
+  virtual void apply(std::string_view command, CellBuffer& cells) = 0;
   // The state outside the cells. Empty is the initial state.
   [[nodiscard]] virtual std::string save() const = 0;
   virtual void restore(const std::string& state) = 0;

@@ -29,8 +29,8 @@ wire::Vote make_prepared_vote(const wire::Prepare& prepare, v1::Durability durab
 Attempt::Attempt(OwnerContext& owner, AttemptId id, Timestamp start_timestamp)
     : owner_(owner), id_(id), start_timestamp_(start_timestamp) {}
 
-void Attempt::prepare(wire::Prepare prepare) {
-  prepare_ = std::make_shared<wire::Prepare>(std::move(prepare));
+void Attempt::prepare(std::unique_ptr<wire::Prepare> prepare) {
+  prepare_ = std::move(prepare);
   describe_locks(false);
   if (owner_.locks.acquire(*this)) {
     handle_grant();
@@ -41,9 +41,9 @@ void Attempt::prepare(wire::Prepare prepare) {
   }
 }
 
-void Attempt::inherit(std::shared_ptr<const wire::Prepare> prepare) {
+void Attempt::inherit(const wire::Prepare& prepare) {
   TWINSTORE_PROBE("attempt.inherit");
-  prepare_ = std::make_shared<wire::Prepare>(*prepare);
+  prepare_ = std::make_unique<wire::Prepare>(prepare);
   is_inherited_ = true;
   describe_locks(true);
   owner_.locks.acquire_by_force(*this);
@@ -52,12 +52,14 @@ void Attempt::inherit(std::shared_ptr<const wire::Prepare> prepare) {
 
 void Attempt::describe_locks(bool is_inherited) {
   rank = {prepare_->priority(), prepare_->age(), id_};
-  for (const v1::Condition& condition : prepare_->conditions()) add_lock(condition.key(), LockMode::kShared);
-  for (const v1::Mutation& mutation : prepare_->mutations()) {
+  for (const RecordOperation& condition : decode_operations(prepare_->conditions()))
+    add_lock(condition.key, LockMode::kShared);
+  for (const RecordOperation& mutation : decode_operations(prepare_->mutations())) {
+    if (mutation.is_add()) adds_.push_back(mutation);
     // The former owner may have shown an inherited add at its commit timestamp. A new add that ran beside
     // it could get a lower timestamp, and change the value without changing that version (C8).
-    const bool commutes = mutation.has_add() && !mutation.add().return_value() && !is_inherited;
-    add_lock(mutation.key(), commutes ? LockMode::kAdd : LockMode::kExclusive);
+    const bool commutes = mutation.kind == RecordOperation::Kind::kAdd && !is_inherited;
+    add_lock(mutation.key, commutes ? LockMode::kAdd : LockMode::kExclusive);
   }
   if (!prepare_->transaction_id().empty()) {
     outcome_key_ = make_outcome_key(prepare_->transaction_id());
@@ -76,16 +78,14 @@ void Attempt::load_records() {
   // Work that holds locks may block a counter, so its reads are not left behind in the disk's queue.
   constexpr WorkClass kWorkClass = WorkClass::kCounter;
   has_begun_adds_ = true;
-  for (const v1::Mutation& mutation : prepare_->mutations()) {
-    if (!mutation.has_add()) continue;
+  for (const RecordOperation& add : adds_) {
     ++pending_load_count_;
-    owner_.records.begin_add(mutation.key(), mutation.add().delta(), kWorkClass,
-                             lifetime_.bind([this] { finish_load(); }));
+    owner_.records.begin_add(add.key, add.delta, kWorkClass, lifetime_.bind([this] { finish_load(); }));
   }
   if (is_inherited_) return;
-  for (const v1::Condition& condition : prepare_->conditions()) {
+  for (const RecordOperation& condition : decode_operations(prepare_->conditions())) {
     ++pending_load_count_;
-    owner_.records.read(condition.key(), kWorkClass, lifetime_.bind([this, &condition](v1::Record record) {
+    owner_.records.read(condition.key, kWorkClass, lifetime_.bind([this, condition](v1::Record record) {
       check_condition(condition, std::move(record));
       finish_load();
     }));
@@ -102,22 +102,21 @@ void Attempt::load_records() {
   }
 }
 
-void Attempt::check_condition(const v1::Condition& condition, v1::Record record) {
-  if (record.version() == condition.version() || conflict_bytes_ >= kMaxValueBytes) return;
-  record.set_key(condition.key());
+void Attempt::check_condition(const RecordOperation& condition, v1::Record record) {
+  if (record.version() == condition.version || conflict_bytes_ >= kMaxValueBytes) return;
+  record.set_key(std::string(condition.key));
   conflict_bytes_ += record.ByteSizeLong();
   *get_refusal_reason().add_conflicts() = std::move(record);
 }
 
 void Attempt::check_adds() {
-  for (const v1::Mutation& mutation : prepare_->mutations()) {
-    if (!mutation.has_add()) continue;
-    const Result<wire::Sum> sum = owner_.records.compute_sum(mutation.key(), mutation.add().delta(), true);
+  for (const RecordOperation& add : adds_) {
+    const Result<wire::Sum> sum = owner_.records.compute_sum(add.key, add.delta, true);
     if (!sum) {
       get_refusal_reason().set_error(sum.error().message);
-    } else if (mutation.add().return_value()) {
+    } else if (add.kind == RecordOperation::Kind::kAddReturningValue) {
       v1::AddResult& result = *prepare_->add_results();
-      result.set_key(mutation.key());
+      result.set_key(std::string(add.key));
       result.set_value(sum->value());
     }
   }
@@ -145,10 +144,10 @@ void Attempt::log_prepare() {
     VoteTally tally(*prepare_);
     tally.add_vote(make_prepared_vote(*prepare_, v1::DURABILITY_UNSPECIFIED));
     // Possibly in the next entry: an inherited single-volume prepare resolves to this same decision.
-    owner_.log.add_prepare(*prepare_);
+    owner_.log.add_command(CommandKind::kPrepare, *prepare_);
     log_decision(tally.get_decision());
   } else {
-    owner_.log.add_prepare(*prepare_);
+    owner_.log.add_command(CommandKind::kPrepare, *prepare_);
   }
   owner_.log.flush_soon();
 }
@@ -186,24 +185,17 @@ void Attempt::log_decision(wire::Decision decision) {
   decision.clear_volume();
   owner_.clock.observe(std::max(decision.start_timestamp(), decision.commit_timestamp()));
   if (decision.commit_timestamp() != 0) {
-    for (const v1::Mutation& mutation : prepare_->mutations()) {
-      if (!mutation.has_add()) continue;
+    for (const RecordOperation& add : adds_) {
       wire::Sum& sum = *decision.add_sums();
-      sum = owner_.records.compute_sum(mutation.key(), mutation.add().delta(), false).value();
+      sum = owner_.records.compute_sum(add.key, add.delta, false).value();
       sum.set_version(std::max(sum.version(), decision.commit_timestamp()));
     }
-    visit_writes(prepare_, decision,
-                 [&](const std::string& key, Timestamp version, std::shared_ptr<const v1::Value> value) {
-                   owner_.records.write(key, version, std::move(value));
-                   written_keys_.push_back(key);
-                 });
+    owner_.records.add_writes(writes_.emplace(*prepare_, decision));
   }
   if (has_begun_adds_) {
-    for (const v1::Mutation& mutation : prepare_->mutations()) {
-      if (mutation.has_add()) owner_.records.end_add(mutation.key(), mutation.add().delta());
-    }
+    for (const RecordOperation& add : adds_) owner_.records.end_add(add.key, add.delta);
   }
-  owner_.log.add_decision(decision);
+  owner_.log.add_command(CommandKind::kDecision, decision);
   if (is_final) owner_.locks.release(*this);
 }
 
@@ -214,7 +206,7 @@ void Attempt::handle_applied_prepare() {
 }
 
 void Attempt::handle_applied_decision() {
-  for (const std::string& key : written_keys_) owner_.records.unpin(key);
+  if (writes_) owner_.records.remove_writes(*writes_);
   owner_.locks.release(*this);
 }
 

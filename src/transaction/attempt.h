@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transaction/owner_context.h"
+#include "transaction/record_operation.h"
 #include "transaction/vote_tally.h"
 
 namespace twinstore {
@@ -21,8 +22,8 @@ class Attempt final : public LockRequest {
   Attempt(OwnerContext& owner, AttemptId id, Timestamp start_timestamp);
 
   // Exactly one of these three starts the attempt.
-  void prepare(wire::Prepare prepare);
-  void inherit(std::shared_ptr<const wire::Prepare> prepare);
+  void prepare(std::unique_ptr<wire::Prepare> prepare);
+  void inherit(const wire::Prepare& prepare);
   void refuse();
 
   // Refuses the attempt if it is waiting for locks.
@@ -54,7 +55,7 @@ class Attempt final : public LockRequest {
   void describe_locks(bool is_inherited);
   void load_records();
   void finish_load();
-  void check_condition(const v1::Condition& condition, v1::Record record);
+  void check_condition(const RecordOperation& condition, v1::Record record);
   void check_adds();
   void log_prepare();
   void log_decision(wire::Decision decision);
@@ -68,7 +69,8 @@ class Attempt final : public LockRequest {
   const Timestamp start_timestamp_;
   Stage stage_ = Stage::kLocking;
   // Null for a refusal of an attempt whose prepare never arrived.
-  std::shared_ptr<wire::Prepare> prepare_;
+  std::unique_ptr<wire::Prepare> prepare_;
+  std::vector<RecordOperation> adds_;
   std::string outcome_key_;
   bool is_inherited_ = false;
   bool is_wounded_ = false;
@@ -82,7 +84,8 @@ class Attempt final : public LockRequest {
   // A decision that arrived while an inherited attempt was loading its records.
   std::unique_ptr<wire::Decision> deferred_decision_;
   std::unique_ptr<VoteTally> tally_;
-  absl::InlinedVector<std::string, 2> written_keys_;
+  // Set once it is decided to commit.
+  std::optional<WriteList> writes_;
   absl::InlinedVector<VoteRecipient, 1> recipients_;
   Lifetime lifetime_;
 };

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "replication/mirror.h"
-#include "twinstore/wire/transaction.pb.h"
+#include "transaction/command_codec.h"
 
 namespace twinstore {
 
@@ -11,21 +11,17 @@ class CommandLog {
  public:
   CommandLog(Runtime& runtime, Mirror& mirror) : runtime_(runtime), mirror_(mirror) {}
 
-  void add_prepare(const wire::Prepare& prepare);
-  void add_decision(const wire::Decision& decision);
-  void add_forget(const wire::Forget& forget);
-  void add_snapshot_step(const wire::SnapshotStep& step);
+  void add_command(CommandKind kind, const google::protobuf::MessageLite& message);
   // Proposes the commands added so far, together with any added in this turn of the event loop.
   void flush_soon();
   void tick();
 
  private:
-  void add_command(int field_number, const google::protobuf::MessageLite& message);
   void flush();
 
   Runtime& runtime_;
   Mirror& mirror_;
-  // A serialized wire::CommandBatch.
+
   std::string batch_;
   Time flush_time_{};
   bool is_flush_posted_ = false;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "transaction/record_operation.h"
 
 namespace twinstore {
 namespace {
@@ -19,9 +20,8 @@ constexpr int kMaxStoredConflictCount = 3;
 // it only the first does, since the lists would grow with the square of their number.
 constexpr size_t kMaxListedParticipantCount = 12;
 
-uint64_t hash_request(const v1::CommitRequest& body) {
-  const std::string bytes = body.SerializeAsString();
-  return XXH3_64bits(bytes.data(), bytes.size());
+uint64_t hash_operations(const std::string& operations, uint64_t seed) {
+  return XXH3_64bits_withSeed(operations.data(), operations.size(), seed);
 }
 
 }  // namespace
@@ -37,22 +37,21 @@ void CommitCoordinator::commit(RequestContext request, v1::CommitRequest body,
     return parts[entry->second].prepare;
   };
   parts.reserve(std::min(body.mutations_size() + body.conditions_size(), 16));
-  if (!body.mutations().empty()) {
-    wire::Prepare& first = get_prepare(body.mutations(0).key());
-    first.set_request_hash(hash_request(body));
-    first.set_transaction_id(std::move(*body.mutable_transaction_id()));
-  }
-  for (v1::Mutation& mutation : *body.mutable_mutations()) {
-    wire::Prepare& prepare = get_prepare(mutation.key());
-    *prepare.add_mutations() = std::move(mutation);
-  }
-  for (v1::Condition& condition : *body.mutable_conditions()) {
-    wire::Prepare& prepare = get_prepare(condition.key());
-    *prepare.add_conditions() = std::move(condition);
-  }
+  for (const v1::Mutation& mutation : body.mutations())
+    append_operation(*get_prepare(mutation.key()).mutable_mutations(), mutation);
+  for (const v1::Condition& condition : body.conditions())
+    append_operation(*get_prepare(condition.key()).mutable_conditions(), condition);
   if (parts.empty()) {
     return transaction->done(
         make_error(ErrorCode::kInvalidArgument, "conditions and mutations are both empty"));
+  }
+
+  if (!body.mutations().empty()) {
+    uint64_t hash = 0;
+    for (const Part& part : parts)
+      hash = hash_operations(part.prepare.conditions(), hash_operations(part.prepare.mutations(), hash));
+    parts.front().prepare.set_request_hash(hash);
+    parts.front().prepare.set_transaction_id(std::move(*body.mutable_transaction_id()));
   }
 
   const Timestamp age = clock_.generate_timestamp();

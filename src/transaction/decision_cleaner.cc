@@ -57,7 +57,7 @@ void DecisionCleaner::tick(Runtime& runtime) {
     if (prepare->timestamp() <= forget.through_timestamp()) forget.add_retained_attempts(id);
   }
   std::ranges::sort(*forget.mutable_retained_attempts());
-  log_.add_forget(forget);
+  log_.add_command(CommandKind::kForget, forget);
 }
 
 }  // namespace twinstore

@@ -29,25 +29,25 @@ Participant::Participant(OwnerContext& owner) : owner_(owner) {
   owner_.state.set_observer(this);
   owner_.clock.observe(owner_.state.get_max_timestamp());
   for (const auto& [id, prepare] : owner_.state.get_prepared()) {
-    add_attempt(id, prepare->start_timestamp()).inherit(prepare);
+    add_attempt(id, prepare->start_timestamp()).inherit(*prepare);
   }
 }
 
 Participant::~Participant() { owner_.state.set_observer(nullptr); }
 
-void Participant::handle_prepare(NodeId sender, wire::Prepare& prepare) {
-  const AttemptId id = prepare.attempt_id();
+void Participant::handle_prepare(NodeId sender, std::unique_ptr<wire::Prepare> prepare) {
+  const AttemptId id = prepare->attempt_id();
   const VoteRecipient recipient{sender, 0};
   if (send_committed_vote(id, recipient)) return;
   if (Attempt* attempt = find_attempt(id)) {
     attempt->add_recipient(recipient);
-    if (prepare.lock_timeout_ms() == 0) attempt->stop_waiting();
-  } else if (is_expired(prepare.start_timestamp())) {
+    if (prepare->lock_timeout_ms() == 0) attempt->stop_waiting();
+  } else if (is_expired(prepare->start_timestamp())) {
     TWINSTORE_PROBE("participant.expired_prepare");
     send_vote(id, recipient, make_vote(wire::Vote::KIND_EXPIRED));
   } else if (attempts_.size() < kMaxAttemptCount && !owner_.mirror.is_backlogged()) {
-    owner_.clock.observe(prepare.start_timestamp());
-    Attempt& added = add_attempt(id, prepare.start_timestamp());
+    owner_.clock.observe(prepare->start_timestamp());
+    Attempt& added = add_attempt(id, prepare->start_timestamp());
     added.add_recipient(recipient);
     added.prepare(std::move(prepare));
   }
@@ -88,7 +88,7 @@ void Participant::handle_vote(const wire::Vote& vote) {
 }
 
 void Participant::handle_applied_prepare(const wire::Prepare& prepare) {
-  Attempt& attempt = attempts_.at(prepare.attempt_id());
+  Attempt& attempt = *attempts_.at(prepare.attempt_id());
   attempt.handle_applied_prepare();
   for (const VoteRecipient recipient : attempt.take_recipients()) {
     send_vote(prepare.attempt_id(), recipient, make_prepared_vote(prepare, owner_.mirror.get_durability()));
@@ -98,7 +98,7 @@ void Participant::handle_applied_prepare(const wire::Prepare& prepare) {
 void Participant::handle_applied_decision(const wire::Decision& decision) {
   const auto entry = attempts_.find(decision.attempt_id());
   TWINSTORE_CHECK(entry != attempts_.end());
-  Attempt& attempt = entry->second;
+  Attempt& attempt = *entry->second;
   for (const VoteRecipient recipient : attempt.take_recipients()) {
     wire::Vote vote =
         make_decided_vote(decision.commit_timestamp(), decision.durability(), decision.results());
@@ -141,11 +141,11 @@ void Participant::send_vote(AttemptId id, VoteRecipient recipient, wire::Vote vo
 
 Attempt* Participant::find_attempt(AttemptId id) {
   const auto found = attempts_.find(id);
-  return found == attempts_.end() ? nullptr : &found->second;
+  return found == attempts_.end() ? nullptr : found->second.get();
 }
 
 Attempt& Participant::add_attempt(AttemptId id, Timestamp start_timestamp) {
-  return attempts_.try_emplace(id, owner_, id, start_timestamp).first->second;
+  return *(attempts_[id] = std::make_unique<Attempt>(owner_, id, start_timestamp));
 }
 
 bool Participant::is_expired(Timestamp start_timestamp) const {
@@ -155,8 +155,8 @@ bool Participant::is_expired(Timestamp start_timestamp) const {
 void Participant::tick(Time now) {
   blocked_count_ = 0;
   for (auto& [id, attempt] : attempts_) {
-    attempt.tick(now);
-    blocked_count_ += attempt.is_blocked() ? 1 : 0;
+    attempt->tick(now);
+    blocked_count_ += attempt->is_blocked() ? 1 : 0;
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
 
 #include "transaction/attempt.h"
 
@@ -14,7 +14,7 @@ class Participant final : private VolumeState::Observer {
   explicit Participant(OwnerContext& owner);
   ~Participant() override;
 
-  void handle_prepare(NodeId sender, wire::Prepare& prepare);
+  void handle_prepare(NodeId sender, std::unique_ptr<wire::Prepare> prepare);
   void handle_decision(const wire::Decision& decision);
   void handle_query(NodeId sender, const wire::VoteQuery& query);
   void handle_vote(const wire::Vote& vote);
@@ -34,7 +34,7 @@ class Participant final : private VolumeState::Observer {
   [[nodiscard]] bool is_expired(Timestamp start_timestamp) const;
 
   OwnerContext& owner_;
-  std::map<AttemptId, Attempt> attempts_;
+  absl::btree_map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   uint32_t blocked_count_ = 0;
 };
 

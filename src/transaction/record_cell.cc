@@ -1,59 +1,51 @@
 #include "transaction/record_cell.h"
 
-#include <boost/endian/buffers.hpp>
-#include <boost/endian/conversion.hpp>
-
 #include "common/check.h"
+#include "storage/encoding.h"
 
 namespace twinstore {
 namespace {
 
-constexpr Timestamp kOutcomeRetention = 24h / 1us;
 constexpr size_t kIntegerBytes = 8;
 constexpr char kTextKind = 't';
 constexpr char kDataKind = 'd';
 constexpr char kIntegerKind = 'i';
 
-void append_integer(std::string& bytes, uint64_t integer) {
-  const boost::endian::big_uint64_buf_t buffer(integer);
-  bytes.append(reinterpret_cast<const char*>(buffer.data()), kIntegerBytes);
-}
-
 uint64_t load_integer(const std::string& bytes, size_t offset) {
   TWINSTORE_CHECK(bytes.size() >= offset + kIntegerBytes);
-  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data() + offset));
-}
-
-std::shared_ptr<const v1::Value> make_outcome_value(const wire::Prepare& prepare,
-                                                    const wire::Decision& decision) {
-  wire::StoredOutcome outcome = prepare.failure();
-  outcome.set_request_hash(prepare.request_hash());
-  if (!prepare.has_failure()) {
-    v1::CommitResponse& response = *outcome.mutable_response();
-    response.set_outcome(v1::OUTCOME_COMMITTED);
-    response.set_version(decision.commit_timestamp());
-    response.set_durability(decision.durability());
-    *response.mutable_results() = decision.results();
-  }
-  auto value = std::make_shared<v1::Value>();
-  value->set_data(outcome.SerializeAsString());
-  return value;
+  return ByteReader(std::string_view(bytes).substr(offset)).read_integer<uint64_t>();
 }
 
 }  // namespace
 
-std::string encode_record(Timestamp version, const v1::Value& value) {
-  const std::string& bytes = value.has_text() ? value.text() : value.data();
-  std::string cell;
-  cell.reserve(2 * kIntegerBytes + 1 + bytes.size());
-  append_integer(cell, version);
+size_t get_encoded_size(const v1::Value& value) {
+  return 1 + (value.has_integer() ? kIntegerBytes : value.text().size() + value.data().size());
+}
+
+void append_value(std::string& bytes, const v1::Value& value) {
   if (value.has_integer()) {
-    cell += kIntegerKind;
-    append_integer(cell, value.integer());
+    bytes += kIntegerKind;
+    append_integer(bytes, value.integer());
   } else {
-    cell += value.has_text() ? kTextKind : kDataKind;
-    cell += bytes;
+    bytes += value.has_text() ? kTextKind : kDataKind;
+    bytes += value.has_text() ? value.text() : value.data();
   }
+}
+
+CellValue make_cell(Timestamp version, std::string_view encoded_value) {
+  if (encoded_value.empty()) return std::nullopt;
+  std::string cell;
+  cell.reserve(kIntegerBytes + encoded_value.size());
+  append_integer(cell, version);
+  cell += encoded_value;
+  return cell;
+}
+
+std::string encode_record(Timestamp version, const v1::Value& value) {
+  std::string cell;
+  cell.reserve(kIntegerBytes + get_encoded_size(value));
+  append_integer(cell, version);
+  append_value(cell, value);
   return cell;
 }
 
@@ -86,27 +78,6 @@ std::optional<wire::StoredOutcome> decode_outcome(const v1::Record& record) {
   wire::StoredOutcome outcome;
   TWINSTORE_CHECK(outcome.ParseFromString(record.value().data()));
   return outcome;
-}
-
-void visit_writes(const std::shared_ptr<const wire::Prepare>& prepare, const wire::Decision& decision,
-                  const WriteVisitor& visit) {
-  int sum_index = 0;
-  for (const v1::Mutation& mutation : prepare->mutations()) {
-    if (mutation.has_put()) {
-      visit(mutation.key(), decision.commit_timestamp(), {prepare, &mutation.put()});
-    } else if (mutation.has_add()) {
-      const wire::Sum& sum = decision.sums().at(sum_index++);
-      auto value = std::make_shared<v1::Value>();
-      value->set_integer(sum.value());
-      visit(mutation.key(), sum.version(), std::move(value));
-    } else {
-      visit(mutation.key(), 0, nullptr);
-    }
-  }
-  if (!prepare->transaction_id().empty()) {
-    visit(make_outcome_key(prepare->transaction_id()), decision.commit_timestamp() + kOutcomeRetention,
-          make_outcome_value(*prepare, decision));
-  }
 }
 
 }  // namespace twinstore

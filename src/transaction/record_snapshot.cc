@@ -27,13 +27,12 @@ RecordSnapshot::RecordSnapshot(const CellBuffer& cells, std::string_view start_k
   }));
 }
 
-void RecordSnapshot::write(const std::string& key, Timestamp version, const v1::Value* value) {
-  changes_[key] = {.cell = std::make_optional(value != nullptr ? CellValue(encode_record(version, *value))
-                                                               : std::nullopt)};
+void RecordSnapshot::write(std::string_view key, CellValue cell) {
+  changes_[std::string(key)] = {.cell = std::make_optional(std::move(cell))};
 }
 
-void RecordSnapshot::add(const std::string& key, Timestamp version, int64_t delta) {
-  Change& change = changes_[key];
+void RecordSnapshot::add(std::string_view key, Timestamp version, int64_t delta) {
+  Change& change = changes_[std::string(key)];
   change.delta += delta;
   change.add_version = std::max(change.add_version, version);
 }

@@ -17,9 +17,8 @@ class RecordSnapshot {
  public:
   RecordSnapshot(const CellBuffer& cells, std::string_view start_key, std::string_view end_key);
 
-  // A null value deletes the record.
-  void write(const std::string& key, Timestamp version, const v1::Value* value);
-  void add(const std::string& key, Timestamp version, int64_t delta);
+  void write(std::string_view key, CellValue cell);
+  void add(std::string_view key, Timestamp version, int64_t delta);
 
   // `done` is not called if the snapshot is destroyed first, and it may destroy the snapshot.
   void read(const wire::ScanRead& read, std::function<void(wire::ScanReadReply)> done);

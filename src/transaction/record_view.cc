@@ -6,78 +6,83 @@
 
 namespace twinstore {
 
-v1::Record RecordView::PinnedRecord::make_record() const {
-  v1::Record record;
-  record.set_version(version);
-  if (value) *record.mutable_value() = *value;
-  return record;
-}
-
-void RecordView::begin_add(const std::string& key, int64_t delta, WorkClass work_class, Task done) {
-  PinnedRecord& pinned = pinned_[key];
-  ++pinned.pin_count;
-  (delta < 0 ? pinned.decrease : pinned.increase) += delta;
-  if (pinned.is_loaded) return done();
+void RecordView::begin_add(std::string_view key, int64_t delta, WorkClass work_class, Task done) {
+  const auto entry = add_targets_.try_emplace(std::string(key)).first;
+  AddTarget& target = entry->second;
+  ++target.pin_count;
+  (delta < 0 ? target.decrease : target.increase) += delta;
+  if (target.record) return done();
   // The load holds a pin of its own: a concurrent add may commit meanwhile, and must not be overwritten.
-  ++pinned.pin_count;
-  cells_.read(key, work_class, lifetime_.bind([this, key, &pinned, done = std::move(done)](CellValue cell) {
-    if (!std::exchange(pinned.is_loaded, true)) {
-      v1::Record record = decode_record(std::move(cell));
-      pinned.version = record.version();
-      pinned.value.reset(record.release_value());
-    }
-    unpin(key);
+  ++target.pin_count;
+  read(key, work_class, lifetime_.bind([this, entry, done = std::move(done)](v1::Record record) {
+    if (!entry->second.record) entry->second.record = std::move(record);
+    unpin(entry);
     done();
   }));
 }
 
-Result<wire::Sum> RecordView::compute_sum(const std::string& key, int64_t delta, bool check_range) const {
-  const PinnedRecord& pinned = pinned_.at(key);
-  TWINSTORE_CHECK(pinned.is_loaded);
-  if (pinned.value && !pinned.value->has_integer()) {
+Result<wire::Sum> RecordView::compute_sum(std::string_view key, int64_t delta, bool check_range) const {
+  const auto entry = add_targets_.find(key);
+  TWINSTORE_CHECK(entry != add_targets_.end());
+  const AddTarget& target = entry->second;
+  TWINSTORE_CHECK(target.record.has_value());
+  const v1::Value& stored = target.record->value();
+  if (target.record->has_value() && !stored.has_integer()) {
     return make_error(ErrorCode::kInvalidArgument, "add to key \"{}\": the record holds {}, not an integer",
-                      key, pinned.value->has_text() ? "text" : "data");
+                      key, stored.has_text() ? "text" : "data");
   }
-  const int64_t value = pinned.value ? pinned.value->integer() : 0;
-  if (check_range && (delta < 0 ? value + pinned.decrease < std::numeric_limits<int64_t>::min()
-                                : value + pinned.increase > std::numeric_limits<int64_t>::max())) {
+  const int64_t value = stored.integer();
+  if (check_range && (delta < 0 ? value + target.decrease < std::numeric_limits<int64_t>::min()
+                                : value + target.increase > std::numeric_limits<int64_t>::max())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "add to key \"{}\": delta {} and the adds in progress exceed the 64-bit integer range",
                       key, delta);
   }
   wire::Sum sum;
   sum.set_value(value + delta);
-  sum.set_version(pinned.version);
+  sum.set_version(target.record->version());
   return sum;
 }
 
-void RecordView::end_add(const std::string& key, int64_t delta) {
-  PinnedRecord& pinned = pinned_.at(key);
-  (delta < 0 ? pinned.decrease : pinned.increase) -= delta;
-  unpin(key);
+void RecordView::end_add(std::string_view key, int64_t delta) {
+  const auto entry = add_targets_.find(key);
+  TWINSTORE_CHECK(entry != add_targets_.end());
+  (delta < 0 ? entry->second.decrease : entry->second.increase) -= delta;
+  unpin(entry);
 }
 
-void RecordView::write(const std::string& key, Timestamp version, std::shared_ptr<const v1::Value> value) {
-  PinnedRecord& pinned = pinned_[key];
-  ++pinned.pin_count;
-  pinned.is_loaded = true;
-  pinned.version = version;
-  pinned.value = std::move(value);
+void RecordView::unpin(AddTargets::iterator target) {
+  if (--target->second.pin_count == 0) add_targets_.erase(target);
+}
+
+void RecordView::add_writes(const WriteList& writes) {
+  for (const RecordWrite& write : writes) {
+    if (const auto [entry, is_new] = unapplied_.try_emplace(write.key, &write); !is_new) {
+      // The entry's key refers to the earlier write, which is destroyed first.
+      unapplied_.erase(entry);
+      unapplied_.emplace(write.key, &write);
+    }
+    if (const auto target = add_targets_.find(write.key); target != add_targets_.end())
+      target->second.record = decode_record(make_cell(write.version, write.value));
+  }
+}
+
+void RecordView::remove_writes(const WriteList& writes) {
+  for (const RecordWrite& write : writes) {
+    const auto entry = unapplied_.find(write.key);
+    // Decisions are applied in the order in which their writes were added.
+    TWINSTORE_CHECK(entry != unapplied_.end());
+    if (entry->second == &write) unapplied_.erase(entry);
+  }
 }
 
 std::unique_ptr<RecordSnapshot> RecordView::capture(const std::string& start_key,
                                                     const std::string& end_key) const {
   auto snapshot = std::make_unique<RecordSnapshot>(cells_, start_key, end_key);
-  for (const auto& [key, pinned] : pinned_) {
-    if (pinned.is_loaded && start_key <= key && key < end_key)
-      snapshot->write(key, pinned.version, pinned.value.get());
+  for (const auto& [key, write] : unapplied_) {
+    if (start_key <= key && key < end_key) snapshot->write(key, make_cell(write->version, write->value));
   }
   return snapshot;
-}
-
-void RecordView::unpin(const std::string& key) {
-  const auto found = pinned_.find(key);
-  if (--found->second.pin_count == 0) pinned_.erase(found);
 }
 
 }  // namespace twinstore

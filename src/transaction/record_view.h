@@ -1,10 +1,13 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
 
 #include "replication/cell_buffer.h"
 #include "transaction/record_cell.h"
 #include "transaction/record_snapshot.h"
+#include "transaction/write_list.h"
 
 namespace twinstore {
 
@@ -17,9 +20,9 @@ class RecordView {
 
   // Calls `done`, possibly inline, with a record that has no key.
   template <typename Callback>
-  void read(const std::string& key, WorkClass work_class, Callback done) {
-    if (const auto found = pinned_.find(key); found != pinned_.end() && found->second.is_loaded) {
-      done(found->second.make_record());
+  void read(std::string_view key, WorkClass work_class, Callback done) {
+    if (const auto found = unapplied_.find(key); found != unapplied_.end()) {
+      done(decode_record(make_cell(found->second->version, found->second->value)));
     } else {
       cells_.read(key, work_class,
                   [done = std::move(done)](CellValue cell) mutable { done(decode_record(std::move(cell))); });
@@ -27,34 +30,37 @@ class RecordView {
   }
 
   // Keeps `key`'s record in memory until end_add(), and calls `done`, possibly inline, once it is there.
-  void begin_add(const std::string& key, int64_t delta, WorkClass work_class, Task done);
+  void begin_add(std::string_view key, int64_t delta, WorkClass work_class, Task done);
   // The record after an add of `delta`. Fails if it is no integer, or if the adds in progress could
   // overflow it.
-  [[nodiscard]] Result<wire::Sum> compute_sum(const std::string& key, int64_t delta, bool check_range) const;
-  void end_add(const std::string& key, int64_t delta);
+  [[nodiscard]] Result<wire::Sum> compute_sum(std::string_view key, int64_t delta, bool check_range) const;
+  void end_add(std::string_view key, int64_t delta);
 
-  // Overrides the applied record until unpin().
-  void write(const std::string& key, Timestamp version, std::shared_ptr<const v1::Value> value);
-  void unpin(const std::string& key);
+  // `writes` override the applied records, and must stay alive, until remove_writes().
+  void add_writes(const WriteList& writes);
+  void remove_writes(const WriteList& writes);
 
   // Captures the current records in [start_key, end_key), none of which is locked for writing.
   std::unique_ptr<RecordSnapshot> capture(const std::string& start_key, const std::string& end_key) const;
 
  private:
-  struct PinnedRecord {
+  // A record with adds in progress.
+  struct AddTarget {
     int pin_count = 0;
-    bool is_loaded = false;
-    Timestamp version = 0;
-    std::shared_ptr<const v1::Value> value;
+    // Absent until it is loaded.
+    std::optional<v1::Record> record;
     // Totals of the positive and the negative deltas in progress.
     __int128 increase = 0;
     __int128 decrease = 0;
-
-    [[nodiscard]] v1::Record make_record() const;
   };
+  using AddTargets = std::map<std::string, AddTarget, std::less<>>;
+
+  void unpin(AddTargets::iterator target);
 
   CellBuffer& cells_;
-  absl::node_hash_map<std::string, PinnedRecord> pinned_;
+  // The latest write of each key.
+  absl::flat_hash_map<std::string_view, const RecordWrite*> unapplied_;
+  AddTargets add_targets_;
   Lifetime lifetime_;
 };
 

@@ -50,7 +50,7 @@ void ScanServer::handle_step(NodeId sender, wire::SnapshotStep step) {
   }
   owner_.clock.observe(step.timestamp());
   step.set_log_timestamp(owner_.clock.generate_timestamp());
-  owner_.log.add_snapshot_step(step);
+  owner_.log.add_command(CommandKind::kSnapshotStep, step);
   owner_.log.flush_soon();
   steps_.push_back({sender, std::move(step)});
 }

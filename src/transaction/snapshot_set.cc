@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "transaction/record_cell.h"
+#include "transaction/record_operation.h"
 
 namespace twinstore {
 namespace {
@@ -12,11 +14,11 @@ constexpr size_t kCounterReserveCount = 32;
 
 void apply_commit(RecordSnapshot& records, const wire::Prepare& prepare, Timestamp commit_timestamp) {
   TWINSTORE_PROBE("snapshot.apply_late_commit");
-  for (const v1::Mutation& mutation : prepare.mutations()) {
-    if (mutation.has_add()) {
-      records.add(mutation.key(), commit_timestamp, mutation.add().delta());
+  for (const RecordOperation& mutation : decode_operations(prepare.mutations())) {
+    if (mutation.is_add()) {
+      records.add(mutation.key, commit_timestamp, mutation.delta);
     } else {
-      records.write(mutation.key(), commit_timestamp, mutation.has_put() ? &mutation.put() : nullptr);
+      records.write(mutation.key, make_cell(commit_timestamp, mutation.value));
     }
   }
 }

@@ -37,7 +37,7 @@ VolumeOwner::VolumeOwner(const NodeContext& node, HybridClock& clock, const Wate
 void VolumeOwner::handle_message(NodeId sender, wire::PeerMessage& message) {
   switch (message.kind_case()) {
     case wire::PeerMessage::kPrepare:
-      return participant_.handle_prepare(sender, *message.mutable_prepare());
+      return participant_.handle_prepare(sender, std::unique_ptr<wire::Prepare>(message.release_prepare()));
     case wire::PeerMessage::kDecision:
       participant_.handle_decision(message.decision());
       if (scan_server_.has_waiting_steps()) context_.log.flush_soon();

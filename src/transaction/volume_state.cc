@@ -3,31 +3,33 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/stored_message.h"
+#include "transaction/command_codec.h"
 #include "transaction/record_cell.h"
+#include "transaction/write_list.h"
 
 namespace twinstore {
 
-void VolumeState::apply(const std::string& command, CellBuffer& cells) {
-  wire::CommandBatch batch;
-  TWINSTORE_CHECK(batch.ParseFromString(command));
-  for (wire::CommandBatch::Command& step : *batch.mutable_commands()) {
-    if (step.has_prepare()) {
-      apply_prepare(*step.mutable_prepare());
-    } else if (step.has_decision()) {
-      apply_decision(step.decision(), cells);
-    } else if (step.has_snapshot_step()) {
-      apply_snapshot_step(step.snapshot_step(), cells);
+void VolumeState::apply(std::string_view command, CellBuffer& cells) {
+  visit_commands(command, [&](CommandKind kind, std::string_view message) {
+    if (kind == CommandKind::kPrepare) {
+      apply_prepare(message);
+    } else if (kind == CommandKind::kDecision) {
+      apply_decision(parse_stored<wire::Decision>(message), cells);
+    } else if (kind == CommandKind::kSnapshotStep) {
+      apply_snapshot_step(parse_stored<wire::SnapshotStep>(message), cells);
     } else {
-      TWINSTORE_CHECK(step.has_forget());
-      apply_forget(step.forget());
+      TWINSTORE_CHECK(kind == CommandKind::kForget);
+      apply_forget(parse_stored<wire::Forget>(message));
     }
-  }
+  });
 }
 
-void VolumeState::apply_prepare(wire::Prepare& prepare) {
-  TWINSTORE_CHECK(prepare.timestamp() > max_timestamp_);
-  max_timestamp_ = prepare.timestamp();
-  const auto stored = std::make_shared<const wire::Prepare>(std::move(prepare));
+void VolumeState::apply_prepare(std::string_view message) {
+  const auto stored = std::make_shared<wire::Prepare>();
+  TWINSTORE_CHECK(stored->ParseFromArray(message.data(), static_cast<int>(message.size())));
+  TWINSTORE_CHECK(stored->timestamp() > max_timestamp_);
+  max_timestamp_ = stored->timestamp();
   TWINSTORE_CHECK(prepared_.emplace(stored->attempt_id(), stored).second);
   if (observer_ != nullptr) observer_->handle_applied_prepare(*stored);
 }
@@ -40,11 +42,8 @@ void VolumeState::apply_decision(const wire::Decision& decision, CellBuffer& cel
   const auto prepared = prepared_.extract(decision.attempt_id());
   if (decision.commit_timestamp() != 0) {
     TWINSTORE_CHECK(!prepared.empty());
-    visit_writes(
-        prepared.mapped(), decision,
-        [&](const std::string& key, Timestamp version, const std::shared_ptr<const v1::Value>& value) {
-          cells.put(key, value ? CellValue(encode_record(version, *value)) : std::nullopt);
-        });
+    for (const RecordWrite& write : WriteList(*prepared.mapped(), decision))
+      cells.put(std::string(write.key), make_cell(write.version, write.value));
     snapshots_.record_commit(prepared.mapped(), decision.commit_timestamp());
     retained.durability = decision.durability();
     retained.results.assign(decision.results().begin(), decision.results().end());
@@ -105,8 +104,7 @@ std::string VolumeState::save() const {
 }
 
 void VolumeState::restore(const std::string& state) {
-  wire::VolumeCheckpoint checkpoint;
-  TWINSTORE_CHECK(checkpoint.ParseFromString(state));
+  const auto checkpoint = parse_stored<wire::VolumeCheckpoint>(state);
   snapshots_ = {};
   prepared_.clear();
   for (const wire::Prepare& prepare : checkpoint.prepared()) {

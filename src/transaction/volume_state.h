@@ -22,7 +22,7 @@ class VolumeState final : public StateMachine {
     virtual void handle_applied_decision(const wire::Decision& decision) = 0;
   };
 
-  void apply(const std::string& command, CellBuffer& cells) override;
+  void apply(std::string_view command, CellBuffer& cells) override;
   [[nodiscard]] std::string save() const override;
   void restore(const std::string& state) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
@@ -45,7 +45,7 @@ class VolumeState final : public StateMachine {
   [[nodiscard]] wire::Watermark make_watermark() const;
 
  private:
-  void apply_prepare(wire::Prepare& prepare);
+  void apply_prepare(std::string_view message);
   void apply_decision(const wire::Decision& decision, CellBuffer& cells);
   void apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer& cells);
   void apply_forget(const wire::Forget& forget);

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include "common/check.h"
+#include "storage/encoding.h"
+
+// The input of a volume's state machine is a sequence of commands: each a kind, a size and a message.
+namespace twinstore {
+
+// Each names the message type in `wire`.
+enum class CommandKind : uint8_t { kPrepare = 1, kDecision, kForget, kSnapshotStep };
+
+inline void append_command(std::string& commands, CommandKind kind,
+                           const google::protobuf::MessageLite& message) {
+  const size_t size = message.ByteSizeLong();
+  commands += static_cast<char>(kind);
+  append_integer<uint32_t>(commands, size);
+  commands.resize(commands.size() + size);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&commands[commands.size() - size]));
+}
+
+// Calls `visit` with each command's kind and serialized message, in order.
+template <typename Visitor>
+void visit_commands(std::string_view commands, Visitor visit) {
+  for (ByteReader reader(commands); !reader.get_remainder().empty();) {
+    const CommandKind kind{reader.read_integer<uint8_t>()};
+    const std::string_view message = reader.read_sized_bytes();
+    TWINSTORE_CHECK(reader.is_valid());
+    visit(kind, message);
+  }
+}
+
+}  // namespace twinstore

@@ -1,0 +1,64 @@
+#include "transaction/record_operation.h"
+
+#include "common/check.h"
+#include "storage/encoding.h"
+#include "transaction/record_cell.h"
+
+namespace twinstore {
+namespace {
+
+// The fixed-size fields of any operation fit in this.
+constexpr size_t kMaxOverheadBytes = 24;
+
+void append_head(std::string& operations, RecordOperation::Kind kind, std::string_view key,
+                 size_t value_bytes) {
+  operations.reserve(operations.size() + key.size() + value_bytes + kMaxOverheadBytes);
+  operations += static_cast<char>(kind);
+  append_sized_bytes(operations, key);
+}
+
+}  // namespace
+
+void append_operation(std::string& operations, const v1::Condition& condition) {
+  append_head(operations, RecordOperation::Kind::kCondition, condition.key(), 0);
+  append_integer(operations, condition.version());
+}
+
+void append_operation(std::string& operations, const v1::Mutation& mutation) {
+  if (mutation.has_put()) {
+    const size_t value_bytes = get_encoded_size(mutation.put());
+    append_head(operations, RecordOperation::Kind::kPut, mutation.key(), value_bytes);
+    append_integer<uint32_t>(operations, value_bytes);
+    append_value(operations, mutation.put());
+  } else if (mutation.has_add()) {
+    const bool returns_value = mutation.add().return_value();
+    append_head(operations,
+                returns_value ? RecordOperation::Kind::kAddReturningValue : RecordOperation::Kind::kAdd,
+                mutation.key(), 0);
+    append_integer(operations, mutation.add().delta());
+  } else {
+    append_head(operations, RecordOperation::Kind::kDelete, mutation.key(), 0);
+  }
+}
+
+RecordOperationList decode_operations(std::string_view operations) {
+  RecordOperationList list;
+  for (ByteReader reader(operations); !reader.get_remainder().empty();) {
+    RecordOperation operation{.kind = RecordOperation::Kind{reader.read_integer<uint8_t>()},
+                              .key = reader.read_sized_bytes()};
+    if (operation.kind == RecordOperation::Kind::kPut) {
+      operation.value = reader.read_sized_bytes();
+    } else if (operation.kind == RecordOperation::Kind::kCondition) {
+      operation.version = reader.read_integer<uint64_t>();
+    } else if (operation.is_add()) {
+      operation.delta = reader.read_integer<int64_t>();
+    } else {
+      TWINSTORE_CHECK(operation.kind == RecordOperation::Kind::kDelete);
+    }
+    TWINSTORE_CHECK(reader.is_valid());
+    list.push_back(operation);
+  }
+  return list;
+}
+
+}  // namespace twinstore

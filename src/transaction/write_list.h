@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <forward_list>
+
+#include "common/ids.h"
+#include "twinstore/wire/transaction.pb.h"
+
+namespace twinstore {
+
+struct RecordWrite {
+  std::string_view key;
+  Timestamp version = 0;
+  // In the encoding of append_value(). Empty deletes the record.
+  std::string_view value;
+};
+
+// The records that a committed attempt writes in one volume, its stored outcome included. They refer to the
+// list and to the prepare.
+class WriteList {
+ public:
+  WriteList(const wire::Prepare& prepare, const wire::Decision& decision);
+  WriteList(const WriteList&) = delete;
+  WriteList& operator=(const WriteList&) = delete;
+
+  [[nodiscard]] auto begin() const { return writes_.begin(); }
+  [[nodiscard]] auto end() const { return writes_.end(); }
+
+ private:
+  std::string_view store_value(const v1::Value& value);
+
+  absl::InlinedVector<RecordWrite, 3> writes_;
+  // The keys and values that the prepare does not hold.
+  std::forward_list<std::string> generated_bytes_;
+};
+
+}  // namespace twinstore
