@@ -6,6 +6,7 @@
 
 #include "disk/rocksdb_env.h"
 #include "storage/blob_collector.h"
+#include "storage/cell_cache.h"
 #include "storage/cell_iterator.h"
 #include "storage/disk_layout.h"
 #include "storage/encoding.h"
@@ -135,6 +136,7 @@ Result<> CellDatabase::open(CellOpenMode mode) {
   options.compaction_filter = expiry_filter_.get();
   blob_collector_ = std::make_shared<BlobCollector>();
   tombstones_ = std::make_unique<MemtableTombstones>();
+  cell_cache_ = std::make_unique<CellCache>(options_.block_cache);
   options.listeners.push_back(blob_collector_);
   options.create_if_missing = mode == CellOpenMode::kCreate;
   if (mode == CellOpenMode::kReadOnly) {
@@ -246,7 +248,15 @@ Result<> CellDatabase::write(std::span<const CellMutation> mutations) {
   for (const CellMutation& mutation : mutations) std::visit(builder, mutation);
   for (const EncodedKeyRange& range : builder.get_deleted_ranges())
     tombstones_->add_range(range, get_sequence() + 1);
-  return write_batch(builder.finish());
+  TWINSTORE_TRY_IO(write_batch(builder.finish()));
+  for (const CellMutation& mutation : mutations) {
+    if (const auto* batch = std::get_if<StoreBatch>(&mutation)) {
+      cell_cache_->apply_batch(*batch);
+    } else {
+      cell_cache_->remove_volume(std::get<VolumeRemoval>(mutation).volume);
+    }
+  }
+  return {};
 }
 
 Result<> CellDatabase::write_batch(rocksdb::WriteBatch& batch) {
@@ -293,24 +303,32 @@ void CellDatabase::release_snapshot(const rocksdb::Snapshot* snapshot) {
   if (snapshots_.erase(snapshot) != 0) database_->ReleaseSnapshot(snapshot);
 }
 
-bool CellDatabase::try_read(CellSpace space, std::string_view key, CellValue& value) {
+rocksdb::Status CellDatabase::read_cell(CellSpace space, std::string_view key, bool allows_io,
+                                        CellValue& value) {
+  const CellCache::SpaceVersion version = cell_cache_->begin_read(space);
+  value = cell_cache_->find_cell(version, key);
+  if (value) return rocksdb::Status::OK();
   rocksdb::ReadOptions options;
-  options.read_tier = rocksdb::kBlockCacheTier;
-  const rocksdb::Status status = database_->Get(options, encode_cell_key(space, key), &value.emplace());
+  options.read_tier = allows_io ? rocksdb::kReadAllTier : rocksdb::kBlockCacheTier;
+  rocksdb::Status status = database_->Get(options, encode_cell_key(space, key), &value.emplace());
   if (status.IsNotFound()) {
     value.reset();
-    return true;
+    return rocksdb::Status::OK();
   }
   // On some paths RocksDB reports "may exist, needs I/O" as success with an empty value.
-  return status.ok() && !value->empty();
+  if (status.ok() && !allows_io && value->empty()) return rocksdb::Status::Incomplete();
+  if (status.ok()) cell_cache_->insert_read_result(space, version, key, *value);
+  return status;
+}
+
+bool CellDatabase::try_read(CellSpace space, std::string_view key, CellValue& value) {
+  return read_cell(space, key, false, value).ok();
 }
 
 Result<CellValue> CellDatabase::read(CellSpace space, std::string_view key) {
-  std::string value;
-  const rocksdb::Status status = database_->Get({}, encode_cell_key(space, key), &value);
-  if (status.IsNotFound()) return CellValue();
-  TWINSTORE_TRY_IO(check_status(status));
-  return CellValue(std::move(value));
+  CellValue value;
+  TWINSTORE_TRY_IO(check_status(read_cell(space, key, true, value)));
+  return value;
 }
 
 Result<CellPage> CellDatabase::scan(const CellScan& scan, const rocksdb::Snapshot* snapshot) {

@@ -24,6 +24,7 @@ class WriteBatch;
 namespace twinstore {
 
 class BlobCollector;
+class CellCache;
 class MemtableTombstones;
 
 struct VolumeRemoval {
@@ -100,6 +101,7 @@ class CellDatabase {
   // Also marks the database suspect if `status` is a checksum mismatch.
   Result<> check_status(const rocksdb::Status& status);
   Result<> write_batch(rocksdb::WriteBatch& batch);
+  rocksdb::Status read_cell(CellSpace space, std::string_view key, bool allows_io, CellValue& value);
 
   Disk& disk_;
   const std::string directory_;
@@ -110,6 +112,7 @@ class CellDatabase {
   std::unique_ptr<rocksdb::CompactionFilter> expiry_filter_;
   std::shared_ptr<BlobCollector> blob_collector_;
   std::unique_ptr<MemtableTombstones> tombstones_;
+  std::unique_ptr<CellCache> cell_cache_;
   std::unique_ptr<rocksdb::DB> database_;
   std::mutex snapshot_mutex_;
   std::set<const rocksdb::Snapshot*> snapshots_;

@@ -144,8 +144,6 @@ rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options,
   table.partition_filters = true;
   table.pin_top_level_index_and_filter = true;
   table.pin_l0_filter_and_index_blocks_in_cache = true;
-  // Recently written cells stay readable without I/O after a flush.
-  table.prepopulate_block_cache = rocksdb::BlockBasedTableOptions::PrepopulateBlockCache::kFlushOnly;
   result.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   return result;
 }
