@@ -19,6 +19,7 @@ namespace {
 
 constexpr uint64_t kKibibyte = 1024;
 constexpr uint64_t kMebibyte = 1024 * kKibibyte;
+constexpr uint64_t kMinMemtableBytes = 6 * kMebibyte;
 
 class ExpiryFilter final : public rocksdb::CompactionFilter {
  public:
@@ -113,16 +114,22 @@ rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options,
 
   // Each disk has a fixed share of the node's write buffer. With a shared WriteBufferManager, the
   // memtables of a hung disk would force the others to flush early.
-  result.max_write_buffer_number = 2;
-  result.write_buffer_size = std::clamp(options.write_buffer_bytes / 2, 256 * kKibibyte, 64 * kMebibyte);
+  uint64_t flush_bytes = std::clamp(options.write_buffer_bytes / 2, 256 * kKibibyte, 64 * kMebibyte);
   // Disks take equal shares of the writes, so with equal sizes they would all flush and compact at once.
-  result.write_buffer_size -= std::random_device()() % (result.write_buffer_size / 3);
+  flush_bytes -= std::random_device()() % (flush_bytes / 3);
+  // One flush merges several small memtables. An insert into a large one mostly waits for CPU cache misses
+  // (journal/storage-throughput.md).
+  const auto memtable_count = static_cast<int>(std::max<uint64_t>(1, flush_bytes / kMinMemtableBytes));
+  result.write_buffer_size = flush_bytes / memtable_count;
+  result.min_write_buffer_number_to_merge = memtable_count;
+  result.max_write_buffer_number = 2 * memtable_count;
+  // Do not add insert hints: with range deletions they corrupt a memtable of RocksDB 7.8.
   result.allow_concurrent_memtable_write = false;
   result.memtable_whole_key_filtering = true;
   result.memtable_prefix_bloom_size_ratio = 0.02;
 
   result.level_compaction_dynamic_level_bytes = true;
-  result.max_bytes_for_level_base = 8 * result.write_buffer_size;
+  result.max_bytes_for_level_base = 8 * flush_bytes;
   result.target_file_size_base = 32 * kMebibyte;
   result.compression_per_level = {rocksdb::kNoCompression, rocksdb::kLZ4Compression};
 
