@@ -129,9 +129,11 @@ Result<> CellDatabase::open(CellOpenMode mode) {
     return make_error(ErrorCode::kDataLoss, "{}", current.error().message);
   }
   env_ = create_rocksdb_env(disk_, options_.pool);
-  rocksdb::Options options = create_rocksdb_options(options_, [this](const rocksdb::Status& status) {
-    if (const Result<> result = check_status(status); !result) options_.on_background_error(result.error());
-  });
+  rocksdb::Options options =
+      create_rocksdb_options(directory_, options_, [this](const rocksdb::Status& status) {
+        if (const Result<> result = check_status(status); !result)
+          options_.on_background_error(result.error());
+      });
   options.env = env_.get();
   options.compaction_filter = expiry_filter_.get();
   blob_collector_ = std::make_shared<BlobCollector>();

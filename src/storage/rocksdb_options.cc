@@ -64,6 +64,22 @@ class ErrorListener final : public rocksdb::EventListener {
   std::function<void(const rocksdb::Status&)> on_error_;
 };
 
+class StallLogger final : public rocksdb::EventListener {
+ public:
+  explicit StallLogger(std::string directory) : directory_(std::move(directory)) {}
+
+  void OnStallConditionsChanged(const rocksdb::WriteStallInfo& stall) override {
+    if (stall.condition.cur == rocksdb::WriteStallCondition::kNormal) {
+      spdlog::info("write stall of {} ended", directory_);
+    } else if (stall.condition.prev == rocksdb::WriteStallCondition::kNormal) {
+      spdlog::info("write stall of {} began: flushes or compactions are behind", directory_);
+    }
+  }
+
+ private:
+  const std::string directory_;
+};
+
 // Replaces RocksDB's log file, which it writes while holding its mutex.
 class WarningLogger final : public rocksdb::Logger {
  public:
@@ -91,11 +107,12 @@ std::unique_ptr<rocksdb::CompactionFilter> create_expiry_filter(const std::atomi
   return std::make_unique<ExpiryFilter>(wall_micros);
 }
 
-rocksdb::Options create_rocksdb_options(const CellDatabaseOptions& options,
+rocksdb::Options create_rocksdb_options(const std::string& directory, const CellDatabaseOptions& options,
                                         std::function<void(const rocksdb::Status&)> on_background_error) {
   rocksdb::Options result;
   result.info_log = std::make_shared<WarningLogger>();
   result.listeners.push_back(std::make_shared<ErrorListener>(std::move(on_background_error)));
+  result.listeners.push_back(std::make_shared<StallLogger>(directory));
   result.file_checksum_gen_factory = create_file_checksum_factory();
   result.table_properties_collector_factories.push_back(create_tombstone_collector_factory());
   result.max_bgerror_resume_count = 0;
