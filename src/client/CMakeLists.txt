@@ -1,1 +1,1 @@
-add_twinstore_library(client twinstore_net Boost::json Threads::Threads csv)
+add_twinstore_library(client twinstore_net Boost::json Threads::Threads)

@@ -2,14 +2,15 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
-#include <csv.h>
 
 #include <algorithm>
 #include <boost/json.hpp>
+#include <deque>
 #include <fstream>
-#include <memory>
+#include <future>
 #include <optional>
 
+#include "client/csv_row.h"
 #include "client/record_row.h"
 #include "common/files.h"
 #include "common/keys.h"
@@ -20,110 +21,146 @@ namespace {
 
 // A JSON escape takes up to six bytes per byte of the value.
 constexpr size_t kMaxRowBytes = 7 * kMaxValueBytes;
+// Each block is parsed on its own thread.
+constexpr size_t kMaxPendingBlockCount = 8;
 
 bool is_blank(std::string_view text) { return text.find_first_not_of(" \t\r\n") == std::string_view::npos; }
 
-// Splits lines into CSV rows. A quoted field may span lines.
-class CsvParser {
- public:
-  using Row = std::vector<std::string>;
+uint64_t count_line_feeds(std::string_view text) {
+  // find() is much faster than count() on text that has none.
+  return std::ranges::count(text.substr(std::min(text.find('\n'), text.size())), '\n');
+}
 
-  explicit CsvParser(char delimiter) {
-    csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI);
-    csv_set_delim(&parser_, delimiter);
-    csv_set_blk_size(&parser_, size_t{1} << 20);
-    // RFC 4180: spaces belong to the field.
-    csv_set_space_func(&parser_, [](unsigned char) { return 0; });
+// Appends to `text`, which starts at a row, until it holds a complete row. Then removes the complete rows
+// from it and returns them. A row over kMaxRowBytes is returned incomplete, for BlockParser to refuse.
+std::string read_block(std::istream& input, RecordFormat format, std::string& text) {
+  size_t rows_end = 0;
+  while (rows_end == 0) {
+    const size_t old_size = text.size();
+    text.resize(old_size + std::max(old_size, kRecordFileBlockBytes));
+    input.read(&text[old_size], static_cast<std::streamsize>(text.size() - old_size));
+    text.resize(old_size + input.gcount());
+    if (!input) return std::exchange(text, {});
+    rows_end = format.is_csv ? find_csv_rows_end(text) : text.rfind('\n') + 1;
+    if (rows_end == 0 && text.size() > kMaxRowBytes) rows_end = text.size();
   }
-  CsvParser(const CsvParser&) = delete;
-  CsvParser& operator=(const CsvParser&) = delete;
-  ~CsvParser() { csv_free(&parser_); }
+  std::string block = std::exchange(text, text.substr(rows_end));
+  block.resize(rows_end);
+  return block;
+}
 
-  // Returns the rows that end in `line`.
-  Result<std::vector<Row>> parse_line(std::string_view line) {
-    if (csv_parse(&parser_, line.data(), line.size(), add_field, end_row, this) != line.size()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "misplaced quote; quote the whole field and double each quote in it");
-    }
-    return std::exchange(rows_, {});
+struct ParsedBlock {
+  // Each record follows the number of the block's lines before it.
+  std::vector<std::pair<uint64_t, v1::Record>> records;
+  // If `status` is an error, the lines before the invalid row.
+  uint64_t line_count = 0;
+  Result<> status;
+  // Those of the CSV header, if it is in this block or an earlier one.
+  std::optional<CsvColumns> columns;
+};
+
+class BlockParser {
+ public:
+  BlockParser(RecordFormat format, std::optional<CsvColumns> columns)
+      : format_(format), block_{.columns = std::move(columns)} {}
+
+  ParsedBlock parse_block(std::string_view text) && {
+    while (!text.empty() && block_.status)
+      block_.status = format_.is_csv ? parse_csv_row(text) : parse_json_line(text);
+    return std::move(block_);
   }
 
  private:
-  static void add_field(void* data, size_t size, void* context) {
-    static_cast<CsvParser*>(context)->fields_.emplace_back(
-        std::string_view(static_cast<const char*>(data), size));
-  }
-  static void end_row(int /*terminator*/, void* context) {
-    auto& parser = *static_cast<CsvParser*>(context);
-    parser.rows_.push_back(std::exchange(parser.fields_, {}));
+  static Result<> check_row_size(size_t size) {
+    if (size <= kMaxRowBytes) return {};
+    return make_error(ErrorCode::kInvalidArgument, "the row is longer than {} bytes", kMaxRowBytes);
   }
 
-  csv_parser parser_{};
-  Row fields_;
-  std::vector<Row> rows_;
+  Result<> add_record(Result<v1::Record> record) {
+    if (!record) return tl::unexpected(record.error());
+    block_.records.emplace_back(block_.line_count, std::move(*record));
+    return {};
+  }
+
+  Result<> parse_json_line(std::string_view& text) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    return check_row_size(line.size())
+        .and_then([&] { return is_blank(line) ? Result<>() : add_record(parse_json_row(line)); })
+        .map([&] { ++block_.line_count; });
+  }
+
+  Result<> parse_csv_row(std::string_view& text) {
+    const size_t old_size = text.size();
+    const auto fields = take_csv_row(text, format_.delimiter);
+    if (Result<> checked = check_row_size(old_size - text.size()); !checked) return checked;
+    if (!fields) return tl::unexpected(fields.error());
+    return add_csv_fields(*fields).map([&] {
+      ++block_.line_count;
+      for (const std::string& field : *fields) block_.line_count += count_line_feeds(field);
+    });
+  }
+
+  Result<> add_csv_fields(const std::vector<std::string>& fields) {
+    if (std::ranges::all_of(fields, is_blank)) return {};
+    if (block_.columns) return add_record(block_.columns->parse_row(fields));
+    return CsvColumns::parse_header(fields, format_.delimiter).map([&](CsvColumns columns) {
+      block_.columns = std::move(columns);
+    });
+  }
+
+  RecordFormat format_;
+  ParsedBlock block_;
 };
 
 class RecordReader {
  public:
   RecordReader(const std::filesystem::path& path, RecordFormat format, const RecordHandler& handler)
-      : path_(path), format_(format), handler_(handler), csv_parser_(format.delimiter) {}
+      : path_(path), format_(format), handler_(handler) {}
 
   Result<> read_file() {
     std::ifstream input(path_, std::ios::binary);
     if (!input)
       return make_error(ErrorCode::kNotFound, "cannot open {}: {}", path_.string(), get_errno_message());
-    const auto buffer = std::make_unique_for_overwrite<char[]>(kMaxRowBytes + 1);
-    for (uint64_t line_number = 1; !input.eof(); ++line_number) {
-      if (row_bytes_ == 0) row_line_number_ = line_number;
-      input.getline(buffer.get(), kMaxRowBytes);
-      if (input.bad()) return fail_row("cannot read: " + get_errno_message());
-      // gcount() includes the newline, which the last line may lack.
-      const size_t size = input.gcount() + (input.eof() ? 1 : 0);
-      row_bytes_ += size;
-      if ((input.fail() && !input.eof()) || row_bytes_ > kMaxRowBytes) {
-        return fail_row(fmt::format("the row is longer than {} bytes", kMaxRowBytes));
+    std::string unread_text;
+    for (bool is_first = true; input; is_first = false) {
+      std::string text = read_block(input, format_, unread_text);
+      if (input.bad())
+        return make_error(ErrorCode::kInternal, "cannot read {}: {}", path_.string(), get_errno_message());
+      if (is_first) {
+        text = std::string(strip_byte_order_mark(text));
+        if (!is_valid_utf8(text.substr(0, text.find_first_of("\r\n"))))
+          return fail_row("the text is not valid UTF-8; save the file as UTF-8");
       }
-      buffer[size - 1] = '\n';
-      std::string_view line(buffer.get(), size);
-      if (line_number == 1) {
-        line = strip_byte_order_mark(line);
-        if (!is_valid_utf8(line)) return fail_row("the text is not valid UTF-8; save the file as UTF-8");
-      }
-      if (auto handled = format_.is_csv ? read_csv_line(line) : read_json_line(line); !handled)
+      pending_blocks_.push_back(
+          std::async(std::launch::async, [format = format_, columns = columns_, text = std::move(text)] {
+            return BlockParser(format, columns).parse_block(text);
+          }));
+      if (auto handled = handle_blocks(input && !is_header_missing() ? kMaxPendingBlockCount - 1 : 0);
+          !handled)
         return handled;
     }
-    if (row_bytes_ != 0) return fail_row("a quoted field is never closed");
-    if (format_.is_csv && !columns_) return fail_row("the file is empty; expected a header row");
+    if (is_header_missing()) return fail_row("the file is empty; expected a header row");
     return {};
   }
 
  private:
+  [[nodiscard]] bool is_header_missing() const { return format_.is_csv && !columns_; }
+
   [[nodiscard]] Result<> fail_row(std::string_view message) const {
-    return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path_.string(), row_line_number_, message);
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path_.string(), line_number_, message);
   }
 
-  Result<> handle_record(Result<v1::Record> record) {
-    return record ? handler_(row_line_number_, std::move(*record)) : fail_row(record.error().message);
-  }
-
-  Result<> read_json_line(std::string_view line) {
-    row_bytes_ = 0;
-    return is_blank(line) ? Result<>() : handle_record(parse_json_row(line));
-  }
-
-  Result<> read_csv_line(std::string_view line) {
-    const auto rows = csv_parser_.parse_line(line);
-    if (!rows) return fail_row(rows.error().message);
-    if (!rows->empty() || (row_bytes_ <= line.size() && is_blank(line))) row_bytes_ = 0;
-    for (const CsvParser::Row& row : *rows) {
-      if (std::ranges::all_of(row, is_blank)) continue;
-      if (columns_) {
-        if (auto handled = handle_record(columns_->parse_row(row)); !handled) return handled;
-        continue;
+  // Passes the records of the oldest blocks to the handler, until `remaining_count` blocks are pending.
+  Result<> handle_blocks(size_t remaining_count) {
+    for (; pending_blocks_.size() > remaining_count; pending_blocks_.pop_front()) {
+      ParsedBlock block = pending_blocks_.front().get();
+      for (auto& [line_offset, record] : block.records) {
+        if (auto handled = handler_(line_number_ + line_offset, std::move(record)); !handled) return handled;
       }
-      auto columns = CsvColumns::parse_header(row, format_.delimiter);
-      if (!columns) return fail_row(columns.error().message);
-      columns_ = std::move(*columns);
+      line_number_ += block.line_count;
+      if (!block.status) return fail_row(block.status.error().message);
+      columns_ = std::move(block.columns);
     }
     return {};
   }
@@ -131,11 +168,10 @@ class RecordReader {
   const std::filesystem::path& path_;
   RecordFormat format_;
   const RecordHandler& handler_;
-  CsvParser csv_parser_;
   std::optional<CsvColumns> columns_;
-  uint64_t row_line_number_ = 0;
-  // The bytes read of an unfinished row.
-  size_t row_bytes_ = 0;
+  // The first line that has not been handled.
+  uint64_t line_number_ = 1;
+  std::deque<std::future<ParsedBlock>> pending_blocks_;
 };
 
 std::string quote_csv_field(const std::string& field) {

@@ -11,6 +11,9 @@
 
 namespace twinstore {
 
+// A file is read in blocks of about this size, which are parsed in parallel.
+inline constexpr size_t kRecordFileBlockBytes = size_t{1} << 20;
+
 struct RecordFormat {
   bool is_csv = false;
   char delimiter = ',';
@@ -19,8 +22,8 @@ struct RecordFormat {
 // Receives a record with a value, and the number of the line on which it starts.
 using RecordHandler = std::function<Result<>(uint64_t line_number, v1::Record record)>;
 
-// Reads the file in bounded memory, and stops at the first error, the handler's included. An invalid row's
-// error starts with "PATH:LINE: ".
+// Reads the file in bounded memory, and calls `handler` on this thread in the order of the rows. Stops at the
+// first error, the handler's included. An invalid row's error starts with "PATH:LINE: ".
 Result<> read_record_file(const std::filesystem::path& path, RecordFormat format,
                           const RecordHandler& handler);
 

@@ -77,6 +77,46 @@ TEST_F(RecordFileTest, NamesTheLineOfABadRow) {
               HasSubstr(":1: value"));
 }
 
+// Each byte of a row that spans lines is the last byte of the first block once.
+TEST_F(RecordFileTest, RowsAndLineNumbersCrossBlocks) {
+  for (const std::string ending : {"\n", "\r\n", "\r"}) {
+    const std::string row = "north/b,\"1\"\"\n\"\"2\"" + ending;
+    for (size_t offset = 0; offset <= row.size(); ++offset) {
+      std::string contents = "key,value" + ending + "north/a,";
+      contents.resize(kRecordFileBlockBytes - offset - ending.size(), 'x');
+      contents += ending + row + "north/c," + std::string(kRecordFileBlockBytes, 'y') + ending;
+      EXPECT_THAT(read_records(contents, {.is_csv = true}), HasSubstr(R"({"text":"1\"\n\"2"})"));
+      EXPECT_THAT(read_records(contents + "north/d", {.is_csv = true}),
+                  HasSubstr(":6: the row has 1 fields"));
+    }
+  }
+}
+
+TEST_F(RecordFileTest, BlocksKeepTheOrderOfRowsAndErrors) {
+  for (const RecordFormat format : {RecordFormat{}, {.is_csv = true}}) {
+    std::string contents = format_file_header(format);
+    std::string expected;
+    v1::Record record;
+    while (contents.size() < 20 * kRecordFileBlockBytes) {
+      record.set_key(fmt::format("north/{}", contents.size()));
+      record.mutable_value()->set_text(std::string(contents.size() % 10007, 'x') + "\"\n");
+      append_record(record, format, contents);
+      append_record(record, {}, expected);
+    }
+    EXPECT_TRUE(read_records(contents, format) == expected);
+    const std::string invalid_rows = contents + "a\"b\n";
+    EXPECT_THAT(read_records(invalid_rows + invalid_rows, format),
+                HasSubstr(fmt::format(":{}: ", std::ranges::count(invalid_rows, '\n'))));
+  }
+}
+
+TEST_F(RecordFileTest, RefusesARowWithoutEnd) {
+  const std::string text(size_t{70} << 20, 'x');
+  EXPECT_THAT(read_records("\n" + text, {}), HasSubstr(":2: the row is longer"));
+  EXPECT_THAT(read_records("key,value\nnorth/a,\"\n" + text, {.is_csv = true}),
+              HasSubstr(":2: the row is longer"));
+}
+
 TEST_F(RecordFileTest, ClientConfigErrorNamesTheField) {
   const auto read_config = [&](const std::string& extra_field) {
     EXPECT_TRUE(write_file_atomically(
