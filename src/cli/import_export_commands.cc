@@ -63,9 +63,10 @@ Result<int> import_file(const FileArguments& arguments) {
   if (!row_count)
     return make_error(row_count.error().code, "{}\nNothing was imported.", row_count.error().message);
 
-  Importer importer(**client, arguments.client->get_call_options(), arguments.should_overwrite);
-  const ImportCounts& counts = importer.get_counts();
   ProgressPrinter progress;
+  Importer importer(**client, arguments.client->get_call_options(), arguments.should_overwrite,
+                    [&](const std::string& message) { progress.print_progress("{}", message); });
+  const ImportCounts& counts = importer.get_counts();
   const auto import_row = [&](uint64_t line_number, v1::Record record) {
     progress.print_progress("imported {} of {} rows",
                             counts.written_count + counts.unchanged_count + counts.conflict_count,

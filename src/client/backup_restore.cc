@@ -150,7 +150,7 @@ Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options
 Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options,
                                      const BackupDirectory& directory, ExistingRecords existing,
                                      const BackupObserver& observer) {
-  Importer importer(client, options, existing == ExistingRecords::kReplace);
+  Importer importer(client, options, existing == ExistingRecords::kReplace, observer.report_progress);
   uint64_t row_count = 0;
   const auto write_record = [&](v1::Record record, bool is_conflict) -> Result<> {
     if (!is_conflict || existing == ExistingRecords::kReplace)

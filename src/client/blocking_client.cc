@@ -60,8 +60,8 @@ Result<> BlockingClient::scan(v1::ScanRequest request,
   do {
     const auto deadline =
         std::chrono::steady_clock::now() + (request.page_token().empty() ? 0s : kMaxPagePause);
-    const auto page =
-        scan_page(request, options, [&] { return std::chrono::steady_clock::now() < deadline; });
+    const auto page = scan_page(request, options,
+                                [&](const Error&) { return std::chrono::steady_clock::now() < deadline; });
     if (auto handled = page.and_then(handle_page); !handled) return handled;
     request.set_page_token(page->next_page_token());
   } while (!request.page_token().empty());
@@ -73,20 +73,19 @@ Result<v1::ScanResponse> BlockingClient::scan_bulk_page(v1::ScanRequest request,
   constexpr uint32_t kBulkPageRecordCount = 10000;
   request.set_limit(kBulkPageRecordCount);
   if (!options.node_affinity) options.node_affinity = state_->node_affinity;
-  return scan_page(request, options, [&] {
+  return scan_page(request, options, [&](const Error&) {
     on_busy();
     return true;
   });
 }
 
 Result<v1::ScanResponse> BlockingClient::scan_page(const v1::ScanRequest& request, CallOptions options,
-                                                   const std::function<bool()>& should_retry_busy) {
-  while (true) {
-    auto page = wait_for_call<v1::ScanResponse>(
+                                                   const BusyHandler& should_retry) {
+  const auto read_page = [&] {
+    return wait_for_call<v1::ScanResponse>(
         [&](Client& client, auto done) { client.scan(request, options, done); });
-    if (page || page.error().code != ErrorCode::kResourceExhausted || !should_retry_busy()) return page;
-    std::this_thread::sleep_for(std::chrono::milliseconds(std::max(page.error().retry_after_ms, 100U)));
-  }
+  };
+  return retry_while_busy(read_page, should_retry);
 }
 
 Result<v1::CommitResponse> BlockingClient::run_transaction(Transaction transaction, CallOptions options) {

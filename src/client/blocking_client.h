@@ -4,6 +4,7 @@
 #include <future>
 #include <memory>
 
+#include "client/busy_retry.h"
 #include "client/client.h"
 #include "client/transaction.h"
 
@@ -48,7 +49,7 @@ class BlockingClient {
 
   void post(std::function<void(Client&)> task);
   Result<v1::ScanResponse> scan_page(const v1::ScanRequest& request, CallOptions options,
-                                     const std::function<bool()>& should_retry_busy);
+                                     const BusyHandler& should_retry);
 
   template <typename Response, typename Start>
   Result<Response> wait_for_call(const Start& start) {

@@ -213,7 +213,7 @@ void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& err
   const bool is_transient = error.code == ErrorCode::kUnavailable;
   const bool is_lost = error.code == ErrorCode::kUnknown || error.code == ErrorCode::kDeadlineExceeded;
 
-  if (error.code == ErrorCode::kResourceExhausted) {
+  if (error.code == ErrorCode::kResourceExhausted && !error.is_disk_full) {
     ++statistics_.busy_reply_count;
     overload_end_times_[get_priority_index(call.priority)] = now + kOverloadPeriod;
     delay_retry(std::max<Duration>(backoff, std::chrono::milliseconds(error.retry_after_ms)));

@@ -1,7 +1,6 @@
 #include "client/importer.h"
 
-#include <thread>
-
+#include "client/busy_retry.h"
 #include "common/keys.h"
 
 namespace twinstore {
@@ -38,8 +37,12 @@ void ImportCounts::add_counts(const ImportCounts& other) {
   first_conflict_line = std::min(first_conflict_line, other.first_conflict_line);
 }
 
-Importer::Importer(BlockingClient& client, CallOptions options, bool should_overwrite)
-    : client_(client), options_(options), should_overwrite_(should_overwrite) {}
+Importer::Importer(BlockingClient& client, CallOptions options, bool should_overwrite,
+                   WaitObserver report_wait)
+    : client_(client),
+      options_(options),
+      should_overwrite_(should_overwrite),
+      report_wait_(std::move(report_wait)) {}
 
 Result<> Importer::add_row(uint64_t line_number, v1::Record record) {
   // The volume hash keeps each batch within few volumes.
@@ -66,6 +69,10 @@ Result<> Importer::finish_import() {
 }
 
 Result<> Importer::wait_for_oldest_batch() {
+  while (batches_.front().wait_for(1s) != std::future_status::ready) {
+    const std::scoped_lock lock(mutex_);
+    if (!busy_message_.empty()) report_wait_("waiting: " + std::exchange(busy_message_, {}));
+  }
   const Result<ImportCounts> counts = batches_.front().get();
   batches_.pop_front();
   return counts.map([this](const ImportCounts& batch_counts) { counts_.add_counts(batch_counts); });
@@ -82,7 +89,8 @@ Result<> Importer::start_batch(Partition& partition) {
     // A future keeps its function, so captures that stayed here would retain every earlier batch.
     const Batch awaited = std::move(previous);
     const std::vector<Row> batch_rows = std::move(rows);
-    return awaited.valid() && !awaited.get() ? awaited.get() : write_batch(batch_rows);
+    if (awaited.valid()) awaited.wait();
+    return run_batch(batch_rows);
   });
   batches_.push_back(partition.last_batch);
   partition.keys.clear();
@@ -90,12 +98,25 @@ Result<> Importer::start_batch(Partition& partition) {
   return {};
 }
 
-Result<ImportCounts> Importer::write_batch(std::span<const Row> rows) {
-  Result<ImportCounts> counts = commit_rows(rows);
-  while (!counts && counts.error().code == ErrorCode::kResourceExhausted) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(std::max(counts.error().retry_after_ms, 100U)));
-    counts = commit_rows(rows);
+Result<ImportCounts> Importer::run_batch(std::span<const Row> rows) {
+  std::unique_lock lock(mutex_);
+  if (!first_error_) {
+    lock.unlock();
+    Result<ImportCounts> counts = write_batch(rows);
+    if (counts) return counts;
+    lock.lock();
+    if (!first_error_) first_error_ = counts.error();
   }
+  return tl::unexpected(*first_error_);
+}
+
+Result<ImportCounts> Importer::write_batch(std::span<const Row> rows) {
+  const auto should_retry = [this](const Error& refusal) {
+    const std::scoped_lock lock(mutex_);
+    busy_message_ = refusal.message;
+    return !first_error_;
+  };
+  Result<ImportCounts> counts = retry_while_busy([&] { return commit_rows(rows); }, should_retry);
   if (counts) return counts;
   if (counts.error().code != ErrorCode::kInvalidArgument || rows.size() == 1) {
     return make_error(counts.error().code, "the batch from line {}: {}", rows.front().line_number,

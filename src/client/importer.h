@@ -4,6 +4,8 @@
 #include <atomic>
 #include <deque>
 #include <future>
+#include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <unordered_set>
@@ -30,8 +32,13 @@ struct ImportCounts {
 // records, so importing the same rows again writes nothing. Rows with the same key are handled in order.
 class Importer {
  public:
-  // `options.timeout` limits how long one batch may fail for reasons other than a busy cluster.
-  Importer(BlockingClient& client, CallOptions options, bool should_overwrite);
+  // Receives a progress message. It runs on the thread that adds rows.
+  using WaitObserver = std::function<void(const std::string&)>;
+
+  // `options.timeout` limits how long one batch may fail for reasons other than a busy cluster. While batches
+  // wait for a busy cluster, `report_wait` is called once a second. The first batch that fails, as on a full
+  // disk, stops the others.
+  Importer(BlockingClient& client, CallOptions options, bool should_overwrite, WaitObserver report_wait);
 
   // A record without a value deletes its key. Blocks while too many batches are unfinished.
   Result<> add_row(uint64_t line_number, v1::Record record);
@@ -56,6 +63,8 @@ class Importer {
 
   Result<> wait_for_oldest_batch();
   Result<> start_batch(Partition& partition);
+  // Returns the first error of any batch, and then writes nothing.
+  [[nodiscard]] Result<ImportCounts> run_batch(std::span<const Row> rows);
   [[nodiscard]] Result<ImportCounts> write_batch(std::span<const Row> rows);
   [[nodiscard]] Result<ImportCounts> commit_rows(std::span<const Row> rows);
   // Commits `rows` without reading them first. Returns false, with nothing written, if any of their keys
@@ -65,7 +74,13 @@ class Importer {
   BlockingClient& client_;
   CallOptions options_;
   bool should_overwrite_;
+  WaitObserver report_wait_;
   ImportCounts counts_;
+  // Guards `first_error_` and `busy_message_`.
+  std::mutex mutex_;
+  std::optional<Error> first_error_;
+  // The latest busy refusal that has not been reported.
+  std::string busy_message_;
   // None of the last batch's keys existed, so the next batch tries insert_rows().
   std::atomic<bool> is_inserting_ = false;
   // Last, because destroying them waits for the unfinished batches.

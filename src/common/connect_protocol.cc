@@ -39,6 +39,7 @@ constexpr std::array<std::string_view, 3> kPriorityNames = {"counter", "batch", 
 
 // Retry-After holds whole seconds, which is too coarse for a counter's 3 s timeout.
 constexpr std::string_view kRetryAfterMsHeader = "twinstore-retry-after-ms";
+constexpr std::string_view kDiskFullHeader = "twinstore-disk-full";
 
 const ErrorCodeInfo& get_error_code_info(ErrorCode code) {
   const auto* info = std::ranges::find(kErrorCodes, code, &ErrorCodeInfo::code);
@@ -87,6 +88,7 @@ HttpResponse make_error_response(const Error& error) {
     const uint64_t delay_ms = error.retry_after_ms == 0 ? 1000 : error.retry_after_ms;
     response.headers.emplace_back("retry-after", std::to_string((delay_ms + 999) / 1000));
     response.headers.emplace_back(kRetryAfterMsHeader, std::to_string(delay_ms));
+    if (error.is_disk_full) response.headers.emplace_back(kDiskFullHeader, "true");
   } else if (error.code == ErrorCode::kUnauthenticated) {
     response.headers.emplace_back("www-authenticate", "Bearer");
   }
@@ -110,6 +112,7 @@ Error parse_error_response(const HttpResponse& response) {
   const uint32_t seconds = find_number_header(response.headers, "retry-after").value_or(0);
   error.retry_after_ms = find_number_header(response.headers, kRetryAfterMsHeader)
                              .value_or(std::min(seconds, kMaxRetryAfterSeconds) * 1000);
+  error.is_disk_full = find_header(response.headers, kDiskFullHeader).has_value();
   return error;
 }
 

@@ -32,6 +32,8 @@ struct Error {
   std::string message;
   // With kResourceExhausted: how long the caller should wait before a retry.
   uint32_t retry_after_ms = 0;
+  // With kResourceExhausted: the cause is a full disk, not load, so retries fail until an operator acts.
+  bool is_disk_full = false;
 };
 
 template <typename T = void>

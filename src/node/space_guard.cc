@@ -26,7 +26,8 @@ Result<> SpaceGuard::check_commit(const v1::CommitRequest& request) const {
           Error{.code = ErrorCode::kResourceExhausted,
                 .message = fmt::format("disk {} of volume {} is full; delete records or add disks",
                                        disk.name(), volume->id()),
-                .retry_after_ms = kRetryAfterMs});
+                .retry_after_ms = kRetryAfterMs,
+                .is_disk_full = true});
     }
   }
   return {};

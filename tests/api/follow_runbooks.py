@@ -337,11 +337,7 @@ class CapacityTest(RunbookTestCase):
 
     def test_capacity_is_added(self) -> None:
         used_mib = max(int(disk["usedBytes"]) for disk in self.get_status()["disks"]) >> 20
-        path = self.lab_directory / "north-01/topology.toml"
-        topology = re.sub(r"capacity_mib = \d+\n", "", path.read_text())
-        path.write_text(topology.replace("[storage]\n", f"[storage]\ncapacity_mib = {used_mib}\n"))
-        self.inject_faults("kill", "node:north-01")
-        self.inject_faults("start", "node:north-01")
+        self.set_disk_capacity(used_mib, "north-01")
         self.wait_for_codes("DISKS_FILLING", "NO_REBUILD_ROOM")
         self.assertIn("USED MiB", self.run_command("disk list"))
 

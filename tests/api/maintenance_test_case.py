@@ -71,6 +71,15 @@ class MaintenanceTestCase(LabTestCase):
         self.addCleanup(process.kill)
         return process
 
+    def set_disk_capacity(self, capacity_mib: int, *nodes: str) -> None:
+        """Restarts the nodes together, with that capacity for each of their disks."""
+        for node in nodes:
+            path = self.lab_directory / node / "topology.toml"
+            topology = re.sub(r"capacity_mib = \d+\n", "", path.read_text())
+            path.write_text(topology.replace("[storage]\n", f"[storage]\ncapacity_mib = {capacity_mib}\n"))
+            self.inject_faults("kill", f"node:{node}")
+        self.inject_faults("start", "all")
+
     def signal_process(self, name: str, signal_number: int) -> None:
         os.kill(int((self.lab_directory / name / "pid").read_text().split()[0]), signal_number)
 

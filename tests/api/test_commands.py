@@ -77,6 +77,27 @@ class CommandTest(MaintenanceTestCase):
             self.assertEqual(mask_versions({name: reply.get(name) for name in expected}), mask_versions(expected))
 
 
+class FullSiteTest(MaintenanceTestCase):
+    lab_options = "--nodes-per-site 2 --disk-groups 2 --disks-per-node 1 --disk-mode modelled"
+
+    def test_import_and_restore_stop_and_resume(self) -> None:
+        nodes = ("north-01", "north-02", "south-01", "south-02")
+        self.write_records("imported", value_bytes=10_000)
+        self.run_command("backup create backup")
+        self.run_command("delete north/imported/000")
+        self.set_disk_capacity(1, *nodes)
+        # Until a disk of its volume is full, the put fails on its condition.
+        probe = "twinstore put north/imported/000 probe --if-version 1 2>&1; :"
+        self.wait_for_status(lambda _: "is full" in self.run_program("bash", "-c", probe))
+        for line in ("import input.csv", "backup restore backup"):
+            message = self.run_program("timeout", "120", "twinstore", *line.split(), exit_code=3)
+            self.assertRegex(message, r"disk \S+ of volume \d+ is full.*\n.*Run it again")
+
+        self.set_disk_capacity(1024, *nodes)
+        self.wait_until_healthy()
+        self.assertIn("1 written, 599 unchanged", self.run_command("import input.csv"))
+
+
 def mask_versions(document: object) -> str:
     return re.sub(r'"version": "[1-9]\d*"', '"version": "N"', json.dumps(document, sort_keys=True))
 
