@@ -11,3 +11,8 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+# Sanitizers replace the allocator themselves.
+add_library(twinstore_allocator INTERFACE)
+if(NOT TWINSTORE_SANITIZERS)
+  target_link_libraries(twinstore_allocator INTERFACE PkgConfig::jemalloc)
+endif()

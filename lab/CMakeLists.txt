@@ -5,7 +5,4 @@ foreach(directory check workload link cluster drills)
 endforeach()
 
 add_executable(twinstore-lab main.cc)
-target_link_libraries(twinstore-lab PRIVATE twinstore_lab_drills)
-if(NOT TWINSTORE_SANITIZERS)
-  target_link_libraries(twinstore-lab PRIVATE PkgConfig::jemalloc)
-endif()
+target_link_libraries(twinstore-lab PRIVATE twinstore_lab_drills twinstore_allocator)

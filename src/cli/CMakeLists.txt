@@ -3,7 +3,4 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(twinstore ${sources})
 target_compile_definitions(twinstore PRIVATE TWINSTORE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(twinstore PRIVATE
-  twinstore_client twinstore_controller twinstore_etcd twinstore_net twinstore_node twinstore_storage)
-if(NOT TWINSTORE_SANITIZERS)
-  target_link_libraries(twinstore PRIVATE PkgConfig::jemalloc)
-endif()
+  twinstore_allocator twinstore_client twinstore_controller twinstore_etcd twinstore_net twinstore_node twinstore_storage)
