@@ -8,6 +8,8 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kPresenceTimeout = 1s;
+// Well below etcd's election timeout.
+constexpr Duration kLeaderSilenceTimeout = 200ms;
 
 }  // namespace
 
@@ -42,6 +44,16 @@ StartEvidence EvidenceCollector::collect_evidence(Time now, const wire::Supervis
     }
   }
   return evidence;
+}
+
+bool EvidenceCollector::is_leader_settled(Time now, uint64_t leader_id, uint64_t own_member_id) const {
+  bool is_leader_heard = leader_id == own_member_id;
+  for (const auto& [id, record] : controllers_) {
+    if (now - record.received_at >= kLeaderSilenceTimeout) continue;
+    if (record.status.leader_id() != 0 && record.status.leader_id() != leader_id) return false;
+    is_leader_heard |= record.status.member_id() == leader_id && record.status.leader_id() == leader_id;
+  }
+  return leader_id != 0 && is_leader_heard;
 }
 
 std::string make_evidence_code(const StartEvidence& evidence) {

@@ -16,6 +16,8 @@ class EvidenceCollector {
   void record_status(Time now, const wire::SupervisorStatus& status);
   void record_report(Time now, NodeId node, const wire::NodeReport& report);
   [[nodiscard]] StartEvidence collect_evidence(Time now, const wire::SupervisorStatus& self) const;
+  // Whether the controller of member `leader_id` says that it leads, and no other names another leader.
+  [[nodiscard]] bool is_leader_settled(Time now, uint64_t leader_id, uint64_t own_member_id) const;
 
  private:
   struct ControllerRecord {

@@ -12,7 +12,9 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
+// A status request costs etcd about 3 ms of CPU, so it is frequent only while the leader may change.
 constexpr Duration kStatusInterval = 25ms;
+constexpr Duration kSettledStatusInterval = 250ms;
 constexpr Duration kSummaryInterval = 100ms;
 constexpr Duration kProbeTimeout = 500ms;
 // How long a successful probe counts.
@@ -97,6 +99,7 @@ void EtcdSupervisor::transfer_leadership(PeerId controller) {
   client_.transfer_leadership(target->second.member_id(),
                               member_->lifetime.bind([this](const Result<>& result) {
                                 member_->is_transferring = false;
+                                member_->next_settled_poll_at = {};
                                 if (!result)
                                   spdlog::warn("etcd leadership transfer failed: {}", result.error().message);
                               }));
@@ -270,6 +273,12 @@ void EtcdSupervisor::stop_member(const std::string& cause) {
 }
 
 void EtcdSupervisor::poll_status() {
+  const Time now = runtime_.now();
+  if (now < member_->next_settled_poll_at &&
+      collector_.is_leader_settled(now, member_->status.leader_id, member_->status.member_id)) {
+    return runtime_.schedule(kStatusInterval, member_->lifetime.bind([this] { poll_status(); }));
+  }
+  member_->next_settled_poll_at = now + kSettledStatusInterval;
   client_.get_status(kProbeTimeout, member_->lifetime.bind([this](const Result<EtcdMemberStatus>& status) {
     if (status) {
       member_->status = *status;

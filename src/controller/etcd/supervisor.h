@@ -49,6 +49,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
     Time deadline{};
     EtcdMemberStatus status;
     Time status_expires_at{};
+    Time next_settled_poll_at{};
     Time quorum_expires_at{};
     MapSummary summary;
     Time next_recovery_step_at{};
