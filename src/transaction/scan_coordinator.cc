@@ -95,9 +95,11 @@ void ScanCoordinator::read_directly(uint32_t id, Scan& scan) {
 
 void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan) {
   const uint64_t scan_id = uint64_t{id} << 32 | static_cast<uint32_t>(context_.runtime.generate_random() | 1);
-  const auto recent = std::ranges::find(recent_snapshots_, scan.plan.volumes, &RecentSnapshot::volumes);
+  const auto recent = std::ranges::find_if(recent_snapshots_, [&](const RecentSnapshot& candidate) {
+    return context_.runtime.now() < candidate.expiry && candidate.volumes == scan.plan.volumes;
+  });
   if (scan.request.priority == WorkClass::kReport && scan.plan.partition_count == 0 &&
-      recent != recent_snapshots_.end() && context_.runtime.now() < recent->expiry) {
+      recent != recent_snapshots_.end()) {
     scan.position = recent->position;
     scan.snapshot_start_time = recent->start_time;
     start_cursor(id, scan);
@@ -209,13 +211,16 @@ void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
 
 void ScanCoordinator::finish_scan(ScanMap::iterator entry, Result<v1::ScanResponse> result) {
   const Scan scan = std::move(scans_.extract(entry).mapped());
+  const bool is_aborted = !result && result.error().code == ErrorCode::kAborted;
+  // One volume has lost the snapshot, and the others would keep it until the lease expires.
+  if (is_aborted && scan.position.scan_id() != 0) broadcast_lease(scan.position, 0s);
   if (!scan.done) return;
   if (!scan.plan.position) {
     // No token refers to the snapshot, and a resent request opens another.
     const wire::ScanPosition& position = scan.position;
     if (position.snapshot_id() != 0 && position.snapshot_id() == position.scan_id())
       broadcast_lease(position, 0s);
-    if (!result && result.error().code == ErrorCode::kAborted) result.error().code = ErrorCode::kUnavailable;
+    if (is_aborted) result.error().code = ErrorCode::kUnavailable;
   }
   scan.done(std::move(result));
 }
@@ -226,12 +231,27 @@ void ScanCoordinator::broadcast_lease(const wire::ScanPosition& position, Durati
   lease.set_snapshot_id(position.snapshot_id());
   lease.set_scan_id(position.scan_id());
   lease.set_duration_ms(duration / 1ms);
+  lease.set_is_final(duration < kSnapshotLease);
   context_.broadcast(message);
+}
+
+void ScanCoordinator::release_shared_snapshots() {
+  std::erase_if(recent_snapshots_, [&](const RecentSnapshot& recent) {
+    // A scan takes its own lease with its first reply.
+    const auto needs_initial_lease = [&](const auto& entry) {
+      const Scan& scan = entry.second;
+      return scan.done && !scan.plan.position && scan.position.snapshot_id() == recent.position.snapshot_id();
+    };
+    if (context_.runtime.now() < recent.expiry || std::ranges::any_of(scans_, needs_initial_lease))
+      return false;
+    broadcast_lease(recent.position, 0s);
+    return true;
+  });
 }
 
 void ScanCoordinator::tick() {
   const Time now = context_.runtime.now();
-  while (!recent_snapshots_.empty() && now >= recent_snapshots_.front().expiry) recent_snapshots_.pop_front();
+  release_shared_snapshots();
   for (auto next = scans_.begin(); next != scans_.end();) {
     const auto entry = next++;
     Scan& scan = entry->second;

@@ -58,6 +58,8 @@ class ScanCoordinator {
   void finish_page(ScanMap::iterator entry);
   void finish_partitioning(ScanMap::iterator entry);
   void finish_scan(ScanMap::iterator entry, Result<v1::ScanResponse> result);
+  void release_shared_snapshots();
+  // A lease shorter than the full one is the scan's last.
   void broadcast_lease(const wire::ScanPosition& position, Duration duration);
 
   const NodeContext& context_;

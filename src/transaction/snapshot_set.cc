@@ -26,23 +26,25 @@ void apply_commit(RecordSnapshot& records, const wire::Prepare& prepare, Timesta
 }  // namespace
 
 void SnapshotLeases::add_initial_lease(SnapshotId snapshot) {
-  expiries_.try_emplace({snapshot, snapshot}, runtime_.now() + kInitialSnapshotLease);
+  leases_.try_emplace({snapshot, snapshot}, Lease{.expiry = runtime_.now() + kInitialSnapshotLease});
 }
 
 void SnapshotLeases::set_lease(const wire::SnapshotLease& lease) {
-  expiries_[{lease.snapshot_id(), lease.scan_id()}] = runtime_.now() + lease.duration_ms() * 1ms;
+  Lease& known = leases_[{lease.snapshot_id(), lease.scan_id()}];
+  if (known.is_final && !lease.is_final()) return TWINSTORE_PROBE("snapshot.ignore_late_lease");
+  known = {.expiry = runtime_.now() + lease.duration_ms() * 1ms, .is_final = lease.is_final()};
 }
 
 void SnapshotLeases::remove_expired() {
-  if (expiries_.empty()) return;
-  std::erase_if(expiries_, [now = runtime_.now()](const auto& entry) {
-    return entry.second + kInitialSnapshotLease <= now;
+  if (leases_.empty()) return;
+  std::erase_if(leases_, [now = runtime_.now()](const auto& entry) {
+    return entry.second.expiry + kInitialSnapshotLease <= now;
   });
 }
 
 bool SnapshotLeases::is_leased(SnapshotId snapshot) const {
-  return std::any_of(expiries_.lower_bound({snapshot, 0}), expiries_.upper_bound({snapshot, UINT64_MAX}),
-                     [now = runtime_.now()](const auto& entry) { return entry.second > now; });
+  return std::any_of(leases_.lower_bound({snapshot, 0}), leases_.upper_bound({snapshot, UINT64_MAX}),
+                     [now = runtime_.now()](const auto& entry) { return entry.second.expiry > now; });
 }
 
 void SnapshotSet::pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells) {

@@ -24,10 +24,15 @@ class SnapshotLeases {
   [[nodiscard]] bool is_leased(SnapshotId snapshot) const;
 
  private:
+  struct Lease {
+    Time expiry{};
+    bool is_final = false;
+  };
+
   const Runtime& runtime_;
   // By snapshot and scan. An ended lease stays for a while, because a release can overtake the pin, which
   // would then get a new initial lease.
-  std::map<std::pair<SnapshotId, uint64_t>, Time> expiries_;
+  std::map<std::pair<SnapshotId, uint64_t>, Lease> leases_;
 };
 
 // One copy's open snapshots. Every copy that applies a pin has the snapshot, so it survives a failover.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/sim/scenario_test.h"
+#include "transaction/snapshot_set.h"
 
 namespace twinstore::sim {
 namespace {
@@ -117,6 +118,52 @@ TEST_F(SnapshotLimitTest, RefusedScansLeaveNoSnapshotsOnOtherVolumes) {
   for (int index = 0; index < 10; ++index) ASSERT_FALSE(open_snapshot("", WorkClass::kCounter));
   get_cluster().heal();
   run_for(200ms);
+  EXPECT_EQ(fill_snapshot_slots("south/", WorkClass::kCounter), 128);
+  run_for(70s);
+}
+
+TEST_F(SnapshotLimitTest, FinishedReportsLeaveNoSnapshots) {
+  for (const NodeId node : get_cluster().list_nodes()) {
+    ASSERT_TRUE(get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+      get_cluster()
+          .add_client(kSouth, {node}, {.route_to_owners = false})
+          .scan({}, {.priority = WorkClass::kReport}, std::move(done));
+    }));
+  }
+  run_for(1200ms);
+  EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 128);
+  run_for(70s);
+}
+
+TEST_F(SnapshotLimitTest, LeaseThatArrivesAfterTheLastPageRevivesNoSnapshot) {
+  for (const char* key : {"north/a", "south/a"}) ASSERT_TRUE(put_text("old", key));
+  const FaultId hold = get_network().add_fault(
+      {.sources = get_cluster().list_peers(),
+       .targets = get_cluster().list_peers(),
+       .selector = [](const Message& message) { return message.snapshot_lease().duration_ms() > 60'000; },
+       .is_buffering = true});
+  for (int index = 0; index < 10; ++index) {
+    std::vector<std::string> scanned_keys;
+    scan_partition(scan_page("").value().next_page_token(), scanned_keys);
+  }
+  get_network().remove_fault(hold);
+  run_for(6s);
+  EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 128);
+  run_for(70s);
+}
+
+TEST_F(SnapshotLimitTest, AbortedScanLeavesNoSnapshotOnOtherVolumes) {
+  for (const char* key : {"north/a", "south/a"}) ASSERT_TRUE(put_text("old", key));
+  const std::string page_token = scan_page("", 1).value().partition_tokens(0);
+  std::vector<PeerId> member_nodes;
+  for (const wire::Member& member : get_volume().config().members()) member_nodes.push_back(member.disk());
+  cut_power(member_nodes);
+  restart(member_nodes);
+  // The restarted copies may replay the pin, and then hold the initial lease.
+  run_for(kInitialSnapshotLease + 10s);
+  const Result<v1::ScanResponse> page = scan_page(page_token);
+  ASSERT_TRUE(!page && page.error().code == ErrorCode::kAborted);
+  run_for(100ms);
   EXPECT_EQ(fill_snapshot_slots("south/", WorkClass::kCounter), 128);
   run_for(70s);
 }
