@@ -33,7 +33,7 @@ Controller::Controller(ControllerOptions options, Runtime& runtime, Transport& t
                 [this](const wire::MapUpdate& update) { handle_map_change(update); }),
       writer_(runtime, store, follower_),
       reports_(options_.timing),
-      detector_(options_.timing),
+      detector_(options_.id, options_.timing),
       peers_(options_.id, options_.timing),
       resume_time_(runtime.now() + options_.timing.suspicion_timeout),
       last_tick_time_(runtime.now()),

@@ -29,6 +29,8 @@ constexpr int kHangLatencyFactor = 16;
 constexpr uint64_t kHangUnitBytes = 256 << 10;
 // A stall this long is a hang if any peer works.
 constexpr Duration kMaxStall = 5s;
+// A write passes through several threads, and each may pause for as long as the event loop did.
+constexpr int kPauseFactor = 3;
 
 Duration get_stall(const DiskSample& sample) { return std::chrono::microseconds(sample.report->stall_us()); }
 
@@ -67,17 +69,45 @@ bool DiskMonitor::is_stalled_alone(const DiskSample& sample, const std::vector<D
   const Time stall_start = sample.receive_time - stall;
   size_t working_count = 0;
   size_t stalled_count = 0;
+  bool has_stalled_sibling = false;
+  bool has_working_sibling = false;
+  bool is_site_working = false;
   for (const DiskSample& peer : samples) {
     if (&peer == &sample) continue;
     if (get_stall(peer) > std::min(stall, kProbePeriod) / 3) {
       ++stalled_count;
+      has_stalled_sibling |= peer.node == sample.node;
     } else if (stall >= kProbePeriod ||
                disks_.at(peer.report->id()).progress_time > stall_start + stall / 4) {
       ++working_count;
+      has_working_sibling |= peer.node == sample.node;
+      is_site_working |= peer.site == sample.site;
     }
   }
+  // A stall of one whole machine is tolerated for as long as its silence would be.
+  if (has_stalled_sibling && !has_working_sibling && is_site_working && stall < timing_.suspicion_timeout)
+    return false;
   // Half of all disks hang when a site's storage does. A very long stall needs only one working peer.
   return working_count > 0 && (stalled_count <= 2 * working_count || stall >= kMaxStall);
+}
+
+// An idle disk's average is old. It would make the busy disks look slow when all slow down together.
+bool DiskMonitor::has_recent_sync(const DiskSample& sample) const {
+  return disks_.at(sample.report->id()).progress_time > sample.receive_time - kMaxPeerSyncAge;
+}
+
+Duration DiskMonitor::get_excused_latency(const DiskSample& sample,
+                                          const std::vector<DiskSample>& samples) const {
+  std::vector<Duration> sibling_latencies;
+  for (const DiskSample& peer : samples) {
+    if (&peer != &sample && peer.node == sample.node && has_recent_sync(peer))
+      sibling_latencies.push_back(get_latency(peer));
+  }
+  const Duration pause_latency = kPauseFactor * sample.max_pause;
+  // The node's other disks suffer the same pauses.
+  return sibling_latencies.empty()
+             ? pause_latency
+             : std::min(pause_latency, kPeerLatencyFactor * get_median(sibling_latencies));
 }
 
 // The reported latency is a moving average that only syncs update, and an evicted disk gets none. So a
@@ -117,9 +147,7 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
       disk.progress_time = disk.receive_time;
     disk.write_counter = sample.report->write_counter();
     disk.receive_time = sample.receive_time;
-    // An idle disk's average is old. It would make the busy disks look slow when all slow down together.
-    if (disk.progress_time > sample.receive_time - kMaxPeerSyncAge)
-      site_latencies[sample.site].push_back(get_latency(sample));
+    if (has_recent_sync(sample)) site_latencies[sample.site].push_back(get_latency(sample));
   }
   const std::array medians{get_median(site_latencies[0]), get_median(site_latencies[1])};
 
@@ -127,8 +155,10 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     DiskHistory& disk = disks_[sample.report->id()];
     const Duration site_limit = kPeerLatencyFactor * medians[sample.site];
     const Duration remote_limit = kPeerLatencyFactor * medians[1 - sample.site];
+    const Duration excused_stall = std::min(kPauseFactor * sample.max_pause, timing_.suspicion_timeout);
+    const Duration new_stall_limit = std::max(timing_.get_stall_timeout(), excused_stall) + extra_stall;
     const bool is_stalled =
-        get_stall(sample) >= timing_.get_stall_timeout() + (disk.is_hung ? 0ns : extra_stall);
+        get_stall(sample) >= (disk.is_hung ? timing_.get_stall_timeout() : new_stall_limit);
     // A later report must confirm the stall: when a shared stall ends, some reports show that first.
     const bool is_hang =
         is_stalled && (disk.is_hung || (get_stall(sample) >= get_hang_limit(sample, medians[sample.site]) &&
@@ -140,10 +170,14 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
         remote_limit > 0ns ? std::max(kMinSlowSiteLatency, remote_limit) : Duration::max();
     const Duration fast_site_limit =
         std::max(kMinSlowFastLatency, kFastPeerLatencyFactor * medians[sample.site]);
-    const Duration limit =
-        std::min({std::max(kMinSlowLatency, site_limit), fast_site_limit, cross_site_limit});
     // With no recent sync in its site, a disk has no peer to be compared with.
-    update_slowness(disk, sample, site_latencies[sample.site].empty() ? cross_site_limit : limit);
+    Duration limit =
+        site_latencies[sample.site].empty()
+            ? cross_site_limit
+            : std::min({std::max(kMinSlowLatency, site_limit), fast_site_limit, cross_site_limit});
+    if (!disk.is_slow && get_latency(sample) >= limit)
+      limit = std::max(limit, get_excused_latency(sample, samples));
+    update_slowness(disk, sample, limit);
   }
 }
 

@@ -15,10 +15,13 @@ struct DiskSample {
   const wire::DiskReport* report = nullptr;
   SiteId site = 0;
   Time receive_time{};
+  NodeId node = 0;
+  // The longest recent pause of the node's process.
+  Duration max_pause{};
 };
 
 // Finds disks that are hung or slow relative to their peers. When all disks stall or slow down together
-// it finds none (C13).
+// it finds none (C13). Nor does it hold the pauses of a node's process against the node's disks.
 class DiskMonitor {
  public:
   explicit DiskMonitor(const Timing& timing) : timing_(timing) {}
@@ -49,6 +52,10 @@ class DiskMonitor {
   };
 
   [[nodiscard]] bool is_stalled_alone(const DiskSample& sample, const std::vector<DiskSample>& samples) const;
+  [[nodiscard]] bool has_recent_sync(const DiskSample& sample) const;
+  // The latency that the pauses of the disk's node may explain.
+  [[nodiscard]] Duration get_excused_latency(const DiskSample& sample,
+                                             const std::vector<DiskSample>& samples) const;
 
   static void update_slowness(DiskHistory& disk, const DiskSample& sample, Duration limit);
 

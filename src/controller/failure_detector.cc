@@ -18,6 +18,12 @@ constexpr double kRoomFraction = 0.75;
 constexpr double kFullFraction = 0.95;
 constexpr double kStillFullFraction = 0.9;
 
+bool is_witness(const ClusterMap& map, PeerId controller) {
+  return std::ranges::any_of(map.get_settings().controllers(), [&](const wire::NodeInfo& info) {
+    return info.id() == controller && info.site() == kWitnessSite;
+  });
+}
+
 // Without room in the site, evicting a full disk would only fill the others.
 void suspect_full_disks(const ClusterMap& map, ClusterView& view) {
   std::array<bool, 2> has_room{};
@@ -166,13 +172,15 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
       }
       view.disks[report.id()].report = &report;
       if (!report.is_failed() && report.incarnation() != 0)
-        samples.push_back({&report, node.site(), record->receive_time});
+        samples.push_back({&report, node.site(), record->receive_time, id, record->get_max_pause()});
     }
   }
   const Duration eviction_delay = overload_.update_eviction_delay(map, reports, now);
   monitor_.add_samples(samples, eviction_delay);
-  const Reachability reachability =
-      resolve_cuts(build_reachability_graph(map, reports, timing_, eviction_delay, now));
+  ReachabilityGraph graph = build_reachability_graph(map, reports, timing_, eviction_delay, now);
+  // To a controller in a site, a short outage of the link looks the same.
+  if (is_witness(map, controller_)) add_site_failure(graph, reports, now - timing_.get_site_timeout());
+  const Reachability reachability = resolve_cuts(graph);
   for (const auto& [id, disk] : map.get_disks()) assess_disk(disk, reachability, view.disks[id]);
   suspect_full_disks(map, view);
   for (const auto& [id, disk] : map.get_disks()) {

@@ -18,7 +18,8 @@ inline constexpr Duration kRebuildDelay = 10min;
 // timers are current at a takeover.
 class FailureDetector {
  public:
-  explicit FailureDetector(const Timing& timing) : timing_(timing), monitor_(timing), overload_(timing) {}
+  FailureDetector(PeerId controller, const Timing& timing)
+      : controller_(controller), timing_(timing), monitor_(timing), overload_(timing) {}
 
   // Call at least once per heartbeat interval.
   ClusterView assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now);
@@ -40,6 +41,7 @@ class FailureDetector {
   void detect_reset(const wire::DiskInfo& disk, DiskView& view);
   void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);
 
+  PeerId controller_;
   Timing timing_;
   DiskMonitor monitor_;
   OverloadDetector overload_;

@@ -11,6 +11,10 @@ namespace {
 // With the suspicion timeout, this covers two TCP retransmission timeouts in a row.
 constexpr Duration kPartialCutAge = 1s;
 constexpr Duration kPersistentCutAge = 3s;
+// A node that has paused recently may be silent for this much longer. Its failure still costs under 1 s.
+constexpr Duration kMaxPauseAllowance = 250ms;
+// Fewer nodes can pause together by chance.
+constexpr size_t kMinFailedSiteNodeCount = 3;
 
 using SiteCounts = std::array<size_t, 2>;
 
@@ -113,7 +117,12 @@ class CutCollector {
     const bool is_partial =
         graph_.nodes.at(target).is_reporting &&
         !(is_site_unreachable && reports_.get_records().at(target).unreachable_since.contains(reporter));
-    return is_partial ? kPartialCutAge : timing_.heartbeat_interval * 3 / 2;
+    if (is_partial) return kPartialCutAge;
+    const auto record = reports_.get_records().find(target);
+    const bool may_be_paused =
+        record != reports_.get_records().end() && reporting_counts_[graph_.nodes.at(target).site] > 0;
+    return timing_.heartbeat_interval * 3 / 2 +
+           (may_be_paused ? std::min(2 * record->second.get_max_pause(), kMaxPauseAllowance) : 0ns);
   }
 
   ReachabilityGraph& graph_;
@@ -152,6 +161,31 @@ ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTa
     graph.favoured_site = 1 - graph.favoured_site;
   }
   return graph;
+}
+
+void add_site_failure(ReachabilityGraph& graph, const ReportTable& reports, Time silence_start) {
+  std::array<std::vector<NodeId>, 2> site_nodes;
+  std::array<bool, 2> is_heard{};
+  for (const auto& [id, node] : graph.nodes) {
+    const auto record = reports.get_records().find(id);
+    is_heard[node.site] |=
+        record != reports.get_records().end() && record->second.receive_time > silence_start;
+    site_nodes[node.site].push_back(id);
+  }
+  const SiteId site = is_heard[0] ? 1 : 0;
+  if (is_heard[site] || site_nodes[site].size() < kMinFailedSiteNodeCount) return;
+  std::vector<NodeId> reporters = site_nodes[1 - site];
+  std::erase_if(reporters, [&](NodeId id) {
+    return !graph.nodes.at(id).is_reporting ||
+           !std::ranges::includes(reports.get_records().at(id).report.silent_nodes(), site_nodes[site]);
+  });
+  if (2 * reporters.size() <= site_nodes[1 - site].size()) return;
+  TWINSTORE_PROBE("controller.detect_site_failure");
+  std::erase_if(graph.cuts, [&](const Cut& cut) { return graph.nodes.at(cut.reporter).site == site; });
+  for (const NodeId target : site_nodes[site]) {
+    graph.nodes.at(target).is_reporting = false;
+    for (const NodeId reporter : reporters) graph.cuts.push_back({reporter, target, CutAge::kConfirmed});
+  }
 }
 
 }  // namespace twinstore

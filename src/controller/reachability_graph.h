@@ -11,4 +11,8 @@ namespace twinstore {
 ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTable& reports,
                                            const Timing& timing, Duration eviction_delay, Time now);
 
+// Confirms the cuts to a site whose nodes have all sent no report since `silence_start`, if most nodes of the
+// other site hear none of them either. No pause of a process explains that, so it needs no longer timeout.
+void add_site_failure(ReachabilityGraph& graph, const ReportTable& reports, Time silence_start);
+
 }  // namespace twinstore

@@ -22,6 +22,8 @@ struct NodeRecord {
   std::map<NodeId, Time> unreachable_since;
   std::deque<uint64_t> former_process_ids;
   Time former_report_time{};
+
+  [[nodiscard]] Duration get_max_pause() const { return report.max_pause_us() * 1us; }
 };
 
 // Keeps each node's latest report, and ignores reordered reports and those of a former process.

@@ -145,6 +145,7 @@ void Node::handle_map_update(const wire::MapUpdate& update) {
 }
 
 void Node::tick() {
+  pauses_.record_progress(runtime_.now());
   if (disks_.tick(volumes_)) send_report();
   volumes_.tick();
   scans_.tick();
@@ -188,7 +189,11 @@ void Node::send_report() {
   report.set_persisted_map_revision(map_follower_.get_persisted_revision());
   report.set_has_map_conflict(map_follower_.has_conflict());
   for (const NodeId node : leases_.get_unreachable_nodes()) report.add_unreachable_nodes(node);
+  for (const NodeId node : leases_.get_silent_nodes(options_.timing.suspicion_timeout / 2))
+    report.add_silent_nodes(node);
   for (const NodeId node : leases_.get_uncontacted_nodes()) report.add_uncontacted_nodes(node);
+  pauses_.record_progress(runtime_.now());
+  report.set_max_pause_us(std::min<int64_t>(pauses_.get_max_pause() / 1us, UINT32_MAX));
   disks_.fill_report(report);
   volumes_.fill_report(report);
   scrubber_.fill_report(report);

@@ -8,6 +8,7 @@
 #include "cluster/map_follower.h"
 #include "common/timing.h"
 #include "node/api_service.h"
+#include "node/pause_tracker.h"
 #include "node/space_guard.h"
 #include "node/statistics_collector.h"
 #include "node/volume_host.h"
@@ -70,6 +71,7 @@ class Node final : public PeerHandler, private RecordBackend {
   BurstAnnouncer announcer_;
   const NodeContext context_;
   // Before volumes_, whose replicas use its stores.
+  PauseTracker pauses_{runtime_.now()};
   DiskSet disks_;
   SpaceGuard space_guard_{context_.map};
   VolumeHost volumes_;

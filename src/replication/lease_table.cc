@@ -136,10 +136,10 @@ Duration LeaseTable::get_unreachable_duration(NodeId node) const {
   return found == peers_.end() ? 0ns : std::max(0ns, last_send_time_ - found->second.reachable_until);
 }
 
-std::vector<NodeId> LeaseTable::get_unreachable_nodes() const {
+std::vector<NodeId> LeaseTable::get_silent_nodes(Duration timeout) const {
   std::vector<NodeId> nodes;
   for (const auto& [id, peer] : peers_) {
-    if (last_send_time_ > peer.reachable_until) nodes.push_back(id);
+    if (last_send_time_ > peer.reachable_until - timing_.suspicion_timeout + timeout) nodes.push_back(id);
   }
   return nodes;
 }

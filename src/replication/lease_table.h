@@ -34,7 +34,11 @@ class LeaseTable {
 
   // How long `node` has been unreachable; zero while it is reachable.
   [[nodiscard]] Duration get_unreachable_duration(NodeId node) const;
-  [[nodiscard]] std::vector<NodeId> get_unreachable_nodes() const;
+  // The nodes with which no heartbeat round trip completed within `timeout`.
+  [[nodiscard]] std::vector<NodeId> get_silent_nodes(Duration timeout) const;
+  [[nodiscard]] std::vector<NodeId> get_unreachable_nodes() const {
+    return get_silent_nodes(timing_.suspicion_timeout);
+  }
   // The nodes that have answered no heartbeat of this process, and are not yet unreachable.
   [[nodiscard]] std::vector<NodeId> get_uncontacted_nodes() const;
   // The latest heartbeat round trip, without the time that the echo waited at the peer.

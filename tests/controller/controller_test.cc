@@ -11,7 +11,7 @@ TEST_P(SiteLossTest, FailsOverInOneRevisionAndFailsBack) {
   EXPECT_TRUE(cluster->get_status().is_failover_ready());
   isolate_peers([&](PeerId peer) { return cluster->get_site(peer) == 0; });
   const Duration delay = cluster->wait_until([&] { return !get_evicted_nodes().empty(); });
-  EXPECT_LT(delay, 700ms);
+  EXPECT_LT(delay, GetParam().nodes_per_site >= 3 ? 350ms : 700ms);
   EXPECT_EQ(get_evicted_nodes().size(), GetParam().nodes_per_site);
   EXPECT_EQ(get_map().get_settings().winner_site(), 1);
   EXPECT_EQ(count_members([](const auto&) { return true; }), 2 * GetParam().volume_count);

@@ -122,6 +122,7 @@ void ModelCluster::send_report(NodeId node) {
     Time& contact_time = process.contact_times.try_emplace(peer, runtime.now()).first->second;
     if (peer == node || (!is_cut(node, peer) && !is_cut(peer, node))) contact_time = runtime.now();
     if (runtime.now() - contact_time >= timing.suspicion_timeout) report.add_unreachable_nodes(peer);
+    if (runtime.now() - contact_time >= timing.suspicion_timeout / 2) report.add_silent_nodes(peer);
   }
   for (const auto& [id, row] : map.get_disks()) {
     if (row.node() != node) continue;
