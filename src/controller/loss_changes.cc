@@ -139,6 +139,7 @@ wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, 
   config.set_revision(map.get_revision() + 1);
   config.set_owner(disk);
   config.set_owner_since_epoch(epoch);
+  config.set_has_single_site_writes(true);
   wire::Member& member = *config.add_members();
   member.set_disk(disk);
   member.set_incarnation(map.get_disk(disk).incarnation());

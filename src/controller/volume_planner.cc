@@ -156,6 +156,13 @@ bool has_target_copies(const PlanContext& context, const wire::VolumeConfig& con
   return count_min_site_copies(context, config) >= context.map.get_settings().copies_per_site();
 }
 
+bool has_both_sites(const ClusterMap& map, const wire::VolumeConfig& config, bool needs_in_sync) {
+  std::array<bool, 2> has_site{};
+  for (const wire::Member& member : config.members())
+    has_site[map.get_disk_site(member.disk())] |= member.is_in_sync() || !needs_in_sync;
+  return has_site[0] && has_site[1];
+}
+
 // Replaces the configuration in `row`. Every other disk in `copies` becomes a stale copy (C12).
 void start_epoch(PlanContext& context, wire::VolumeInfo& row, const CopyList& copies, CopyList members,
                  DiskId owner) {
@@ -181,6 +188,9 @@ void start_epoch(PlanContext& context, wire::VolumeInfo& row, const CopyList& co
       config.set_owner_since_epoch(previous.owner_since_epoch());
     }
   }
+  config.set_has_single_site_writes(
+      (previous.has_single_site_writes() || !has_both_sites(context.map, previous, false)) &&
+      !has_both_sites(context.map, config, true));
   row.clear_stale();
   for (const Copy& copy : copies) {
     if (find_member(config, copy.disk) != nullptr) continue;

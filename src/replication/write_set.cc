@@ -14,12 +14,4 @@ v1::Durability get_write_durability(const ClusterMap& map, const wire::VolumeCon
   return durability;
 }
 
-v1::Durability get_settled_durability(const ClusterMap& map, const wire::VolumeConfig& config) {
-  unsigned site_mask = 0;
-  for (const wire::Member& member : config.members()) {
-    if (member.is_in_sync()) site_mask |= 1U << map.get_disk_site(member.disk());
-  }
-  return site_mask == 0b11 ? v1::DURABILITY_TWO_SITES : v1::DURABILITY_TWO_DISK_GROUPS;
-}
-
 }  // namespace twinstore

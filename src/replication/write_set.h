@@ -9,7 +9,4 @@ namespace twinstore {
 // disk group, so that nothing may commit (C11).
 v1::Durability get_write_durability(const ClusterMap& map, const wire::VolumeConfig& config);
 
-// A lower bound on the durability of every entry committed so far.
-v1::Durability get_settled_durability(const ClusterMap& map, const wire::VolumeConfig& config);
-
 }  // namespace twinstore

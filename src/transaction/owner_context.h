@@ -20,7 +20,19 @@ struct OwnerContext {
         mirror(mirror),
         state(state),
         records(replica.get_cells()),
-        log(node.runtime, mirror) {}
+        log(node.runtime, mirror),
+        single_site_timestamp(mirror.get_config().has_single_site_writes() ||
+                                      mirror.get_durability() != v1::DURABILITY_TWO_SITES
+                                  ? state.get_max_timestamp()
+                                  : 0) {}
+
+  // The durability of the committed prepare with this timestamp, for a reply that does not follow its commit.
+  [[nodiscard]] v1::Durability get_settled_durability(Timestamp prepare_timestamp) const {
+    const bool has_caught_up =
+        !mirror.get_config().has_single_site_writes() && mirror.get_durability() == v1::DURABILITY_TWO_SITES;
+    return has_caught_up || prepare_timestamp > single_site_timestamp ? v1::DURABILITY_TWO_SITES
+                                                                      : v1::DURABILITY_TWO_DISK_GROUPS;
+  }
 
   const NodeContext& node;
   HybridClock& clock;
@@ -30,6 +42,8 @@ struct OwnerContext {
   LockTable locks;
   RecordView records;
   CommandLog log;
+  // Every prepare with a higher timestamp was committed in both sites.
+  Timestamp single_site_timestamp;
 };
 
 }  // namespace twinstore

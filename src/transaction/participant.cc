@@ -90,6 +90,7 @@ void Participant::handle_vote(const wire::Vote& vote) {
 void Participant::handle_applied_prepare(const wire::Prepare& prepare) {
   Attempt& attempt = *attempts_.at(prepare.attempt_id());
   attempt.handle_applied_prepare();
+  if (owner_.mirror.get_durability() != v1::DURABILITY_TWO_SITES) owner_.single_site_timestamp = prepare.timestamp();
   for (const VoteRecipient recipient : attempt.take_recipients()) {
     send_vote(prepare.attempt_id(), recipient, make_prepared_vote(prepare, owner_.mirror.get_durability()));
   }
@@ -104,7 +105,7 @@ void Participant::handle_applied_decision(const wire::Decision& decision) {
         make_decided_vote(decision.commit_timestamp(), decision.durability(), decision.results());
     if (const wire::Vote* reason = attempt.find_refusal_reason()) vote.MergeFrom(*reason);
     if (vote.has_earlier_outcome()) {
-      vote.set_durability(get_settled_durability(owner_.node.map, owner_.mirror.get_config()));
+      vote.set_durability(owner_.get_settled_durability(vote.earlier_outcome().response().version()));
     }
     send_vote(decision.attempt_id(), recipient, std::move(vote));
   }
@@ -115,7 +116,7 @@ void Participant::handle_applied_decision(const wire::Decision& decision) {
 bool Participant::send_committed_vote(AttemptId id, VoteRecipient recipient) {
   const VolumeState& state = owner_.state;
   if (const auto prepared = state.get_prepared().find(id); prepared != state.get_prepared().end()) {
-    const v1::Durability durability = get_settled_durability(owner_.node.map, owner_.mirror.get_config());
+    const v1::Durability durability = owner_.get_settled_durability(prepared->second->timestamp());
     send_vote(id, recipient, make_prepared_vote(*prepared->second, durability));
     return true;
   }
@@ -124,7 +125,7 @@ bool Participant::send_committed_vote(AttemptId id, VoteRecipient recipient) {
   const RetainedDecision& decision = *decided;
   // A single-volume decision is logged before its durability is known.
   const v1::Durability durability = decision.participants.size() == 1
-                                        ? get_settled_durability(owner_.node.map, owner_.mirror.get_config())
+                                        ? owner_.get_settled_durability(decision.commit_timestamp)
                                         : decision.durability;
   send_vote(id, recipient, make_decided_vote(decision.commit_timestamp, durability, decision.results));
   return true;

@@ -66,7 +66,8 @@ bool ReadServer::try_reply(PendingRead& read) {
   wire::ReadReply& reply = *read.message.mutable_read_reply();
   reply.set_volume(owner_.volume);
   reply.set_read_id(read.request.read_id());
-  reply.set_durability(get_settled_durability(owner_.node.map, config));
+  // Used only for a stored outcome, whose version is the commit timestamp.
+  reply.set_durability(owner_.get_settled_durability(reply.records().empty() ? 0 : reply.records(0).version()));
   if (read.bytes > kMaxRequestBytes) {
     reply.clear_records();
     reply.set_is_too_large(true);

@@ -155,6 +155,7 @@ TEST_F(SnapshotLimitTest, LeaseThatArrivesAfterTheLastPageRevivesNoSnapshot) {
 TEST_F(SnapshotLimitTest, AbortedScanLeavesNoSnapshotOnOtherVolumes) {
   for (const char* key : {"north/a", "south/a"}) ASSERT_TRUE(put_text("old", key));
   const std::string page_token = scan_page("", 1).value().partition_tokens(0);
+  run_for(1s);
   std::vector<PeerId> member_nodes;
   for (const wire::Member& member : get_volume().config().members()) member_nodes.push_back(member.disk());
   cut_power(member_nodes);
