@@ -67,7 +67,10 @@ class Cluster::Host : public DiskOpener {
       const ProcessConfig config{
           .cluster_id = "simulation", .admin_token_hash = hash_token(kAdminToken), .topology = topology};
       controller = std::make_unique<Controller>(
-          ControllerOptions{.id = id, .initial_map = make_initial_map(config), .timing = topology.timing},
+          ControllerOptions{.id = id,
+                            .initial_map = make_initial_map(config),
+                            .timing = topology.timing,
+                            .timestamp_sample_interval = cluster_.options_.timestamp_sample_interval},
           machine_, transport_, cluster_.metadata_->get_store(id), machine_);
       return cluster_.network_.set_handler(id, controller.get());
     }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/client.h"
+#include "cluster/timestamp_samples.h"
 #include "common/topology.h"
 #include "sim/http_network.h"
 #include "sim/invariant_checker.h"
@@ -33,6 +34,7 @@ struct ClusterOptions {
   ControlOptions control;
   // Short, so that scrubs overlap faults.
   Duration scrub_interval = 5s;
+  Duration timestamp_sample_interval = kTimestampSampleInterval;
   NetworkOptions network;
   DiskOptions disk;
   TraceLevel trace_level = TraceLevel::kOff;

@@ -46,6 +46,8 @@ class Disk {
   [[nodiscard]] DiskId get_id() const { return id_; }
   [[nodiscard]] Machine& get_machine() const { return machine_; }
   [[nodiscard]] const DiskImage& get_image() const { return image_; }
+  // The last that a store was given. Simulated stores drop no cell.
+  [[nodiscard]] Timestamp get_expiry_timestamp() const { return expiry_timestamp_; }
   // Whether a store is open and has not failed.
   [[nodiscard]] bool is_open() const;
   [[nodiscard]] bool is_full() const { return is_full_; }
@@ -92,6 +94,7 @@ class Disk {
   DiskObserver& observer_;
   DiskImage image_;
   SimulatedStore* store_ = nullptr;
+  Timestamp expiry_timestamp_ = 0;
   uint64_t open_count_ = 0;
 
   bool is_failed_ = false;

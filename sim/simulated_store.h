@@ -26,6 +26,7 @@ class SimulatedStore final : public DiskStore {
   void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
                 std::function<void(std::vector<LogEntry>)> done) override;
   void write(StoreBatch batch, Task on_visible) override;
+  void set_expiry_timestamp(Timestamp timestamp) override { disk_.expiry_timestamp_ = timestamp; }
   void flush(Task on_durable) override;
   void create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done) override;
   bool try_read(CellSpace space, std::string_view key, CellValue& value) override;

@@ -42,7 +42,8 @@ Controller::Controller(ControllerOptions options, Runtime& runtime, Transport& t
       next_plan_time_(runtime.now()),
       next_checkpoint_time_(runtime.now()),
       next_rebalance_time_(runtime.now()),
-      next_transfer_time_(runtime.now()) {
+      next_transfer_time_(runtime.now()),
+      latest_sample_time_(runtime.now()) {
   set_peer_addresses(transport_, options_.initial_map);
   runtime_.post(lifetime_.bind([this] { tick(); }));
 }
@@ -133,6 +134,8 @@ void Controller::handle_map_change(const wire::MapUpdate& update) {
   const auto is_change = [](const wire::Event& event) { return event.code().starts_with("DISKS_"); };
   if (update.is_complete() || std::ranges::any_of(update.events(), is_change))
     last_disk_change_time_ = runtime_.now();
+  const Timestamp sample = get_latest_sample(get_map().get_settings());
+  if (std::exchange(latest_sample_, sample) != sample) latest_sample_time_ = runtime_.now();
 }
 
 bool Controller::is_behind_nodes() const {
@@ -199,8 +202,22 @@ void Controller::decide() {
   if (plan.should_checkpoint) next_checkpoint_time_ = now + kCheckpointInterval;
   if (plan.may_rebalance) next_rebalance_time_ = now + kRebalanceInterval;
   wire::MapUpdate update = plan_revision(get_map(), view, collect_volume_reports(), plan);
+  add_timestamp_sample_if_due(update, now);
   log_evictions(update, now);
   if (update.ByteSizeLong() > 0) commit(std::move(update), [](Result<>) {});
+}
+
+void Controller::add_timestamp_sample_if_due(wire::MapUpdate& update, Time now) const {
+  if (now - latest_sample_time_ < options_.timestamp_sample_interval) return;
+  // The lowest, because a node that is cut off from the others does not follow their clocks.
+  Timestamp lowest = UINT64_MAX;
+  for (const auto& [id, node] : get_map().get_nodes()) {
+    if (const NodeRecord* record = reports_.find_current_record(id, now))
+      lowest = std::min(lowest, record->report.timestamp());
+  }
+  if (lowest == UINT64_MAX) return;
+  if (!update.has_settings()) *update.mutable_settings() = get_map().get_settings();
+  add_timestamp_sample(*update.mutable_settings(), lowest);
 }
 
 void Controller::log_evictions(const wire::MapUpdate& update, Time now) const {

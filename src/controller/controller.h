@@ -5,6 +5,7 @@
 
 #include "cluster/map_follower.h"
 #include "cluster/status.h"
+#include "cluster/timestamp_samples.h"
 #include "common/runtime.h"
 #include "common/state_file.h"
 #include "common/timing.h"
@@ -24,6 +25,7 @@ struct ControllerOptions {
   // and for the addresses of peers until a map is loaded.
   wire::MapUpdate initial_map;
   Timing timing;
+  Duration timestamp_sample_interval = kTimestampSampleInterval;
 };
 
 // Decides placement, ownership and repair order. It does no I/O of its own, and starts when constructed.
@@ -58,6 +60,7 @@ class Controller : public PeerHandler {
   void decide();
   [[nodiscard]] bool is_behind_nodes() const;
   [[nodiscard]] VolumeReports collect_volume_reports() const;
+  void add_timestamp_sample_if_due(wire::MapUpdate& update, Time now) const;
   void log_evictions(const wire::MapUpdate& update, Time now) const;
   void commit(wire::MapUpdate update, Completion<> done);
   void transfer_leadership_if_due();
@@ -87,6 +90,9 @@ class Controller : public PeerHandler {
   Time next_checkpoint_time_;
   Time next_rebalance_time_;
   Time next_transfer_time_;
+  // The map's latest timestamp sample, and when this process first saw it.
+  Timestamp latest_sample_ = 0;
+  Time latest_sample_time_;
   // The condition and incarnation of each disk when a revision was last planned.
   std::vector<std::pair<DiskCondition, Incarnation>> planned_disks_;
   // When each node that is behind this controller's map gets the missing updates.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/timestamp_samples.h"
+
 namespace twinstore {
 namespace {
 
@@ -66,6 +68,7 @@ std::optional<std::string> DiskSet::find_error(DiskId id, const Slot& slot) cons
 
 void DiskSet::attach_registered_disks(Listener& listener) {
   for (auto& [id, slot] : slots_) {
+    if (slot.opened.store) slot.opened.store->set_expiry_timestamp(get_expiry_timestamp(map_.get_settings()));
     if (!slot.opened.store || slot.is_attached || !map_.get_disks().contains(id) ||
         map_.get_disk(id).incarnation() != slot.incarnation) {
       continue;

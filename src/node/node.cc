@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "cluster/timestamp_samples.h"
 #include "common/check.h"
 
 namespace twinstore {
@@ -128,6 +129,7 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
 }
 
 void Node::handle_map_update(const wire::MapUpdate& update) {
+  clock_.observe(get_latest_sample(get_map().get_settings()));
   disks_.attach_registered_disks(volumes_);
   space_guard_.apply_map();
   const bool has_lost_ownership = volumes_.apply_map(update);
@@ -192,6 +194,7 @@ void Node::send_report() {
   for (const NodeId node : leases_.get_silent_nodes(options_.timing.suspicion_timeout / 2))
     report.add_silent_nodes(node);
   for (const NodeId node : leases_.get_uncontacted_nodes()) report.add_uncontacted_nodes(node);
+  report.set_timestamp(clock_.generate_timestamp());
   pauses_.record_progress(runtime_.now());
   report.set_max_pause_us(std::min<int64_t>(pauses_.get_max_pause() / 1us, UINT32_MAX));
   disks_.fill_report(report);

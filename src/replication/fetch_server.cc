@@ -45,7 +45,7 @@ void FetchServer::add_cells(CellPage page, uint64_t max_version, wire::FetchRepl
   reply.set_is_last_chunk(page.is_last);
   if (!page.cells.empty()) reply.set_next_key(page.cells.back().first + '\0');
   for (auto& [key, value] : page.cells) {
-    if (max_version != 0 && replica_.get_state_machine().get_cell_version(key, value) > max_version) {
+    if (max_version != 0 && replica_.get_state_machine().get_cell_version(value) > max_version) {
       TWINSTORE_PROBE("resync.omit_logged_cell");
       continue;
     }

@@ -19,7 +19,7 @@ class StateMachine {
   virtual void restore(const std::string& state) = 0;
   // No applied command wrote a cell with a higher get_cell_version().
   [[nodiscard]] virtual uint64_t get_max_version() const = 0;
-  [[nodiscard]] virtual uint64_t get_cell_version(const std::string& key, const std::string& cell) const = 0;
+  [[nodiscard]] virtual uint64_t get_cell_version(const std::string& cell) const = 0;
 };
 
 }  // namespace twinstore

@@ -116,7 +116,7 @@ CellDatabase::CellDatabase(Disk& disk, std::string directory, CellDatabaseOption
     : disk_(disk),
       directory_(std::move(directory)),
       options_(std::move(options)),
-      expiry_filter_(create_expiry_filter(wall_micros_)) {}
+      expiry_filter_(create_expiry_filter(expiry_timestamp_)) {}
 
 CellDatabase::~CellDatabase() { close(); }
 

@@ -54,7 +54,7 @@ struct CellDatabaseOptions {
 std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes);
 
 // One disk's cells and volume headers in RocksDB, without a write-ahead log. Thread-safe. All methods
-// but try_read(), get_sequence() and set_wall_micros() block. A checksum mismatch is kDataLoss.
+// but try_read(), get_sequence() and set_expiry_timestamp() block. A checksum mismatch is kDataLoss.
 class CellDatabase {
  public:
   CellDatabase(Disk& disk, std::string directory, CellDatabaseOptions options);
@@ -94,8 +94,8 @@ class CellDatabase {
   Result<CellValue> read(CellSpace space, std::string_view key);
   Result<CellPage> scan(const CellScan& scan, const rocksdb::Snapshot* snapshot);
 
-  // Sets the time before which expiring cells may be dropped.
-  void set_wall_micros(uint64_t wall_micros) { wall_micros_ = wall_micros; }
+  // Sets the timestamp below which expiring cells may be dropped.
+  void set_expiry_timestamp(uint64_t expiry_timestamp) { expiry_timestamp_ = expiry_timestamp; }
 
  private:
   // Also marks the database suspect if `status` is a checksum mismatch.
@@ -106,7 +106,7 @@ class CellDatabase {
   Disk& disk_;
   const std::string directory_;
   CellDatabaseOptions options_;
-  std::atomic<uint64_t> wall_micros_ = 0;
+  std::atomic<uint64_t> expiry_timestamp_ = 0;
   std::atomic<bool> is_compaction_cancelled_ = false;
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::CompactionFilter> expiry_filter_;

@@ -72,6 +72,9 @@ class DirectoryStore final : public DiskStore {
   void write(StoreBatch batch, Task on_visible) override {
     if (is_running()) cells_.write(std::move(batch), std::move(on_visible));
   }
+  void set_expiry_timestamp(Timestamp timestamp) override {
+    cells_.get_database().set_expiry_timestamp(timestamp);
+  }
   void flush(Task on_durable) override {
     if (is_running()) cells_.flush(std::move(on_durable));
   }
@@ -106,7 +109,6 @@ class DirectoryStore final : public DiskStore {
   }
 
   void run_maintenance() {
-    cells_.get_database().set_wall_micros(executor_.get_runtime().get_wall_micros());
     log_.run_maintenance(options_.log_retention_bytes != 0
                              ? options_.log_retention_bytes
                              : std::min(get_capacity_bytes() / 10, kMaxDefaultRetentionBytes));

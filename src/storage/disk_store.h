@@ -38,8 +38,8 @@ struct CellSpace {
   uint32_t generation = 0;
 };
 
-// A key with this first byte has a value that starts with a big-endian 64-bit wall time in microseconds.
-// The store may drop the cell after that time.
+// A key with this first byte has a value that starts with a big-endian 64-bit timestamp.
+// The store may drop the cell once that is below its expiry timestamp.
 inline constexpr char kExpiringKeyPrefix = '\x01';
 
 // A missing value is an absent cell in a read, and a deletion in a write.
@@ -136,6 +136,8 @@ class DiskStore {
   // Batches are applied in call order, and a crash keeps a prefix of them. `on_visible` runs when reads
   // see the batch; it is durable only after a later flush().
   virtual void write(StoreBatch batch, Task on_visible) = 0;
+  // See kExpiringKeyPrefix. It is 0 when the disk is opened.
+  virtual void set_expiry_timestamp(Timestamp timestamp) = 0;
   // Makes all earlier writes durable.
   virtual void flush(Task on_durable) = 0;
   // Captures the state after all earlier writes and before all later ones.

@@ -23,7 +23,8 @@ constexpr uint64_t kMinMemtableBytes = 6 * kMebibyte;
 
 class ExpiryFilter final : public rocksdb::CompactionFilter {
  public:
-  explicit ExpiryFilter(const std::atomic<uint64_t>& wall_micros) : wall_micros_(wall_micros) {}
+  explicit ExpiryFilter(const std::atomic<uint64_t>& expiry_timestamp)
+      : expiry_timestamp_(expiry_timestamp) {}
 
   [[nodiscard]] const char* Name() const override { return "TwinstoreExpiryFilter"; }
 
@@ -31,7 +32,7 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
               bool*) const override {
     if (!is_expiring(key)) return false;
     ByteReader reader(value.ToStringView());
-    return reader.read_integer<uint64_t>() < wall_micros_ && reader.is_valid();
+    return reader.read_integer<uint64_t>() < expiry_timestamp_ && reader.is_valid();
   }
 
   // Saves reading the large values that cannot expire.
@@ -45,7 +46,7 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
            key[kCellKeyPrefixBytes] == kExpiringKeyPrefix;
   }
 
-  const std::atomic<uint64_t>& wall_micros_;
+  const std::atomic<uint64_t>& expiry_timestamp_;
 };
 
 class ErrorListener final : public rocksdb::EventListener {
@@ -103,8 +104,9 @@ std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes) {
   return rocksdb::NewLRUCache(capacity_bytes, kShardBits);
 }
 
-std::unique_ptr<rocksdb::CompactionFilter> create_expiry_filter(const std::atomic<uint64_t>& wall_micros) {
-  return std::make_unique<ExpiryFilter>(wall_micros);
+std::unique_ptr<rocksdb::CompactionFilter> create_expiry_filter(
+    const std::atomic<uint64_t>& expiry_timestamp) {
+  return std::make_unique<ExpiryFilter>(expiry_timestamp);
 }
 
 rocksdb::Options create_rocksdb_options(const std::string& directory, const CellDatabaseOptions& options,

@@ -240,8 +240,7 @@ void Attempt::query_participants(Time now) {
   if (!tally_) {
     TWINSTORE_PROBE("attempt.resolve_orphan");
     tally_ = std::make_unique<VoteTally>(*prepare_);
-    handle_vote(
-        make_prepared_vote(*prepare_, owner_.get_settled_durability(prepare_->timestamp())));
+    handle_vote(make_prepared_vote(*prepare_, owner_.get_settled_durability(prepare_->timestamp())));
   }
   for (const VolumeId volume : tally_->get_missing_volumes()) send_query(volume);
 }

@@ -90,7 +90,8 @@ void Participant::handle_vote(const wire::Vote& vote) {
 void Participant::handle_applied_prepare(const wire::Prepare& prepare) {
   Attempt& attempt = *attempts_.at(prepare.attempt_id());
   attempt.handle_applied_prepare();
-  if (owner_.mirror.get_durability() != v1::DURABILITY_TWO_SITES) owner_.single_site_timestamp = prepare.timestamp();
+  if (owner_.mirror.get_durability() != v1::DURABILITY_TWO_SITES)
+    owner_.single_site_timestamp = prepare.timestamp();
   for (const VoteRecipient recipient : attempt.take_recipients()) {
     send_vote(prepare.attempt_id(), recipient, make_prepared_vote(prepare, owner_.mirror.get_durability()));
   }

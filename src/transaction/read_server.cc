@@ -67,7 +67,8 @@ bool ReadServer::try_reply(PendingRead& read) {
   reply.set_volume(owner_.volume);
   reply.set_read_id(read.request.read_id());
   // Used only for a stored outcome, whose version is the commit timestamp.
-  reply.set_durability(owner_.get_settled_durability(reply.records().empty() ? 0 : reply.records(0).version()));
+  reply.set_durability(
+      owner_.get_settled_durability(reply.records().empty() ? 0 : reply.records(0).version()));
   if (read.bytes > kMaxRequestBytes) {
     reply.clear_records();
     reply.set_is_too_large(true);

@@ -65,9 +65,7 @@ v1::Record decode_record(CellValue cell) {
   return record;
 }
 
-Timestamp get_commit_timestamp(std::string_view key, const std::string& cell) {
-  return load_integer(cell, 0) - (key.starts_with(kExpiringKeyPrefix) ? kOutcomeRetention : 0);
-}
+Timestamp get_commit_timestamp(const std::string& cell) { return load_integer(cell, 0); }
 
 std::string make_outcome_key(std::string_view transaction_id) {
   return std::string(1, kExpiringKeyPrefix).append(transaction_id);

@@ -6,11 +6,8 @@
 #include "twinstore/wire/transaction.pb.h"
 
 // A record's cell is its version (8 bytes, big-endian) and its encoded value: one byte for the kind of value,
-// and the value. A transaction's outcome is a record too, under a reserved key, with its expiry time as the
-// version.
+// and the value. A transaction's outcome is a record too, under a reserved key.
 namespace twinstore {
-
-inline constexpr Timestamp kOutcomeRetention = 24h / 1us;
 
 size_t get_encoded_size(const v1::Value& value);
 void append_value(std::string& bytes, const v1::Value& value);
@@ -21,7 +18,7 @@ std::string encode_record(Timestamp version, const v1::Value& value);
 // The record has no key.
 v1::Record decode_record(CellValue cell);
 // Of the transaction that wrote `cell`, which may be an outcome.
-Timestamp get_commit_timestamp(std::string_view key, const std::string& cell);
+Timestamp get_commit_timestamp(const std::string& cell);
 
 std::string make_outcome_key(std::string_view transaction_id);
 // Empty if `record`, read under an outcome key, is absent.

@@ -89,9 +89,7 @@ wire::Watermark VolumeState::make_watermark() const {
   return watermark;
 }
 
-uint64_t VolumeState::get_cell_version(const std::string& key, const std::string& cell) const {
-  return get_commit_timestamp(key, cell);
-}
+uint64_t VolumeState::get_cell_version(const std::string& cell) const { return get_commit_timestamp(cell); }
 
 std::string VolumeState::save() const {
   google::protobuf::Arena arena;

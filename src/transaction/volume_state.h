@@ -26,7 +26,7 @@ class VolumeState final : public StateMachine {
   [[nodiscard]] std::string save() const override;
   void restore(const std::string& state) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
-  [[nodiscard]] uint64_t get_cell_version(const std::string& key, const std::string& cell) const override;
+  [[nodiscard]] uint64_t get_cell_version(const std::string& cell) const override;
 
   void set_observer(Observer* observer) { observer_ = observer; }
 

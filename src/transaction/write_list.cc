@@ -37,8 +37,7 @@ WriteList::WriteList(const wire::Prepare& prepare, const wire::Decision& decisio
   }
   if (prepare.transaction_id().empty()) return;
   writes_.push_back({generated_bytes_.emplace_front(make_outcome_key(prepare.transaction_id())),
-                     decision.commit_timestamp() + kOutcomeRetention,
-                     store_value(make_outcome_value(prepare, decision))});
+                     decision.commit_timestamp(), store_value(make_outcome_value(prepare, decision))});
 }
 
 std::string_view WriteList::store_value(const v1::Value& value) {

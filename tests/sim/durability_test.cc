@@ -34,7 +34,8 @@ TEST_F(DurabilityTest, ResendSaysTwoSitesWhileAMemberIsReplaced) {
 
 TEST_F(DurabilityTest, TransactionThatANewOwnerResolvesSaysTwoSites) {
   const FaultId drop = drop_messages(Message::kVote);
-  const PendingCommit pending = start_commit(make_increments("first", {kKey, "south/x"}), get_south_member(), 10s);
+  const PendingCommit pending =
+      start_commit(make_increments("first", {kKey, "south/x"}), get_south_member(), 10s);
   run_for(50ms);
   replace_member(get_owner());
   get_network().remove_fault(drop);
@@ -44,7 +45,8 @@ TEST_F(DurabilityTest, TransactionThatANewOwnerResolvesSaysTwoSites) {
 TEST_F(DurabilityTest, ResendsTellWritesOfAnOutageFromLaterOnesWhileTheSiteCatchesUp) {
   cut_power(get_cluster().list_peers(kSouth));
   ASSERT_EQ(commit_put("outage"), v1::DURABILITY_TWO_DISK_GROUPS);
-  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(get_volume().config().members(), &wire::Member::is_in_sync); }));
+  ASSERT_TRUE(wait_until(
+      [&] { return std::ranges::all_of(get_volume().config().members(), &wire::Member::is_in_sync); }));
   const FaultId drop = drop_messages(Message::kFetch);
   restart(get_cluster().list_peers(kSouth));
   run_for(5s);

@@ -61,6 +61,29 @@ TEST_P(WallClockTest, NodeWithAnotherClockRepeatsTheStalenessOfTheFirstPage) {
   EXPECT_EQ(wait_for_page(start_page(4, first.next_page_token())).staleness_ms(), first.staleness_ms());
 }
 
+using OutcomeExpiryTest = ScenarioTest;
+
+TEST_F(OutcomeExpiryTest, OutcomeIsKeptForTheRetentionPeriodAcrossClockStepsAndABlackout) {
+  constexpr Duration kHour = 2s;
+  start_cluster({.copies_per_site = 1, .timestamp_sample_interval = kHour});
+  const auto count_expiring_disks = [&](Timestamp version) {
+    return std::ranges::count_if(get_cluster().get_disks(),
+                                 [&](const Disk& disk) { return disk.get_expiry_timestamp() > version; });
+  };
+  for (const Duration step : {1000h, -1000h}) {
+    const std::vector<PeerId> peers = get_cluster().list_peers();
+    for (const PeerId peer : peers) get_cluster().get_machine(peer).set_wall_clock_skew(step);
+    cut_power(peers);
+    restart(peers);
+    const Timestamp version = get_scenario().put(kKey, "text", 30s).value().version();
+    get_cluster().get_machine(1).set_wall_clock_skew(2 * step);
+    run_for(24 * kHour);
+    EXPECT_EQ(count_expiring_disks(version), 0);
+    run_for(8 * kHour);
+    EXPECT_EQ(count_expiring_disks(version), 6);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Steps, WallClockTest, testing::Values(600s, -600s),
                          [](const auto& test) { return test.param > 0s ? "Forward" : "Backward"; });
 

@@ -227,8 +227,8 @@ TEST_F(StoreFaultTest, CompactionDropsOnlyExpiredCells) {
     return value;
   };
   const std::string prefix(1, kExpiringKeyPrefix);
-  const CellMap kept{{prefix + "future", encode_time(loop_.get_wall_micros() + 1h / 1us)},
-                     {"plain", encode_time(1)}};
+  const CellMap kept{{prefix + "future", encode_time(2)}, {"plain", encode_time(1)}};
+  get_store().set_expiry_timestamp(2);
   write_cells(1, kept);
   write_cells(
       1, {{prefix + "small", encode_time(1)}, {prefix + "large", encode_time(1) + generate_bytes(1, 20000)}});
