@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kPartialCutAge = 1s;
 constexpr Duration kPersistentCutAge = 3s;
 // A node that has paused recently may be silent for this much longer. Its failure still costs under 1 s.
-constexpr Duration kMaxPauseAllowance = 250ms;
+constexpr Duration kMaxPauseAllowance = 200ms;
 // Fewer nodes can pause together by chance.
 constexpr size_t kMinFailedSiteNodeCount = 3;
 

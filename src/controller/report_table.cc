@@ -60,7 +60,8 @@ std::string ReportTable::describe_node(NodeId node, Time now) const {
   const auto record = records_.find(node);
   if (record == records_.end()) return "it has sent no report";
   const auto accuser_count = std::ranges::count_if(records_, [&](const auto& entry) {
-    return find_current_record(entry.first, now) != nullptr && entry.second.unreachable_since.contains(node);
+    return find_current_record(entry.first, now) != nullptr &&
+           std::ranges::binary_search(entry.second.report.silent_nodes(), node);
   });
   return fmt::format("{} nodes cannot reach it; its last report is {} ms old and lists {} unreachable nodes",
                      accuser_count, (now - record->second.receive_time) / 1ms,
