@@ -110,6 +110,8 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return statistics_.handle_request(sender, message.statistics_request());
     case wire::PeerMessage::kStatisticsReply:
       return statistics_.handle_reply(sender, message.statistics_reply());
+    case wire::PeerMessage::kContention:
+      return commits_.handle_contention(message.contention());
     case wire::PeerMessage::kWound:
       return commits_.handle_wound(message.wound());
     case wire::PeerMessage::kVote:

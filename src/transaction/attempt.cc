@@ -55,7 +55,11 @@ void Attempt::describe_locks(bool is_inherited) {
   for (const RecordOperation& condition : decode_operations(prepare_->conditions()))
     add_lock(condition.key, LockMode::kShared);
   for (const RecordOperation& mutation : decode_operations(prepare_->mutations())) {
-    if (mutation.is_add()) adds_.push_back(mutation);
+    if (!mutation.is_add()) {
+      add_lock(mutation.key, LockMode::kOverwrite);
+      continue;
+    }
+    adds_.push_back(mutation);
     // The former owner may have shown an inherited add at its commit timestamp. A new add that ran beside
     // it could get a lower timestamp, and change the value without changing that version (C8).
     const bool commutes = mutation.kind == RecordOperation::Kind::kAdd && !is_inherited;
@@ -126,8 +130,7 @@ void Attempt::finish_load() {
   if (--pending_load_count_ > 0) return;
   if (is_inherited_) {
     stage_ = Stage::kPrepared;
-    if (deferred_decision_) log_decision(*deferred_decision_);
-    return;
+    return log_deferred_decision();
   }
   if (!refusal_reason_) check_adds();
   if (refusal_reason_) {
@@ -140,16 +143,48 @@ void Attempt::finish_load() {
 void Attempt::log_prepare() {
   stage_ = Stage::kLogging;
   prepare_->set_timestamp(owner_.clock.generate_timestamp());
-  if (is_single_volume()) {
-    VoteTally tally(*prepare_);
-    tally.add_vote(make_prepared_vote(*prepare_, v1::DURABILITY_UNSPECIFIED));
-    // Possibly in the next entry: an inherited single-volume prepare resolves to this same decision.
-    owner_.log.add_command(CommandKind::kPrepare, *prepare_);
-    log_decision(tally.get_decision());
-  } else {
-    owner_.log.add_command(CommandKind::kPrepare, *prepare_);
-  }
+  owner_.log.add_command(CommandKind::kPrepare, *prepare_);
   owner_.log.flush_soon();
+  if (needs_tentative_vote_) send_tentative_vote();
+  if (!is_single_volume()) return;
+  VoteTally tally(*prepare_);
+  tally.add_vote(make_prepared_vote(*prepare_, v1::DURABILITY_UNSPECIFIED));
+  if (LockTable::has_predecessor(*this)) {
+    deferred_decision_ = std::make_unique<wire::Decision>(tally.get_decision());
+  } else {
+    // Possibly in the next entry: an inherited single-volume prepare resolves to this same decision.
+    log_decision(tally.get_decision());
+  }
+  owner_.locks.mark_ordered(*this);
+}
+
+void Attempt::handle_contention() {
+  if (stage_ == Stage::kDecided || is_single_volume() || std::exchange(is_contended_, true)) return;
+  wire::PeerMessage message;
+  message.mutable_contention()->set_attempt_id(id_);
+  owner_.node.transport.send(prepare_->coordinator(), Lane::kData, std::move(message));
+}
+
+void Attempt::request_tentative_vote() {
+  is_contended_ = true;
+  needs_tentative_vote_ = true;
+  if (has_timestamp()) send_tentative_vote();
+}
+
+void Attempt::send_tentative_vote() {
+  wire::PeerMessage message;
+  wire::Vote& vote = *message.mutable_vote();
+  vote.set_attempt_id(id_);
+  vote.set_volume(owner_.volume);
+  vote.set_timestamp(prepare_->timestamp());
+  vote.set_is_tentative(true);
+  owner_.node.transport.send(prepare_->coordinator(), Lane::kData, std::move(message));
+}
+
+void Attempt::handle_tentative_decision(Timestamp commit_timestamp) {
+  if (!has_timestamp()) return;
+  owner_.clock.observe(commit_timestamp);
+  owner_.locks.mark_ordered(*this);
 }
 
 void Attempt::refuse() {
@@ -170,11 +205,18 @@ void Attempt::refuse_if_unprepared() {
 
 void Attempt::decide(const wire::Decision& decision) {
   if (stage_ == Stage::kDecided) return;
-  if (is_inherited_ && stage_ == Stage::kLoading) {
-    deferred_decision_ = std::make_unique<wire::Decision>(decision);
-  } else if (decision.commit_timestamp() == 0 || stage_ == Stage::kPrepared) {
-    log_decision(decision);
-  }
+  const bool is_loading_inherited = is_inherited_ && stage_ == Stage::kLoading;
+  if (decision.commit_timestamp() == 0 && !is_loading_inherited) return log_decision(decision);
+  if (stage_ == Stage::kPrepared && !LockTable::has_predecessor(*this)) return log_decision(decision);
+  if (stage_ != Stage::kPrepared && !is_loading_inherited) return;
+  TWINSTORE_PROBE("attempt.defer_decision");
+  deferred_decision_ = std::make_unique<wire::Decision>(decision);
+  handle_tentative_decision(decision.commit_timestamp());
+}
+
+void Attempt::log_deferred_decision() {
+  if (deferred_decision_ && stage_ == Stage::kPrepared && !LockTable::has_predecessor(*this))
+    log_decision(*deferred_decision_);
 }
 
 void Attempt::log_decision(wire::Decision decision) {
@@ -203,6 +245,7 @@ void Attempt::handle_applied_prepare() {
   if (stage_ != Stage::kLogging) return;
   stage_ = Stage::kPrepared;
   timeout_time_ = owner_.node.runtime.now() + kOrphanTimeout;
+  log_deferred_decision();
 }
 
 void Attempt::handle_applied_decision() {
@@ -227,7 +270,7 @@ void Attempt::tick(Time now) {
   if (stage_ == Stage::kLocking && now >= timeout_time_) {
     TWINSTORE_PROBE("attempt.lock_timeout");
     refuse();
-  } else if (stage_ == Stage::kPrepared &&
+  } else if (stage_ == Stage::kPrepared && !deferred_decision_ &&
              (now >= timeout_time_ ||
               (!tally_ && owner_.node.leases.get_unreachable_duration(prepare_->coordinator()) > 0ns))) {
     query_participants(now);

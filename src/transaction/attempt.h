@@ -31,6 +31,9 @@ class Attempt final : public LockRequest {
   // Refuses the attempt if its prepare is not logged yet.
   void refuse_if_unprepared();
   void decide(const wire::Decision& decision);
+  // Sends the coordinator a tentative vote, as soon as the prepare has its timestamp.
+  void request_tentative_vote();
+  void handle_tentative_decision(Timestamp commit_timestamp);
   void handle_applied_prepare();
   void handle_applied_decision();
   void handle_vote(const wire::Vote& vote);
@@ -48,6 +51,8 @@ class Attempt final : public LockRequest {
 
   void handle_grant() override;
   void handle_wound() override;
+  void handle_contention() override;
+  void handle_predecessor_release() override { log_deferred_decision(); }
 
  private:
   enum class Stage : uint8_t { kLocking, kLoading, kLogging, kPrepared, kDecided };
@@ -59,9 +64,12 @@ class Attempt final : public LockRequest {
   void check_adds();
   void log_prepare();
   void log_decision(wire::Decision decision);
+  void log_deferred_decision();
+  void send_tentative_vote();
   void query_participants(Time now);
   void send_query(VolumeId volume);
   wire::Vote& get_refusal_reason();
+  [[nodiscard]] bool has_timestamp() const { return stage_ == Stage::kLogging || stage_ == Stage::kPrepared; }
   [[nodiscard]] bool is_single_volume() const { return prepare_->participants_size() == 1; }
 
   OwnerContext& owner_;
@@ -74,6 +82,8 @@ class Attempt final : public LockRequest {
   std::string outcome_key_;
   bool is_inherited_ = false;
   bool is_wounded_ = false;
+  bool is_contended_ = false;
+  bool needs_tentative_vote_ = false;
   bool has_begun_adds_ = false;
   int pending_load_count_ = 0;
   uint32_t query_round_count_ = 0;
@@ -81,7 +91,7 @@ class Attempt final : public LockRequest {
   Time timeout_time_{};
   std::unique_ptr<wire::Vote> refusal_reason_;
   size_t conflict_bytes_ = 0;
-  // A decision that arrived while an inherited attempt was loading its records.
+  // A decision that waits until the attempt is prepared and no other holds one of its keys before it.
   std::unique_ptr<wire::Decision> deferred_decision_;
   std::unique_ptr<VoteTally> tally_;
   // Set once it is decided to commit.

@@ -81,9 +81,12 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
   const AttemptId id = ++next_id_;
   const Timestamp start_timestamp = clock_.generate_timestamp();
   transaction->is_wounded = false;
+  transaction->tentative_tally.reset();
+  transaction->has_changed_owner = false;
   for (Part& part : transaction->parts) {
     part.prepare.set_attempt_id(id);
     part.prepare.set_start_timestamp(start_timestamp);
+    part.prepare.clear_owner_since_epoch();
     part.call = {};
     send_prepare(*transaction, part);
   }
@@ -91,7 +94,12 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
   attempts_.emplace(id, std::move(transaction));
 }
 
-void CommitCoordinator::send_prepare(const Transaction& transaction, Part& part) {
+void CommitCoordinator::send_prepare(Transaction& transaction, Part& part) {
+  const Epoch since_epoch = context_.map.get_volume(part.prepare.volume()).config().owner_since_epoch();
+  if (!transaction.tentative_tally && since_epoch != part.prepare.owner_since_epoch()) {
+    transaction.has_changed_owner |= part.prepare.owner_since_epoch() != 0;
+    part.prepare.set_owner_since_epoch(since_epoch);
+  }
   const Duration remaining = transaction.request.deadline - context_.runtime.now();
   const auto lock_timeout_ms =
       static_cast<uint32_t>(std::max<int64_t>(0, remaining / 1ms * kLockTimePercent / 100));
@@ -117,6 +125,31 @@ void CommitCoordinator::handle_wound(const wire::Wound& wound) {
   visit_unanswered_parts(*entry->second, [&](Part& part) { send_prepare(*entry->second, part); });
 }
 
+void CommitCoordinator::handle_contention(const wire::Contention& contention) {
+  const auto entry = attempts_.find(contention.attempt_id());
+  if (entry == attempts_.end()) return;
+  Transaction& transaction = *entry->second;
+  if (transaction.tentative_tally || transaction.has_changed_owner) return;
+  transaction.tentative_tally = std::make_unique<VoteTally>(*transaction.tally);
+  for (const VolumeId volume : transaction.tally->get_missing_volumes()) {
+    wire::PeerMessage message;
+    wire::VoteQuery& query = *message.mutable_vote_query();
+    query.set_volume(volume);
+    query.set_attempt_id(contention.attempt_id());
+    query.set_is_tentative(true);
+    context_.send_to_owner(volume, std::move(message));
+  }
+}
+
+void CommitCoordinator::add_tentative_vote(Transaction& transaction, const wire::Vote& vote) {
+  if (!transaction.tentative_tally || transaction.tentative_tally->is_decided()) return;
+  transaction.tentative_tally->add_vote(vote);
+  if (!transaction.tentative_tally->is_decided()) return;
+  wire::Decision decision = transaction.tentative_tally->get_decision();
+  decision.set_is_tentative(true);
+  send_decision(transaction, decision);
+}
+
 void CommitCoordinator::handle_vote(wire::Vote& vote) {
   const auto entry = attempts_.find(vote.attempt_id());
   if (entry == attempts_.end()) return;
@@ -124,8 +157,9 @@ void CommitCoordinator::handle_vote(wire::Vote& vote) {
   VoteTally& tally = *entry->second->tally;
   if (std::ranges::find(tally.get_missing_volumes(), vote.volume()) == tally.get_missing_volumes().end())
     return;
-  tally.add_vote(vote);
-  if (!tally.is_decided() && vote.kind() != wire::Vote::KIND_EXPIRED) return;
+  if (!vote.is_tentative()) tally.add_vote(vote);
+  if (!tally.is_decided() && vote.kind() != wire::Vote::KIND_EXPIRED)
+    return add_tentative_vote(*entry->second, vote);
 
   TransactionPointer transaction = std::move(attempts_.extract(entry).mapped());
   if (vote.kind() == wire::Vote::KIND_EXPIRED) {

@@ -22,6 +22,8 @@ class CommitCoordinator {
 
   void handle_vote(wire::Vote& vote);
   void handle_wound(const wire::Wound& wound);
+  // Collects the prepares' timestamps before they are mirrored, and sends the participants their maximum.
+  void handle_contention(const wire::Contention& contention);
   // Also call after a map change.
   void tick();
 
@@ -37,6 +39,10 @@ class CommitCoordinator {
     // The first is the first mutation's volume, which stores the outcome.
     std::vector<Part> parts;
     std::optional<VoteTally> tally;
+    // While it exists no prepare goes to a new owner, which would choose another timestamp.
+    std::unique_ptr<VoteTally> tentative_tally;
+    // Two owners of one volume may have prepared the attempt.
+    bool has_changed_owner = false;
     bool is_wounded = false;
     // An earlier attempt ended without a known decision, so "nothing applied" cannot be promised (C6).
     bool has_unknown_attempt = false;
@@ -46,7 +52,8 @@ class CommitCoordinator {
   using TransactionPointer = std::unique_ptr<Transaction>;
 
   void start_attempt(TransactionPointer transaction);
-  void send_prepare(const Transaction& transaction, Part& part);
+  void send_prepare(Transaction& transaction, Part& part);
+  void add_tentative_vote(Transaction& transaction, const wire::Vote& vote);
   // Calls `visit` with each part whose volume has not voted.
   template <typename Visitor>
   static void visit_unanswered_parts(Transaction& transaction, Visitor visit);

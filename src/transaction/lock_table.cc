@@ -5,8 +5,11 @@
 namespace twinstore {
 namespace {
 
+// Followers keep their other keys locked until their predecessors are decided, so their number is bounded.
+constexpr size_t kMaxHolderCountToFollow = 64;
+
 bool are_compatible(LockMode first, LockMode second) {
-  return first == second && first != LockMode::kExclusive;
+  return first == second && (first == LockMode::kShared || first == LockMode::kAdd);
 }
 
 absl::string_view to_absl(std::string_view text) { return {text.data(), text.size()}; }
@@ -30,16 +33,26 @@ void LockTable::find_queues(LockRequest& request) {
 
 bool LockTable::can_grant(const LockRequest& request) {
   for (const LockRequest::Lock& lock : request.locks_) {
-    // Holders are compatible with each other, or were forced and are exclusive, so one stands for all.
-    if (!lock.queue->holders.empty() && !are_compatible(lock.queue->holders.front().mode, lock.mode))
-      return false;
-    if (request.is_brief) continue;
     for (const Queue::Entry& waiter : lock.queue->waiters) {
-      if (waiter.request->rank >= request.rank) break;
+      if (request.is_brief || waiter.request->rank >= request.rank) break;
       if (!are_compatible(waiter.mode, lock.mode)) return false;
     }
+    // Holders are compatible with each other, unless the last is compatible with nothing.
+    if (lock.queue->holders.empty() || are_compatible(lock.queue->holders.back().mode, lock.mode)) continue;
+    if (lock.mode != LockMode::kOverwrite || !can_follow_holders(request, *lock.queue)) return false;
   }
   return true;
+}
+
+bool LockTable::can_follow_holders(const LockRequest& request, const Queue& queue) {
+  // A read needs a moment without holders, which a chain of overwrites of higher priority would never leave.
+  const auto is_earlier_read = [&](const Queue::Entry& waiter) {
+    return waiter.request->is_brief && waiter.request->rank.age < request.rank.age;
+  };
+  return queue.holders.size() < kMaxHolderCountToFollow &&
+         std::ranges::all_of(
+             queue.holders, [](const auto& holder) { return holder.request->is_ordered_; }) &&
+         std::ranges::none_of(queue.waiters, is_earlier_read);
 }
 
 void LockTable::add_holder(LockRequest& request) {
@@ -63,7 +76,10 @@ bool LockTable::acquire(LockRequest& request) {
       if (request.rank < holder.request->rank && !are_compatible(holder.mode, lock.mode)) {
         holder.request->handle_wound();
       }
+      if (lock.mode == LockMode::kOverwrite) holder.request->handle_contention();
     }
+    // Further overwrites are likely to queue behind this one.
+    if (lock.mode == LockMode::kOverwrite && !lock.queue->holders.empty()) request.handle_contention();
   }
   return false;
 }
@@ -76,11 +92,15 @@ void LockTable::acquire_by_force(LockRequest& request) {
 void LockTable::release(LockRequest& request) {
   const LockRequest::State state = std::exchange(request.state_, LockRequest::State::kIdle);
   if (state == LockRequest::State::kIdle) return;
-  if (is_notifying_) std::erase(granted_, &request);
+  if (is_notifying_)
+    std::erase_if(notifications_, [&](const auto& entry) { return entry.first == &request; });
   const auto is_own = [&](const Queue::Entry& entry) { return entry.request == &request; };
   for (const LockRequest::Lock& lock : request.locks_) {
     if (state == LockRequest::State::kHolding) {
-      lock.queue->holders.erase(std::ranges::find_if(lock.queue->holders, is_own));
+      auto& holders = lock.queue->holders;
+      const auto* next = holders.erase(std::ranges::find_if(holders, is_own));
+      if (next == holders.begin() && !holders.empty() && next->mode == LockMode::kOverwrite)
+        notifications_.emplace_back(next->request, &LockRequest::handle_predecessor_release);
     } else {
       std::erase_if(lock.queue->waiters, is_own);
     }
@@ -91,12 +111,27 @@ void LockTable::release(LockRequest& request) {
       queues_.erase(queues_.find(to_absl(lock.key)));
   }
   request.locks_.clear();
+  send_notifications();
+}
 
+void LockTable::mark_ordered(LockRequest& request) {
+  request.is_ordered_ = true;
+  for (const LockRequest::Lock& lock : request.locks_) grant_waiters(*lock.queue);
+  send_notifications();
+}
+
+bool LockTable::has_predecessor(const LockRequest& request) {
+  return std::ranges::any_of(request.locks_, [&](const LockRequest::Lock& lock) {
+    return lock.mode == LockMode::kOverwrite && lock.queue->holders.front().request != &request;
+  });
+}
+
+void LockTable::send_notifications() {
   if (std::exchange(is_notifying_, true)) return;
-  while (!granted_.empty()) {
-    LockRequest* next = granted_.front();
-    granted_.pop_front();
-    next->handle_grant();
+  while (!notifications_.empty()) {
+    const auto [request, handler] = notifications_.front();
+    notifications_.pop_front();
+    (request->*handler)();
   }
   is_notifying_ = false;
 }
@@ -105,14 +140,17 @@ bool LockTable::has_writer(std::string_view start_key, std::string_view end_key)
   return std::ranges::any_of(queues_, [&](const auto& entry) {
     const auto& [key, queue] = entry;
     return start_key <= key && key < end_key && !queue.holders.empty() &&
-           queue.holders.front().mode != LockMode::kShared;
+           queue.holders.back().mode != LockMode::kShared;
   });
 }
 
 void LockTable::grant_waiters(Queue& queue) {
   for (const bool is_brief : {true, false}) {
     for (size_t index = 0; index < queue.waiters.size();) {
-      if (!queue.holders.empty() && queue.holders.front().mode == LockMode::kExclusive) return;
+      if (!queue.holders.empty() && queue.holders.back().mode >= LockMode::kOverwrite &&
+          !queue.holders.back().request->is_ordered_) {
+        return;
+      }
       LockRequest& waiter = *queue.waiters[index].request;
       if (waiter.is_brief != is_brief || !can_grant(waiter)) {
         ++index;
@@ -123,7 +161,7 @@ void LockTable::grant_waiters(Queue& queue) {
                       [&](const Queue::Entry& entry) { return entry.request == &waiter; });
       }
       add_holder(waiter);
-      granted_.push_back(&waiter);
+      notifications_.emplace_back(&waiter, &LockRequest::handle_grant);
     }
   }
 }

@@ -13,8 +13,9 @@
 
 namespace twinstore {
 
-// Two holders are compatible only if both are shared or both are add.
-enum class LockMode : uint8_t { kShared, kAdd, kExclusive };
+// Two holders are compatible only if both are shared or both are add. An overwrite does not depend on the
+// record, so it may also follow holders that are ordered; see LockTable::mark_ordered().
+enum class LockMode : uint8_t { kShared, kAdd, kOverwrite, kExclusive };
 
 // Lower goes first. Every volume orders two requests alike, which is what prevents deadlock.
 struct LockRank {
@@ -34,10 +35,14 @@ class LockRequest {
   // Before acquire(). A key may be added twice.
   void add_lock(std::string_view key, LockMode mode) { locks_.push_back({key, mode}); }
 
-  // Neither may release another request.
+  // None of these may release another request.
   virtual void handle_grant() = 0;
   // This request holds a lock that a request of lower rank waits for, so it must not wait elsewhere.
   virtual void handle_wound() = 0;
+  // An overwrite waits for a key of this request, and could proceed if the key's holders were ordered.
+  virtual void handle_contention() {}
+  // This request followed other holders of a key, and they have all released it.
+  virtual void handle_predecessor_release() {}
 
   LockRank rank;
   // A request that releases its locks without waiting for anything else may pass earlier waiters.
@@ -56,6 +61,7 @@ class LockRequest {
 
   absl::InlinedVector<Lock, 2> locks_;
   State state_ = State::kIdle;
+  bool is_ordered_ = false;
 };
 
 struct LockRequest::Queue {
@@ -63,6 +69,7 @@ struct LockRequest::Queue {
     LockRequest* request;
     LockMode mode;
   };
+  // In order of grant.
   absl::InlinedVector<Entry, 1> holders;
   // By rank.
   std::vector<Entry> waiters;
@@ -78,6 +85,11 @@ class LockTable {
   void acquire_by_force(LockRequest& request);
   // Releases the locks or withdraws the request, and grants what can be granted. It may be repeated.
   void release(LockRequest& request);
+  // Declares that the holder `request` needs no further lock in any volume, and that every later request gets
+  // a higher timestamp than it can commit at. Overwrites may then hold its keys behind it.
+  void mark_ordered(LockRequest& request);
+  // Whether `request` holds a key behind another holder, whose write must take effect first.
+  [[nodiscard]] static bool has_predecessor(const LockRequest& request);
 
   // Whether a key in [start_key, end_key) is locked for writing.
   [[nodiscard]] bool has_writer(std::string_view start_key, std::string_view end_key) const;
@@ -87,12 +99,14 @@ class LockTable {
 
   void find_queues(LockRequest& request);
   static bool can_grant(const LockRequest& request);
+  static bool can_follow_holders(const LockRequest& request, const Queue& queue);
   static void add_holder(LockRequest& request);
   void grant_waiters(Queue& queue);
+  void send_notifications();
 
   absl::node_hash_map<std::string, Queue> queues_;
-  // Granted and not yet told. Draining it in a loop keeps long chains of grants off the stack.
-  std::deque<LockRequest*> granted_;
+  // Draining these in a loop keeps long chains of grants off the stack.
+  std::deque<std::pair<LockRequest*, void (LockRequest::*)()>> notifications_;
   bool is_notifying_ = false;
 };
 

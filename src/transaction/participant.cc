@@ -1,5 +1,7 @@
 #include "transaction/participant.h"
 
+#include <map>
+
 #include "common/check.h"
 
 namespace twinstore {
@@ -28,9 +30,12 @@ wire::Vote make_decided_vote(Timestamp commit_timestamp, v1::Durability durabili
 Participant::Participant(OwnerContext& owner) : owner_(owner) {
   owner_.state.set_observer(this);
   owner_.clock.observe(owner_.state.get_max_timestamp());
-  for (const auto& [id, prepare] : owner_.state.get_prepared()) {
-    add_attempt(id, prepare->start_timestamp()).inherit(*prepare);
-  }
+  // An overwrite holds its keys behind the attempts that were prepared before it.
+  std::map<Timestamp, const wire::Prepare*> prepares;
+  for (const auto& [id, prepare] : owner_.state.get_prepared())
+    prepares[prepare->timestamp()] = prepare.get();
+  for (const auto& [timestamp, prepare] : prepares)
+    add_attempt(prepare->attempt_id(), prepare->start_timestamp()).inherit(*prepare);
 }
 
 Participant::~Participant() { owner_.state.set_observer(nullptr); }
@@ -49,12 +54,19 @@ void Participant::handle_prepare(NodeId sender, std::unique_ptr<wire::Prepare> p
     owner_.clock.observe(prepare->start_timestamp());
     Attempt& added = add_attempt(id, prepare->start_timestamp());
     added.add_recipient(recipient);
-    added.prepare(std::move(prepare));
+    if (prepare->owner_since_epoch() == owner_.mirror.get_config().owner_since_epoch())
+      return added.prepare(std::move(prepare));
+    TWINSTORE_PROBE("participant.refuse_prepare_for_former_owner");
+    added.refuse();
   }
 }
 
 void Participant::handle_query(NodeId sender, const wire::VoteQuery& query) {
   const AttemptId id = query.attempt_id();
+  if (query.is_tentative()) {
+    if (Attempt* attempt = find_attempt(id)) attempt->request_tentative_vote();
+    return;
+  }
   const VoteRecipient recipient{sender, query.asking_volume()};
   if (send_committed_vote(id, recipient)) return;
   if (Attempt* attempt = find_attempt(id)) {
@@ -78,6 +90,8 @@ void Participant::handle_decision(const wire::Decision& decision) {
   if (attempt == nullptr) return;
   if (decision.is_unknown()) {
     attempt->resolve_soon();
+  } else if (decision.is_tentative()) {
+    attempt->handle_tentative_decision(decision.commit_timestamp());
   } else {
     attempt->decide(decision);
   }

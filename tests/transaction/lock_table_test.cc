@@ -16,7 +16,10 @@ struct TestRequest final : LockRequest {
   void handle_grant() override { is_granted = true; }
   void handle_wound() override { is_wounded = true; }
 
+  void handle_contention() override { is_contended = true; }
+
   bool is_granted = false;
+  bool is_contended = false;
   bool is_wounded = false;
 };
 
@@ -73,6 +76,53 @@ TEST(LockTable, WithdrawingAWaiterUnblocksThoseBehindIt) {
   EXPECT_FALSE(table.acquire(behind));
   table.release(both);
   EXPECT_TRUE(behind.is_granted);
+}
+
+TEST(LockTable, OnlyAnOverwriteFollowsAnOrderedHolder) {
+  LockTable table;
+  TestRequest holder(1, {{"a", LockMode::kShared}});
+  TestRequest overwrite(2, {{"a", LockMode::kOverwrite}});
+  TestRequest conditional(3, {{"a", LockMode::kShared}, {"a", LockMode::kOverwrite}});
+  EXPECT_TRUE(table.acquire(holder));
+  EXPECT_FALSE(table.acquire(overwrite));
+  EXPECT_FALSE(table.acquire(conditional));
+  EXPECT_TRUE(holder.is_contended);
+  table.mark_ordered(holder);
+  EXPECT_TRUE(overwrite.is_granted);
+  EXPECT_TRUE(LockTable::has_predecessor(overwrite));
+  EXPECT_TRUE(table.has_writer("a", "b"));
+  table.mark_ordered(overwrite);
+  table.release(holder);
+  EXPECT_FALSE(LockTable::has_predecessor(overwrite));
+  EXPECT_FALSE(conditional.is_granted);
+  table.release(overwrite);
+  EXPECT_TRUE(conditional.is_granted);
+}
+
+TEST(LockTable, OverwritesDoNotStarveAReadOfLowerPriority) {
+  LockTable table;
+  TestRequest holder(1, {{"a", LockMode::kOverwrite}});
+  TestRequest read(2, {{"a", LockMode::kShared}});
+  TestRequest later(3, {{"a", LockMode::kOverwrite}});
+  read.is_brief = true;
+  read.rank.priority = 1;
+  EXPECT_TRUE(table.acquire(holder));
+  table.mark_ordered(holder);
+  EXPECT_FALSE(table.acquire(read));
+  EXPECT_FALSE(table.acquire(later));
+  table.release(holder);
+  EXPECT_TRUE(read.is_granted);
+}
+
+TEST(LockTable, BoundsTheOverwritesBehindOneHolder) {
+  LockTable table;
+  std::list<TestRequest> requests;
+  for (Timestamp age = 1;
+       table.acquire(requests.emplace_back(TestRequest(age, {{"a", LockMode::kOverwrite}}))); ++age) {
+    ASSERT_LE(age, 64);
+    table.mark_ordered(requests.back());
+  }
+  EXPECT_EQ(requests.size(), 65);
 }
 
 TEST(LockTable, GrantsEveryRandomRequestAndNeverTwoWriters) {
