@@ -30,7 +30,7 @@ The options were compared on paper.
   the version stays 30, so a conditional put loses the add. Inherited adds are locked exclusively.
 - Blind puts could commute like adds, the highest timestamp winning, which would remove the hot-key limit. But a put
   that starts after another was acknowledged can be prepared before that one's decision arrives, get the lower
-  timestamp, and be lost. Puts stay exclusive.
+  timestamp, and be lost. Puts stay exclusive, but are [pipelined](hot-keys.md).
 
 ## Wide transactions
 
