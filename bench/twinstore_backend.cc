@@ -7,7 +7,7 @@ namespace {
 
 constexpr CallOptions kCallOptions{.timeout = kBenchCallTimeout};
 // For each thread. Without a low limit, a brief backlog starts thousands of TLS handshakes, which prolong it.
-const HttpClientOptions kHttpOptions{.max_connections_per_origin = 96};
+const HttpClientOptions kHttpOptions{.max_connections_per_origin = 32};
 
 class TwinstoreBackend final : public Backend {
  public:
