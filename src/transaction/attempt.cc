@@ -43,7 +43,7 @@ void Attempt::prepare(std::unique_ptr<wire::Prepare> prepare) {
 
 void Attempt::inherit(const wire::Prepare& prepare) {
   TWINSTORE_PROBE("attempt.inherit");
-  prepare_ = std::make_unique<wire::Prepare>(prepare);
+  prepare_ = std::make_shared<wire::Prepare>(prepare);
   is_inherited_ = true;
   describe_locks(true);
   owner_.locks.acquire_by_force(*this);
@@ -143,6 +143,7 @@ void Attempt::finish_load() {
 void Attempt::log_prepare() {
   stage_ = Stage::kLogging;
   prepare_->set_timestamp(owner_.clock.generate_timestamp());
+  owner_.logged_prepares.push_back(prepare_);
   owner_.log.add_command(CommandKind::kPrepare, *prepare_);
   owner_.log.flush_soon();
   if (needs_tentative_vote_) send_tentative_vote();

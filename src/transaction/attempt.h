@@ -77,7 +77,7 @@ class Attempt final : public LockRequest {
   const Timestamp start_timestamp_;
   Stage stage_ = Stage::kLocking;
   // Null for a refusal of an attempt whose prepare never arrived.
-  std::unique_ptr<wire::Prepare> prepare_;
+  std::shared_ptr<wire::Prepare> prepare_;
   std::vector<RecordOperation> adds_;
   std::string outcome_key_;
   bool is_inherited_ = false;

@@ -42,6 +42,8 @@ struct OwnerContext {
   LockTable locks;
   RecordView records;
   CommandLog log;
+  // Logged and not yet applied, in log order.
+  std::deque<std::shared_ptr<const wire::Prepare>> logged_prepares;
   // Every prepare with a higher timestamp was committed in both sites.
   Timestamp single_site_timestamp;
 };

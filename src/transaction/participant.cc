@@ -101,6 +101,13 @@ void Participant::handle_vote(const wire::Vote& vote) {
   if (Attempt* attempt = find_attempt(vote.attempt_id())) attempt->handle_vote(vote);
 }
 
+std::shared_ptr<const wire::Prepare> Participant::take_logged_prepare() {
+  TWINSTORE_CHECK(!owner_.logged_prepares.empty());
+  std::shared_ptr<const wire::Prepare> prepare = std::move(owner_.logged_prepares.front());
+  owner_.logged_prepares.pop_front();
+  return prepare;
+}
+
 void Participant::handle_applied_prepare(const wire::Prepare& prepare) {
   Attempt& attempt = *attempts_.at(prepare.attempt_id());
   attempt.handle_applied_prepare();

@@ -23,6 +23,7 @@ class Participant final : private VolumeState::Observer {
   [[nodiscard]] uint32_t get_blocked_count() const { return blocked_count_; }
 
  private:
+  std::shared_ptr<const wire::Prepare> take_logged_prepare() override;
   void handle_applied_prepare(const wire::Prepare& prepare) override;
   void handle_applied_decision(const wire::Decision& decision) override;
 

@@ -9,6 +9,15 @@
 #include "transaction/write_list.h"
 
 namespace twinstore {
+namespace {
+
+std::shared_ptr<const wire::Prepare> parse_prepare(std::string_view message) {
+  auto prepare = std::make_shared<wire::Prepare>();
+  TWINSTORE_CHECK(prepare->ParseFromArray(message.data(), static_cast<int>(message.size())));
+  return prepare;
+}
+
+}  // namespace
 
 void VolumeState::apply(std::string_view command, CellBuffer& cells) {
   visit_commands(command, [&](CommandKind kind, std::string_view message) {
@@ -26,8 +35,7 @@ void VolumeState::apply(std::string_view command, CellBuffer& cells) {
 }
 
 void VolumeState::apply_prepare(std::string_view message) {
-  const auto stored = std::make_shared<wire::Prepare>();
-  TWINSTORE_CHECK(stored->ParseFromArray(message.data(), static_cast<int>(message.size())));
+  const auto stored = observer_ != nullptr ? observer_->take_logged_prepare() : parse_prepare(message);
   TWINSTORE_CHECK(stored->timestamp() > max_timestamp_);
   max_timestamp_ = stored->timestamp();
   TWINSTORE_CHECK(prepared_.emplace(stored->attempt_id(), stored).second);

@@ -14,10 +14,13 @@ namespace twinstore {
 // A volume's committed transaction state: the same on every copy at the same log index.
 class VolumeState final : public StateMachine {
  public:
-  // Told of each prepare and decision after it is applied.
+  // The serving owner, which logs every command that is applied meanwhile. It is told of each prepare and
+  // decision after it is applied.
   class Observer {
    public:
     virtual ~Observer() = default;
+    // The prepare that is being applied, which saves parsing it.
+    virtual std::shared_ptr<const wire::Prepare> take_logged_prepare() = 0;
     virtual void handle_applied_prepare(const wire::Prepare& prepare) = 0;
     virtual void handle_applied_decision(const wire::Decision& decision) = 0;
   };
