@@ -39,6 +39,9 @@ void MemberStream::handle_append(wire::Append& append) {
       synced_index_ = index;
       send_ack(false);
     }));
+  } else if (synced_index_ > append.commit_index()) {
+    // The owner may be probing the stream because an acknowledgement was lost.
+    send_ack(false);
   }
   replica_.advance_commit(append.commit_index());
 }

@@ -11,10 +11,8 @@ namespace {
 constexpr size_t kMaxUncommittedBytes = 32 << 20;
 constexpr size_t kMaxUncommittedEntries = 8192;
 constexpr size_t kAppendBytes = 1 << 20;
-constexpr Duration kFirstRestartTimeout = 200ms;
-constexpr Duration kMaxRestartTimeout = 1s;
-// A slow link is not a lost message: the restart timeout grows with the bytes outstanding.
-constexpr Duration kRestartTimeoutPerByte = 100ns;
+constexpr Duration kFirstProbeTimeout = 200ms;
+constexpr Duration kMaxProbeTimeout = 1s;
 // An idle volume sends its commit index after this long, so that members can apply the last entries.
 constexpr Duration kIdleCommitDelay = 500ms;
 
@@ -43,7 +41,7 @@ void Mirror::start_epoch() {
     Follower follower{.disk = member.disk(),
                       .node = context_.map.get_disk(member.disk()).node(),
                       .incarnation = member.incarnation(),
-                      .restart_timeout = kFirstRestartTimeout};
+                      .probe_timeout = kFirstProbeTimeout};
     const SiteId site = context_.map.get_disk_site(member.disk());
     const auto relay = std::ranges::find(
         followers_, site, [&](const Follower& other) { return context_.map.get_disk_site(other.disk); });
@@ -147,7 +145,7 @@ void Mirror::handle_ack(const wire::AppendAck& ack) {
   if (ack.synced_index() <= follower->synced_index) return;
   follower->synced_index = ack.synced_index();
   follower->last_progress_time = now;
-  follower->restart_timeout = kFirstRestartTimeout;
+  follower->probe_timeout = kFirstProbeTimeout;
   advance_commit();
 }
 
@@ -175,17 +173,16 @@ void Mirror::tick() {
       }
       continue;
     }
-    const Duration timeout = follower.restart_timeout +
-                             static_cast<int64_t>(replica_.get_unapplied_bytes()) * kRestartTimeoutPerByte;
-    if (now - follower.last_progress_time < timeout ||
-        context_.transport.get_queued_bytes(follower.get_next_hop(), Lane::kData) > kAppendBytes) {
+    if (now - std::max(follower.last_progress_time, follower.last_probe_time) < follower.probe_timeout)
       continue;
-    }
-    TWINSTORE_PROBE("mirror.restart_stream_after_timeout");
+    TWINSTORE_PROBE("mirror.probe_stream");
     // The relay may be unable to reach the follower.
-    if (follower.restart_timeout == kMaxRestartTimeout) follower.relay_node = 0;
-    follower.restart_timeout = std::min(2 * follower.restart_timeout, kMaxRestartTimeout);
-    restart_stream(&follower);
+    if (follower.probe_timeout == kMaxProbeTimeout) follower.relay_node = 0;
+    follower.probe_timeout = std::min(2 * follower.probe_timeout, kMaxProbeTimeout);
+    // The entries may still be crossing a congested link, where a resend would lengthen the queue. An empty
+    // Append follows them, and the member answers it with its synced index or asks for a restart.
+    follower.last_probe_time = now;
+    send_entries(&follower, last_index + 1, last_index, false);
   }
 }
 

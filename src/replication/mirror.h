@@ -48,7 +48,8 @@ class Mirror {
     Time last_send_time{};
     // When the follower last had nothing outstanding, made progress, or was sent the stream again.
     Time last_progress_time{};
-    Duration restart_timeout{};
+    Time last_probe_time{};
+    Duration probe_timeout{};
 
     [[nodiscard]] NodeId get_next_hop() const { return relay_node != 0 ? relay_node : node; }
   };
