@@ -6,15 +6,13 @@
 namespace twinstore {
 namespace {
 
-constexpr Duration kDelayTarget = 2ms;
+// A transaction waits in about ten event loops, one after another.
+constexpr Duration kCpuDelayTarget = 1ms;
+constexpr Duration kDiskDelayTarget = 2ms;
 // A delay that persists while a node fetches less than this many bytes per second has other causes. So below
 // that rate the target grows in inverse proportion, up to kMaxTargetFactor.
 constexpr double kLightNodeRate = 32 << 20;
 constexpr double kMaxTargetFactor = 8;
-// The budget follows the minimum of this many delay samples, so that a single stall does not shrink it.
-constexpr size_t kStandingSampleCount = 3;
-constexpr double kMinimumRate = 256 << 10;
-constexpr double kInitialRate = 8 << 20;
 // A small fetch holds up the event loop only briefly.
 constexpr size_t kFetchBytes = 256 << 10;
 constexpr size_t kUnpacedFetchBytes = 1 << 20;
@@ -23,8 +21,9 @@ constexpr int kMaxLocalFetchCount = 2;
 constexpr int kMaxRemoteFetchCount = 3;
 // A volume on its last copy is charged this fraction.
 constexpr double kLastCopyCostFactor = 0.25;
-// Whatever the budget, a disk pauses for at most this multiple of its latest fetch's duration. That is a
-// minimum share in proportion to the hardware's speed, for when other work keeps the delay above the target.
+// Whatever the budget, a disk or node pauses for at most this multiple of its latest fetch's duration. That
+// is a minimum share in proportion to the hardware's speed, for when other work keeps the delay above the
+// target.
 constexpr int kMaxPauseFactor = 4;
 // Resynchronization ranks below batch work. While that is refused, the target does not grow, and only a last
 // copy keeps the full minimum share.
@@ -46,6 +45,23 @@ bool has_last_copy_repair(const ClusterMap& map) {
   });
 }
 
+bool is_replay(const ResyncDemand& demand) { return demand.source == demand.target; }
+
+// A snapshot's state is small, and gives the volume's size.
+bool is_state_fetch(const ResyncDemand& demand) { return demand.missing_entry_count == 0; }
+
+int get_link_priority(bool is_last_copy, bool awaits_failback) {
+  return (is_last_copy ? 0 : 2) + (awaits_failback ? 0 : 1);
+}
+
+// Fetches that rank lower do not count, because a source may keep them waiting for long.
+bool has_free_slot(const std::list<ResyncDemand>& active, const ResyncDemand& demand) {
+  const auto count = std::ranges::count_if(active, [&](const ResyncDemand& other) {
+    return other.crosses_link == demand.crosses_link && other.full_copy_count <= demand.full_copy_count;
+  });
+  return count < (demand.crosses_link ? kMaxRemoteFetchCount : kMaxLocalFetchCount);
+}
+
 }  // namespace
 
 class DelayPacer::Permit final : public ResyncPermit {
@@ -53,17 +69,18 @@ class DelayPacer::Permit final : public ResyncPermit {
   Permit(DelayPacer& pacer, const ResyncDemand& demand)
       : pacer_(pacer),
         disk_(pacer.disks_[demand.target]),
-        demand_(pacer.active_.insert(pacer.active_.end(), demand)),
+        demand_(disk_.active.insert(disk_.active.end(), demand)),
         start_time_(pacer.runtime_.now()),
-        is_charged_(disk_.budget.get_wait(start_time_) == 0ns) {
-    ++disk_.active_counts[demand.crosses_link ? 1 : 0];
-  }
+        is_disk_charged_(disk_.budget.begin_fetch(start_time_)),
+        is_cpu_charged_(pacer.cpu_budget_.begin_fetch(start_time_)) {}
   ~Permit() override {
-    --disk_.active_counts[demand_->crosses_link ? 1 : 0];
     const bool is_yielding = demand_->full_copy_count > 1 && pacer_.load_.is_batch_work_refused();
-    pacer_.active_.erase(demand_);
+    disk_.active.erase(demand_);
     const Time now = pacer_.runtime_.now();
-    disk_.pause_end_time = now + (is_yielding ? kOverloadPauseFactor : kMaxPauseFactor) * (now - start_time_);
+    const Time pause_end_time =
+        now + (is_yielding ? kOverloadPauseFactor : kMaxPauseFactor) * (now - start_time_);
+    disk_.budget.end_fetch(pause_end_time);
+    pacer_.cpu_budget_.end_fetch(pause_end_time);
     pacer_.grant_soon(0ns);
   }
 
@@ -71,15 +88,16 @@ class DelayPacer::Permit final : public ResyncPermit {
     return pacer_.is_paced_ ? kFetchBytes : kUnpacedFetchBytes;
   }
 
-  void record_reply(size_t bytes) override {
-    pacer_.fetched_bytes_ += bytes;
-    disk_.rates[demand_->crosses_link ? 1 : 0].add_bytes(bytes, start_time_, pacer_.runtime_.now());
-    if (is_charged_) {
-      disk_.budget.charge(static_cast<double>(bytes) *
-                          (demand_->full_copy_count <= 1 ? kLastCopyCostFactor : 1));
-    }
-    disk_.source_delay = std::max(disk_.source_delay,
-                                  pacer_.load_.get_node_delay(pacer_.map_.get_disk(demand_->source).node()));
+  void record_reply(size_t bytes, Duration source_cpu_delay) override {
+    if (!is_replay(*demand_)) pacer_.fetched_bytes_ += bytes;
+    (demand_->crosses_link ? pacer_.link_rate_ : disk_.local_rate)
+        .add_bytes(bytes, start_time_, pacer_.runtime_.now());
+    const double cost =
+        static_cast<double>(bytes) * (demand_->full_copy_count <= 1 ? kLastCopyCostFactor : 1);
+    if (is_disk_charged_) disk_.budget.charge(cost);
+    if (is_cpu_charged_) pacer_.cpu_budget_.charge(cost);
+    disk_.budget.add_source_delay(pacer_.load_.get_node_delay(pacer_.map_.get_disk(demand_->source).node()));
+    pacer_.cpu_budget_.add_source_delay(source_cpu_delay);
   }
 
  private:
@@ -87,11 +105,9 @@ class DelayPacer::Permit final : public ResyncPermit {
   TargetDisk& disk_;
   const std::list<ResyncDemand>::iterator demand_;
   const Time start_time_;
-  // The minimum share is free, or its debt would outlast the congestion.
-  const bool is_charged_;
+  const bool is_disk_charged_;
+  const bool is_cpu_charged_;
 };
-
-DelayPacer::TargetDisk::TargetDisk() : budget(kMinimumRate, kInitialRate) {}
 
 DelayPacer::DelayPacer(NodeId node, ControlOptions options, Runtime& runtime, Transport& transport,
                        const ClusterMap& map, const LoadMonitor& load)
@@ -104,9 +120,9 @@ DelayPacer::DelayPacer(NodeId node, ControlOptions options, Runtime& runtime, Tr
       link_sender_(options, runtime, transport) {}
 
 DelayPacer::Rank DelayPacer::get_rank(const ResyncDemand& demand) {
-  return {demand.full_copy_count, demand.full_site_count,
-          demand.missing_entry_count.value_or(std::numeric_limits<LogIndex>::max()), !demand.awaits_failback,
-          demand.volume};
+  return {!is_state_fetch(demand), demand.full_copy_count,
+          demand.full_site_count,  demand.missing_entry_count.value_or(std::numeric_limits<LogIndex>::max()),
+          !demand.is_home_copy,    demand.volume};
 }
 
 void DelayPacer::request_permit(ResyncDemand demand, Grant grant) {
@@ -134,14 +150,11 @@ void DelayPacer::grant_permits() {
     const ResyncDemand demand = entry->second.first;
     TargetDisk& disk = disks_[demand.target];
     if (is_paced_) {
-      const bool is_deferred = has_last_copy_repair_ && demand.full_copy_count > 1;
+      const bool is_deferred = has_last_copy_repair_ && demand.full_copy_count > 1 &&
+                               !is_state_fetch(demand) && !is_replay(demand);
       if (is_deferred && now < disk.deferred_fetch_time) continue;
-      if (disk.active_counts[demand.crosses_link ? 1 : 0] >=
-          (demand.crosses_link ? kMaxRemoteFetchCount : kMaxLocalFetchCount))
-        continue;
-      Duration wait = disk.budget.get_wait(now);
-      if (disk.active_counts == std::array{0, 0}) wait = std::min(wait, disk.pause_end_time - now);
-      if (wait > 0ns) {
+      if (!has_free_slot(disk.active, demand)) continue;
+      if (const Duration wait = std::max(disk.budget.get_wait(now), cpu_budget_.get_wait(now)); wait > 0ns) {
         grant_soon(wait);
         continue;
       }
@@ -152,11 +165,14 @@ void DelayPacer::grant_permits() {
 }
 
 void DelayPacer::send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) {
+  reply.mutable_fetch_reply()->set_loop_delay_us(load_.get_local_delays().cpu / 1us);
   if (fetch.is_urgent() || !map_.are_in_different_sites(node_, target)) {
     transport_.send(target, Lane::kBulk, std::move(reply));
   } else {
     link_sender_.send_reply(target, reply.fetch_reply(),
-                            (fetch.is_last_copy() ? 0 : 2) + (fetch.awaits_failback() ? 0 : 1));
+                            fetch.snapshot().omits_cells()
+                                ? 0
+                                : get_link_priority(fetch.is_last_copy(), fetch.awaits_failback()));
   }
 }
 
@@ -165,20 +181,26 @@ void DelayPacer::handle_notice(NodeId sender, const wire::BurstNotice& notice) {
 }
 
 wire::RepairReport DelayPacer::make_report() const {
-  std::vector<ResyncDemand> demands(active_.begin(), active_.end());
+  std::vector<ResyncDemand> demands;
+  for (const auto& [id, disk] : disks_) demands.insert(demands.end(), disk.active.begin(), disk.active.end());
   for (const auto& [rank, entry] : waiting_) demands.push_back(entry.first);
   std::ranges::sort(demands, {}, get_rank);
   wire::RepairReport report;
-  std::map<std::pair<DiskId, bool>, uint64_t> queued_bytes;
+  std::map<DiskId, uint64_t> queued_bytes;
   for (const ResyncDemand& demand : demands) {
     wire::RepairReport::Copy& copy = *report.add_copies();
     copy.set_volume(demand.volume);
     copy.set_disk(demand.target);
     copy.set_remaining_bytes(demand.remaining_bytes);
-    const uint64_t bytes = queued_bytes[{demand.target, demand.crosses_link}] += demand.remaining_bytes;
+    if (demand.crosses_link) {
+      copy.set_link_priority(get_link_priority(demand.full_copy_count <= 1, demand.awaits_failback));
+      report.set_link_bytes_per_second(static_cast<uint64_t>(link_rate_.get_rate(runtime_.now())));
+      continue;
+    }
+    const uint64_t bytes = queued_bytes[demand.target] += demand.remaining_bytes;
     const auto disk = disks_.find(demand.target);
     if (disk == disks_.end()) continue;
-    if (const double rate = disk->second.rates[demand.crosses_link ? 1 : 0].get_rate(); rate > 0)
+    if (const double rate = disk->second.local_rate.get_rate(runtime_.now()); rate > 0)
       copy.set_remaining_seconds(1 + static_cast<uint64_t>(static_cast<double>(bytes) / rate));
   }
   return report;
@@ -187,14 +209,13 @@ wire::RepairReport DelayPacer::make_report() const {
 void DelayPacer::adjust() {
   link_sender_.tick();
   for (auto& [id, disk] : disks_) {
-    disk.delays.add_sample(std::max(load_.get_node_delay(node_), std::exchange(disk.source_delay, {})));
     const double node_rate = disk.budget.get_rate() * static_cast<double>(disks_.size());
     const auto target = std::chrono::ceil<Duration>(
-        kDelayTarget *
+        kDiskDelayTarget *
         std::clamp(kLightNodeRate / node_rate, 1.0, load_.is_batch_work_refused() ? 1 : kMaxTargetFactor));
-    disk.budget.adjust(disk.delays.get_minimum(kStandingSampleCount),
-                       std::max(target, load_.relax_target(kDelayTarget)));
+    disk.budget.adjust(load_.get_node_delay(node_), std::max(target, load_.relax_target(kDiskDelayTarget)));
   }
+  cpu_budget_.adjust(load_.get_local_delays().cpu, load_.relax_target(kCpuDelayTarget));
   grant_soon(0ns);
 }
 

@@ -4,17 +4,17 @@
 #include <map>
 #include <tuple>
 
-#include "admission/delay_window.h"
 #include "admission/link_sender.h"
 #include "admission/load_monitor.h"
-#include "admission/rate_budget.h"
 #include "admission/rate_meter.h"
+#include "admission/resync_budget.h"
 #include "replication/resync_pacer.h"
 
 namespace twinstore {
 
 // Paces a node's resynchronization. As a target it lets the riskiest volumes fetch first, under a budget
-// per disk that follows the queueing delay here and at the sources. As a source it paces the link.
+// per disk and one for the CPU, which follow the queueing delay here and at the sources. As a source it paces
+// the link.
 class DelayPacer final : public ResyncPacer {
  public:
   DelayPacer(NodeId node, ControlOptions options, Runtime& runtime, Transport& transport,
@@ -36,24 +36,17 @@ class DelayPacer final : public ResyncPacer {
   class Permit;
 
   struct TargetDisk {
-    TargetDisk();
-
-    RateBudget budget;
-    // By whether the fetch crosses the link.
-    std::array<int, 2> active_counts{};
-    std::array<RateMeter, 2> rates;
-    // The longest delay at a source since the last adjustment.
-    Duration source_delay{};
-    DelayWindow delays;
-    // From then on, one fetch may start without budget.
-    Time pause_end_time{};
+    ResyncBudget budget;
+    std::list<ResyncDemand> active;
+    RateMeter local_rate;
     // Until then, only last copies are fetched while one is being repaired.
     Time deferred_fetch_time = Time::min();
   };
 
-  // By risk. Ties go to the shortest gap, to a volume that waits to fail back, and then to the lowest
-  // volume, so that volumes finish one after another.
-  using Rank = std::tuple<int, int, LogIndex, bool, VolumeId>;
+  // Snapshot states first, then by risk. Ties go to the shortest gap, to a copy in its home site, and then to
+  // the lowest volume, so that volumes finish one after another. During an outage, the surviving site thus
+  // protects its own volumes first, which leaves the returning site's volumes first in the rebuild.
+  using Rank = std::tuple<bool, int, int, LogIndex, bool, VolumeId>;
 
   static Rank get_rank(const ResyncDemand& demand);
 
@@ -68,7 +61,8 @@ class DelayPacer final : public ResyncPacer {
   const LoadMonitor& load_;
   LinkSender link_sender_;
   std::multimap<Rank, std::pair<ResyncDemand, Grant>> waiting_;
-  std::list<ResyncDemand> active_;
+  ResyncBudget cpu_budget_;
+  RateMeter link_rate_;
   std::map<DiskId, TargetDisk> disks_;
   std::optional<Time> grant_time_;
   uint64_t fetched_bytes_ = 0;

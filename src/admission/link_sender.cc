@@ -14,8 +14,8 @@ constexpr Duration kMinDelayTarget = 1ms;
 constexpr double kMinWindow = 2 << 10;
 // By priority, in bytes.
 constexpr std::array<double, 4> kWeights = {2048, 128, 64, 4};
-// One fragment in this many ignores priority, so that every fetch makes progress.
-constexpr uint64_t kRoundRobinPeriod = 8;
+// A reply that has waited this long sends one fragment out of order, so that its fetch does not time out.
+constexpr Duration kMaxTransferWait = 1s;
 constexpr double kMaxWindow = 16 << 20;
 constexpr size_t kMaxFragmentBytes = 64 << 10;
 constexpr int kFragmentsPerWindow = 8;
@@ -53,8 +53,10 @@ LinkSender::LinkSender(ControlOptions options, Runtime& runtime, Transport& tran
 
 void LinkSender::send_reply(NodeId target, const wire::FetchReply& reply, int priority) {
   if (queued_bytes_ >= kMaxQueuedBytes) return;
-  Transfer& transfer = transfers_.emplace_back(
-      Transfer{.target = target, .bytes = reply.SerializeAsString(), .priority = priority});
+  Transfer& transfer = transfers_.emplace_back(Transfer{.target = target,
+                                                        .bytes = reply.SerializeAsString(),
+                                                        .priority = priority,
+                                                        .service_time = runtime_.now()});
   transfer.head.set_volume(reply.volume());
   transfer.head.set_target_disk(reply.target_disk());
   transfer.head.set_fetch_id(reply.fetch_id());
@@ -114,9 +116,13 @@ void LinkSender::send_fragments() {
 }
 
 void LinkSender::send_fragment() {
-  const auto next = ++next_sequence_ % kRoundRobinPeriod == 0
+  const Time now = runtime_.now();
+  const auto get_rank = [](const Transfer& transfer) {
+    return std::pair(transfer.priority, transfer.head.volume());
+  };
+  const auto next = now - transfers_.front().service_time >= kMaxTransferWait
                         ? transfers_.begin()
-                        : std::ranges::min_element(transfers_, {}, &Transfer::priority);
+                        : std::ranges::min_element(transfers_, {}, get_rank);
   Transfer transfer = std::move(*next);
   transfers_.erase(next);
   const size_t bytes = std::min({transfer.bytes.size() - transfer.offset, kMaxFragmentBytes,
@@ -124,13 +130,12 @@ void LinkSender::send_fragment() {
   wire::PeerMessage message;
   *message.mutable_fetch_reply() = transfer.head;
   wire::FetchReply::Fragment& fragment = *message.mutable_fetch_reply()->mutable_fragment();
-  fragment.set_sequence(next_sequence_);
+  fragment.set_sequence(++next_sequence_);
   fragment.set_offset(transfer.offset);
   fragment.set_total_bytes(transfer.bytes.size());
   fragment.set_data(transfer.bytes.data() + transfer.offset, bytes);
   transport_.send(transfer.target, Lane::kBulk, std::move(message));
 
-  const Time now = runtime_.now();
   in_flight_.push_back({next_sequence_, transfer.target, bytes, now});
   in_flight_bytes_ += bytes;
   queued_bytes_ -= bytes;
@@ -143,6 +148,7 @@ void LinkSender::send_fragment() {
                       std::chrono::ceil<Duration>(interval_per_byte * bytes);
   }
   transfer.offset += bytes;
+  transfer.service_time = now;
   if (transfer.offset < transfer.bytes.size()) transfers_.push_back(std::move(transfer));
 }
 

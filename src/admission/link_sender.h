@@ -22,7 +22,8 @@ class LinkSender {
  public:
   LinkSender(ControlOptions options, Runtime& runtime, Transport& transport);
 
-  // `priority` is 0 to 3. Lower numbers go first, and give their sender a larger share of the link.
+  // `priority` is 0 to 3. Lower numbers go first, and give their sender a larger share of the link. Ties
+  // go to the lowest volume, so that volumes finish one after another.
   void send_reply(NodeId target, const wire::FetchReply& reply, int priority);
   void handle_ack(NodeId sender, const wire::FragmentAck& ack);
   // A live message of `window_count` times the site's windows is entering the link, in the direction of the
@@ -43,6 +44,8 @@ class LinkSender {
     std::string bytes;
     size_t offset = 0;
     int priority = 0;
+    // When the reply was queued or its latest fragment was sent.
+    Time service_time{};
   };
 
   struct Fragment {

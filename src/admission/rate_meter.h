@@ -21,10 +21,11 @@ class RateMeter {
     last_end_ = end;
   }
 
-  // In bytes per second; 0 until enough has been measured.
-  [[nodiscard]] double get_rate() const {
+  // In bytes per second; 0 until enough has been measured. Call only while a transfer is due.
+  [[nodiscard]] double get_rate(Time now) const {
     constexpr double kMinBytes = 64 << 10;
-    return bytes_ >= kMinBytes && seconds_ > 0 ? bytes_ / seconds_ : 0;
+    const double seconds = seconds_ + std::chrono::duration<double>(now - last_end_).count();
+    return bytes_ >= kMinBytes && seconds > 0 ? bytes_ / seconds : 0;
   }
 
  private:

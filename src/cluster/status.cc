@@ -22,13 +22,37 @@ void add_repair(const v1::RepairEstimate& part, auto& status) {
   total.set_remaining_seconds(is_known ? std::max(total.remaining_seconds(), part.remaining_seconds()) : 0);
 }
 
+using RepairEstimates = std::map<std::pair<VolumeId, DiskId>, v1::RepairEstimate>;
+
+// The copies that cross the link form one queue for all nodes, so no node can estimate their time.
+RepairEstimates estimate_repairs(const StatusEvidence& evidence) {
+  RepairEstimates estimates;
+  std::multimap<std::pair<uint32_t, VolumeId>, v1::RepairEstimate*> link_queue;
+  uint64_t link_rate = 0;
+  for (const auto& [node, report] : evidence.node_reports) {
+    link_rate += report->repairs().link_bytes_per_second();
+    for (const wire::RepairReport::Copy& copy : report->repairs().copies()) {
+      v1::RepairEstimate& estimate = estimates[{copy.volume(), copy.disk()}];
+      estimate.set_remaining_bytes(copy.remaining_bytes());
+      estimate.set_remaining_seconds(copy.remaining_seconds());
+      if (copy.has_link_priority())
+        link_queue.emplace(std::pair(copy.link_priority(), copy.volume()), &estimate);
+    }
+  }
+  uint64_t queued_bytes = 0;
+  for (const auto& [rank, estimate] : link_queue) {
+    queued_bytes += estimate->remaining_bytes();
+    if (link_rate != 0) estimate->set_remaining_seconds(1 + queued_bytes / link_rate);
+  }
+  return estimates;
+}
+
 class StatusBuilder {
  public:
   StatusBuilder(const ClusterMap& map, const StatusEvidence& evidence)
-      : map_(map), evidence_(evidence), placement_(map) {
+      : map_(map), evidence_(evidence), placement_(map), repairs_(estimate_repairs(evidence)) {
     for (const auto& [node, report] : evidence.node_reports) {
       for (const auto& disk : report->disks()) disk_reports_[disk.id()] = &disk;
-      for (const auto& copy : report->repairs().copies()) repairs_[{copy.volume(), copy.disk()}] = &copy;
       for (const auto& volume : report->volumes()) {
         if (map.find_owner_node(volume.id()) == node) volume_reports_[volume.id()] = &volume;
       }
@@ -126,9 +150,7 @@ class StatusBuilder {
   void add_replica_repair(DiskId disk, v1::ReplicaStatus& replica, v1::VolumeStatus& volume) {
     const auto copy = repairs_.find({volume.id(), disk});
     if (copy == repairs_.end()) return;
-    v1::RepairEstimate& repair = *replica.mutable_repair();
-    repair.set_remaining_bytes(copy->second->remaining_bytes());
-    repair.set_remaining_seconds(copy->second->remaining_seconds());
+    const v1::RepairEstimate& repair = *replica.mutable_repair() = copy->second;
     add_repair(repair, volume);
     add_repair(repair, *status_.mutable_summary());
   }
@@ -330,7 +352,7 @@ class StatusBuilder {
   std::map<DiskId, const wire::DiskReport*> disk_reports_;
   std::map<VolumeId, const wire::VolumeReport*> volume_reports_;
   std::map<VolumeId, uint32_t> blocked_counts_;
-  std::map<std::pair<VolumeId, DiskId>, const wire::RepairReport::Copy*> repairs_;
+  const RepairEstimates repairs_;
   std::map<NodeId, NodeTotals> node_totals_;
   v1::GetStatusResponse status_;
 };

@@ -9,6 +9,8 @@ namespace twinstore {
 namespace {
 
 constexpr size_t kUrgentFetchBytes = 1 << 20;
+// Each permit for a replay shortens the backlog by this much.
+constexpr LogIndex kReplayEntryCount = 256;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kStallBackoff = 100ms;
 
@@ -46,6 +48,7 @@ void GapFetcher::set_goal(std::vector<DiskId> sources, LogIndex last_index, bool
   if (sources == sources_ && is_urgent == is_urgent_) return;
   sources_ = std::move(sources);
   is_urgent_ = is_urgent;
+  replica_.set_replay_paced(!sources_.empty() && !is_urgent);
   lifetime_.reset();
   cursor_ = {};
   // A snapshot without cells is cheaper to replace than the log after it is to fetch.
@@ -76,6 +79,7 @@ const wire::ReplicaHeader::Staging* GapFetcher::find_continued_staging() const {
 }
 
 void GapFetcher::request_next() {
+  if (!is_busy_ && !is_urgent_ && replica_.can_replay()) request_replay();
   if (is_busy_ || (replica_.is_base_usable() && !replica_.find_gap(last_index_))) return;
   if (cursor_.step == 0) {
     cursor_.prefers_snapshot = replica_.find_staging() != nullptr || replica_.get_contiguous_index() == 0 ||
@@ -86,17 +90,44 @@ void GapFetcher::request_next() {
     send_fetch();
     return;
   }
-  context_.pacer.request_permit(make_demand(), lifetime_.bind([this](std::unique_ptr<ResyncPermit> permit) {
+  context_.pacer.request_permit(make_fetch_demand(),
+                                lifetime_.bind([this](std::unique_ptr<ResyncPermit> permit) {
+                                  permit_ = std::move(permit);
+                                  send_fetch();
+                                }));
+}
+
+LogIndex GapFetcher::get_backlog() const {
+  return std::max(replica_.get_last().index, replica_.get_contiguous_index()) -
+         replica_.get_contiguous_index();
+}
+
+void GapFetcher::request_replay() {
+  is_busy_ = true;
+  // A permit also covers the entries that arrive meanwhile, so the replay ends at any budget.
+  cursor_.backlog_goal =
+      std::max(std::min(cursor_.backlog_goal, get_backlog()), kReplayEntryCount) - kReplayEntryCount;
+  ResyncDemand demand = make_demand(replica_.get_disk().id);
+  demand.missing_entry_count = get_backlog();
+  demand.remaining_bytes = get_backlog() * mean_entry_bytes_;
+  context_.pacer.request_permit(demand, lifetime_.bind([this](std::unique_ptr<ResyncPermit> permit) {
     permit_ = std::move(permit);
-    send_fetch();
+    replay_entries(0);
   }));
 }
 
-ResyncDemand GapFetcher::make_demand() const {
-  const ClusterMap& map = context_.map;
-  ResyncDemand demand{
-      .volume = replica_.get_volume(), .source = get_source(), .target = replica_.get_disk().id};
-  demand.crosses_link = map.get_disk_site(demand.source) != map.get_disk_site(demand.target);
+void GapFetcher::replay_entries(size_t replayed_bytes) {
+  if (get_backlog() <= cursor_.backlog_goal || !replica_.can_replay()) {
+    permit_->record_reply(std::min(replayed_bytes, permit_->get_max_bytes()), 0ns);
+    return handle_success();
+  }
+  TWINSTORE_PROBE("resync.replay_entries");
+  replica_.replay_entries(
+      lifetime_.bind([this, replayed_bytes](size_t bytes) { replay_entries(replayed_bytes + bytes); }));
+}
+
+ResyncDemand GapFetcher::make_fetch_demand() const {
+  ResyncDemand demand = make_demand(get_source());
   if (const auto gap = replica_.find_gap(last_index_); gap && !is_snapshot_step()) {
     demand.missing_entry_count = gap->last - gap->first + 1;
     demand.remaining_bytes = *demand.missing_entry_count * mean_entry_bytes_;
@@ -106,10 +137,18 @@ ResyncDemand GapFetcher::make_demand() const {
     // The earlier the state is taken, the more cells the snapshot omits.
     demand.missing_entry_count = 0;
   }
+  return demand;
+}
+
+ResyncDemand GapFetcher::make_demand(DiskId source) const {
+  const ClusterMap& map = context_.map;
+  ResyncDemand demand{.volume = replica_.get_volume(), .source = source, .target = replica_.get_disk().id};
+  demand.crosses_link = map.get_disk_site(demand.source) != map.get_disk_site(demand.target);
   const wire::VolumeConfig& config = map.get_volume(demand.volume).config();
   const SiteId home_site = map.get_home_site(demand.volume);
-  demand.awaits_failback = map.get_disk_site(demand.target) == home_site && config.owner() != 0 &&
-                           map.get_disk_site(config.owner()) != home_site;
+  demand.is_home_copy = map.get_disk_site(demand.target) == home_site;
+  demand.awaits_failback =
+      demand.is_home_copy && config.owner() != 0 && map.get_disk_site(config.owner()) != home_site;
   std::set<SiteId> sites;
   for (const wire::Member& member : config.members()) {
     if (!member.is_in_sync()) continue;
@@ -130,7 +169,7 @@ void GapFetcher::send_fetch() {
   fetch.set_max_bytes(permit_ ? permit_->get_max_bytes() : kUrgentFetchBytes);
   fetch.set_is_urgent(is_urgent_);
   if (!is_urgent_) {
-    const ResyncDemand demand = make_demand();
+    const ResyncDemand demand = make_fetch_demand();
     fetch.set_is_last_copy(demand.full_copy_count <= 1);
     fetch.set_awaits_failback(demand.awaits_failback);
   }
@@ -162,7 +201,7 @@ void GapFetcher::send_fetch() {
 void GapFetcher::handle_reply(wire::FetchReply& reply) {
   if (!outstanding_ || reply.fetch_id() != outstanding_->fetch_id()) return;
   if (reply.has_fragment()) return handle_fragment(reply.fragment());
-  if (permit_) permit_->record_reply(reply.ByteSizeLong());
+  if (permit_) permit_->record_reply(reply.ByteSizeLong(), reply.loop_delay_us() * 1us);
   cursor_.is_staging_refused |= reply.status() == wire::FetchReply::STATUS_UNAVAILABLE &&
                                 outstanding_->has_snapshot() && !outstanding_->snapshot().needs_state();
   cursor_.is_log_trimmed |= reply.status() == wire::FetchReply::STATUS_TRIMMED;

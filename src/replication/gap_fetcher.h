@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "replication/replica.h"
@@ -8,7 +9,7 @@ namespace twinstore {
 
 // Closes a replica's gap from other copies, one request at a time: from their logs, or from a snapshot
 // when the replica is empty or the logs are trimmed. Its progress is stored in the replica, so it resumes
-// after a change of source or epoch and after a restart.
+// after a change of source or epoch and after a restart. It also paces the replay of the replica's own log.
 class GapFetcher {
  public:
   GapFetcher(const NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
@@ -31,19 +32,27 @@ class GapFetcher {
     // A source could not continue the staged snapshot.
     bool is_staging_refused = false;
     bool starts_new_snapshot = false;
+    // The latest permit for a replay lasts until get_backlog() is this low.
+    LogIndex backlog_goal = std::numeric_limits<LogIndex>::max();
   };
 
   void request_next();
+  void request_replay();
+  void replay_entries(size_t replayed_bytes);
   void send_fetch();
   void handle_fragment(const wire::FetchReply::Fragment& fragment);
   void handle_failure();
   void handle_success();
   bool store_entries(wire::FetchReply& reply);
   bool store_chunk(wire::FetchReply& reply);
+  // The entries between the contiguous ones and the last.
+  [[nodiscard]] LogIndex get_backlog() const;
   [[nodiscard]] bool is_snapshot_step() const;
   [[nodiscard]] const wire::ReplicaHeader::Staging* find_continued_staging() const;
   [[nodiscard]] DiskId get_source() const { return sources_[cursor_.step % sources_.size()]; }
-  [[nodiscard]] ResyncDemand make_demand() const;
+  [[nodiscard]] ResyncDemand make_fetch_demand() const;
+  // Without the size of the gap.
+  [[nodiscard]] ResyncDemand make_demand(DiskId source) const;
 
   const NodeContext& context_;
   Replica& replica_;

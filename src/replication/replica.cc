@@ -161,30 +161,47 @@ void Replica::load_entries() {
     add_contiguous(std::move(entry));
   }
   apply_committed();
-  const LogIndex first = get_contiguous_index() + 1;
-  if (first > last_synced_index_ || cells_.get_unfinished_write_count() >= kMaxUnfinishedWrites) return;
-
-  const std::vector<LogRun> runs = get_valid_runs();
-  const auto run =
-      std::ranges::find_if(runs, [&](const LogRun& r) { return r.first <= first && first <= r.last; });
-  has_gap_ = run == runs.end();
+  if (get_contiguous_index() >= last_synced_index_) return;
+  has_gap_ = !find_next_run();
   if (has_gap_) {
     early_entries_.clear();
     early_bytes_ = 0;
-    return;
+  } else if (!is_replay_paced_ && can_replay()) {
+    replay_entries([](size_t /*bytes*/) {});
   }
+}
+
+std::optional<LogRun> Replica::find_next_run() const {
+  const LogIndex first = get_contiguous_index() + 1;
+  for (const LogRun& run : get_valid_runs()) {
+    if (run.first <= first && first <= run.last) return LogRun{run.epoch, first, run.last};
+  }
+  return std::nullopt;
+}
+
+bool Replica::can_replay() const {
+  return !is_loading_ && is_base_usable() && get_contiguous_index() < last_synced_index_ &&
+         cells_.get_unfinished_write_count() < kMaxUnfinishedWrites && find_next_run();
+}
+
+void Replica::replay_entries(std::function<void(size_t bytes)> on_replayed) {
   is_loading_ = true;
-  disk_.store.read_log(volume_, {run->epoch, first, run->last}, kLoadBytes, WorkClass::kBatch,
-                       lifetime_.bind([this](std::vector<LogEntry> entries) {
-                         is_loading_ = false;
-                         if (entries.empty()) return;
-                         for (const LogEntry& entry : entries) add_contiguous(entry);
-                         if (const LogEntry& last = entries.back();
-                             last.epoch == get_epoch_at(lineage_, last.index)) {
-                           advance_commit(decode_entry_body(*last.payload).commit_index);
-                         }
-                         load_entries();
-                       }));
+  disk_.store.read_log(
+      volume_, find_next_run().value(), kLoadBytes, WorkClass::kBatch,
+      lifetime_.bind([this, on_replayed = std::move(on_replayed)](const std::vector<LogEntry>& entries) {
+        is_loading_ = false;
+        size_t bytes = 0;
+        for (const LogEntry& entry : entries) {
+          bytes += entry.payload->size();
+          add_contiguous(entry);
+        }
+        if (!entries.empty()) {
+          if (const LogEntry& last = entries.back(); last.epoch == get_epoch_at(lineage_, last.index))
+            advance_commit(decode_entry_body(*last.payload).commit_index);
+          load_entries();
+        }
+        on_replayed(bytes);
+      }));
 }
 
 wire::Checkpoint Replica::make_checkpoint(bool with_state) const {

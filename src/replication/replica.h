@@ -50,6 +50,13 @@ class Replica {
   void append_fetched(std::vector<LogEntry> entries, Task on_synced);
   void advance_commit(LogIndex commit_index);
 
+  // While set, stored entries are replayed only by replay_entries().
+  void set_replay_paced(bool is_paced) { is_replay_paced_ = is_paced; }
+  // Whether the log holds the entry after the contiguous ones, and no replay or store backlog is ahead of it.
+  [[nodiscard]] bool can_replay() const;
+  // Reads and applies a few stored entries, and passes their size to `on_replayed`. Requires can_replay().
+  void replay_entries(std::function<void(size_t bytes)> on_replayed);
+
   // Writes the applied state to the store.
   void write_checkpoint(Task on_visible);
   [[nodiscard]] wire::Checkpoint make_checkpoint(bool with_state) const;
@@ -69,6 +76,8 @@ class Replica {
   void discard_staging();
   void switch_to_staging();
   [[nodiscard]] std::vector<LogRun> get_valid_runs() const;
+  // The stored entries that directly follow the contiguous ones.
+  [[nodiscard]] std::optional<LogRun> find_next_run() const;
   [[nodiscard]] std::string make_header();
 
   Runtime& runtime_;
@@ -89,6 +98,7 @@ class Replica {
   std::map<LogIndex, LogEntry> early_entries_;
   size_t early_bytes_ = 0;
   bool is_loading_ = false;
+  bool is_replay_paced_ = false;
   bool has_gap_ = false;
   // Fetched entries and installed snapshots that are not durable yet.
   int volatile_repair_count_ = 0;

@@ -12,13 +12,16 @@ namespace twinstore {
 // A replica's request to fetch one piece of its gap.
 struct ResyncDemand {
   VolumeId volume = 0;
+  // Equal to `target` for a replay of the replica's own log.
   DiskId source = 0;
   DiskId target = 0;
   bool crosses_link = false;
   // The volume's risk: fewer in-sync copies go first, then fewer sites that hold one.
   int full_copy_count = 0;
   int full_site_count = 0;
-  // The target is in the volume's home site, and the owner is not.
+  // The target is in the volume's home site.
+  bool is_home_copy = false;
+  // And the owner is not.
   bool awaits_failback = false;
   // The length of the gap. Empty if the replica needs the cells of a snapshot, and 0 for its state alone.
   std::optional<LogIndex> missing_entry_count;
@@ -32,7 +35,7 @@ class ResyncPermit {
   virtual ~ResyncPermit() = default;
   [[nodiscard]] virtual size_t get_max_bytes() const = 0;
   // The reply arrived. One large entry or cell may exceed get_max_bytes().
-  virtual void record_reply(size_t bytes) = 0;
+  virtual void record_reply(size_t bytes, Duration source_cpu_delay) = 0;
 };
 
 // Decides when this node's replicas may fetch, and paces its replies to others. It outlives its permits.

@@ -7,21 +7,28 @@
 namespace twinstore {
 namespace {
 
-// One disk that fetches from another in its site. A fetch takes 5 ms, so one unpaced stream has 52 MB/s.
+// Disks that fetch from another in their site. A fetch takes 5 ms, so one unpaced stream has 52 MB/s.
 class DelayPacerTest : public testing::Test {
  protected:
-  DelayPacerTest() { EXPECT_TRUE(map.apply(make_test_map({}))); }
+  DelayPacerTest() {
+    wire::MapUpdate update = make_test_map({});
+    update.mutable_disks(0)->set_state(wire::DISK_STATE_UP);
+    map.stamp_update(update);
+    EXPECT_TRUE(map.apply(update));
+  }
 
-  void fetch_forever() {
-    pacer.request_permit({.volume = 1, .source = 3, .target = 1, .full_copy_count = 3},
-                         [this](std::shared_ptr<ResyncPermit> permit) {
-                           active_permit = std::move(permit);
-                           runtime.schedule(5ms, [this] {
-                             active_permit->record_reply(active_permit->get_max_bytes());
-                             active_permit.reset();
-                             fetch_forever();
-                           });
+  void fetch_forever(DiskId target = 1) {
+    pacer.request_permit({.volume = 1, .source = 3, .target = target, .full_copy_count = 3},
+                         [this, target](std::shared_ptr<ResyncPermit> permit) {
+                           active_permits[target] = std::move(permit);
+                           runtime.schedule(5ms, [this, target] { finish_fetch(target); });
                          });
+  }
+
+  void finish_fetch(DiskId target) {
+    active_permits[target]->record_reply(active_permits[target]->get_max_bytes(), source_cpu_delay);
+    active_permits.erase(target);
+    fetch_forever(target);
   }
 
   // Returns the MB/s fetched in the last 5 of 10 seconds.
@@ -33,7 +40,7 @@ class DelayPacerTest : public testing::Test {
       runtime.run_for(50ms);
       load.record_counter_request();
       if (is_batch_work_refused) load.record_batch_refusal();
-      load.sample({});
+      load.sample({{1, {.sync_latency = 1ms, .queue_delay = disk_delay + 1ms}}});
       pacer.adjust();
     }
     return static_cast<double>(pacer.get_fetched_bytes() - start_bytes) / 5e6;
@@ -45,16 +52,47 @@ class DelayPacerTest : public testing::Test {
   LeaseTable leases{1, {}, runtime, transport, map};
   LoadMonitor load{1, runtime, map, leases};
   DelayPacer pacer{1, {}, runtime, transport, map, load};
-  std::shared_ptr<ResyncPermit> active_permit;
+  std::map<DiskId, std::shared_ptr<ResyncPermit>> active_permits;
+  Duration source_cpu_delay{};
+  Duration disk_delay{};
   bool is_batch_work_refused = false;
 };
 
-TEST_F(DelayPacerTest, YieldsToDelayButKeepsMinimumShareAndRecovers) {
+TEST_F(DelayPacerTest, YieldsToDiskDelayButKeepsMinimumShareAndRecovers) {
   fetch_forever();
   EXPECT_GT(measure_rate(0ms), 50);
-  EXPECT_NEAR(measure_rate(3ms), 22, 5);
-  EXPECT_NEAR(measure_rate(100ms), 10.5, 1.5);
-  EXPECT_GT(measure_rate(0ms), 50);
+  disk_delay = 3ms;
+  EXPECT_NEAR(measure_rate(0ms), 22, 5);
+  disk_delay = 100ms;
+  EXPECT_NEAR(measure_rate(0ms), 10.5, 1.5);
+  fetch_forever(2);
+  EXPECT_NEAR(measure_rate(0ms), 21, 3) << "each disk has a minimum share";
+  disk_delay = 0ms;
+  EXPECT_GT(measure_rate(0ms), 100);
+}
+
+TEST_F(DelayPacerTest, DisksShareOneMinimumUnderCpuDelayAtTargetOrSource) {
+  fetch_forever(1);
+  fetch_forever(2);
+  EXPECT_NEAR(measure_rate(2ms), 10.5, 1.5);
+  EXPECT_GT(measure_rate(0ms), 100);
+  source_cpu_delay = 2ms;
+  EXPECT_NEAR(measure_rate(0ms), 10.5, 1.5);
+  is_batch_work_refused = true;
+  EXPECT_NEAR(measure_rate(0ms), 3.2, 0.5) << "most intervals have no reply from the source";
+}
+
+TEST_F(DelayPacerTest, WaitingFetchesDoNotBlockRiskierVolume) {
+  std::vector<std::unique_ptr<ResyncPermit>> permits;
+  for (const auto& [copy_count, permit_count] : {std::pair(2, 3U), {1, 6}}) {
+    for (int index = 0; index < 5; ++index) {
+      pacer.request_permit(
+          {.source = 9, .target = 1, .crosses_link = true, .full_copy_count = copy_count},
+          [&](std::unique_ptr<ResyncPermit> permit) { permits.push_back(std::move(permit)); });
+    }
+    runtime.run_for(1s);
+    EXPECT_EQ(permits.size(), permit_count);
+  }
 }
 
 TEST_F(DelayPacerTest, YieldsFurtherWhileBatchWorkIsRefused) {
@@ -95,13 +133,14 @@ TEST_F(DelayPacerTest, GrantsByRiskAndThenByGapLength) {
            {.volume = 2, .full_copy_count = 2, .full_site_count = 1},
            {.volume = 3, .full_copy_count = 2, .full_site_count = 1, .missing_entry_count = 900},
            {.volume = 4, .full_copy_count = 2, .full_site_count = 1, .missing_entry_count = 5},
-           {.volume = 6, .full_copy_count = 2, .full_site_count = 1, .awaits_failback = true},
+           {.volume = 6, .full_copy_count = 2, .full_site_count = 1, .is_home_copy = true},
+           {.volume = 7, .full_copy_count = 3, .full_site_count = 2, .missing_entry_count = 0},
            {.volume = 5, .full_copy_count = 1, .full_site_count = 1}}) {
     demand.target = 1;
     pacer.request_permit(demand, [&volumes, demand](auto) { volumes.push_back(demand.volume); });
   }
   runtime.run_for(1s);
-  EXPECT_EQ(volumes, (std::vector<VolumeId>{5, 4, 3, 6, 2, 1}));
+  EXPECT_EQ(volumes, (std::vector<VolumeId>{7, 5, 4, 3, 6, 2, 1}));
 }
 
 TEST_F(DelayPacerTest, EstimateIncludesVolumesAheadOnSameDisk) {

@@ -303,6 +303,27 @@ TEST(LinkSenderTest, LastCopyTakesLargerShare) {
   EXPECT_GT(result.sender_mbit[0], 2 * std::max(result.sender_mbit[1], result.sender_mbit[2]));
 }
 
+TEST(LinkSenderTest, SendsLowestVolumeFirstAndOthersOnceASecond) {
+  ManualRuntime runtime;
+  CallbackTransport transport;
+  LinkSender sender({.resync_pacing = ResyncPacing::kFixedRate, .resync_bytes_per_second = 1 << 20}, runtime,
+                    transport);
+  std::map<VolumeId, int> fragment_counts;
+  transport.deliver = [&](PeerId, const wire::PeerMessage& message) {
+    ++fragment_counts[message.fetch_reply().volume()];
+  };
+  for (const VolumeId volume : {1, 3, 2}) {
+    wire::FetchReply reply;
+    reply.set_volume(volume);
+    reply.add_entries(std::string(4 << 20, 'x'));
+    sender.send_reply(kTarget, reply, 0);
+  }
+  runtime.run_for(1500ms);
+  EXPECT_GT(fragment_counts[1], 20);
+  EXPECT_EQ(fragment_counts[2], 1);
+  EXPECT_EQ(fragment_counts[3], 1);
+}
+
 TEST(LinkSenderTest, KeepsSendingWhenDelayNeverReachesTarget) {
   SimulatedLink link({.sender_count = 1});
   link.run_for(2s);

@@ -46,6 +46,25 @@ TEST_F(RepairTest, StatusKeepsLatestEstimateAndSumsVolumes) {
   EXPECT_FALSE(cluster->get_status().summary().has_repair());
 }
 
+TEST_F(RepairTest, CopiesThatCrossTheLinkShareOneQueue) {
+  cluster->edit_report = [&](wire::NodeReport& report) {
+    if (cluster->get_site(report.node()) == 0) report.mutable_repairs()->set_link_bytes_per_second(25);
+    for (const VolumeId volume : {1, 2, 3}) {
+      if (get_map().get_disk(find_north_disk(volume)).node() != report.node()) continue;
+      wire::RepairReport::Copy& copy = *report.mutable_repairs()->add_copies();
+      copy.set_volume(volume);
+      copy.set_disk(find_north_disk(volume));
+      copy.set_remaining_bytes(1000);
+      copy.set_link_priority(volume == 3 ? 0 : 1);
+    }
+  };
+  cluster->runtime.run_for(200ms);
+  const v1::GetStatusResponse status = cluster->get_status();
+  EXPECT_EQ(status.volumes(2).repair().remaining_seconds(), 11);
+  EXPECT_EQ(status.volumes(0).repair().remaining_seconds(), 21);
+  EXPECT_EQ(status.summary().repair().remaining_seconds(), 31);
+}
+
 TEST_F(RepairTest, KeyspaceFailsBackOnceThreeQuartersAreCopied) {
   // North is the home of the 16 even volumes.
   for (const auto& [copied_count, away_count] : {std::pair(11U, 16U), {12, 4}}) {
