@@ -94,6 +94,11 @@ Result<v1::CommitResponse> BlockingClient::run_transaction(Transaction transacti
   });
 }
 
+Result<v1::GetRoutesResponse> BlockingClient::get_routes(CallOptions options) {
+  return wait_for_call<v1::GetRoutesResponse>(
+      [&](Client& client, auto done) { client.get_routes(options, std::move(done)); });
+}
+
 Result<v1::GetStatisticsResponse> BlockingClient::get_statistics(CallOptions options) {
   return wait_for_call<v1::GetStatisticsResponse>(
       [&](Client& client, auto done) { client.get_statistics(options, std::move(done)); });

@@ -32,6 +32,7 @@ class BlockingClient {
   // `transaction.build_mutations` runs on the event loop thread, and must not call this client.
   Result<v1::CommitResponse> run_transaction(Transaction transaction, CallOptions options = {});
 
+  Result<v1::GetRoutesResponse> get_routes(CallOptions options = {});
   Result<v1::GetStatisticsResponse> get_statistics(CallOptions options = {});
   template <typename Response>
   Result<Response> call_admin(std::string_view method, const google::protobuf::Message& request,

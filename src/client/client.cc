@@ -51,6 +51,11 @@ void Client::scan(const v1::ScanRequest& request, CallOptions options, Completio
   dispatcher_->start_call(std::move(call), options, decode_response(std::move(done)));
 }
 
+void Client::get_routes(CallOptions options, Completion<v1::GetRoutesResponse> done) {
+  dispatcher_->start_call({.target = fmt::format("{}GetRoutes", kRecordServicePath)}, options,
+                          decode_response(std::move(done)));
+}
+
 void Client::get_statistics(CallOptions options, Completion<v1::GetStatisticsResponse> done) {
   dispatcher_->start_call(
       {.target = fmt::format("{}GetStatistics", kMonitorServicePath), .is_read_only = true}, options,

@@ -68,6 +68,7 @@ class Client {
   // Reads one page. Pass its next_page_token as the next request's page_token.
   void scan(const v1::ScanRequest& request, CallOptions options, Completion<v1::ScanResponse> done);
 
+  void get_routes(CallOptions options, Completion<v1::GetRoutesResponse> done);
   void get_statistics(CallOptions options, Completion<v1::GetStatisticsResponse> done);
   // Calls an AdminService method, such as "GetStatus". One that is not read-only is never sent again after
   // an attempt with an unknown outcome.

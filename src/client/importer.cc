@@ -9,6 +9,10 @@ namespace {
 // Small enough that a counter transaction never waits long behind one batch.
 constexpr size_t kMaxBatchRows = 500;
 constexpr size_t kMaxBatchBytes = size_t{512} << 10;
+// A keyspace with fewer volumes gets several partitions for each.
+constexpr size_t kMinPartitionCount = 32;
+// The rows that wait for their batch to fill. With many volumes, this limit makes batches smaller.
+constexpr size_t kMaxKeyspaceBufferBytes = size_t{64} << 20;
 // Consecutive rows of one tag fill several batches of one partition. Those queue, so that the other
 // partitions stay busy.
 constexpr size_t kMaxBatchCount = 64;
@@ -44,23 +48,41 @@ Importer::Importer(BlockingClient& client, CallOptions options, bool should_over
       should_overwrite_(should_overwrite),
       report_wait_(std::move(report_wait)) {}
 
+Result<std::span<Importer::Partition>> Importer::get_partitions(std::string_view keyspace) {
+  if (const auto found = keyspace_partitions_.find(keyspace); found != keyspace_partitions_.end())
+    return found->second;
+  return client_.get_routes(options_).map([&](const v1::GetRoutesResponse& routes) {
+    const auto route =
+        std::ranges::find(routes.keyspaces(), keyspace, &v1::GetRoutesResponse::Keyspace::name);
+    // If the keyspace does not exist, the first commit fails.
+    const size_t volume_count = route == routes.keyspaces().end() ? 1 : std::max(route->owners_size(), 1);
+    // Keys whose hashes are equal modulo a multiple of volume_count share a volume.
+    const size_t partition_count = (kMinPartitionCount + volume_count - 1) / volume_count * volume_count;
+    return std::span(keyspace_partitions_.emplace(keyspace, partition_count).first->second);
+  });
+}
+
 Result<> Importer::add_row(uint64_t line_number, v1::Record record) {
-  // The volume hash keeps each batch within few volumes.
-  Partition& partition = partitions_[get_volume_index(record.key(), partitions_.size())];
+  const Result<std::span<Partition>> partitions = get_partitions(get_keyspace_name(record.key()));
+  if (!partitions) return tl::unexpected(partitions.error());
+  Partition& partition = (*partitions)[get_volume_index(record.key(), partitions->size())];
+  const size_t max_bytes = std::min(kMaxBatchBytes, kMaxKeyspaceBufferBytes / partitions->size());
   const size_t size = record.ByteSizeLong();
-  if (partition.rows.size() == kMaxBatchRows || partition.byte_count + size > kMaxBatchBytes ||
-      partition.keys.contains(record.key())) {
+  if (partition.byte_count + size > max_bytes || partition.keys.contains(record.key())) {
     if (auto started = start_batch(partition); !started) return started;
   }
   partition.byte_count += size;
   partition.keys.insert(record.key());
   partition.rows.push_back({line_number, std::move(record)});
-  return {};
+  const bool is_full = partition.rows.size() == kMaxBatchRows || partition.byte_count >= max_bytes;
+  return is_full ? start_batch(partition) : Result<>();
 }
 
 Result<> Importer::finish_import() {
-  for (Partition& partition : partitions_) {
-    if (auto started = start_batch(partition); !started) return started;
+  for (auto& [keyspace, partitions] : keyspace_partitions_) {
+    for (Partition& partition : partitions) {
+      if (auto started = start_batch(partition); !started) return started;
+    }
   }
   while (!batches_.empty()) {
     if (auto finished = wait_for_oldest_batch(); !finished) return finished;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <deque>
 #include <future>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -53,6 +53,7 @@ class Importer {
     v1::Record record;
   };
   using Batch = std::shared_future<Result<ImportCounts>>;
+  // A share of one volume's keys, so that a batch is one log entry and goes straight to the owner.
   struct Partition {
     std::vector<Row> rows;
     std::unordered_set<std::string> keys;
@@ -61,6 +62,8 @@ class Importer {
     Batch last_batch;
   };
 
+  // Creates the partitions when `keyspace` first occurs.
+  Result<std::span<Partition>> get_partitions(std::string_view keyspace);
   Result<> wait_for_oldest_batch();
   Result<> start_batch(Partition& partition);
   // Returns the first error of any batch, and then writes nothing.
@@ -84,7 +87,7 @@ class Importer {
   // None of the last batch's keys existed, so the next batch tries insert_rows().
   std::atomic<bool> is_inserting_ = false;
   // Last, because destroying them waits for the unfinished batches.
-  std::array<Partition, 32> partitions_;
+  std::map<std::string, std::vector<Partition>, std::less<>> keyspace_partitions_;
   std::deque<Batch> batches_;
 };
 
