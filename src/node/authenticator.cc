@@ -26,7 +26,9 @@ Result<std::shared_ptr<const Credential>> Authenticator::authenticate(const Http
     return make_error(ErrorCode::kUnauthenticated, "the Authorization header must be \"Bearer TOKEN\"");
   }
   if (map.get_revision() == 0) {
-    return make_error(ErrorCode::kUnavailable, "this node has not received the cluster map yet");
+    return make_error(ErrorCode::kUnavailable,
+                      "this node has not received the cluster map yet; `twinstore controller list` shows "
+                      "what a new cluster waits for");
   }
   if (map.get_revision() != revision_) {
     revision_ = map.get_revision();
