@@ -1,10 +1,9 @@
 """Follows docs/runbooks.md on lab clusters under registry traffic, and checks each history.
 
-It takes too long for ctest. Run it after changing a runbook, with build/release/bin and ldb (Debian's rocksdb-tools)
-on PATH. TWINSTORE_TRANSCRIPT=1 prints each command and its output.
+It takes too long for ctest. Run it after changing a runbook, with build/release/bin, prometheus and ldb (Debian's
+rocksdb-tools) on PATH. TWINSTORE_TRANSCRIPT=1 prints each command and its output.
 """
 
-import json
 import os
 import re
 import shutil
@@ -15,14 +14,28 @@ import unittest
 from pathlib import Path
 
 from maintenance_test_case import MaintenanceTestCase, Status, find_free_addresses, has_finding
+from prometheus_server import RULES, PrometheusServer
 
 CONTROLLERS = ("north-c1", "north-c2", "south-c1", "south-c2", "witness")
+SCRUB_INTERVAL_SECONDS = 20
+SCRUB_OPTIONS = f"--scrub-interval-s {SCRUB_INTERVAL_SECONDS} --write-buffer-mib 8"
+
+
+def shorten_rules() -> str:
+    """Returns the shipped rules with each minute of a duration as a second, and the lab's scrub interval."""
+    rules = re.sub(r"(for: |\[)(\d+)m", r"\1\2s", RULES.replace("for: 1h", "for: 60m"))
+    # rate() needs two samples.
+    return rules.replace("[2s]", "[10s]").replace("14 * 86400", f"2 * {SCRUB_INTERVAL_SECONDS}")
 
 
 class RunbookTestCase(MaintenanceTestCase):
     lab_options = "--disk-mode modelled --volumes 16"
 
     def setUp(self) -> None:
+        self.start_clients()
+
+    def start_clients(self) -> None:
+        self.prometheus = PrometheusServer(self, shorten_rules())
         command = ["twinstore-lab", "workload", "--dir", str(self.lab_directory), "--duration-s", "3600"]
         command += ["--rate", "300", "--lookup-rate", "300", "--connections", "64", "--preload-mb", "50"]
         self.workload = self.enterContext(
@@ -89,6 +102,7 @@ class UnavailableVolumeTest(RunbookTestCase):
         nodes = [f"node:{disk[:-4]}" for disk in disks]
         self.inject_faults("power-loss", *nodes)
         self.wait_for_codes("VOLUMES_UNAVAILABLE", "RECOVERY_WAITING", "RECORDS_LOCKED")
+        self.prometheus.wait_for_alert("TwinstoreCritical", code="RECOVERY_WAITING")
         self.assertRegex(self.run_command("volume show 1"), rf"AWAITS\n.*({'|'.join(disks)})")
         self.inject_faults("start", nodes[0])
         time.sleep(5)
@@ -147,7 +161,7 @@ class RefusedWritesTest(RunbookTestCase):
 
 
 class MismatchTest(RunbookTestCase):
-    lab_options = f"{RunbookTestCase.lab_options} --scrub-interval-s 20 --write-buffer-mib 8"
+    lab_options = f"{RunbookTestCase.lab_options} {SCRUB_OPTIONS}"
 
     def edit_copy(self) -> tuple[int, str]:
         """Changes a record in a copy that is not the owner's, and returns the volume and the disk."""
@@ -231,6 +245,7 @@ class ControllerTest(RunbookTestCase):
 
         self.inject_controller_faults("kill", *CONTROLLERS)
         self.wait_for_codes("NO_CONTROLLER")
+        self.prometheus.wait_for_alert("TwinstoreHealthUnknown")
         for site in ("north", "south"):
             self.assertIn("NO_CONTROLLER", self.run_command(f"status --home-site {site}", exit_code=3))
         self.inject_controller_faults("start", *CONTROLLERS[:3])
@@ -241,6 +256,7 @@ class ControllerTest(RunbookTestCase):
         self.wait_until_healthy()
 
         self.inject_faults("power-loss", "all")
+        self.prometheus.wait_for_alert("TwinstoreClusterNotScraped")
         self.run_command("status", exit_code=3)
         self.inject_faults("start", "all")
         self.check_history()
@@ -269,6 +285,8 @@ class SiteTest(RunbookTestCase):
     def test_site_down_and_impaired(self) -> None:
         self.inject_faults("power-loss", "site:north")
         self.assertFalse(self.wait_for_codes("SITE_DOWN", "VOLUMES_DEGRADED").get("isFailoverReady"))
+        self.prometheus.wait_for_alert("TwinstoreSiteDown", code="SITE_DOWN")
+        self.prometheus.wait_for_alert("TwinstoreFailoverNotReady")
         self.assertIn("north", self.run_command("events --limit 20"))
         self.run_command("site drain north")
         self.inject_faults("start", "site:north")
@@ -290,6 +308,8 @@ class NodeAndDiskTest(RunbookTestCase):
     def test_node_down_and_disks_down_or_failed(self) -> None:
         self.inject_faults("power-loss", "node:north-01")
         status = self.wait_for_codes("NODES_DOWN", "DISKS_DOWN", "VOLUMES_DEGRADED")
+        self.prometheus.wait_for_alert("TwinstoreDegraded", code="VOLUMES_DEGRADED")
+        self.prometheus.wait_for_alert("TwinstoreNotice", code="NODES_DOWN")
         self.assertIn("its node is unreachable", self.run_command("disk list"))
         time.sleep(2)
         volume = next(volume for volume in status["volumes"] if volume["health"] == "HEALTH_DEGRADED")
@@ -317,18 +337,19 @@ class NodeAndDiskTest(RunbookTestCase):
 
 
 class QuarantineTest(RunbookTestCase):
-    lab_options = f"{RunbookTestCase.lab_options} --scrub-interval-s 20 --write-buffer-mib 8"
+    lab_options = f"{RunbookTestCase.lab_options} {SCRUB_OPTIONS}"
 
     def test_quarantine_is_deleted(self) -> None:
         self.wait_for_status(lambda status: all(volume.get("lastScrubSeconds") for volume in status["volumes"]))
         self.inject_faults("corrupt", "disk:north-01-d01")
-        self.wait_for_disk("north-01-d01", lambda disk: int(disk.get("quarantinedBytes", 0)))
+        self.prometheus.wait_for_alert("TwinstoreDataQuarantined", disk="north-01-d01")
         self.assertIn("lastVerificationMicros", self.run_command("disk list --json"))
         self.wait_until_healthy()
         for path in (self.get_disk_directory("north-01-d01") / "quarantine").iterdir():
             shutil.rmtree(path)
         self.restart_node("north-01")
         self.wait_for_disk("north-01-d01", lambda disk: not int(disk.get("quarantinedBytes", 0)))
+        self.prometheus.wait_for_alert("TwinstoreDataQuarantined", is_firing=False)
         self.check_history()
 
 
@@ -353,22 +374,64 @@ class CapacityTest(RunbookTestCase):
         self.check_history()
 
 
-class MonitoringTest(RunbookTestCase):
-    def fetch_metrics(self, token: str) -> str:
-        url = json.loads(self.config_path.read_text())["sites"]["north"][0] + "/metrics"
-        return self.run_program("curl", "-s", "--cacert", "lab/ca/ca.pem", "-H", f"Authorization: Bearer {token}", url)
+class FirstStartTest(RunbookTestCase):
+    def setUp(self) -> None:
+        self.inject_faults("kill", "all")
+        self.inject_faults("wipe", "all")
 
+    def test_missing_processes_are_started(self) -> None:
+        self.inject_faults("start", "site:north", "node:south-01", "controller:south-c1", "controller:south-c2")
+        time.sleep(5)
+        self.assertIn("twinstore controller list", self.run_command("status", exit_code=3))
+        controllers = self.run_command("controller list --config lab/north-c1/config.toml", exit_code=2)
+        self.assertRegex(controllers, "witness .*unreachable")
+        self.inject_faults("start", "controller:witness")
+        self.wait_for_codes("STARTING", "NODES_DOWN")
+        self.inject_faults("start", "all")
+        self.wait_until_healthy()
+
+        self.start_clients()
+        self.run_command("keyspace add added --volumes 16")
+        self.run_command("put added/key value --timeout 30")
+        self.check_history()
+
+
+class OverdueTest(RunbookTestCase):
+    lab_options = f"{RunbookTestCase.lab_options} {SCRUB_OPTIONS}"
+
+    def test_scrub_and_verification_resume(self) -> None:
+        self.wait_for_status(lambda status: all(volume.get("lastScrubSeconds") for volume in status["volumes"]))
+        self.inject_faults("kill", "node:north-01")
+        self.inject_faults("hang", "disk:south-01-d01")
+        self.prometheus.wait_for_alert("TwinstoreScrubOverdue")
+        self.prometheus.wait_for_alert("TwinstoreVerificationOverdue", disk="south-01-d01")
+        oldest = min(self.get_status()["volumes"], key=lambda volume: int(volume["lastScrubSeconds"]))
+        self.assertIn("syncing", self.run_command(f"volume show {oldest['id']}"))
+        self.assertRegex(self.run_command("disk list"), "south-01-d01 .*(hung|slow)")
+        self.inject_faults("start", "node:north-01")
+        self.inject_faults("heal", "disk:south-01-d01")
+        self.prometheus.wait_for_alert("TwinstoreScrubOverdue", is_firing=False)
+        self.prometheus.wait_for_alert("TwinstoreVerificationOverdue", is_firing=False)
+        self.check_history()
+
+
+class MonitoringTest(RunbookTestCase):
     def test_slow_counters_and_revoked_scrape_token(self) -> None:
-        token = self.run_command("token create monitoring --role reader").strip()
         self.run_lab("fault", "slow", "link", "--link-mbit", "3")
-        time.sleep(10)
-        delays = re.findall(r'queueing_delay_seconds{resource="(\w+)"} (\S+)', self.fetch_metrics(token))
-        self.assertEqual(max(delays, key=lambda delay: float(delay[1]))[0], "link")
+        self.prometheus.wait_for_alert("TwinstoreCountersSlow")
+        self.prometheus.wait_for_alert("TwinstoreCountersRefused")
+        delays = self.prometheus.fetch_data("query?query=topk(1,twinstore_queueing_delay_seconds)")["result"]
+        self.assertEqual(delays[0]["metric"]["resource"], "link")
         self.inject_faults("heal", "link")
+        self.prometheus.wait_for_alert("TwinstoreCountersSlow", is_firing=False)
+        self.prometheus.wait_for_alert("TwinstoreCountersRefused", is_firing=False)
 
         self.run_command("token revoke monitoring")
-        time.sleep(1)
-        self.assertIn("unauthenticated", self.fetch_metrics(token))
+        self.prometheus.wait_for_alert("TwinstoreNodeNotScraped")
+        self.prometheus.wait_for_alert("TwinstoreClusterNotScraped")
+        self.assertIn("401", self.prometheus.fetch_data("targets")["activeTargets"][0]["lastError"])
+        self.prometheus.create_token("monitoring-2")
+        self.prometheus.wait_for_alert("TwinstoreNodeNotScraped", is_firing=False)
         self.check_history()
 
 

@@ -31,7 +31,7 @@ class MaintenanceTestCase(LabTestCase):
 
     def wait_for_status(self, predicate: Callable[[Status], object]) -> Status:
         deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
-        while not ((status := self.get_status()).get("volumes") and predicate(status)):
+        while not ((status := self.get_status()).get("disks") and predicate(status)):
             self.assertLess(time.monotonic(), deadline, (status.get("findings"), status.get("disks")))
             time.sleep(0.2)
         return status

@@ -14,9 +14,9 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 
 from lab_test_case import REPOSITORY, LabTestCase
+from prometheus_server import RULES, PrometheusServer
 
 TIMEOUT_SECONDS = 120
-RULES = (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()
 
 
 class Webhook(HTTPServer):
@@ -84,6 +84,18 @@ class MetricsTest(LabTestCase):
         for controller in ("south-c1", "south-c2", "witness"):
             self.run_lab("fault", "kill", f"controller:{controller}")
         self.assertNotIn("twinstore_volumes{", self.wait_for_metric("twinstore_health 0"))
+
+
+class PrometheusTest(LabTestCase):
+    lab_options = "--nodes-per-site 2 --disk-groups 2 --disks-per-node 1 --copies-per-site 1 --disk-mode modelled"
+
+    def test_shipped_rule_fires_and_resolves(self) -> None:
+        prometheus = PrometheusServer(self)
+        self.run_lab("fault", "fail", "site:north")
+        self.run_lab("fault", "fail", "group:south-g1")
+        prometheus.wait_for_alert("TwinstoreCritical", code="VOLUMES_UNAVAILABLE", severity="critical")
+        self.run_lab("fault", "heal", "all")
+        prometheus.wait_for_alert("TwinstoreCritical", is_firing=False)
 
 
 class WebhookTest(LabTestCase):
