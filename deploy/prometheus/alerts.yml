@@ -68,6 +68,10 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Counter p99 latency is over 500 ms" }
+      - alert: TwinstoreCertificateExpiring
+        expr: twinstore_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "The certificate of {{ $labels.instance }} expires within 30 days" }
       - alert: TwinstoreNodeNotScraped
         expr: up{job=~"twinstore(-.*)?"} == 0
         for: 2m

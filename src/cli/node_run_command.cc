@@ -89,12 +89,14 @@ Result<int> run_node(const NodeArguments& arguments) {
     }
   }
 
-  Node node(make_node_options(config->topology, *spec), loop, (*host)->get_transport(), *opener,
-            (*host)->get_state_file());
-  const auto server = (*host)->load_tls_context(TlsRole::kHttpServer).and_then([&](const auto& tls) {
-    return HttpServer::start(loop, tls, {.listen_address = config->get_listen_address(spec->client_address)},
-                             node.get_http_handler());
-  });
+  const auto tls = (*host)->load_tls_context(TlsRole::kHttpServer);
+  if (!tls) return tl::unexpected(tls.error());
+  NodeOptions node_options = make_node_options(config->topology, *spec);
+  node_options.get_certificate_expiry = [tls = *tls] { return tls->get_expiry_seconds(); };
+  Node node(std::move(node_options), loop, (*host)->get_transport(), *opener, (*host)->get_state_file());
+  const auto server =
+      HttpServer::start(loop, *tls, {.listen_address = config->get_listen_address(spec->client_address)},
+                        node.get_http_handler());
   if (!server) return tl::unexpected(server.error());
   spdlog::info("node {} serves https://{} with {} disks", spec->id, spec->client_address, spec->disks.size());
   (*host)->run(node);

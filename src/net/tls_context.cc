@@ -100,6 +100,13 @@ Result<> TlsContext::reload() {
   return {};
 }
 
+int64_t TlsContext::get_expiry_seconds() const {
+  std::tm expiry{};
+  TWINSTORE_CHECK(ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())), &expiry) ==
+                  1);
+  return timegm(&expiry);
+}
+
 bool TlsContext::is_revoked(X509* certificate) const {
   if (certificate == nullptr) return false;
   // A lookup, because verifying the signatures for each of a node's connections would stall its event loop.

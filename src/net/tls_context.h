@@ -28,6 +28,8 @@ class TlsContext {
   Result<> reload();
   // Whether the revocation list that was loaded last names `certificate`, which may be null.
   [[nodiscard]] bool is_revoked(x509_st* certificate) const;
+  // Of the certificate that was loaded last, in seconds since 1970. The context must have one.
+  [[nodiscard]] int64_t get_expiry_seconds() const;
   [[nodiscard]] ssl_ctx_st* get_native_handle() const { return context_.get(); }
 
  private:

@@ -74,6 +74,8 @@ void add_node(const v1::NodeStatistics& node, MetricSet& metrics) {
                       node.resync_fetched_bytes());
   metrics.add_counter("resync_link_sent_bytes_total", "Repair bytes sent to the other site.",
                       node.resync_link_sent_bytes());
+  metrics.add_gauge("certificate_expiry_timestamp_seconds", "When the loaded certificate expires.",
+                    static_cast<double>(node.certificate_expiry_seconds()));
 }
 
 // An unknown time has no series.

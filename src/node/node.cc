@@ -31,7 +31,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       commits_(context_, clock_, reads_),
       scans_(context_),
       scrubber_(context_, options_.scrub_interval),
-      statistics_(context_, load_, admission_, pacer_),
+      statistics_(context_, load_, admission_, pacer_, options_.get_certificate_expiry),
       admin_forwarder_(runtime, transport, context_.map, options_.controllers),
       api_service_(runtime, *this, admin_forwarder_, admission_, statistics_) {
   repeat(kTickInterval, &Node::tick);

@@ -26,6 +26,8 @@ struct NodeOptions {
   Timing timing;
   ControlOptions control;
   Duration scrub_interval = std::chrono::days(7);
+  // Returns NodeStatistics.certificate_expiry_seconds.
+  std::function<int64_t()> get_certificate_expiry = [] { return 0; };
 };
 
 // A storage node: holds replicas, serves clients and coordinates transactions. It does no I/O of its

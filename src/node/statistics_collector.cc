@@ -51,6 +51,7 @@ v1::NodeStatistics StatisticsCollector::describe_node() const {
     statistics.mutable_latency_counts()->Add(counts.latencies.counts.begin(), counts.latencies.counts.end());
     statistics.set_latency_sum_ms(counts.latencies.sum_ms);
   }
+  node.set_certificate_expiry_seconds(get_certificate_expiry_());
   node.set_cpu_utilization(context_.runtime.get_load().busy_fraction);
   node.set_counter_share(admission_.get_counter_share());
   node.set_cpu_delay_ms(to_milliseconds(load_.get_local_delays().cpu));

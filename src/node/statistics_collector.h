@@ -13,8 +13,13 @@ namespace twinstore {
 class StatisticsCollector final : public StatisticsSource {
  public:
   StatisticsCollector(const NodeContext& context, const LoadMonitor& load,
-                      const AdmissionController& admission, const DelayPacer& pacer)
-      : context_(context), load_(load), admission_(admission), pacer_(pacer) {}
+                      const AdmissionController& admission, const DelayPacer& pacer,
+                      std::function<int64_t()> get_certificate_expiry)
+      : context_(context),
+        load_(load),
+        admission_(admission),
+        pacer_(pacer),
+        get_certificate_expiry_(std::move(get_certificate_expiry)) {}
 
   [[nodiscard]] v1::NodeStatistics describe_node() const override;
   void collect(Completion<v1::GetStatisticsResponse> done) override;
@@ -33,6 +38,7 @@ class StatisticsCollector final : public StatisticsSource {
   const LoadMonitor& load_;
   const AdmissionController& admission_;
   const DelayPacer& pacer_;
+  std::function<int64_t()> get_certificate_expiry_;
   // Concurrent requests share one collection.
   uint64_t call_id_ = 0;
   Call call_;

@@ -4,6 +4,7 @@ It takes too long for ctest. Run it after changing a runbook, with build/release
 rocksdb-tools) on PATH. TWINSTORE_TRANSCRIPT=1 prints each command and its output.
 """
 
+import json
 import os
 import re
 import shutil
@@ -412,6 +413,16 @@ class OverdueTest(RunbookTestCase):
         self.inject_faults("heal", "disk:south-01-d01")
         self.prometheus.wait_for_alert("TwinstoreScrubOverdue", is_firing=False)
         self.prometheus.wait_for_alert("TwinstoreVerificationOverdue", is_firing=False)
+        self.check_history()
+
+
+class CertificateTest(RunbookTestCase):
+    def test_expiring_certificates_are_renewed(self) -> None:
+        for day_count in (1, 730):
+            renewal = self.run_command(f"certificate renew --directory lab --days {day_count} --json")
+            for name in json.loads(renewal)["processes"]:
+                self.signal_process(name, signal.SIGHUP)
+            self.prometheus.wait_for_alert("TwinstoreCertificateExpiring", is_firing=day_count == 1)
         self.check_history()
 
 

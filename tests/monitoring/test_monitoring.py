@@ -3,6 +3,7 @@
 import json
 import queue
 import re
+import signal
 import ssl
 import subprocess
 import threading
@@ -14,6 +15,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 
 from lab_test_case import REPOSITORY, LabTestCase
+from maintenance_test_case import MaintenanceTestCase
 from prometheus_server import RULES, PrometheusServer
 
 TIMEOUT_SECONDS = 120
@@ -93,9 +95,20 @@ class PrometheusTest(LabTestCase):
         prometheus = PrometheusServer(self)
         self.run_lab("fault", "fail", "site:north")
         self.run_lab("fault", "fail", "group:south-g1")
-        prometheus.wait_for_alert("TwinstoreCritical", code="VOLUMES_UNAVAILABLE", severity="critical")
+        prometheus.wait_for_alert("TwinstoreCritical", code="VOLUMES_REFUSE_WRITES", severity="critical")
         self.run_lab("fault", "heal", "all")
         prometheus.wait_for_alert("TwinstoreCritical", is_firing=False)
+
+
+class CertificateAlertTest(MaintenanceTestCase):
+    lab_options = PrometheusTest.lab_options
+
+    def test_certificate_alert_follows_the_loaded_certificate(self) -> None:
+        prometheus = PrometheusServer(self)
+        for day_count in (29, 31):
+            self.run_command(f"certificate renew north-01 --directory lab --days {day_count}")
+            self.signal_process("north-01", signal.SIGHUP)
+            prometheus.wait_for_alert("TwinstoreCertificateExpiring", is_firing=day_count < 30)
 
 
 class WebhookTest(LabTestCase):
