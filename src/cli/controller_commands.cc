@@ -108,12 +108,12 @@ constexpr std::array kControlCommands = {
 };
 
 Result<int> run_control_command(const ControlCommand& command, const std::string& config_file,
-                                const std::string& evidence_code) {
+                                const std::string& evidence_code, bool is_dry_run) {
   const Result<ProcessConfig> config = load_controller_config(config_file);
   if (!config) return tl::unexpected(config.error());
   wire::ControlRequest request;
   request.set_action(command.action);
-  request.set_evidence_code(evidence_code);
+  if (!is_dry_run) request.set_evidence_code(evidence_code);
   const Result<wire::ControlReply> reply = send_control_request(get_data_directory(*config), request);
   if (!reply) return tl::unexpected(reply.error());
 
@@ -123,10 +123,10 @@ Result<int> run_control_command(const ControlCommand& command, const std::string
   if (command.warning == nullptr) {
     return std::ranges::any_of(reply->controllers(), &wire::SupervisorStatus::has_quorum) ? 0 : 2;
   }
-  if (evidence_code.empty()) {
+  if (request.evidence_code().empty()) {
     fmt::print("\n{}\nNothing has changed. To proceed, repeat the command with --confirm {}\n",
                command.warning, reply->evidence_code());
-    return 2;
+    return is_dry_run ? 0 : 2;
   }
   fmt::print("\nConfirmed. Follow the progress with `twinstore controller list`.\n");
   return 0;
@@ -136,6 +136,7 @@ void add_controller_commands(CLI::App& app) {
   CLI::App& group = get_command_group(app, "controller", "Run and repair controllers");
   const auto config_file = std::make_shared<std::string>();
   const auto evidence_code = std::make_shared<std::string>();
+  const auto is_dry_run = std::make_shared<bool>();
   const auto add_command = [&](const char* name, const char* description) -> CLI::App& {
     CLI::App& command = *group.add_subcommand(name, description);
     command.add_option("--config", *config_file, "The config.toml of a controller on this host")->required();
@@ -148,8 +149,10 @@ void add_controller_commands(CLI::App& app) {
     CLI::App& command = add_command(control.name, control.description);
     if (control.warning != nullptr) {
       command.add_option("--confirm", *evidence_code, "The code that the command prints without this option");
+      command.add_flag("--dry-run", *is_dry_run, "Only print the evidence");
     }
-    set_action(command, [=] { return run_control_command(control, *config_file, *evidence_code); });
+    set_action(command,
+               [=] { return run_control_command(control, *config_file, *evidence_code, *is_dry_run); });
   }
 }
 

@@ -1,5 +1,6 @@
 """Adding, replacing, suspending and removing disks and nodes on a running cluster."""
 
+import re
 import subprocess
 import unittest
 
@@ -74,6 +75,18 @@ class HardwareChangeTest(MaintenanceTestCase):
         self.inject_faults("wipe", "disk:south-01-d01")
         self.wait_for_disk_state("south-01-d01", "UP")
         self.assertEqual(self.read_records("replaced"), expected)
+
+    def test_replace_controller(self) -> None:
+        line = "controller replace --config lab/north-c1/config.toml"
+        log_path = self.lab_directory / "north-c1/log"
+        code = self.run_command(f"{line} --dry-run").split()[-1]
+        self.assertIn("Nothing has changed", self.run_command(f"{line} --dry-run --confirm {code}"))
+        self.assertNotIn("asked for its replacement", log_path.read_text())
+        self.confirm_command(line)
+        self.wait_for_status(lambda _: "asked for its replacement" in log_path.read_text())
+        controllers = ("bash", "-c", "twinstore controller list --config lab/north-c1/config.toml; :")
+        self.wait_for_status(lambda _: re.search("north-c1 .*(follower|leader)", self.run_program(*controllers)))
+        self.wait_until_healthy()
 
     def test_only_one_of_concurrent_suspensions_is_accepted(self) -> None:
         names = ["south-01", "south-02", "south-03"]
