@@ -158,9 +158,6 @@ std::shared_ptr<FileArguments> add_file_options(CLI::App& command, const char* o
   auto arguments = std::make_shared<FileArguments>();
   command.add_option("--format", arguments->format_name, "If unset, csv for a .csv file and jsonl otherwise")
       ->check(CLI::IsMember({"jsonl", "csv"}));
-  command.add_option("--delimiter", arguments->delimiter, "The CSV field separator")
-      ->check(CLI::IsMember({",", ";", "|", "tab"}))
-      ->capture_default_str();
   command.add_flag("--overwrite", arguments->should_overwrite, overwrite_help);
   arguments->client = add_client_options(command, {.priority = "batch", .timeout_seconds = 60});
   return arguments;
@@ -181,6 +178,9 @@ void add_import_export_commands(CLI::App& app) {
   const auto export_arguments = add_file_options(*export_command, "Replace the output file if it exists");
   export_command->add_option("--output", export_arguments->path,
                              "The output file; if unset, standard output");
+  export_command->add_option("--delimiter", export_arguments->delimiter, "The CSV field separator")
+      ->check(CLI::IsMember({",", ";", "|", "tab"}))
+      ->capture_default_str();
   set_action(*export_command, [=] { return export_records(*export_arguments, *request); });
 }
 

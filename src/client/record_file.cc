@@ -1,5 +1,6 @@
 #include "client/record_file.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 
@@ -25,6 +26,13 @@ constexpr size_t kMaxRowBytes = 7 * kMaxValueBytes;
 constexpr size_t kMaxPendingBlockCount = 8;
 
 bool is_blank(std::string_view text) { return text.find_first_not_of(" \t\r\n") == std::string_view::npos; }
+
+// No column name contains a delimiter, so the first one after a letter of the header is the file's.
+char find_delimiter(std::string_view text) {
+  const size_t header_index = std::ranges::find_if(text, absl::ascii_isalpha) - text.begin();
+  const size_t index = text.find_first_of(",;|\t", header_index);
+  return index == std::string_view::npos ? ',' : text[index];
+}
 
 uint64_t count_line_feeds(std::string_view text) {
   // find() is much faster than count() on text that has none.
@@ -104,9 +112,8 @@ class BlockParser {
   Result<> add_csv_fields(const std::vector<std::string>& fields) {
     if (std::ranges::all_of(fields, is_blank)) return {};
     if (block_.columns) return add_record(block_.columns->parse_row(fields));
-    return CsvColumns::parse_header(fields, format_.delimiter).map([&](CsvColumns columns) {
-      block_.columns = std::move(columns);
-    });
+    return CsvColumns::parse_header(fields).map(
+        [&](CsvColumns columns) { block_.columns = std::move(columns); });
   }
 
   RecordFormat format_;
@@ -132,6 +139,7 @@ class RecordReader {
         if (!is_valid_utf8(text.substr(0, text.find_first_of("\r\n"))))
           return fail_row("the text is not valid UTF-8; save the file as UTF-8");
       }
+      if (is_header_missing()) format_.delimiter = find_delimiter(text);
       pending_blocks_.push_back(
           std::async(std::launch::async, [format = format_, columns = columns_, text = std::move(text)] {
             return BlockParser(format, columns).parse_block(text);

@@ -16,6 +16,7 @@ inline constexpr size_t kRecordFileBlockBytes = size_t{1} << 20;
 
 struct RecordFormat {
   bool is_csv = false;
+  // For writing. The reader takes it from the header.
   char delimiter = ',';
 };
 

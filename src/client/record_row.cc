@@ -82,12 +82,11 @@ Result<v1::Record> parse_json_row(std::string_view line) {
   return type == "integer" ? make_record(*key, type, json::serialize(content)) : wrong_shape();
 }
 
-Result<CsvColumns> CsvColumns::parse_header(const std::vector<std::string>& names, char delimiter) {
+Result<CsvColumns> CsvColumns::parse_header(const std::vector<std::string>& names) {
   CsvColumns columns;
-  const std::string expected = fmt::format(
-      "the first row must name the columns key, value and optionally type and version, separated by {:?} "
-      "(see --delimiter)",
-      delimiter);
+  const std::string_view expected =
+      "the first row must name the columns key, value and optionally type and version, separated by commas, "
+      "semicolons, tabs or |";
   for (const std::string& field : names) {
     std::string name = normalize_name(field);
     const bool is_known = name == "key" || name == "type" || name == "value" || name == "version";

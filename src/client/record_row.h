@@ -18,7 +18,7 @@ Result<v1::Record> parse_json_row(std::string_view line);
 // The positions of the columns of a CSV file.
 class CsvColumns {
  public:
-  static Result<CsvColumns> parse_header(const std::vector<std::string>& names, char delimiter);
+  static Result<CsvColumns> parse_header(const std::vector<std::string>& names);
   [[nodiscard]] Result<v1::Record> parse_row(const std::vector<std::string>& fields) const;
 
  private:

@@ -54,6 +54,7 @@ TEST_F(RecordFileTest, EveryValueSurvivesARoundTrip) {
 TEST_F(RecordFileTest, ReadsASpreadsheetFile) {
   EXPECT_EQ(read_records("\xEF\xBB\xBF Value ,KEY,\r\n\r\n,,\r\n007,north/a,", {.is_csv = true}),
             "{\"key\":\"north/a\",\"version\":\"0\",\"value\":{\"text\":\"007\"}}\n");
+  EXPECT_THAT(read_records("\t\n;\n\"key\";value\nnorth/a;1,5", {.is_csv = true}), HasSubstr("\"1,5\""));
 }
 
 TEST_F(RecordFileTest, NamesTheLineOfABadRow) {
@@ -71,7 +72,7 @@ TEST_F(RecordFileTest, NamesTheLineOfABadRow) {
   }
   EXPECT_THAT(read_records("key, value\nnorth/a, b", {.is_csv = true}), HasSubstr(":2: the value and its"));
   EXPECT_THAT(read_records("", {.is_csv = true}), HasSubstr(":1: the file is empty"));
-  EXPECT_THAT(read_records("key;value\n", {.is_csv = true}), HasSubstr("--delimiter"));
+  EXPECT_THAT(read_records("key:value\n", {.is_csv = true}), HasSubstr("separated by commas"));
   EXPECT_THAT(read_records("\n{\"key\": \"north/a\"}\n", {}), HasSubstr(":2: expected"));
   EXPECT_THAT(read_records(R"({"key": "north/a", "value": {"integer": 9223372036854775808}})", {}),
               HasSubstr(":1: value"));
