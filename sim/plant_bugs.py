@@ -63,7 +63,7 @@ def find_failures(seed_count: int, job_count: int) -> list[str]:
         failures.append(seeds.stdout.splitlines()[0][:MAX_FINDING_LENGTH])
     tests = run_command("build/release/bin/sim_test", "--gtest_brief=1", "--gtest_filter=-Simulator.*")
     if tests.returncode != 0:
-        names = re.findall(r"\[  FAILED  \] \w+\.(\w+)", tests.stdout)
+        names = re.findall(r"\[  FAILED  \] [\w/]+\.(\w+)", tests.stdout)
         listed_names = ", ".join(names[:MAX_LISTED_TEST_COUNT])
         failures.append(f"{len(names)} scripted tests: {listed_names}" if names else "a scripted test aborted")
     return failures

@@ -244,8 +244,12 @@ wire::MapUpdate EtcdClusterTest::make_next_update() const {
 }
 
 Result<> EtcdClusterTest::commit_update(ControllerIndex index, const wire::MapUpdate& update) {
-  ++commit_attempt_count;
-  return await_result([&](Completion<> done) { get_supervisor(index).commit(update, std::move(done)); });
+  const Time start = loop.now();
+  Result<> result =
+      await_result([&](Completion<> done) { get_supervisor(index).commit(update, std::move(done)); });
+  if (!result && result.error().code != ErrorCode::kAborted)
+    unknown_commit_durations.push_back(loop.now() - start);
+  return result;
 }
 
 void EtcdClusterTest::commit_next(ControllerIndex index, std::optional<SiteId> winner_site) {

@@ -70,7 +70,8 @@ class EtcdClusterTest : public testing::Test {
   EventLoop loop;
   // The last revision that the test has committed.
   Revision revision = 0;
-  int commit_attempt_count = 0;
+  // How long each commit_update() took whose outcome is unknown.
+  std::vector<Duration> unknown_commit_durations;
   // What every node reports and serves.
   wire::MapUpdate node_map;
   // Drops the messages of this supervisor, as if it hung.

@@ -97,10 +97,11 @@ TEST_F(MapStoreTest, StoresLargeUpdatesAndRefusesOversizedOnes) {
             ErrorCode::kInvalidArgument);
   const wire::MapUpdate update = make_incompressible_update(kMaxEtcdRequestBytes - 8192);
   const std::string term = read_raft_term();
-  const int earlier_attempt_count = commit_attempt_count;
+  unknown_commit_durations.clear();
   ASSERT_NO_FATAL_FAILURE(commit_with_retries(kWitness, update));
   // An entry of this size can delay heartbeats enough for an election, which leaves the outcome unknown.
-  if (read_raft_term() == term) EXPECT_EQ(commit_attempt_count - earlier_attempt_count, 1);
+  // Otherwise no attempt may fail before etcd's own request timeout, which a slow machine can reach.
+  if (read_raft_term() == term) EXPECT_THAT(unknown_commit_durations, testing::Each(testing::Ge(6s)));
   EXPECT_TRUE(load_updates(kNorth1, revision - 1).at(0).SerializeAsString() == update.SerializeAsString());
 }
 

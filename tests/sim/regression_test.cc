@@ -127,8 +127,12 @@ TEST_F(Regression, DelayedReportOfAnEarlierIncarnationIsNoRollback) {
   EXPECT_EQ(get_cluster().get_map().get_disk(node).trusted_since_revision(), 0U);
 }
 
-TEST_F(Regression, DeadSiteWithLateReportsDoesNotWinALinkCut) {
-  start_cluster(1);
+// With fewer than three nodes per site, a site's failure is detected node by node.
+class SiteSizeRegression : public ScenarioTest, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(NodesPerSite, SiteSizeRegression, testing::Values(2, 3));
+
+TEST_P(SiteSizeRegression, DeadSiteWithLateReportsDoesNotWinALinkCut) {
+  start_cluster({.nodes_per_site = GetParam(), .groups_per_site = GetParam(), .copies_per_site = 1});
   get_network().add_fault(
       {.sources = get_cluster().list_peers(kNorth), .targets = {kWitness}, .extra_latency = 100ms});
   run_for(1s);

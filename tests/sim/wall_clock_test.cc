@@ -65,7 +65,8 @@ using OutcomeExpiryTest = ScenarioTest;
 
 TEST_F(OutcomeExpiryTest, OutcomeIsKeptForTheRetentionPeriodAcrossClockStepsAndABlackout) {
   constexpr Duration kHour = 2s;
-  start_cluster({.copies_per_site = 1, .timestamp_sample_interval = kHour});
+  // A scrub would log a recent timestamp, from which the nodes would continue after the blackout.
+  start_cluster({.copies_per_site = 1, .scrub_interval = 24h, .timestamp_sample_interval = kHour});
   const auto count_expiring_disks = [&](Timestamp version) {
     return std::ranges::count_if(get_cluster().get_disks(),
                                  [&](const Disk& disk) { return disk.get_expiry_timestamp() > version; });
@@ -74,6 +75,7 @@ TEST_F(OutcomeExpiryTest, OutcomeIsKeptForTheRetentionPeriodAcrossClockStepsAndA
     const std::vector<PeerId> peers = get_cluster().list_peers();
     for (const PeerId peer : peers) get_cluster().get_machine(peer).set_wall_clock_skew(step);
     cut_power(peers);
+    run_for(5s);
     restart(peers);
     const Timestamp version = get_scenario().put(kKey, "text", 30s).value().version();
     get_cluster().get_machine(1).set_wall_clock_skew(2 * step);
