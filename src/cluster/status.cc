@@ -169,10 +169,9 @@ class StatusBuilder {
       status.set_owner_site(get_site_name(map_, map_.get_disk_site(config.owner())));
       status.set_is_owner_home(map_.get_disk_site(config.owner()) == map_.get_home_site(volume.id()));
     }
-    const uint64_t now_seconds = evidence_.wall_micros / 1'000'000;
-    if (volume.degraded_since_seconds() != 0 && now_seconds > volume.degraded_since_seconds()) {
-      status.set_degraded_seconds(now_seconds - volume.degraded_since_seconds());
-    }
+    if (const auto degraded = evidence_.degraded_durations.find(volume.id());
+        degraded != evidence_.degraded_durations.end())
+      status.set_degraded_seconds(degraded->second / 1s);
 
     add_scrub(volume.last_scrub(), status);
     if (const auto blocked = blocked_counts_.find(volume.id()); blocked != blocked_counts_.end())

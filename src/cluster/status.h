@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/cluster_map.h"
+#include "common/runtime.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -26,7 +27,8 @@ struct StatusEvidence {
   bool has_map_conflict = false;
   // No quorum has recently confirmed the map, so a member that it shows in sync may have been evicted.
   bool is_map_unconfirmed = false;
-  uint64_t wall_micros = 0;
+  // How long each volume below its target of copies has been so.
+  std::map<VolumeId, Duration> degraded_durations;
 };
 
 // The redundancy ledger. A copy is healthy only if the map lists it as in sync and a current report shows

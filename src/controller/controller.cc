@@ -134,6 +134,7 @@ void Controller::handle_map_change(const wire::MapUpdate& update) {
   const auto is_change = [](const wire::Event& event) { return event.code().starts_with("DISKS_"); };
   if (update.is_complete() || std::ranges::any_of(update.events(), is_change))
     last_disk_change_time_ = runtime_.now();
+  degradation_.apply_update(update);
   const Timestamp sample = get_latest_sample(get_map().get_settings());
   if (std::exchange(latest_sample_, sample) != sample) latest_sample_time_ = runtime_.now();
 }
@@ -268,7 +269,7 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
                           .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
                           .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
                           .is_map_unconfirmed = !writer_.is_map_confirmed(),
-                          .wall_micros = runtime_.get_wall_micros()};
+                          .degraded_durations = degradation_.get_durations()};
   if (writer_.is_voting()) evidence.voting_controllers.insert(options_.id);
   for (const auto& [id, node] : get_map().get_nodes()) {
     if (const NodeRecord* record = reports_.find_current_record(id, now))

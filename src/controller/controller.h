@@ -11,6 +11,7 @@
 #include "common/timing.h"
 #include "common/transport.h"
 #include "controller/controller_peers.h"
+#include "controller/degradation_timer.h"
 #include "controller/failure_detector.h"
 #include "controller/map_writer.h"
 #include "controller/metadata_store.h"
@@ -75,6 +76,7 @@ class Controller : public PeerHandler {
   Runtime& runtime_;
   Transport& transport_;
   MetadataStore& store_;
+  DegradationTimer degradation_{runtime_};
   MapFollower follower_;
   MapWriter writer_;
   ReportTable reports_;

@@ -13,7 +13,7 @@ class WallClockTest : public ScenarioTest, public testing::WithParamInterface<Du
     for (const char* key : {"north/a", "south/a", "state/a"}) ASSERT_TRUE(put_text("text", key));
   }
 
-  void step_wall_clock(NodeId node) { get_cluster().get_machine(node).set_wall_clock_skew(GetParam()); }
+  void step_wall_clock(PeerId peer) { get_cluster().get_machine(peer).set_wall_clock_skew(GetParam()); }
 
   PendingPage start_page(NodeId node, const std::string& page_token = "", uint32_t partition_count = 0) {
     v1::ScanRequest request;
@@ -59,6 +59,14 @@ TEST_P(WallClockTest, NodeWithAnotherClockRepeatsTheStalenessOfTheFirstPage) {
   const v1::ScanResponse first = wait_for_page(start_page(1));
   EXPECT_NEAR(first.staleness_ms(), 650, 100);
   EXPECT_EQ(wait_for_page(start_page(4, first.next_page_token())).staleness_ms(), first.staleness_ms());
+}
+
+TEST_P(WallClockTest, DegradedTimeIgnoresAStep) {
+  cut_power(get_cluster().list_peers(kSouth));
+  run_for(5s);
+  step_wall_clock(kWitness);
+  run_for(5s);
+  EXPECT_NEAR(get_scenario().get_status().value().volumes(0).degraded_seconds(), 10, 1);
 }
 
 using OutcomeExpiryTest = ScenarioTest;
