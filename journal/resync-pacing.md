@@ -127,6 +127,59 @@ With two copies per site, failback then began after about half of the rebuild's 
 81%, and the drill failed. The cause is not established. A guess: South makes second copies of the lowest volumes first, which are North's,
 and risk then ranks them behind every last copy.
 
+### With one copy per site
+
+The guess was right. In a run with four nodes, the volumes that South owned finished first, and North's 21 stayed away until the last 5 s of 77. Each
+row below is one run of 3 GB, on a machine too contended for latencies. The link halves at 1,500 MB.
+
+| Variant | Sent when North's keyspace failed back |
+|---|---|
+| Before | about 2,500 MB (81% of the time, above) |
+| A site copies its own volumes first, and a source sends the lowest volume first instead of all in turn | 1,330 MB |
+| That, with the CPU budget limiting for much of the run (two runs) | about 1,560 MB |
+
+The first two changes were not measured separately. Little went to South's volumes meanwhile (about 100 MB). The rest of the delay is partial progress: four
+sources and the gaps between fetches keep about ten volumes half done, so three quarters of the volumes meant nine tenths of the bytes. The threshold is now half.
+
+Strict order starves the other replies, which had three consequences:
+
+- A starved reply sends one fragment a second, so that its fetch does not time out. It holds its disk's slot for long, so it no longer counts against a riskier volume.
+- Estimates per disk became useless (170 to 10,077 s, where 200 to 400 s was right). The controller now treats the link as one queue: 254 s, then falling steadily.
+- Deferred volumes had no size, so 3.4 GB showed as 1.5 GB. Every snapshot now fetches its state first.
+
+Not built:
+
+- Small messages before photos. The queue is in the link, not in the sender, so it needs live traffic to be paced to the link's rate. At 10 Gb/s a photo takes 0.5 ms.
+- Sparing a second crossing. Offices send to the owner directly, so a value crosses twice only while its keyspace's owners are split.
+
+Fewer, larger fragments would save system calls. *Model:* with 4 instead of 8 to a window, two bounds were just missed; with 3 and 2, a single sender used 75% and 53% of the spare capacity.
+
+## Short of CPU
+
+With the whole lab on 8 cores, p99 rose 3.4 and 4.0 times, and the pacer reported no node as limited by load. There were four causes:
+
+- The threshold rose to 16 ms at low rates, but 3 ms in each event loop already doubled the median.
+- The minimum share was per disk. At 25 ms of CPU delay, four disks still fetched 75 Mb/s.
+- A source's delay counted only in the 50 ms of its reply. The minimum of three samples was therefore mostly zero.
+- Log replay was not paced. With two copies, p50 stayed at 54 to 79 ms at the end, when the link carried little or no resync.
+
+Each node now has a CPU budget too, with one minimum share. Four nodes, one copy, 400 MB, single runs with 0.1 to 0.3 cores of steal, before the third cause was fixed:
+
+| CPU target | Healthy p50 / p99 ms | Rebuild p50 / p99 ms | Spare link used | Full redundancy |
+|---|---|---|---|---|
+| None | 12.9 / 39 | 28.2 / 78 | 74% | 45 s |
+| 2 ms | 13.9 / 37 | 21.2 / 94 | 78% | 42 s |
+| 1 ms (kept) | 19.7 / 53 | 23.6 / 67 | 39% | 77 s |
+
+The first paced replay took a permit for each 32 KiB, and followed live entries without one. On a machine beyond its capacity, 20 volumes then trailed their logs together,
+and had not finished after five minutes. A permit now shortens the backlog by 256 entries, so they finish in turn. What paced replay gains alone was not measured.
+
+## Timeouts on a slow link
+
+The strict proportion timed out 5 of 758 counters. An owner resent unacknowledged entries after 200 ms plus 100 ns a byte, which assumes 80 Mb/s, and each resend
+queued behind the original. On an idle 3 Mb/s link, two puts of 400 KB took 4.8 and 8.8 s instead of about 1.3, and the next small put up to 5.6 s. Any link with a queue over
+200 ms had the same feedback. The owner now sends an empty message instead, and resends only when the member reports a gap. A real loss costs one more round trip.
+
 ## The minimum round trip drifts
 
 A light load never empties the queue, so each new minimum includes part of the standing queue. *Model*, 100 Mb/s with 1 Mb/s live, over 40

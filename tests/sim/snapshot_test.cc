@@ -3,7 +3,28 @@
 namespace twinstore::sim {
 namespace {
 
-TEST_F(ScenarioTest, SnapshotOmitsRecordsWrittenAfterItsState) {
+class SnapshotInstallTest : public ScenarioTest {
+ protected:
+  // Returns once the member has the snapshot's state, and waits for its cells.
+  FaultId hold_chunks_of_wiped_member() {
+    const auto chunk_fetch_count = count_messages([](const Message& message) {
+      return message.fetch().volume() == 1 && message.fetch().snapshot().max_version() != 0;
+    });
+    const FaultId hold = get_network().add_fault(
+        {.sources = get_cluster().list_peers(),
+         .targets = get_cluster().list_peers(),
+         .selector = [](const Message& message) { return message.fetch().snapshot().max_version() != 0; },
+         .is_buffering = true});
+    const DiskId disk = get_south_member();
+    cut_power({disk});
+    get_cluster().get_disk(disk).wipe();
+    restart({disk});
+    EXPECT_TRUE(wait_until([&] { return *chunk_fetch_count > 0; }));
+    return hold;
+  }
+};
+
+TEST_F(SnapshotInstallTest, SnapshotOmitsRecordsWrittenAfterItsState) {
   start_cluster(1);
   ASSERT_TRUE(put_text("kept", "north/a"));
   ASSERT_TRUE(put_text("replaced", "north/b"));
@@ -15,19 +36,7 @@ TEST_F(ScenarioTest, SnapshotOmitsRecordsWrittenAfterItsState) {
   };
   const auto old_cell_count = count_cells("kept");
   const auto new_cell_count = count_cells("logged");
-  const auto chunk_fetch_count = count_messages([](const Message& message) {
-    return message.fetch().volume() == 1 && message.fetch().snapshot().max_version() != 0;
-  });
-  const FaultId hold = get_network().add_fault(
-      {.sources = get_cluster().list_peers(),
-       .targets = get_cluster().list_peers(),
-       .selector = [](const Message& message) { return message.fetch().snapshot().max_version() != 0; },
-       .is_buffering = true});
-  const DiskId disk = get_south_member();
-  cut_power({disk});
-  get_cluster().get_disk(disk).wipe();
-  restart({disk});
-  ASSERT_TRUE(wait_until([&] { return *chunk_fetch_count > 0; }));
+  const FaultId hold = hold_chunks_of_wiped_member();
   ASSERT_TRUE(put_text("logged", "north/b"));
   run_for(500ms);
   get_network().remove_fault(hold);
@@ -38,6 +47,25 @@ TEST_F(ScenarioTest, SnapshotOmitsRecordsWrittenAfterItsState) {
   cut_power({get_owner()});
   EXPECT_EQ(read_value("north/a").text(), "kept");
   EXPECT_EQ(read_value("north/b").text(), "logged");
+}
+
+TEST_F(SnapshotInstallTest, ReplayAfterSnapshotIsPacedAndEndsUnderLoad) {
+  start_cluster(1, {.read_latency = 20ms});
+  // The pacer reports the copies that hold or await a permit. The snapshot crosses the link; a replay does
+  // not.
+  const auto replay_report_count = count_messages([](const Message& message) {
+    return std::ranges::any_of(message.node_report().repairs().copies(), [](const auto& copy) {
+      return copy.volume() == 1 && !copy.has_link_priority() && copy.remaining_bytes() > 0;
+    });
+  });
+  ASSERT_TRUE(put_text("old"));
+  const FaultId hold = hold_chunks_of_wiped_member();
+  for (int index = 0; index < 100; ++index)
+    ASSERT_TRUE(put_text(std::string(32 << 10, 'x'), fmt::format("north/{}", index)));
+  start_workload();
+  get_network().remove_fault(hold);
+  ASSERT_TRUE(wait_for_full_redundancy());
+  EXPECT_GT(*replay_report_count, 0);
 }
 
 }  // namespace
