@@ -139,7 +139,10 @@ row below is one run of 3 GB, on a machine too contended for latencies. The link
 | That, with the CPU budget limiting for much of the run (two runs) | about 1,560 MB |
 
 The first two changes were not measured separately. Little went to South's volumes meanwhile (about 100 MB). The rest of the delay is partial progress: four
-sources and the gaps between fetches keep about ten volumes half done, so three quarters of the volumes meant nine tenths of the bytes. The threshold is now half.
+sources and the gaps between fetches keep about ten volumes half done, so three quarters of the volumes meant nine tenths of the bytes.
+
+A threshold of half was a wrong guess. Failback then began at 1,000 MB, but p99 rose from 51-57 to 71-100 ms, and live traffic from South stayed at 71-80 Mb/s: with split owners, values
+cross twice. It fell to 65 Mb/s only with two thirds at home, at 1,370 MB, so that is the threshold. It was chosen on this drill's figures.
 
 Strict order starves the other replies, which had three consequences:
 
@@ -156,7 +159,7 @@ Fewer, larger fragments would save system calls. *Model:* with 4 instead of 8 to
 
 ## Short of CPU
 
-With the whole lab on 8 cores, p99 rose 3.4 and 4.0 times, and the pacer reported no node as limited by load. There were four causes:
+With the whole lab on 8 cores, p99 rose 3.4 and 4.0 times, and the pacer seldom reported a node as limited by load. There were four causes:
 
 - The threshold rose to 16 ms at low rates, but 3 ms in each event loop already doubled the median.
 - The minimum share was per disk. At 25 ms of CPU delay, four disks still fetched 75 Mb/s.
