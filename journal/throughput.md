@@ -74,14 +74,43 @@ Smaller changes:
 With the loops saturated, the remaining CPU divides as follows: RocksDB 30% (memtable inserts 13, flushes and compactions 11, reads 7), sockets 14%, TLS 8%, and protocol
 logic with its allocations and protobuf about 40%, in which no function has more than 3.5%.
 
-## Hot keys
+## Fewer objects per transaction
 
-With Zipf keys and a 4 ms link, both systems hold the hottest key's lock for one round trip per write, and both stop near 800 tx/s. Letting blind puts
-commute would lift that limit, but breaks real-time order ([commit-protocol.md](commit-protocol.md)). Adds do commute, so one statewide ledger costs Twinstore little.
+An event loop that owns data is always busy at these rates: it spends its spare time on smaller batches. So CPU per transaction at a fixed rate does not show a gain, and latency does.
+At 22,000 tx/s with 10 owners, a quarter of their time was `send`, 12% TLS, 10% RocksDB reads and 10% the allocator and protobuf. The profile was flat, and its leaves were cache misses.
+
+Three alternating runs each, on 20 of 32 cores with a million keys, unless stated:
+
+| Change | Measurement | Kept |
+|---|---|---|
+| A prepare's records as one byte string, framed commands, and a digest algorithm that is looked up once (`695267c`) | p50 at 22,000 tx/s: 17.7, 17.7, 18.8 ms before; 14.5, 13.8, 14.9 after. p99: 33, 30, 32; then 27, 23, 27. | Yes |
+| ThinLTO, `-O3`, `-fno-plt` and static protobuf | p50 from the last row to 13.3, 13.0, 14.8 ms; p99 29, 23, 34. | No; about 5% of latency, for bitcode in the installed libraries and slower links. |
+| Poll etcd's status every 250 ms while its leader is settled | Five idle members used 0.18 to 0.24 cores each before. Not measured alone. | Yes |
+| jemalloc in the generator | glibc's allocator had 15% of its profile. Not measured alone. | Yes, for every system |
+| These, and the cell cache and merged flushes of [storage-throughput.md](storage-throughput.md) (`bc27ce7`) | Highest rate in 2 s steps: 24,439, 27,912, 12,735 tx/s before; 35,215, 37,340, 22,278 after. The third round was slow for both, without steal. | |
+| The owner applies its prepares without parsing them, and 32 connections per generator thread and node instead of 96 (`8afe915`) | 23,473, 35,125, 37,317 before; 23,473, 35,179, 32,684 after. **No gain shown.** The first round lost 4 cores to steal. Parsing had 3% of the profile. | Yes |
+
+The number of processes matters more than any of these. With more event loops than the cores can run at once, each hop waits for the scheduler.
+
+| Nodes per site | Owners | Highest rate, three runs |
+|---|---|---|
+| 10 | North | 35,215; 37,340; 22,278 |
+| 13 | North | 14,958; 35,215; 14,013 |
+| 16 | North | 10,084; 5,225; 6,347 |
+| 6 | Both sites | -; 37,230; 32,597 |
+| 7 | Both sites | -; 40,271; 30,623 |
+| 8 | Both sites | -; 35,177; 25,272 |
+
+A dash is a run that steal ruined.
+
+[hot-keys.md](hot-keys.md) covers Zipf keys.
 
 ## Not tried
 
-io_uring, several event loops per node, one journal per node, placement that improves batching, and RocksDB built without assertions (Debian's has them).
+- Several event loops per node. Sockets and TLS between the nodes of one machine take about 30% of an owner's time, and shared memory would save most of that. In the registry's topology
+  each node has its own machine, so it would save nothing there.
+- Sharing a connection among concurrent client calls. It would help only the benchmark, since every counter is a separate client.
+- One journal per node, placement that improves batching, and RocksDB built without assertions (Debian's has them).
 
 ## Two-commit comparison
 
