@@ -26,7 +26,7 @@ The overwrite then prepares above it. Uncontended transactions send no further m
 | The overwrite's decision arrives first, and the older value is applied last | A decision is logged only when no earlier holder of its keys is left. A new owner inherits in timestamp order. |
 | An owner fails before mirroring its prepare, and its successor prepares the resent message at a later timestamp | A prepare names its owner's first epoch. After asking for tentative votes the coordinator no longer updates it, so the successor refuses and a new attempt starts. |
 | A chain of overwrites never leaves a moment for a read | No overwrite follows while an earlier read waits, whatever its priority. The waiting reads and then the waiting writes each go as one group. |
-| A holder stays undecided, and acknowledged followers keep their other keys locked | At most 64 holders per key. |
+| A holder stays undecided, and acknowledged followers keep their other keys locked | At most 64 holders per key. Those keys get followers too, so nothing follows in a volume while a decision has waited 1 s for its predecessor. |
 
 Our first plan had every new owner refuse the prepares sent to its predecessor. That is simpler, but repeats every transaction that waited during a failover.
 

@@ -72,8 +72,8 @@ class Node final : public PeerHandler, private RecordBackend {
   DelayPacer pacer_;
   BurstAnnouncer announcer_;
   const NodeContext context_;
-  // Before volumes_, whose replicas use its stores.
   PauseTracker pauses_{runtime_.now()};
+  // Before volumes_, whose replicas use its stores.
   DiskSet disks_;
   SpaceGuard space_guard_{context_.map};
   VolumeHost volumes_;

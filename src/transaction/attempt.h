@@ -42,6 +42,10 @@ class Attempt final : public LockRequest {
 
   // Whether it is prepared, and other participants have left several seconds of queries unanswered.
   [[nodiscard]] bool is_blocked() const;
+  // Whether its decision has waited unusually long for an earlier holder of one of its keys.
+  [[nodiscard]] bool has_overdue_predecessor(Time now) const {
+    return stage_ == Stage::kPrepared && deferred_decision_ && now >= timeout_time_;
+  }
 
   void add_recipient(VoteRecipient recipient);
   // Those that have not been answered yet.

@@ -31,7 +31,7 @@ void LockTable::find_queues(LockRequest& request) {
   locks.resize(count, {});
 }
 
-bool LockTable::can_grant(const LockRequest& request) {
+bool LockTable::can_grant(const LockRequest& request) const {
   for (const LockRequest::Lock& lock : request.locks_) {
     for (const Queue::Entry& waiter : lock.queue->waiters) {
       if (request.is_brief || waiter.request->rank >= request.rank) break;
@@ -44,12 +44,12 @@ bool LockTable::can_grant(const LockRequest& request) {
   return true;
 }
 
-bool LockTable::can_follow_holders(const LockRequest& request, const Queue& queue) {
+bool LockTable::can_follow_holders(const LockRequest& request, const Queue& queue) const {
   // A read needs a moment without holders, which a chain of overwrites of higher priority would never leave.
   const auto is_earlier_read = [&](const Queue::Entry& waiter) {
     return waiter.request->is_brief && waiter.request->rank.age < request.rank.age;
   };
-  return queue.holders.size() < kMaxHolderCountToFollow &&
+  return is_following_allowed_ && queue.holders.size() < kMaxHolderCountToFollow &&
          std::ranges::all_of(
              queue.holders, [](const auto& holder) { return holder.request->is_ordered_; }) &&
          std::ranges::none_of(queue.waiters, is_earlier_read);

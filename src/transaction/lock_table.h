@@ -88,6 +88,8 @@ class LockTable {
   // Declares that the holder `request` needs no further lock in any volume, and that every later request gets
   // a higher timestamp than it can commit at. Overwrites may then hold its keys behind it.
   void mark_ordered(LockRequest& request);
+  // While false, an overwrite waits until the holders have released its keys.
+  void set_following_allowed(bool is_allowed) { is_following_allowed_ = is_allowed; }
   // Whether `request` holds a key behind another holder, whose write must take effect first.
   [[nodiscard]] static bool has_predecessor(const LockRequest& request);
 
@@ -98,8 +100,8 @@ class LockTable {
   using Queue = LockRequest::Queue;
 
   void find_queues(LockRequest& request);
-  static bool can_grant(const LockRequest& request);
-  static bool can_follow_holders(const LockRequest& request, const Queue& queue);
+  [[nodiscard]] bool can_grant(const LockRequest& request) const;
+  [[nodiscard]] bool can_follow_holders(const LockRequest& request, const Queue& queue) const;
   static void add_holder(LockRequest& request);
   void grant_waiters(Queue& queue);
   void send_notifications();
@@ -108,6 +110,7 @@ class LockTable {
   // Draining these in a loop keeps long chains of grants off the stack.
   std::deque<std::pair<LockRequest*, void (LockRequest::*)()>> notifications_;
   bool is_notifying_ = false;
+  bool is_following_allowed_ = true;
 };
 
 }  // namespace twinstore

@@ -177,10 +177,15 @@ bool Participant::is_expired(Timestamp start_timestamp) const {
 
 void Participant::tick(Time now) {
   blocked_count_ = 0;
+  bool has_overdue_predecessor = false;
   for (auto& [id, attempt] : attempts_) {
     attempt->tick(now);
     blocked_count_ += attempt->is_blocked() ? 1 : 0;
+    has_overdue_predecessor |= attempt->has_overdue_predecessor(now);
   }
+  // Each follower keeps its other keys locked, and those get followers too. The locks of one attempt that
+  // waits for an unavailable volume would spread to this whole volume.
+  owner_.locks.set_following_allowed(!has_overdue_predecessor);
 }
 
 }  // namespace twinstore
