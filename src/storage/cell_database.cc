@@ -87,6 +87,8 @@ class BatchBuilder {
 
  private:
   void delete_prefix(const std::string& prefix) {
+    // A longer key would get an insert hint; see create_rocksdb_options().
+    TWINSTORE_CHECK(prefix.size() <= kCellKeyPrefixBytes);
     deleted_ranges_.push_back({prefix, get_prefix_end(prefix)});
     TWINSTORE_CHECK(batch_.DeleteRange(prefix, deleted_ranges_.back().end).ok());
   }

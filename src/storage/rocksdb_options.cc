@@ -4,6 +4,7 @@
 #include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
@@ -142,7 +143,10 @@ rocksdb::Options create_rocksdb_options(const std::string& directory, const Cell
   result.write_buffer_size = flush_bytes / memtable_count;
   result.min_write_buffer_number_to_merge = memtable_count;
   result.max_write_buffer_number = 2 * memtable_count;
-  // Do not add insert hints: with range deletions they corrupt a memtable of RocksDB 7.8.
+  // Batches are sorted, so each insert searches from the previous one. The prefix is longer than the start
+  // key of any range deletion, which with a hint would corrupt a memtable of RocksDB 7.8.
+  result.memtable_insert_with_hint_prefix_extractor.reset(
+      rocksdb::NewFixedPrefixTransform(kCellKeyPrefixBytes + 1));
   result.allow_concurrent_memtable_write = false;
   result.memtable_whole_key_filtering = true;
   result.memtable_prefix_bloom_size_ratio = 0.02;
