@@ -2,6 +2,7 @@
 
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
+#include <rocksdb/perf_level.h>
 #include <unistd.h>
 
 #include <thread>
@@ -150,6 +151,7 @@ void run_with_niceness(int increment, const Task& job) {
     current_work_class = work_class;
     // On Linux it applies to the calling thread only. An increase cannot fail.
     std::ignore = nice(increment);
+    disable_perf_counters();
     job();
   }).join();
 }
@@ -189,6 +191,8 @@ class DiskEnv final : public rocksdb::EnvWrapper {
 };
 
 }  // namespace
+
+void disable_perf_counters() { rocksdb::SetPerfLevel(rocksdb::kDisable); }
 
 std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool) {
   return std::make_unique<DiskEnv>(disk, pool);

@@ -15,4 +15,7 @@ namespace twinstore {
 // one compaction at a time on `pool`. Its destructor waits for those jobs.
 std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool);
 
+// Applies to the calling thread. By default RocksDB counts every key comparison in thread-local storage.
+void disable_perf_counters();
+
 }  // namespace twinstore

@@ -265,6 +265,7 @@ Result<> CellDatabase::write(std::span<const CellMutation> mutations) {
 
 Result<> CellDatabase::write_batch(rocksdb::WriteBatch& batch) {
   TWINSTORE_TRY_IO(check_status(blob_collector_->apply_cutoff(*database_)));
+  disable_perf_counters();
   rocksdb::WriteOptions options;
   options.disableWAL = true;
   return check_status(database_->Write(options, &batch));
@@ -312,6 +313,7 @@ rocksdb::Status CellDatabase::read_cell(CellSpace space, std::string_view key, b
   const CellCache::SpaceVersion version = cell_cache_->begin_read(space);
   value = cell_cache_->find_cell(version, key);
   if (value) return rocksdb::Status::OK();
+  disable_perf_counters();
   rocksdb::ReadOptions options;
   options.read_tier = allows_io ? rocksdb::kReadAllTier : rocksdb::kBlockCacheTier;
   rocksdb::Status status = database_->Get(options, encode_cell_key(space, key), &value.emplace());
