@@ -20,7 +20,6 @@ constexpr Duration kReaderCacheTimeout = 30s;
 
 struct FrameWrite {
   uint64_t end_offset = 0;
-  Duration queue_wait{};
   Duration latency{};
 };
 
@@ -47,8 +46,7 @@ void DiskLog::append(VolumeId volume, std::vector<LogEntry> entries, Task on_syn
     add_record({RecordType::kEntry, volume, entry.epoch, entry.index, {}}, std::move(entry.payload));
   }
   if (executor_.get_session().is_stopped()) return;
-  if (groups_.empty()) add_group();
-  groups_.back().callbacks.push_back(std::move(on_synced));
+  (groups_.empty() ? get_open_group() : groups_.back()).callbacks.push_back(std::move(on_synced));
 }
 
 void DiskLog::write_metadata(VolumeId volume, std::string metadata) {
@@ -61,10 +59,13 @@ void DiskLog::remove_volume(VolumeId volume) {
   add_record({.type = RecordType::kRemoval, .volume = volume}, nullptr);
 }
 
-void DiskLog::add_group() {
-  groups_.push_back({.start_time = executor_.get_runtime().now()});
+DiskLog::Group& DiskLog::get_open_group() {
   // Deferring the write lets the rest of this loop turn join the group.
-  executor_.post([this] { submit_groups(); });
+  if (groups_.empty()) executor_.post([this] { start_write(); });
+  if (groups_.size() == (write_start_ ? 1 : 0) || groups_.back().byte_count >= kMaxGroupBytes) {
+    groups_.push_back({.start_time = executor_.get_runtime().now()});
+  }
+  return groups_.back();
 }
 
 void DiskLog::add_record(LogRecord record, Payload payload) {
@@ -74,84 +75,60 @@ void DiskLog::add_record(LogRecord record, Payload payload) {
     return executor_.get_session().fail(fmt::format("log write backlog exceeds {} bytes", kMaxBacklogBytes));
   }
   backlog_bytes_ += byte_count;
-  if (groups_.empty() || groups_.back().byte_count >= kMaxGroupBytes) add_group();
-  std::unique_lock lock(groups_.back().contents->mutex);
-  if (groups_.back().contents->is_sealed) {
-    add_group();
-    lock = std::unique_lock(groups_.back().contents->mutex);
-  }
-  Group& group = groups_.back();
+  Group& group = get_open_group();
   group.byte_count += byte_count;
-  group.contents->frame.records.push_back(record);
-  group.contents->payloads.push_back(std::move(payload));
+  group.records.push_back(record);
+  group.payloads.push_back(std::move(payload));
 }
 
-void DiskLog::submit_groups() {
-  // Only a group that was created while none existed can be empty.
-  if (!groups_.empty() && groups_.front().byte_count == 0) return finish_group();
-  while (submitted_count_ < groups_.size() && !is_submit_scheduled_) {
-    const bool is_busy = executor_.get_runtime().get_load().busy_fraction > kBusyLoopFraction;
-    const Duration interval = std::max(cells_.get_backpressure_delay(), is_busy ? kBusySyncInterval : 0ns);
-    const Duration delay = last_submit_time_ + interval - executor_.get_runtime().now();
-    if (delay > 0ns) {
-      is_submit_scheduled_ = true;
-      return executor_.schedule(delay, [this] {
-        is_submit_scheduled_ = false;
-        submit_groups();
-      });
-    }
-    if (!rotate_segment()) return;
-    submit_write(groups_[submitted_count_]);
-  }
-}
-
-void DiskLog::submit_write(Group& group) {
-  group.submit_time = last_submit_time_ = executor_.get_runtime().now();
-  group.contents->frame.sequence = catalog_.sequence + ++submitted_count_;
+void DiskLog::start_write() {
+  Group& group = groups_.front();
+  if (group.records.empty()) return finish_write();
+  const Time now = executor_.get_runtime().now();
+  const Duration elapsed = now - last_write_start_;
+  const bool is_busy = executor_.get_runtime().get_load().busy_fraction > kBusyLoopFraction;
+  const Duration interval = std::max(min_write_interval_, is_busy ? kBusySyncInterval : 0ns);
+  if (elapsed < interval) return executor_.schedule(interval - elapsed, [this] { start_write(); });
+  rotate_segment();
+  write_start_ = last_write_start_ = now;
+  // Shared with the disk thread, which may outlive this object.
+  const auto shared = std::make_shared<std::pair<LogFrame, std::vector<Payload>>>(
+      LogFrame{.sequence = catalog_.sequence + 1, .records = std::move(group.records)},
+      std::move(group.payloads));
   executor_.execute(
       write_queue_, WorkClass::kCounter,
-      [writer = writer_, contents = group.contents, submit_time = SteadyClock::now()] {
-        {
-          const std::lock_guard lock(contents->mutex);
-          contents->is_sealed = true;
-        }
+      [writer = writer_, shared] {
         const auto start = SteadyClock::now();
-        return writer->write_frame(contents->frame.sequence, contents->frame.records)
-            .map([&](uint64_t end_offset) {
-              return FrameWrite{end_offset, start - submit_time, SteadyClock::now() - start};
-            });
+        return writer->write_frame(shared->first.sequence, shared->first.records)
+            .map([&](uint64_t end_offset) { return FrameWrite{end_offset, SteadyClock::now() - start}; });
       },
-      [this](FrameWrite write) {
-        LogFrame& frame = groups_.front().contents->frame;
+      [this, shared](FrameWrite write) {
+        LogFrame& frame = shared->first;
         frame.end_offset = write.end_offset;
         catalog_.apply_frame(writer_->get_id(), frame);
         for (const LogRecord& record : frame.records) {
           if (record.type == RecordType::kRemoval) pending_removals_.extract(record.volume);
         }
         sync_latency_ += (write.latency - sync_latency_) / 8;
-        evidence_time_ = groups_.front().submit_time + write.queue_wait;
-        last_write_end_ = evidence_time_ + write.latency;
-        --submitted_count_;
-        finish_group();
+        evidence_time_ = last_write_start_;
+        finish_write();
       });
 }
 
-void DiskLog::finish_group() {
+void DiskLog::finish_write() {
   Group finished = std::move(groups_.front());
   groups_.pop_front();
+  write_start_.reset();
   backlog_bytes_ -= finished.byte_count;
-  submit_groups();
+  // Only a group that was created while none existed can be empty, so this does not recurse.
+  if (!groups_.empty()) start_write();
   executor_.get_session().run_callbacks(std::move(finished.callbacks));
 }
 
 // A full segment keeps growing until its successor is ready, so no write waits for one.
-bool DiskLog::rotate_segment() {
-  uint64_t end_offset = catalog_.segment_ends.rbegin()->second;
-  for (size_t index = 0; index <= submitted_count_; ++index)
-    end_offset += kFrameHeaderBytes + groups_[index].byte_count;
-  if (spare_writer_ && end_offset > writer_->get_initial_size()) {
-    // Recovery replays only the checkpoint's last segment, so the previous one must be complete.
-    if (submitted_count_ != 0) return false;
+void DiskLog::rotate_segment() {
+  const uint64_t end_offset = catalog_.segment_ends.rbegin()->second + groups_.front().byte_count;
+  if (spare_writer_ && end_offset + kFrameHeaderBytes > writer_->get_initial_size()) {
     writer_ = std::exchange(spare_writer_, nullptr);
     catalog_.segment_ends[writer_->get_id()] = kFirstFrameOffset;
     write_checkpoint();
@@ -175,7 +152,6 @@ bool DiskLog::rotate_segment() {
           is_creating_spare_ = false;
         });
   }
-  return true;
 }
 
 std::vector<LogRun> DiskLog::get_runs(VolumeId volume) const {
@@ -297,13 +273,11 @@ uint64_t DiskLog::get_full_segment_bytes() const {
 
 DiskHealth DiskLog::get_health() const {
   const Time now = executor_.get_runtime().now();
-  const bool is_writing = submitted_count_ != 0;
-  const Time write_start = is_writing ? std::max(groups_.front().submit_time, last_write_end_) : now;
-  const size_t first_waiting = is_writing ? 1 : 0;
+  const size_t first_waiting = write_start_ ? 1 : 0;
   return {
       .write_counter = catalog_.sequence,
-      .stall = now - std::min(write_start, probe_start_.value_or(now)),
-      .stalled_bytes = static_cast<uint32_t>(is_writing ? groups_.front().byte_count : 0),
+      .stall = now - std::min(write_start_.value_or(now), probe_start_.value_or(now)),
+      .stalled_bytes = static_cast<uint32_t>(write_start_ ? groups_.front().byte_count : 0),
       .evidence_age = now - evidence_time_,
       .sync_latency = sync_latency_,
       .queue_delay = groups_.size() > first_waiting ? now - groups_[first_waiting].start_time : Duration{}};

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <mutex>
 
 #include "storage/cell_store.h"
 #include "storage/disk_session.h"
@@ -15,12 +14,13 @@ namespace twinstore {
 // The methods that DiskStore also has follow its contract.
 class DiskLog {
  public:
-  // `cells` decides which entries may be trimmed, and applies backpressure. `writer` continues the catalog's
-  // last segment.
+  // `cells` decides which entries may be trimmed. `writer` continues the catalog's last segment.
   DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk, CellStore& cells,
           LogCatalog catalog, std::shared_ptr<SegmentWriter> writer);
 
   void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced);
+  // Spaces the writes that start from now on.
+  void set_min_write_interval(Duration interval) { min_write_interval_ = interval; }
   void write_metadata(VolumeId volume, std::string metadata);
   void remove_volume(VolumeId volume);
   [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const;
@@ -36,32 +36,20 @@ class DiskLog {
   [[nodiscard]] Task create_close_task() const;
 
  private:
-  // Takes records until the disk thread starts to write it, so that a write follows its predecessor without
-  // a turn of the event loop in between.
-  struct OpenFrame {
-    std::mutex mutex;
-    bool is_sealed = false;
-    LogFrame frame;
-    // Own the records' payloads.
-    std::vector<Payload> payloads;
-  };
-
   struct Group {
     Time start_time{};
-    Time submit_time{};
     size_t byte_count = 0;
-    // Shared with the disk thread, which may outlive this object.
-    std::shared_ptr<OpenFrame> contents = std::make_shared<OpenFrame>();
+    std::vector<LogRecord> records;
+    // Own the records' payloads.
+    std::vector<Payload> payloads;
     std::vector<Task> callbacks;
   };
 
-  void add_group();
+  Group& get_open_group();
   void add_record(LogRecord record, Payload payload);
-  void submit_groups();
-  void submit_write(Group& group);
-  void finish_group();
-  // Returns false if the next group must wait until the submitted ones have finished.
-  bool rotate_segment();
+  void start_write();
+  void finish_write();
+  void rotate_segment();
   void probe_device();
   std::set<SegmentId> select_trimmed_segments();
   void write_checkpoint();
@@ -83,13 +71,12 @@ class DiskLog {
   // Includes those still being renamed.
   int recycled_count_ = 0;
 
-  // The first `submitted_count_` groups are in `write_queue_`.
+  // The first group is being written if `write_start_` is set.
   std::deque<Group> groups_;
-  size_t submitted_count_ = 0;
   size_t backlog_bytes_ = 0;
-  bool is_submit_scheduled_ = false;
-  Time last_submit_time_{};
-  Time last_write_end_{};
+  std::optional<Time> write_start_;
+  Duration min_write_interval_{};
+  Time last_write_start_{};
   std::optional<Time> probe_start_;
   // The start of the last write or probe that finished.
   Time evidence_time_;
