@@ -57,7 +57,6 @@ class DirectoryStore final : public DiskStore {
   }
 
   void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) override {
-    log_.set_min_write_interval(cells_.get_backpressure_delay());
     if (is_running()) log_.append(volume, std::move(entries), std::move(on_synced));
   }
   void write_metadata(VolumeId volume, std::string metadata) override {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/batching_interval.h"
 #include "storage/disk_layout.h"
 
 namespace twinstore {
@@ -12,10 +13,6 @@ constexpr size_t kMaxGroupBytes = size_t{4} << 20;
 constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 constexpr uint64_t kMinRetainedSegmentCount = 8;
 constexpr int kMaxRecycledCount = 2;
-// While the event loop is this busy, the log syncs less often than it could. Its groups grow, which saves
-// wake-ups and device interrupts (journal/throughput.md).
-constexpr double kBusyLoopFraction = 0.6;
-constexpr Duration kBusySyncInterval = 2ms;
 constexpr Duration kReaderCacheTimeout = 30s;
 
 struct FrameWrite {
@@ -86,8 +83,8 @@ void DiskLog::start_write() {
   if (group.records.empty()) return finish_write();
   const Time now = executor_.get_runtime().now();
   const Duration elapsed = now - last_write_start_;
-  const bool is_busy = executor_.get_runtime().get_load().busy_fraction > kBusyLoopFraction;
-  const Duration interval = std::max(min_write_interval_, is_busy ? kBusySyncInterval : 0ns);
+  const Duration interval =
+      std::max(cells_.get_backpressure_delay(), get_batching_interval(executor_.get_runtime()));
   if (elapsed < interval) return executor_.schedule(interval - elapsed, [this] { start_write(); });
   rotate_segment();
   write_start_ = last_write_start_ = now;
@@ -274,13 +271,14 @@ uint64_t DiskLog::get_full_segment_bytes() const {
 DiskHealth DiskLog::get_health() const {
   const Time now = executor_.get_runtime().now();
   const size_t first_waiting = write_start_ ? 1 : 0;
-  return {
-      .write_counter = catalog_.sequence,
-      .stall = now - std::min(write_start_.value_or(now), probe_start_.value_or(now)),
-      .stalled_bytes = static_cast<uint32_t>(write_start_ ? groups_.front().byte_count : 0),
-      .evidence_age = now - evidence_time_,
-      .sync_latency = sync_latency_,
-      .queue_delay = groups_.size() > first_waiting ? now - groups_[first_waiting].start_time : Duration{}};
+  const Duration wait = groups_.size() > first_waiting ? now - groups_[first_waiting].start_time : Duration{};
+  return {.write_counter = catalog_.sequence,
+          .stall = now - std::min(write_start_.value_or(now), probe_start_.value_or(now)),
+          .stalled_bytes = static_cast<uint32_t>(write_start_ ? groups_.front().byte_count : 0),
+          .evidence_age = now - evidence_time_,
+          .sync_latency = sync_latency_,
+          // A wait within the batching interval is no sign of congestion.
+          .queue_delay = std::max(wait - get_batching_interval(executor_.get_runtime()), Duration{})};
 }
 
 Task DiskLog::create_close_task() const {

@@ -14,13 +14,12 @@ namespace twinstore {
 // The methods that DiskStore also has follow its contract.
 class DiskLog {
  public:
-  // `cells` decides which entries may be trimmed. `writer` continues the catalog's last segment.
+  // `cells` decides which entries may be trimmed, and applies backpressure. `writer` continues the catalog's
+  // last segment.
   DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk, CellStore& cells,
           LogCatalog catalog, std::shared_ptr<SegmentWriter> writer);
 
   void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced);
-  // Spaces the writes that start from now on.
-  void set_min_write_interval(Duration interval) { min_write_interval_ = interval; }
   void write_metadata(VolumeId volume, std::string metadata);
   void remove_volume(VolumeId volume);
   [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const;
@@ -75,7 +74,6 @@ class DiskLog {
   std::deque<Group> groups_;
   size_t backlog_bytes_ = 0;
   std::optional<Time> write_start_;
-  Duration min_write_interval_{};
   Time last_write_start_{};
   std::optional<Time> probe_start_;
   // The start of the last write or probe that finished.

@@ -1,5 +1,7 @@
 #include "transaction/command_log.h"
 
+#include "common/batching_interval.h"
+
 namespace twinstore {
 namespace {
 
@@ -20,14 +22,19 @@ void CommandLog::add_command(CommandKind kind, const google::protobuf::MessageLi
 
 void CommandLog::flush_soon() {
   if (std::exchange(is_flush_posted_, true)) return;
-  runtime_.post(lifetime_.bind([this] {
+  Task task = lifetime_.bind([this] {
     is_flush_posted_ = false;
     flush();
-  }));
+  });
+  const Duration delay = last_proposal_time_ + get_batching_interval(runtime_) - runtime_.now();
+  if (delay > 0ns) return runtime_.schedule(delay, std::move(task));
+  runtime_.post(std::move(task));
 }
 
 void CommandLog::flush() {
-  if (!batch_.empty()) mirror_.propose(std::exchange(batch_, {}));
+  if (batch_.empty()) return;
+  last_proposal_time_ = runtime_.now();
+  mirror_.propose(std::exchange(batch_, {}));
 }
 
 void CommandLog::tick() {

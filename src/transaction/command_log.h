@@ -12,7 +12,8 @@ class CommandLog {
   CommandLog(Runtime& runtime, Mirror& mirror) : runtime_(runtime), mirror_(mirror) {}
 
   void add_command(CommandKind kind, const google::protobuf::MessageLite& message);
-  // Proposes the commands added so far, together with any added in this turn of the event loop.
+  // Proposes the commands added so far, together with any added in this turn of the event loop, or
+  // on a busy loop within its batching interval.
   void flush_soon();
   void tick();
 
@@ -24,6 +25,7 @@ class CommandLog {
 
   std::string batch_;
   Time flush_time_{};
+  Time last_proposal_time_{};
   bool is_flush_posted_ = false;
   Lifetime lifetime_;
 };
