@@ -110,9 +110,10 @@ std::shared_ptr<const wire::Prepare> Participant::take_logged_prepare() {
 
 void Participant::handle_applied_prepare(const wire::Prepare& prepare) {
   Attempt& attempt = *attempts_.at(prepare.attempt_id());
-  attempt.handle_applied_prepare();
+  // First, because the attempt may release its locks, and a waiting read then reports the durability.
   if (owner_.mirror.get_durability() != v1::DURABILITY_TWO_SITES)
     owner_.single_site_timestamp = prepare.timestamp();
+  attempt.handle_applied_prepare();
   for (const VoteRecipient recipient : attempt.take_recipients()) {
     send_vote(prepare.attempt_id(), recipient, make_prepared_vote(prepare, owner_.mirror.get_durability()));
   }

@@ -42,6 +42,26 @@ TEST_F(DurabilityTest, TransactionThatANewOwnerResolvesSaysTwoSites) {
   EXPECT_EQ(wait_for_commit(pending).value().durability(), v1::DURABILITY_TWO_SITES);
 }
 
+TEST_F(DurabilityTest, QueryThatWaitsForAnOverwriteInOneSiteSaysTwoDiskGroups) {
+  cut_power(get_cluster().list_peers(kSouth));
+  ASSERT_EQ(commit_put("first"), v1::DURABILITY_TWO_DISK_GROUPS);
+  const FaultId hold = hold_messages(Message::kAppendAck);
+  start_commit(make_put("second", kKey, "second"), get_owner());
+  run_for(20ms);
+  // It prepares behind the second, so it is decided when its prepare is applied.
+  const v1::CommitRequest request = make_put("third", kKey, "third");
+  const PendingCommit pending = start_commit(request, get_owner());
+  run_for(20ms);
+  std::optional<Result<v1::CommitResponse>> stored;
+  get_scenario().add_client().get_transaction(request, {}, [&](auto result) { stored = std::move(result); });
+  run_for(100ms);
+  ASSERT_FALSE(stored);
+  get_network().remove_fault(hold);
+  ASSERT_TRUE(wait_until([&] { return stored.has_value(); }));
+  EXPECT_EQ(stored->value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
+  EXPECT_EQ(wait_for_commit(pending).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
+}
+
 TEST_F(DurabilityTest, ResendsTellWritesOfAnOutageFromLaterOnesWhileTheSiteCatchesUp) {
   cut_power(get_cluster().list_peers(kSouth));
   ASSERT_EQ(commit_put("outage"), v1::DURABILITY_TWO_DISK_GROUPS);
