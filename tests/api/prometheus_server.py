@@ -16,7 +16,7 @@ RULES = (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()
 
 
 class PrometheusServer:
-    """Runs until `test` ends. It uses the example configuration, with the lab's nodes and intervals of 1 s."""
+    """Runs until `test` ends. It uses the example configuration, with the lab's nodes and intervals of 3 s."""
 
     def __init__(self, test: LabTestCase, rules: str = RULES) -> None:
         self.test = test
@@ -25,7 +25,8 @@ class PrometheusServer:
         self.directory.mkdir()
         sites = json.loads(test.config_path.read_text())["sites"]
         targets = [url.removeprefix("https://") for urls in sites.values() for url in urls]
-        config = (REPOSITORY / "deploy/prometheus/prometheus.yml").read_text().replace("15s", "1s")
+        # The interval is also the scrape timeout, and a node without a controller answers after 2 s.
+        config = (REPOSITORY / "deploy/prometheus/prometheus.yml").read_text().replace("15s", "3s")
         (self.directory / "prometheus.yml").write_text(re.sub(r"targets: .*", f"targets: {targets}", config))
         (self.directory / "alerts.yml").write_text(rules)
         shutil.copy(test.lab_directory / "ca/ca.pem", self.directory)
