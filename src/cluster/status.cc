@@ -280,6 +280,23 @@ class StatusBuilder {
     status.set_state(is_cut_off ? v1::COMPONENT_STATE_DOWN : v1::COMPONENT_STATE_UP);
   }
 
+  // Whether a site's disk groups could hold its `used_bytes` without the largest one.
+  [[nodiscard]] bool has_rebuild_room(const std::map<std::string_view, uint64_t>& group_capacities,
+                                      uint64_t used_bytes) const {
+    const uint64_t copy_count = std::max(map_.get_settings().copies_per_site(), 1U);
+    // A group holds at most one copy of each volume, so it cannot use more space than this.
+    const uint64_t copy_bytes = used_bytes / copy_count;
+    uint64_t total_bytes = 0;
+    uint64_t largest_bytes = 0;
+    for (const auto& [group, capacity] : group_capacities) {
+      const uint64_t usable_bytes =
+          std::min(copy_bytes, static_cast<uint64_t>(kFillingFraction * static_cast<double>(capacity)));
+      total_bytes += usable_bytes;
+      largest_bytes = std::max(largest_bytes, usable_bytes);
+    }
+    return group_capacities.size() > copy_count && total_bytes - largest_bytes >= copy_count * copy_bytes;
+  }
+
   void add_site(SiteId site) {
     v1::SiteStatus& status = *status_.add_sites();
     status.set_name(get_site_name(map_, site));
@@ -302,13 +319,7 @@ class StatusBuilder {
     }
     status.set_disk_group_count(groups.size());
     status.set_up_disk_group_count(up_group_capacities.size());
-    uint64_t largest_capacity = 0;
-    for (const auto& [group, bytes] : up_group_capacities)
-      largest_capacity = std::max(largest_capacity, bytes);
-    status.set_has_rebuild_room(up_group_capacities.size() > map_.get_settings().copies_per_site() &&
-                                static_cast<double>(status.used_bytes()) <=
-                                    kFillingFraction *
-                                        static_cast<double>(status.capacity_bytes() - largest_capacity));
+    status.set_has_rebuild_room(has_rebuild_room(up_group_capacities, status.used_bytes()));
     if (!is_site_impaired(up_group_capacities.size(), groups.size())) {
       status.set_state(v1::COMPONENT_STATE_UP);
     } else if (!has_unknown_disk) {

@@ -125,5 +125,29 @@ TEST(StatusTest, EmptyMapIsUnknown) {
   EXPECT_EQ(build_status(ClusterMap(), {}).health(), v1::HEALTH_UNKNOWN);
 }
 
+TEST(StatusTest, RebuildRoomNeedsSpaceInSeparateDiskGroups) {
+  // North has one disk in each of three groups, and two copies of 200 bytes.
+  const auto has_rebuild_room = [](uint64_t third_capacity_bytes) {
+    ClusterMap map = make_map({.nodes_per_site = 3, .disks_per_node = 1});
+    wire::MapUpdate update;
+    wire::NodeReport report;
+    for (const DiskId id : {1, 2, 3}) {
+      wire::DiskInfo& disk = *update.add_disks() = map.get_disk(id);
+      disk.set_state(wire::DISK_STATE_UP);
+      disk.set_incarnation(1);
+      wire::DiskReport& disk_report = *report.add_disks();
+      disk_report.set_id(id);
+      disk_report.set_incarnation(1);
+      disk_report.set_used_bytes(id == 3 ? 0 : 200);
+      disk_report.set_capacity_bytes(id == 3 ? third_capacity_bytes : 10'000);
+    }
+    map.stamp_update(update);
+    EXPECT_TRUE(map.apply(update));
+    return build_status(map, {.node_reports = {{1, &report}}}, {}).sites(0).has_rebuild_room();
+  };
+  EXPECT_TRUE(has_rebuild_room(240));
+  EXPECT_FALSE(has_rebuild_room(230));
+}
+
 }  // namespace
 }  // namespace twinstore
