@@ -26,7 +26,10 @@ bool OwnerCall::needs_resend(const NodeContext& context, VolumeId volume, Time n
 
 Result<> check_volume_available(const NodeContext& context, VolumeId volume, bool needs_log) {
   const ClusterMap& map = context.map;
-  const wire::VolumeConfig& config = map.get_volume(volume).config();
+  const wire::VolumeInfo* info = map.find_volume(volume);
+  if (info == nullptr)
+    return make_error(ErrorCode::kUnavailable, "the keyspace's volumes have not been created yet");
+  const wire::VolumeConfig& config = info->config();
   if (config.owner() == 0) return make_error(ErrorCode::kUnavailable, "volume {} has no owner", volume);
   if (needs_log && get_write_durability(map, config) == v1::DURABILITY_UNSPECIFIED) {
     return make_error(ErrorCode::kUnavailable, "volume {} has one failure domain left, and a write needs two",

@@ -4,7 +4,7 @@ import re
 import subprocess
 import unittest
 
-from maintenance_test_case import MaintenanceTestCase, Status, find_free_addresses
+from maintenance_test_case import MaintenanceTestCase, Status, find_free_addresses, has_finding
 
 
 def has_no_copy(status: Status, name_prefix: str) -> bool:
@@ -63,6 +63,18 @@ class HardwareChangeTest(MaintenanceTestCase):
         self.run_lab("up")
         self.wait_for_disk_state("north-01-d04", "UP")
         self.assertEqual(self.read_records("added"), expected)
+
+    def test_requests_wait_for_the_volumes_of_a_new_keyspace(self) -> None:
+        # While a disk has just gone down, the controller delays new volumes.
+        self.inject_faults("kill", "node:north-02")
+        self.wait_for_disk_state("north-02-d01", "DOWN")
+        self.run_command("keyspace add added --volumes 2")
+        # These may be refused, but must not stop a node.
+        for line in ("scan added/ --timeout 1", "get added/key --timeout 1", "put added/key value --timeout 1"):
+            self.run_program("bash", "-c", f"twinstore {line}; :")
+        self.run_program("timeout", "120", "bash", "-c", "until twinstore put added/key value; do sleep 0.2; done")
+        self.inject_faults("start", "node:north-02")
+        self.wait_for_status(lambda status: not has_finding(status, "NODES_DOWN"))
 
     def test_replace_disk(self) -> None:
         expected = self.write_records("replaced")
