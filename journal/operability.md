@@ -36,14 +36,21 @@ marked passed the checker, with every key read back.
 | `NODES_DOWN`, `VOLUMES_DEGRADED` | A node loses power | Start it | Caught up. |
 | `DISKS_DOWN` | A disk hangs | `disk drain` | **Nothing happened**, because its copies were still expected back for ten minutes. A drain now ends that wait. |
 | `DISKS_FAILED` | A disk fails | `disk replace`, empty disk | In service again. |
-| `DISKS_FILLING`, `NO_REBUILD_ROOM` | One node's capacity is cut to its use | `node add`, twice | Room restored, and copies moved. |
+| `DISKS_FILLING`, `NO_REBUILD_ROOM` | One node's capacity is cut to its use | `node add`, twice | Room restored, and copies moved. **`NO_REBUILD_ROOM` appeared only while the small disks were evicted**, because the check summed capacity over disk groups; fixed. |
 | `TwinstoreDataQuarantined` | Files are corrupted | Delete the quarantine, restart | Cleared. |
-| `TwinstoreCountersSlow`, `TwinstoreNodeNotScraped` | A 3 Mb/s link; a revoked token | Read `/metrics` | It named the link; the reply named the token. |
+| `TwinstoreCountersSlow`, `TwinstoreNodeNotScraped` | A 3 Mb/s link; a revoked token | Query the queueing delay; read the targets page | It named the link; the page showed 401. `TwinstoreCountersRefused` and `TwinstoreClusterNotScraped` fired too. |
+| `STARTING` | A first start without the witness and three nodes; `keyspace add` under load | `controller list`, start them | **Status showed no code** before the map existed; its error now names `controller list`. **A put just after `keyspace add` stopped two nodes** in one of two runs: it looked up a volume that did not exist yet, and the client's failover took it to the next node. With a disk down the interval is 10 s, and it stopped every node. Fixed. |
+| `TwinstoreScrubOverdue`, `TwinstoreVerificationOverdue` | A node dies, and a disk hangs | `volume show`, `disk list`, bring both back | Both resolved. **The runbook did not name a hung disk.** |
+| `TwinstoreCertificateExpiring` | Certificates for one day | `certificate renew`, reload | Resolved. **The alert is new:** nothing had warned of the day on which all certificates expire. |
 
-`STARTING` and the two overdue alerts have no step but waiting or starting processes, and were not provoked. The Prometheus alerts themselves fire only in the rule tests.
+Debian's Prometheus scrapes each of these clusters, and every alert has fired in it. The script shortens the rules' minutes to seconds, and 14 days to
+two scrub intervals; `monitoring.cluster` fires two of the rules unchanged. With scrapes timing out after 1 s, `TwinstoreHealthUnknown` never fired, because a node
+without a controller answers after 2 s. That was the script's error; the shipped timeout is 10 s.
+
+The eight cores of these later runs were oversubscribed several times, so they show correctness and nothing about latency.
 
 ## Input variants
 
 CSV, JSON Lines, the topology, `config.toml` and `client.json` were rewritten in about 240 ways, as spreadsheets and editors save them. None was misread. An empty CSV
 file imported with exit code 0, and a syntax error in `client.json` named no line, or in Python no file; those are fixed.
-Semicolons, tabs, title rows and formatted numbers are refused with the line and the remedy.
+Title rows and formatted numbers are refused with the line and the remedy. A CSV file's delimiter is taken from its header.

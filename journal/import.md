@@ -1,0 +1,46 @@
+# Import speed, and a full site
+
+Earlier steps are in [maintenance.md](maintenance.md#import).
+
+## Speed
+
+An import ran at 36 to 143 MB/s on a device where `dd` writes 960. The cluster and the method are those of
+[backup.md](../docs/backup.md#speed). The nodes were of commit fdb316e throughout, and the clients alternated. Each cell has three runs, in seconds.
+The third round, except in the first column, lost 5 to 24 core-seconds to other tenants.
+
+| Client | 100 KB, JSON Lines | 100 KB, CSV | 400 bytes, JSON Lines | 400 bytes, CSV |
+|---|---|---|---|---|
+| Before | 7.3, 7.3, 7.0 | 17.7, 16.1, 20.9 | 8.4, 8.8, 11.0 | 9.9, 10.3, 12.2 |
+| Parallel blocks, without libcsv | 6.1, 5.8, 5.9 | 5.9, 6.0, 7.8 | 8.2, 7.4, 10.1 | 7.7, 7.9, 10.1 |
+| Also one volume per batch | 5.2, 4.3, 5.4 | 6.1, 5.8, 7.7 | 6.6, 7.4, 8.7 | 6.7, 6.9, 9.5 |
+
+Two earlier runs of the second client, of 28 and 44 s, overlapped another load test on the machine.
+
+- **Parsing.** One thread parsed the file twice. libcsv read 155 MB/s, so the checking pass alone took 8.6 s. Threads with libcsv would have kept its 17
+  core-seconds, so a splitter replaced it; the two changes were not timed apart. The splitter and libcsv agreed on 5 million random inputs of up to
+  13 bytes, each cut at a random block boundary. `variants` found no misread in 97 rewritten files.
+- **Batches.** They were split by hash modulo 32, so each spanned all volumes of its keyspace unless their count divided 32. The clue was a run with
+  `--volumes 8`: 4.3 s instead of 7.1. One volume per batch saves the nodes 12 to 19% of their CPU. It gained nothing for large CSV records, where the client
+  still spends 11 core-seconds of a shared machine.
+- **Cost.** Up to 64 batches now run at once, not 32. Beside 500 tx/s, counter p99 was 120, 99 and 166 ms before, and 128, 128 and 142 after. There admission
+  control sets the pace: 25, 22 and 27 s before, and 22, 24 and 26 after.
+
+What remains is in the nodes:
+
+| Records | Cause |
+|---|---|
+| 100 KB | The device receives 5.1 to 5.4 GB for 1 GB. Four are the logs and cells of two copies; the fifth was not traced. Allocating page cache, mostly for blob files, took 16% of the machine. |
+| 400 bytes | 27 to 32 µs of CPU a record, and 7.7 bytes written for each byte. The profile is flat: building tables takes 8% of the machine, prepares 7%, and `memmove` 5%. |
+
+In both profiles, etcd took 10% of the machine.
+
+## A full site
+
+A full disk and a busy cluster both answer `resource_exhausted`, so an import waited without limit and printed nothing.
+
+| Option | Result |
+|---|---|
+| A limit on all busy waits | A short one ends an import that should outlast the peak hours, and a long one hides the full disk. |
+| Another error code | Clients and checkers would have to learn that it also means "nothing was applied". |
+| Infer it from the long `Retry-After` | It would break when admission control changes its delays. |
+| A header, `Twinstore-Disk-Full` | Chosen. A busy import still waits without limit, and now prints the refusal. |
