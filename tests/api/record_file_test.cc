@@ -85,7 +85,11 @@ TEST_F(RecordFileTest, RowsAndLineNumbersCrossBlocks) {
     for (size_t offset = 0; offset <= row.size(); ++offset) {
       std::string contents = "key,value" + ending + "north/a,";
       contents.resize(kRecordFileBlockBytes - offset - ending.size(), 'x');
-      contents += ending + row + "north/c," + std::string(kRecordFileBlockBytes, 'y') + ending;
+      contents.append(ending)
+          .append(row)
+          .append("north/c,")
+          .append(kRecordFileBlockBytes, 'y')
+          .append(ending);
       EXPECT_THAT(read_records(contents, {.is_csv = true}), HasSubstr(R"({"text":"1\"\n\"2"})"));
       EXPECT_THAT(read_records(contents + "north/d", {.is_csv = true}),
                   HasSubstr(":6: the row has 1 fields"));
