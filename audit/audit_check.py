@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from audit_history import OK, REFUSALS, History, Json, group_transactions
+from audit_hot_keys import HOT_MARKER
 from audit_records import (
     check_accesses,
     check_outcomes,
@@ -18,6 +19,7 @@ from audit_service import (
     check_replies,
     check_status,
     count_keyspace_volumes,
+    count_unexplained_labels,
     is_snapshot_refusal,
     list_written_volumes,
     measure_longest_gap,
@@ -68,12 +70,16 @@ def check_history(history: History) -> Verdict:
         for entry in transactions.values()
         if len(list_written_volumes(entry, volume_counts)) > MAX_NARROW_VOLUME_COUNT
     ]
+    hot_writes = [access for access in accesses if access.is_write and HOT_MARKER in access.key]
     figures = {
         "calls": len(history.calls),
         "committed": len(committed),
         "single_site": sum(
             entry.replies[0].response.get("durability") != "DURABILITY_TWO_SITES" for entry in committed
         ),
+        "single_site_unexplained": count_unexplained_labels(history, committed),
+        "hot_committed": len({access.source for access in hot_writes}),
+        "peak_key_writes_per_s": max(Counter((write.key, int(write.end)) for write in hot_writes).values(), default=0),
         "refused": sum(entry.is_refused for entry in transactions.values()),
         "resent": sum(len(entry.attempts) > 1 for entry in transactions.values()),
         "wide_committed": sum(entry.is_committed for entry in wide),

@@ -42,6 +42,8 @@ class Lab:
         self.cli_binary = binary.with_name("twinstore")
         self.directory = directory
         self.cluster = cluster
+        # Measurements that a scenario adds to its verdict.
+        self.figures: Json = {}
         self._client = Client(cluster, cluster.urls)
         self._open_windows: list[Window] = []
         self._disks: list[Json] = self.wait_until_healthy()["disks"]

@@ -6,7 +6,7 @@ import time
 import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import contextmanager
 
 from audit_client import Client, Cluster
 from audit_history import OK, Json, Transaction, get_time, group_transactions, read_history
@@ -188,8 +188,8 @@ def run_workers(workers: list[Worker]) -> Iterator[None]:
             future.result()
 
 
-def run_load(cluster: Cluster, office_count: int, think_time_s: float) -> AbstractContextManager[None]:
-    """Runs `office_count` offices per site, wide transactions, two clients pinned to each node, scans and polls."""
+def make_office_workers(cluster: Cluster, office_count: int, think_time_s: float) -> list[Worker]:
+    """Returns `office_count` offices per site, wide transactions, two clients pinned to each node, scans and polls."""
     workers: list[Worker] = []
     for urls in cluster.sites.values():
         workers += [(Client(cluster, urls), OFFICE_OPERATIONS, think_time_s) for _ in range(office_count)]
@@ -201,7 +201,7 @@ def run_load(cluster: Cluster, office_count: int, think_time_s: float) -> Abstra
     for url in cluster.urls:
         workers.append((Client(cluster, [url], is_pinned=True), [read_register], 0.05))
         workers.append((Client(cluster, [url], is_pinned=True), REGISTER_OPERATIONS, 0.05))
-    return run_workers(workers)
+    return workers
 
 
 def read_back(cluster: Cluster) -> None:

@@ -24,7 +24,9 @@ from audit_records import check_bank
 # docs/architecture.md: a report's snapshot is at most the request's timeout plus 1 s old.
 BACKUP_TIMEOUT_S = 10
 BACKUP_STALENESS_S = BACKUP_TIMEOUT_S + 1
+IMPORT_ROW_COUNT = 20_000
 SMALL_CAPACITY_MIB = 64
+DISK_NAME_PATTERN = r"th-0\d-d0\d"
 FILLER_SIZE = 512 * 1024
 FILLER_CONCURRENCY = 8
 # Twice what 16 small disks hold with one copy per site.
@@ -88,6 +90,44 @@ def back_up_under_faults(lab: Lab) -> None:
     lab.destroy_site("south")
 
 
+def write_import_file(path: Path, values: dict[str, Json]) -> None:
+    path.write_text("".join(json.dumps({"key": key, "value": value}) + "\n" for key, value in values.items()))
+
+
+def export_records(lab: Lab, prefix: str) -> list[Json]:
+    output = run_command(lab.cli_binary, "export", prefix, "--config", lab.directory / "client.json")
+    return [json.loads(line) for line in output.splitlines() if line.startswith("{")]
+
+
+def import_under_faults(lab: Lab) -> None:
+    """Imports run back to back while North loses power; a repeated import must change no version."""
+    prefix, path = "state/import/", lab.directory.with_name("import.jsonl")
+    command = (lab.cli_binary, "import", path, "--config", lab.directory / "client.json")
+    values: dict[str, Json] = {}
+
+    def import_files(deadline: float) -> None:
+        while get_time() < deadline:
+            indexes = range(len(values), len(values) + IMPORT_ROW_COUNT)
+            new_values = {f"{prefix}{index:08}": {"text": f"row {index}"} for index in indexes}
+            write_import_file(path, new_values)
+            run_command(*command)
+            values.update(new_values)
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(import_files, get_time() + 4)
+        time.sleep(1)
+        lab.apply_fault("power-loss", "site:north")
+        future.result()
+    records = export_records(lab, prefix)
+    if [(record["key"], record["value"]) for record in records] != list(values.items()):
+        raise RuntimeError(f"the {len(records)} exported records differ from the {len(values)} imported rows")
+    run_command(*command)
+    lab.destroy_site("south")
+    if export_records(lab, prefix) != records:
+        raise RuntimeError("the records changed after a repeated import and the loss of South")
+    lab.figures["imported_rows"] = len(values)
+
+
 def set_disk_capacity(lab: Lab, capacity_mib: int) -> None:
     """Edits each node's topology, and restarts the cluster."""
     for path in lab.directory.glob("*-0?/topology.toml"):
@@ -107,7 +147,7 @@ def write_filler(lab: Lab, key: str) -> bool:
     """Returns whether the put committed. It may only be refused with the name of a disk."""
     request = make_commit({"key": key, "put": make_filler(key)})
     response = call_method(lab.cluster, "Commit", request, lab.cluster.token, attempt_count=5)
-    if response.get("code") == "resource_exhausted" and re.search(r"th-0\d-d0\d", response["message"]):
+    if response.get("code") == "resource_exhausted" and re.search(DISK_NAME_PATTERN, response["message"]):
         return False
     if response.get("outcome") != COMMITTED:
         raise RuntimeError(f"put {key}: got {response}; expected a commit, or a refusal that names a disk")
@@ -138,11 +178,23 @@ def verify_fillers(lab: Lab, keys: list[str], deleted_keys: list[str]) -> None:
         list(executor.map(verify_filler, keys))
 
 
+def import_into_full_disks(lab: Lab) -> None:
+    """Imports more than the disks hold. The command must stop with exit code 3 and the name of a disk."""
+    path = lab.directory.with_name("import.jsonl")
+    keys = [f"{KEYSPACES[index % len(KEYSPACES)]}/import/{index}" for index in range(MAX_FILLER_COUNT // 4)]
+    write_import_file(path, {key: make_filler(key) for key in keys})
+    output = run_command(lab.cli_binary, "import", path, "--config", lab.directory / "client.json", expected_code=3)
+    path.unlink()
+    if not re.search(DISK_NAME_PATTERN, output):
+        raise RuntimeError(f"import on full disks printed {output[-300:]!r}; expected the name of a disk")
+
+
 def fill_all_disks(lab: Lab) -> None:
     """Large values fill every disk until commits are refused; reads and deletions continue; the disks are enlarged."""
     with lab.allow_outage("full disks, and two restarts"):
         set_disk_capacity(lab, SMALL_CAPACITY_MIB)
         keys = write_fillers(lab)
+        import_into_full_disks(lab)
         deleted_keys = keys[::10]
         request = make_commit(*({"key": key, "delete": {}} for key in deleted_keys))
         response = call_method(lab.cluster, "Commit", request, lab.cluster.token, attempt_count=5)

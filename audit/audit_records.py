@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from audit_history import OK, Call, History, Json, Transaction
+from audit_hot_keys import LINKED_KEY_COUNT, LINKED_MARKER, MIXED_SUFFIX
 from audit_load import BANK_PREFIX, LEDGER_KEY, parse_account
 
 # The name of the promise, and the evidence.
@@ -192,6 +193,39 @@ def check_sum(accesses: list[Access]) -> Iterator[Violation]:
             yield promise, f"{read.describe_access()} with sum {count}; expected {minimum} to {maximum}"
 
 
+def check_mixed_key(accesses: list[Access]) -> Iterator[Violation]:
+    """Checks a key that receives puts, deletes and adds, by applying them in version order. Only adds may reorder."""
+    writes = sorted((access for access in accesses if access.is_write), key=lambda write: write.version)
+    values: dict[int, Json | None] = {}
+    value: Json | None = None
+    for write in writes:
+        value = {"integer": str(int((value or {}).get("integer", 0)) + write.delta)} if write.delta else write.value
+        values[write.version] = value
+        if write.value not in (None, value):
+            yield "exactly-once", f"{write.describe_access()} and returned {write.value}; expected {value}"
+    starts = {write.version: write.start for write in sorted(writes, key=lambda write: -write.start)}
+    absent_versions = [0, *(version for version, value in values.items() if value is None)]
+
+    in_progress: list[tuple[float, int, bool]] = []
+    # The highest versions among completed accesses, and among those other than commutative adds.
+    floor_version = add_floor_version = 0
+    for access in sorted(accesses, key=lambda access: access.start):
+        while in_progress and in_progress[0][0] < access.start:
+            _, version, is_commutative = heapq.heappop(in_progress)
+            floor_version = max(floor_version, version)
+            add_floor_version = max(add_floor_version, 0 if is_commutative else version)
+        is_commutative = bool(access.delta) and access.value is None
+        minimum = (add_floor_version if is_commutative else floor_version) + access.is_write
+        version = access.version or next((version for version in absent_versions if version >= minimum), 0)
+        description = access.describe_access()
+        if not access.is_write and access.value != values.get(version):
+            yield "single-history", f"{description} with value {access.value}; expected {values.get(version)}"
+        elif version < minimum or starts.get(version, 0) > access.end:
+            yield get_stale_read_promise(access), f"{description}; expected a started write of at least {minimum}"
+        else:
+            heapq.heappush(in_progress, (access.end, version, is_commutative))
+
+
 def add_real_time_edges(accesses: list[Access], dependencies: dict[str, set[str]]) -> None:
     """Orders each transaction after all that ended before it started, through a chain of one node per end time."""
     sources = {access.source: access for access in accesses if access.is_write or access.is_atomic}
@@ -217,8 +251,12 @@ def check_accesses(accesses: list[Access], transactions: dict[str, Transaction])
             for mutation in transaction.request["mutations"]:
                 accesses_by_key.pop(mutation["key"], None)
     for key, key_accesses in accesses_by_key.items():
-        is_sum = any(access.delta and access.value is None for access in key_accesses)
-        yield from check_sum(key_accesses) if is_sum else check_register(key_accesses, dependencies)
+        if key.endswith(MIXED_SUFFIX):
+            yield from check_mixed_key(key_accesses)
+        elif any(access.delta and access.value is None for access in key_accesses):
+            yield from check_sum(key_accesses)
+        else:
+            yield from check_register(key_accesses, dependencies)
         is_written = any(access.is_write for access in key_accesses)
         if is_written and not any(access.is_read_back for access in key_accesses):
             yield "complete", f"{key} was not read back"
@@ -240,6 +278,17 @@ def check_bank(name: str, records: list[Json]) -> Iterator[Violation]:
         yield "consistent-scan", f"{name} has (balance, updates) {totals}; expected {(0, 2 * transfer_count)}"
 
 
+def check_linked_keys(name: str, records: list[Json]) -> Iterator[Violation]:
+    """Checks that the linked keys of each prefix among `records` are all present, with one version."""
+    versions = defaultdict(list)
+    for record in records:
+        if LINKED_MARKER in record["key"]:
+            versions[record["key"].partition(LINKED_MARKER)[0]].append(record["version"])
+    for prefix, found in versions.items():
+        if found != found[:1] * LINKED_KEY_COUNT:
+            yield "consistent-scan", f"{name} has versions {found} in {prefix}; expected {LINKED_KEY_COUNT} equal ones"
+
+
 def check_scans(history: History) -> Iterator[Violation]:
     for pages in list_complete_scans(history):
         name, prefix, records = f"scan {pages[0].scan_id}", pages[0].request["prefix"], list_scanned_records(pages)
@@ -252,7 +301,10 @@ def check_scans(history: History) -> Iterator[Violation]:
                 yield "consistent-scan", f"{name} has a partition whose keys are unordered"
         if get_staleness_s(pages) > MAX_STALENESS_S:
             yield "consistent-scan", f"{name} is {get_staleness_s(pages)} s stale; the limit is {MAX_STALENESS_S}"
+        if len(figures := {page.response.get("stalenessMs") for page in pages}) > 1:
+            yield "consistent-scan", f"{name} has stalenessMs {figures}; expected one value on all pages"
         yield from check_bank(name, records)
+        yield from check_linked_keys(name, records)
 
 
 def check_outcomes(history: History, transactions: dict[str, Transaction]) -> Iterator[Violation]:

@@ -1,21 +1,25 @@
 """Fault scenarios. Each is a script of `twinstore-lab fault` commands that runs under load."""
 
+import itertools
 import time
 from collections.abc import Callable
+from functools import partial
 
 from audit_client import Client
 from audit_contract import call_method, check_contract
-from audit_history import Json
+from audit_history import OK, Json, get_time
+from audit_hot_keys import make_hot_workers
 from audit_lab import FAULT_DURATION_S, RESTORING_ACTIONS, SITES, Lab
-from audit_load import BANK_PREFIX, WIDE_OPERATIONS, make_transaction_id, run_workers
+from audit_load import BANK_PREFIX, KEYSPACES, WIDE_OPERATIONS, make_put, make_transaction_id, run_workers
 from audit_procedures import (
     back_up_under_faults,
     fill_all_disks,
+    import_under_faults,
     recover_lost_majority,
     restart_suspended_nodes,
     revoke_certificate,
 )
-from audit_service import is_snapshot_refusal
+from audit_service import is_snapshot_refusal, measure_gap
 
 RANDOM_STEP_COUNT = 40
 
@@ -195,6 +199,61 @@ def interrupt_wide_transactions(lab: Lab) -> None:
         lab.destroy_site("north")
 
 
+def interrupt_hot_writes(lab: Lab) -> None:
+    """Owners and coordinators fail while 80 clients overwrite a few keys across a link with a long round trip."""
+    round_trips_ms = itertools.cycle(["30", "80"])
+
+    def delay_link() -> None:
+        lab.wait_until_healthy()
+        lab.run_fault_command("slow", "link", "--link-mbit", "200", "--link-rtt-ms", next(round_trips_ms))
+        time.sleep(1.5)
+
+    with run_workers(make_hot_workers(lab.cluster, 40, 0.02)):
+        for action in ("power-loss", "pause"):
+            for site in SITES:
+                delay_link()
+                lab.apply_fault(action, f"node:{site}-0{lab.random.choice('1234')}", 1.5)
+        for action, target in (("hang", "group:south-g1"), ("cut", "link:north-south"), ("power-loss", "site:north")):
+            delay_link()
+            lab.apply_fault(action, target, 2.5)
+        delay_link()
+        with lab.allow_outage("blackout"):
+            lab.apply_fault("power-loss", "all", 1)
+        delay_link()
+        lab.destroy_site("south")
+
+
+def measure_failover_gaps(lab: Lab) -> None:
+    """Clients pinned to South write nearly every volume at once, and report the longest gap under each fault."""
+    commit_times: dict[str, list[float]] = {keyspace: [] for keyspace in KEYSPACES}
+
+    def write_probe(keyspace: str, client: Client) -> None:
+        transaction_id = make_transaction_id()
+        mutations = [
+            make_put(f"{keyspace}/audit/b/{transaction_id[:12]}.{index}", transaction_id) for index in range(32)
+        ]
+        call = client.send_request("Commit", {"transactionId": transaction_id, "mutations": mutations})
+        if call.result == OK:
+            commit_times[keyspace].append(call.end)
+
+    urls = lab.cluster.sites["south"]
+    with run_workers(
+        [(Client(lab.cluster, urls, is_pinned=True), [partial(write_probe, keyspace)], 0.02) for keyspace in KEYSPACES]
+    ):
+        for action, target in (("hang", "disk:north-01-d01"), ("pause", "node:north-02"), ("power-loss", "site:north")):
+            time.sleep(4)
+            start = get_time()
+            lab.apply_fault(action, target, 5)
+            bounds = (start, get_time())
+            gaps = (
+                measure_gap([bounds[0], *(end for end in ends if bounds[0] < end < bounds[1]), bounds[1]], [])[0]
+                for ends in commit_times.values()
+            )
+            lab.figures[f"{target.partition(':')[0]}_gap_s"] = round(max(gaps), 2)
+            lab.wait_until_healthy()
+    lab.destroy_site("south")
+
+
 def interrupt_rejoining(lab: Lab) -> None:
     """North's nodes lose power again at several stages of rejoining the write sets."""
     nodes = [f"node:north-0{number}" for number in "1234"]
@@ -247,6 +306,17 @@ def replace_controllers(lab: Lab) -> None:
     lab.destroy_site("south")
 
 
+def interrupt_member_replacement(lab: Lab) -> None:
+    """The witness loses power while the quorum replaces South's returned controllers; the quorum must return."""
+    for delay_s in (0.0, 0.03, 0.06, 0.1, 0.15, 0.2):
+        lab.apply_fault("power-loss", "site:south", 2)
+        time.sleep(delay_s)
+        with lab.allow_outage("two of five controllers vote"):
+            lab.apply_fault("power-loss", "controller:witness", 3)
+        lab.wait_until_healthy()
+    lab.destroy_site("north")
+
+
 def send_limit_requests(lab: Lab) -> None:
     """No fault: requests at and beyond each documented limit, and with insufficient roles."""
     if differences := list(check_contract(lab.cluster)):
@@ -292,10 +362,14 @@ def overlap_random_faults(lab: Lab) -> None:
 
 SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "random": overlap_random_faults,
+    "hot-keys": interrupt_hot_writes,
     "wide": interrupt_wide_transactions,
     "full-disks": fill_all_disks,
     "backup": back_up_under_faults,
+    "import": import_under_faults,
+    "detection": measure_failover_gaps,
     "controllers": replace_controllers,
+    "replacement": interrupt_member_replacement,
     "lost-majority": recover_lost_majority,
     "revocation": revoke_certificate,
     "rejoin": interrupt_rejoining,

@@ -12,6 +12,8 @@ MAX_GAP_S = 30
 STATUS_GRACE_S = 4.0
 # A fault command may return before its signal is handled, and takes time before it returns.
 WINDOW_MARGIN_S = 0.5
+# docs/api.md: the disks of a returned site rejoin the write sets within a few seconds.
+REJOIN_S = 10
 EXPECTED_RESULTS = frozenset(
     {OK, NOT_SENT, BROKEN, NO_REPLY, PENDING, "resource_exhausted", "unavailable", "deadline_exceeded", "unknown"}
 )
@@ -123,6 +125,16 @@ def check_durability(history: History, transactions: dict[str, Transaction]) -> 
                 is_inside = window.start + WINDOW_MARGIN_S < transaction.start and reply.end < window.end
                 if is_inside and label == "DURABILITY_TWO_SITES":
                     yield "durability-label", f"transaction {transaction.id} has {label} during {window.description}"
+
+
+def count_unexplained_labels(history: History, transactions: list[Transaction]) -> int:
+    """Counts the first replies without DURABILITY_TWO_SITES, outside site failures, outages and the rejoining."""
+    windows = [window for window in history.windows if window.is_single_site or window.is_outage]
+    return sum(
+        not any(window.start - STATUS_GRACE_S < reply.end and start < window.end + REJOIN_S for window in windows)
+        for start, reply in ((transaction.start, transaction.replies[0]) for transaction in transactions)
+        if reply.response.get("durability") != "DURABILITY_TWO_SITES"
+    )
 
 
 def check_status(history: History) -> Iterator[Violation]:

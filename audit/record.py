@@ -12,7 +12,8 @@ from pathlib import Path
 from audit_check import check_history
 from audit_client import Cluster
 from audit_history import Recorder, Window, read_history
-from audit_load import read_back, run_load
+from audit_hot_keys import make_hot_workers
+from audit_load import make_office_workers, read_back, run_workers
 
 
 def parse_options() -> argparse.Namespace:
@@ -22,6 +23,7 @@ def parse_options() -> argparse.Namespace:
     load = commands.add_parser("load", help="send load until --duration, SIGINT or SIGTERM")
     load.add_argument("--duration", type=float, default=60, help="seconds")
     load.add_argument("--offices", type=int, default=8, help="concurrent office clients per site")
+    load.add_argument("--hot-writers", type=int, default=4, help="concurrent writers of hot keys per site")
     load.add_argument("--think-time", type=float, default=0.03, help="mean seconds between an office's operations")
     for command in (load, commands.add_parser("read-back", help="resolve unknown outcomes and read every key")):
         command.add_argument("--config", type=Path, required=True, help="the cluster's client.json")
@@ -51,7 +53,9 @@ def main() -> int:
     else:
         stop_signals = {signal.SIGINT, signal.SIGTERM}
         signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
-        with run_load(Cluster(options.config, recorder), options.offices, options.think_time):
+        cluster = Cluster(options.config, recorder)
+        workers = make_office_workers(cluster, options.offices, options.think_time)
+        with run_workers(workers + make_hot_workers(cluster, options.hot_writers, options.think_time)):
             signal.sigtimedwait(stop_signals, options.duration)
     return 0
 

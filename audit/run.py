@@ -13,11 +13,12 @@ from pathlib import Path
 from audit_check import Verdict, check_history
 from audit_client import Cluster
 from audit_history import Recorder, read_history
+from audit_hot_keys import make_hot_workers
 from audit_lab import Lab, run_lab_command
-from audit_load import read_back, run_load
+from audit_load import make_office_workers, read_back, run_workers
 from audit_scenarios import SCENARIOS
 
-LAB_OPTIONS = "--nodes-per-site 4 --disks-per-node 2 --disk-groups 4 --volumes 8 --link-mbit 200 --link-rtt-ms 2"
+LAB_OPTIONS = "--nodes-per-site 4 --disks-per-node 2 --disk-groups 4 --volumes 8 --link-mbit 200"
 
 
 def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, options: argparse.Namespace) -> Verdict:
@@ -29,10 +30,11 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
     lab = None
     try:
         lab_options = [*LAB_OPTIONS.split(), "--disk-mode", options.disk_mode, f"--copies-per-site={copies_per_site}"]
-        run_lab_command(options.lab_binary, lab_directory, "up", *lab_options)
+        run_lab_command(options.lab_binary, lab_directory, "up", *lab_options, f"--link-rtt-ms={options.link_rtt_ms}")
         cluster = Cluster(lab_directory / "client.json", Recorder(history_path))
         lab = Lab(options.lab_binary, lab_directory, cluster, copies_per_site, seed)
-        with run_load(cluster, options.offices, options.think_time):
+        workers = make_office_workers(cluster, options.offices, options.think_time)
+        with run_workers(workers + make_hot_workers(cluster, options.hot_writers, options.think_time)):
             time.sleep(2)
             try:
                 SCENARIOS[name](lab)
@@ -45,13 +47,14 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
     finally:
         if lab:
             lab.finish_scenario()
-        for log_path in lab_directory.glob("*/log"):
-            shutil.copy(log_path, directory / f"{log_path.parent.name}.log")
+        for log_path in lab_directory.glob("*/*log"):
+            shutil.copy(log_path, directory / f"{log_path.parent.name}.{log_path.name}")
         if (lab_directory / "client.json").exists():
             run_lab_command(options.lab_binary, lab_directory, "down", "--destroy")
     verdict = check_history(read_history(history_path)) if lab else Verdict({}, {})
     if errors:
         verdict.violations["scenario-finishes"] = errors
+    verdict.figures |= lab.figures if lab else {}
     verdict.figures["duration_s"] = round(time.monotonic() - start)
     if not verdict.violations and not options.keep:
         shutil.rmtree(directory)
@@ -70,6 +73,8 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--seed", nargs="+", type=int, default=[1], help="one run of scenario random per seed")
     parser.add_argument("--jobs", type=int, default=6, help="labs at once; each uses about 2 cores (default 6)")
     parser.add_argument("--offices", type=int, default=8, help="concurrent office clients per site (default 8)")
+    parser.add_argument("--hot-writers", type=int, default=4, help="writers of hot keys per site (default 4)")
+    parser.add_argument("--link-rtt-ms", type=int, default=2, help="round trip of the inter-site link (default 2)")
     parser.add_argument("--think-time", type=float, default=0.03, help="mean seconds between an office's operations")
     parser.add_argument("--disk-mode", choices=("real", "modelled"), default="real")
     parser.add_argument("--keep", action="store_true", help="also keep the histories and logs of passed scenarios")

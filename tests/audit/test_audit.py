@@ -8,6 +8,7 @@ from pathlib import Path
 
 from audit_check import check_history
 from audit_history import NO_REPLY, OK, Call, Json, Transaction, Window, group_transactions, read_history
+from audit_hot_keys import MIXED_SUFFIX, list_linked_keys
 from audit_load import BANK_PREFIX, LEDGER_KEY, make_put
 from audit_records import list_complete_scans
 from audit_service import hash_key
@@ -145,6 +146,32 @@ class AuditTest(unittest.TestCase):
         for call in calls:
             call.scan_id = "partitioned"
         self.assert_violated("consistent-scan")
+
+    def test_scan_with_partly_deleted_linked_keys(self) -> None:
+        records = [{"key": key, "version": "1"} for key in list_linked_keys("state/audit/torn")[1:]]
+        self.append_call("Scan", {"prefix": "state/audit/torn/"}, {"records": records}).scan_id = "torn"
+        self.assert_violated("consistent-scan")
+
+    def test_staleness_differs_between_pages(self) -> None:
+        for page in ({"nextPageToken": "a", "stalenessMs": "1"}, {"stalenessMs": "2"}):
+            self.append_call("Scan", {"prefix": "state/audit/empty/"}, page).scan_id = "pages"
+        self.assert_violated("consistent-scan")
+
+    def append_put_add_and_read(self, read_version: str, read_value: str) -> None:
+        key = f"state/audit{MIXED_SUFFIX}"
+        for version, operation in (("1", {"put": {"integer": "10"}}), ("2", {"add": {"delta": "5"}})):
+            request = {"transactionId": version, "mutations": [{"key": key} | operation]}
+            self.append_call("Commit", request, {"outcome": "OUTCOME_COMMITTED", "version": version})
+        record = {"key": key, "version": read_version, "value": {"integer": read_value}}
+        self.append_call("Get", {}, {"records": [record]})
+
+    def test_add_applied_to_overwritten_value(self) -> None:
+        self.append_put_add_and_read("2", "5")
+        self.assert_violated("single-history")
+
+    def test_read_without_acknowledged_add(self) -> None:
+        self.append_put_add_and_read("1", "10")
+        self.assert_violated("linearizable")
 
     def test_two_sites_label_while_site_is_down(self) -> None:
         for transaction in self.committed:
