@@ -73,3 +73,9 @@ It counts its own ticks, so a pause of the whole machine does not count, and it 
 
 A marker file from `init` would come back with a redeployed directory. The nodes are the only independent
 evidence, so the first start waits until a majority of them report that they have never had a map.
+
+## A removed member blocked the resumption
+
+The audit found a cluster that stayed without a quorum although all five controllers ran. The witness had failed just as a South member's removal committed. That member
+had the latest log of the three stopped ones, so it alone resumed, and etcd made it exit each time. The fallback, which lets all members resume after 10 s, did not apply, because
+three that are behind could elect a stale leader. Now a stalled member that is behind yields to the next, and counts as a voter until its process has stopped.

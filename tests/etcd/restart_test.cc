@@ -62,6 +62,24 @@ TEST_F(RestartTest, QuorumSurvivesSiteLossBeforeAReplacementHasCaughtUp) {
   }
 }
 
+TEST_F(RestartTest, QuorumReturnsAlthoughTheFirstMemberToResumeWasRemoved) {
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kNorth1));
+  kill_controllers({kSouth2});
+  save_image(kWitness);
+  commit_next(kSouth1);
+  const uint64_t removed_id = get_member_id(kSouth1);
+  kill_controllers({kSouth1});
+  const ProcessConfig& config = get_config(kNorth1);
+  const auto http = make_client(get_tls_files(config.directory));
+  EtcdClient client(*http, get_etcd_client_url(get_controller_spec(config)));
+  ASSERT_TRUE(await_result([&](auto done) { client.remove_member(removed_id, done); }));
+  kill_controllers({kWitness});
+  restore_image(kWitness);
+  ASSERT_TRUE(wait_until([&] { return !get_supervisor(kNorth1).make_status().has_quorum(); }));
+  start_controllers({kSouth1, kSouth2, kWitness});
+  expect_map_survives(kAll);
+}
+
 TEST_F(RestartTest, HungMemberIsReplaced) {
   const uint64_t old_member_id = get_member_id(kNorth1);
   ASSERT_EQ(kill(get_supervisor(kNorth1).get_member_pid(), SIGSTOP), 0);

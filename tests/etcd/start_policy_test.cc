@@ -149,5 +149,33 @@ TEST(StartPolicyTest, MembersOfAnEarlierGenerationNeverResume) {
   for (const PeerId id : {0, 1, 3, 4}) EXPECT_EQ(decide_action(evidence, id), StartAction::kWait);
 }
 
+// The running members have applied the removal of member 2, whose etcd therefore exits at once.
+TEST(StartPolicy, StalledMemberYieldsWhenNotAllMayResume) {
+  StartEvidence evidence =
+      make_evidence({kRunning, kRunning, kRestartedBehind, kRestartedBehind, kRestartedBehind});
+  EXPECT_EQ(decide_action(evidence, 2), StartAction::kResume);
+  EXPECT_EQ(decide_action(evidence, 3), StartAction::kWait);
+  evidence.present[2].set_resume_duration_ms(kResumeStallMillis);
+  EXPECT_EQ(decide_action(evidence, 2), StartAction::kWait);
+  EXPECT_EQ(decide_action(evidence, 3), StartAction::kResume);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
+
+  // A third running member that is behind could complete a stale quorum.
+  evidence.present[3].set_resume_duration_ms(kResumeStallMillis);
+  evidence.present[2].set_phase(wire::MEMBER_PHASE_RESUMING);
+  evidence.present[3].set_phase(wire::MEMBER_PHASE_RESUMING);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
+  evidence.present[2].set_phase(wire::MEMBER_PHASE_STOPPED);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kResume);
+}
+
+TEST(StartPolicy, StalledMemberWithTheLatestLogNeverYields) {
+  StartEvidence evidence =
+      make_evidence({kRestarted, kRestartedBehind, kRestartedBehind, kRestartedBehind, kRestartedBehind});
+  evidence.present[0].set_resume_duration_ms(kResumeStallMillis);
+  EXPECT_EQ(decide_action(evidence, 0), StartAction::kResume);
+  EXPECT_EQ(decide_action(evidence, 3), StartAction::kWait);
+}
+
 }  // namespace
 }  // namespace twinstore

@@ -102,12 +102,15 @@ const char* find_resume_rule(const StartEvidence& evidence, const Census& census
   return is_confirmed(evidence) ? "an operator confirmed the restart" : nullptr;
 }
 
+bool is_lagging(const Status* status, const std::vector<const Status*>& members) {
+  return get_progress(status) < get_progress(std::ranges::max(members, {}, get_progress));
+}
+
 // Whether a quorum of `voters` lacks entries that another of them holds. South wins a link cut, and the
 // witness is rolled back: all five are present, yet North and the witness would fork the map.
 bool can_elect_stale_leader(const std::vector<const Status*>& voters, const Census& census) {
-  const uint64_t highest = get_progress(std::ranges::max(voters, {}, get_progress));
   const size_t lagging_count =
-      std::ranges::count_if(voters, [&](const Status* status) { return get_progress(status) < highest; });
+      std::ranges::count_if(voters, [&](const Status* status) { return is_lagging(status, voters); });
   return lagging_count > 0 && lagging_count + census.joining_count >= census.quorum;
 }
 
@@ -121,6 +124,10 @@ std::vector<const Status*> select_voters(const Census& census) {
   });
   // A selected member may have been removed from etcd's membership just before it stopped.
   if (std::ranges::any_of(voters, is_stalled) && !can_elect_stale_leader(voters, census)) return voters;
+  // If they cannot all run, a stalled member yields to the next one, unless it has the latest log.
+  std::ranges::stable_sort(voters, {}, [&](const Status* status) {
+    return is_stalled(status) && is_lagging(status, census.holders) ? status->resume_duration_ms() : 0;
+  });
   // Running members that are a quorum by count are partitioned from each other, and need one more.
   const size_t running_count = std::ranges::count_if(voters, is_verified);
   voters.resize(std::min(voters.size(), std::max(census.quorum, running_count + 1)));
@@ -161,9 +168,16 @@ StartDecision decide_start(const StartEvidence& evidence) {
             "the absent members may hold a later map; start one of them, or run `twinstore controller "
             "confirm-restart`"};
   }
-  const std::vector<const Status*> voters = select_voters(census);
+  std::vector<const Status*> voters = select_voters(census);
   if (std::ranges::count(voters, &self) == 0) {
     return {StartAction::kWait, "members with a later or equal log resume first"};
+  }
+  // A member that has yielded still votes until its process stops.
+  for (const Status* status : census.holders) {
+    if (status->phase() == wire::MEMBER_PHASE_RESUMING && is_lagging(&self, census.holders) &&
+        std::ranges::count(voters, status) == 0) {
+      voters.push_back(status);
+    }
   }
   if (can_elect_stale_leader(voters, census) && !is_confirmed(evidence)) {
     return {StartAction::kWait,
