@@ -177,5 +177,35 @@ TEST(StartPolicy, StalledMemberWithTheLatestLogNeverYields) {
   EXPECT_EQ(decide_action(evidence, 3), StartAction::kWait);
 }
 
+// South won a link cut. North's former leader has a longer log of an earlier term, and the witness was rolled
+// back, so those two and North's other member would fork the map.
+TEST(StartPolicy, StalledMemberDoesNotYieldToALongerLogOfAnEarlierTerm) {
+  StartEvidence evidence =
+      make_evidence({kRestarted, kRestartedBehind, kRestartedBehind, kRestartedBehind, kRestartedBehind});
+  for (const PeerId id : {2, 3}) {
+    evidence.present[id].set_log_term(1);
+    evidence.present[id].set_log_index(15);
+  }
+  for (const PeerId id : {0, 2, 3}) evidence.present[id].set_resume_duration_ms(kResumeStallMillis);
+  for (const PeerId id : {2, 3}) EXPECT_EQ(decide_action(evidence, id), StartAction::kResume);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
+}
+
+TEST(StartPolicy, LogsOfEqualLengthAndDifferentTermsDoNotAllResume) {
+  StartEvidence evidence = make_evidence({kRestarted, kRestarted, kRestarted, kRestarted, kRestartedBehind});
+  for (const PeerId id : {2, 3}) evidence.present[id].set_log_term(1);
+  evidence.present[2].set_resume_duration_ms(kResumeStallMillis);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
+}
+
+TEST(StartPolicy, ForcedRecoveryStartsFromTheLatestTerm) {
+  StartEvidence evidence = make_evidence({kRestarted, kAbsent, kRestartedBehind, kAbsent, kAbsent});
+  evidence.present[2].set_log_term(1);
+  evidence.self = 0;
+  EXPECT_FALSE(check_forced_recovery(evidence));
+  evidence.self = 2;
+  EXPECT_TRUE(check_forced_recovery(evidence));
+}
+
 }  // namespace
 }  // namespace twinstore

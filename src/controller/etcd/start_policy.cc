@@ -102,8 +102,18 @@ const char* find_resume_rule(const StartEvidence& evidence, const Census& census
   return is_confirmed(evidence) ? "an operator confirmed the restart" : nullptr;
 }
 
+// Whether the log of `status` is not the latest among `members`; at least one is. Restarted members are
+// compared as in a Raft election, term first, because a former leader may have a longer log that was never
+// committed.
 bool is_lagging(const Status* status, const std::vector<const Status*>& members) {
-  return get_progress(status) < get_progress(std::ranges::max(members, {}, get_progress));
+  const auto get_last_entry = [](const Status* member) {
+    return std::tuple(!is_verified(member), member->log_term(), member->log_index());
+  };
+  const Status* latest_restarted = std::ranges::max(members, {}, get_last_entry);
+  if (!is_verified(status) && get_last_entry(status) < get_last_entry(latest_restarted)) return true;
+  return std::ranges::any_of(members, [&](const Status* member) {
+    return (is_verified(member) || member == latest_restarted) && get_progress(member) > get_progress(status);
+  });
 }
 
 // Whether a quorum of `voters` lacks entries that another of them holds. South wins a link cut, and the
@@ -213,10 +223,10 @@ Result<> check_forced_recovery(const StartEvidence& evidence) {
                       "no reachable controller holds data, and no running node holds the latest map");
   }
   const Status& self = evidence.present.at(evidence.self);
-  const uint64_t highest = get_progress(std::ranges::max(census.holders, {}, get_progress));
-  if (has_current_data(evidence, self) && get_progress(&self) == highest) return {};
+  const auto is_behind = [&](const Status* status) { return is_lagging(status, census.holders); };
+  if (has_current_data(evidence, self) && !is_behind(&self)) return {};
   return make_error(ErrorCode::kFailedPrecondition, "run this command on the controller with log index {}",
-                    highest);
+                    get_progress(*std::ranges::find_if_not(census.holders, is_behind)));
 }
 
 Result<> check_replacement(const StartEvidence& evidence) {
