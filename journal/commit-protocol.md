@@ -39,3 +39,15 @@ participants, only the first now has the list, and the others ask it for the dec
 orphan would then wait for one particular volume, although any other might know its decision.
 
 Random seeds have at most six volumes, so 8,000 of them were run once with the limit set to 1, and passed. `make test` has two scripted tests.
+
+## The durability in a reply
+
+The audit saw 14 commits say `TWO_DISK_GROUPS` with both sites up. A reply that did not directly follow the commit (a resend, a hedge, an orphan's resolution) claimed two sites only if each had an
+in-sync member. With one copy per site that is false after any member's failure, although the replacement takes every write at once. `DurabilityTest` reproduces it. The writes had reached
+both sites, and the label understated.
+
+Logging the durability with the prepare is not enough, because an entry can commit in a later epoch with another write set. Instead the map records whether any write set was within one site since
+both were last in sync, and the owner remembers the last timestamp that it committed in one site. A new owner starts from the volume's latest timestamp, so until the other site has
+caught up it can still understate. The simulator's check against overstating catches the removal of the map's flag at seed 2.
+
+The three cases after a blackout were not reproduced. Besides this cause, a volume can really write in one site until the other site's disks have rejoined.

@@ -64,6 +64,12 @@ identity was gone.
 The empty voter would vote for any log, so the start policy counts it as a member that is behind. One commit still separates the
 removal from the addition: etcd's API has no joint change of membership.
 
+That window of 10 to 40 ms is still open. Every single step from five voters leads to four or six, and neither survives the loss of a site while one member is stopped. Two ways to close it were not built:
+
+- *A temporary second member at the witness,* added before the removal and removed after the addition. Every configuration then survives a site, but it needs a second etcd process and address there.
+- *An automatic forced recovery by the two survivors of four.* The other two cannot commit either, but they can again as soon as one survivor reaches them. Both survivors would first have to fence
+  themselves durably, and a mistake forks the map.
+
 ## A hung member
 
 A stopped or deadlocked etcd left its controller without a vote until an operator noticed. The supervisor now kills it after 15 s.

@@ -25,6 +25,10 @@ An update near the limit is slow enough to matter. With 8 MiB on a 200 Mb/s link
 six test runs failed, and etcd's logs showed an election during it. The test had assumed that the first attempt
 succeeds, which the store does not promise; it now retries an unknown outcome, as the controller must.
 
+The test still required a single attempt unless the term had changed, and failed that once under ThreadSanitizer. In 22 such runs on busy cores, 8 needed more attempts. Those whose errors we logged ended
+with etcd's own request timeout (5 s plus two election timeouts) or ours. In the 16 runs that logged the term, every such run had an election, so the failure itself was not reproduced. A slow
+machine can reach that timeout without one, so the test now requires that no attempt fails sooner.
+
 ## Election
 
 The heartbeat is 50 ms and the election timeout 500 ms, with pre-vote. From SIGKILL of the leader until

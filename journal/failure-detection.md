@@ -84,3 +84,46 @@ Planning that revision for 4,096 volumes took 13 to 15 ms of wall time with two 
 and a pass that changes nothing about 2 ms (three runs each, on a busy machine). Its delta is 584 KB, so updates travel as
 Zstandard frames, compressed once per revision. At 77 KB, a push to the 24 nodes of one site is 1.8 MB,
 or 74 ms of a 200 Mb/s link; from the witness it does not use the link.
+
+## Pauses of a machine
+
+On 48 machines with up to 23% of their time stolen, 162 working disks and one running node were evicted in 30 minutes. The monitor compared a disk only with
+other machines' disks, and a write's duration includes every pause of the threads that carry it.
+
+- *Subtract the pause from the reported latency.* Rejected on paper: it lowers the site's median, and the disks of a quiet machine then look slow.
+- *Longer limits for all.* Rejected: it gives up the 0.3 s for a hung disk on good machines too.
+- *Chosen: each node reports the longest lateness of its 20 ms timer in the last 5 to 10 s.* The limits of its disks rise to three times that, so a pause under 33 ms
+  costs nothing. A slow disk is excused only as far as its siblings are slow too. A stall of all disks of one machine waits for the suspicion timeout, and a node that has
+  paused may be silent for up to 200 ms longer (250 ms in the `SIGSTOP` runs' first build).
+
+Alternating runs of fdb316e and 2559c87, 50 s each, with 8 nodes of 6 modelled disks on one 8-core virtual machine. The figures count evictions per node and revision.
+The first pair of the first two rows ran on an earlier build of the same rules. The rules were not measured separately.
+
+| Disturbance | tx/s | Before | After |
+|---|---|---|---|
+| A real-time process takes one of a node's two cores for 20 to 450 ms, about a quarter of the time | 1,000 | 29, 21, 27 hung | 1, 2, 5 hung |
+| `SIGSTOP` of one node for the same periods | 1,000 | 2, 1, 3 of the node | 0, 0, 0 |
+| Real-time bursts of 40 ms on every core, 20% of the time | 400 | 6, 9 hung | 1, 0 hung |
+
+Seven of the nine remaining evictions came within 5 s of the disturbance's start, presumably before the loop itself had paused for as long. A disk thread can starve while the loop runs on another core.
+The scheduler's state of the writing thread would show that directly; this was not built. No run reproduced a slow verdict, so only model nodes test that rule.
+
+A node that stays in service also delays its volumes at every pause. Under `SIGSTOP`, 27, 1 and 1 of 50,000 transactions were refused as busy, against 0, 0 and 33 before.
+A disk that really hangs cost 0.227, 0.196 and 0.228 s, against 0.194 and 0.248 s. A stopped node cost 0.87 and 0.78 s, against 0.87 and 0.81 s.
+
+## A whole site
+
+Detection was 0.42 s of a site's 0.96 s gap ([scale.md](scale.md)), and it used the timeout that protects one pausing node. The silence of every node of a site, both to the witness and to the other
+site, is far stronger evidence. The witness now acts on it after 300 ms and without a confirming report, which also puts the whole site in one revision. 200 ms would fail a site over for
+one lost burst of packets, because Linux retransmits after 200 ms at the earliest. A controller inside a site hears both kinds of evidence over the link, so it keeps the old rule.
+
+New owners would then have waited for the 500 ms read lease, so that is now 400 ms. Reads wait when a member pauses for about 260 ms, instead of 350 ms. The two changes were measured together:
+`SIGSTOP` of North, alternating runs, 341 copies per node as in the full topology, one 8-core virtual machine.
+
+| Cluster | Steal | Gap before | Gap after |
+|---|---|---|---|
+| 8 nodes, 1,000 tx/s | under 5% | 0.57, 0.59, 0.66 s | 0.46, 0.45, 0.50 s |
+| 20 nodes, 400 tx/s | 7 to 10% | 0.70, 0.70, 0.76 s | 0.60, 0.67, 0.57 s |
+| 20 nodes that stop over 0.5 s | 3 to 7% | 1.27, 1.25 s | 1.05, 1.05 s |
+
+A site that fails gradually still costs the duration of its failure plus about 0.5 s. The faster rule masked the planted bug `let_a_dead_site_win_a_cut`, whose test now also runs with two nodes per site.

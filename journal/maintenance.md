@@ -53,6 +53,18 @@ The first version failed no transaction, but in four of six restarts a few trans
 1,067 ms). That is the orphan timeout: the suspended node still coordinated transactions when it stopped. It now refuses record calls, and the same
 drill's longest gap was 96 ms with seed 1.
 
+`Drill.rolling-restart` once refused 112 of 31,456 counters at 38 to 57% steal. To reproduce it, real-time processes took a share of each of 8 cores in bursts, at 400 tx/s:
+
+| Build | Share taken | Result |
+|---|---|---|
+| fdb316e | 55% | 23% failed, and 31% of counters before the first restart; working disks were evicted repeatedly |
+| With the [rules for pauses](failure-detection.md#pauses-of-a-machine) | 55% | 0.2, 0.3, 0.6 and 3.1% failed. In a fifth run a false eviction made the first suspension fail. |
+| The same, without restarts | 55% | None failed in two runs of 75 s; 57 and 0 busy replies |
+| The same, with restarts | 30% | None failed |
+
+In the three runs that were broken down, every failed counter was a refusal, in a phase with many busy replies, and none timed out. So starvation brings the cluster close to its capacity, and the
+restart's missing node and resynchronization exceed it. The drill still fails on such a machine.
+
 ## Accepting a loss
 
 Restarting a volume empty is simplest, but the likely case is a site lost while the other was still catching up. That copy holds almost everything, then a gap,

@@ -32,3 +32,11 @@ ended lease for 15 s. A partitioned scan also releases its initial lease, and 32
 
 That first diagnosis was a real bug, but not the one that the audit had hit. A returning copy replayed the pins of long-finished scans, gave each a new lease, and then took
 ownership with no free slot, for 13 to 17 s after every site return. A copy that is not in sync now grants no initial lease. `SnapshotLimitTest` covers all four changes.
+
+The audit still met the limit after faults. Reading the lease paths gave three more leaks, and each has a test that fails without its fix:
+
+- Every report that opened a snapshot kept the 15 s initial lease, for the reports that might share it. That is up to 15 snapshots per node. The lease now ends with the sharing period.
+- Two pages can be served by different nodes, so a node that resumed could read the final lease first and the 65 s lease after it. A final lease is no longer extended.
+- A scan that was aborted by one volume kept its snapshot on all others.
+
+The audit's refusals were not reproduced in six labs before or after the change, so their causes are inferred. A client that abandons a scan still holds its snapshot for 65 s.
