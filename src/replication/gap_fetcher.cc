@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include "common/check.h"
 
@@ -16,16 +17,18 @@ constexpr Duration kStallBackoff = 100ms;
 
 }  // namespace
 
-std::vector<DiskId> choose_resync_sources(const ClusterMap& map, const wire::VolumeConfig& config,
-                                          DiskId target) {
+std::vector<DiskId> choose_resync_sources(const ClusterMap& map, VolumeId volume, DiskId target) {
+  const wire::VolumeConfig& config = map.get_volume(volume).config();
   const wire::Member& self = *find_member(config, target);
   if (self.is_in_sync() || self.is_log_only()) return {};
   std::vector<DiskId> local;
   std::vector<DiskId> remote;
-  // The member that probably holds the most data crosses the link.
+  // The member that probably holds the most data crosses the link. Ties go to the lower disk for even volumes
+  // and to the higher for odd ones, which spreads the work over the nodes.
   const wire::Member* link_user = nullptr;
-  const auto get_rank = [](const wire::Member& member) {
-    return std::pair(~member.last_full_epoch(), member.copy_start_epoch());
+  const auto get_rank = [volume](const wire::Member& member) {
+    return std::tuple(~member.last_full_epoch(), member.copy_start_epoch(),
+                      volume % 2 == 0 ? member.disk() : ~member.disk());
   };
   for (const wire::Member& member : config.members()) {
     const bool is_local = map.get_disk_site(member.disk()) == map.get_disk_site(target);

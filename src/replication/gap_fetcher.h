@@ -77,7 +77,6 @@ class GapFetcher {
 
 // The in-sync members that `target`, a syncing member, should fetch from now. It uses its own site's if
 // there are any. Otherwise one member per site crosses the link, and the others wait for it.
-std::vector<DiskId> choose_resync_sources(const ClusterMap& map, const wire::VolumeConfig& config,
-                                          DiskId target);
+std::vector<DiskId> choose_resync_sources(const ClusterMap& map, VolumeId volume, DiskId target);
 
 }  // namespace twinstore

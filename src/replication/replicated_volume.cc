@@ -39,7 +39,7 @@ void ReplicatedVolume::apply_map() {
     advance_ownership();
   } else if (is_member) {
     stream_ = std::make_unique<MemberStream>(context_, replica_, config);
-    resync_sources_ = choose_resync_sources(context_.map, config, disk.id);
+    resync_sources_ = choose_resync_sources(context_.map, replica_.get_volume(), disk.id);
   }
 }
 

@@ -18,11 +18,12 @@ class DelayPacerTest : public testing::Test {
   }
 
   void fetch_forever(DiskId target = 1) {
-    pacer.request_permit({.volume = 1, .source = 3, .target = target, .full_copy_count = 3},
-                         [this, target](std::shared_ptr<ResyncPermit> permit) {
-                           active_permits[target] = std::move(permit);
-                           runtime.schedule(5ms, [this, target] { finish_fetch(target); });
-                         });
+    pacer.request_permit(
+        {.volume = 1, .source = 3, .target = target, .crosses_link = crosses_link, .full_copy_count = 3},
+        [this, target](std::shared_ptr<ResyncPermit> permit) {
+          active_permits[target] = std::move(permit);
+          runtime.schedule(5ms, [this, target] { finish_fetch(target); });
+        });
   }
 
   void finish_fetch(DiskId target) {
@@ -55,6 +56,7 @@ class DelayPacerTest : public testing::Test {
   std::map<DiskId, std::shared_ptr<ResyncPermit>> active_permits;
   Duration source_cpu_delay{};
   Duration disk_delay{};
+  bool crosses_link = false;
   bool is_batch_work_refused = false;
 };
 
@@ -80,6 +82,16 @@ TEST_F(DelayPacerTest, DisksShareOneMinimumUnderCpuDelayAtTargetOrSource) {
   EXPECT_NEAR(measure_rate(0ms), 10.5, 1.5);
   is_batch_work_refused = true;
   EXPECT_NEAR(measure_rate(0ms), 3.2, 0.5) << "most intervals have no reply from the source";
+}
+
+TEST_F(DelayPacerTest, OneFetchKeepsCrossingLinkUnderCpuDelay) {
+  crosses_link = true;
+  source_cpu_delay = 2ms;
+  fetch_forever(1);
+  fetch_forever(2);
+  EXPECT_NEAR(measure_rate(0ms), 52, 2);
+  is_batch_work_refused = true;
+  EXPECT_NEAR(measure_rate(0ms), 3.2, 0.5);
 }
 
 TEST_F(DelayPacerTest, WaitingFetchesDoNotBlockRiskierVolume) {
