@@ -15,7 +15,7 @@ namespace twinstore {
 
 using SegmentId = uint64_t;
 
-inline constexpr uint32_t kDiskFormatVersion = 1;
+inline constexpr uint32_t kDiskFormatVersion = 2;
 // A segment's first block is its header. The second holds the sync mark: an empty frame whose sequence
 // number is known to be synced.
 inline constexpr uint64_t kSyncMarkOffset = kBlockBytes;

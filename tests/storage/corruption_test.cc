@@ -5,6 +5,8 @@
 
 #include "common/files.h"
 #include "storage/disk_inspection.h"
+#include "storage/encoding.h"
+#include "storage/log_format.h"
 #include "tests/storage/store_fixture.h"
 
 namespace twinstore {
@@ -343,6 +345,22 @@ TEST_F(CorruptionTest, DamagedManifestIsRebuiltFromSegments) {
   restart_process();
   EXPECT_NE(disk_.uuid, uuid_);
   expect_intact_volumes({1, 2, 3});
+}
+
+// Version 1 held log entries as protobuf messages, which would be misread.
+TEST_F(CorruptionTest, DiskOfFormatVersion1IsRefusedAndUnchanged) {
+  stop_process();
+  constexpr size_t kMagicBytes = 8;
+  std::string manifest = read_file(get_disk_path("manifest")).value();
+  store_integer<uint32_t>(&manifest[kMagicBytes], 1);
+  manifest.resize(manifest.size() - sizeof(uint64_t));
+  append_integer(manifest, compute_checksum(manifest));
+  ASSERT_TRUE(write_file_atomically(get_disk_path("manifest"), manifest));
+  const auto files = read_directory(get_disk_path(""));
+  const Result<OpenedDisk> opened = try_open_disk();
+  ASSERT_FALSE(opened);
+  EXPECT_THAT(opened.error().message, HasSubstr("disk format version is 1"));
+  EXPECT_TRUE(read_directory(get_disk_path("")) == files);
 }
 
 TEST_F(CorruptionTest, LossOfManifestAndCurrentFileDeletesNoTable) {
