@@ -43,7 +43,6 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   }
   void commit(RequestContext context, v1::CommitRequest, Completion<v1::CommitResponse> done) override {
     contexts.push_back(context);
-
     done(v1::CommitResponse());
   }
   void scan(RequestContext, v1::ScanRequest, Completion<v1::ScanResponse>) override { FAIL(); }
@@ -91,7 +90,6 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   AdminForwarder forwarder{runtime, *this, map, {kFirstControllerId, kFirstControllerId + 1}};
   ApiService service{runtime, *this, forwarder, admission, *this};
   Result<v1::GetResponse> get_result;
-
   std::vector<RequestContext> contexts;
   std::vector<std::pair<PeerId, wire::AdminCall>> admin_calls;
 };
