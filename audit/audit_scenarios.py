@@ -22,6 +22,7 @@ from audit_procedures import (
 from audit_service import is_snapshot_refusal, measure_gap
 
 RANDOM_STEP_COUNT = 40
+CONTROLLERS = ("witness", "north-c1", "south-c1", "north-c2", "south-c2")
 
 
 def fail_site_briefly(lab: Lab) -> None:
@@ -293,7 +294,7 @@ def scan_across_restarts(lab: Lab) -> None:
 
 def replace_controllers(lab: Lab) -> None:
     """Each controller is emptied in turn; North then fails just after a South controller has restarted empty."""
-    for controller in ("witness", "north-c1", "south-c1", "north-c2", "south-c2"):
+    for controller in CONTROLLERS:
         lab.run_fault_command("wipe", f"controller:{controller}")
         lab.wait_until_healthy()
     lab.run_fault_command("wipe", "controller:south-c1")
@@ -306,15 +307,25 @@ def replace_controllers(lab: Lab) -> None:
     lab.destroy_site("south")
 
 
-def interrupt_member_replacement(lab: Lab) -> None:
-    """The witness loses power while the quorum replaces South's returned controllers; the quorum must return."""
-    for delay_s in (0.0, 0.03, 0.06, 0.1, 0.15, 0.2):
-        lab.apply_fault("power-loss", "site:south", 2)
-        time.sleep(delay_s)
-        with lab.allow_outage("two of five controllers vote"):
-            lab.apply_fault("power-loss", "controller:witness", 3)
-        lab.wait_until_healthy()
-    lab.destroy_site("north")
+def restart_random_controllers(lab: Lab) -> None:
+    """Up to three controllers at a time are killed or paused, also during replacements; the quorum must return."""
+    choose = lab.random.choice
+    active_faults: dict[str, str] = {}
+    with lab.allow_outage("fewer than three controllers may vote"):
+        for _ in range(2 * RANDOM_STEP_COUNT):
+            if len(active_faults) > lab.random.randrange(3):
+                target = choose(list(active_faults))
+                lab.run_fault_command(RESTORING_ACTIONS[active_faults.pop(target)], target)
+            else:
+                target = choose(
+                    [f"controller:{name}" for name in CONTROLLERS if f"controller:{name}" not in active_faults]
+                )
+                active_faults[target] = choose(["kill", "kill", "pause"])
+                lab.run_fault_command(active_faults[target], target)
+            time.sleep(choose([0, 0.05, 0.1, 0.2, 0.4, 2.5]))
+        for action in ("resume", "start"):
+            lab.run_fault_command(action, "all")
+    lab.destroy_site(choose(SITES))
 
 
 def send_limit_requests(lab: Lab) -> None:
@@ -362,6 +373,7 @@ def overlap_random_faults(lab: Lab) -> None:
 
 SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "random": overlap_random_faults,
+    "random-controllers": restart_random_controllers,
     "hot-keys": interrupt_hot_writes,
     "wide": interrupt_wide_transactions,
     "full-disks": fill_all_disks,
@@ -369,7 +381,6 @@ SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "import": import_under_faults,
     "detection": measure_failover_gaps,
     "controllers": replace_controllers,
-    "replacement": interrupt_member_replacement,
     "lost-majority": recover_lost_majority,
     "revocation": revoke_certificate,
     "rejoin": interrupt_rejoining,

@@ -70,7 +70,7 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--lab-binary", type=Path, default=default_binary, help="path of twinstore-lab")
     parser.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="NAME")
     parser.add_argument("--copies-per-site", nargs="+", type=int, choices=(1, 2), default=[1, 2])
-    parser.add_argument("--seed", nargs="+", type=int, default=[1], help="one run of scenario random per seed")
+    parser.add_argument("--seed", nargs="+", type=int, default=[1], help="one run of each random scenario per seed")
     parser.add_argument("--jobs", type=int, default=6, help="labs at once; each uses about 2 cores (default 6)")
     parser.add_argument("--offices", type=int, default=8, help="concurrent office clients per site (default 8)")
     parser.add_argument("--hot-writers", type=int, default=4, help="writers of hot keys per site (default 4)")
@@ -88,8 +88,8 @@ def main() -> int:
     with ProcessPoolExecutor(options.jobs) as executor:
         futures = {}
         for name, copies in itertools.product(options.scenario, options.copies_per_site):
-            for seed in options.seed if name == "random" else [0]:
-                label = f"{name}.copies{copies}" + (f".seed{seed}" if name == "random" else "")
+            for seed in options.seed if name.startswith("random") else [0]:
+                label = f"{name}.copies{copies}" + (f".seed{seed}" if name.startswith("random") else "")
                 futures[executor.submit(run_scenario, name, copies, seed, output_directory / label, options)] = label
         for future in as_completed(futures):
             print(future.result().format_text(futures[future]), flush=True)
