@@ -251,11 +251,11 @@ def restart_suspended_nodes(lab: Lab) -> None:
     lab.destroy_site("south")
 
 
-def recover_controller(lab: Lab, name: str) -> None:
-    command = (lab.cli_binary, "controller", "recover", "--config", lab.directory / name / "config.toml")
+def run_confirmed_command(lab: Lab, subcommand: str, name: str) -> None:
+    command = (lab.cli_binary, "controller", subcommand, "--config", lab.directory / name / "config.toml")
     evidence = run_command(*command, expected_code=2)
     if not (match := re.search(r"--confirm (\w+)", evidence)):
-        raise RuntimeError(f"controller recover on {name} printed no confirmation code: {evidence[-500:]}")
+        raise RuntimeError(f"controller {subcommand} on {name} printed no confirmation code: {evidence[-500:]}")
     run_command(*command, "--confirm", match[1])
 
 
@@ -266,10 +266,10 @@ def recover_lost_majority(lab: Lab) -> None:
         window = lab.start_fault("power-loss", "site:north")
         time.sleep(FAULT_DURATION_S)
         try:
-            recover_controller(lab, "south-c1")
+            run_confirmed_command(lab, "recover", "south-c1")
         except RuntimeError:
             # The command refuses a controller whose log is behind the other survivor's.
-            recover_controller(lab, "south-c2")
+            run_confirmed_command(lab, "recover", "south-c2")
     lab.wait_for_commits()
     lab.close_window(window)
     for target in ("controller:witness", "controller:north-c1", "controller:north-c2", "site:north"):

@@ -18,6 +18,7 @@ from audit_procedures import (
     recover_lost_majority,
     restart_suspended_nodes,
     revoke_certificate,
+    run_confirmed_command,
 )
 from audit_service import is_snapshot_refusal, measure_gap
 
@@ -325,6 +326,12 @@ def restart_random_controllers(lab: Lab) -> None:
             time.sleep(choose([0, 0.05, 0.1, 0.2, 0.4, 2.5]))
         for action in ("resume", "start"):
             lab.run_fault_command(action, "all")
+    try:
+        lab.wait_until_healthy()
+    except TimeoutError as error:
+        run_confirmed_command(lab, "confirm-restart", "witness")
+        lab.wait_until_healthy()
+        raise RuntimeError(f"the quorum returned only after confirm-restart: {error}") from error
     lab.destroy_site(choose(SITES))
 
 
