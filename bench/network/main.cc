@@ -16,6 +16,7 @@
 #include "net/peer_transport.h"
 #include "net/process_host.h"
 #include "net/tcp_listener.h"
+#include "net/tls_stream.h"
 
 namespace twinstore {
 namespace {
@@ -113,8 +114,9 @@ void measure_tls_stream(Benchmark& benchmark, size_t size) {
   HandshakeQueue queue(benchmark.loop);
   Echo client(benchmark, size);
   Echo server(benchmark, size);
-  TcpListener listener(benchmark.loop, [&](TcpSocket socket) {
-    server.stream = TlsStream::accept(queue, *tls, std::move(socket), server);
+  TcpListener listener(benchmark.loop, [&](AcceptedSocket socket) {
+    server.stream =
+        TlsStream::accept(queue, *tls, socket.release_socket(benchmark.loop.get_io_context()), server);
   });
   TWINSTORE_CHECK(listener.listen("127.0.0.1:0"));
   client.stream = TlsStream::dial(queue, *tls, {.address = {"127.0.0.1", listener.get_port()}}, client);

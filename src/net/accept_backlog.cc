@@ -9,15 +9,17 @@ constexpr Duration kCountHalfLife = 2s;
 constexpr double kMinCloseCount = 0.25;
 // Of an equal share. Light sources together leave the rest to the ranked ones.
 constexpr double kLightShare = 0.5;
-// Bounds the cost of one selection.
-constexpr int kMaxComparedCount = 4096;
 
 }  // namespace
 
-void AcceptBacklog::push_task(uint32_t source_hash, AcceptTask task) {
+void AcceptBacklog::push_task(uint32_t source_hash, Task task) {
   const Time now = runtime_.now();
   decay_counts(now);
-  (is_light(source_hash) ? light_entries_ : ranked_entries_).push_back({now, source_hash, std::move(task)});
+  if (light_entries_.size() + ranked_entries_.size() == kMaxTaskCount)
+    drop_oldest_entry(ranked_entries_.empty() ? light_entries_ : ranked_entries_);
+  Entry entry{now, source_hash, std::move(task)};
+  if (!is_light(source_hash)) return add_ranked_entry(++entry_count_, std::move(entry));
+  light_entries_.emplace(++entry_count_, std::move(entry));
 }
 
 bool AcceptBacklog::is_light(uint32_t source_hash) const {
@@ -26,14 +28,18 @@ bool AcceptBacklog::is_light(uint32_t source_hash) const {
          closes->second * static_cast<double>(close_counts_.size()) <= kLightShare * handshake_count_;
 }
 
-// A storm's first connections arrive before any has closed.
-void AcceptBacklog::demote_entries() {
-  std::list<Entry> demoted;
-  while (!light_entries_.empty() && !is_light(light_entries_.front().source_hash))
-    demoted.splice(demoted.end(), light_entries_, light_entries_.begin());
-  if (demoted.empty()) return;
-  ranked_entries_.merge(
-      demoted, [](const Entry& left, const Entry& right) { return left.arrival_time < right.arrival_time; });
+void AcceptBacklog::add_ranked_entry(uint64_t number, Entry entry) {
+  recent_entries_.emplace(entry.source_hash, number);
+  ranked_entries_.emplace(number, std::move(entry));
+}
+
+AcceptBacklog::Entry AcceptBacklog::take_entry(Entries& entries, Entries::iterator position) {
+  recent_entries_.erase({position->second.source_hash, position->first});
+  return std::move(entries.extract(position).mapped());
+}
+
+void AcceptBacklog::drop_oldest_entry(Entries& entries) {
+  record_close(take_entry(entries, entries.begin()).source_hash);
 }
 
 void AcceptBacklog::record_close(uint32_t source_hash) {
@@ -51,32 +57,35 @@ void AcceptBacklog::decay_counts(Time now) {
 
 void AcceptBacklog::run_next_task() {
   const Time now = runtime_.now();
-  demote_entries();
-  for (std::list<Entry>* entries : {&light_entries_, &ranked_entries_}) {
-    for (; !entries->empty() && now - entries->front().arrival_time >= kMaxWait; entries->pop_front())
-      entries->front().task(true);
+  for (Entries* entries : {&light_entries_, &ranked_entries_}) {
+    while (!entries->empty() && now - entries->begin()->second.arrival_time >= kMaxWait)
+      drop_oldest_entry(*entries);
+  }
+  // A storm's first connections arrive before any has closed.
+  while (!light_entries_.empty() && !is_light(light_entries_.begin()->second.source_hash)) {
+    const uint64_t number = light_entries_.begin()->first;
+    add_ranked_entry(number, take_entry(light_entries_, light_entries_.begin()));
   }
   if (is_empty()) return;
-  std::list<Entry>& entries = light_entries_.empty() ? ranked_entries_ : light_entries_;
-  const auto entry = light_entries_.empty() ? select_ranked_entry(now) : light_entries_.begin();
-  const AcceptTask task = std::move(entry->task);
-  entries.erase(entry);
   ++handshake_count_;
-  task(false);
+  const Entry entry = has_light_task() ? take_entry(light_entries_, light_entries_.begin())
+                                       : take_entry(ranked_entries_, select_ranked_entry(now));
+  entry.task();
 }
 
-std::list<AcceptBacklog::Entry>::iterator AcceptBacklog::select_ranked_entry(Time now) {
-  // A source's rank grows with the wall clock and wraps to 0, which is served first.
+AcceptBacklog::Entries::iterator AcceptBacklog::select_ranked_entry(Time now) {
+  // A source's rank is its hash plus a term that grows with the wall clock. It wraps to 0, which is first.
   constexpr uint64_t kPeriodMicros = kRotationPeriod / 1us;
   const auto rotation =
       static_cast<uint32_t>((runtime_.get_wall_micros() % kPeriodMicros << 32) / kPeriodMicros);
-  auto best = std::prev(ranked_entries_.end());
-  auto entry = best;
-  for (int count = 0; count < kMaxComparedCount && entry != ranked_entries_.begin(); ++count) {
-    if (now - (--entry)->arrival_time > kMaxRecentWait) break;
-    if (entry->source_hash + rotation <= best->source_hash + rotation) best = entry;
+  while (!recent_entries_.empty()) {
+    auto first = recent_entries_.lower_bound({-rotation, 0});
+    if (first == recent_entries_.end()) first = recent_entries_.begin();
+    const auto entry = ranked_entries_.find(first->second);
+    if (now - entry->second.arrival_time <= kMaxRecentWait) return entry;
+    recent_entries_.erase(first);
   }
-  return best;
+  return std::prev(ranked_entries_.end());
 }
 
 }  // namespace twinstore

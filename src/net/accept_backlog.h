@@ -2,7 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <list>
+#include <map>
+#include <set>
 
 #include "common/runtime.h"
 
@@ -18,21 +19,20 @@ namespace twinstore {
 // 3. the others, whose clients have probably retried by now, newest first.
 class AcceptBacklog {
  public:
-  // Runs the handshake, or closes the connection if `is_expired`.
-  using AcceptTask = std::function<void(bool is_expired)>;
-
   static constexpr Duration kMaxRecentWait = 100ms;
+  // Beyond either limit the oldest tasks are dropped, which closes their connections.
   static constexpr Duration kMaxWait = 3s;
+  static constexpr size_t kMaxTaskCount = 4096;
   // In this period each source has each rank once.
   static constexpr Duration kRotationPeriod = 120s;
 
   explicit AcceptBacklog(const Runtime& runtime) : runtime_(runtime) {}
 
   // `source_hash` is a uniform hash of the source address.
-  void push_task(uint32_t source_hash, AcceptTask task);
+  void push_task(uint32_t source_hash, Task task);
   // Call when an accepted connection ends.
   void record_close(uint32_t source_hash);
-  // Expires the tasks that have waited for kMaxWait, and runs the first of the others, if any.
+  // Runs the first task that has not expired, if any.
   void run_next_task();
   [[nodiscard]] bool has_light_task() const { return !light_entries_.empty(); }
   [[nodiscard]] bool is_empty() const { return light_entries_.empty() && ranked_entries_.empty(); }
@@ -41,18 +41,24 @@ class AcceptBacklog {
   struct Entry {
     Time arrival_time;
     uint32_t source_hash;
-    AcceptTask task;
+    Task task;
   };
+  // By a number that grows in order of arrival.
+  using Entries = std::map<uint64_t, Entry>;
 
   [[nodiscard]] bool is_light(uint32_t source_hash) const;
-  void demote_entries();
+  void add_ranked_entry(uint64_t number, Entry entry);
+  Entry take_entry(Entries& entries, Entries::iterator position);
+  void drop_oldest_entry(Entries& entries);
   void decay_counts(Time now);
-  std::list<Entry>::iterator select_ranked_entry(Time now);
+  Entries::iterator select_ranked_entry(Time now);
 
   const Runtime& runtime_;
-  // Each in order of arrival.
-  std::list<Entry> light_entries_;
-  std::list<Entry> ranked_entries_;
+  uint64_t entry_count_ = 0;
+  Entries light_entries_;
+  Entries ranked_entries_;
+  // The source hashes and numbers of the ranked entries that may still be recent.
+  std::set<std::pair<uint32_t, uint64_t>> recent_entries_;
   // These halve periodically. Closed connections are by source hash.
   absl::flat_hash_map<uint32_t, double> close_counts_;
   double handshake_count_ = 0;

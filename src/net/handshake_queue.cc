@@ -22,7 +22,7 @@ void HandshakeQueue::push_task(Task task) {
   schedule_tasks();
 }
 
-void HandshakeQueue::push_accept_task(uint32_t source_hash, AcceptBacklog::AcceptTask task) {
+void HandshakeQueue::push_accept_task(uint32_t source_hash, Task task) {
   accept_backlog_.push_task(source_hash, std::move(task));
   schedule_tasks();
 }

@@ -16,10 +16,10 @@ class HandshakeQueue {
   explicit HandshakeQueue(
       EventLoop& loop, std::function<HandlerLoad()> get_load = [] { return HandlerLoad::kNormal; })
       : loop_(loop), get_load_(std::move(get_load)), accept_backlog_(loop) {}
-  // For a step that continues a handshake, or that dials. These run first, in order.
+  // For a step of a handshake. These run first, in order.
   void push_task(Task task);
-  // For the first step of an accepted connection, which costs the most.
-  void push_accept_task(uint32_t source_hash, AcceptBacklog::AcceptTask task);
+  // For a task that starts the handshake of a client's connection. It may be dropped.
+  void push_accept_task(uint32_t source_hash, Task task);
   void record_close(uint32_t source_hash) { accept_backlog_.record_close(source_hash); }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 

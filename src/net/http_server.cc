@@ -14,8 +14,11 @@ class TlsHttpServer final : public HttpServer {
                 HttpHandler& handler)
       : tls_(std::move(tls)),
         handshake_queue_(loop, [&handler] { return handler.get_load(); }),
-        state_{.loop = loop, .options = std::move(options), .handler = handler},
-        listener_(loop, [this](TcpSocket socket) { accept_connection(std::move(socket)); }) {}
+        state_{.loop = loop,
+               .options = std::move(options),
+               .handler = handler,
+               .handshake_queue = handshake_queue_},
+        listener_(loop, [this](AcceptedSocket socket) { queue_connection(std::move(socket)); }) {}
 
   Result<> start_listening() {
     return listener_.listen(state_.options.listen_address).map([this] { close_timed_out_connections(); });
@@ -25,13 +28,22 @@ class TlsHttpServer final : public HttpServer {
   [[nodiscard]] size_t get_connection_count() const override { return state_.connections.size(); }
 
  private:
-  void accept_connection(TcpSocket socket) {
+  void queue_connection(AcceptedSocket accepted) {
+    const uint32_t source_hash = accepted.hash_source_address();
+    handshake_queue_.push_accept_task(
+        source_hash, [this, source_hash, socket = std::make_shared<AcceptedSocket>(std::move(accepted))] {
+          if (socket->is_closed_by_peer()) return handshake_queue_.record_close(source_hash);
+          start_connection(socket->release_socket(state_.loop.get_io_context()), source_hash);
+        });
+  }
+
+  void start_connection(TcpSocket socket, uint32_t source_hash) {
     if (state_.connections.size() >= state_.options.max_connections) {
       const auto evicted = std::ranges::find_if(state_.connections, &HttpServerConnection::is_evictable);
       if (evicted == state_.connections.end()) return;
       (*evicted)->close();
     }
-    std::make_shared<HttpServerConnection>(state_)->start(handshake_queue_, *tls_, std::move(socket));
+    std::make_shared<HttpServerConnection>(state_, source_hash)->start(*tls_, std::move(socket));
   }
 
   void close_timed_out_connections() {

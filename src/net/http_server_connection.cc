@@ -41,15 +41,16 @@ bool expects_continue(const HttpParser<true>& parser) {
 
 }  // namespace
 
-void HttpServerConnection::start(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket) {
+void HttpServerConnection::start(const TlsContext& tls, TcpSocket socket) {
   position_ = server_.connections.insert(server_.connections.end(), shared_from_this());
-  stream_ = TlsStream::accept(queue, tls, std::move(socket), *this);
+  stream_ = TlsStream::accept(server_.handshake_queue, tls, std::move(socket), *this);
   enter_phase(Phase::kHead, server_.options.progress_timeout);
 }
 
 void HttpServerConnection::close() {
   if (std::exchange(is_closed_, true)) return;
   stream_->close();
+  server_.handshake_queue.record_close(source_hash_);
   set_buffered_bytes(0);
   server_.connections.erase(position_);
 }

@@ -15,6 +15,7 @@ struct HttpServerState {
   EventLoop& loop;
   HttpServerOptions options;
   HttpHandler& handler;
+  HandshakeQueue& handshake_queue;
   // Counted against HttpServerOptions::max_buffered_bytes.
   size_t buffered_bytes = 0;
   // Owns the connections, least recently active first.
@@ -25,11 +26,12 @@ struct HttpServerState {
 class HttpServerConnection final : public std::enable_shared_from_this<HttpServerConnection>,
                                    private TlsStream::Observer {
  public:
-  explicit HttpServerConnection(HttpServerState& server) : server_(server) {}
+  HttpServerConnection(HttpServerState& server, uint32_t source_hash)
+      : server_(server), source_hash_(source_hash) {}
   ~HttpServerConnection() override { stream_->close(); }
 
   // Adds the connection to HttpServerState::connections.
-  void start(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket);
+  void start(const TlsContext& tls, TcpSocket socket);
   // Removes the connection from HttpServerState::connections, which may destroy it.
   void close();
   [[nodiscard]] bool has_timed_out(Time now);
@@ -63,6 +65,7 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   [[nodiscard]] bool has_buffer_space(size_t byte_count) const;
 
   HttpServerState& server_;
+  const uint32_t source_hash_;
   std::list<std::shared_ptr<HttpServerConnection>>::iterator position_;
   std::shared_ptr<TlsStream> stream_;
   // Null between requests.

@@ -44,7 +44,9 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
         tls_(std::move(tls)),
         options_(std::move(options)),
         handshake_queue_(loop),
-        listener_(loop, [this](TcpSocket socket) { accept_connection(std::move(socket)); }) {}
+        listener_(loop, [this, &loop](AcceptedSocket socket) {
+          accept_connection(socket.release_socket(loop.get_io_context()));
+        }) {}
 
   Result<> start_listening() {
     return listener_.listen(options_.listen_address).map([this] { handle_tick(); });

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/address.h"
+#include "common/files.h"
+
 namespace twinstore {
 namespace {
 
@@ -40,17 +43,19 @@ void TcpListener::wait_for_connections() {
 
 void TcpListener::accept_connections() {
   for (int count = 0; count < kAcceptsPerTurn; ++count) {
-    boost::system::error_code error;
-    TcpSocket socket = acceptor_.accept(error);
-    if (error == boost::asio::error::would_block || error == boost::asio::error::connection_aborted) break;
-    if (error) {
+    tcp::endpoint source;
+    auto size = static_cast<socklen_t>(source.capacity());
+    const int descriptor = accept4(acceptor_.native_handle(), source.data(), &size, SOCK_CLOEXEC);
+    if (descriptor < 0 && (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED)) break;
+    if (descriptor < 0) {
       // Typically the descriptor limit. The connection stays in the backlog, so an immediate retry would
       // spin.
-      spdlog::warn("cannot accept on port {}: {}", get_port(), error.message());
+      const std::string message = get_errno_message();
+      spdlog::warn("cannot accept on port {}: {}", get_port(), message);
       loop_.schedule(kAcceptRetryDelay, lifetime_.bind([this] { accept_connections(); }));
       return;
     }
-    handler_(std::move(socket));
+    handler_({descriptor, source});
   }
   wait_for_connections();
 }

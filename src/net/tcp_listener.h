@@ -1,13 +1,15 @@
 #pragma once
 
-#include "net/tls_stream.h"
+#include "common/result.h"
+#include "net/accepted_socket.h"
+#include "net/event_loop.h"
 
 namespace twinstore {
 
 // Accepts TCP connections until it is destroyed, a bounded number per loop turn.
 class TcpListener {
  public:
-  using Handler = std::function<void(TcpSocket)>;
+  using Handler = std::function<void(AcceptedSocket)>;
 
   TcpListener(EventLoop& loop, Handler handler)
       : loop_(loop), acceptor_(loop.get_io_context()), handler_(std::move(handler)) {}

@@ -2,9 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
-#include <poll.h>
 #include <sys/socket.h>
-#include <xxhash.h>
 
 #include <array>
 #include <boost/asio/connect.hpp>
@@ -32,17 +30,6 @@ TlsSession copy_session(const SSL_SESSION* session) { return {SSL_SESSION_dup(se
 void clear_openssl_errors() {
   // Peeking is much cheaper than clearing.
   if (ERR_peek_error() != 0) ERR_clear_error();
-}
-
-uint32_t hash_source_address(const TcpSocket& socket) {
-  error_code ignored;
-  const std::string address = socket.remote_endpoint(ignored).address().to_string();
-  return XXH3_64bits(address.data(), address.size());
-}
-
-bool is_closed_by_peer(TcpSocket& socket) {
-  pollfd request{.fd = socket.native_handle(), .events = POLLRDHUP};
-  return poll(&request, 1, 0) > 0;
 }
 
 void bind_socket(TcpSocket& socket, const std::string& local_address) {
@@ -109,9 +96,10 @@ int TlsStream::write_bio(BIO* bio, const char* data, int size) {
 std::shared_ptr<TlsStream> TlsStream::accept(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket,
                                              Observer& observer) {
   auto stream = std::make_shared<TlsStream>(queue, tls, std::move(socket), observer);
-  stream->source_hash_ = hash_source_address(stream->socket_);
-  fcntl(stream->socket_.native_handle(), F_SETFD, FD_CLOEXEC);
-  stream->wait_readable();
+  stream->start_socket();
+  stream->create_ssl();
+  SSL_set_accept_state(stream->ssl_.get());
+  stream->queue_handshake();
   return stream;
 }
 
@@ -192,25 +180,10 @@ void TlsStream::wait_readable() {
 void TlsStream::queue_handshake() {
   is_reading_ = true;
   is_handshake_queued_ = true;
-  const auto run_step = [weak_self = weak_from_this()](bool is_expired) {
+  handshake_queue_.push_task([weak_self = weak_from_this()] {
     const auto self = weak_self.lock();
-    if (!self || !self->observer_) return;
-    self->ssl_ ? self->continue_handshake() : self->begin_accepted_handshake(is_expired);
-  };
-  if (!ssl_) return handshake_queue_.push_accept_task(source_hash_.value_or(0), run_step);
-  handshake_queue_.push_task(std::bind_front(run_step, false));
-}
-
-void TlsStream::begin_accepted_handshake(bool is_expired) {
-  if (is_expired || is_closed_by_peer(socket_)) {
-    return loop_.post([self = shared_from_this(), is_expired] {
-      self->fail_stream(is_expired ? "the handshake queue is overloaded" : kClosedReason);
-    });
-  }
-  start_socket();
-  create_ssl();
-  SSL_set_accept_state(ssl_.get());
-  continue_handshake();
+    if (self && self->observer_) self->continue_handshake();
+  });
 }
 
 void TlsStream::continue_handshake() {
@@ -376,8 +349,6 @@ void TlsStream::fail_stream(const std::string& reason) {
 }
 
 void TlsStream::close() {
-  if (const auto source_hash = std::exchange(source_hash_, std::nullopt))
-    handshake_queue_.record_close(*source_hash);
   observer_ = nullptr;
   resolver_.reset();
   error_code ignored;

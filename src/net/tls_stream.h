@@ -87,7 +87,6 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void start_socket();
   void wait_readable();
   void queue_handshake();
-  void begin_accepted_handshake(bool is_expired);
   void continue_handshake();
   void read_input();
   void request_flush();
@@ -102,10 +101,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   TcpSocket socket_;
   std::unique_ptr<boost::asio::ip::tcp::resolver> resolver_;
   const TlsContext& tls_;
-  // Null while an accepted connection waits for its first handshake step.
   std::shared_ptr<ssl_st> ssl_;
-  // Of an accepted connection, until it is closed.
-  std::optional<uint32_t> source_hash_;
   // Null once closed.
   Observer* observer_;
 

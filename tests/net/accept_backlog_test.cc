@@ -27,9 +27,11 @@ class AcceptBacklogTest : public testing::Test {
   }
 
   void push_connection(uint32_t source_hash, uint32_t label) {
-    backlog.push_task(source_hash, [this, label](bool is_expired) {
-      (is_expired ? expired_labels : served_labels).push_back(label);
+    const auto is_served = std::shared_ptr<bool>(new bool(false), [this, label](const bool* value) {
+      (*value ? served_labels : expired_labels).push_back(label);
+      delete value;
     });
+    backlog.push_task(source_hash, [is_served] { *is_served = true; });
   }
 
   void run_tasks(int task_count) {
@@ -37,9 +39,9 @@ class AcceptBacklogTest : public testing::Test {
   }
 
   ManualRuntime runtime;
-  AcceptBacklog backlog{runtime};
   std::vector<uint32_t> served_labels;
   std::vector<uint32_t> expired_labels;
+  AcceptBacklog backlog{runtime};
 };
 
 TEST_F(AcceptBacklogTest, ServesWholeSourcesInsteadOfPartOfEach) {
@@ -89,6 +91,14 @@ TEST_F(AcceptBacklogTest, ServesOldConnectionsLastAndExpiresThem) {
   EXPECT_THAT(served_labels, ElementsAre(3, 2));
   EXPECT_THAT(expired_labels, ElementsAre(1));
   EXPECT_TRUE(backlog.is_empty());
+}
+
+TEST_F(AcceptBacklogTest, FullBacklogDropsOldestConnectionOfReconnectingSource) {
+  push_connection(UINT32_MAX, 100);
+  push_storm(AcceptBacklog::kMaxTaskCount / kSourceCount);
+  EXPECT_THAT(expired_labels, ElementsAre(0));
+  run_tasks(1);
+  EXPECT_THAT(served_labels, ElementsAre(100));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include <csignal>
+#include <deque>
 
 #include "common/child_process.h"
 #include "net/http_client.h"
@@ -56,7 +57,7 @@ class NodeProcess : public ClusterFixture {
   }
 
   std::filesystem::path directory = root / "north-01";
-  TcpListener peer_listener{loop, [](TcpSocket) {}};
+  TcpListener peer_listener{loop, [](AcceptedSocket) {}};
   std::string origin;
   std::unique_ptr<ChildProcess> process;
 };

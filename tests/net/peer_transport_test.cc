@@ -4,6 +4,7 @@
 
 #include "net/frame_decoder.h"
 #include "net/tcp_listener.h"
+#include "net/tls_stream.h"
 #include "tests/net/cluster_fixture.h"
 
 namespace twinstore {
@@ -37,9 +38,9 @@ struct Endpoint : PeerHandler {
 class StallingProxy {
  public:
   StallingProxy(EventLoop& loop, uint16_t target_port)
-      : listener_(loop, [this, &loop, target_port](TcpSocket socket) {
+      : listener_(loop, [this, &loop, target_port](AcceptedSocket socket) {
           ++connection_count;
-          TcpSocket& client = sockets_.emplace_back(std::move(socket));
+          TcpSocket& client = sockets_.emplace_back(socket.release_socket(loop.get_io_context()));
           TcpSocket& server = sockets_.emplace_back(loop.get_io_context());
           server.connect({boost::asio::ip::address_v4::loopback(), target_port});
           forward_bytes(client, server);
