@@ -9,19 +9,10 @@ namespace {
 constexpr Duration kReportTarget = 3ms;
 constexpr Duration kBatchTarget = 4ms;
 constexpr Duration kCounterTarget = 20ms;
-constexpr Duration kIdleTarget = 100ms;
 
 // One cost unit is a record operation or this many bytes.
 constexpr double kBytesPerUnit = 2048;
 constexpr double kCostDecay = 0.98;
-constexpr double kMinimumRate = 200;
-constexpr double kInitialRate = 10000;
-constexpr size_t kMaxDeferrableCount = 32;
-// Beside counters, no read starts while this many requests have run for kSlowLatency.
-constexpr size_t kMaxSlowCount = 2;
-constexpr Duration kSlowLatency = 250ms;
-constexpr Duration kDeferrableMargin = 300ms;
-constexpr Duration kMaxExpectedLatency = 2s;
 
 // The limit starts so high that the requests which wait out a failover all fit.
 constexpr double kMaxCounterLimit = 4096;
@@ -48,32 +39,25 @@ constexpr double kCommitHeadroom = 2;
 constexpr double kFairShareHeadroom = 2;
 
 constexpr Duration kCounterRetryDelay = 100ms;
-constexpr Duration kCongestionRetryDelay = 1s;
 // A budget's rate can grow fivefold in this time, so a longer estimate would be wrong.
 constexpr Duration kMaxRetryDelay = 1s;
 
 using Seconds = std::chrono::duration<double>;
 
-Duration get_target(WorkClass priority) {
-  return priority == WorkClass::kBatch ? kBatchTarget : kReportTarget;
-}
-
 }  // namespace
 
-AdmissionController::Ticket::Ticket(AdmissionController& controller, WorkClass priority, std::string office)
+AdmissionController::Ticket::Ticket(AdmissionController& controller, const AdmissionRequest& request)
     : controller_(controller.self_),
-      priority_(priority),
-      office_(std::move(office)),
-      start_time_(controller.runtime_.now()) {
-  ++controller.counts_.at(static_cast<size_t>(priority)).active_count;
-  if (priority == WorkClass::kCounter) {
-    ++controller.active_by_office_[office_];
-  } else {
-    controller.deferrable_start_times_.insert(start_time_);
-    // A read's cost is known only from its reply. Without an estimate, any number could start at once.
-    charged_cost_ = controller.get_counts(priority).mean_cost;
-    controller.charge_budget(priority, charged_cost_);
-  }
+      queue_(controller.find_queue(request.priority)),
+      priority_(request.priority),
+      is_commit_(request.is_commit),
+      office_(request.office),
+      arrival_time_(controller.runtime_.now()),
+      deadline_(request.deadline) {
+  ++controller.counts_.at(static_cast<size_t>(priority_)).active_count;
+  if (!is_paced()) ++controller.counts_.at(static_cast<size_t>(priority_)).admitted_count;
+  if (priority_ == WorkClass::kCounter) ++controller.active_by_office_[office_];
+  charge(1, request.body_bytes);
 }
 
 AdmissionController::Ticket::~Ticket() {
@@ -82,64 +66,86 @@ AdmissionController::Ticket::~Ticket() {
   AdmissionController& controller = **self;
   ClassCounts& counts = controller.counts_[static_cast<size_t>(priority_)];
   --counts.active_count;
-  const Duration latency = controller.runtime_.now() - start_time_;
-  counts.latencies.add_sample(latency);
-  counts.peak_latency = std::max(counts.peak_latency, latency);
-  counts.mean_cost += (cost_ - counts.mean_cost) / 8;
-  if (priority_ != WorkClass::kCounter) {
-    controller.deferrable_start_times_.extract(start_time_);
-    controller.charge_budget(priority_, cost_ - charged_cost_);
-    return;
+  if (is_paced() && !start_time_) return;
+  const Time now = controller.runtime_.now();
+  counts.latencies.add_sample(now - arrival_time_);
+  counts.recent_cost += cost_;
+  if (start_time_) {
+    queue_->finish_request(charged_cost_, cost_, now - *start_time_);
+    controller.runtime_.post([weak_self = controller_] {
+      if (const auto later_self = weak_self.lock()) (*later_self)->start_deferrable_requests();
+    });
   }
+  if (priority_ != WorkClass::kCounter) return;
   ++controller.finished_count_;
   const auto office = controller.active_by_office_.find(office_);
   if (--office->second == 0) controller.active_by_office_.erase(office);
 }
 
-void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
+void AdmissionController::Ticket::wait_for_start(Completion<> done) {
   const auto self = controller_.lock();
   if (!self) return;
-  const double cost = static_cast<double>(operation_count) + static_cast<double>(bytes) / kBytesPerUnit;
-  (*self)->counts_.at(static_cast<size_t>(priority_)).recent_cost += cost;
-  cost_ += cost;
-  if (priority_ != WorkClass::kCounter && cost_ > charged_cost_)
-    (*self)->charge_budget(priority_, cost_ - std::exchange(charged_cost_, cost_));
+  AdmissionController& controller = **self;
+  queue_->push_request(is_commit_, deadline_, [this, &controller, done = std::move(done)](bool is_expired) {
+    if (is_expired) return done(controller.refuse_request(priority_, DeferrableQueue::kMaxWait));
+    ++controller.counts_.at(static_cast<size_t>(priority_)).admitted_count;
+    start_time_ = controller.runtime_.now();
+    charge_queue(std::max(cost_, queue_->get_mean_cost()));
+    done({});
+  });
+  controller.start_deferrable_requests();
 }
 
-void AdmissionController::charge_budget(WorkClass priority, double cost) {
-  if (load_.has_counter_load()) get_budget(priority).charge(cost);
+void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
+  cost_ += static_cast<double>(operation_count) + static_cast<double>(bytes) / kBytesPerUnit;
+  if (start_time_ && !controller_.expired()) charge_queue(cost_);
+}
+
+void AdmissionController::Ticket::charge_queue(double total_cost) {
+  if (total_cost > charged_cost_) queue_->charge(total_cost - std::exchange(charged_cost_, total_cost));
 }
 
 AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, LoadMonitor& load)
     : law_(law),
       runtime_(runtime),
       load_(load),
-      batch_budget_(kMinimumRate, kInitialRate),
-      report_budget_(kMinimumRate, kInitialRate),
+      batch_queue_(law, kBatchTarget, runtime, load),
+      report_queue_(law, kReportTarget, runtime, load),
       counter_limit_(kMaxCounterLimit) {}
+
+DeferrableQueue* AdmissionController::find_queue(WorkClass priority) {
+  if (law_ == AdmissionLaw::kOff || priority == WorkClass::kCounter) return nullptr;
+  return priority == WorkClass::kBatch ? &batch_queue_ : &report_queue_;
+}
 
 Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
     const AdmissionRequest& request) {
-  const bool is_counter = request.priority == WorkClass::kCounter;
-  if (is_counter) load_.record_counter_request();
-  ClassCounts& counts = counts_.at(static_cast<size_t>(request.priority));
+  if (request.priority == WorkClass::kCounter) load_.record_counter_request();
   Duration wait{};
-  if (law_ != AdmissionLaw::kOff)
-    wait = is_counter ? get_counter_wait(request) : get_deferrable_wait(request);
-  if (wait > 0ns) {
-    ++counts.refused_count;
-    if (request.priority == WorkClass::kBatch && load_.has_counter_load()) load_.record_batch_refusal();
-    // Between one and two times the wait, so that refused clients do not return together.
-    const auto wait_ms = static_cast<uint32_t>(std::min(wait, kMaxRetryDelay) / 1ms + 1);
-    return tl::unexpected(
-        Error{ErrorCode::kResourceExhausted,
-              is_counter ? "the cluster is overloaded" : "the cluster is busy with higher-priority work",
-              wait_ms + static_cast<uint32_t>(runtime_.generate_random() % wait_ms)});
+  if (DeferrableQueue* queue = find_queue(request.priority)) {
+    wait = queue->get_retry_delay(request.is_commit, request.deadline);
+  } else if (law_ != AdmissionLaw::kOff) {
+    wait = get_counter_wait(request);
   }
-  ++counts.admitted_count;
-  auto ticket = std::make_shared<Ticket>(*this, request.priority, std::string(request.office));
-  ticket->charge(1, request.body_bytes);
-  return ticket;
+  if (wait > 0ns) return refuse_request(request.priority, wait);
+  return std::make_shared<Ticket>(*this, request);
+}
+
+tl::unexpected<Error> AdmissionController::refuse_request(WorkClass priority, Duration wait) {
+  ++counts_.at(static_cast<size_t>(priority)).refused_count;
+  if (priority == WorkClass::kBatch && load_.has_counter_load()) load_.record_batch_refusal();
+  // Between one and two times the wait, so that refused clients do not return together.
+  const auto wait_ms = static_cast<uint32_t>(std::min(wait, kMaxRetryDelay) / 1ms + 1);
+  return tl::unexpected(Error{ErrorCode::kResourceExhausted,
+                              priority == WorkClass::kCounter
+                                  ? "the cluster is overloaded"
+                                  : "the cluster is busy with higher-priority work",
+                              wait_ms + static_cast<uint32_t>(runtime_.generate_random() % wait_ms)});
+}
+
+void AdmissionController::start_deferrable_requests() {
+  batch_queue_.start_requests(is_congested());
+  report_queue_.start_requests(is_congested());
 }
 
 Duration AdmissionController::get_counter_wait(const AdmissionRequest& request) {
@@ -157,44 +163,12 @@ Duration AdmissionController::get_counter_wait(const AdmissionRequest& request) 
   return kCounterRetryDelay;
 }
 
-Duration AdmissionController::get_deferrable_wait(const AdmissionRequest& request) {
-  if (load_.are_counters_refused()) return kCongestionRetryDelay;
-  // A client's last retry has little time left. Running it would turn a clear refusal into a timeout.
-  // Beside counters, the request that follows it must also have time to hear a refusal.
-  const Duration margin = load_.has_counter_load() ? kDeferrableMargin : 0ns;
-  if (request.timeout < margin + std::min(2 * get_counts(request.priority).peak_latency, kMaxExpectedLatency))
-    return kCounterRetryDelay;
-  // Reports yield to batch work, but not the reverse.
-  size_t active_count = get_counts(WorkClass::kBatch).active_count;
-  if (request.priority == WorkClass::kReport) active_count += get_counts(WorkClass::kReport).active_count;
-  if (active_count >= kMaxDeferrableCount) return kCounterRetryDelay;
-  // There is no counter to protect, so only a delay that endangers deadlines is a reason to refuse.
-  if (!load_.has_counter_load()) return load_.get_cluster_delay() > kIdleTarget ? kCounterRetryDelay : 0ns;
-  // Background reads and locks have queues that the standing delay does not show.
-  if (!request.is_commit && deferrable_start_times_.size() >= kMaxSlowCount &&
-      runtime_.now() - *std::next(deferrable_start_times_.begin(), kMaxSlowCount - 1) > kSlowLatency) {
-    return kSlowLatency;
-  }
-  if (law_ == AdmissionLaw::kThreshold)
-    return load_.get_cluster_delay() > get_target(request.priority) ? kCounterRetryDelay : 0ns;
-
-  RateBudget& budget = get_budget(request.priority);
-  const Duration wait = budget.get_wait(runtime_.now());
-  const double debt = Seconds(wait).count() * budget.get_rate();
-  return request.is_commit && debt <= kCommitHeadroom * get_counts(request.priority).mean_cost ? 0ns : wait;
-}
-
 void AdmissionController::adjust() {
-  for (const WorkClass priority : {WorkClass::kBatch, WorkClass::kReport}) {
-    // Without this refill, the debt of the last request would keep the rate growing until the next one.
-    get_budget(priority).get_wait(runtime_.now());
-    get_budget(priority).adjust(load_.get_cluster_delay(), get_target(priority));
-  }
+  batch_queue_.adjust();
+  report_queue_.adjust();
   adjust_counter_limit();
-  for (ClassCounts& counts : counts_) {
-    counts.recent_cost *= kCostDecay;
-    counts.peak_latency -= counts.peak_latency / 100;
-  }
+  for (ClassCounts& counts : counts_) counts.recent_cost *= kCostDecay;
+  start_deferrable_requests();
 }
 
 bool AdmissionController::is_congested() const {

@@ -4,12 +4,9 @@
 
 #include <array>
 #include <memory>
-#include <set>
 
+#include "admission/deferrable_queue.h"
 #include "admission/latency_counts.h"
-#include "admission/load_monitor.h"
-#include "admission/rate_budget.h"
-#include "common/control_options.h"
 #include "common/result.h"
 
 namespace twinstore {
@@ -20,29 +17,41 @@ struct AdmissionRequest {
   std::string_view office;
   bool is_commit = false;
   size_t body_bytes = 0;
-  Duration timeout = Duration::max();
+  Time deadline = Time::max();
 };
 
-// Decides once, on entry, whether this node takes a client request. Reports are shed first, then batch
+// Decides whether and when this node starts a client request. Reports are shed first, then batch
 // work. Counters are limited only when they alone keep the queues long, and then fairly by office.
 class AdmissionController {
  public:
   // Held until the request is answered. It may outlive the controller.
   class Ticket {
    public:
-    Ticket(AdmissionController& controller, WorkClass priority, std::string office);
+    Ticket(AdmissionController& controller, const AdmissionRequest& request);
     Ticket(const Ticket&) = delete;
     ~Ticket();
+    // Whether the request must call wait_for_start() before it does any work.
+    [[nodiscard]] bool is_paced() const { return queue_ != nullptr; }
+    // `done` holds the ticket. It may run inline, and fails as admit() does.
+    void wait_for_start(Completion<> done);
     // Charges work that the headers did not show.
     void charge(size_t operation_count, size_t bytes);
 
    private:
+    void charge_queue(double total_cost);
+
     const std::weak_ptr<AdmissionController*> controller_;
+    // Null for counters, and without admission control.
+    DeferrableQueue* const queue_;
     const WorkClass priority_;
+    const bool is_commit_;
     const std::string office_;
-    const Time start_time_;
+    const Time arrival_time_;
+    const Time deadline_;
+    // When the request left the queue to start.
+    std::optional<Time> start_time_;
     double cost_ = 0;
-    // Charged to the budget so far: an estimate, until the real cost exceeds it or is known.
+    // Charged to the queue so far: an estimate, until the real cost exceeds it or is known.
     double charged_cost_ = 0;
   };
 
@@ -53,10 +62,6 @@ class AdmissionController {
     LatencyCounts latencies;
     // In cost units, decaying over a few seconds.
     double recent_cost = 0;
-    // Of one request.
-    double mean_cost = 0;
-    // Of the slowest recent request, decaying over a few seconds.
-    Duration peak_latency{};
   };
 
   AdmissionController(AdmissionLaw law, Runtime& runtime, LoadMonitor& load);
@@ -76,24 +81,20 @@ class AdmissionController {
   [[nodiscard]] double get_counter_share() const;
 
  private:
-  // These return how long the client should wait; zero admits.
+  // Returns how long the client should wait; zero admits.
   Duration get_counter_wait(const AdmissionRequest& request);
-  Duration get_deferrable_wait(const AdmissionRequest& request);
-  RateBudget& get_budget(WorkClass priority) {
-    return priority == WorkClass::kBatch ? batch_budget_ : report_budget_;
-  }
-  void charge_budget(WorkClass priority, double cost);
+  DeferrableQueue* find_queue(WorkClass priority);
+  void start_deferrable_requests();
+  tl::unexpected<Error> refuse_request(WorkClass priority, Duration wait);
   void adjust_counter_limit();
 
   const AdmissionLaw law_;
   Runtime& runtime_;
   LoadMonitor& load_;
-  RateBudget batch_budget_;
-  RateBudget report_budget_;
+  DeferrableQueue batch_queue_;
+  DeferrableQueue report_queue_;
   std::array<ClassCounts, 3> counts_;
 
-  // Of the batch and report requests in progress.
-  std::multiset<Time> deferrable_start_times_;
   // On counter requests in progress.
   double counter_limit_;
   absl::flat_hash_map<std::string, size_t> active_by_office_;

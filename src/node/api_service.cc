@@ -168,14 +168,24 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
   Result<Call> call = parse_call(head, route->second, *codec);
   if (!call) return tl::unexpected(make_error_response(call.error()));
 
-  return [this, handler = route->second.handler, call = std::move(*call)](const std::string& body,
+  return [this, handler = route->second.handler, call = std::move(*call)](std::string body,
                                                                           HttpResponder respond) {
-    const Result<> started =
-        runtime_.now() < call.context.deadline
-            ? (this->*handler)(call, body, respond)
-            : make_error(ErrorCode::kUnavailable, "Connect-Timeout-Ms elapsed before the body arrived");
-    if (!started) respond(make_error_response(started.error()));
+    if (!call.ticket || !call.ticket->is_paced()) return run_handler(handler, call, body, respond);
+    call.ticket->wait_for_start([this, handler, call, body = std::move(body),
+                                 respond = std::move(respond)](const Result<>& started) mutable {
+      if (!started) return respond(make_error_response(started.error()));
+      run_handler(handler, call, body, respond);
+    });
   };
+}
+
+void ApiService::run_handler(Handler handler, const Call& call, std::string_view body,
+                             HttpResponder& respond) {
+  const Result<> started =
+      runtime_.now() < call.context.deadline
+          ? (this->*handler)(call, body, respond)
+          : make_error(ErrorCode::kUnavailable, "Connect-Timeout-Ms elapsed before the body arrived");
+  if (!started) respond(make_error_response(started.error()));
 }
 
 tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_request(
@@ -243,7 +253,7 @@ Result<ApiService::Call> ApiService::admit_call(const HttpRequest& head, const R
   AdmissionRequest request{.priority = call.context.priority,
                            .office = call.credential->office(),
                            .is_commit = route.handler == &ApiService::handle_commit,
-                           .timeout = call.context.deadline - runtime_.now()};
+                           .deadline = call.context.deadline};
   if (request.office.empty()) {
     request.office = find_header(head.headers, "twinstore-office").value_or(call.credential->name());
   }

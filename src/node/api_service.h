@@ -51,6 +51,7 @@ class ApiService : public HttpHandler {
   tl::expected<BodyHandler, HttpResponse> accept_metrics_request(const HttpRequest& head);
   Result<Call> parse_call(const HttpRequest& head, const Route& route, Codec codec);
   Result<Call> admit_call(const HttpRequest& head, const Route& route, Call call);
+  void run_handler(Handler handler, const Call& call, std::string_view body, HttpResponder& respond);
 
   Result<> handle_get(const Call& call, std::string_view body, HttpResponder& respond);
   Result<> handle_commit(const Call& call, std::string_view body, HttpResponder& respond);

@@ -1,6 +1,6 @@
 #include "admission/admission_controller.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <deque>
 
@@ -9,7 +9,12 @@
 namespace twinstore {
 namespace {
 
+using testing::ElementsAre;
+
 constexpr Duration kInterval = 50ms;
+
+enum class Outcome : uint8_t { kWaiting, kStarted, kRefused };
+using enum Outcome;
 
 // One node that finishes 1,000 counter requests a second, in order.
 class AdmissionTest : public testing::TestWithParam<AdmissionLaw> {
@@ -37,16 +42,29 @@ class AdmissionTest : public testing::TestWithParam<AdmissionLaw> {
     return refused_count;
   }
 
+  // Returns the index of the request's outcome. A request that starts keeps its ticket in `started_tickets`.
+  size_t offer_request(const AdmissionRequest& request, size_t operation_count = 1000) {
+    const size_t index = outcomes.size();
+    const auto ticket = admission.admit(request);
+    outcomes.push_back(ticket ? Outcome::kWaiting : Outcome::kRefused);
+    if (!ticket) return index;
+    (*ticket)->wait_for_start([this, index, operation_count, ticket = *ticket](const Result<>& started) {
+      outcomes[index] = started ? Outcome::kStarted : Outcome::kRefused;
+      if (!started) return;
+      ticket->charge(operation_count, 0);
+      started_tickets.push_back(ticket);
+    });
+    return index;
+  }
+
   // Offers a request of 1,000 operations per interval beside light counter load. Returns how many ran.
   size_t run_deferrable(WorkClass priority, Duration duration, Duration delay) {
-    size_t admitted_count = 0;
+    size_t started_count = 0;
     for (const Time end = runtime.now() + duration; runtime.now() < end; run_counters(kInterval, 1, delay)) {
-      if (const auto ticket = admission.admit({.priority = priority})) {
-        (*ticket)->charge(1000, 0);
-        ++admitted_count;
-      }
+      offer_request({.priority = priority});
+      started_count += std::exchange(started_tickets, {}).size();
     }
-    return admitted_count;
+    return started_count;
   }
 
   LoadedRuntime runtime;
@@ -56,6 +74,8 @@ class AdmissionTest : public testing::TestWithParam<AdmissionLaw> {
   LoadMonitor load{1, runtime, map, leases};
   AdmissionController admission{GetParam(), runtime, load};
   std::deque<std::shared_ptr<AdmissionController::Ticket>> tickets;
+  std::vector<std::shared_ptr<AdmissionController::Ticket>> started_tickets;
+  std::vector<Outcome> outcomes;
 };
 
 TEST_P(AdmissionTest, AdmitsCountersThroughLongDelayBelowCapacity) {
@@ -76,16 +96,43 @@ TEST_P(AdmissionTest, StopsBacklogFromGrowingSoonAfterSurgeBegins) {
   EXPECT_LE(tickets.size(), 10 * kCapacity);
 }
 
-TEST_P(AdmissionTest, DefersBatchReadsWhileEarlierOnesAreSlow) {
-  for (int index = 0; index < 2; ++index)
-    tickets.push_back(admission.admit({.priority = WorkClass::kBatch}).value());
-  runtime.run_for(1s);
-  EXPECT_TRUE(admission.admit({.priority = WorkClass::kBatch}));
-  ASSERT_TRUE(admission.admit({}));
-  EXPECT_FALSE(admission.admit({.priority = WorkClass::kBatch}));
-  EXPECT_TRUE(admission.admit({.priority = WorkClass::kBatch, .is_commit = true}));
-  tickets.clear();
-  EXPECT_TRUE(admission.admit({.priority = WorkClass::kBatch}));
+TEST_P(AdmissionTest, StartsOneLargeRequestAtATimeBesideCountersAndCommitsFirst) {
+  run_counters(kInterval, 1, 0ms);
+  for (const bool is_commit : {false, false, true})
+    offer_request({.priority = WorkClass::kBatch, .is_commit = is_commit});
+  run_counters(200ms, 1, 0ms);
+  EXPECT_THAT(outcomes, ElementsAre(kStarted, kWaiting, kWaiting));
+  started_tickets.clear();
+  runtime.run_for(1ms);
+  EXPECT_THAT(outcomes, ElementsAre(kStarted, kWaiting, kStarted));
+  run_counters(DeferrableQueue::kMaxWait, 1, 0ms);
+  EXPECT_THAT(outcomes, ElementsAre(kStarted, kRefused, kStarted));
+}
+
+TEST_P(AdmissionTest, ServesConsecutivePagesBesideLightLoadWithoutRefusal) {
+  run_counters(kInterval, 1, 0ms);
+  for (int page = 0; page < 4; ++page) {
+    const size_t index = offer_request({.priority = WorkClass::kReport});
+    while (outcomes[index] == kWaiting) run_counters(kInterval, 1, 0ms);
+    started_tickets.clear();
+  }
+  EXPECT_THAT(outcomes, testing::Each(kStarted));
+}
+
+TEST_P(AdmissionTest, RefusesWaitingRequestWellBeforeItsDeadline) {
+  run_counters(kInterval, 1, 0ms);
+  offer_request({.priority = WorkClass::kBatch});
+  offer_request({.priority = WorkClass::kBatch, .deadline = runtime.now() + 600ms});
+  run_counters(400ms, 1, 0ms);
+  EXPECT_THAT(outcomes, ElementsAre(kStarted, kRefused));
+}
+
+TEST_P(AdmissionTest, StartsNoDeferrableWorkWhileCountersQueue) {
+  run_counters(200ms, 30, 2ms, 0);
+  offer_request({.priority = WorkClass::kBatch});
+  EXPECT_THAT(outcomes, ElementsAre(kWaiting));
+  run_counters(300ms, 1, 2ms);
+  EXPECT_THAT(outcomes, ElementsAre(kStarted));
 }
 
 TEST_P(AdmissionTest, BoundsQueueAndKeepsGoodputAtThreeTimesCapacity) {
@@ -118,7 +165,8 @@ TEST_P(AdmissionTest, DefersBatchWorkUnderDelayAndResumesIt) {
 TEST_P(AdmissionTest, DoesNotGrowBudgetBetweenRareRequests) {
   run_deferrable(WorkClass::kBatch, kInterval, 0ms);
   run_counters(10s, 1, 0ms);
-  admission.admit({.priority = WorkClass::kBatch}).value()->charge(10'000, 0);
+  offer_request({.priority = WorkClass::kBatch}, 20'000);
+  started_tickets.clear();
   // The threshold law has no budget.
   EXPECT_EQ(admission.admit({.priority = WorkClass::kBatch}).has_value(),
             GetParam() == AdmissionLaw::kThreshold);
@@ -129,22 +177,22 @@ TEST_P(AdmissionTest, ShedsReportsBeforeBatchWork) {
   EXPECT_GE(run_deferrable(WorkClass::kBatch, 20s, 3500us), 360);
 }
 
-TEST_P(AdmissionTest, AdmitsDeferrableWorkOfAnySizeWithoutCounters) {
+TEST_P(AdmissionTest, StartsDeferrableWorkOfAnySizeAtOnceWithoutCounters) {
   run_counters(1s, 0, 50ms);
   for (int index = 0; index < 100; ++index) {
-    const auto ticket = admission.admit({.priority = WorkClass::kReport});
-    ASSERT_TRUE(ticket);
-    (*ticket)->charge(100'000, 0);
+    offer_request({.priority = WorkClass::kReport}, 100'000);
+    started_tickets.clear();
   }
+  EXPECT_THAT(outcomes, testing::Each(kStarted));
 }
 
 TEST_P(AdmissionTest, RefusesDeferrableWorkThatWouldMissItsDeadline) {
-  {
-    const auto ticket = admission.admit({.priority = WorkClass::kBatch});
-    runtime.run_for(200ms);
-  }
-  EXPECT_FALSE(admission.admit({.priority = WorkClass::kBatch, .timeout = 100ms}));
-  EXPECT_TRUE(admission.admit({.priority = WorkClass::kBatch, .timeout = 1s}));
+  offer_request({.priority = WorkClass::kBatch});
+  runtime.run_for(200ms);
+  started_tickets.clear();
+  for (const Duration timeout : {100ms, 1000ms})
+    offer_request({.priority = WorkClass::kBatch, .deadline = runtime.now() + timeout});
+  EXPECT_THAT(outcomes, ElementsAre(kStarted, kRefused, kStarted));
 }
 
 INSTANTIATE_TEST_SUITE_P(Laws, AdmissionTest, testing::Values(AdmissionLaw::kRate, AdmissionLaw::kThreshold));
