@@ -12,6 +12,10 @@ constexpr double kBatchLoad = 0.3;
 constexpr double kReportLoad = 0.3;
 constexpr double kMinCounterSuccess = 0.999;
 constexpr double kMaxLatencyRatio = 2;
+// The outage's length, in phase durations. Write buffers and deferred compactions absorb the first 30 to 60 s
+// of an overload of the disks.
+constexpr int kOutagePhaseCount = 2;
+constexpr int kDiskOutagePhaseCount = 9;
 // As multiples of the normal load.
 constexpr double kOverload = 1.7;
 constexpr double kLightLoad = 0.425;
@@ -92,7 +96,8 @@ void run_overload_scenario(Drill& drill) {
   run_phase(drill, "normal");
   lose_north(drill);
   drill.begin_phase("outage");
-  drill.run_for(2 * drill.get_options().phase_duration);
+  const DrillOptions& options = drill.get_options();
+  drill.run_for((options.disk_mb_s > 0 ? kDiskOutagePhaseCount : kOutagePhaseCount) * options.phase_duration);
   run_rebuild_phase(drill);
   drill.get_workload().stop();
 
