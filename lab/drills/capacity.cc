@@ -91,7 +91,6 @@ double measure_sustained_throughput(const LabCluster& cluster, const DrillOption
                                     Workload& workload, TrafficClass traffic_class, Duration duration) {
   wait_for_idle_disks(cluster, options);
   const double throughput = measure_throughput(workload, traffic_class, duration);
-  if (options.disk_mb_s == 0) return throughput;
   const Duration load_time = duration + duration / 2;
   const Duration drain_time = wait_for_idle_disks(cluster, options);
   return throughput * convert_to_seconds(load_time) / convert_to_seconds(load_time + drain_time);
@@ -103,7 +102,8 @@ Capacity measure_site_capacity(const DrillOptions& options) {
     const Duration duration = options.phase_duration / 2;
     const auto measure = std::bind_front(measure_sustained_throughput, std::cref(cluster), std::cref(options),
                                          std::ref(workload));
-    return Capacity{.counter = measure(TrafficClass::kCounter, 2 * duration),
+    // A nearly empty database is much faster, so this writes about as many records as the drills do.
+    return Capacity{.counter = measure(TrafficClass::kCounter, 4 * duration),
                     .batch = measure(TrafficClass::kBatch, duration),
                     .report = measure(TrafficClass::kReport, duration)};
   });

@@ -22,8 +22,8 @@ Capacity measure_cluster_capacity(const DrillOptions& options);
 
 // Waits until flushes and compactions have ended, and returns the time that they took.
 Duration wait_for_idle_disks(const LabCluster& cluster, const DrillOptions& options);
-// As measure_throughput(), but from idle disks. With limited disks, the time includes the flushes and
-// compactions that the work leaves behind: write buffers hide them for longer than a phase.
+// As measure_throughput(), but from idle disks. The time includes the flushes and compactions that the work
+// leaves behind: they have a low priority, and write buffers hide them for longer than a phase.
 double measure_sustained_throughput(const LabCluster& cluster, const DrillOptions& options,
                                     Workload& workload, TrafficClass traffic_class, Duration duration);
 // Returns successes per second, in a closed loop that saturates the cluster. Adds two phases.

@@ -19,7 +19,7 @@ namespace twinstore {
 // 3. the others, whose clients have probably retried by now, newest first.
 class AcceptBacklog {
  public:
-  static constexpr Duration kMaxRecentWait = 100ms;
+  static constexpr Duration kMaxRecentWait = 200ms;
   // Beyond either limit the oldest tasks are dropped, which closes their connections.
   static constexpr Duration kMaxWait = 3s;
   static constexpr size_t kMaxTaskCount = 4096;
