@@ -57,7 +57,7 @@ bool DeferrableQueue::can_start(bool is_commit) {
   if (load_.are_counters_refused() || active_count_ >= kMaxActiveCount) return false;
   if (!load_.has_counter_load())
     return active_cost_ < kMaxIdleActiveCost && load_.get_cluster_delay() <= kIdleTarget;
-  if (active_cost_ >= kMaxActiveCost) return false;
+  if (active_cost_ >= kMaxActiveCost || load_.has_compaction_backlog()) return false;
   return law_ == AdmissionLaw::kRate ? get_budget_wait(is_commit, 0) <= 0ns
                                      : load_.get_cluster_delay() <= target_;
 }

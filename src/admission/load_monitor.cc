@@ -18,9 +18,11 @@ bool is_recent(std::optional<Time> time, Time now, Duration period = kCounterAct
 void LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
   const Time now = runtime_.now();
   local_ = {.cpu = runtime_.get_load().queueing_delay, .link = sample_link(now)};
+  has_own_backlog_ = false;
   for (const auto& [id, health] : disks) {
     // An evicted disk delays nobody.
     if (map_.get_disk(id).state() != wire::DISK_STATE_UP || health.sync_latency == 0ns) continue;
+    has_own_backlog_ |= health.has_compaction_backlog;
     RollingMinimum& baseline = sync_latencies_[id];
     // Group commit turns a backlog into longer syncs. Waiting for one sync in progress is no backlog.
     const Duration excess = baseline.add_sample(health.sync_latency, now);
@@ -50,6 +52,10 @@ bool LoadMonitor::is_batch_work_refused() const {
          is_recent(peer_batch_refusal_time_, now, kReportLifetime);
 }
 
+bool LoadMonitor::has_compaction_backlog() const {
+  return has_own_backlog_ || is_recent(peer_backlog_time_, runtime_.now(), kReportLifetime);
+}
+
 Duration LoadMonitor::sample_link(Time now) {
   // The link is common to all remote peers, so the least delayed one shows its queue without their own.
   std::optional<Duration> delay;
@@ -68,6 +74,7 @@ void LoadMonitor::fill_heartbeat(wire::Heartbeat& heartbeat) const {
   heartbeat.set_queueing_delay_us(std::min<int64_t>(get_node_delay(node_) / 1us, UINT32_MAX));
   heartbeat.set_is_refusing_counters(is_refusing_counters());
   heartbeat.set_is_refusing_batch_work(is_recent(own_batch_refusal_time_, runtime_.now(), kRefusalPeriod));
+  heartbeat.set_has_compaction_backlog(has_own_backlog_);
   heartbeat.set_has_counter_load(is_recent(own_counter_time_, runtime_.now()));
 }
 
@@ -78,6 +85,7 @@ void LoadMonitor::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbe
   peer.report_time = runtime_.now();
   if (heartbeat.is_refusing_counters()) peer_refusal_time_ = peer.report_time;
   if (heartbeat.is_refusing_batch_work()) peer_batch_refusal_time_ = peer.report_time;
+  if (heartbeat.has_compaction_backlog()) peer_backlog_time_ = peer.report_time;
   if (heartbeat.has_counter_load()) peer_counter_time_ = peer.report_time;
 }
 

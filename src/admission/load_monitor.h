@@ -43,6 +43,8 @@ class LoadMonitor {
   [[nodiscard]] bool are_counters_refused() const;
   // The same for batch work.
   [[nodiscard]] bool is_batch_work_refused() const;
+  // Whether compactions are far behind on a disk of any node.
+  [[nodiscard]] bool has_compaction_backlog() const;
   // Whether any node has received a counter request in the last two seconds.
   [[nodiscard]] bool has_counter_load() const;
   // `target` while counters are active anywhere; otherwise there is nobody to protect from queues.
@@ -63,6 +65,7 @@ class LoadMonitor {
   const ClusterMap& map_;
   const LeaseTable& leases_;
   Delays local_;
+  bool has_own_backlog_ = false;
   DelayWindow node_delays_;
   DelayWindow link_delays_;
   Duration cluster_delay_{};
@@ -74,6 +77,7 @@ class LoadMonitor {
   std::optional<Time> peer_refusal_time_;
   std::optional<Time> own_batch_refusal_time_;
   std::optional<Time> peer_batch_refusal_time_;
+  std::optional<Time> peer_backlog_time_;
 };
 
 }  // namespace twinstore

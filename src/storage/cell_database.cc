@@ -8,6 +8,7 @@
 #include "storage/blob_collector.h"
 #include "storage/cell_cache.h"
 #include "storage/cell_iterator.h"
+#include "storage/compaction_monitor.h"
 #include "storage/disk_layout.h"
 #include "storage/encoding.h"
 #include "storage/rocksdb_options.h"
@@ -142,6 +143,8 @@ Result<> CellDatabase::open(CellOpenMode mode) {
   tombstones_ = std::make_unique<MemtableTombstones>();
   cell_cache_ = std::make_unique<CellCache>(options_.block_cache);
   options.listeners.push_back(blob_collector_);
+  compaction_monitor_ = std::make_shared<CompactionMonitor>();
+  options.listeners.push_back(compaction_monitor_);
   options.create_if_missing = mode == CellOpenMode::kCreate;
   if (mode == CellOpenMode::kReadOnly) {
     // Files are opened on demand, and a damaged one fails only the reads that need it.
@@ -326,6 +329,8 @@ rocksdb::Status CellDatabase::read_cell(CellSpace space, std::string_view key, b
   if (status.ok()) cell_cache_->insert_read_result(space, version, key, *value);
   return status;
 }
+
+bool CellDatabase::has_compaction_backlog() const { return compaction_monitor_->has_backlog(); }
 
 bool CellDatabase::try_read(CellSpace space, std::string_view key, CellValue& value) {
   return read_cell(space, key, false, value).ok();

@@ -24,6 +24,7 @@ class WriteBatch;
 namespace twinstore {
 
 class BlobCollector;
+class CompactionMonitor;
 class CellCache;
 class MemtableTombstones;
 
@@ -54,7 +55,8 @@ struct CellDatabaseOptions {
 std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes);
 
 // One disk's cells and volume headers in RocksDB, without a write-ahead log. Thread-safe. All methods
-// but try_read(), get_sequence() and set_expiry_timestamp() block. A checksum mismatch is kDataLoss.
+// but try_read(), get_sequence(), has_compaction_backlog() and set_expiry_timestamp() block. A checksum
+// mismatch is kDataLoss.
 class CellDatabase {
  public:
   CellDatabase(Disk& disk, std::string directory, CellDatabaseOptions options);
@@ -85,6 +87,7 @@ class CellDatabase {
   Result<> compact_range(const CellRange& range);
   // Makes running and later calls of compact_range() fail soon. Does not block.
   void cancel_compactions() { is_compaction_cancelled_ = true; }
+  [[nodiscard]] bool has_compaction_backlog() const;
 
   const rocksdb::Snapshot* create_snapshot();
   void release_snapshot(const rocksdb::Snapshot* snapshot);
@@ -111,6 +114,7 @@ class CellDatabase {
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::CompactionFilter> expiry_filter_;
   std::shared_ptr<BlobCollector> blob_collector_;
+  std::shared_ptr<CompactionMonitor> compaction_monitor_;
   std::unique_ptr<MemtableTombstones> tombstones_;
   std::unique_ptr<CellCache> cell_cache_;
   std::unique_ptr<rocksdb::DB> database_;

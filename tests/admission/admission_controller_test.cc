@@ -36,7 +36,7 @@ class AdmissionTest : public testing::TestWithParam<AdmissionLaw> {
         }
       }
       runtime.run_for(kInterval);
-      load.sample({});
+      load.sample(disks);
       admission.adjust();
     }
     return refused_count;
@@ -70,6 +70,7 @@ class AdmissionTest : public testing::TestWithParam<AdmissionLaw> {
   LoadedRuntime runtime;
   CallbackTransport transport;
   ClusterMap map;
+  std::map<DiskId, DiskHealth> disks;
   LeaseTable leases{1, {}, runtime, transport, map};
   LoadMonitor load{1, runtime, map, leases};
   AdmissionController admission{GetParam(), runtime, load};
@@ -132,6 +133,25 @@ TEST_P(AdmissionTest, StartsNoDeferrableWorkWhileCountersQueue) {
   offer_request({.priority = WorkClass::kBatch});
   EXPECT_THAT(outcomes, ElementsAre(kWaiting));
   run_counters(300ms, 1, 2ms);
+  EXPECT_THAT(outcomes, ElementsAre(kStarted));
+}
+
+TEST_P(AdmissionTest, DefersBatchWorkBesideCountersWhileCompactionsAreBehindOnAnyNode) {
+  wire::MapUpdate update = make_test_map({});
+  update.mutable_disks(0)->set_state(wire::DISK_STATE_UP);
+  ClusterMap().stamp_update(update);
+  ASSERT_TRUE(map.apply(update));
+  disks[1] = {.sync_latency = 1ms, .has_compaction_backlog = true};
+  run_counters(kInterval, 1, 0ms);
+  offer_request({.priority = WorkClass::kBatch});
+  wire::Heartbeat heartbeat;
+  load.fill_heartbeat(heartbeat);
+  load.handle_heartbeat(2, heartbeat);
+  EXPECT_THAT(outcomes, ElementsAre(kWaiting));
+  disks.clear();
+  run_counters(200ms, 1, 0ms);
+  EXPECT_THAT(outcomes, ElementsAre(kWaiting));
+  run_counters(400ms, 1, 0ms);
   EXPECT_THAT(outcomes, ElementsAre(kStarted));
 }
 
