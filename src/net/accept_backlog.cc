@@ -23,6 +23,9 @@ void AcceptBacklog::push_task(uint32_t source_hash, Task task) {
 }
 
 bool AcceptBacklog::is_light(uint32_t source_hash) const {
+  // A source that is not served closes few connections, but has not changed its behaviour.
+  const auto waiting = recent_entries_.lower_bound({source_hash, 0});
+  if (waiting != recent_entries_.end() && waiting->first == source_hash) return false;
   const auto closes = close_counts_.find(source_hash);
   return closes == close_counts_.end() ||
          closes->second * static_cast<double>(close_counts_.size()) <= kLightShare * handshake_count_;

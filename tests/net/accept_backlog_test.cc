@@ -79,6 +79,17 @@ TEST_F(AcceptBacklogTest, WaitingConnectionsLosePrecedenceWhenTheirSourceReconne
   EXPECT_THAT(served_labels, ElementsAre(2, 1));
 }
 
+TEST_F(AcceptBacklogTest, SourceStaysRankedWhileItsConnectionsWait) {
+  push_storm(1);
+  for (int round = 0; round < 50; ++round) {
+    push_connection(get_hash(0), 0);
+    run_tasks(1);
+    backlog.record_close(get_hash(0));
+  }
+  push_connection(get_hash(kSourceCount - 1), kSourceCount - 1);
+  EXPECT_FALSE(backlog.has_light_task());
+}
+
 TEST_F(AcceptBacklogTest, ServesOldConnectionsLastAndExpiresThem) {
   backlog.record_close(0);
   for (const uint32_t label : {1, 2, 3}) {
