@@ -121,10 +121,23 @@ void report_idle_throughput(Drill& drill, std::string_view subject, std::string_
                              fmt::format("{:.1f} of {:.1f} per second", throughput, baseline));
 }
 
-// One baseline is the same work at counter priority, on the same data. The runs alternate in mirrored order,
-// so that a drift in the data or in the machine's speed affects both alike. Only the other, the calibration,
-// shows a cost of admission control that both priorities pay.
-void report_idle_batch_throughput(Drill& drill, double calibrated_throughput) {
+// As in the calibration, and at the same point in the data's growth. Only this baseline shows a cost of
+// admission control that all priorities pay.
+void report_idle_throughputs(Drill& drill, const Capacity& capacity) {
+  const auto measure = [&](TrafficClass traffic_class) {
+    return measure_sustained_throughput(drill.get_cluster(), drill.get_options(), drill.get_workload(),
+                                        traffic_class, drill.get_options().phase_duration / 2);
+  };
+  report_idle_throughput(drill, "batch work gets", "without admission control", measure(TrafficClass::kBatch),
+                         capacity.batch);
+  report_idle_throughput(drill, "reports get", "without admission control", measure(TrafficClass::kReport),
+                         capacity.report);
+}
+
+// The baseline is the same work at counter priority, on the same data. The runs alternate in mirrored order,
+// so that a drift in the data or in the machine's speed affects both alike. Reports have no such baseline:
+// at counter priority they would not share snapshots.
+void report_idle_batch_throughput(Drill& drill) {
   const DrillOptions& options = drill.get_options();
   // Indexed by whether the priority is raised.
   std::array<double, 2> throughputs{};
@@ -139,8 +152,6 @@ void report_idle_batch_throughput(Drill& drill, double calibrated_throughput) {
     if (is_raised) drill.run_for(std::min(kCounterActivityPeriod, options.phase_duration / 4));
   }
   report_idle_throughput(drill, "batch work gets", "at counter priority", throughputs[0], throughputs[1]);
-  report_idle_throughput(drill, "batch work gets", "without admission control", throughputs[0],
-                         calibrated_throughput);
 }
 
 void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
@@ -151,12 +162,8 @@ void run_deferred_work_scenario(Drill& drill, const Capacity& capacity) {
   set_load(drill, 0);
   drill.begin_phase("drain");
   drill.run_for(std::min(options.workload.background_timeout, options.phase_duration));
-  report_idle_batch_throughput(drill, capacity.batch);
-  // At counter priority reports would not share snapshots, so their baseline is the calibration.
-  report_idle_throughput(drill, "reports get", "without admission control",
-                         measure_sustained_throughput(drill.get_cluster(), options, workload,
-                                                      TrafficClass::kReport, options.phase_duration / 2),
-                         capacity.report);
+  report_idle_throughputs(drill, capacity);
+  report_idle_batch_throughput(drill);
 
   drill.begin_phase("load-returns");
   set_load(drill, kOverload);
