@@ -5,9 +5,9 @@
 namespace twinstore {
 namespace {
 
-// Queueing delays at which each class yields. Resynchronization yields before both.
-constexpr Duration kReportTarget = 3ms;
-constexpr Duration kBatchTarget = 4ms;
+// Queueing delays at which each class yields. A transaction waits in about ten queues, one after another.
+constexpr Duration kReportTarget = 1500us;
+constexpr Duration kBatchTarget = 2ms;
 constexpr Duration kCounterTarget = 20ms;
 
 // One cost unit is a record operation or this many bytes.
@@ -39,7 +39,7 @@ constexpr double kCommitHeadroom = 2;
 constexpr double kFairShareHeadroom = 2;
 
 constexpr Duration kCounterRetryDelay = 100ms;
-// A budget's rate can grow fivefold in this time, so a longer estimate would be wrong.
+// A budget's rate can double in this time, so a longer estimate would be wrong.
 constexpr Duration kMaxRetryDelay = 1s;
 
 using Seconds = std::chrono::duration<double>;
@@ -196,6 +196,7 @@ void AdmissionController::adjust_counter_limit() {
   if (has_delay || active_count <= std::max(kMinCounterLimit, count_finished(kMaxCounterLatency)))
     unstalled_time_ = now;
   if (now - unstalled_time_ >= kMinStallDuration) stall_time_ = now;
+  const bool can_shed = load_.is_batch_work_refused() || get_counts(WorkClass::kBatch).active_count > 0;
   if (!has_delay) {
     counter_limit_ *= 1.05;
   } else if (active_count >= kMinCounterLimit &&
@@ -204,7 +205,7 @@ void AdmissionController::adjust_counter_limit() {
     counter_limit_ =
         std::min(0.9 * std::min(counter_limit_, active_count), count_finished(kMaxCounterLatency));
   } else if (uncongested_time_ != now && active_count >= kMinCounterLimit &&
-             now - stall_time_ > kStallRecoveryPeriod && !load_.is_batch_work_refused()) {
+             now - stall_time_ > kStallRecoveryPeriod && !can_shed) {
     counter_limit_ = std::min(counter_limit_, kBacklogGrowth * active_count);
   }
   counter_limit_ = std::clamp(std::max(counter_limit_, count_finished(kMinCounterLatency)), kMinCounterLimit,

@@ -6,8 +6,10 @@ namespace twinstore {
 namespace {
 
 // In cost units per second.
-constexpr double kMinimumRate = 200;
+constexpr double kMinimumRate = 100;
 constexpr double kInitialRate = 10000;
+// Slow, because the standing delay shows the effect of a large request only 250 ms later.
+constexpr double kRateIncrease = 0.04;
 // A refused commit wastes the reads before it, so commits may overdraw the budget by this many requests.
 constexpr double kCommitOverdraft = 2;
 
@@ -28,7 +30,11 @@ using Seconds = std::chrono::duration<double>;
 }  // namespace
 
 DeferrableQueue::DeferrableQueue(AdmissionLaw law, Duration target, Runtime& runtime, const LoadMonitor& load)
-    : law_(law), target_(target), runtime_(runtime), load_(load), budget_(kMinimumRate, kInitialRate) {}
+    : law_(law),
+      target_(target),
+      runtime_(runtime),
+      load_(load),
+      budget_(kMinimumRate, kInitialRate, kRateIncrease) {}
 
 Time DeferrableQueue::get_latest_start(Time deadline) const {
   const bool is_busy = load_.has_counter_load() || active_count_ > 0;

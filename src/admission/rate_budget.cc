@@ -7,7 +7,6 @@ namespace twinstore {
 namespace {
 
 constexpr double kBurstSeconds = 0.05;
-constexpr double kIncrease = 0.08;
 constexpr double kDecrease = 0.08;
 constexpr double kMaxDecrease = 0.5;
 constexpr double kIdleDrift = 0.02;
@@ -33,7 +32,7 @@ void RateBudget::adjust(Duration delay, Duration target) {
   if (delay > target) {
     rate_ *= 1 - std::min(kMaxDecrease, kDecrease * (Seconds(delay) / target));
   } else if (was_exhausted_) {
-    rate_ *= 1 + kIncrease;
+    rate_ *= 1 + increase_;
   } else {
     rate_ += kIdleDrift * (initial_rate_ - rate_);
   }

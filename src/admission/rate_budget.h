@@ -9,9 +9,10 @@ namespace twinstore {
 // balance can be negative, and a request of any size eventually runs.
 class RateBudget {
  public:
-  // Units per second. An unused budget returns to `initial_rate`.
-  RateBudget(double minimum_rate, double initial_rate)
-      : minimum_rate_(minimum_rate), initial_rate_(initial_rate), rate_(initial_rate) {}
+  // Rates are in units per second. An unused budget returns to `initial_rate`. `increase` is the fraction
+  // by which one adjustment may raise the rate.
+  RateBudget(double minimum_rate, double initial_rate, double increase = 0.08)
+      : minimum_rate_(minimum_rate), initial_rate_(initial_rate), increase_(increase), rate_(initial_rate) {}
 
   // Returns how long to wait; zero allows work now.
   Duration get_wait(Time now);
@@ -24,6 +25,7 @@ class RateBudget {
  private:
   const double minimum_rate_;
   const double initial_rate_;
+  const double increase_;
   double rate_;
   double balance_ = 0;
   Time refill_time_{};

@@ -129,10 +129,10 @@ TEST_P(AdmissionTest, RefusesWaitingRequestWellBeforeItsDeadline) {
 }
 
 TEST_P(AdmissionTest, StartsNoDeferrableWorkWhileCountersQueue) {
-  run_counters(200ms, 30, 2ms, 0);
+  run_counters(200ms, 30, 1200us, 0);
   offer_request({.priority = WorkClass::kBatch});
   EXPECT_THAT(outcomes, ElementsAre(kWaiting));
-  run_counters(300ms, 1, 2ms);
+  run_counters(300ms, 1, 1200us);
   EXPECT_THAT(outcomes, ElementsAre(kStarted));
 }
 
@@ -193,8 +193,8 @@ TEST_P(AdmissionTest, DoesNotGrowBudgetBetweenRareRequests) {
 }
 
 TEST_P(AdmissionTest, ShedsReportsBeforeBatchWork) {
-  EXPECT_LE(run_deferrable(WorkClass::kReport, 20s, 3500us), 40);
-  EXPECT_GE(run_deferrable(WorkClass::kBatch, 20s, 3500us), 360);
+  EXPECT_LE(run_deferrable(WorkClass::kReport, 20s, 1750us), 40);
+  EXPECT_GE(run_deferrable(WorkClass::kBatch, 20s, 1750us), 360);
 }
 
 TEST_P(AdmissionTest, StartsDeferrableWorkOfAnySizeAtOnceWithoutCounters) {
