@@ -24,6 +24,13 @@ uint64_t sum_file_sizes(const std::filesystem::path& directory) {
   return byte_count;
 }
 
+// Call after measure_throughput(). Returns the load's fraction of the time until the disks are idle.
+double measure_sustained_fraction(const LabCluster& cluster, const DrillOptions& options, Duration duration) {
+  const Duration load_time = duration + duration / 2;
+  return convert_to_seconds(load_time) /
+         convert_to_seconds(load_time + wait_for_idle_disks(cluster, options));
+}
+
 // Returns the capacity that `measure` finds on a temporary cluster.
 Capacity measure_capacity(DrillOptions options,
                           const std::function<Capacity(LabCluster&, Workload&)>& measure) {
@@ -91,9 +98,7 @@ double measure_sustained_throughput(const LabCluster& cluster, const DrillOption
                                     Workload& workload, TrafficClass traffic_class, Duration duration) {
   wait_for_idle_disks(cluster, options);
   const double throughput = measure_throughput(workload, traffic_class, duration);
-  const Duration load_time = duration + duration / 2;
-  const Duration drain_time = wait_for_idle_disks(cluster, options);
-  return throughput * convert_to_seconds(load_time) / convert_to_seconds(load_time + drain_time);
+  return throughput * measure_sustained_fraction(cluster, options, duration);
 }
 
 Capacity measure_site_capacity(const DrillOptions& options) {
@@ -110,9 +115,10 @@ Capacity measure_site_capacity(const DrillOptions& options) {
 }
 
 Capacity measure_cluster_capacity(const DrillOptions& options) {
-  return measure_capacity(options, [&](LabCluster&, Workload& workload) {
+  return measure_capacity(options, [&](LabCluster& cluster, Workload& workload) {
     const Duration duration = options.phase_duration / 2;
-    Capacity capacity{.counter = measure_throughput(workload, TrafficClass::kCounter, 2 * duration)};
+    Capacity capacity{.burst_counter = measure_throughput(workload, TrafficClass::kCounter, 2 * duration)};
+    capacity.counter = capacity.burst_counter * measure_sustained_fraction(cluster, options, 2 * duration);
     workload.set_misbehaving_fraction(1);
     capacity.reconnecting_counter = measure_throughput(workload, TrafficClass::kCounter, duration);
     return capacity;
@@ -131,6 +137,7 @@ void report_capacity(Drill& drill, const Capacity& capacity) {
   for (const auto& [name, rate] : {std::pair("counter", capacity.counter),
                                    {"batch", capacity.batch},
                                    {"report", capacity.report},
+                                   {"burst", capacity.burst_counter},
                                    {"reconnecting", capacity.reconnecting_counter}}) {
     if (rate > 0) drill.report_figure(fmt::format("capacity_{}_per_s", name), rate);
   }

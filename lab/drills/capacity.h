@@ -10,14 +10,16 @@ struct Capacity {
   double counter = 0;
   double batch = 0;
   double report = 0;
-  // Counter transactions from clients that reconnect for each request.
+  // Counter transactions while write buffers still absorb them.
+  double burst_counter = 0;
+  // The same from clients that reconnect for each request.
   double reconnecting_counter = 0;
 };
 
 // Each starts a cluster of its own without admission control, so that no limit under test shapes the result.
-// South alone: all but `reconnecting_counter`.
+// South alone: `counter`, `batch` and `report`.
 Capacity measure_site_capacity(const DrillOptions& options);
-// Both sites: `counter` and `reconnecting_counter`.
+// Both sites: the three kinds of counter capacity.
 Capacity measure_cluster_capacity(const DrillOptions& options);
 
 // Waits until flushes and compactions have ended, and returns the time that they took.

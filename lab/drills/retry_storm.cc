@@ -99,8 +99,8 @@ void run_retry_storm_scenario(Drill& drill, const Capacity& capacity) {
   drill.end_availability_promise();
   const double healthy_mib = read_peak_memory_mib(drill.get_cluster());
 
-  workload.set_rate(TrafficClass::kCounter, kStormLoad * capacity.counter);
-  run_excess_phase(drill, "surge", capacity.counter);
+  workload.set_rate(TrafficClass::kCounter, kStormLoad * capacity.burst_counter);
+  run_excess_phase(drill, "surge", capacity.burst_counter);
   run_recovery(drill, "surge", normal_rate);
 
   workload.start("recovery");
