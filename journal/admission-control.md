@@ -162,16 +162,72 @@ With no counter for 2 s the budgets do not apply, and no batch request was refus
 calibration's rate, on other data and minutes later. Against the same work at counter priority, alternated on the same cluster, it
 reached 88% and 103%. That comparison fails for reports: at counter priority they do not share snapshots, and fell from 59 to 15 a second.
 
+## A queue for batch work and reports
+
+These runs used two 8-core virtual machines, and the source changed between them. One machine's closed-loop throughput moved between 2,600 and
+4,800 tx/s within 20 s, and followed the time of a fixed arithmetic loop on the same core (62 to 89 us). **Each row is one run.**
+
+A trace of each node's delays, of each batch and report request, and of each counter's latency showed three causes of slow counters:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Counters alone filled the core | Calibrated capacity was 4,754 tx/s; the outage served 2,657 with no other work admitted. The calibration ran on a nearly empty database, and starved its compactions. | It runs twice as long, and counts the compactions left behind. |
+| Several large requests at once | Most spikes of 100 to 200 ms followed 3 or more batch requests or pages within 0.5 s. One alone gave 55 to 80 ms. | One large request per class and node; none while counters queue; lower targets. |
+| Flush and compaction threads | They took 15% of the core, in bursts of seconds, while the loop needed 70%. | None; see below. |
+
+Refusing a request that the budget would allow 50 ms later also emptied the clients' retry budgets: under light load, 56 reports got 132 busy replies,
+and one failed. Requests now wait up to 1 s in the node. Light load then had 0, 0 and 8 busy replies to reports, and no failure. The queue replaced the rule about
+two slow reads. It also bounds the burst when counters stop, which is when the silent timeouts probably arose; they had not been traced.
+
+With capacity fixed at 3,000 tx/s, on one machine, in this order:
+
+| Targets for reports and batch work; growth per 50 ms | Counter p99: normal, outage, rebuild | Batch per s in the outage |
+|---|---|---|
+| 3 and 4 ms; 8% | 46, 117, 156 ms | 6.7 |
+| 2 and 2.6 ms; 4% | 45, 80, 85 ms | 5.1 |
+| 3 and 4 ms; 8% | 41, 98, 142 ms | 9.0 |
+| 2 and 2.6 ms; 4% | 45, 95, 131 ms | 6.9 |
+| 2 and 2.6 ms; 2%; minimum rate 100 | 33, 71, 92 ms | 4.4 |
+| **1.5 and 2 ms; 4%; minimum rate 100** | 52, 67, 70 ms | 7.5 |
+| 2 and 2.6 ms; 4% | 61, 81, 83 ms | 5.8 |
+
+Tried and dropped, at 3,200 tx/s and with various targets:
+
+- **`SCHED_IDLE` for flushes, compactions and scans.** Five runs had p99 of 46 to 58 ms normally, 51 to 131 ms in the outage and 65 to 178 ms in the rebuild.
+  Four runs without it had 58 to 91 ms, 106 to 197 ms, and 112 ms to failures. But the gain was borrowed: after 30 s, cell writes were seconds behind. An unprivileged
+  thread cannot leave that policy, so a running compaction could not be promoted before writes stall.
+- **Starting no read while the delay is above its target.** No effect was visible in the noise, and it removes the minimum rate.
+- **Scaling the offered load by a speed probe.** None of four probes explained enough of the variation.
+
+## An overload of the disks
+
+With admission off and a 60 s outage, the first 30 s looked healthy. Then RocksDB stalled, cell writes fell 40 s behind, and 4% and 13% of counters failed
+in the outage and the rebuild. The outage now lasts 90 s.
+
+That also broke the controller. Compactions have the lowest class, so their debt appeared in no queue, and batch work was admitted until the stall: 7% of counters failed in the
+rebuild. A disk now reports a backlog from 10 files in level 0, half of RocksDB's trigger, and batch work and reports wait for it. With that and the
+longer calibration, p99 was 35, 48 and 44 ms, and no counter failed.
+
+## Cheaper refusal of connections
+
+Accepting, registering and closing the connections that never got a handshake took about 17% of the nodes' time in a storm. They now wait as bare descriptors, and take about 4%.
+
+Efficiency here is twice the completed transactions, divided by the handshakes. Unlike goodput it hardly depends on the machine's speed. A closed loop has 93 to 100%.
+
+| Age up to which a connection is ranked | Efficiency, in 2 s samples of three storms |
+|---|---|
+| 50 ms | 79 to 97% |
+| 100 ms | 60 to 100% |
+| **200 ms** | 78 to 97% |
+| 400 ms | 72 to 96% |
+| 200 ms or 1 s, newest first | 61 to 97% |
+
+A source that is never served closes few connections, so it could pass for light; it now stays ranked while its connections wait. The effect of that alone was not measured.
+Cheaper handshakes would raise capacity and goodput alike. A filter on SYN packets could save at most the remaining 4%, and would make retransmitted connections look new.
+
 ## Open
 
-The results in [admission.md](../docs/admission.md#results) are from c6b325c without the four commits from 3e0341d to 651899c.
-
-- Two of three CPU-bound `overload` runs refused counters. The code before this series did so too in `deferred-work`, but whether stopping
-  a backlog at once made it more frequent was not tested.
-- Counting the deferred flushes lowered the disk-bound load from 0.6 of about 2,000 tx/s to 0.6 of about 1,100. The old load exceeded what the disks
-  sustain with counters alone; the new one is too short to collapse without admission control. A longer phase should show it.
-- A few reports are refused under light load after an overload. The clients' retry budgets may still be empty; that was not checked.
-- The cause of the flood in which 17% of the other offices' transactions failed was not found.
-- The storm was not measured with all offices on one address after the generator was fixed.
+- Mirroring to a returning site, on top of counters at 0.6 of capacity, leaves a CPU-bound site near saturation. A slow minute of the machine then fails the rebuild's bound.
+- The cause of the flood in which 17% of the other offices' transactions failed was not found. Two later ones, with 8%, came in runs whose surges reached only 55% and 71% of the calibration.
 - The early limit on a growing backlog now waits while batch work is being refused. No counter was refused in three CPU-bound runs with that change, but neither in
   one run without it on the same machine, so its effect is not shown. Their outage p99 was 3.5, 1.2 and 2.4 times normal.
