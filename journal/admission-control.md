@@ -191,6 +191,8 @@ With capacity fixed at 3,000 tx/s, on one machine, in this order:
 | **1.5 and 2 ms; 4%; minimum rate 100** | 52, 67, 70 ms | 7.5 |
 | 2 and 2.6 ms; 4% | 61, 81, 83 ms | 5.8 |
 
+With those targets for every queue, the disk-bound drill completed no report even under normal load. Only CPU delays have them now.
+
 Tried and dropped, at 3,200 tx/s and with various targets:
 
 - **`SCHED_IDLE` for flushes, compactions and scans.** Five runs had p99 of 46 to 58 ms normally, 51 to 131 ms in the outage and 65 to 178 ms in the rebuild.

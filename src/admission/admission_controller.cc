@@ -5,9 +5,9 @@
 namespace twinstore {
 namespace {
 
-// Queueing delays at which each class yields. A transaction waits in about ten queues, one after another.
-constexpr Duration kReportTarget = 1500us;
-constexpr Duration kBatchTarget = 2ms;
+// Queueing delays at which each class yields.
+constexpr Duration kReportTarget = 3ms;
+constexpr Duration kBatchTarget = 4ms;
 constexpr Duration kCounterTarget = 20ms;
 
 // One cost unit is a record operation or this many bytes.

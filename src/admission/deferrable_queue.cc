@@ -65,7 +65,7 @@ bool DeferrableQueue::can_start(bool is_commit) {
     return active_cost_ < kMaxIdleActiveCost && load_.get_cluster_delay() <= kIdleTarget;
   if (active_cost_ >= kMaxActiveCost || load_.has_compaction_backlog()) return false;
   return law_ == AdmissionLaw::kRate ? get_budget_wait(is_commit, 0) <= 0ns
-                                     : load_.get_cluster_delay() <= target_;
+                                     : load_.get_weighted_delay() <= target_;
 }
 
 void DeferrableQueue::start_requests(bool is_paused) {
@@ -86,7 +86,7 @@ void DeferrableQueue::start_requests(bool is_paused) {
 void DeferrableQueue::adjust() {
   // Without this refill, the debt of the last request would keep the rate growing until the next one.
   budget_.get_wait(runtime_.now());
-  budget_.adjust(load_.get_cluster_delay(), target_);
+  budget_.adjust(load_.get_weighted_delay(), target_);
   peak_latency_ -= peak_latency_ / 100;
 }
 

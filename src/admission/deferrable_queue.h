@@ -16,7 +16,7 @@ class DeferrableQueue {
   // Starts the request, or refuses it if `is_expired`.
   using StartTask = std::function<void(bool is_expired)>;
 
-  // The budget shrinks while the cluster's delay exceeds `target`.
+  // The budget shrinks while the cluster's weighted delay exceeds `target`.
   DeferrableQueue(AdmissionLaw law, Duration target, Runtime& runtime, const LoadMonitor& load);
 
   // For a request that arrives now: zero if it may join the queue, otherwise when to retry.

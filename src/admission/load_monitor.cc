@@ -7,6 +7,7 @@ constexpr Duration kReportLifetime = 400ms;
 constexpr size_t kStandingSampleCount = 3;
 constexpr Duration kRefusalPeriod = 1s;
 constexpr Duration kCounterActivityPeriod = 2s;
+constexpr int kCpuDelayWeight = 2;
 constexpr int kIdleTargetFactor = 10;
 
 bool is_recent(std::optional<Time> time, Time now, Duration period = kCounterActivityPeriod) {
@@ -28,14 +29,20 @@ void LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
     const Duration excess = baseline.add_sample(health.sync_latency, now);
     local_.disk = std::max(local_.disk, excess + health.queue_delay - baseline.get_minimum());
   }
-  cluster_delay_ = 0ns;
-  const auto add_sample = [this](DelayWindow& window, Duration delay) {
+  const auto add_sample = [](DelayWindow& window, Duration delay) {
     window.add_sample(delay);
-    cluster_delay_ = std::max(cluster_delay_, window.get_minimum(kStandingSampleCount));
+    return window.get_minimum(kStandingSampleCount);
   };
-  add_sample(node_delays_, get_node_delay(node_));
-  add_sample(link_delays_, local_.link);
-  for (auto& [id, peer] : peers_) add_sample(peer.delays, get_node_delay(id));
+  cluster_delay_ =
+      std::max(add_sample(node_delays_, get_node_delay(node_)), add_sample(link_delays_, local_.link));
+  Duration cpu_delay = add_sample(cpu_delays_, local_.cpu);
+  for (auto& [id, peer] : peers_) {
+    // It is zero for a peer that has not reported lately.
+    const Duration delay = get_node_delay(id);
+    cluster_delay_ = std::max(cluster_delay_, add_sample(peer.delays, delay));
+    cpu_delay = std::max(cpu_delay, add_sample(peer.cpu_delays, std::min(delay, peer.cpu_delay)));
+  }
+  weighted_delay_ = std::max(cluster_delay_, kCpuDelayWeight * cpu_delay);
 }
 
 bool LoadMonitor::is_refusing_counters() const {
@@ -72,6 +79,7 @@ Duration LoadMonitor::sample_link(Time now) {
 
 void LoadMonitor::fill_heartbeat(wire::Heartbeat& heartbeat) const {
   heartbeat.set_queueing_delay_us(std::min<int64_t>(get_node_delay(node_) / 1us, UINT32_MAX));
+  heartbeat.set_cpu_delay_us(std::min<int64_t>(local_.cpu / 1us, UINT32_MAX));
   heartbeat.set_is_refusing_counters(is_refusing_counters());
   heartbeat.set_is_refusing_batch_work(is_recent(own_batch_refusal_time_, runtime_.now(), kRefusalPeriod));
   heartbeat.set_has_compaction_backlog(has_own_backlog_);
@@ -82,6 +90,7 @@ void LoadMonitor::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbe
   if (!map_.get_nodes().contains(sender) || !map_.get_nodes().contains(node_)) return;
   Peer& peer = peers_[sender];
   peer.delay = heartbeat.queueing_delay_us() * 1us;
+  peer.cpu_delay = heartbeat.cpu_delay_us() * 1us;
   peer.report_time = runtime_.now();
   if (heartbeat.is_refusing_counters()) peer_refusal_time_ = peer.report_time;
   if (heartbeat.is_refusing_batch_work()) peer_batch_refusal_time_ = peer.report_time;

@@ -37,6 +37,8 @@ class LoadMonitor {
   [[nodiscard]] Duration get_node_delay(NodeId node) const;
   // The longest standing delay at any node or at the link, as of the last sample.
   [[nodiscard]] Duration get_cluster_delay() const { return cluster_delay_; }
+  // The same with CPU delays doubled, because a transaction waits in event loops more often than elsewhere.
+  [[nodiscard]] Duration get_weighted_delay() const { return weighted_delay_; }
   // Whether this node has refused a counter in the last second.
   [[nodiscard]] bool is_refusing_counters() const;
   // Whether this node or another has refused a counter in the last second.
@@ -53,9 +55,11 @@ class LoadMonitor {
  private:
   struct Peer {
     Duration delay{};
+    Duration cpu_delay{};
     Time report_time{};
     RollingMinimum round_trip_time;
     DelayWindow delays;
+    DelayWindow cpu_delays;
   };
 
   [[nodiscard]] Duration sample_link(Time now);
@@ -67,8 +71,10 @@ class LoadMonitor {
   Delays local_;
   bool has_own_backlog_ = false;
   DelayWindow node_delays_;
+  DelayWindow cpu_delays_;
   DelayWindow link_delays_;
   Duration cluster_delay_{};
+  Duration weighted_delay_{};
   std::map<DiskId, RollingMinimum> sync_latencies_;
   std::map<NodeId, Peer> peers_;
   std::optional<Time> own_counter_time_;

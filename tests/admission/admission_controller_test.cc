@@ -155,6 +155,20 @@ TEST_P(AdmissionTest, DefersBatchWorkBesideCountersWhileCompactionsAreBehindOnAn
   EXPECT_THAT(outcomes, ElementsAre(kStarted));
 }
 
+TEST_P(AdmissionTest, WeighsCpuDelayOfPeerAboveItsDiskDelay) {
+  ASSERT_TRUE(map.apply(make_test_map({})));
+  wire::Heartbeat heartbeat;
+  heartbeat.set_queueing_delay_us(3000);
+  for (const auto& [cpu_delay_us, expected] : {std::pair(0, 3ms), {3000, 6ms}}) {
+    heartbeat.set_cpu_delay_us(cpu_delay_us);
+    load.handle_heartbeat(2, heartbeat);
+    run_counters(200ms, 1, 0ms);
+    EXPECT_EQ(load.get_weighted_delay(), expected);
+  }
+  run_counters(1s, 1, 0ms);
+  EXPECT_EQ(load.get_weighted_delay(), 0ms);
+}
+
 TEST_P(AdmissionTest, BoundsQueueAndKeepsGoodputAtThreeTimesCapacity) {
   run_counters(5s, 3 * kCapacity, 100ms);
   EXPECT_NEAR(run_counters(5s, 3 * kCapacity, 100ms), 100 * 2 * kCapacity, 200);
