@@ -3,6 +3,7 @@
 import itertools
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from audit_client import Client
@@ -329,7 +330,11 @@ def restart_random_controllers(lab: Lab) -> None:
     try:
         lab.wait_until_healthy()
     except TimeoutError as error:
-        run_confirmed_command(lab, "confirm-restart", "witness")
+        for name in CONTROLLERS:
+            # A controller without data may refuse the command.
+            with suppress(RuntimeError):
+                run_confirmed_command(lab, "confirm-restart", name)
+                break
         lab.wait_until_healthy()
         raise RuntimeError(f"the quorum returned only after confirm-restart: {error}") from error
     lab.destroy_site(choose(SITES))
