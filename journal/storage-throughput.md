@@ -154,3 +154,8 @@ The failures are the generator's limit of 250 ms, on a machine with little CPU t
 
 One more run of the newer build, under `perf` and with 0.76 cores of steal, failed 0.5% of its transactions. In that profile the cells took about 115 us instead of 242: reads 34, writes with the cell cache 42,
 flushes 18 and compactions 18. The log took about 105 us, no less than before, because the owners were no longer busy enough to space their entries. **Storage fell from about 390 us to about 250; a third is missed.**
+
+One run of `baa9637` held 5,000 tx/s for 300 s, with the default cache and write buffer and about 30 flushes a node. Nothing failed and no write stalled. Its last 225 s took 678 us a transaction, with p99 at 62 ms and 0.19 cores
+of steal, so the short runs above understate the lasting cost, or the host was busier. The spacing was not measured on 32 cores.
+
+Photo puts and gets and tagged scans (`bench/paths.py`, three alternating rounds with up to 1.5 cores of steal) showed no change beyond their noise.
