@@ -175,8 +175,8 @@ StartDecision decide_start(const StartEvidence& evidence) {
   const char* rule = find_resume_rule(evidence, census);
   if (rule == nullptr) {
     return {StartAction::kWait,
-            "the absent members may hold a later map; start one of them, or run `twinstore controller "
-            "confirm-restart`"};
+            "the members that are absent or empty may have held a later map; start an absent one, or run "
+            "`twinstore controller confirm-restart`"};
   }
   std::vector<const Status*> voters = select_voters(census);
   if (std::ranges::count(voters, &self) == 0) {
