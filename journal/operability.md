@@ -10,6 +10,7 @@ The machine was a debootstrap of Debian 12 with `git`, `make`, `sudo` and a user
 |---|---|
 | `make demo` | Installed the packages, built and passed; the longest pause was 0.58 s. |
 | `make test` | Started. Its lints were run separately, clang-tidy on one file, with 12 of its tests. **The dashboard test failed:** Playwright 1.66 needs Node.js 20 and Debian has 18. With 1.58.2 it passes. |
+| `make demo` at fdb316e and `make unit-test` at 40839b5, on a second such machine | The demo passed, with a longest pause of 1.36 s on eight oversubscribed cores. All 1,143 tests passed. The compiler cache was copied from the host, and gave 11 hits in the first 352 compilations. |
 | The README's lab commands, the Python and TypeScript examples of `clients.md`, `pip install`, `find_package(Twinstore)` | Worked outside the checkout. |
 | `apt install` of the package, under systemd in qemu | Nine units became healthy, and a write succeeded with North's units stopped. Software emulation was too slow for five etcd members to keep a quorum under an import. |
 | One unit of each kind, in qemu | Reload, restart after SIGKILL, start at boot and an upgrade that restarts nothing all worked. A mount point owned by root was reported as a failed disk, so the steps that replace a disk gained a `chown`. The package had no `prerm`; removal now stops the units. |
