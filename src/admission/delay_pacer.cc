@@ -75,14 +75,15 @@ class DelayPacer::Permit final : public ResyncPermit {
         is_cpu_charged_(pacer.cpu_budget_.begin_fetch(start_time_)) {}
   ~Permit() override {
     const bool is_yielding = demand_->full_copy_count > 1 && pacer_.load_.is_batch_work_refused();
-    const bool is_link_wait = demand_->crosses_link && !is_yielding;
+    const bool skips_cpu_pause = (demand_->crosses_link || is_replay(*demand_)) && !is_yielding;
     disk_.active.erase(demand_);
     const Time now = pacer_.runtime_.now();
     const Time pause_end_time =
         now + (is_yielding ? kOverloadPauseFactor : kMaxPauseFactor) * (now - start_time_);
     disk_.budget.end_fetch(pause_end_time);
-    // A fetch across the link spends nearly all its time waiting, which already spares the CPU.
-    pacer_.cpu_budget_.end_fetch(is_link_wait ? now : pause_end_time);
+    // A fetch across the link spends nearly all its time waiting. A replay waits for the loop between small
+    // pieces, and must outrun the live writes of the copies behind it.
+    pacer_.cpu_budget_.end_fetch(skips_cpu_pause ? now : pause_end_time);
     pacer_.grant_soon(0ns);
   }
 

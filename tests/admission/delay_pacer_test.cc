@@ -19,7 +19,7 @@ class DelayPacerTest : public testing::Test {
 
   void fetch_forever(DiskId target = 1) {
     pacer.request_permit(
-        {.volume = 1, .source = 3, .target = target, .crosses_link = crosses_link, .full_copy_count = 3},
+        {.volume = 1, .source = source, .target = target, .crosses_link = crosses_link, .full_copy_count = 3},
         [this, target](std::shared_ptr<ResyncPermit> permit) {
           active_permits[target] = std::move(permit);
           runtime.schedule(5ms, [this, target] { finish_fetch(target); });
@@ -29,6 +29,7 @@ class DelayPacerTest : public testing::Test {
   void finish_fetch(DiskId target) {
     active_permits[target]->record_reply(active_permits[target]->get_max_bytes(), source_cpu_delay);
     active_permits.erase(target);
+    ++finished_count;
     fetch_forever(target);
   }
 
@@ -57,6 +58,8 @@ class DelayPacerTest : public testing::Test {
   Duration source_cpu_delay{};
   Duration disk_delay{};
   bool crosses_link = false;
+  DiskId source = 3;
+  int finished_count = 0;
   bool is_batch_work_refused = false;
 };
 
@@ -92,6 +95,16 @@ TEST_F(DelayPacerTest, OneFetchKeepsCrossingLinkUnderCpuDelay) {
   EXPECT_NEAR(measure_rate(0ms), 52, 2);
   is_batch_work_refused = true;
   EXPECT_NEAR(measure_rate(0ms), 3.2, 0.5);
+}
+
+TEST_F(DelayPacerTest, OneReplayKeepsRunningUnderCpuDelay) {
+  source = 1;
+  fetch_forever(1);
+  measure_rate(2ms);
+  const int start_count = finished_count;
+  measure_rate(2ms);
+  EXPECT_NEAR(finished_count - start_count, 2000, 100);
+  EXPECT_EQ(pacer.get_fetched_bytes(), 0);
 }
 
 TEST_F(DelayPacerTest, WaitingFetchesDoNotBlockRiskierVolume) {
