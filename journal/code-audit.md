@@ -1,7 +1,7 @@
 # Code audit
 
 Model-written, by a model that wrote none of the audited code. The method was reading, and a failing test for each
-suspected fault. It covers the code of 7 January 2027. A [second review](#second-review) covers the later changes.
+suspected fault. It covers the code of 7 January 2027. A [second](#second-review) and a [third review](#third-review) cover the later changes.
 
 Read in full: `src/transaction`, `src/replication`, `src/storage`, and the implementation files of `src/controller/etcd`.
 Read in part: `src/node`, `src/controller`, `src/net`, `src/common`, `src/client`, `src/disk`, `src/cluster` and
@@ -151,3 +151,66 @@ omit logged cells, the early release of background reads' locks, or the partitio
   upgraded in place: an old node would take a partial participant list for a whole one.
 - An import retries without limit or message while a full disk refuses its writes.
 - `BlockingClient::scan` and the server each define the 60 s of a snapshot's lease.
+
+## Third review
+
+Model-written, by a model that wrote none of the reviewed code. It covers the changes from fdb316e to 303bc63. The fixes are that model's own, and
+nobody else has reviewed them. Not read: `src/cli`, `bench/`, `deploy/` and the changes to documents.
+
+### Faults found and fixed
+
+Each test fails without its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| **A restart of the controllers could fork the map.** The start policy took the longest etcd log for the latest, but a former leader can have a longer log that was never committed. Since 9fabb3b, stalled members with the committed entries yielded to it. With one rolled-back member, it could then be elected. The same comparison let logs of equal length and different terms all resume, and chose the wrong member for a forced recovery. The tests show the policy's decisions; the fork was not run on etcd. | Restarted members are compared by term first. | `StalledMemberDoesNotYieldToALongerLogOfAnEarlierTerm` and the two after it |
+| **One unavailable volume could lock ever more records of the others.** An overwrite behind an undecided write keeps its other keys locked, and those took followers too. The limit of 64 holders applied per key. | A volume admits no follower while a decision has waited 1 s for its predecessor. The followers of that first second stay locked, and the runbook says so. | `LocksDoNotKeepSpreadingBehindAnUnavailableVolume` |
+| **Log entries, prepares and outcome cells changed their encoding under version 1.** An older disk or peer would have been misread instead of refused. | The disk format and the peer protocol are version 2. No version has been released, so there is no migration. | `DiskOfFormatVersion1IsRefusedAndUnchanged`; none for the peer protocol |
+
+Reading missed a wrong durability in a reply to `GetTransaction`, which another model found (baa9637).
+
+### Suspicions that were not confirmed
+
+| Suspicion | Evidence |
+|---|---|
+| An overwrite loses its order behind an add or a condition, at a new owner, or with a resend. | Three scripted tests in `tests/sim/overwrite_test.cc` pass. |
+| Following breaks with over 12 participants, duplicates, reordering or failovers. | 200 seeds of `WideOverwriteTest` passed, and `make test` keeps 8. All 8 fail when an overwrite is applied before its predecessor. |
+| A `string_view` outlives its prepare. | 300 seeds and 60 scripted tests passed under AddressSanitizer and UBSan, at e7160b6. |
+| Other protocol faults | 6,000 new seeds passed at 945c813, and 4,000 others at 303bc63. |
+| A manual flush hangs when memtables are merged (RocksDB issues 12094 and 13280). | It needs a flush that omits a memtable, and with one column family a flush picks all. On 7.8.3, a flush behind a queued manual or automatic one returned. |
+| More than two memtables are flushed out of order. | The known case needs parallel flushes, and each database has one flush thread. This replaces the second review's "We use two". |
+| An insert hint is used for a range deletion. | The hint needs 10 bytes of key, and the only `DeleteRange` checks that its start key has at most 9. |
+| The cell cache keeps an old value after a concurrent write. | By reading only: a read's result is inserted before the write's own insertion, or never. No test runs it on several threads against a model. |
+| Requests in the new admission queue outlive their node, or hold unbounded memory. | By reading: a ticket checks a weak pointer that expires first, and a queued body counts against the server's 512 MiB while its connection is open. |
+| An outcome expires early after a clock step; a probed stream stalls; a CSV row is split between blocks. | By reading, and the authors' tests. |
+
+### Changed checks
+
+| Change | Verdict |
+|---|---|
+| The 8 MiB etcd update may retry without an election, if each failed attempt took 6 s (e09bd90). | **Slightly weaker; accepted.** The old limit was a timed test: etcd's own timeout is correct behaviour on a slow machine. A shorter timeout of ours still fails it, but an update that became slower than 6 s would not. |
+| `UnknownFieldsDoNotReachTheLog` became `UnknownFieldsDoNotReachTheController` (695267c). | As strict. A prepare no longer holds any message of the request, and `KeepsItsStoredFormat` fixes its bytes. |
+| The pacer's test injects its 3 and 100 ms as disk delay instead of CPU delay (bbecac5). | The same figures for the disk, and a new, lower one for the CPU. It follows an intended change. |
+| Failback at two thirds instead of three quarters (b937f03). | As strict: both sides of the new threshold are checked. |
+| A site's failure must be detected in 350 ms instead of 700 ms, with three or more nodes (29740db). | Stricter. |
+| `DeadSiteWithLateReportsDoesNotWinALinkCut` also runs with two nodes per site; `plant_bugs.py` counts parameterized tests (e09bd90). | Stricter. |
+| Three planted bugs follow moved code; seven are new. The simulator's checker decodes the new entries. | As strict. The checker now shares the product's decoder, as it shared its messages. |
+| Expiry in `CompactionDropsOnlyExpiredCells` is by timestamp (b5812a9). | Stricter: it tests the boundary. |
+| `wait_for_status` requires disks instead of volumes (2d91877). | As strict: a predicate that needs volumes raises an error without them. |
+| The runbook script waits for alerts instead of reading metrics. The test's Prometheus scrapes every 3 s instead of 1 s (7681e86). | Stricter than before the alerts. The timeout is still below the shipped 10 s. |
+| The audit checks keys with mixed puts and adds by a new rule (b98d796). | Stricter: only new keys use it, and the old load remains. `single_site_unexplained` is a figure, not a check. |
+| The benchmark's generator opens at most 32 connections per thread and node (36ca318). | No fault test. Figures before and after it cannot be compared. |
+| The drills' counter capacity is measured on more data and includes its compactions (8429a49); the retry storm's normal load follows it (424f04f). | **A lighter load; the limits are unchanged.** The sustained rate is the right meaning of capacity, and the surge and the storm still use the burst rates. But a pass now does not show that the earlier, heavier load passes. |
+| The disk-bound outage lasts nine phases instead of two (2c18ace). | Stricter. |
+| Idle batch throughput is compared with the calibration in one earlier run, not in the mean of the later ones (f9dafb5). | The same limit on like data, so as strict, but noisier. |
+| The audit's `replacement` scenario became `random-controllers` (51ec045). | Broader, but **weaker in one respect**: it kills and pauses, and no longer cuts the witness's power during a site's return. `QuorumReturnsAlthoughTheFirstMemberToResumeWasRemoved` covers the fault that it was written for. The fallback to `confirm-restart` still fails the run. |
+| The admission tests follow the new queue: half the CPU delay sheds reports, and a request needs twice the cost to be refused instead of queued. | They follow intended changes. `DefersBatchReadsWhileEarlierOnesAreSlow` went with its rule, so only the limits of 500 cost units and 32 requests now bound slow reads. |
+| Snapshot tests share a helper; the import test expects a new message. | As strict. |
+
+### Design and what remains
+
+The duplicate search found no repeated logic among the changes to `src/`.
+
+- `Attempt` now also holds the participant's side of tentative votes, and has about 20 fields. It is the next file to split.
+- While a key has a backlog of older overwrites, a read of it waits for all of them. It used to wait for one.
+- A scan cannot be resumed from an earlier page for longer than the final lease, once its last page was served.
