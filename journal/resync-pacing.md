@@ -144,6 +144,9 @@ sources and the gaps between fetches keep about ten volumes half done, so three 
 A threshold of half was a wrong guess. Failback then began at 1,000 MB, but p99 rose from 51-57 to 71-100 ms, and live traffic from South stayed at 71-80 Mb/s: with split owners, values
 cross twice. It fell to 65 Mb/s only with two thirds at home, at 1,370 MB, so that is the threshold. It was chosen on this drill's figures.
 
+Three alternating runs of 700 MB on 32 cores, before (8afe915) and after (b937f03): p99 in the second half fell from 116, 107 and 108 ms to 99, 93 and 96 ms, its ratio from
+1.71, 1.40 and 1.91 to 1.32, 1.16 and 1.32, and the time to full redundancy from 146-150 to 126-128 s. After failback, 5 s intervals were mostly 60-90 ms, as when healthy.
+
 Strict order starves the other replies, which had three consequences:
 
 - A starved reply sends one fragment a second, so that its fetch does not time out. It holds its disk's slot for long, so it no longer counts against a riskier volume.
@@ -177,11 +180,24 @@ Each node now has a CPU budget too, with one minimum share. Four nodes, one copy
 The first paced replay took a permit for each 32 KiB, and followed live entries without one. On a machine beyond its capacity, 20 volumes then trailed their logs together,
 and had not finished after five minutes. A permit now shortens the backlog by 256 entries, so they finish in turn. What paced replay gains alone was not measured.
 
+With a fifth of the time as the node's only minimum, quiet 8-core runs gave 1.56x in 39 s with one copy and 1.38x in 50 s with two; the CPU cost of a transaction had fallen meanwhile too. That
+minimum was too low. On a contended host, where the delay stayed above 1 ms without resync, 3 GB with two copies was stopped unfinished twice:
+
+| Stopped after | Cause | Change |
+|---|---|---|
+| 14 minutes | The pause was four times a fetch's duration, mostly link wait, which left 0.6 MB/s a node. Ties also gave the lowest node most crossings. | No pause after a fetch across the link. Ties alternate by volume. |
+| 9 minutes | Replay at a fifth of the time barely outran the live writes of the waiting copies, and its pauses stopped the link. | No pause after a replay. |
+
+The third run finished in 484 s, against 215 s on an idle machine. On 8 cores, 400 MB with two copies took 301 s at 1.78x, where the old pacer took 99 s for 600 MB at 4.0x. Copies within a site still pause, and set the length of the tail.
+
 ## Timeouts on a slow link
 
 The strict proportion timed out 5 of 758 counters. An owner resent unacknowledged entries after 200 ms plus 100 ns a byte, which assumes 80 Mb/s, and each resend
 queued behind the original. On an idle 3 Mb/s link, two puts of 400 KB took 4.8 and 8.8 s instead of about 1.3, and the next small put up to 5.6 s. Any link with a queue over
 200 ms had the same feedback. The owner now sends an empty message instead, and resends only when the member reports a gap. A real loss costs one more round trip.
+
+That did not end the timeouts: the next run had 5 of 1,095, in two bursts. Heartbeats leave 2.3 Mb/s, so the largest photo alone takes 2.2 s, and the senders' minimum windows
+take a share beside it. This explanation was not confirmed by a trace. The link and load of scale 1/100 pass.
 
 ## The minimum round trip drifts
 
