@@ -227,8 +227,26 @@ Efficiency here is twice the completed transactions, divided by the handshakes. 
 A source that is never served closes few connections, so it could pass for light; it now stays ranked while its connections wait. The effect of that alone was not measured.
 Cheaper handshakes would raise capacity and goodput alike. A filter on SYN packets could save at most the remaining 4%, and would make retransmitted connections look new.
 
+## Runs before the last change
+
+The marked rows of [admission.md](../docs/admission.md#results) ran on the source of 424f04f, whose short targets applied to disks and the link too. The run with admission off
+used 3dba7e6. All these builds preceded a rebase. Other runs:
+
+| Drill | Source | Result |
+|---|---|---|
+| `overload`, CPU | Before the longer calibration | Two of three runs with the queue refused counters. |
+| `overload`, CPU | Longer calibration, old targets | p99 of 59, 364 and 183 ms; 38, 124 and 197 ms; with 25 s phases 76, 168 and 521 ms. |
+| `overload`, disk | 424f04f | p99 of 33, 49 and 59 ms, but no report completed under normal load. |
+| `retry-storm`, CPU | Bare descriptors | Storms of 65% and 87%. One recovery had 3.1 times the healthy p99. |
+| `retry-storm`, disk | Normal load at half of the burst rate | Surge 71%, storm 60%, flood 92%, and two recoveries failed. Normal load alone filled the disks. |
+| `retry-storm`, disk | Every rate from the sustained capacity | Passed, with a storm of 90%. That made the surge too easy, so it again uses the burst rate. |
+| `deferred-work`, CPU | With the queue | Idle batch work reached 88%, 65% and 65% of the calibration, and 132%, 93% and 101% of its rate at counter priority. |
+
 ## Open
 
+- Under light load on limited disks, `deferred-work` completed 4 of 11 jobs after the rebuild, where earlier source completed 14 of 14. The machine had 11% steal time. Whether that, the doubled
+  CPU delay or the compaction backlog refused them was not established.
+- Idle batch work stays below the calibration, and so does the same work at counter priority. The drill's data differs, and its generator records a history. Neither was shown to be the cause.
 - Mirroring to a returning site, on top of counters at 0.6 of capacity, leaves a CPU-bound site near saturation. A slow minute of the machine then fails the rebuild's bound.
 - The cause of the flood in which 17% of the other offices' transactions failed was not found. Two later ones, with 8%, came in runs whose surges reached only 55% and 71% of the calibration.
 - The early limit on a growing backlog now waits while batch work is being refused. No counter was refused in three CPU-bound runs with that change, but neither in
