@@ -238,15 +238,18 @@ used 3dba7e6. All these builds preceded a rebase. Other runs:
 | `overload`, CPU | Longer calibration, old targets | p99 of 59, 364 and 183 ms; 38, 124 and 197 ms; with 25 s phases 76, 168 and 521 ms. |
 | `overload`, disk | 424f04f | p99 of 33, 49 and 59 ms, but no report completed under normal load. |
 | `retry-storm`, CPU | Bare descriptors | Storms of 65% and 87%. One recovery had 3.1 times the healthy p99. |
+| `retry-storm`, CPU | 424f04f, with every rate from the sustained capacity | Surge 99%, storm 81%; the rest passed. |
 | `retry-storm`, disk | Normal load at half of the burst rate | Surge 71%, storm 60%, flood 92%, and two recoveries failed. Normal load alone filled the disks. |
 | `retry-storm`, disk | Every rate from the sustained capacity | Passed, with a storm of 90%. That made the surge too easy, so it again uses the burst rate. |
 | `deferred-work`, CPU | With the queue | Idle batch work reached 88%, 65% and 65% of the calibration, and 132%, 93% and 101% of its rate at counter priority. |
+| `deferred-work`, CPU | 424f04f | Idle batch work reached 77% of the calibration; the rest passed. |
 
 ## Open
 
 - Under light load on limited disks, `deferred-work` completed 4 of 11 jobs after the rebuild, where earlier source completed 14 of 14. The machine had 11% steal time. Whether that, the doubled
   CPU delay or the compaction backlog refused them was not established.
-- Idle batch work stays below the calibration, and so does the same work at counter priority. The drill's data differs, and its generator records a history. Neither was shown to be the cause.
+- A storm's goodput is still 70 to 90%. A storm from one address was not measured; by calculation a choice at random completes 45% of capacity.
+- Idle batch work is usually below the calibration, and so does the same work at counter priority. The drill's data differs, and its generator records a history. Neither was shown to be the cause.
 - Mirroring to a returning site, on top of counters at 0.6 of capacity, leaves a CPU-bound site near saturation. A slow minute of the machine then fails the rebuild's bound.
 - The cause of the flood in which 17% of the other offices' transactions failed was not found. Two later ones, with 8%, came in runs whose surges reached only 55% and 71% of the calibration.
 - The early limit on a growing backlog now waits while batch work is being refused. No counter was refused in three CPU-bound runs with that change, but neither in
