@@ -120,3 +120,12 @@ With two copies per site, `three-disks` failed its order of repair in two of thr
 1.8, 4.2 and 3.6 s. Priority held only within one target disk, and local repairs took the CPU from those that cross the link. Now every disk slows its other
 repairs to one fetch a second while any last copy is repaired: 1.6, 1.4 and 1.5 s against 3.5, 2.9 and 3.1 s. Other changes landed in between. A complete
 pause was rejected, because one stuck repair would then stop all others.
+
+## With the CPU budget
+
+Before it, p99 after / before was 1.29, 1.13 and 1.03 for `slow` with one copy on 32 idle cores, and 1.30 with two. On 8 cores with one copy it was 1.64, 1.58 and 1.26.
+`silent-loss` failed 3 of 6 runs on a saturated machine, each because only 97-98% of counters succeeded; none overstated a copy count.
+
+With a fifth of the time as a node's only minimum share ([pacing](resync-pacing.md#short-of-cpu)), one copy gave 1.20 and 1.13 for `slow` on 8 quiet cores, and 1.06 and 0.93 for `slow` and
+`hung` on 13. That share was too small to finish a large rebuild. With the larger one, on busier hosts, three of four one-copy runs missed (1.31 to 1.54).
+The builds did not alternate, so the share's part in that is unknown.
