@@ -4,6 +4,16 @@
 
 namespace twinstore {
 
+wire::Vote make_prepared_vote(const wire::Prepare& prepare, v1::Durability durability) {
+  wire::Vote vote;
+  vote.set_kind(wire::Vote::KIND_PREPARED);
+  vote.set_volume(prepare.volume());
+  vote.set_timestamp(prepare.timestamp());
+  if (!prepare.mutations().empty()) vote.set_durability(durability);
+  *vote.mutable_results() = prepare.results();
+  return vote;
+}
+
 VoteTally::VoteTally(const wire::Prepare& prepare)
     : missing_(prepare.participants().begin(), prepare.participants().end()) {
   decision_.set_attempt_id(prepare.attempt_id());

@@ -7,6 +7,9 @@
 
 namespace twinstore {
 
+// The vote of a volume that has committed `prepare`.
+wire::Vote make_prepared_vote(const wire::Prepare& prepare, v1::Durability durability);
+
 // Derives an attempt's decision from its participants' votes. The attempt is committed exactly if every
 // participant has committed its prepare, so a coordinator and any resolver reach the same decision.
 class VoteTally {
