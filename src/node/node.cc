@@ -112,6 +112,8 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return statistics_.handle_reply(sender, message.statistics_reply());
     case wire::PeerMessage::kContention:
       return commits_.handle_contention(message.contention());
+    case wire::PeerMessage::kPrepareRequest:
+      return commits_.handle_prepare_request(message.prepare_request());
     case wire::PeerMessage::kWound:
       return commits_.handle_wound(message.wound());
     case wire::PeerMessage::kVote:

@@ -109,6 +109,17 @@ void CommitCoordinator::send_prepare(Transaction& transaction, Part& part) {
   part.call.send(context_, part.prepare.volume(), std::move(message));
 }
 
+void CommitCoordinator::request_vote(Transaction& transaction, Part& part) {
+  const VolumeId volume = part.prepare.volume();
+  if (part.call.has_owner_changed(context_, volume)) return send_prepare(transaction, part);
+  wire::PeerMessage message;
+  wire::PrepareProbe& probe = *message.mutable_prepare_probe();
+  probe.set_volume(volume);
+  probe.set_attempt_id(part.prepare.attempt_id());
+  probe.set_stops_waiting(transaction.is_wounded);
+  part.call.send(context_, volume, std::move(message));
+}
+
 template <typename Visitor>
 void CommitCoordinator::visit_unanswered_parts(Transaction& transaction, Visitor visit) {
   // The tally keeps its volumes in the order of the parts.
@@ -119,10 +130,18 @@ void CommitCoordinator::visit_unanswered_parts(Transaction& transaction, Visitor
   }
 }
 
+void CommitCoordinator::handle_prepare_request(const wire::PrepareRequest& request) {
+  const auto entry = attempts_.find(request.attempt_id());
+  if (entry == attempts_.end()) return;
+  visit_unanswered_parts(*entry->second, [&](Part& part) {
+    if (part.prepare.volume() == request.volume()) send_prepare(*entry->second, part);
+  });
+}
+
 void CommitCoordinator::handle_wound(const wire::Wound& wound) {
   const auto entry = attempts_.find(wound.attempt_id());
   if (entry == attempts_.end() || std::exchange(entry->second->is_wounded, true)) return;
-  visit_unanswered_parts(*entry->second, [&](Part& part) { send_prepare(*entry->second, part); });
+  visit_unanswered_parts(*entry->second, [&](Part& part) { request_vote(*entry->second, part); });
 }
 
 void CommitCoordinator::handle_contention(const wire::Contention& contention) {
@@ -262,7 +281,7 @@ void CommitCoordinator::tick() {
     visit_unanswered_parts(transaction, [&](Part& part) {
       const VolumeId volume = part.prepare.volume();
       if (progress) progress = check_volume_available(context_, volume, true);
-      if (progress && part.call.needs_resend(context_, volume, now)) send_prepare(transaction, part);
+      if (progress && part.call.needs_resend(context_, volume, now)) request_vote(transaction, part);
     });
     if (progress && !is_due(transaction.request, now)) {
       ++entry;

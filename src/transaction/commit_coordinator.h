@@ -21,6 +21,7 @@ class CommitCoordinator {
   void commit(RequestContext request, v1::CommitRequest body, Completion<v1::CommitResponse> done);
 
   void handle_vote(wire::Vote& vote);
+  void handle_prepare_request(const wire::PrepareRequest& request);
   void handle_wound(const wire::Wound& wound);
   // Collects the prepares' timestamps before they are mirrored, and sends the participants their maximum.
   void handle_contention(const wire::Contention& contention);
@@ -53,6 +54,9 @@ class CommitCoordinator {
 
   void start_attempt(TransactionPointer transaction);
   void send_prepare(Transaction& transaction, Part& part);
+  // Sends the prepare to a new owner, and otherwise only a probe: a large prepare may still be crossing the
+  // link, where a duplicate would lengthen the queue.
+  void request_vote(Transaction& transaction, Part& part);
   void add_tentative_vote(Transaction& transaction, const wire::Vote& vote);
   // Calls `visit` with each part whose volume has not voted.
   template <typename Visitor>

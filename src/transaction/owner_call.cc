@@ -18,8 +18,12 @@ void OwnerCall::send(const NodeContext& context, VolumeId volume, wire::PeerMess
   resend_time_ = context.runtime.now() + timeout_;
 }
 
+bool OwnerCall::has_owner_changed(const NodeContext& context, VolumeId volume) const {
+  return owner_since_epoch_ != context.map.get_volume(volume).config().owner_since_epoch();
+}
+
 bool OwnerCall::needs_resend(const NodeContext& context, VolumeId volume, Time now) const {
-  return owner_since_epoch_ != context.map.get_volume(volume).config().owner_since_epoch() ||
+  return has_owner_changed(context, volume) ||
          (now >= resend_time_ &&
           context.transport.get_queued_bytes(node_, Lane::kData) < kMaxQueuedBytesForResend);
 }

@@ -9,6 +9,8 @@ namespace twinstore {
 class OwnerCall {
  public:
   void send(const NodeContext& context, VolumeId volume, wire::PeerMessage message);
+  // Since the latest send().
+  [[nodiscard]] bool has_owner_changed(const NodeContext& context, VolumeId volume) const;
   // True at once after a change of owner, and after a growing timeout in case the message was lost.
   [[nodiscard]] bool needs_resend(const NodeContext& context, VolumeId volume, Time now) const;
 

@@ -43,14 +43,11 @@ Participant::~Participant() { owner_.state.set_observer(nullptr); }
 void Participant::handle_prepare(NodeId sender, std::unique_ptr<wire::Prepare> prepare) {
   const AttemptId id = prepare->attempt_id();
   const VoteRecipient recipient{sender, 0};
-  if (send_committed_vote(id, recipient)) return;
-  if (Attempt* attempt = find_attempt(id)) {
-    attempt->add_recipient(recipient);
-    if (prepare->lock_timeout_ms() == 0) attempt->stop_waiting();
-  } else if (is_expired(prepare->start_timestamp())) {
+  if (subscribe_to_vote(id, recipient, prepare->lock_timeout_ms() == 0)) return;
+  if (is_expired(prepare->start_timestamp())) {
     TWINSTORE_PROBE("participant.expired_prepare");
     send_vote(id, recipient, make_vote(wire::Vote::KIND_EXPIRED));
-  } else if (attempts_.size() < kMaxAttemptCount && !owner_.mirror.is_backlogged()) {
+  } else if (can_accept_prepare()) {
     owner_.clock.observe(prepare->start_timestamp());
     Attempt& added = add_attempt(id, prepare->start_timestamp());
     added.add_recipient(recipient);
@@ -59,6 +56,29 @@ void Participant::handle_prepare(NodeId sender, std::unique_ptr<wire::Prepare> p
     TWINSTORE_PROBE("participant.refuse_prepare_for_former_owner");
     added.refuse();
   }
+}
+
+void Participant::handle_probe(NodeId sender, const wire::PrepareProbe& probe) {
+  if (subscribe_to_vote(probe.attempt_id(), {sender, 0}, probe.stops_waiting()) || !can_accept_prepare())
+    return;
+  TWINSTORE_PROBE("participant.request_prepare");
+  wire::PeerMessage message;
+  message.mutable_prepare_request()->set_volume(owner_.volume);
+  message.mutable_prepare_request()->set_attempt_id(probe.attempt_id());
+  owner_.node.transport.send(sender, Lane::kData, std::move(message));
+}
+
+bool Participant::subscribe_to_vote(AttemptId id, VoteRecipient recipient, bool stops_waiting) {
+  if (send_committed_vote(id, recipient)) return true;
+  Attempt* attempt = find_attempt(id);
+  if (attempt == nullptr) return false;
+  attempt->add_recipient(recipient);
+  if (stops_waiting) attempt->stop_waiting();
+  return true;
+}
+
+bool Participant::can_accept_prepare() const {
+  return attempts_.size() < kMaxAttemptCount && !owner_.mirror.is_backlogged();
 }
 
 void Participant::handle_query(NodeId sender, const wire::VoteQuery& query) {

@@ -15,6 +15,7 @@ class Participant final : private VolumeState::Observer {
   ~Participant() override;
 
   void handle_prepare(NodeId sender, std::unique_ptr<wire::Prepare> prepare);
+  void handle_probe(NodeId sender, const wire::PrepareProbe& probe);
   void handle_decision(const wire::Decision& decision);
   void handle_query(NodeId sender, const wire::VoteQuery& query);
   void handle_vote(const wire::Vote& vote);
@@ -27,11 +28,14 @@ class Participant final : private VolumeState::Observer {
   void handle_applied_prepare(const wire::Prepare& prepare) override;
   void handle_applied_decision(const wire::Decision& decision) override;
 
+  // Sends the vote once it is committed. Returns false if the attempt is unknown.
+  bool subscribe_to_vote(AttemptId id, VoteRecipient recipient, bool stops_waiting);
   // Returns false if the log has committed nothing about the attempt.
   bool send_committed_vote(AttemptId id, VoteRecipient recipient);
   void send_vote(AttemptId id, VoteRecipient recipient, wire::Vote vote);
   Attempt* find_attempt(AttemptId id);
   Attempt& add_attempt(AttemptId id, Timestamp start_timestamp);
+  [[nodiscard]] bool can_accept_prepare() const;
   [[nodiscard]] bool is_expired(Timestamp start_timestamp) const;
 
   OwnerContext& owner_;

@@ -6,6 +6,8 @@ VolumeId get_addressed_volume(const wire::PeerMessage& message) {
   switch (message.kind_case()) {
     case wire::PeerMessage::kPrepare:
       return message.prepare().volume();
+    case wire::PeerMessage::kPrepareProbe:
+      return message.prepare_probe().volume();
     case wire::PeerMessage::kDecision:
       return message.decision().volume();
     case wire::PeerMessage::kRead:
@@ -38,6 +40,8 @@ void VolumeOwner::handle_message(NodeId sender, wire::PeerMessage& message) {
   switch (message.kind_case()) {
     case wire::PeerMessage::kPrepare:
       return participant_.handle_prepare(sender, std::unique_ptr<wire::Prepare>(message.release_prepare()));
+    case wire::PeerMessage::kPrepareProbe:
+      return participant_.handle_probe(sender, message.prepare_probe());
     case wire::PeerMessage::kDecision:
       participant_.handle_decision(message.decision());
       if (scan_server_.has_waiting_steps()) context_.log.flush_soon();

@@ -1,0 +1,50 @@
+// How a sender of large values tells a slow stream from a broken one.
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+class ResendTest : public ScenarioTest {
+ protected:
+  // Commits one put, with a fault in place for 1.5 s. Returns how many messages of `kind` carried its value.
+  int count_sends(Message::KindCase kind, const std::function<FaultId()>& add_fault) {
+    start_cluster(1);
+    const auto send_count = count_messages([kind](const Message& message) {
+      return message.kind_case() == kind &&
+             message.SerializeAsString().find("the value") != std::string::npos;
+    });
+    const FaultId fault = add_fault();
+    const PendingCommit commit = start_commit(make_put("put", kKey, "the value"), get_south_member(), 5s);
+    run_for(1500ms);
+    get_network().remove_fault(fault);
+    EXPECT_TRUE(is_committed(wait_for_commit(commit)));
+    return *send_count;
+  }
+};
+
+TEST_F(ResendTest, DelayedEntryIsNotResent) {
+  EXPECT_EQ(count_sends(Message::kAppend, [&] { return hold_messages(Message::kAppend); }), 1);
+}
+
+TEST_F(ResendTest, LostAcknowledgementIsRepeatedWithoutResend) {
+  EXPECT_EQ(count_sends(Message::kAppend, [&] { return drop_messages(Message::kAppendAck); }), 1);
+}
+
+TEST_F(ResendTest, LostEntryIsResentOnce) {
+  EXPECT_EQ(count_sends(Message::kAppend, [&] { return drop_messages(Message::kAppend); }), 2);
+}
+
+TEST_F(ResendTest, PrepareIsNotResentWhileItIsMirrored) {
+  EXPECT_EQ(count_sends(Message::kPrepare, [&] { return hold_messages(Message::kAppend); }), 1);
+}
+
+TEST_F(ResendTest, LostVoteIsRepeatedWithoutResend) {
+  EXPECT_EQ(count_sends(Message::kPrepare, [&] { return drop_messages(Message::kVote); }), 1);
+}
+
+TEST_F(ResendTest, LostPrepareIsResent) {
+  EXPECT_GT(count_sends(Message::kPrepare, [&] { return drop_messages(Message::kPrepare); }), 1);
+}
+
+}  // namespace
+}  // namespace twinstore::sim
