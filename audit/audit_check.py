@@ -1,5 +1,6 @@
 """Checks a history against all promises."""
 
+import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
@@ -24,6 +25,7 @@ from audit_service import (
     list_written_volumes,
     measure_longest_gap,
 )
+from audit_versions import check_version_order
 
 # Above this many volumes, docs/architecture.md resolves a lost coordinator's transaction through its first participant.
 MAX_NARROW_VOLUME_COUNT = 12
@@ -49,8 +51,9 @@ def check_history(history: History) -> Verdict:
     accesses = list_accesses(history, transactions)
     violations = defaultdict(list)
     for promise, evidence in (
-        *check_outcomes(history, transactions),
+        *check_outcomes(transactions),
         *check_accesses(accesses, transactions),
+        *check_version_order(accesses, transactions),
         *check_scans(history),
         *check_replies(history),
         *check_durability(history, transactions),
@@ -82,6 +85,12 @@ def check_history(history: History) -> Verdict:
         "peak_key_writes_per_s": max(Counter((write.key, int(write.end)) for write in hot_writes).values(), default=0),
         "refused": sum(entry.is_refused for entry in transactions.values()),
         "resent": sum(len(entry.attempts) > 1 for entry in transactions.values()),
+        "duplicated": sum(
+            second.start < first.end
+            for entry in transactions.values()
+            for first, second in itertools.pairwise(entry.attempts)
+        ),
+        "lookups": sum(len(entry.lookups) for entry in transactions.values()),
         "wide_committed": sum(entry.is_committed for entry in wide),
         "wide_interrupted": sum(any(call.result not in {OK, *REFUSALS} for call in entry.attempts) for entry in wide),
         "reads": sum(not access.is_write for access in accesses),

@@ -6,6 +6,7 @@ import random
 import ssl
 import time
 import uuid
+from collections import deque
 from pathlib import Path
 
 from audit_history import BROKEN, NO_REPLY, NOT_SENT, OK, REFUSALS, Call, Json, Recorder, get_time
@@ -14,6 +15,13 @@ REQUEST_TIMEOUT_MS = 2000
 # A node that sends nothing for this long has missed the request's timeout.
 SOCKET_TIMEOUT_S = 5.0
 NODE_BACKOFF_S = 2.0
+# A node replies up to 50 ms before the timeout, so these often expire while the transaction is being prepared.
+SHORT_TIMEOUTS_MS = range(5, 120)
+RECENT_COMMIT_COUNT = 2000
+
+
+def make_lookup(commit: Json) -> Json:
+    return {"transactionId": commit["transactionId"], "key": commit["mutations"][0]["key"]}
 
 
 class Cluster:
@@ -27,6 +35,8 @@ class Cluster:
         self.tls_context = ssl.create_default_context(cafile=config_path.parent / config["ca_file"])
         self.recorder = recorder
         self.backoff_ends = dict.fromkeys(self.urls, 0.0)
+        # The requests of the latest transactions, which other threads duplicate and look up.
+        self.recent_commits: deque[Json] = deque(maxlen=RECENT_COMMIT_COUNT)
 
 
 class Client:
@@ -35,33 +45,35 @@ class Client:
     def __init__(
         self, cluster: Cluster, home_urls: list[str], priority: str = "counter", is_pinned: bool = False
     ) -> None:
-        self._cluster = cluster
+        self.cluster = cluster
         self._home_urls = home_urls
         self._priority = priority
         self._is_pinned = is_pinned
         self._connections: dict[str, http.client.HTTPSConnection] = {}
         self.is_read_back = False
+        # The pause before each later page of a scan.
+        self.page_delay_s = 0.0
 
     def close_connections(self) -> None:
         while self._connections:
             self._connections.popitem()[1].close()
 
-    def send_request(self, method: str, request: Json, scan_id: str = "") -> Call:
+    def send_request(self, method: str, request: Json, scan_id: str = "", timeout_ms: int = REQUEST_TIMEOUT_MS) -> Call:
         """Makes and records one attempt."""
         call = Call(uuid.uuid4().hex, method, self._choose_url(), request, get_time(), priority=self._priority)
         call.scan_id, call.is_read_back = scan_id, self.is_read_back
         if request.get("mutations"):
-            self._cluster.recorder.append_entry(call)
-        self._exchange_messages(call)
+            self.cluster.recorder.append_entry(call)
+        self._exchange_messages(call, timeout_ms)
         call.end = get_time()
-        self._cluster.recorder.append_entry(call)
-        if call.result not in (OK, "resource_exhausted"):
-            self._cluster.backoff_ends[call.url] = call.end + NODE_BACKOFF_S
+        self.cluster.recorder.append_entry(call)
+        if call.result not in (OK, "resource_exhausted") and timeout_ms == REQUEST_TIMEOUT_MS:
+            self.cluster.backoff_ends[call.url] = call.end + NODE_BACKOFF_S
         return call
 
     def retry_request(self, method: str, request: Json, deadline: float) -> Call:
-        """Repeats the request until it succeeds. Raises TimeoutError at `deadline`."""
-        while (call := self.send_request(method, request)).result != OK:
+        """Repeats the request until it succeeds or has a type error. Raises TimeoutError at `deadline`."""
+        while (call := self.send_request(method, request)).result != OK and not call.is_type_error:
             if get_time() > deadline:
                 raise TimeoutError(f"{method} {json.dumps(request)[:200]} failed with {call.result}: {call.response}")
             time.sleep(0.1)
@@ -69,8 +81,13 @@ class Client:
 
     def commit_transaction(self, request: Json) -> None:
         """Sends up to four attempts. Abandons half of the refused transactions, and resends a tenth of the others."""
+        self.cluster.recent_commits.append(request)
         for _ in range(4):
-            result = self.send_request("Commit", request).result
+            is_short = self._priority == "counter" and random.random() < 0.05
+            timeout_ms = random.choice(SHORT_TIMEOUTS_MS) if is_short else REQUEST_TIMEOUT_MS
+            result = self.send_request("Commit", request, timeout_ms=timeout_ms).result
+            if random.random() < (0.03 if result == OK else 0.3):
+                self.send_request("GetTransaction", make_lookup(request))
             if random.random() < (0.9 if result == OK else 0.5 if result in REFUSALS else 0.0):
                 return
             if result != OK:
@@ -92,6 +109,7 @@ class Client:
                 page_token = call.response.get("nextPageToken", "")
                 if not page_token:
                     return True
+                time.sleep(self.page_delay_s)
             elif not page_token or random.random() < 0.3:
                 break
         return False
@@ -99,22 +117,22 @@ class Client:
     def _choose_url(self) -> str:
         if self._is_pinned:
             return random.choice(self._home_urls)
-        now, backoff_ends = get_time(), self._cluster.backoff_ends
-        for urls in (self._home_urls, self._cluster.urls):
+        now, backoff_ends = get_time(), self.cluster.backoff_ends
+        for urls in (self._home_urls, self.cluster.urls):
             if usable_urls := [url for url in urls if backoff_ends[url] < now]:
                 return random.choice(usable_urls)
-        return random.choice(self._cluster.urls)
+        return random.choice(self.cluster.urls)
 
-    def _exchange_messages(self, call: Call) -> None:
+    def _exchange_messages(self, call: Call, timeout_ms: int) -> None:
         service = "AdminService" if call.method == "GetStatus" else "RecordService"
         headers = {
-            "Authorization": f"Bearer {self._cluster.token}",
+            "Authorization": f"Bearer {self.cluster.token}",
             "Content-Type": "application/json",
-            "Connect-Timeout-Ms": str(REQUEST_TIMEOUT_MS),
+            "Connect-Timeout-Ms": str(timeout_ms),
             "Twinstore-Priority": self._priority,
         }
         connection = self._connections.pop(call.url, None) or http.client.HTTPSConnection(
-            call.url.removeprefix("https://"), timeout=SOCKET_TIMEOUT_S, context=self._cluster.tls_context
+            call.url.removeprefix("https://"), timeout=SOCKET_TIMEOUT_S, context=self.cluster.tls_context
         )
         call.result = NOT_SENT
         try:

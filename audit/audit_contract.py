@@ -16,6 +16,7 @@ MIB = 2**20
 PREFIX = "north/contract/"
 COMMITTED = "OUTCOME_COMMITTED"
 INVALID = "invalid_argument"
+SNAPSHOT_EXPIRY_S = 60
 
 
 def call_method(cluster: Cluster, method: str, request: Json, token: str, attempt_count: int = 30) -> Json:
@@ -40,6 +41,24 @@ def make_commit(*mutations: Json, transaction_id: str = "") -> Json:
 
 def make_add(name: str, delta: int) -> Json:
     return {"key": PREFIX + name, "add": {"delta": str(delta)}}
+
+
+def check_scan_options(cluster: Cluster) -> Iterator[str]:
+    """Checks key ranges, the page limit and the expiry of a snapshot, on the 10,000 records under `PREFIX`many/."""
+    prefix = PREFIX + "many/"
+    request = {"prefix": prefix, "startKey": prefix + "20", "endKey": prefix + "21", "limit": 10_000}
+    keys = [record["key"] for record in call_method(cluster, "Scan", request, cluster.token).get("records", [])]
+    if keys != sorted(f"{prefix}{index}" for index in range(10_000) if str(index).startswith("20")):
+        yield f"Scan {request}: got {len(keys)} keys from {keys[:1]} to {keys[-1:]}; expected those that begin with 20"
+    page = call_method(cluster, "Scan", {"prefix": prefix}, cluster.token)
+    if len(page.get("records", [])) != 1000:
+        yield f"Scan without a limit: got {len(page.get('records', []))} records; expected 1000"
+    for pause_s, expected_code in ((SNAPSHOT_EXPIRY_S - 10, None), (SNAPSHOT_EXPIRY_S + 10, "aborted")):
+        time.sleep(pause_s)
+        page = call_method(cluster, "Scan", {"prefix": prefix, "pageToken": page["nextPageToken"]}, cluster.token)
+        if page.get("code") != expected_code:
+            yield f"Scan after a pause of {pause_s} s: got {str(page)[:200]}; expected code {expected_code}"
+            return
 
 
 def check_contract(cluster: Cluster) -> Iterator[str]:
@@ -88,9 +107,16 @@ def check_contract(cluster: Cluster) -> Iterator[str]:
         if response.get("code", response.get("outcome")) != expected:
             yield f"{name}: got {str(response)[:200]}; expected {expected}"
 
+    yield from check_scan_options(cluster)
+
     expected_values: dict[str, Json | None] = {key: {"text": text} for key, text in stored_values.items()}
     expected_values |= {refused["key"]: None, PREFIX + "maximum": {"integer": str(2**63 - 1)}}
     for key, expected_value in expected_values.items():
         response = call_method(cluster, "Get", {"keys": [key]}, reader_token)
         if [record.get("value") for record in response.get("records", [])] != [expected_value]:
             yield f"Get {key[:30]!r}: got {str(response)[:200]}; expected {str(expected_value)[:100]}"
+
+    call_method(cluster, "RevokeToken", {"name": reader["name"]}, cluster.token)
+    time.sleep(1)
+    if (response := call_method(cluster, "Get", {"keys": [PREFIX]}, reader_token)).get("code") != "unauthenticated":
+        yield f"Get with a revoked token: got {response}; expected unauthenticated"

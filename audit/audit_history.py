@@ -18,6 +18,8 @@ BROKEN = "broken_connection"
 NO_REPLY = "no_reply"
 PENDING = "pending"
 
+NOT_FOUND = "OUTCOME_NOT_FOUND"
+
 # Results after which the attempt must have applied nothing.
 REFUSALS = frozenset({NOT_SENT, "resource_exhausted", "unavailable", "invalid_argument"})
 
@@ -45,6 +47,11 @@ class Call:
     has_retry_after: bool = False
     scan_id: str = ""
     is_read_back: bool = False
+
+    @property
+    def is_type_error(self) -> bool:
+        """An add met a record without an integer. That is the transaction's stored outcome."""
+        return self.result == "invalid_argument" and "not an integer" in self.response["message"]
 
 
 @dataclass
@@ -100,10 +107,11 @@ def read_history(path: Path) -> History:
 
 @dataclass
 class Transaction:
-    """All attempts of one Commit with mutations, in order of their start."""
+    """All attempts of one Commit with mutations, and its answered GetTransaction calls, in order of their start."""
 
     request: Json
     attempts: list[Call]
+    lookups: list[Call] = field(default_factory=list)
 
     @property
     def id(self) -> str:
@@ -114,8 +122,15 @@ class Transaction:
         return sorted((call for call in self.attempts if call.result == OK), key=lambda call: call.end)
 
     @property
+    def outcome_reports(self) -> list[Call]:
+        """The replies and the lookups that found an outcome, in order of their end."""
+        found = [call for call in self.lookups if call.response["outcome"] != NOT_FOUND]
+        return sorted(self.replies + found, key=lambda call: call.end)
+
+    @property
     def is_refused(self) -> bool:
-        return all(call.result in REFUSALS for call in self.attempts)
+        has_type_error = any(call.is_type_error for call in self.attempts)
+        return has_type_error or all(call.result in REFUSALS for call in self.attempts)
 
     @property
     def is_unresolved(self) -> bool:
@@ -136,4 +151,7 @@ def group_transactions(history: History) -> dict[str, Transaction]:
     for call in history.calls:
         if call.method == "Commit" and call.request.get("mutations"):
             transactions.setdefault(call.request["transactionId"], Transaction(call.request, [])).attempts.append(call)
+    for call in history.calls:
+        if call.method == "GetTransaction" and call.result == OK and call.request["transactionId"] in transactions:
+            transactions[call.request["transactionId"]].lookups.append(call)
     return transactions

@@ -7,6 +7,7 @@ from audit_client import Client, Cluster
 from audit_history import Json, get_time
 from audit_load import (
     KEYSPACES,
+    READ_BACK_TIMEOUT_S,
     WIDE_KEY_COUNT,
     WIDE_KEYS,
     Operation,
@@ -44,10 +45,16 @@ class HotKeys:
     """Operations on the hot keys of one keyspace. Writes overlap most if one site has all owners and the client."""
 
     keyspace: str
+    # If set, all operations use this one set of keys.
+    fixed_name: str = ""
 
     def choose_prefix(self) -> str:
-        """Half of the keys change every second, so that the read-back sees the last of many concurrent writes."""
-        return f"{self.keyspace}{HOT_MARKER}{random.choice([0, 1 + int(get_time()) % 9999])}"
+        """Half of the keys change every second, so that the read-back sees the last of many concurrent writes.
+
+        A third of the prefixes hold a tag, which puts their keys in one volume.
+        """
+        name = random.choice([0, 1 + int(get_time()) % 9999])
+        return f"{self.keyspace}{HOT_MARKER}{self.fixed_name or random.choice([name, name, f'{{{name}}}'])}"
 
     def commit_mutations(self, client: Client, transaction_id: str, mutations: list[Json], records: list[Json]) -> None:
         """Half of the transactions also insert a receipt, which is never overwritten."""
@@ -78,6 +85,24 @@ class HotKeys:
         mutation = {"key": self.choose_prefix() + MIXED_SUFFIX} | random.choices(operations, [4, 3, 1, 2])[0]
         self.commit_mutations(client, make_transaction_id(), [mutation], [])
 
+    def overwrite_mixed_key_conditionally(self, client: Client) -> None:
+        key = self.choose_prefix() + MIXED_SUFFIX
+        if records := get_records(client, [key]):
+            mutation = {"key": key, "put": {"integer": str(random.getrandbits(48))}}
+            self.commit_mutations(client, make_transaction_id(), [mutation], records)
+
+    def change_mixed_key_type(self, client: Client) -> None:
+        """Stores text, which must refuse every add, and then an integer again."""
+        key, deadline = self.choose_prefix() + MIXED_SUFFIX, get_time() + READ_BACK_TIMEOUT_S
+        for value in ({"text": "no integer"}, {"integer": str(random.getrandbits(48))}):
+            request = {"transactionId": make_transaction_id(), "mutations": [{"key": key, "put": value}]}
+            client.retry_request("Commit", request, deadline)
+
+    def insert_absent_key(self, client: Client) -> None:
+        """Needs no read, so its condition meets more concurrent deletes and puts than one on a version."""
+        key, text = random.choice(list_hot_keys(self.choose_prefix())), make_transaction_id()
+        self.commit_mutations(client, text, [make_put(key, text)], [{"key": key}])
+
     def overwrite_conditionally(self, client: Client) -> None:
         """Writes under a condition that often fails, so that aborted writes lie between committed ones."""
         keys, text = list_hot_keys(self.choose_prefix()), make_transaction_id()
@@ -106,9 +131,19 @@ class HotKeys:
         return [
             *[self.overwrite_keys] * 40,
             *[self.overwrite_linked_keys, self.mutate_mixed_key] * 10,
-            *[self.overwrite_conditionally] * 2,
+            *[self.overwrite_conditionally, self.overwrite_mixed_key_conditionally, self.insert_absent_key] * 2,
+            self.change_mixed_key_type,
             self.overwrite_across_keyspaces,
         ]
+
+
+def make_pipeline_workers(cluster: Cluster, site: str, name: str, writer_count: int) -> list[Worker]:
+    """Returns writers that mostly overwrite the same five keys from their owners' site, and a few other clients."""
+    keys, urls = HotKeys(site, name), cluster.sites[site]
+    workers: list[Worker] = [(Client(cluster, urls), [keys.overwrite_keys], 0.01) for _ in range(writer_count)]
+    workers += [(Client(cluster, cluster.urls), keys.list_writes()[40:], 0.1) for _ in range(3)]
+    workers += [(Client(cluster, cluster.urls), [keys.read_keys, keys.scan_keys], 0.05) for _ in range(3)]
+    return workers
 
 
 def make_hot_workers(cluster: Cluster, writer_count: int, think_time_s: float) -> list[Worker]:

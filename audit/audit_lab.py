@@ -1,6 +1,7 @@
 """Controls a local lab, and records the interval of each fault."""
 
 import random
+import re
 import subprocess
 import time
 from collections.abc import Iterator
@@ -9,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from audit_client import Client, Cluster
-from audit_history import Json, Window, get_time
+from audit_history import Json, Transaction, Window, get_time, group_transactions, read_history
 from audit_load import KEYSPACES, make_put, make_transaction_id
 
 # Longer than STATUS_GRACE_S, so that status is checked during each fault.
@@ -32,6 +33,15 @@ def run_lab_command(binary: Path, directory: Path, *arguments: str) -> None:
     run_command(binary, *arguments, "--dir", directory)
 
 
+def list_failed_assertions(log_directory: Path) -> list[str]:
+    return [
+        f"{path.name}: {line}"
+        for path in log_directory.glob("*log")
+        for line in path.read_text(errors="replace").splitlines()
+        if "invariant violated" in line or "CHECK failed" in line or "terminate called" in line
+    ]
+
+
 class Lab:
     """Injects faults, and records a window for each."""
 
@@ -44,9 +54,29 @@ class Lab:
         self.cluster = cluster
         # Measurements that a scenario adds to its verdict.
         self.figures: Json = {}
+        self.is_loss_accepted = False
         self._client = Client(cluster, cluster.urls)
         self._open_windows: list[Window] = []
-        self._disks: list[Json] = self.wait_until_healthy()["disks"]
+        self.disks: list[Json] = self.wait_until_healthy()["disks"]
+
+    def run_cli_command(self, *arguments: str | Path, expected_code: int = 0, config_name: str = "client.json") -> str:
+        config = ("--config", self.directory / config_name)
+        return run_command(self.cli_binary, *arguments, *config, expected_code=expected_code)
+
+    def run_confirmed_command(self, *arguments: str, config_name: str = "client.json") -> None:
+        evidence = self.run_cli_command(*arguments, expected_code=2, config_name=config_name)
+        if not (match := re.search(r"--confirm (\w+)", evidence)):
+            raise RuntimeError(f"{' '.join(arguments)} printed no confirmation code: {evidence[-500:]}")
+        self.run_cli_command(*arguments, "--confirm", match[1], config_name=config_name)
+
+    def get_process_id(self, name: str) -> int:
+        return int((self.directory / name / "pid").read_text().split()[0])
+
+    def list_transactions(self) -> list[Transaction]:
+        return list(group_transactions(read_history(self.cluster.recorder.path)).values())
+
+    def get_status(self) -> Json:
+        return self._client.retry_request("GetStatus", {}, get_time() + HEALTH_TIMEOUT_S).response
 
     def run_fault_command(self, action: str, target: str, *options: str) -> None:
         start = get_time()
@@ -71,7 +101,7 @@ class Lab:
         self.run_fault_command(action, target, *options)
         kind, _, name = target.partition(":")
         field = {"disk": "name", "group": "diskGroup"}.get(kind, kind)
-        disks = [disk for disk in self._disks if kind == "all" or disk.get(field) == name]
+        disks = [disk for disk in self.disks if kind == "all" or disk.get(field) == name]
         is_stopped = action != "slow"
         return self.open_window(
             f"{action} {target}",

@@ -1,5 +1,6 @@
 """Closed-loop load in which every written value is unique, and the read-back that follows it."""
 
+import os
 import random
 import threading
 import time
@@ -7,9 +8,10 @@ import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
-from audit_client import Client, Cluster
-from audit_history import OK, Json, Transaction, get_time, group_transactions, read_history
+from audit_client import Client, Cluster, make_lookup
+from audit_history import OK, Json, Recorder, Transaction, get_time, group_transactions, read_history
 
 KEYSPACES = ("north", "south", "state")
 BANK_PREFIX = "state/audit/bank/"
@@ -152,6 +154,29 @@ def scan_bank(client: Client) -> None:
     client.scan_prefix(BANK_PREFIX, random.choice([7, 100]))
 
 
+def scan_bank_slowly(client: Client) -> None:
+    """Keeps a snapshot open for about 5 s, so that it spans failovers."""
+    client.page_delay_s = 0.6
+    client.scan_prefix(BANK_PREFIX, 3)
+
+
+def choose_recent_commit(client: Client) -> Json | None:
+    """Returns the latest transaction, which is usually still in progress, or one of the last seconds."""
+    commits = client.cluster.recent_commits
+    return commits[random.choice([-1, -1, random.randrange(len(commits))])] if commits else None
+
+
+def duplicate_commit(client: Client) -> None:
+    if request := choose_recent_commit(client):
+        client.send_request("Commit", request)
+
+
+def look_up_commit(client: Client) -> None:
+    if request := choose_recent_commit(client):
+        for _ in range(2):
+            client.send_request("GetTransaction", make_lookup(request))
+
+
 def poll_status(client: Client) -> None:
     client.send_request("GetStatus", {})
     time.sleep(0.4)
@@ -197,11 +222,25 @@ def make_office_workers(cluster: Cluster, office_count: int, think_time_s: float
         workers.append((Client(cluster, urls, "batch"), [insert_record, add_to_sum], think_time_s))
         workers += [(Client(cluster, urls), WIDE_OPERATIONS, 5 * think_time_s) for _ in range(2)]
         workers += [(Client(cluster, urls, priority), [scan_bank_partitions], 4.0) for priority in ("batch", "report")]
+        workers.append((Client(cluster, urls), [scan_bank_slowly], 0.3))
+        workers += [(Client(cluster, urls), [duplicate_commit, look_up_commit], think_time_s) for _ in range(2)]
         workers.append((Client(cluster, urls), [poll_status], 0.05))
     for url in cluster.urls:
         workers.append((Client(cluster, [url], is_pinned=True), [read_register], 0.05))
         workers.append((Client(cluster, [url], is_pinned=True), REGISTER_OPERATIONS, 0.05))
     return workers
+
+
+def make_bulk_workers(config_path: Path) -> list[Worker]:
+    """Returns unrecorded writers of about 1 MB/s in all."""
+
+    def write_large_value(client: Client) -> None:
+        key = f"{random.choice(KEYSPACES)}/bulk/{random.randrange(200)}"
+        mutation = make_put(key, random.randbytes(random.choice([2_000, 30_000])).hex())
+        client.send_request("Commit", {"transactionId": make_transaction_id(), "mutations": [mutation]})
+
+    cluster = Cluster(config_path, Recorder(Path(os.devnull)))
+    return [(Client(cluster, urls), [write_large_value], 0.03) for urls in cluster.sites.values()]
 
 
 def read_back(cluster: Cluster) -> None:
@@ -224,8 +263,7 @@ def read_back(cluster: Cluster) -> None:
                 raise TimeoutError(f"no scan of keyspace {keyspace} finished within {READ_BACK_TIMEOUT_S} s")
             time.sleep(0.1)
     for transaction in sample_transactions(answered) + sample_transactions(refused):
-        request = {"transactionId": transaction.id, "key": transaction.request["mutations"][0]["key"]}
-        client.retry_request("GetTransaction", request, deadline)
+        client.retry_request("GetTransaction", make_lookup(transaction.request), deadline)
         if transaction.replies:
             client.retry_request("Commit", transaction.request, deadline)
     client.close_connections()

@@ -2,130 +2,28 @@
 
 import base64
 import itertools
-import json
 import os
 import random
 import re
 import shutil
 import signal
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from pathlib import Path
 
 from audit_client import Client
 from audit_contract import COMMITTED, call_method, make_commit
-from audit_history import OK, Json, Transaction, get_time, group_transactions, read_history
-from audit_lab import FAULT_DURATION_S, Lab, run_command, run_lab_command
+from audit_history import OK, Json
+from audit_lab import FAULT_DURATION_S, Lab, run_command
 from audit_load import KEYSPACES
-from audit_records import check_bank
+from audit_transfers import import_rows
 
-# docs/architecture.md: a report's snapshot is at most the request's timeout plus 1 s old.
-BACKUP_TIMEOUT_S = 10
-BACKUP_STALENESS_S = BACKUP_TIMEOUT_S + 1
-IMPORT_ROW_COUNT = 20_000
 SMALL_CAPACITY_MIB = 64
 DISK_NAME_PATTERN = r"th-0\d-d0\d"
 FILLER_SIZE = 512 * 1024
 FILLER_CONCURRENCY = 8
 # Twice what 16 small disks hold with one copy per site.
 MAX_FILLER_COUNT = 2048
-
-
-def check_backup(records: list[Json], transactions: list[Transaction], start: float, end: float) -> Iterator[str]:
-    """Checks a backup made in [start, end] by the bank's totals, and by the records that are never overwritten."""
-    yield from (evidence for _, evidence in check_bank("the backup", records))
-    values = {record["key"]: record["value"] for record in records}
-    for transaction in transactions:
-        puts = [entry for entry in transaction.request["mutations"] if re.search("/audit/[rb]/", entry["key"])]
-        present_count = sum(values.get(entry["key"]) == entry["put"] for entry in puts)
-        expected_counts = {0, len(puts)}
-        if transaction.is_committed and transaction.replies[0].end < start - BACKUP_STALENESS_S:
-            expected_counts = {len(puts)}
-        elif (
-            transaction.is_refused or transaction.start > end or (transaction.replies and not transaction.is_committed)
-        ):
-            expected_counts = {0}
-        if present_count not in expected_counts:
-            yield f"the backup has {present_count} records of {transaction.id}; expected one of {expected_counts}"
-
-
-def restore_backup(lab: Lab, backup_directory: Path) -> list[Json]:
-    """Restores into a new cluster with other volume counts, and returns its records."""
-    directory = lab.directory.with_name("restored-lab")
-    config, export_path = ("--config", directory / "client.json"), directory / "export.jsonl"
-    run_lab_command(lab.binary, directory, "up", "--nodes-per-site=2", "--disk-groups=2", "--volumes=3")
-    try:
-        run_command(lab.cli_binary, "backup", "restore", backup_directory, *config)
-        run_command(lab.cli_binary, "export", "--output", export_path, *config)
-        return [json.loads(line) for line in export_path.read_text().splitlines()]
-    finally:
-        run_lab_command(lab.binary, directory, "down", "--destroy")
-
-
-def back_up_under_faults(lab: Lab) -> None:
-    """Parallel backups run back to back while North loses power; the slowest is restored into another cluster."""
-    backups: list[tuple[float, float, Path]] = []
-
-    def create_backups(deadline: float) -> None:
-        while (start := get_time()) < deadline:
-            directory = lab.directory.with_name(f"backup-{len(backups)}")
-            options = ("--timeout", str(BACKUP_TIMEOUT_S), "--config", str(lab.directory / "client.json"))
-            run_command(lab.cli_binary, "backup", "create", directory, *options)
-            backups.append((start, get_time(), directory))
-
-    time.sleep(BACKUP_STALENESS_S + 3)
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(create_backups, get_time() + 4)
-        time.sleep(1)
-        lab.apply_fault("power-loss", "site:north")
-        future.result()
-    for _, _, directory in backups:
-        run_command(lab.cli_binary, "backup", "verify", directory)
-    start, end, directory = max(backups, key=lambda backup: backup[1] - backup[0])
-    transactions = list(group_transactions(read_history(lab.cluster.recorder.path)).values())
-    if differences := list(check_backup(restore_backup(lab, directory), transactions, start, end)):
-        raise RuntimeError("; ".join(differences[:3]))
-    lab.destroy_site("south")
-
-
-def write_import_file(path: Path, values: dict[str, Json]) -> None:
-    path.write_text("".join(json.dumps({"key": key, "value": value}) + "\n" for key, value in values.items()))
-
-
-def export_records(lab: Lab, prefix: str) -> list[Json]:
-    output = run_command(lab.cli_binary, "export", prefix, "--config", lab.directory / "client.json")
-    return [json.loads(line) for line in output.splitlines() if line.startswith("{")]
-
-
-def import_under_faults(lab: Lab) -> None:
-    """Imports run back to back while North loses power; a repeated import must change no version."""
-    prefix, path = "state/import/", lab.directory.with_name("import.jsonl")
-    command = (lab.cli_binary, "import", path, "--config", lab.directory / "client.json")
-    values: dict[str, Json] = {}
-
-    def import_files(deadline: float) -> None:
-        while get_time() < deadline:
-            indexes = range(len(values), len(values) + IMPORT_ROW_COUNT)
-            new_values = {f"{prefix}{index:08}": {"text": f"row {index}"} for index in indexes}
-            write_import_file(path, new_values)
-            run_command(*command)
-            values.update(new_values)
-
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(import_files, get_time() + 4)
-        time.sleep(1)
-        lab.apply_fault("power-loss", "site:north")
-        future.result()
-    records = export_records(lab, prefix)
-    if [(record["key"], record["value"]) for record in records] != list(values.items()):
-        raise RuntimeError(f"the {len(records)} exported records differ from the {len(values)} imported rows")
-    run_command(*command)
-    lab.destroy_site("south")
-    if export_records(lab, prefix) != records:
-        raise RuntimeError("the records changed after a repeated import and the loss of South")
-    lab.figures["imported_rows"] = len(values)
 
 
 def set_disk_capacity(lab: Lab, capacity_mib: int) -> None:
@@ -180,11 +78,8 @@ def verify_fillers(lab: Lab, keys: list[str], deleted_keys: list[str]) -> None:
 
 def import_into_full_disks(lab: Lab) -> None:
     """Imports more than the disks hold. The command must stop with exit code 3 and the name of a disk."""
-    path = lab.directory.with_name("import.jsonl")
     keys = [f"{KEYSPACES[index % len(KEYSPACES)]}/import/{index}" for index in range(MAX_FILLER_COUNT // 4)]
-    write_import_file(path, {key: make_filler(key) for key in keys})
-    output = run_command(lab.cli_binary, "import", path, "--config", lab.directory / "client.json", expected_code=3)
-    path.unlink()
+    output = import_rows(lab, [(key, make_filler(key)) for key in keys], expected_code=3)
     if not re.search(DISK_NAME_PATTERN, output):
         raise RuntimeError(f"import on full disks printed {output[-300:]!r}; expected the name of a disk")
 
@@ -210,7 +105,7 @@ def reload_processes(lab: Lab, names: list[str]) -> None:
     """Gives each of the lab's processes in `names` the CA's revocation list, and sends it SIGHUP."""
     for name in names:
         shutil.copy(lab.directory / "ca/crl.pem", lab.directory / name)
-        os.kill(int((lab.directory / name / "pid").read_text().split()[0]), signal.SIGHUP)
+        os.kill(lab.get_process_id(name), signal.SIGHUP)
 
 
 def revoke_certificate(lab: Lab) -> None:
@@ -236,27 +131,19 @@ def restart_suspended_nodes(lab: Lab) -> None:
 
     def run_admin_command(*arguments: str) -> None:
         lab.wait_until_healthy()
-        run_command(lab.cli_binary, *arguments, "--config", lab.directory / "client.json")
+        lab.run_cli_command(*arguments)
 
     leave_command, return_command = ("suspend", "resume") if lab.copies_per_site == 2 else ("drain", "undrain")
     for node in ("north-02", "south-03"):
         run_admin_command("node", leave_command, node)
         time.sleep(3)
         lab.apply_fault("power-loss", f"node:{node}", 1)
-        run_command(lab.cli_binary, "node", return_command, node, "--config", lab.directory / "client.json")
+        lab.run_cli_command("node", return_command, node)
     run_admin_command("disk", "drain", "north-01-d01")
     time.sleep(3)
     run_admin_command("disk", "replace", "north-01-d01")
     lab.run_fault_command("wipe", "disk:north-01-d01")
     lab.destroy_site("south")
-
-
-def run_confirmed_command(lab: Lab, subcommand: str, name: str) -> None:
-    command = (lab.cli_binary, "controller", subcommand, "--config", lab.directory / name / "config.toml")
-    evidence = run_command(*command, expected_code=2)
-    if not (match := re.search(r"--confirm (\w+)", evidence)):
-        raise RuntimeError(f"controller {subcommand} on {name} printed no confirmation code: {evidence[-500:]}")
-    run_command(*command, "--confirm", match[1])
 
 
 def recover_lost_majority(lab: Lab) -> None:
@@ -266,10 +153,10 @@ def recover_lost_majority(lab: Lab) -> None:
         window = lab.start_fault("power-loss", "site:north")
         time.sleep(FAULT_DURATION_S)
         try:
-            run_confirmed_command(lab, "recover", "south-c1")
+            lab.run_confirmed_command("controller", "recover", config_name="south-c1/config.toml")
         except RuntimeError:
             # The command refuses a controller whose log is behind the other survivor's.
-            run_confirmed_command(lab, "recover", "south-c2")
+            lab.run_confirmed_command("controller", "recover", config_name="south-c2/config.toml")
     lab.wait_for_commits()
     lab.close_window(window)
     for target in ("controller:witness", "controller:north-c1", "controller:north-c2", "site:north"):

@@ -12,7 +12,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from audit_history import OK, Call, History, Json, Transaction
+from audit_history import NOT_FOUND, OK, Call, History, Json, Transaction
 from audit_hot_keys import LINKED_KEY_COUNT, LINKED_MARKER, MIXED_SUFFIX
 from audit_load import BANK_PREFIX, LEDGER_KEY, parse_account
 
@@ -52,18 +52,18 @@ def make_read(source: str, record: Json, start: float, end: float, **flags: bool
     return read
 
 
-def list_commit_accesses(source: str, start: float, call: Call) -> Iterator[Access]:
+def list_commit_accesses(source: str, start: float, end: float, call: Call) -> Iterator[Access]:
     if call.response["outcome"] != "OUTCOME_COMMITTED":
         for record in call.response.get("conflicts", []):
             yield make_read(source, record, start, call.end)
         return
     for condition in call.request.get("conditions", []):
-        yield make_read(source, condition, start, call.end, is_condition=True, is_atomic=True)
+        yield make_read(source, condition, start, end, is_condition=True, is_atomic=True)
     results = {result["key"]: {"integer": result["value"]} for result in call.response.get("results", [])}
     for mutation in call.request.get("mutations", []):
         key, delta = mutation["key"], int(mutation.get("add", {}).get("delta", 0))
         value = mutation.get("put", results.get(key))
-        yield Access(source, key, start, call.end, int(call.response["version"]), value, is_write=True, delta=delta)
+        yield Access(source, key, start, end, int(call.response["version"]), value, is_write=True, delta=delta)
 
 
 def split_partitions(pages: list[Call]) -> list[list[Call]]:
@@ -100,7 +100,9 @@ def list_accesses(history: History, transactions: dict[str, Transaction]) -> lis
     accesses: list[Access] = []
     for transaction in transactions.values():
         for reply in transaction.replies[:1]:
-            accesses += list_commit_accesses(f"transaction {transaction.id}", transaction.start, reply)
+            # A lookup that finds the outcome acknowledges the transaction, as a reply does.
+            end = transaction.outcome_reports[0].end
+            accesses += list_commit_accesses(f"transaction {transaction.id}", transaction.start, end, reply)
     written_keys = sorted({access.key for access in accesses if access.is_write})
     for call in history.calls:
         if call.result == OK and call.method == "Get":
@@ -108,7 +110,7 @@ def list_accesses(history: History, transactions: dict[str, Transaction]) -> lis
                 source = f"Get {call.id}"
                 accesses.append(make_read(source, record, call.start, call.end, is_read_back=call.is_read_back))
         elif call.result == OK and call.method == "Commit" and not call.request.get("mutations"):
-            accesses += list_commit_accesses(f"validation {call.id}", call.start, call)
+            accesses += list_commit_accesses(f"validation {call.id}", call.start, call.end, call)
     for pages in list_complete_scans(history):
         prefix = pages[0].request["prefix"]
         first_index, end_index = (bisect.bisect_left(written_keys, bound) for bound in (prefix, prefix + "\uffff"))
@@ -193,14 +195,23 @@ def check_sum(accesses: list[Access]) -> Iterator[Violation]:
             yield promise, f"{read.describe_access()} with sum {count}; expected {minimum} to {maximum}"
 
 
+def apply_writes(writes: list[Access]) -> Iterator[tuple[Access, Json | None, Json | None]]:
+    """Yields each of one key's `writes`, with the record's value before and after it."""
+    value: Json | None = None
+    for write in writes:
+        previous_value = value
+        value = {"integer": str(int((value or {}).get("integer", 0)) + write.delta)} if write.delta else write.value
+        yield write, previous_value, value
+
+
 def check_mixed_key(accesses: list[Access]) -> Iterator[Violation]:
     """Checks a key that receives puts, deletes and adds, by applying them in version order. Only adds may reorder."""
     writes = sorted((access for access in accesses if access.is_write), key=lambda write: write.version)
     values: dict[int, Json | None] = {}
-    value: Json | None = None
-    for write in writes:
-        value = {"integer": str(int((value or {}).get("integer", 0)) + write.delta)} if write.delta else write.value
+    for write, previous_value, value in apply_writes(writes):
         values[write.version] = value
+        if write.delta and "text" in (previous_value or {}):
+            yield "serializable", f"{write.describe_access()}: it added to {previous_value}"
         if write.value not in (None, value):
             yield "exactly-once", f"{write.describe_access()} and returned {write.value}; expected {value}"
     starts = {write.version: write.start for write in sorted(writes, key=lambda write: -write.start)}
@@ -218,7 +229,7 @@ def check_mixed_key(accesses: list[Access]) -> Iterator[Violation]:
         minimum = (add_floor_version if is_commutative else floor_version) + access.is_write
         version = access.version or next((version for version in absent_versions if version >= minimum), 0)
         description = access.describe_access()
-        if not access.is_write and access.value != values.get(version):
+        if not access.is_write and not access.is_condition and access.value != values.get(version):
             yield "single-history", f"{description} with value {access.value}; expected {values.get(version)}"
         elif version < minimum or starts.get(version, 0) > access.end:
             yield get_stale_read_promise(access), f"{description}; expected a started write of at least {minimum}"
@@ -244,6 +255,9 @@ def check_accesses(accesses: list[Access], transactions: dict[str, Transaction])
         if writer and (writer.is_refused or access.end < writer.start or (writer.replies and not writer.is_committed)):
             results = [call.response.get("outcome", call.result) for call in writer.attempts]
             yield "refused-not-applied", f"{access.describe_access()}, from {writer.id} with results {results}"
+        for lookup in writer.lookups if writer else []:
+            if lookup.start > access.end and lookup.response["outcome"] == NOT_FOUND:
+                yield "lookup", f"GetTransaction {lookup.id} found nothing after {access.describe_access()}"
     dependencies: dict[str, set[str]] = defaultdict(set)
     # The version of a write with an unknown outcome is unknown too. check_outcomes fails such a history.
     for transaction in transactions.values():
@@ -307,27 +321,25 @@ def check_scans(history: History) -> Iterator[Violation]:
         yield from check_linked_keys(name, records)
 
 
-def check_outcomes(history: History, transactions: dict[str, Transaction]) -> Iterator[Violation]:
+def check_outcomes(transactions: dict[str, Transaction]) -> Iterator[Violation]:
     def get_outcome(call: Call) -> tuple[object, ...]:
         return call.response["outcome"], call.response.get("version", "0"), call.response.get("results", [])
 
     for transaction in transactions.values():
-        outcomes = [get_outcome(reply) for reply in transaction.replies]
+        outcomes = [get_outcome(report) for report in transaction.outcome_reports]
         if any(outcome != outcomes[0] for outcome in outcomes):
             yield "exactly-once", f"transaction {transaction.id} has outcomes {outcomes}"
+        if outcomes and (transaction.is_refused or transaction.outcome_reports[0].end < transaction.start):
+            yield "refused-not-applied", f"transaction {transaction.id} has outcome {outcomes[0]} after only refusals"
+        for lookup, report in itertools.product(transaction.lookups, transaction.outcome_reports[:1]):
+            if lookup.start > report.end and lookup.response["outcome"] == NOT_FOUND:
+                yield "exactly-once", f"GetTransaction {transaction.id} found nothing after {report.method} {report.id}"
         if transaction.is_unresolved:
             yield "complete", f"the outcome of transaction {transaction.id} is still unknown"
         conditions = {entry["key"]: entry["version"] for entry in transaction.request.get("conditions", [])}
         for reply in transaction.replies[:1]:
             conflicts = reply.response.get("conflicts", [])
-            is_first_attempt = reply.start == transaction.start
+            is_only_attempt = sum(call.start < reply.end for call in transaction.attempts) == 1
             is_justified = any(record.get("version", "0") != conditions[record["key"]] for record in conflicts)
-            if is_first_attempt and not transaction.is_committed and not is_justified:
+            if is_only_attempt and not transaction.is_committed and not is_justified:
                 yield "serializable", f"transaction {transaction.id} failed {conditions} with conflicts {conflicts}"
-    for call in history.calls:
-        if call.method == "GetTransaction" and call.result == OK:
-            transaction = transactions[call.request["transactionId"]]
-            expected = get_outcome(transaction.replies[0]) if transaction.replies else ("OUTCOME_NOT_FOUND", "0", [])
-            if get_outcome(call) != expected:
-                promise = "exactly-once" if transaction.replies else "refused-not-applied"
-                yield promise, f"GetTransaction {transaction.id} returned {get_outcome(call)}; expected {expected}"

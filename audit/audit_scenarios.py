@@ -1,29 +1,37 @@
 """Fault scenarios. Each is a script of `twinstore-lab fault` commands that runs under load."""
 
 import itertools
+import os
+import subprocess
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 
 from audit_client import Client
 from audit_contract import call_method, check_contract
+from audit_durability import accept_lost_writes, inspect_disks_after_blackouts, interrupt_all_copies
 from audit_history import OK, Json, get_time
-from audit_hot_keys import make_hot_workers
+from audit_hot_keys import make_hot_workers, make_pipeline_workers
 from audit_lab import FAULT_DURATION_S, RESTORING_ACTIONS, SITES, Lab
 from audit_load import BANK_PREFIX, KEYSPACES, WIDE_OPERATIONS, make_put, make_transaction_id, run_workers
 from audit_procedures import (
-    back_up_under_faults,
     fill_all_disks,
-    import_under_faults,
     recover_lost_majority,
     restart_suspended_nodes,
     revoke_certificate,
-    run_confirmed_command,
 )
 from audit_service import is_snapshot_refusal, measure_gap
+from audit_transfers import (
+    back_up_under_faults,
+    commit_by_command,
+    import_repeated_keys,
+    import_under_faults,
+    restore_under_faults,
+)
 
 RANDOM_STEP_COUNT = 40
+PIPELINE_ROUND_COUNT = 10
 CONTROLLERS = ("witness", "north-c1", "south-c1", "north-c2", "south-c2")
 
 
@@ -165,6 +173,23 @@ def slow_survivor(lab: Lab) -> None:
     lab.destroy_site("south")
 
 
+def overload_survivor(lab: Lab) -> None:
+    """South's nodes share one CPU, and North fails under unrecorded registry traffic with batch work and reports."""
+    cpu = lab.random.choice(sorted(os.sched_getaffinity(0)))
+    for number in "1234":
+        for thread_id in os.listdir(f"/proc/{lab.get_process_id(f'south-0{number}')}/task"):
+            os.sched_setaffinity(int(thread_id), {cpu})
+    load = "--no-check --duration-s 30 --rate 1500 --lookup-rate 1500 --batch-rate 40 --report-rate 40"
+    with subprocess.Popen(
+        [lab.binary, "workload", *load.split(), "--dir", lab.directory],
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+    ):
+        time.sleep(8)
+        lab.apply_fault("power-loss", "site:north", 15)
+    lab.destroy_site("south")
+
+
 def drain_components(lab: Lab) -> None:
     """A site and then a node are drained; the node loses power while its copies move."""
 
@@ -224,6 +249,31 @@ def interrupt_hot_writes(lab: Lab) -> None:
             lab.apply_fault("power-loss", "all", 1)
         delay_link()
         lab.destroy_site("south")
+
+
+def interrupt_pipelines(lab: Lab) -> None:
+    """70 clients overwrite the same five keys across a slow link, while one seeded fault after another occurs."""
+    choose = lab.random.choice
+    for index in range(PIPELINE_ROUND_COUNT):
+        lab.wait_until_healthy()
+        lab.run_fault_command("slow", "link", "--link-mbit", "200", "--link-rtt-ms", choose(["20", "60", "120"]))
+        site = choose(SITES)
+        node = f"node:{choose([site, site, *SITES])}-0{choose('1234')}"
+        fault = choose(
+            [
+                *((action, node) for action in ("power-loss", "pause", "hang", "fail")),
+                ("power-loss", f"site:{choose(SITES)}"),
+                ("cut", choose(["link", "link:north-south", "link:south-north"])),
+                ("power-loss", "all"),
+            ]
+        )
+        name = choose([f"p{index}", f"p{index}", f"{{p{index}}}"])
+        with run_workers(make_pipeline_workers(lab.cluster, site, name, 70)):
+            time.sleep(1.5)
+            with lab.allow_outage("blackout") if fault[1] == "all" else nullcontext():
+                lab.apply_fault(*fault, duration_s=choose([0.2, 0.7, 2.0]))
+            time.sleep(choose([0, 2]))
+    lab.destroy_site(choose(SITES))
 
 
 def measure_failover_gaps(lab: Lab) -> None:
@@ -333,7 +383,7 @@ def restart_random_controllers(lab: Lab) -> None:
         for name in CONTROLLERS:
             # A controller without data may refuse the command.
             with suppress(RuntimeError):
-                run_confirmed_command(lab, "confirm-restart", name)
+                lab.run_confirmed_command("controller", "confirm-restart", config_name=f"{name}/config.toml")
                 break
         lab.wait_until_healthy()
         raise RuntimeError(f"the quorum returned only after confirm-restart: {error}") from error
@@ -386,6 +436,14 @@ def overlap_random_faults(lab: Lab) -> None:
 SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "random": overlap_random_faults,
     "random-controllers": restart_random_controllers,
+    "random-durability": inspect_disks_after_blackouts,
+    "random-volumes": interrupt_all_copies,
+    "random-pipeline": interrupt_pipelines,
+    "accept-loss": accept_lost_writes,
+    "overload": overload_survivor,
+    "restore": restore_under_faults,
+    "repeated-keys": import_repeated_keys,
+    "command": commit_by_command,
     "hot-keys": interrupt_hot_writes,
     "wide": interrupt_wide_transactions,
     "full-disks": fill_all_disks,

@@ -57,9 +57,9 @@ def count_keyspace_volumes(history: History) -> Counter[str]:
 
 
 def list_written_volumes(transaction: Transaction, volume_counts: Counter[str]) -> set[tuple[str, int]]:
-    """Returns the keyspace and index of each volume that `transaction` mutates."""
+    """Returns the keyspace and index of each volume in which `transaction` mutates a key without a tag."""
     keys = [(mutation["key"].partition("/")[0], mutation["key"]) for mutation in transaction.request["mutations"]]
-    return {(keyspace, hash_key(key) % volume_counts[keyspace]) for keyspace, key in keys}
+    return {(keyspace, hash_key(key) % volume_counts[keyspace]) for keyspace, key in keys if "{" not in key}
 
 
 def measure_gap(times: list[float], outages: list[Window]) -> tuple[float, float]:
@@ -96,7 +96,8 @@ def check_replies(history: History) -> Iterator[Violation]:
     node_names = {node["clientUrl"]: node["name"] for node in get_first_status(history)["nodes"]}
     for call in history.calls:
         description = f"{call.priority} {call.method} {call.id} to {node_names[call.url]} at {call.start:.3f}"
-        if call.result not in EXPECTED_RESULTS and (call.method, call.result) != ("Scan", "aborted"):
+        is_expected = call.is_type_error or (call.method, call.result) == ("Scan", "aborted")
+        if call.result not in EXPECTED_RESULTS and not is_expected:
             yield "explicit-refusal", f"{description} got an undocumented error: {call.response}"
         if call.result == "resource_exhausted" and not call.has_retry_after:
             yield "explicit-refusal", f"{description} was busy without Retry-After"
@@ -117,7 +118,7 @@ def check_durability(history: History, transactions: dict[str, Transaction]) -> 
     for transaction in transactions.values():
         if not transaction.is_committed:
             continue
-        for reply in transaction.replies:
+        for reply in transaction.outcome_reports:
             label = reply.response.get("durability")
             if label not in ("DURABILITY_TWO_SITES", "DURABILITY_TWO_DISK_GROUPS"):
                 yield "durability-label", f"transaction {transaction.id} has durability {label}"
@@ -141,6 +142,9 @@ def check_status(history: History) -> Iterator[Violation]:
     for call in history.calls:
         if call.method != "GetStatus" or call.result != OK:
             continue
+        for finding in call.response.get("findings", []):
+            if finding["code"] == "REPLICA_MISMATCH":
+                yield "single-history", f"status {call.id} at {call.start:.3f} reports {finding['message']}"
         down_disks = tuple(
             prefix
             for window in history.windows

@@ -14,11 +14,14 @@ from audit_check import Verdict, check_history
 from audit_client import Cluster
 from audit_history import Recorder, read_history
 from audit_hot_keys import make_hot_workers
-from audit_lab import Lab, run_lab_command
-from audit_load import make_office_workers, read_back, run_workers
+from audit_lab import Lab, list_failed_assertions, run_lab_command
+from audit_load import make_bulk_workers, make_office_workers, read_back, run_workers
 from audit_scenarios import SCENARIOS
 
 LAB_OPTIONS = "--nodes-per-site 4 --disks-per-node 2 --disk-groups 4 --volumes 8 --link-mbit 200"
+SMALL_STORAGE_OPTIONS = "--write-buffer-mib 4 --cache-mib 2 --log-retention-mib 4 --scrub-interval-s 10"
+# The promises that still apply after an operator has accepted a loss of writes.
+SERVICE_PROMISES = ("explicit-refusal", "honest-status", "counter-gap")
 
 
 def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, options: argparse.Namespace) -> Verdict:
@@ -30,10 +33,12 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
     lab = None
     try:
         lab_options = [*LAB_OPTIONS.split(), "--disk-mode", options.disk_mode, f"--copies-per-site={copies_per_site}"]
+        lab_options += SMALL_STORAGE_OPTIONS.split() if options.small_storage else []
         run_lab_command(options.lab_binary, lab_directory, "up", *lab_options, f"--link-rtt-ms={options.link_rtt_ms}")
         cluster = Cluster(lab_directory / "client.json", Recorder(history_path))
         lab = Lab(options.lab_binary, lab_directory, cluster, copies_per_site, seed)
         workers = make_office_workers(cluster, options.offices, options.think_time)
+        workers += make_bulk_workers(lab_directory / "client.json") if options.small_storage else []
         with run_workers(workers + make_hot_workers(cluster, options.hot_writers, options.think_time)):
             time.sleep(2)
             try:
@@ -52,6 +57,10 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
         if (lab_directory / "client.json").exists():
             run_lab_command(options.lab_binary, lab_directory, "down", "--destroy")
     verdict = check_history(read_history(history_path)) if lab else Verdict({}, {})
+    if lab and lab.is_loss_accepted:
+        verdict.violations = {name: lines for name, lines in verdict.violations.items() if name in SERVICE_PROMISES}
+    if assertions := list_failed_assertions(directory):
+        verdict.violations["no-crash"] = assertions
     if errors:
         verdict.violations["scenario-finishes"] = errors
     verdict.figures |= lab.figures if lab else {}
@@ -77,6 +86,12 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--link-rtt-ms", type=int, default=2, help="round trip of the inter-site link (default 2)")
     parser.add_argument("--think-time", type=float, default=0.03, help="mean seconds between an office's operations")
     parser.add_argument("--disk-mode", choices=("real", "modelled"), default="real")
+    parser.add_argument(
+        "--small-storage",
+        action="store_true",
+        help="use 4 MiB write buffers and logs, scrub every 10 s and also write large values,\n"
+        "so that flushes, log trimming and snapshot transfers overlap the faults",
+    )
     parser.add_argument("--keep", action="store_true", help="also keep the histories and logs of passed scenarios")
     return parser.parse_args(arguments)
 
