@@ -85,3 +85,30 @@ evidence, so the first start waits until a majority of them report that they hav
 The audit found a cluster that stayed without a quorum although all five controllers ran. The witness had failed just as a South member's removal committed. That member
 had the latest log of the three stopped ones, so it alone resumed, and etcd made it exit each time. The fallback, which lets all members resume after 10 s, did not apply, because
 three that are behind could elect a stale leader. Now a stalled member that is behind yields to the next, and counts as a voter until its process has stopped.
+
+
+## Crashes no longer change the membership
+
+Replacing every restarted member had three costs, and all were seen. Two interrupted replacements left three members with data, which needed
+`confirm-restart` (2 of 30 runs of the audit's `random-controllers`). The window between removal and addition remained. And in seed 73 a
+removal committed as the quorum failed; the removed member had the latest log, so it never yielded, and not even `confirm-restart` helped.
+
+Option 1 above was rejected because it needs a record of all that the member acknowledged. That was wrong: it is enough to make the member's
+memory irrelevant, and to check the one thing that the leader remembers. Each line was checked against etcd 3.4.23.
+
+| What a rolled-back member forgot | Why it does no harm |
+|---|---|
+| Entries that it helped to commit | The leader commits a barrier after it has seen the member stopped, so three of the other four hold them. |
+| Its term and vote | The supervisor appends a hard state to the log, with the leader's term and a vote for it. Otherwise a paused former leader could count the member's acknowledgement. A candidate of a later term began before the barrier, and lacks it. |
+| Entries that the current leader counts as matched | `sendHeartbeat` sends `min(Match, committed)`, and `handleHeartbeat` commits that index without comparing terms: a shorter log panics, and a divergent one commits wrong entries. The leader's `Match` is in `/debug/vars`. A member below it is replaced. Followers acknowledge only after their sync, so a crash never puts one there. |
+| That the membership grew | An image from just after a forced recovery would elect itself. The supervisors share the commit index of the last enlargement, and an earlier log is replaced. |
+
+One assumption is new: an acknowledgement does not stay in flight while its sender is stopped, restored and started, and the barrier commits.
+
+A member that lost its data still passes through four voters. That window adds nothing now, because a site that fails just before the removal also leaves two members with data.
+
+- *Do not replace a member with data while another is empty.* Not built. It fixes only the first cost, and a lost empty member would block all restarts.
+- *Transfer the leadership before each restart,* which resets `Match` and needs no `/debug/vars`. Not built: it would move the active controller
+  whenever a site returns, and during a link cut could choose a target that cannot win.
+
+A removed or damaged member can still have the latest log. Once its etcd has exited by itself, it counts as absent if the other four hold data.

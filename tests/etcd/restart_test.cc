@@ -24,16 +24,91 @@ class RestartTest : public EtcdClusterTest {
   }
 
   uint64_t get_member_id(ControllerIndex index) { return get_supervisor(index).make_status().member_id(); }
+
+  std::filesystem::path get_etcd_path(ControllerIndex index) {
+    return get_data_directory(get_config(index)) / "etcd";
+  }
+
+  void start_and_wait_for_process(ControllerIndex index) {
+    start_controllers({index});
+    ASSERT_TRUE(wait_until([&] { return get_supervisor(index).get_member_pid() != 0; }));
+  }
 };
 
-TEST_F(RestartTest, LiveQuorumReplacesKilledEmptiedAndRolledBackMembers) {
-  const uint64_t old_member_id = get_member_id(kNorth1);
-  ASSERT_EQ(kill(get_supervisor(kNorth1).get_member_pid(), SIGKILL), 0);
-  ASSERT_TRUE(wait_until([&] { return get_member_id(kNorth1) != old_member_id; }));
-  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
-  EXPECT_NE(get_member_id(kNorth1), old_member_id);
+TEST_F(RestartTest, KilledOrHungMemberKeepsItsIdentity) {
+  const uint64_t member_id = get_member_id(kNorth1);
+  for (const int signal_number : {SIGKILL, SIGSTOP}) {
+    const pid_t pid = get_supervisor(kNorth1).get_member_pid();
+    ASSERT_EQ(kill(pid, signal_number), 0);
+    ASSERT_TRUE(wait_until([&] { return get_supervisor(kNorth1).get_member_pid() != pid; }));
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+    EXPECT_EQ(get_member_id(kNorth1), member_id);
+  }
+}
 
+TEST_F(RestartTest, InterruptedRestartsOfTwoMembersNeedNoConfirmation) {
+  for (const ControllerIndex index : {kNorth1, kNorth2}) {
+    kill_controllers({index});
+    ASSERT_NO_FATAL_FAILURE(start_and_wait_for_process(index));
+    kill_controllers({index});
+  }
+  kill_controllers(kAll);
+  start_controllers(kAll);
+  expect_map_survives(kAll);
+}
+
+TEST_F(RestartTest, MemberRolledBackToAnEarlierTermStartsInTheCurrentTerm) {
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
+  const uint64_t member_id = get_member_id(kWitness);
+  save_image(kWitness);
+  commit_next(kWitness);
+  kill_controllers({kWitness});
+  restore_image(kWitness);
+  const EtcdWalSummary image = read_etcd_wal(get_etcd_path(kWitness));
+  ASSERT_NO_FATAL_FAILURE(start_and_wait_for_process(kWitness));
+  kill_controllers({kWitness});
+  const EtcdWalSummary started = read_etcd_wal(get_etcd_path(kWitness));
+  EXPECT_GT(started.term, image.term);
+  EXPECT_THAT(started.vote, testing::Not(testing::AnyOf(0, member_id)));
+
+  start_controllers({kWitness});
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  EXPECT_EQ(get_member_id(kWitness), member_id);
+}
+
+TEST_F(RestartTest, MemberRestartsOnALogWithATornRecord) {
+  const uint64_t member_id = get_member_id(kNorth1);
+  EXPECT_EQ(raise_etcd_term(get_etcd_path(kNorth1), 100, member_id).error().code, ErrorCode::kAborted);
+  kill_controllers({kNorth1});
+  const uint64_t log_index = read_etcd_wal(get_etcd_path(kNorth1)).log_index;
+  const auto path = get_etcd_path(kNorth1) / "member/wal/0000000000000000-0000000000000000.wal";
+  std::string segment = read_file(path).value();
+  // A frame of 64 bytes whose record parses as an entry with index 127, and has the wrong checksum.
+  const std::string frame =
+      std::string("\x40\0\0\0\0\0\0\0\x08\x02\x1a\x3c\x18\x7f\x22\x38", 16) + std::string(56, 'x');
+  size_t offset = 0;
+  while (const uint32_t length = *reinterpret_cast<const uint32_t*>(&segment[offset]))
+    offset += 8 + (length + 7) / 8 * 8;
+  ASSERT_TRUE(write_file_atomically(path, segment.replace(offset, frame.size(), frame)));
+  EXPECT_EQ(read_etcd_wal(get_etcd_path(kNorth1)).log_index, log_index);
+
+  start_controllers({kNorth1});
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  EXPECT_EQ(get_member_id(kNorth1), member_id);
+}
+
+TEST_F(RestartTest, LiveQuorumReplacesDamagedEmptiedAndRolledBackMembers) {
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kNorth2));
+  const uint64_t damaged_id = get_member_id(kNorth1);
+  kill_controllers({kNorth1});
+  ASSERT_TRUE(write_file_atomically(get_etcd_path(kNorth1) / "member/snap/db", std::string(65536, 'x')));
+  start_controllers({kNorth1});
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  EXPECT_NE(get_member_id(kNorth1), damaged_id);
+
+  const uint64_t rolled_back_id = get_member_id(kSouth1);
   save_image(kSouth1);
+  commit_next(kSouth1);
   commit_next(kSouth1);
   kill_controllers({kSouth1, kWitness});
   restore_image(kSouth1);
@@ -41,6 +116,7 @@ TEST_F(RestartTest, LiveQuorumReplacesKilledEmptiedAndRolledBackMembers) {
   commit_next(kNorth1);
   start_controllers({kSouth1});
   ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1}));
+  EXPECT_NE(get_member_id(kSouth1), rolled_back_id);
   start_controllers({kWitness});
   ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
 
@@ -49,12 +125,13 @@ TEST_F(RestartTest, LiveQuorumReplacesKilledEmptiedAndRolledBackMembers) {
   commit_next(kWitness);
 }
 
-TEST_F(RestartTest, QuorumSurvivesSiteLossBeforeAReplacementHasCaughtUp) {
-  for (const ControllerIndex replaced : {kNorth1, kWitness}) {
-    ASSERT_NO_FATAL_FAILURE(move_leadership(replaced == kWitness ? kSouth1 : kWitness));
-    kill_controllers({replaced});
-    start_controllers({replaced});
-    ASSERT_TRUE(wait_until([&] { return get_supervisor(replaced).get_member_pid() != 0; }));
+TEST_F(RestartTest, QuorumSurvivesSiteLossBeforeAStartedMemberHasCaughtUp) {
+  for (const auto& [index, is_emptied] :
+       {std::pair(kNorth1, false), {kWitness, false}, {kNorth1, true}, {kWitness, true}}) {
+    ASSERT_NO_FATAL_FAILURE(move_leadership(index == kWitness ? kSouth1 : kWitness));
+    kill_controllers({index});
+    if (is_emptied) wipe_controller(index);
+    ASSERT_NO_FATAL_FAILURE(start_and_wait_for_process(index));
     kill_controllers({kSouth1, kSouth2});
     ASSERT_NO_FATAL_FAILURE(expect_map_survives({kNorth1, kNorth2, kWitness}));
     start_controllers({kSouth1, kSouth2});
@@ -80,13 +157,6 @@ TEST_F(RestartTest, QuorumReturnsAlthoughTheFirstMemberToResumeWasRemoved) {
   expect_map_survives(kAll);
 }
 
-TEST_F(RestartTest, HungMemberIsReplaced) {
-  const uint64_t old_member_id = get_member_id(kNorth1);
-  ASSERT_EQ(kill(get_supervisor(kNorth1).get_member_pid(), SIGSTOP), 0);
-  ASSERT_TRUE(wait_until([&] { return get_member_id(kNorth1) != old_member_id; }));
-  expect_map_survives(kAll);
-}
-
 TEST_F(RestartTest, ReplacementJoinsFromASnapshotAndResumesOnIt) {
   // etcd keeps 5,000 entries behind its latest snapshot. Each compaction of the map writes two.
   const wire::MapUpdate first = load_updates(kWitness, 0).front();
@@ -98,6 +168,7 @@ TEST_F(RestartTest, ReplacementJoinsFromASnapshotAndResumesOnIt) {
     ASSERT_TRUE(wait_until([&] { return completed_count == batch_end; }));
   }
   kill_controllers({kNorth1});
+  wipe_controller(kNorth1);
   start_controllers({kNorth1});
   ASSERT_NO_FATAL_FAILURE(expect_map_survives({kNorth1}));
   EXPECT_THAT(read_file(get_etcd_log_path(get_config(kNorth1))).value(), HasSubstr("applied snapshot"));
@@ -108,12 +179,15 @@ TEST_F(RestartTest, ReplacementJoinsFromASnapshotAndResumesOnIt) {
   expect_map_survives(kAll);
 }
 
-TEST_F(RestartTest, MemberIsReplacedDuringALinkCut) {
+TEST_F(RestartTest, MemberIsRestartedAndReplacedDuringALinkCut) {
   ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
   set_link_cut(true);
-  kill_controllers({kSouth1});
-  start_controllers({kSouth1});
-  expect_map_survives(kAll);
+  for (const bool is_emptied : {false, true}) {
+    kill_controllers({kSouth1});
+    if (is_emptied) wipe_controller(kSouth1);
+    start_controllers({kSouth1});
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  }
 }
 
 TEST_F(RestartTest, WitnessResumesWhileTheMapRecordsASiteAsDown) {
@@ -214,6 +288,8 @@ TEST_F(RestartTest, ForcedRecoveryFencesTheLostMembers) {
 
   start_controllers({kNorth1, kNorth2, kWitness});
   ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  for (const ControllerIndex index : kAll)
+    EXPECT_GT(get_supervisor(index).make_status().state().enlargement_index(), 0);
   const uint64_t generation = get_supervisor(kNorth1).make_status().state().generation();
   EXPECT_TRUE(exists(get_data_directory(get_config(kNorth1)) / fmt::format("etcd.fenced-{}", generation)));
 }

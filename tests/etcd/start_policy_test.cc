@@ -104,6 +104,37 @@ TEST(StartPolicyTest, EmptyReplacementCountsAsAVoterThatIsBehind) {
   EXPECT_EQ(decide_action(evidence, 1), StartAction::kWait);
 }
 
+TEST(StartPolicyTest, RestartedMemberHoldsNoDataUntilItIsVerifiedOrStopped) {
+  StartEvidence evidence = make_evidence({kRestarted, kRestarted, kRestarted, kRestarted, kAbsent});
+  EXPECT_EQ(decide_action(evidence, 0), StartAction::kResume);
+  evidence.present[3].set_phase(wire::MEMBER_PHASE_JOINING);
+  EXPECT_EQ(decide_action(evidence, 0), StartAction::kWait);
+}
+
+TEST(StartPolicyTest, MemberRestartsOnlyWithEveryEntryThatItAcknowledgedToTheLeader) {
+  StartEvidence evidence = make_evidence({kRunning, kRunning, kRunning, kRunning, kRestarted});
+  wire::SupervisorStatus& status = evidence.present[kWitnessId];
+  status.set_log_member_id(7);
+  status.set_log_term(3);
+  status.set_log_commit_index(18);
+  const auto can_restart_at = [&](uint64_t term, uint64_t match_index) {
+    return can_restart(evidence, status, {.term = term, .match_indexes = {{7, match_index}}});
+  };
+  EXPECT_TRUE(can_restart_at(3, 20));
+  EXPECT_FALSE(can_restart_at(3, 21));
+  // The uncommitted entries of an earlier term may differ from the leader's.
+  EXPECT_TRUE(can_restart_at(4, 18));
+  EXPECT_FALSE(can_restart_at(4, 19));
+  EXPECT_FALSE(can_restart(evidence, status, {.term = 3, .match_indexes = {{8, 0}}}));
+
+  evidence.present[0].mutable_state()->set_enlargement_index(19);
+  EXPECT_FALSE(can_restart_at(4, 0));
+  evidence.present[0].mutable_state()->set_enlargement_index(18);
+  EXPECT_TRUE(can_restart_at(4, 0));
+  status.mutable_state()->set_is_fenced(true);
+  EXPECT_FALSE(can_restart_at(4, 0));
+}
+
 TEST(StartPolicyTest, FollowsTheRestartRulesInEveryCombination) {
   for (int combination = 0; combination < 6 * 6 * 6 * 6 * 6; ++combination) {
     Conditions conditions{};
@@ -167,6 +198,20 @@ TEST(StartPolicy, StalledMemberYieldsWhenNotAllMayResume) {
   EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
   evidence.present[2].set_phase(wire::MEMBER_PHASE_STOPPED);
   EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kResume);
+}
+
+// Member 3 has logged its own removal, and its etcd exits.
+TEST(StartPolicy, FourMembersResumeWithoutOneThatCannotRun) {
+  StartEvidence evidence =
+      make_evidence({kRestartedBehind, kRestartedBehind, kRunning, kRestarted, kRestartedBehind});
+  evidence.present[3].set_resume_duration_ms(kResumeStallMillis);
+  evidence.present[3].set_needs_replacement(true);
+  for (const PeerId id : {0, 1}) EXPECT_EQ(decide_action(evidence, id), StartAction::kResume);
+  for (const PeerId id : {3, 4}) EXPECT_EQ(decide_action(evidence, id), StartAction::kWait);
+
+  // Three others do not suffice, so it still counts, and tries again.
+  evidence.present.erase(kWitnessId);
+  for (const PeerId id : {0, 3}) EXPECT_EQ(decide_action(evidence, id), StartAction::kResume);
 }
 
 TEST(StartPolicy, StalledMemberWithTheLatestLogNeverYields) {

@@ -70,9 +70,9 @@ Result<> ignore_reply(const json::value& /*reply*/) { return {}; }
 // etcd reports a proposal that timed out as UNAVAILABLE although it may still commit, so every error
 // that it returns becomes kUnknown.
 template <typename T, typename Parser>
-void call_gateway(HttpClient& http, const std::string& origin, const char* path, const json::object& request,
-                  Duration timeout, Parser parse, Completion<T> done) {
-  const auto parse_response = [path, parse](const HttpResponse& response) -> Result<T> {
+void send_request(HttpClient& http, const std::string& origin, HttpRequest request, Duration timeout,
+                  Parser parse, Completion<T> done) {
+  const auto parse_response = [path = request.target, parse](const HttpResponse& response) -> Result<T> {
     if (response.status != 200) {
       return make_error(ErrorCode::kUnknown, "etcd {} returned HTTP {}: {}", path, response.status,
                         response.body.substr(0, kMaxErrorBytes));
@@ -83,12 +83,19 @@ void call_gateway(HttpClient& http, const std::string& origin, const char* path,
       return make_error(ErrorCode::kUnknown, "etcd {} returned a malformed reply: {}", path, error.what());
     }
   };
-  http.send(
-      origin,
+  http.send(origin, std::move(request), timeout,
+            [parse_response, done = std::move(done)](const Result<HttpResponse>& response) {
+              done(response.and_then(parse_response));
+            });
+}
+
+template <typename T, typename Parser>
+void call_gateway(HttpClient& http, const std::string& origin, const char* path, const json::object& request,
+                  Duration timeout, Parser parse, Completion<T> done) {
+  send_request(
+      http, origin,
       {.target = path, .headers = {{"content-type", "application/json"}}, .body = json::serialize(request)},
-      timeout, [parse_response, done = std::move(done)](const Result<HttpResponse>& response) {
-        done(response.and_then(parse_response));
-      });
+      timeout, parse, std::move(done));
 }
 
 }  // namespace
@@ -108,6 +115,31 @@ void EtcdClient::get_status(Duration timeout, Completion<EtcdMemberStatus> done)
         .has_space_alarm = std::ranges::any_of(get_array(reply, "errors"), is_space_alarm)};
   };
   call_gateway(http_, origin_, "/v3/maintenance/status", {}, timeout, parse, std::move(done));
+}
+
+// The gateway has no such call. etcd publishes raft.Status, with hexadecimal ids, among its Go expvars.
+void EtcdClient::get_leader_progress(Completion<EtcdLeaderProgress> done) {
+  const auto parse = [](const json::value& reply) -> Result<EtcdLeaderProgress> {
+    const auto parse_id = [](std::string_view text) { return std::stoull(std::string(text), nullptr, 16); };
+    const json::value& status = reply.at("raft.status");
+    if (status.at("raftState") != "StateLeader") {
+      return make_error(ErrorCode::kFailedPrecondition, "the etcd member is not the leader");
+    }
+    EtcdLeaderProgress progress{.leader_id = parse_id(status.at("id").as_string()),
+                                .term = status.at("term").to_number<uint64_t>(),
+                                .commit_index = status.at("commit").to_number<uint64_t>()};
+    for (const auto& [id, member] : status.at("progress").as_object()) {
+      progress.match_indexes[parse_id(id)] = member.at("match").to_number<uint64_t>();
+    }
+    return progress;
+  };
+  send_request(http_, origin_, {.method = "GET", .target = "/debug/vars"}, kMaintenanceTimeout, parse,
+               std::move(done));
+}
+
+void EtcdClient::commit_barrier(Duration timeout, Completion<> done) {
+  call_gateway(http_, origin_, "/v3/kv/deleterange", {{"key", absl::Base64Escape("barrier")}}, timeout,
+               ignore_reply, std::move(done));
 }
 
 void EtcdClient::read_range(const EtcdKeyRange& range, int limit, Duration timeout,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,6 +28,14 @@ struct EtcdMember {
   std::string name;
   std::string peer_url;
   bool is_learner = false;
+};
+
+struct EtcdLeaderProgress {
+  uint64_t leader_id = 0;
+  uint64_t term = 0;
+  uint64_t commit_index = 0;
+  // For each member id, the highest log index that it has acknowledged in this term.
+  std::map<uint64_t, uint64_t> match_indexes;
 };
 
 struct EtcdKeyValue {
@@ -64,6 +73,10 @@ class EtcdClient {
 
   // Answers from local state, also without a quorum.
   void get_status(Duration timeout, Completion<EtcdMemberStatus> done);
+  // Fails with kFailedPrecondition unless this member leads.
+  void get_leader_progress(Completion<EtcdLeaderProgress> done);
+  // Commits a log entry that changes no key. Works during a NOSPACE alarm.
+  void commit_barrier(Duration timeout, Completion<> done);
   // Linearizable; in key order.
   void read_range(const EtcdKeyRange& range, int limit, Duration timeout, Completion<EtcdPage> done);
   // Returns etcd's revision. Fails with kAborted, and only then, if the condition is false.

@@ -1,13 +1,9 @@
 #include "controller/etcd/member_directory.h"
 
-#include <endian.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <unistd.h>
-
-#include <fstream>
-#include <set>
 
 #include "common/files.h"
 #include "common/runtime.h"
@@ -20,40 +16,6 @@ namespace fs = std::filesystem;
 constexpr const char* kStateFileName = "supervisor.state";
 constexpr const char* kRecoveryMapFileName = "recovery.map";
 constexpr uint32_t kFormatVersion = 1;
-
-// From etcd's wal/wal.go and wal/decoder.go.
-constexpr int64_t kEntryRecordType = 2;
-constexpr int64_t kSnapshotRecordType = 5;
-constexpr uint64_t kMaxRecordBytes = uint64_t{10} << 20;
-
-// A frame is a little-endian length, whose top byte describes the padding, then a record padded to 8 bytes.
-// Reading stops at the preallocated zeros or at a torn frame.
-wire::EtcdLogEntry read_last_segment_entry(const fs::path& path) {
-  std::ifstream segment(path, std::ios::binary);
-  wire::EtcdLogEntry last;
-  wire::EtcdLogRecord record;
-  std::string frame;
-  uint64_t length_field = 0;
-  while (segment.read(reinterpret_cast<char*>(&length_field), sizeof length_field)) {
-    const uint64_t length = le64toh(length_field) & ((uint64_t{1} << 56) - 1);
-    if (length == 0 || length > kMaxRecordBytes) break;
-    frame.resize((length + 7) / 8 * 8);
-    if (!segment.read(frame.data(), std::ssize(frame)) ||
-        !record.ParseFromArray(frame.data(), static_cast<int>(length))) {
-      break;
-    }
-    wire::EtcdLogEntry entry;
-    wire::EtcdLogSnapshot snapshot;
-    if (record.type() == kEntryRecordType && entry.ParseFromString(record.data())) {
-      last = entry;
-    } else if (record.type() == kSnapshotRecordType && snapshot.ParseFromString(record.data()) &&
-               snapshot.index() > last.index()) {
-      last.set_term(snapshot.term());
-      last.set_index(snapshot.index());
-    }
-  }
-  return last;
-}
 
 Result<> write_state(const fs::path& directory, wire::SupervisorState state) {
   state.set_format_version(kFormatVersion);
@@ -104,20 +66,6 @@ void MemberDirectory::store_state_in_background(const wire::SupervisorState& sta
   background_write_ = std::async(std::launch::async, [path = path_, state] {
     if (const Result<> result = write_state(path, state); !result) spdlog::error(result.error().message);
   });
-}
-
-wire::EtcdLogEntry MemberDirectory::read_last_log_entry() const {
-  // Segment names begin with a fixed-width sequence number.
-  std::set<fs::path, std::greater<>> segments;
-  std::error_code error;
-  for (fs::directory_iterator file(get_etcd_path() / "member" / "wal", error), end; file != end;
-       file.increment(error)) {
-    if (file->path().extension() == ".wal") segments.insert(file->path());
-  }
-  for (const fs::path& segment : segments) {
-    if (wire::EtcdLogEntry entry = read_last_segment_entry(segment); entry.index() > 0) return entry;
-  }
-  return {};
 }
 
 Result<> MemberDirectory::write_recovery_map(const wire::MapUpdate& complete) {

@@ -34,8 +34,6 @@ class MemberDirectory {
   // Does not block. Changes get_state() at once, unless the previous write is still running.
   void store_state_in_background(const wire::SupervisorState& state);
 
-  // The term and index of the last entry in etcd's write-ahead log; zeros if there is none.
-  [[nodiscard]] wire::EtcdLogEntry read_last_log_entry() const;
   // Moves the member's data aside. etcd must not be running.
   Result<> retire_data();
 

@@ -38,6 +38,18 @@ struct Census {
                       status.state().admitted_controllers().end());
     }
     quorum = admitted.size() / 2 + 1;
+    // A member that was removed or is damaged cannot run, however late its log, so it counts as absent if the
+    // others suffice.
+    std::vector<const Status*> runnable = holders;
+    std::erase_if(runnable, [](const Status* status) {
+      return status->needs_replacement() && status->phase() == wire::MEMBER_PHASE_STOPPED;
+    });
+    if (can_detect_rollback(runnable.size())) holders = std::move(runnable);
+  }
+
+  // Any past quorum has two members among this many holders, so one rolled-back member loses nothing.
+  [[nodiscard]] bool can_detect_rollback(size_t holder_count) const {
+    return holder_count >= std::min(admitted.size(), admitted.size() - quorum + 2);
   }
 
   uint64_t generation;
@@ -47,7 +59,7 @@ struct Census {
   size_t quorum = 0;
   // The members that belong to a quorum now.
   size_t live_count = 0;
-  // Replacements that may vote with an empty log.
+  // Members that a quorum has started. They may vote, and their logs are unknown.
   size_t joining_count = 0;
 };
 
@@ -90,10 +102,8 @@ bool is_confirmed(const StartEvidence& evidence) {
 
 // Returns the rule that lets a majority of holders resume, or null.
 const char* find_resume_rule(const StartEvidence& evidence, const Census& census) {
-  // Then any past quorum has two members among the holders, so one rolled-back member loses nothing.
-  if (census.holders.size() >= std::min(census.admitted.size(), census.admitted.size() - census.quorum + 2)) {
+  if (census.can_detect_rollback(census.holders.size()))
     return "enough members are present to detect a rollback";
-  }
   if (is_absence_recorded(evidence, census)) return "the map records the absent site as down";
   const bool has_running_witness = std::ranges::any_of(census.holders, [&](const Status* status) {
     return is_verified(status) && evidence.controller_sites.at(status->controller()) == kWitnessSite;
@@ -147,7 +157,7 @@ std::vector<const Status*> select_voters(const Census& census) {
 Result<> check_quorum_is_lost(const Census& census) {
   if (census.live_count == 0) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "a quorum is alive, and it replaces stopped members automatically");
+                    "a quorum is alive, and it starts stopped members automatically");
 }
 
 }  // namespace
@@ -155,13 +165,30 @@ Result<> check_quorum_is_lost(const Census& census) {
 bool has_current_data(const StartEvidence& evidence, const Status& status) {
   // A member of generation 0 that has a log took part in the bootstrap of generation 1.
   return std::max<uint64_t>(status.state().generation(), 1) >= find_highest_generation(evidence) &&
-         !status.state().is_fenced() && (is_verified(&status) || status.log_index() > 0);
+         !status.state().is_fenced() && status.phase() != wire::MEMBER_PHASE_JOINING &&
+         (is_verified(&status) || status.log_index() > 0);
+}
+
+bool can_restart(const StartEvidence& evidence, const Status& status, const EtcdLeaderProgress& leader) {
+  const auto match_index = leader.match_indexes.find(status.log_member_id());
+  if (match_index == leader.match_indexes.end() || status.needs_replacement() ||
+      !has_current_data(evidence, status)) {
+    return false;
+  }
+  // The log equals the leader's up to here. The leader never resends or compares an acknowledged entry, and
+  // its next heartbeat commits whatever the member holds at that index.
+  const uint64_t shared_index =
+      status.log_term() == leader.term ? status.log_index() : status.log_commit_index();
+  // In an earlier, smaller membership, the member could win an election without the quorum that committed.
+  return shared_index >= match_index->second &&
+         status.log_commit_index() >= evidence.present.at(evidence.self).state().enlargement_index();
 }
 
 StartDecision decide_start(const StartEvidence& evidence) {
   const Census census(evidence);
   const Status& self = evidence.present.at(evidence.self);
-  if (census.live_count > 0) return {StartAction::kJoin, "a quorum is alive and will replace this member"};
+  if (census.live_count > 0)
+    return {StartAction::kJoin, "a quorum is alive and will restart or replace this member"};
   if (census.generation == 0) return decide_bootstrap(evidence);
   if (census.holders.size() < census.quorum) {
     return {StartAction::kWait,

@@ -8,6 +8,7 @@
 
 #include "common/ids.h"
 #include "common/result.h"
+#include "controller/etcd/etcd_client.h"
 #include "twinstore/wire/etcd.pb.h"
 
 namespace twinstore {
@@ -36,7 +37,7 @@ enum class StartAction : uint8_t {
   kWait,
   // Create the etcd cluster.
   kBootstrap,
-  // Have the live quorum replace the member with an empty one.
+  // Ask the live quorum to restart the member, or to replace it with an empty one.
   kJoin,
   // Start the member as a voter, on its own data.
   kResume,
@@ -51,6 +52,12 @@ StartDecision decide_start(const StartEvidence& evidence);
 
 // Whether the member holds data of the highest generation in `evidence`.
 bool has_current_data(const StartEvidence& evidence, const wire::SupervisorStatus& status);
+
+// Whether a stopped voter may restart on its own data instead of being replaced. `leader` must have been read
+// after a commit that began after `status` was received. A quorum of the others then holds every committed
+// entry that the member may have forgotten.
+bool can_restart(const StartEvidence& evidence, const wire::SupervisorStatus& status,
+                 const EtcdLeaderProgress& leader);
 
 // Each fails, with the reason, if an operator may not take that action on controller `self`.
 Result<> check_restart_confirmation(const StartEvidence& evidence);

@@ -30,6 +30,8 @@ constexpr Duration kHangTimeout = 15s;
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
 constexpr Duration kSubstituteDelay = 500ms;
+// See ChildProcess::poll_exit_code().
+constexpr int kFirstSignalExitCode = 128;
 
 bool add_admitted_controller(wire::SupervisorState& state, PeerId controller) {
   if (std::ranges::count(state.admitted_controllers(), controller) > 0) return false;
@@ -70,7 +72,7 @@ EtcdSupervisor::EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<Memb
       membership_(runtime, transport, client_, config.topology),
       space_(runtime, client_),
       attempt_id_(runtime.generate_random()),
-      last_log_entry_(directory_->read_last_log_entry()),
+      wal_(read_etcd_wal(directory_->get_etcd_path())),
       decided_at_(runtime.now()) {
   runtime_.post(lifetime_.bind([this] { run_tick(); }));
 }
@@ -132,8 +134,11 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
   status.set_controller(id_);
   status.set_attempt_id(attempt_id_);
   *status.mutable_state() = directory_->get_state();
-  status.set_log_term(last_log_entry_.term());
-  status.set_log_index(last_log_entry_.index());
+  status.set_log_term(wal_.log_term);
+  status.set_log_index(wal_.log_index);
+  status.set_log_member_id(wal_.member_id);
+  status.set_log_commit_index(wal_.commit_index);
+  status.set_needs_replacement(needs_replacement_);
   if (first_resumed_at_) status.set_resume_duration_ms((now - *first_resumed_at_) / 1ms);
   if (now < confirmation_expires_at_) {
     status.mutable_confirmed_attempts()->Add(confirmed_attempts_.begin(), confirmed_attempts_.end());
@@ -154,6 +159,8 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
 void EtcdSupervisor::run_tick() {
   const Time now = runtime_.now();
   if (const std::optional<int> exit_code = member_ ? member_->process->poll_exit_code() : std::nullopt) {
+    // etcd exits by itself if its data is damaged, or if it has been removed.
+    needs_replacement_ |= *exit_code < kFirstSignalExitCode;
     stop_member(
         fmt::format("it exited with code {}; see {}", *exit_code, get_etcd_log_path(config_).string()));
   }
@@ -183,11 +190,16 @@ void EtcdSupervisor::run_tick() {
 }
 
 void EtcdSupervisor::supervise_unverified_member(const StartEvidence& evidence) {
+  const StartAction action = decide_start(evidence).action;
+  const Time extended_deadline = runtime_.now() + kVerificationTimeout;
   if (member_->phase != wire::MEMBER_PHASE_JOINING) {
-    const StartAction action = decide_start(evidence).action;
-    if (action == StartAction::kBootstrap || action == StartAction::kResume) {
-      member_->deadline = std::max(member_->deadline, runtime_.now() + kVerificationTimeout);
-    }
+    if (action == StartAction::kBootstrap || action == StartAction::kResume)
+      member_->deadline = extended_deadline;
+  } else if (wal_.log_index > 0) {
+    // If the quorum is lost, its resumption needs this member's log, which counts only once the member stops.
+    member_->deadline =
+        std::min(extended_deadline,
+                 action == StartAction::kJoin ? member_->started_at + kJoinTimeout : member_->deadline);
   }
   if (runtime_.now() >= member_->deadline) stop_member("it did not join a quorum in time");
 }
@@ -196,7 +208,7 @@ void EtcdSupervisor::supervise_verified_member(const StartEvidence& evidence) {
   if (evidence.present.at(id_).has_quorum()) {
     member_->hung_tick_count = 0;
     space_.reclaim_space(member_->status);
-    if (is_member_leader()) membership_.advance_replacement(evidence);
+    if (is_member_leader()) membership_.advance_membership(evidence);
     return;
   }
   // A member that answers, and lacks a quorum because the others do, has nothing to gain from a restart.
@@ -219,13 +231,7 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
   decision_ = std::move(decision);
   if (now < next_start_at_) return;
 
-  // A member that resumes has data, and etcd then ignores the initial cluster.
-  std::vector<std::string> entries;
-  for (const ControllerSpec& controller : config_.topology.controllers) {
-    if (state.is_recovering() && controller.id != id_) continue;
-    entries.push_back(format_cluster_entry(controller.name, get_etcd_peer_url(controller)));
-  }
-  EtcdLaunch launch{.initial_cluster = absl::StrJoin(entries, ",")};
+  EtcdLaunch launch{.initial_cluster = make_initial_cluster()};
   if (decision_.action == StartAction::kBootstrap) {
     launch.is_new_cluster = true;
     start_member(wire::MEMBER_PHASE_BOOTSTRAPPING, launch);
@@ -236,6 +242,16 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
   } else if (decision_.action == StartAction::kResume && now - decided_at_ >= kResumeDelay) {
     start_member(wire::MEMBER_PHASE_RESUMING, launch);
   }
+}
+
+// etcd ignores it if the member has data.
+std::string EtcdSupervisor::make_initial_cluster() const {
+  std::vector<std::string> entries;
+  for (const ControllerSpec& controller : config_.topology.controllers) {
+    if (directory_->get_state().is_recovering() && controller.id != id_) continue;
+    entries.push_back(format_cluster_entry(controller.name, get_etcd_peer_url(controller)));
+  }
+  return absl::StrJoin(entries, ",");
 }
 
 void EtcdSupervisor::start_member(wire::MemberPhase phase, EtcdLaunch launch) {
@@ -268,7 +284,7 @@ void EtcdSupervisor::stop_member(const std::string& cause) {
   next_start_at_ = now + backoff_;
   member_.reset();
   attempt_id_ = runtime_.generate_random();
-  last_log_entry_ = directory_->read_last_log_entry();
+  wal_ = read_etcd_wal(directory_->get_etcd_path());
   decision_ = {StartAction::kWait, cause};
 }
 
@@ -303,6 +319,7 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
     spdlog::info("etcd member is in the quorum, at map revision {}", summary.revision);
     member_->phase = wire::MEMBER_PHASE_VERIFIED;
     first_resumed_at_.reset();
+    needs_replacement_ = false;
   }
 
   wire::SupervisorState state = directory_->get_state();
@@ -360,6 +377,10 @@ void EtcdSupervisor::adopt_state(const wire::SupervisorState& peer_state) {
   for (const PeerId controller : peer_state.admitted_controllers()) {
     has_changed |= add_admitted_controller(state, controller);
   }
+  if (peer_state.enlargement_index() > state.enlargement_index()) {
+    state.set_enlargement_index(peer_state.enlargement_index());
+    has_changed = true;
+  }
   if (has_changed) store_state(state);
 }
 
@@ -369,9 +390,22 @@ void EtcdSupervisor::handle_grant(const wire::JoinGrant& grant) {
       grant.state().generation() != directory_->get_state().generation()) {
     return;
   }
+  if (grant.has_restart()) restart_member(grant.restart());
+  if (grant.has_initial_cluster()) replace_member(grant);
+}
+
+void EtcdSupervisor::restart_member(const wire::RestartGrant& grant) {
+  const Result<> raised = raise_etcd_term(directory_->get_etcd_path(), grant.term(), grant.leader_id());
+  needs_replacement_ |= !raised && raised.error().code != ErrorCode::kAborted;
+  if (!raised) return stop_member(raised.error().message);
+  start_member(wire::MEMBER_PHASE_JOINING, {.initial_cluster = make_initial_cluster()});
+}
+
+void EtcdSupervisor::replace_member(const wire::JoinGrant& grant) {
   if (const Result<> retired = directory_->retire_data(); !retired)
     return stop_member(retired.error().message);
-  last_log_entry_.Clear();
+  wal_ = {};
+  needs_replacement_ = false;
   wire::SupervisorState state = grant.state();
   add_admitted_controller(state, id_);
   store_state(state);

@@ -5,6 +5,7 @@
 
 #include "common/transport.h"
 #include "controller/etcd/etcd_command.h"
+#include "controller/etcd/etcd_wal.h"
 #include "controller/etcd/evidence_collector.h"
 #include "controller/etcd/map_store.h"
 #include "controller/etcd/member_directory.h"
@@ -70,6 +71,9 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void handle_summary(const MapSummary& summary);
   void adopt_state(const wire::SupervisorState& peer_state);
   void handle_grant(const wire::JoinGrant& grant);
+  void restart_member(const wire::RestartGrant& grant);
+  void replace_member(const wire::JoinGrant& grant);
+  [[nodiscard]] std::string make_initial_cluster() const;
   // These are in supervisor_recovery.cc, with handle_control_request().
   void force_recovery(const StartEvidence& evidence);
   void advance_recovery(const StartEvidence& evidence);
@@ -96,7 +100,9 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
 
   std::optional<RunningMember> member_;
   uint64_t attempt_id_;
-  wire::EtcdLogEntry last_log_entry_;
+  // As of the member's last stop.
+  EtcdWalSummary wal_;
+  bool needs_replacement_ = false;
   StartDecision decision_;
   Time decided_at_;
   Time next_start_at_{};

@@ -48,6 +48,7 @@ wire::ControlReply EtcdSupervisor::handle_control_request(const wire::ControlReq
     force_recovery(evidence);
   } else if (request.action() == wire::ControlRequest::ACTION_REPLACE &&
              is_approved(check_replacement(evidence))) {
+    needs_replacement_ = true;
     stop_member("an operator asked for its replacement");
   }
   return reply;
