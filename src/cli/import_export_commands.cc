@@ -46,7 +46,12 @@ Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& c
     if (!keyspaces.emplace(get_keyspace_name(record.key())).second) return {};
     v1::GetRequest request;
     request.add_keys(record.key());
-    const auto response = client.get(request, arguments.client->get_call_options());
+    const auto response =
+        retry_while_busy([&] { return client.get(request, arguments.client->get_call_options()); },
+                         [&](const Error& refusal) {
+                           progress.print_progress("waiting: {}", refusal.message);
+                           return true;
+                         });
     if (response) return {};
     return make_error(response.error().code, "{}:{}: {}", arguments.path, line_number,
                       response.error().message);

@@ -217,6 +217,8 @@ void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& err
     ++statistics_.busy_reply_count;
     overload_end_times_[get_priority_index(call.priority)] = now + kOverloadPeriod;
     delay_retry(std::max<Duration>(backoff, std::chrono::milliseconds(error.retry_after_ms)));
+    // Giving up would leave the outcome unknown. Like failover, these resends are bounded by the backoff.
+    if (call.ambiguous_error && !call.request.is_read_only) return;
     if (call.next_attempt_time > call.deadline - (call.deadline - call.start_time) / kBusyRetryTimeoutDivisor)
       call.next_attempt_time = std::max(call.next_attempt_time, call.deadline);
     // While another attempt is in flight, the next one is a hedge, which pays for itself.

@@ -22,7 +22,8 @@ struct ClientOptions {
   // only a few calls can turn it off to avoid fetching the routes.
   bool route_to_owners = true;
   // The retry budget: each call adds `retry_ratio` tokens, up to `max_retry_tokens`. A retry after a busy
-  // reply costs one, as does a repeated resend to a live node. Failover costs nothing.
+  // reply costs one, as does a repeated resend to a live node. Failover costs nothing, nor does
+  // the resend of a write whose outcome is unknown.
   double retry_ratio = 0.1;
   double max_retry_tokens = 20;
 };

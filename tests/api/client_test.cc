@@ -180,6 +180,17 @@ TEST_F(ClientTest, BudgetLimitsRetriesAfterBusyReplies) {
   EXPECT_EQ(commit().error().code, ErrorCode::kResourceExhausted);
 }
 
+TEST_F(ClientTest, WriteWithAnUnknownOutcomeIsResentOutsideTheBudget) {
+  client = std::make_unique<Client>(runtime, *this, config, ClientOptions{.max_retry_tokens = 0});
+  ASSERT_TRUE(commit());
+  set_both_sites({.error = Error{ErrorCode::kResourceExhausted, "busy", 200}});
+  nodes[kOwner].error = Error{.code = ErrorCode::kUnknown};
+  runtime.schedule(2s, [&] { set_both_sites({}); });
+  calls.clear();
+  EXPECT_TRUE(commit());
+  EXPECT_LE(calls.size(), 13);
+}
+
 TEST_F(ClientTest, HonoursRetryAfter) {
   nodes[kOwner].error = Error{ErrorCode::kResourceExhausted, "busy", 700};
   runtime.schedule(10ms, [&] { nodes[kOwner].error.reset(); });

@@ -38,6 +38,11 @@ class RetryTest(unittest.TestCase):
         self.commit_with_errors(busy)
         self.assertEqual(self.commit_with_errors(TwinstoreError("unavailable", ""), busy).code, "resource_exhausted")
 
+    def test_write_with_an_unknown_outcome_is_resent_outside_the_budget(self) -> None:
+        busy = TwinstoreError("resource_exhausted", "")
+        self.commit_with_errors(*[busy] * 21)
+        self.commit_with_errors(TwinstoreError("unknown", ""), busy, busy, TwinstoreError("unauthenticated", ""))
+
     def test_scan_retries_a_busy_page_unless_it_is_the_first(self) -> None:
         busy = TwinstoreError("resource_exhausted", "")
         pages = [{"records": [], "nextPageToken": token} for token in ("second", "")]

@@ -136,7 +136,11 @@ class Dispatcher:
             failure_count += 1
             delay = self._plan_retry(attempt, error, failure_count, is_idempotent)
             is_stopped = is_stopped or delay == math.inf
-            next_attempt_time = math.inf if is_stopped else time.monotonic() + delay
+            # A write whose outcome is unknown is resent outside the budget.
+            needs_token = error.code == "resource_exhausted" and (is_read_only or not is_ambiguous)
+            if is_stopped or (needs_token and not self._take_retry_token()):
+                delay = math.inf
+            next_attempt_time = time.monotonic() + delay
 
         if in_flight:
             error = TwinstoreError("deadline_exceeded", f"{in_flight[0].url} did not reply within {timeout:g} s")
@@ -148,8 +152,7 @@ class Dispatcher:
         """Returns the seconds until the next attempt; infinite for none."""
         backoff = min(0.01 * 2.0 ** min(failure_count, 10), 0.15)
         if error.code == "resource_exhausted":
-            delay = max(backoff, error.retry_after_seconds) * random.uniform(1, 1.5)
-            return delay if self._take_retry_token() else math.inf
+            return max(backoff, error.retry_after_seconds) * random.uniform(1, 1.5)
         is_lost = error.code in ("unknown", "deadline_exceeded")
         if error.code == "unavailable" or (is_lost and is_idempotent):
             self._suspect_node(attempt)

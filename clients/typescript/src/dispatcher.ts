@@ -123,7 +123,9 @@ export class Dispatcher {
         isAmbiguous ||= isOutcomeUnknown(lastError);
         const delayMs = this.planRetry(attempt, lastError, ++failureCount, call.isIdempotent);
         isStopped ||= delayMs === Infinity;
-        scheduleAttempt(delayMs);
+        // A write whose outcome is unknown is resent outside the budget.
+        const needsToken = lastError.code === Code.ResourceExhausted && (call.isReadOnly || !isAmbiguous);
+        scheduleAttempt(needsToken && !this.takeRetryToken() ? Infinity : delayMs);
       };
       const startAttempt = (): void => {
         const timeoutMs = Math.floor(deadline - performance.now());
@@ -154,9 +156,7 @@ export class Dispatcher {
   private planRetry(attempt: Attempt, error: ConnectError, failureCount: number, isIdempotent: boolean): number {
     const backoffMs = Math.min(10 * 2 ** failureCount, 150);
     const jitter = 1 + Math.random() / 2;
-    if (error.code === Code.ResourceExhausted) {
-      return this.takeRetryToken() ? Math.max(backoffMs, getRetryAfterMs(error)) * jitter : Infinity;
-    }
+    if (error.code === Code.ResourceExhausted) return Math.max(backoffMs, getRetryAfterMs(error)) * jitter;
     const isLost = error.code === Code.Unknown || error.code === Code.DeadlineExceeded;
     if (error.code !== Code.Unavailable && !(isLost && isIdempotent)) return Infinity;
     this.suspectNode(attempt);

@@ -41,6 +41,19 @@ void test("a scan retries a busy page unless it is the first", async (context) =
   await assert.rejects(client.scan(range).next(), /busy/);
 });
 
+void test("a write with an unknown outcome is resent outside the budget", async () => {
+  const dispatcher = new Dispatcher(config);
+  const failWith = (codes: Code[]) => {
+    const send = () => Promise.reject(new ConnectError("", codes.shift(), { "content-type": "application/json" }));
+    return dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: false, isIdempotent: true });
+  };
+  await assert.rejects(failWith(Array<Code>(21).fill(Code.ResourceExhausted)), { code: Code.ResourceExhausted });
+  const codes = [Code.Unknown, Code.ResourceExhausted, Code.ResourceExhausted, Code.Unauthenticated];
+  await assert.rejects(failWith(codes), { code: Code.Unknown });
+  assert.deepEqual(codes, []);
+  dispatcher.close();
+});
+
 void test("a resent commit applies once", async () => {
   const request = makeAddRequest("typescript-resend", "south/typescript/resend");
   const first = await client.commit(request);
