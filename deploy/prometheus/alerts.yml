@@ -34,16 +34,33 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The loss of a site would stop service" }
 
+  # Each series is the time of the last pass or, while the metric is 0 for never, the time of its first sample.
+  - name: twinstore-integrity-times
+    interval: 2m
+    rules:
+      - record: volume:scrub_baseline:timestamp_seconds
+        expr: |
+          max by (job, volume) (twinstore_volume_last_scrub_timestamp_seconds != 0)
+            or (last_over_time(volume:scrub_baseline:timestamp_seconds[1d])
+              and on (job, volume) twinstore_volume_last_scrub_timestamp_seconds)
+            or max by (job, volume) (timestamp(twinstore_volume_last_scrub_timestamp_seconds))
+      - record: disk:verification_baseline:timestamp_seconds
+        expr: |
+          (twinstore_disk_last_verification_timestamp_seconds != 0)
+            or (last_over_time(disk:verification_baseline:timestamp_seconds[1d])
+              and twinstore_disk_last_verification_timestamp_seconds)
+            or timestamp(twinstore_disk_last_verification_timestamp_seconds)
+
   - name: twinstore-integrity
     rules:
-      # Both limits are twice the default storage.scrub_interval_s. A timestamp of 0 means never.
+      # Both limits are twice the default storage.scrub_interval_s.
       - alert: TwinstoreScrubOverdue
-        expr: count by (job) (time() - (twinstore_volume_last_scrub_timestamp_seconds != 0) > 14 * 86400)
+        expr: count by (job) (time() - volume:scrub_baseline:timestamp_seconds > 14 * 86400)
         for: 1h
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} volumes have not been scrubbed for 14 days" }
       - alert: TwinstoreVerificationOverdue
-        expr: time() - (twinstore_disk_last_verification_timestamp_seconds != 0) > 14 * 86400
+        expr: time() - disk:verification_baseline:timestamp_seconds > 14 * 86400
         for: 1h
         labels: { severity: warning }
         annotations: { summary: "The checksums of {{ $labels.disk }} have not been verified for 14 days" }

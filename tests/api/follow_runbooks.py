@@ -24,7 +24,7 @@ SCRUB_OPTIONS = f"--scrub-interval-s {SCRUB_INTERVAL_SECONDS} --write-buffer-mib
 
 def shorten_rules() -> str:
     """Returns the shipped rules with each minute of a duration as a second, and the lab's scrub interval."""
-    rules = re.sub(r"(for: |\[)(\d+)m", r"\1\2s", RULES.replace("for: 1h", "for: 60m"))
+    rules = re.sub(r"(for: |interval: |\[)(\d+)m", r"\1\2s", RULES.replace("for: 1h", "for: 60m"))
     # rate() needs two samples.
     return rules.replace("[2s]", "[10s]").replace("14 * 86400", f"2 * {SCRUB_INTERVAL_SECONDS}")
 

@@ -1,6 +1,7 @@
 add_twinstore_test(monitoring twinstore_sim)
 
-add_test(NAME monitoring.alert_rules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
+add_test(NAME monitoring.alert_rules COMMAND promtool test rules alerts_test.yml first_scrub_alerts_test.yml
+  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 add_test(NAME monitoring.example_config
   COMMAND promtool check config --syntax-only ${PROJECT_SOURCE_DIR}/deploy/prometheus/prometheus.yml)
 add_test(NAME monitoring.cluster COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_monitoring.py --verbose)

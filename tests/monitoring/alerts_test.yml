@@ -1,6 +1,7 @@
 # Input for `promtool test rules`.
 rule_files: [../../deploy/prometheus/alerts.yml]
 evaluation_interval: 15s
+group_eval_order: [twinstore-integrity-times, twinstore-integrity]
 tests:
   - name: a last copy fires one alert at once, and it resolves
     interval: 15s
