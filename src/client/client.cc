@@ -1,9 +1,25 @@
 #include "client/client.h"
 
+#include <algorithm>
+
 #include "client/call_dispatcher.h"
 
 namespace twinstore {
 namespace {
+
+constexpr size_t kLargeValueBytes = 8 << 10;
+
+// A large value goes straight to its owner. Through a coordinator at the other site, it would cross the link
+// twice.
+std::string_view select_routing_key(const v1::CommitRequest& request) {
+  if (request.mutations().empty())
+    return request.conditions().empty() ? std::string_view() : request.conditions(0).key();
+  const auto get_value_bytes = [](const v1::Mutation& mutation) {
+    return mutation.put().data().size() + mutation.put().text().size();
+  };
+  const v1::Mutation& largest = *std::ranges::max_element(request.mutations(), {}, get_value_bytes);
+  return (get_value_bytes(largest) >= kLargeValueBytes ? largest : request.mutations(0)).key();
+}
 
 // A record call that is answered from a few volumes.
 CallRequest make_record_call(std::string_view method, const google::protobuf::Message& request,
@@ -29,10 +45,7 @@ void Client::get(const v1::GetRequest& request, CallOptions options, Completion<
 
 void Client::commit(const v1::CommitRequest& request, CallOptions options,
                     Completion<v1::CommitResponse> done) {
-  std::string_view key;
-  if (!request.conditions().empty()) key = request.conditions(0).key();
-  if (!request.mutations().empty()) key = request.mutations(0).key();
-  CallRequest call = make_record_call("Commit", request, key);
+  CallRequest call = make_record_call("Commit", request, select_routing_key(request));
   call.is_read_only = request.mutations().empty();
   dispatcher_->start_call(std::move(call), options, decode_response(std::move(done)));
 }

@@ -119,6 +119,19 @@ class ClientTest : public testing::Test, public HttpClient {
   int completion_count = 0;
 };
 
+TEST_F(ClientTest, SendsLargeValueToItsOwner) {
+  routes.add_keyspaces()->set_name("south");
+  routes.mutable_keyspaces(1)->add_owners(30);
+  connect_client();
+  v1::Mutation& second = *request.add_mutations();
+  second.set_key("south/photo");
+  for (const auto& [value_bytes, expected_url] : {std::pair(1000, kOwner), {100'000, "https://south-6"}}) {
+    second.mutable_put()->set_data(std::string(value_bytes, 'x'));
+    ASSERT_TRUE(commit());
+    EXPECT_EQ(calls.back().first, expected_url);
+  }
+}
+
 TEST_F(ClientTest, SendsOneAttemptToTheOwner) {
   ASSERT_TRUE(commit());
   ASSERT_EQ(calls.size(), 1);
