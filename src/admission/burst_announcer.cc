@@ -18,6 +18,12 @@ void BurstAnnouncer::set_window(NodeId node, size_t bytes) {
     std::erase_if(windows_, [&](const auto& entry) { return entry.second.expiry_time < now; });
 }
 
+size_t BurstAnnouncer::get_site_window(SiteId site) const {
+  size_t bytes = 0;
+  for (const auto& [node, window] : windows_) bytes += window.site == site ? window.bytes : 0;
+  return bytes;
+}
+
 void BurstAnnouncer::send(PeerId peer, Lane lane, wire::PeerMessage message) {
   if (!windows_.empty() && lane == Lane::kData && map_.are_in_different_sites(node_, peer)) {
     if (const size_t bytes = message.ByteSizeLong(); bytes >= kMinBurstBytes) announce_burst(bytes);
@@ -26,10 +32,9 @@ void BurstAnnouncer::send(PeerId peer, Lane lane, wire::PeerMessage message) {
 }
 
 void BurstAnnouncer::announce_burst(size_t bytes) {
-  std::array<double, 2> site_bytes{};
-  for (const auto& [node, window] : windows_) site_bytes.at(window.site) += static_cast<double>(window.bytes);
+  const std::array site_bytes = {get_site_window(0), get_site_window(1)};
   for (const auto& [node, window] : windows_) {
-    const double window_count = static_cast<double>(bytes) / site_bytes[window.site];
+    const double window_count = static_cast<double>(bytes) / static_cast<double>(site_bytes.at(window.site));
     if (window_count < kMinWindowCount) continue;
     wire::PeerMessage notice;
     notice.mutable_burst_notice()->set_window_count(static_cast<float>(window_count));

@@ -26,6 +26,8 @@ class BurstAnnouncer final : public Transport {
 
   // `bytes` is LinkSender::get_active_window() of `node`, which may be this one. It expires unless repeated.
   void set_window(NodeId node, size_t bytes);
+  // The sum of the windows of the nodes in `site`.
+  [[nodiscard]] size_t get_site_window(SiteId site) const;
 
  private:
   struct Window {

@@ -18,7 +18,10 @@ constexpr std::array<double, 4> kWeights = {2048, 128, 64, 4};
 constexpr Duration kMaxTransferWait = 1s;
 constexpr double kMaxWindow = 16 << 20;
 constexpr size_t kMaxFragmentBytes = 64 << 10;
-constexpr int kFragmentsPerWindow = 8;
+// Each fragment and its acknowledgement cost system calls at both ends, but a large one is itself a burst on
+// the link. The site's windows together hold about one round trip.
+constexpr int kFragmentsPerSiteWindow = 12;
+constexpr int kMinFragmentsPerWindow = 3;
 // The fractions by which the window changes per round trip; the decrease is per unit of log(window /
 // weight). For a window of 40 KiB at the first priority, they balance when a quarter of the delays are below
 // the target.
@@ -68,11 +71,11 @@ bool LinkSender::has_room() const {
   if (options_.resync_pacing == ResyncPacing::kDelay &&
       runtime_.get_wall_micros() % (kDrainPeriod / 1us) >= (kDrainPeriod - kDrainDuration) / 1us)
     return false;
-  const Time now = runtime_.now();
-  // Refilling the window would prolong a burst's queue, so single fragments probe it.
-  if (is_behind_burst_ || now < forward_burst_end_time_) return in_flight_.empty();
-  return static_cast<double>(in_flight_bytes_) < window_ || now < reverse_burst_end_time_;
+  if (is_probing()) return in_flight_.empty();
+  return static_cast<double>(in_flight_bytes_) < window_ || runtime_.now() < reverse_burst_end_time_;
 }
+
+bool LinkSender::is_probing() const { return is_behind_burst_ || runtime_.now() < forward_burst_end_time_; }
 
 size_t LinkSender::get_active_window() const {
   return options_.resync_pacing == ResyncPacing::kDelay && is_limiting() ? static_cast<size_t>(window_) : 0;
@@ -84,6 +87,13 @@ Duration LinkSender::get_delay_target() const {
 
 Duration LinkSender::get_window_interval() const {
   return reverse_baselines_.empty() ? 0ns : round_trip_time_.get_minimum() + get_delay_target() / 2;
+}
+
+size_t LinkSender::get_fragment_bytes() const {
+  if (is_probing()) return static_cast<size_t>(kMinWindow);
+  const double bytes =
+      std::min(std::max(site_window_, window_) / kFragmentsPerSiteWindow, window_ / kMinFragmentsPerWindow);
+  return std::min(static_cast<size_t>(std::max(kMinWindow, bytes)), kMaxFragmentBytes);
 }
 
 void LinkSender::handle_burst(double window_count, bool is_forward) {
@@ -125,8 +135,7 @@ void LinkSender::send_fragment() {
                         : std::ranges::min_element(transfers_, {}, get_rank);
   Transfer transfer = std::move(*next);
   transfers_.erase(next);
-  const size_t bytes = std::min({transfer.bytes.size() - transfer.offset, kMaxFragmentBytes,
-                                 static_cast<size_t>(std::max(kMinWindow, window_ / kFragmentsPerWindow))});
+  const size_t bytes = std::min(transfer.bytes.size() - transfer.offset, get_fragment_bytes());
   wire::PeerMessage message;
   *message.mutable_fetch_reply() = transfer.head;
   wire::FetchReply::Fragment& fragment = *message.mutable_fetch_reply()->mutable_fragment();

@@ -29,6 +29,8 @@ class LinkSender {
   // A live message of `window_count` times the site's windows is entering the link, in the direction of the
   // data or of the acknowledgements.
   void handle_burst(double window_count, bool is_forward);
+  // The sum of get_active_window() over the nodes of this site.
+  void set_site_window(size_t bytes) { site_window_ = static_cast<double>(bytes); }
   void tick();
 
   [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
@@ -62,8 +64,11 @@ class LinkSender {
   };
 
   [[nodiscard]] bool has_room() const;
+  // Refilling the window would prolong a burst's queue, so single small fragments probe it.
+  [[nodiscard]] bool is_probing() const;
   void send_fragments();
   void send_fragment();
+  [[nodiscard]] size_t get_fragment_bytes() const;
   [[nodiscard]] Duration get_delay_target() const;
   // Fragments are spaced so that one window takes this long.
   [[nodiscard]] Duration get_window_interval() const;
@@ -80,6 +85,7 @@ class LinkSender {
   size_t in_flight_bytes_ = 0;
   uint64_t next_sequence_;
   double window_;
+  double site_window_ = 0;
   // The latest fragment met a long queue that no notice had announced.
   bool is_behind_burst_ = false;
   RollingMinimum round_trip_time_;

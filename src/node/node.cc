@@ -182,6 +182,9 @@ void Node::send_heartbeats() {
   load_.fill_heartbeat(heartbeat);
   heartbeat.set_link_window_bytes(pacer_.get_link_sender().get_active_window());
   announcer_.set_window(options_.id, heartbeat.link_window_bytes());
+  if (heartbeat.link_window_bytes() != 0)
+    pacer_.get_link_sender().set_site_window(
+        announcer_.get_site_window(get_map().get_node(options_.id).site()));
   leases_.send_heartbeats(heartbeat);
 }
 

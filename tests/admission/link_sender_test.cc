@@ -41,6 +41,7 @@ class SimulatedLink {
     // The same for a write that crosses in both directions, one after the other.
     Duration p99_round_trip_delay{};
     std::vector<double> sender_mbit;
+    double fragments_per_second = 0;
   };
 
   class Sender final : public Transport {
@@ -52,6 +53,7 @@ class SimulatedLink {
     void send(PeerId /*peer*/, Lane /*lane*/, wire::PeerMessage message) override {
       const wire::FetchReply::Fragment& fragment = message.fetch_reply().fragment();
       if (fragment.offset() + fragment.data().size() == fragment.total_bytes()) --reply_count_;
+      ++link_.fragment_count_;
       if (link_.is_cut) return;
       wire::FragmentAck ack;
       ack.set_sequence(fragment.sequence());
@@ -72,6 +74,7 @@ class SimulatedLink {
 
     void tick() {
       sender_.tick();
+      sender_.set_site_window(link_.get_site_window());
       if (!sender_.is_limiting()) reply_count_ = 0;
       add_replies();
       link_.runtime_.schedule(50ms, [this] { tick(); });
@@ -116,9 +119,11 @@ class SimulatedLink {
     start_bytes.reserve(senders.size());
     for (const Sender& sender : senders) start_bytes.push_back(sender.get_sent_bytes());
     live_bytes_ = 0;
+    fragment_count_ = 0;
     live_delays_.clear();
     round_trip_delays_.clear();
     runtime_.run_for(duration);
+    result.fragments_per_second = fragment_count_ / Seconds(duration).count();
     for (size_t index = 0; index < senders.size(); ++index) {
       const double mbit =
           static_cast<double>(senders[index].get_sent_bytes() - start_bytes[index]) * mbit_per_byte;
@@ -148,10 +153,14 @@ class SimulatedLink {
     return idle_time - runtime_.now();
   }
 
+  size_t get_site_window() {
+    size_t bytes = 0;
+    for (Sender& sender : senders) bytes += sender.get_link_sender().get_active_window();
+    return bytes;
+  }
+
   void announce_burst(int direction, double bytes) {
-    double window_sum = 0;
-    for (Sender& sender : senders)
-      window_sum += static_cast<double>(sender.get_link_sender().get_active_window());
+    const auto window_sum = static_cast<double>(get_site_window());
     if (window_sum == 0 || bytes < window_sum / 2) return;
     const Duration delay =
         direction == kForward ? 300us : transmit(kReverse, 0) + options.round_trip_time / 2;
@@ -197,6 +206,7 @@ class SimulatedLink {
   std::mt19937_64 jitter_generator_{runtime_.generate_random()};
   std::array<Time, 2> idle_times_{};
   double live_bytes_ = 0;
+  int fragment_count_ = 0;
   std::vector<Duration> live_delays_;
   std::vector<Duration> round_trip_delays_;
 };
@@ -246,6 +256,11 @@ TEST(LinkSenderTest, BurstNoticesKeepLinkFullAndBoundAddedDelay) {
     EXPECT_GE(result.spare_capacity_fraction, 0.93);
     EXPECT_LE((result.p99_round_trip_delay - baseline.p99_round_trip_delay) / 1us, 600'000 / options.mbit);
   }
+}
+
+TEST(LinkSenderTest, FragmentRateDoesNotGrowWithSenderCount) {
+  const double single_rate = measure_steady_state({.sender_count = 1}).fragments_per_second;
+  EXPECT_LE(measure_steady_state({.sender_count = 4}).fragments_per_second, 1.25 * single_rate);
 }
 
 TEST(LinkSenderTest, FalseBurstNoticeCostsAboutOneRoundTrip) {
