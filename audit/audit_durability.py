@@ -1,10 +1,13 @@
-"""Scenarios that compare the durability in replies with the disks' files, and that leave volumes without a copy."""
+"""Scenarios that compare reported durability with the disks' files, damage files, or leave volumes without a copy."""
 
+import os
+import random
 import re
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext, suppress
+from pathlib import Path
 
 from audit_client import Client
 from audit_history import Json, Transaction, get_time
@@ -15,6 +18,8 @@ from audit_service import hash_key
 RECEIPT_PATTERN = r"(?:north|south|state)/audit/r/[0-9a-f]{16}"
 BLACKOUT_COUNT = 5
 PROBE_COUNT = 150
+DAMAGE_COUNT = 10
+SCRUB_INTERVAL_S = 10
 
 
 def list_receipt_keys(transaction: Transaction) -> list[str]:
@@ -77,6 +82,42 @@ def inspect_disks_after_blackouts(lab: Lab) -> None:
         if differences:
             raise RuntimeError(f"after {fault}, {len(differences)} receipts lack a copy: {differences[:3]}")
     lab.destroy_site(choose(SITES))
+
+
+def damage_file(path: Path, generator: random.Random) -> str:
+    """Deletes or truncates the file, inverts one bit or zeroes one block. Returns a description."""
+    size = len(path.read_bytes().rstrip(b"\0"))
+    action, offset = generator.choice(["delete", "truncate", "invert", "zero"]), generator.randrange(max(size, 1))
+    with path.open("r+b") as file:
+        if action == "delete":
+            path.unlink()
+        elif action == "truncate" or not size:
+            file.truncate(offset)
+        elif action == "invert":
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+        else:
+            os.pwrite(file.fileno(), bytes(min(4096, size - offset)), offset)
+    return f"{action} {path} at {offset} of {size}"
+
+
+def damage_single_files(lab: Lab) -> None:
+    """One file at a time is damaged in one disk group, under a running or stopped node; the other site is destroyed."""
+    choose = lab.random.choice
+    site, other_site = lab.random.sample(SITES, 2)
+    node = f"{site}-0{choose('1234')}"
+    time.sleep(SCRUB_INTERVAL_S)
+    for _ in range(DAMAGE_COUNT):
+        directory, is_stopped = lab.directory / "disks" / node / choose(["d01", "d02"]), lab.random.random() < 0.6
+        pattern = choose(["manifest", "cells/MANIFEST-*", "cells/CURRENT", *["log/*.segment", "cells/*.sst"] * 3])
+        fault = lab.hold_fault(choose(["kill", "power-loss"]), f"node:{node}", duration_s=0.3)
+        # A running node may delete the file first.
+        with fault if is_stopped else nullcontext(), suppress(FileNotFoundError, IndexError):
+            description = damage_file(choose(sorted(directory.glob(pattern))[-3:]), lab.random)
+            lab.close_window(lab.open_window(description))
+        time.sleep(3)
+        lab.wait_until_healthy()
+    time.sleep(2 * SCRUB_INTERVAL_S)
+    lab.destroy_site(other_site)
 
 
 def probe_available_volumes(lab: Lab) -> None:

@@ -13,8 +13,8 @@ from functools import partial
 
 from audit_client import Client
 from audit_contract import COMMITTED, call_method, make_commit
-from audit_history import OK, Json
-from audit_lab import FAULT_DURATION_S, Lab, run_command
+from audit_history import OK, Json, get_time
+from audit_lab import FAULT_DURATION_S, HEALTH_TIMEOUT_S, Lab, run_command
 from audit_load import KEYSPACES
 from audit_transfers import import_rows
 
@@ -144,6 +144,26 @@ def restart_suspended_nodes(lab: Lab) -> None:
     run_admin_command("disk", "replace", "north-01-d01")
     lab.run_fault_command("wipe", "disk:north-01-d01")
     lab.destroy_site("south")
+
+
+def remove_node(lab: Lab) -> None:
+    """A keyspace is added; a node is refused removal, then drained, removed and restarted with its old data."""
+    node = "north-03"
+    lab.run_cli_command("keyspace", "add", "west", "--volumes", "4")
+    lab.wait_until_healthy()
+    lab.run_cli_command("put", "west/key", "added keyspace")
+    lab.run_cli_command("node", "remove", node, expected_code=1)
+    lab.run_cli_command("node", "drain", node)
+    deadline = get_time() + HEALTH_TIMEOUT_S
+    while any(disk.get("replicaCount") for disk in lab.wait_until_healthy()["disks"] if disk["node"] == node):
+        if get_time() > deadline:
+            raise TimeoutError(f"node {node} still holds copies {HEALTH_TIMEOUT_S} s after its drain")
+    lab.run_cli_command("node", "remove", node)
+    time.sleep(3)
+    lab.apply_fault("kill", f"node:{node}", 1)
+    lab.destroy_site("south")
+    if "added keyspace" not in lab.run_cli_command("get", "west/key"):
+        raise RuntimeError("west/key lost its value")
 
 
 def recover_lost_majority(lab: Lab) -> None:

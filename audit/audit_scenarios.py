@@ -10,7 +10,12 @@ from functools import partial
 
 from audit_client import Client
 from audit_contract import call_method, check_contract
-from audit_durability import accept_lost_writes, inspect_disks_after_blackouts, interrupt_all_copies
+from audit_durability import (
+    accept_lost_writes,
+    damage_single_files,
+    inspect_disks_after_blackouts,
+    interrupt_all_copies,
+)
 from audit_history import OK, Json, get_time
 from audit_hot_keys import make_hot_workers, make_pipeline_workers
 from audit_lab import FAULT_DURATION_S, RESTORING_ACTIONS, SITES, Lab
@@ -18,6 +23,7 @@ from audit_load import BANK_PREFIX, KEYSPACES, WIDE_OPERATIONS, make_put, make_t
 from audit_procedures import (
     fill_all_disks,
     recover_lost_majority,
+    remove_node,
     restart_suspended_nodes,
     revoke_certificate,
 )
@@ -276,6 +282,47 @@ def interrupt_pipelines(lab: Lab) -> None:
     lab.destroy_site(choose(SITES))
 
 
+def move_owners_randomly(lab: Lab) -> None:
+    """Sites and nodes are drained, suspended and returned in quick succession under hot keys, with some crashes."""
+    choose = lab.random.choice
+    lab.run_fault_command("slow", "link", "--link-mbit", "200", "--link-rtt-ms", "30")
+    workers = [worker for site in SITES for worker in make_pipeline_workers(lab.cluster, site, "moved", 20)]
+    lab.figures["moves"] = 0
+    with run_workers(workers):
+        for _ in range(RANDOM_STEP_COUNT // 2):
+            site = choose(SITES)
+            node = f"{site}-0{choose('1234')}"
+            kind, name, command, inverse = choose(
+                [
+                    *[("site", site, "drain", "undrain")] * 2,
+                    ("node", node, "drain", "undrain"),
+                    ("node", node, "suspend", "resume"),
+                ]
+            )
+            # A command is refused while it would be unsafe.
+            with suppress(RuntimeError):
+                lab.run_cli_command(kind, command, name)
+                lab.figures["moves"] += 1
+            time.sleep(choose([0.05, 0.2, 0.5, 2]))
+            if lab.random.random() < 0.3:
+                lab.apply_fault(choose(["power-loss", "pause"]), f"node:{choose(SITES)}-0{choose('1234')}", 1)
+            lab.run_cli_command(kind, inverse, name)
+            time.sleep(choose([0.2, 2.5]))
+    lab.destroy_site(choose(SITES))
+
+
+def prolong_outages(lab: Lab) -> None:
+    """A node is paused beyond the 10 minutes after which it is rebuilt; meanwhile the link is cut for 70 s."""
+    with lab.hold_fault("pause", "node:north-02", duration_s=30):
+        lab.apply_fault("cut", "link", 70)
+        time.sleep(530)
+        volumes = lab.get_status()["volumes"]
+        degraded_count = sum(volume.get("healthyCopies", 0) < volume["targetCopies"] for volume in volumes)
+    lab.destroy_site("south")
+    if degraded_count:
+        raise RuntimeError(f"{degraded_count} volumes lacked a copy 630 s after a node's failure; expected none")
+
+
 def measure_failover_gaps(lab: Lab) -> None:
     """Clients pinned to South write nearly every volume at once, and report the longest gap under each fault."""
     commit_times: dict[str, list[float]] = {keyspace: [] for keyspace in KEYSPACES}
@@ -434,11 +481,15 @@ def overlap_random_faults(lab: Lab) -> None:
 
 
 SCENARIOS: dict[str, Callable[[Lab], None]] = {
+    "long-outages": prolong_outages,
     "random": overlap_random_faults,
     "random-controllers": restart_random_controllers,
     "random-durability": inspect_disks_after_blackouts,
     "random-volumes": interrupt_all_copies,
     "random-pipeline": interrupt_pipelines,
+    "random-damage": damage_single_files,
+    "random-moves": move_owners_randomly,
+    "removal": remove_node,
     "accept-loss": accept_lost_writes,
     "overload": overload_survivor,
     "restore": restore_under_faults,

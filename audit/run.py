@@ -12,6 +12,7 @@ from pathlib import Path
 
 from audit_check import Verdict, check_history
 from audit_client import Cluster
+from audit_durability import SCRUB_INTERVAL_S
 from audit_history import Recorder, read_history
 from audit_hot_keys import make_hot_workers
 from audit_lab import Lab, list_failed_assertions, run_lab_command
@@ -19,7 +20,9 @@ from audit_load import make_bulk_workers, make_office_workers, read_back, run_wo
 from audit_scenarios import SCENARIOS
 
 LAB_OPTIONS = "--nodes-per-site 4 --disks-per-node 2 --disk-groups 4 --volumes 8 --link-mbit 200"
-SMALL_STORAGE_OPTIONS = "--write-buffer-mib 4 --cache-mib 2 --log-retention-mib 4 --scrub-interval-s 10"
+SMALL_STORAGE_OPTIONS = (
+    f"--write-buffer-mib 4 --cache-mib 2 --log-retention-mib 4 --scrub-interval-s {SCRUB_INTERVAL_S}"
+)
 # The promises that still apply after an operator has accepted a loss of writes.
 SERVICE_PROMISES = ("explicit-refusal", "honest-status", "counter-gap")
 
@@ -29,16 +32,17 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
     lab_directory, history_path = directory / "lab", directory / "history.jsonl"
     directory.mkdir()
     start = time.monotonic()
+    is_storage_small = options.small_storage or name == "random-damage"
     errors = []
     lab = None
     try:
         lab_options = [*LAB_OPTIONS.split(), "--disk-mode", options.disk_mode, f"--copies-per-site={copies_per_site}"]
-        lab_options += SMALL_STORAGE_OPTIONS.split() if options.small_storage else []
+        lab_options += SMALL_STORAGE_OPTIONS.split() if is_storage_small else []
         run_lab_command(options.lab_binary, lab_directory, "up", *lab_options, f"--link-rtt-ms={options.link_rtt_ms}")
         cluster = Cluster(lab_directory / "client.json", Recorder(history_path))
         lab = Lab(options.lab_binary, lab_directory, cluster, copies_per_site, seed)
         workers = make_office_workers(cluster, options.offices, options.think_time)
-        workers += make_bulk_workers(lab_directory / "client.json") if options.small_storage else []
+        workers += make_bulk_workers(lab_directory / "client.json") if is_storage_small else []
         with run_workers(workers + make_hot_workers(cluster, options.hot_writers, options.think_time)):
             time.sleep(2)
             try:
@@ -71,7 +75,7 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
 
 
 def parse_options(arguments: list[str]) -> argparse.Namespace:
-    scenario_help = "\n".join(f"  {name:16} {scenario.__doc__}" for name, scenario in SCENARIOS.items())
+    scenario_help = "\n".join(f"  {name:19} {scenario.__doc__}" for name, scenario in SCENARIOS.items())
     parser = argparse.ArgumentParser(
         description=__doc__, epilog=f"scenarios:\n{scenario_help}", formatter_class=argparse.RawTextHelpFormatter
     )
