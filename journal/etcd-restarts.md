@@ -103,6 +103,9 @@ memory irrelevant, and to check the one thing that the leader remembers. Each li
 | Entries that the current leader counts as matched | `sendHeartbeat` sends `min(Match, committed)`, and `handleHeartbeat` commits that index without comparing terms: a shorter log panics, and a divergent one commits wrong entries. The leader's `Match` is in `/debug/vars`. A member below it is replaced. Followers acknowledge only after their sync, so a crash never puts one there. |
 | That the membership grew | An image from just after a forced recovery would elect itself. The supervisors share the commit index of the last enlargement, and an earlier log is replaced. |
 
+The first version removed a member as soon as its status failed these checks. A model-written review found that a status can predate a restart, after which `Match`
+exceeds it. The leader now only refuses that attempt, and replaces a member that then asks for it.
+
 One assumption is new: an acknowledgement does not stay in flight while its sender is stopped, restored and started, and the barrier commits.
 
 A member that lost its data still passes through four voters. That window adds nothing now, because a site that fails just before the removal also leaves two members with data.

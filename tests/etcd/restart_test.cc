@@ -57,6 +57,30 @@ TEST_F(RestartTest, InterruptedRestartsOfTwoMembersNeedNoConfirmation) {
   expect_map_survives(kAll);
 }
 
+TEST_F(RestartTest, OutdatedStatusOfARestartedMemberCausesNoReplacement) {
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
+  const uint64_t member_id = get_member_id(kNorth1);
+  kill_controllers({kNorth1});
+  start_controllers({kNorth1});
+  wire::PeerMessage outdated;
+  ASSERT_TRUE(wait_until([&] {
+    *outdated.mutable_supervisor_status() = get_supervisor(kNorth1).make_status();
+    return outdated.supervisor_status().is_join_requested();
+  }));
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  const pid_t pid = get_supervisor(kNorth1).get_member_pid();
+  silent_controller = kNorth1;
+  EXPECT_FALSE(wait_until(
+      [&] {
+        get_supervisor(kWitness).handle_message(kFirstControllerId + kNorth1, outdated);
+        return get_supervisor(kNorth1).get_member_pid() != pid;
+      },
+      3s));
+  silent_controller.reset();
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  EXPECT_EQ(get_member_id(kNorth1), member_id);
+}
+
 TEST_F(RestartTest, MemberRolledBackToAnEarlierTermStartsInTheCurrentTerm) {
   ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
   const uint64_t member_id = get_member_id(kWitness);

@@ -63,31 +63,33 @@ void MembershipManager::read_leader_progress(const std::vector<EtcdMember>& memb
   client_.get_leader_progress(lifetime_.bind([this, members](const Result<EtcdLeaderProgress>& leader) {
     is_busy_ = false;
     if (!leader) return make_step_completion("read the leader's progress")(tl::unexpected(leader.error()));
-    grant_restarts(members, *leader);
+    decide_restarts(members, *leader);
     handle_members(members, leader->commit_index);
   }));
 }
 
-void MembershipManager::grant_restarts(const std::vector<EtcdMember>& members,
-                                       const EtcdLeaderProgress& leader) {
+// A refused member asks for its replacement itself, because its status may be outdated: if it has started
+// since, the leader has matched more entries than that status reports.
+void MembershipManager::decide_restarts(const std::vector<EtcdMember>& members,
+                                        const EtcdLeaderProgress& leader) {
   for (const ControllerSpec& controller : topology_.controllers) {
-    const auto status = evidence_.present.find(controller.id);
+    const auto found = evidence_.present.find(controller.id);
+    if (found == evidence_.present.end()) continue;
+    const wire::SupervisorStatus& status = found->second;
+    if (!status.is_join_requested() || status.needs_replacement()) continue;
     const EtcdMember* member = find_etcd_member(members, controller);
-    if (status == evidence_.present.end() || !status->second.is_join_requested() || member == nullptr ||
-        member->is_learner || member->id != status->second.log_member_id() ||
-        member->peer_url != get_etcd_peer_url(controller) ||
-        !can_restart(evidence_, status->second, leader)) {
-      continue;
-    }
-    spdlog::info("etcd membership: restart {} in term {}", controller.name, leader.term);
     wire::JoinGrant grant;
-    grant.set_attempt_id(status->second.attempt_id());
-    grant.mutable_restart()->set_term(leader.term);
-    grant.mutable_restart()->set_leader_id(leader.leader_id);
+    grant.set_attempt_id(status.attempt_id());
+    if (member != nullptr && !member->is_learner && member->id == status.log_member_id() &&
+        member->peer_url == get_etcd_peer_url(controller) && can_restart(evidence_, status, leader)) {
+      spdlog::info("etcd membership: restart {} in term {}", controller.name, leader.term);
+      grant.mutable_restart()->set_term(leader.term);
+      grant.mutable_restart()->set_leader_id(leader.leader_id);
+      next_step_at_ = runtime_.now() + kRetryDelay;
+    } else {
+      grant.set_is_restart_refused(true);
+    }
     send_grant(evidence_, controller.id, std::move(grant));
-    // It is no candidate for a replacement.
-    status->second.set_is_join_requested(false);
-    next_step_at_ = runtime_.now() + kRetryDelay;
   }
 }
 
@@ -118,7 +120,8 @@ void MembershipManager::begin_replacement(std::vector<EtcdMember> members, uint6
     if (status == evidence_.present.end()) continue;
     // A joining etcd exits if the membership differs from that in its grant.
     if (status->second.phase() == wire::MEMBER_PHASE_JOINING) return;
-    if (status->second.is_join_requested()) candidates.push_back(&controller);
+    if (status->second.is_join_requested() && status->second.needs_replacement())
+      candidates.push_back(&controller);
     if (status->second.has_quorum()) ++live_count;
   }
   if (candidates.empty()) return;

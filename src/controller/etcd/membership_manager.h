@@ -40,7 +40,7 @@ class MembershipManager {
   [[nodiscard]] const wire::SupervisorStatus* find_joiner_status(const StartEvidence& evidence) const;
   void list_members();
   void read_leader_progress(const std::vector<EtcdMember>& members);
-  void grant_restarts(const std::vector<EtcdMember>& members, const EtcdLeaderProgress& leader);
+  void decide_restarts(const std::vector<EtcdMember>& members, const EtcdLeaderProgress& leader);
   void handle_members(const std::vector<EtcdMember>& members, uint64_t commit_index);
   void advance_learner(const EtcdMember& learner);
   void begin_replacement(std::vector<EtcdMember> members, uint64_t commit_index);

@@ -171,8 +171,7 @@ bool has_current_data(const StartEvidence& evidence, const Status& status) {
 
 bool can_restart(const StartEvidence& evidence, const Status& status, const EtcdLeaderProgress& leader) {
   const auto match_index = leader.match_indexes.find(status.log_member_id());
-  if (match_index == leader.match_indexes.end() || status.needs_replacement() ||
-      !has_current_data(evidence, status)) {
+  if (match_index == leader.match_indexes.end() || !has_current_data(evidence, status)) {
     return false;
   }
   // The log equals the leader's up to here. The leader never resends or compares an acknowledged entry, and

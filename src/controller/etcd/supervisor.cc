@@ -390,6 +390,9 @@ void EtcdSupervisor::handle_grant(const wire::JoinGrant& grant) {
       grant.state().generation() != directory_->get_state().generation()) {
     return;
   }
+  if (grant.is_restart_refused() && !std::exchange(needs_replacement_, true))
+    spdlog::warn(
+        "the etcd member needs a replacement: its log is empty, or lacks entries that the leader requires");
   if (grant.has_restart()) restart_member(grant.restart());
   if (grant.has_initial_cluster()) replace_member(grant);
 }
