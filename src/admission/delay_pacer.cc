@@ -29,7 +29,8 @@ constexpr int kMaxPauseFactor = 4;
 // copy keeps the full minimum share.
 constexpr int kOverloadPauseFactor = 16;
 // While any last copy is being repaired, a disk fetches for other volumes only once in this interval. Repairs
-// on different disks share their sources, the nodes' CPUs and the link.
+// on different disks share their sources, the nodes' CPUs and the link. So does a disk whose compactions are
+// behind.
 constexpr Duration kDeferredFetchInterval = 1s;
 
 bool has_last_copy_repair(const ClusterMap& map) {
@@ -153,8 +154,8 @@ void DelayPacer::grant_permits() {
     const ResyncDemand demand = entry->second.first;
     TargetDisk& disk = disks_[demand.target];
     if (is_paced_) {
-      const bool is_deferred = has_last_copy_repair_ && demand.full_copy_count > 1 &&
-                               !is_state_fetch(demand) && !is_replay(demand);
+      const bool is_deferred = (has_last_copy_repair_ || load_.should_defer_resync(demand.target)) &&
+                               demand.full_copy_count > 1 && !is_state_fetch(demand) && !is_replay(demand);
       if (is_deferred && now < disk.deferred_fetch_time) continue;
       if (!has_free_slot(disk.active, demand)) continue;
       if (const Duration wait = std::max(disk.budget.get_wait(now), cpu_budget_.get_wait(now)); wait > 0ns) {

@@ -9,6 +9,10 @@ constexpr Duration kRefusalPeriod = 1s;
 constexpr Duration kCounterActivityPeriod = 2s;
 constexpr int kCpuDelayWeight = 2;
 constexpr int kIdleTargetFactor = 10;
+// Compaction debts at which each class yields. Resynchronization ranks lower, so it must yield first, with
+// room for the writes that it has left in memory.
+constexpr double kResyncDebtLimit = 0.4;
+constexpr double kBatchDebtLimit = 0.8;
 
 bool is_recent(std::optional<Time> time, Time now, Duration period = kCounterActivityPeriod) {
   return time && now - *time < period;
@@ -20,10 +24,12 @@ void LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
   const Time now = runtime_.now();
   local_ = {.cpu = runtime_.get_load().queueing_delay, .link = sample_link(now)};
   has_own_backlog_ = false;
+  resync_blocked_disks_.clear();
   for (const auto& [id, health] : disks) {
+    if (health.compaction_debt >= kResyncDebtLimit) resync_blocked_disks_.insert(id);
     // An evicted disk delays nobody.
     if (map_.get_disk(id).state() != wire::DISK_STATE_UP || health.sync_latency == 0ns) continue;
-    has_own_backlog_ |= health.has_compaction_backlog;
+    has_own_backlog_ |= health.compaction_debt >= kBatchDebtLimit;
     RollingMinimum& baseline = sync_latencies_[id];
     // Group commit turns a backlog into longer syncs. Waiting for one sync in progress is no backlog.
     const Duration excess = baseline.add_sample(health.sync_latency, now);
@@ -61,6 +67,10 @@ bool LoadMonitor::is_batch_work_refused() const {
 
 bool LoadMonitor::has_compaction_backlog() const {
   return has_own_backlog_ || is_recent(peer_backlog_time_, runtime_.now(), kReportLifetime);
+}
+
+bool LoadMonitor::should_defer_resync(DiskId target) const {
+  return resync_blocked_disks_.contains(target) && has_counter_load();
 }
 
 Duration LoadMonitor::sample_link(Time now) {

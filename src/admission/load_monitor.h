@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "admission/delay_window.h"
 #include "admission/rolling_minimum.h"
@@ -47,6 +48,8 @@ class LoadMonitor {
   [[nodiscard]] bool is_batch_work_refused() const;
   // Whether compactions are far behind on a disk of any node.
   [[nodiscard]] bool has_compaction_backlog() const;
+  // Whether further writes to `target`, a disk of this node, would soon cause that and so stop batch work.
+  [[nodiscard]] bool should_defer_resync(DiskId target) const;
   // Whether any node has received a counter request in the last two seconds.
   [[nodiscard]] bool has_counter_load() const;
   // `target` while counters are active anywhere; otherwise there is nobody to protect from queues.
@@ -70,6 +73,7 @@ class LoadMonitor {
   const LeaseTable& leases_;
   Delays local_;
   bool has_own_backlog_ = false;
+  std::set<DiskId> resync_blocked_disks_;
   DelayWindow node_delays_;
   DelayWindow cpu_delays_;
   DelayWindow link_delays_;

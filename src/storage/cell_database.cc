@@ -330,7 +330,7 @@ rocksdb::Status CellDatabase::read_cell(CellSpace space, std::string_view key, b
   return status;
 }
 
-bool CellDatabase::has_compaction_backlog() const { return compaction_monitor_->has_backlog(); }
+double CellDatabase::get_compaction_debt() const { return compaction_monitor_->get_debt(); }
 
 bool CellDatabase::try_read(CellSpace space, std::string_view key, CellValue& value) {
   return read_cell(space, key, false, value).ok();

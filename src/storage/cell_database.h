@@ -55,7 +55,7 @@ struct CellDatabaseOptions {
 std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes);
 
 // One disk's cells and volume headers in RocksDB, without a write-ahead log. Thread-safe. All methods
-// but try_read(), get_sequence(), has_compaction_backlog() and set_expiry_timestamp() block. A checksum
+// but try_read(), get_sequence(), get_compaction_debt() and set_expiry_timestamp() block. A checksum
 // mismatch is kDataLoss.
 class CellDatabase {
  public:
@@ -87,7 +87,7 @@ class CellDatabase {
   Result<> compact_range(const CellRange& range);
   // Makes running and later calls of compact_range() fail soon. Does not block.
   void cancel_compactions() { is_compaction_cancelled_ = true; }
-  [[nodiscard]] bool has_compaction_backlog() const;
+  [[nodiscard]] double get_compaction_debt() const;
 
   const rocksdb::Snapshot* create_snapshot();
   void release_snapshot(const rocksdb::Snapshot* snapshot);

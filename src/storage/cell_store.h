@@ -34,7 +34,7 @@ class CellStore {
   [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
   // The longer of the age of the oldest unapplied write and the wait of the oldest counter read.
   [[nodiscard]] Duration get_queue_delay() const;
-  [[nodiscard]] bool has_compaction_backlog() const { return database_->has_compaction_backlog(); }
+  [[nodiscard]] double get_compaction_debt() const { return database_->get_compaction_debt(); }
   // By how much to space log writes, so that they cannot outrun flushes and compactions for good.
   [[nodiscard]] Duration get_backpressure_delay() const;
   // Returns a blocking task that waits for running work and closes the database. Close the session first.

@@ -3,35 +3,38 @@
 #include <rocksdb/db.h>
 #include <rocksdb/listener.h>
 
+#include <algorithm>
 #include <atomic>
 
 namespace twinstore {
 
-// Tells when compactions are so far behind that RocksDB is halfway to stalling writes. Until the stall, no
-// queue shows that a disk takes more writes than it can sustain. Thread-safe.
+// Tells how far compactions are behind. Until RocksDB stalls writes, no queue shows that a disk takes more
+// writes than it can sustain. Thread-safe.
 class CompactionMonitor final : public rocksdb::EventListener {
  public:
-  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
+  // As a fraction of the backlog at which writes stall.
+  [[nodiscard]] double get_debt() const { return debt_; }
 
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo&) override {
-    update_backlog(*database);
+    update_debt(*database);
   }
   void OnCompactionCompleted(rocksdb::DB* database, const rocksdb::CompactionJobInfo&) override {
-    update_backlog(*database);
+    update_debt(*database);
   }
 
  private:
-  void update_backlog(rocksdb::DB& database) {
+  void update_debt(rocksdb::DB& database) {
     std::string file_count = "0";
     uint64_t pending_bytes = 0;
     database.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count);
     database.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes, &pending_bytes);
     const rocksdb::Options options = database.GetOptions();
-    has_backlog_ = std::stoi(file_count) >= options.level0_slowdown_writes_trigger / 2 ||
-                   pending_bytes >= options.soft_pending_compaction_bytes_limit / 2;
+    debt_ = std::max(std::stod(file_count) / options.level0_slowdown_writes_trigger,
+                     static_cast<double>(pending_bytes) /
+                         static_cast<double>(options.soft_pending_compaction_bytes_limit));
   }
 
-  std::atomic<bool> has_backlog_ = false;
+  std::atomic<double> debt_ = 0;
 };
 
 }  // namespace twinstore

@@ -49,7 +49,7 @@ class DirectoryStore final : public DiskStore {
     DiskHealth health = log_.get_health();
     health.error = options_.session->get_error();
     health.queue_delay = std::max(health.queue_delay, cells_.get_queue_delay());
-    health.has_compaction_backlog = cells_.has_compaction_backlog();
+    health.compaction_debt = cells_.get_compaction_debt();
     health.used_bytes = options_.disk->get_used_bytes();
     health.capacity_bytes = get_capacity_bytes();
     health.quarantined_bytes = quarantined_bytes_;

@@ -102,8 +102,8 @@ struct DiskHealth {
   Duration sync_latency{};
   // How long work currently waits in the disk's queues.
   Duration queue_delay{};
-  // The disk takes more writes than it can sustain, although none waits yet.
-  bool has_compaction_backlog = false;
+  // The backlog of compactions, as a fraction of the one that stalls writes.
+  double compaction_debt = 0;
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
   // Damaged files that only an operator removes, as of when the disk was opened. Part of `used_bytes`.

@@ -141,7 +141,7 @@ TEST_P(AdmissionTest, DefersBatchWorkBesideCountersWhileCompactionsAreBehindOnAn
   update.mutable_disks(0)->set_state(wire::DISK_STATE_UP);
   ClusterMap().stamp_update(update);
   ASSERT_TRUE(map.apply(update));
-  disks[1] = {.sync_latency = 1ms, .has_compaction_backlog = true};
+  disks[1] = {.sync_latency = 1ms, .compaction_debt = 0.8};
   run_counters(kInterval, 1, 0ms);
   offer_request({.priority = WorkClass::kBatch});
   wire::Heartbeat heartbeat;

@@ -42,7 +42,8 @@ class DelayPacerTest : public testing::Test {
       runtime.run_for(50ms);
       load.record_counter_request();
       if (is_batch_work_refused) load.record_batch_refusal();
-      load.sample({{1, {.sync_latency = 1ms, .queue_delay = disk_delay + 1ms}}});
+      load.sample(
+          {{1, {.sync_latency = 1ms, .queue_delay = disk_delay + 1ms, .compaction_debt = compaction_debt}}});
       pacer.adjust();
     }
     return static_cast<double>(pacer.get_fetched_bytes() - start_bytes) / 5e6;
@@ -57,6 +58,7 @@ class DelayPacerTest : public testing::Test {
   std::map<DiskId, std::shared_ptr<ResyncPermit>> active_permits;
   Duration source_cpu_delay{};
   Duration disk_delay{};
+  double compaction_debt = 0;
   bool crosses_link = false;
   DiskId source = 3;
   int finished_count = 0;
@@ -124,6 +126,15 @@ TEST_F(DelayPacerTest, YieldsFurtherWhileBatchWorkIsRefused) {
   fetch_forever();
   is_batch_work_refused = true;
   EXPECT_NEAR(measure_rate(3ms), 3.2, 0.5);
+  EXPECT_GT(measure_rate(0ms), 50);
+}
+
+TEST_F(DelayPacerTest, YieldsToCompactionDebtBeforeBatchWorkDoes) {
+  fetch_forever();
+  compaction_debt = 0.5;
+  EXPECT_NEAR(measure_rate(0ms), 0.26, 0.06);
+  EXPECT_FALSE(load.has_compaction_backlog());
+  compaction_debt = 0.2;
   EXPECT_GT(measure_rate(0ms), 50);
 }
 

@@ -7,7 +7,7 @@
 namespace twinstore {
 namespace {
 
-TEST(CompactionMonitorTest, ReportsBacklogFromHalfOfStallTriggerUntilCompaction) {
+TEST(CompactionMonitorTest, ReportsFractionOfStallTriggerUntilCompaction) {
   const TemporaryDirectory directory;
   const auto monitor = std::make_shared<CompactionMonitor>();
   rocksdb::Options options;
@@ -24,10 +24,10 @@ TEST(CompactionMonitorTest, ReportsBacklogFromHalfOfStallTriggerUntilCompaction)
   };
   for (int file_count = 1; file_count <= 3; ++file_count) {
     ASSERT_TRUE(database->Put({}, "key", "value").ok() && database->Flush({}).ok() && wait_for_jobs());
-    EXPECT_EQ(monitor->has_backlog(), file_count == 3);
+    EXPECT_DOUBLE_EQ(monitor->get_debt(), file_count / 6.0);
   }
   ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).ok() && wait_for_jobs());
-  EXPECT_FALSE(monitor->has_backlog());
+  EXPECT_EQ(monitor->get_debt(), 0);
 }
 
 }  // namespace
