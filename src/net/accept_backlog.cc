@@ -6,7 +6,10 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kCountHalfLife = 2s;
-constexpr double kMinCloseCount = 0.25;
+// A source whose counts have decayed below this is removed.
+constexpr double kMinEventCount = 0.25;
+// A source that closes more connections than this fraction of its handshakes is reconnecting.
+constexpr double kMaxCloseFraction = 0.5;
 // Of an equal share. Light sources together leave the rest to the ranked ones.
 constexpr double kLightShare = 0.5;
 
@@ -17,18 +20,18 @@ void AcceptBacklog::push_task(uint32_t source_hash, Task task) {
   decay_counts(now);
   if (light_entries_.size() + ranked_entries_.size() == kMaxTaskCount)
     drop_oldest_entry(ranked_entries_.empty() ? light_entries_ : ranked_entries_);
+  ++sources_[source_hash].arrival_count;
   Entry entry{now, source_hash, std::move(task)};
   if (!is_light(source_hash)) return add_ranked_entry(++entry_count_, std::move(entry));
   light_entries_.emplace(++entry_count_, std::move(entry));
 }
 
 bool AcceptBacklog::is_light(uint32_t source_hash) const {
-  // A source that is not served closes few connections, but has not changed its behaviour.
-  const auto waiting = recent_entries_.lower_bound({source_hash, 0});
-  if (waiting != recent_entries_.end() && waiting->first == source_hash) return false;
-  const auto closes = close_counts_.find(source_hash);
-  return closes == close_counts_.end() ||
-         closes->second * static_cast<double>(close_counts_.size()) <= kLightShare * handshake_count_;
+  const auto entry = sources_.find(source_hash);
+  if (entry == sources_.end()) return true;
+  const SourceCounts& source = entry->second;
+  return source.close_count <= kMaxCloseFraction * source.handshake_count ||
+         source.arrival_count * static_cast<double>(sources_.size()) <= kLightShare * handshake_count_;
 }
 
 void AcceptBacklog::add_ranked_entry(uint64_t number, Entry entry) {
@@ -47,15 +50,18 @@ void AcceptBacklog::drop_oldest_entry(Entries& entries) {
 
 void AcceptBacklog::record_close(uint32_t source_hash) {
   decay_counts(runtime_.now());
-  ++close_counts_[source_hash];
+  ++sources_[source_hash].close_count;
 }
 
 void AcceptBacklog::decay_counts(Time now) {
   if (now - decay_time_ < kCountHalfLife) return;
   const double factor = std::exp2(-1.0 * (now - std::exchange(decay_time_, now)) / kCountHalfLife);
   handshake_count_ *= factor;
-  for (auto& [source_hash, count] : close_counts_) count *= factor;
-  absl::erase_if(close_counts_, [](const auto& entry) { return entry.second < kMinCloseCount; });
+  for (auto& [source_hash, source] : sources_)
+    source = {factor * source.arrival_count, factor * source.handshake_count, factor * source.close_count};
+  absl::erase_if(sources_, [](const auto& entry) {
+    return entry.second.arrival_count + entry.second.close_count < kMinEventCount;
+  });
 }
 
 void AcceptBacklog::run_next_task() {
@@ -73,6 +79,7 @@ void AcceptBacklog::run_next_task() {
   ++handshake_count_;
   const Entry entry = has_light_task() ? take_entry(light_entries_, light_entries_.begin())
                                        : take_entry(ranked_entries_, select_ranked_entry(now));
+  ++sources_[entry.source_hash].handshake_count;
   entry.task();
 }
 

@@ -14,7 +14,7 @@ namespace twinstore {
 // Before the handshake only the source address is known. A transaction takes several requests, so under
 // overload a choice at random completes few transactions. The order is therefore
 // (journal/admission-control.md):
-// 1. light sources, which keep their connections or close less than their share, oldest connection first;
+// 1. light sources, which keep their connections or open less than their share, oldest connection first;
 // 2. recent connections, by a rank of their source that all nodes compute alike, and that rotates;
 // 3. the others, whose clients have probably retried by now, newest first.
 class AcceptBacklog {
@@ -43,6 +43,11 @@ class AcceptBacklog {
     uint32_t source_hash;
     Task task;
   };
+  struct SourceCounts {
+    double arrival_count = 0;
+    double handshake_count = 0;
+    double close_count = 0;
+  };
   // By a number that grows in order of arrival.
   using Entries = std::map<uint64_t, Entry>;
 
@@ -59,8 +64,8 @@ class AcceptBacklog {
   Entries ranked_entries_;
   // The source hashes and numbers of the ranked entries that may still be recent.
   std::set<std::pair<uint32_t, uint64_t>> recent_entries_;
-  // These halve periodically. Closed connections are by source hash.
-  absl::flat_hash_map<uint32_t, double> close_counts_;
+  // These counts halve periodically. The key is the source hash.
+  absl::flat_hash_map<uint32_t, SourceCounts> sources_;
   double handshake_count_ = 0;
   Time decay_time_{};
 };

@@ -79,15 +79,35 @@ TEST_F(AcceptBacklogTest, WaitingConnectionsLosePrecedenceWhenTheirSourceReconne
   EXPECT_THAT(served_labels, ElementsAre(2, 1));
 }
 
+TEST_F(AcceptBacklogTest, FirstCloseRanksSourceThatOpensMoreThanItsShare) {
+  for (int index = 0; index < 100; ++index) push_connection(UINT32_MAX, 100);
+  run_tasks(100);
+  for (int index = 0; index < 100; ++index) push_connection(0, 0);
+  run_tasks(1);
+  backlog.record_close(0);
+  push_connection(UINT32_MAX, 101);
+  run_tasks(1);
+  EXPECT_EQ(served_labels.back(), 101);
+}
+
+TEST_F(AcceptBacklogTest, SourceThatReconnectsRarelyGoesFirst) {
+  push_storm(20);
+  run_tasks(100);
+  backlog.record_close(UINT32_MAX);
+  push_connection(UINT32_MAX, 100);
+  run_tasks(1);
+  EXPECT_EQ(served_labels.back(), 100);
+}
+
 TEST_F(AcceptBacklogTest, SourceStaysRankedWhileItsConnectionsWait) {
   push_storm(1);
   for (int round = 0; round < 50; ++round) {
     push_connection(get_hash(0), 0);
     run_tasks(1);
     backlog.record_close(get_hash(0));
+    push_connection(get_hash(kSourceCount - 1), kSourceCount - 1);
+    EXPECT_FALSE(backlog.has_light_task());
   }
-  push_connection(get_hash(kSourceCount - 1), kSourceCount - 1);
-  EXPECT_FALSE(backlog.has_light_task());
 }
 
 TEST_F(AcceptBacklogTest, ServesOldConnectionsLastAndExpiresThem) {
