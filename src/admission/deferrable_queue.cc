@@ -1,6 +1,7 @@
 #include "admission/deferrable_queue.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace twinstore {
 namespace {
@@ -8,8 +9,10 @@ namespace {
 // In cost units per second.
 constexpr double kMinimumRate = 100;
 constexpr double kInitialRate = 10000;
-// Slow, because the standing delay shows the effect of a large request only 250 ms later.
-constexpr double kRateIncrease = 0.04;
+// Per interval, at zero delay and at the target. The first restores a budget soon after a stall. The second
+// is small, because the standing delay shows the effect of a large request only 250 ms later.
+constexpr double kMaxRateIncrease = 0.16;
+constexpr double kMinRateIncrease = 0.01;
 // A refused commit wastes the reads before it, so commits may overdraw the budget by this many requests.
 constexpr double kCommitOverdraft = 2;
 
@@ -34,7 +37,8 @@ DeferrableQueue::DeferrableQueue(AdmissionLaw law, Duration target, Runtime& run
       target_(target),
       runtime_(runtime),
       load_(load),
-      budget_(kMinimumRate, kInitialRate, kRateIncrease) {}
+      budget_(kMinimumRate, kInitialRate),
+      idle_cost_limit_(kMaxIdleActiveCost) {}
 
 Time DeferrableQueue::get_latest_start(Time deadline) const {
   const bool is_busy = load_.has_counter_load() || active_count_ > 0;
@@ -62,7 +66,7 @@ void DeferrableQueue::push_request(bool is_commit, Time deadline, StartTask task
 bool DeferrableQueue::can_start(bool is_commit) {
   if (load_.are_counters_refused() || active_count_ >= kMaxActiveCount) return false;
   if (!load_.has_counter_load())
-    return active_cost_ < kMaxIdleActiveCost && load_.get_cluster_delay() <= kIdleTarget;
+    return active_cost_ < idle_cost_limit_ && load_.get_cluster_delay() <= kIdleTarget;
   if (active_cost_ >= kMaxActiveCost || load_.has_compaction_backlog()) return false;
   return law_ == AdmissionLaw::kRate ? get_budget_wait(is_commit, 0) <= 0ns
                                      : load_.get_weighted_delay() <= target_;
@@ -86,7 +90,9 @@ void DeferrableQueue::start_requests(bool is_paused) {
 void DeferrableQueue::adjust() {
   // Without this refill, the debt of the last request would keep the rate growing until the next one.
   budget_.get_wait(runtime_.now());
-  budget_.adjust(load_.get_weighted_delay(), target_);
+  const Duration delay = load_.get_weighted_delay();
+  budget_.adjust(delay, target_, std::lerp(kMaxRateIncrease, kMinRateIncrease, Seconds(delay) / target_));
+  if (load_.has_counter_load()) idle_cost_limit_ = kMaxActiveCost;
   peak_latency_ -= peak_latency_ / 100;
 }
 
@@ -98,6 +104,7 @@ void DeferrableQueue::charge(double cost) {
 void DeferrableQueue::finish_request(double charged_cost, double real_cost, Duration latency) {
   charge(real_cost - charged_cost);
   active_cost_ = --active_count_ == 0 ? 0 : active_cost_ - real_cost;
+  idle_cost_limit_ = std::min(idle_cost_limit_ + real_cost, kMaxIdleActiveCost);
   mean_cost_ += (real_cost - mean_cost_) / 8;
   peak_latency_ = std::max(peak_latency_, latency);
 }

@@ -50,6 +50,9 @@ class DeferrableQueue {
   Runtime& runtime_;
   const LoadMonitor& load_;
   RateBudget budget_;
+  // On `active_cost_`, without counters. After they stop it grows by the cost of each finished request, so
+  // that `peak_latency_` rises before the work in progress can make a request miss its deadline.
+  double idle_cost_limit_;
   // By whether the request is a read, and then in order of arrival.
   std::multimap<bool, Entry> entries_;
   // Of the requests that have started.

@@ -28,11 +28,11 @@ void RateBudget::charge(double cost) {
   was_exhausted_ |= balance_ < 0;
 }
 
-void RateBudget::adjust(Duration delay, Duration target) {
+void RateBudget::adjust(Duration delay, Duration target, double increase) {
   if (delay > target) {
     rate_ *= 1 - std::min(kMaxDecrease, kDecrease * (Seconds(delay) / target));
   } else if (was_exhausted_) {
-    rate_ *= 1 + increase_;
+    rate_ *= 1 + increase;
   } else {
     rate_ += kIdleDrift * (initial_rate_ - rate_);
   }

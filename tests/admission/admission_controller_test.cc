@@ -196,6 +196,22 @@ TEST_P(AdmissionTest, DefersBatchWorkUnderDelayAndResumesIt) {
   EXPECT_GE(run_deferrable(WorkClass::kBatch, 10s, 0ms), 180);
 }
 
+TEST_P(AdmissionTest, RestoresBudgetSoonAfterStall) {
+  run_deferrable(WorkClass::kReport, 500ms, 100ms);
+  run_deferrable(WorkClass::kReport, 2s, 200us);
+  EXPECT_GE(run_deferrable(WorkClass::kReport, 1s, 200us), 10);
+}
+
+TEST_P(AdmissionTest, RaisesWorkInProgressGraduallyAfterCountersStop) {
+  run_counters(kInterval, 1, 0ms);
+  run_counters(3s, 0, 0ms);
+  for (int index = 0; index < 30; ++index) offer_request({.priority = WorkClass::kBatch});
+  for (const size_t expected_count : {1, 2, 4, 8}) {
+    EXPECT_EQ(std::exchange(started_tickets, {}).size(), expected_count);
+    runtime.run_for(1ms);
+  }
+}
+
 TEST_P(AdmissionTest, DoesNotGrowBudgetBetweenRareRequests) {
   run_deferrable(WorkClass::kBatch, kInterval, 0ms);
   run_counters(10s, 1, 0ms);
