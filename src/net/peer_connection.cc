@@ -9,6 +9,8 @@ namespace {
 constexpr int kBulkTimeoutFactor = 3;
 // Bounds a handshake that makes progress slowly.
 constexpr int kSetUpTimeoutFactor = 10;
+// An acknowledgement waits at least one whole tick, because a message usually replaces it by then.
+constexpr int kAcknowledgementTickCount = 2;
 
 }  // namespace
 
@@ -32,7 +34,7 @@ void PeerConnection::send(const google::protobuf::MessageLite& message, size_t s
   encode_frame_header(size, output);
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output + kFrameHeaderBytes));
   is_answer_expected_ = true;
-  is_acknowledgement_due_ = false;
+  unanswered_tick_count_.reset();
 }
 
 void PeerConnection::send_hello() {
@@ -42,6 +44,7 @@ void PeerConnection::send_hello() {
   hello.set_receiver(peer_);
   hello.set_lane(static_cast<uint32_t>(lane_));
   send(hello, hello.ByteSizeLong());
+  has_sent_hello_ = true;
 }
 
 void PeerConnection::handle_handshake() {
@@ -57,7 +60,7 @@ void PeerConnection::handle_data(std::string_view data) {
   // Any byte answers what was sent so far; anything but acknowledgements needs an answer in turn.
   is_answer_expected_ = !is_ready_;
   if (data.find_first_not_of('\0') != std::string_view::npos || decoder_.has_partial_frame()) {
-    is_acknowledgement_due_ = true;
+    unanswered_tick_count_ = unanswered_tick_count_.value_or(0);
   }
   Result<> frame_result;
   const Result<> decode_result = decoder_.decode(data, [&](std::string_view payload) {
@@ -94,6 +97,8 @@ Result<> PeerConnection::handle_hello_frame(std::string_view payload) {
     return make_error(ErrorCode::kFailedPrecondition, "the hello is for peer {} and lane {}; this is peer {}",
                       hello.receiver(), hello.lane(), options_.id);
   }
+  if (!is_dialled_ && !owner_.can_accept_hello(*stream_->get_peer_id(), static_cast<Lane>(hello.lane())))
+    return {};
   is_ready_ = true;
   is_answer_expected_ = false;
   if (!is_dialled_) {
@@ -107,8 +112,9 @@ Result<> PeerConnection::handle_hello_frame(std::string_view payload) {
 
 void PeerConnection::handle_tick() {
   if (is_closed_ || stream_->is_handshake_queued()) return;
-  if (is_ready_ && std::exchange(is_acknowledgement_due_, false) && stream_->get_unsent_bytes() == 0) {
-    encode_frame_header(0, stream_->append_output(kFrameHeaderBytes));
+  if (is_ready_ && unanswered_tick_count_ && ++*unanswered_tick_count_ >= kAcknowledgementTickCount) {
+    unanswered_tick_count_.reset();
+    if (stream_->get_unsent_bytes() == 0) encode_frame_header(0, stream_->append_output(kFrameHeaderBytes));
   }
   const uint64_t received_bytes = stream_->get_received_bytes();
   const bool has_received = std::exchange(received_bytes_at_tick_, received_bytes) != received_bytes;

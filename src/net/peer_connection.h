@@ -19,6 +19,8 @@ class PeerConnection final : private TlsStream::Observer {
   class Owner {
    public:
     virtual ~Owner() = default;
+    // Whether to answer the hello of a connection that `peer` dialled. An unanswered one times out.
+    virtual bool can_accept_hello(PeerId peer, Lane lane) = 0;
     virtual void handle_hello(PeerConnection& connection) = 0;
     virtual void deliver_message(PeerId sender, wire::PeerMessage& message) = 0;
     virtual void handle_failure(PeerConnection& connection, const std::string& reason) = 0;
@@ -42,8 +44,10 @@ class PeerConnection final : private TlsStream::Observer {
   [[nodiscard]] PeerId get_peer() const { return peer_; }
   [[nodiscard]] Lane get_lane() const { return lane_; }
   [[nodiscard]] bool is_dialled() const { return is_dialled_; }
+  [[nodiscard]] bool has_sent_hello() const { return has_sent_hello_; }
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool has_input_ended() const { return stream_->has_input_ended(); }
   [[nodiscard]] size_t get_unsent_bytes() const { return stream_->get_unsent_bytes(); }
 
  private:
@@ -61,11 +65,13 @@ class PeerConnection final : private TlsStream::Observer {
   PeerId peer_ = 0;
   Lane lane_ = Lane::kControl;
   bool is_dialled_ = false;
+  bool has_sent_hello_ = false;
   bool is_ready_ = false;
   bool is_closed_ = false;
 
   bool is_answer_expected_ = true;
-  bool is_acknowledgement_due_ = false;
+  // Ticks since the oldest received message that nothing has been sent after.
+  std::optional<int> unanswered_tick_count_;
   uint64_t received_bytes_at_tick_ = 0;
   // Ticks, not elapsed time, so that a pause of this process does not fail its connections.
   int silent_tick_count_ = 0;

@@ -16,8 +16,8 @@ constexpr Duration kLogInterval = 10s;
 // Several times the 3,000 lanes that the largest topology can open at once.
 constexpr size_t kMaxConnectionCount = 12000;
 
-// The state of one lane to one peer. Usually both ends share one connection. If they dial at the same
-// time, each sends on the one that it dialled.
+// The state of one lane to one peer. Both ends share one connection, even if they dial at the same time:
+// TCP's acknowledgements then travel with the replies, which halves the packets (journal/scale.md).
 struct Channel {
   // Carries outgoing messages. It may still be connecting, or equal `accepted`.
   PeerConnection* sender = nullptr;
@@ -164,6 +164,12 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     }));
   }
 
+  // When two hellos cross, only the one from the lower id is answered.
+  bool can_accept_hello(PeerId peer, Lane lane) override {
+    const PeerConnection* sender = peers_[peer].get_channel(lane).sender;
+    return peer < options_.id || !sender || !sender->has_sent_hello() || sender->is_ready();
+  }
+
   void handle_hello(PeerConnection& connection) override {
     // Its handshake may have started before the last reload.
     connection.close_if_revoked();
@@ -172,6 +178,8 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     if (!connection.is_dialled()) {
       // The peer dials only after it has abandoned its previous connection.
       if (PeerConnection* previous = std::exchange(channel.accepted, &connection)) drop_connection(*previous);
+      // This end's own dial has carried no message yet.
+      if (channel.sender && !channel.sender->is_ready()) drop_connection(*channel.sender);
     }
     open_channel(connection.get_peer(), connection.get_lane());
   }
@@ -181,7 +189,9 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   }
 
   void handle_failure(PeerConnection& connection, const std::string& reason) override {
-    log_warning(connection.get_peer(), reason);
+    // A peer abandons its dial when this end's succeeds first, which is no fault.
+    if (connection.get_peer() != 0 || !connection.has_input_ended())
+      log_warning(connection.get_peer(), reason);
     drop_connection(connection);
   }
 

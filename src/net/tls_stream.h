@@ -71,6 +71,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
   // Whether the next handshake step waits for this process, not for the other end.
   [[nodiscard]] bool is_handshake_queued() const { return is_handshake_queued_; }
+  // Whether a read has found the socket closed or reset.
+  [[nodiscard]] bool has_input_ended() const { return read_error_.has_value(); }
   [[nodiscard]] std::optional<PeerId> get_peer_id() const;
   [[nodiscard]] bool is_peer_revoked() const;
   // Null unless the server has sent a resumption ticket.

@@ -53,6 +53,7 @@ class StallingProxy {
 
   bool is_cut = false;
   int connection_count = 0;
+  size_t forwarded_bytes = 0;
 
  private:
   void forward_bytes(TcpSocket& source, TcpSocket& destination) {
@@ -60,6 +61,7 @@ class StallingProxy {
       if (is_cut) return;
       std::array<char, 4096> buffer;
       const size_t size = source.read_some(boost::asio::buffer(buffer), error);
+      forwarded_bytes += size;
       if (!error) boost::asio::write(destination, boost::asio::buffer(buffer, size), error);
       if (!error) forward_bytes(source, destination);
     }));
@@ -127,6 +129,29 @@ TEST_F(PeerTransportTest, DeliversInOrderWhenBothEndsDialAtOnce) {
   EXPECT_EQ(second.numbers, expected);
   EXPECT_EQ(first.last_sender, 2);
   EXPECT_EQ(second.last_sender, 1);
+}
+
+TEST_F(PeerTransportTest, SharesOneConnectionWhenBothEndsDialAtOnce) {
+  StallingProxy proxy_to_first(loop, first.transport->get_port());
+  StallingProxy proxy_to_second(loop, second.transport->get_port());
+  first.transport->set_peer_address(2, proxy_to_second.get_address());
+  second.transport->set_peer_address(1, proxy_to_first.get_address());
+  const std::string payload(20000, 'x');
+  first.send_number(2, 1, Lane::kData, payload);
+  second.send_number(1, 1, Lane::kData, payload);
+  ASSERT_TRUE(wait_until([&] { return first.numbers.size() == 1 && second.numbers.size() == 1; }));
+  EXPECT_GT(std::max(proxy_to_first.forwarded_bytes, proxy_to_second.forwarded_bytes), 2 * payload.size());
+}
+
+TEST_F(PeerTransportTest, UsesThePeersConnectionWhileItsOwnDialStalls) {
+  StallingProxy proxy(loop, second.transport->get_port());
+  proxy.is_cut = true;
+  start_endpoint(first, "north-01", {.id = 1, .stall_timeout = 1h});
+  first.transport->set_peer_address(2, proxy.get_address());
+  second.transport->set_peer_address(1, first.get_address());
+  first.send_number(2, 1);
+  second.send_number(1, 2);
+  EXPECT_TRUE(wait_until([&] { return first.numbers.size() == 1 && second.numbers.size() == 1; }));
 }
 
 TEST_F(PeerTransportTest, RepliesOnTheAcceptedConnectionWithoutAnAddress) {
