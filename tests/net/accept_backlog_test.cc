@@ -124,6 +124,59 @@ TEST_F(AcceptBacklogTest, ServesOldConnectionsLastAndExpiresThem) {
   EXPECT_TRUE(backlog.is_empty());
 }
 
+class BlockedSourcesTest : public AcceptBacklogTest {
+ protected:
+  static constexpr uint32_t kStormSourceCount = 60;
+  static constexpr Duration kInterval = 250ms;
+
+  // In each interval every source that is not blocked connects once, and `capacity` connections are served.
+  void run_storm(Duration duration, int capacity) {
+    for (const Time end = runtime.now() + duration; runtime.now() < end;) {
+      for (uint32_t index = 0; index < kStormSourceCount; ++index) {
+        if (!is_blocked(get_storm_hash(index))) push_connection(get_storm_hash(index), index);
+      }
+      const size_t first_index = served_labels.size();
+      run_tasks(capacity);
+      for (size_t index = first_index; index < served_labels.size(); ++index)
+        backlog.record_close(get_storm_hash(served_labels[index]));
+      runtime.advance_time(kInterval);
+      blocked_hashes = backlog.update_blocked_sources();
+    }
+  }
+
+  static uint32_t get_storm_hash(uint32_t index) { return index * (UINT32_MAX / kStormSourceCount); }
+  [[nodiscard]] bool is_blocked(uint32_t hash) const { return std::ranges::count(blocked_hashes, hash) > 0; }
+
+  std::vector<uint32_t> blocked_hashes;
+};
+
+TEST_F(BlockedSourcesTest, BlocksMostUnservedSourcesAndServesAllEqually) {
+  run_storm(10s, 10);
+  served_labels.clear();
+  for (const Time end = runtime.now() + AcceptBacklog::kRotationPeriod; runtime.now() < end;) {
+    run_storm(kInterval, 10);
+    EXPECT_NEAR(blocked_hashes.size(), kStormSourceCount - 10 - AcceptBacklog::kStandbySourceCount, 4);
+  }
+  for (uint32_t index = 0; index < kStormSourceCount; ++index)
+    EXPECT_NEAR(std::ranges::count(served_labels, index), 80, 2) << index;
+}
+
+TEST_F(BlockedSourcesTest, NeverBlocksSourceThatKeepsItsConnections) {
+  run_storm(10s, 10);
+  const uint32_t hash = blocked_hashes.front() - 1;
+  for (int index = 0; index < 100; ++index) push_connection(hash, 0);
+  run_storm(2s, 0);
+  EXPECT_FALSE(blocked_hashes.empty());
+  EXPECT_FALSE(is_blocked(hash));
+}
+
+TEST_F(BlockedSourcesTest, UnblocksAllSourcesSoonAfterLoadFalls) {
+  run_storm(10s, 10);
+  ASSERT_FALSE(blocked_hashes.empty());
+  runtime.advance_time(1s);
+  EXPECT_THAT(backlog.update_blocked_sources(), testing::IsEmpty());
+}
+
 TEST_F(AcceptBacklogTest, FullBacklogDropsOldestConnectionOfReconnectingSource) {
   push_connection(UINT32_MAX, 100);
   push_storm(AcceptBacklog::kMaxTaskCount / kSourceCount);
