@@ -104,5 +104,6 @@ def check_history(history: History) -> Verdict:
         "deferrable_deadline_exceeded": deferrable_results["deadline_exceeded"],
         "max_staleness_s": max(map(get_staleness_s, scans), default=0),
         "gap_s": round(gap_s, 1),
+        "gap_start": round(gap_start, 1),
     }
     return Verdict(dict(violations), figures)

@@ -27,6 +27,7 @@ from audit_procedures import (
     restart_suspended_nodes,
     revoke_certificate,
 )
+from audit_programs import increment_with_library, post_alerts
 from audit_service import is_snapshot_refusal, measure_gap
 from audit_transfers import (
     back_up_under_faults,
@@ -406,12 +407,29 @@ def replace_controllers(lab: Lab) -> None:
     lab.destroy_site("south")
 
 
-def restart_random_controllers(lab: Lab) -> None:
+def damage_controller(lab: Lab, action: str, target: str) -> None:
+    """The lab keeps no snapshot of an empty controller, so a rollback to one is a wipe."""
+    try:
+        lab.run_fault_command(action, target)
+    except RuntimeError as error:
+        if "has no snapshot" not in str(error):
+            raise
+        lab.run_fault_command("wipe", target)
+
+
+def restart_random_controllers(lab: Lab, has_rollbacks: bool = False) -> None:
     """Up to three controllers at a time are killed or paused, also during replacements; the quorum must return."""
     choose = lab.random.choice
     active_faults: dict[str, str] = {}
+    damaged_target = f"controller:{choose(CONTROLLERS)}" if has_rollbacks else ""
+    if has_rollbacks:
+        lab.run_fault_command("snapshot", damaged_target)
     with lab.allow_outage("fewer than three controllers may vote"):
         for _ in range(2 * RANDOM_STEP_COUNT):
+            if has_rollbacks and lab.random.random() < 0.3 and active_faults.get(damaged_target) != "pause":
+                damage_controller(lab, choose(["snapshot", "rollback", "rollback", "wipe"]), damaged_target)
+            if has_rollbacks and lab.random.random() < 0.2:
+                lab.apply_fault(*choose([("cut", "link"), ("fail", f"group:{choose(SITES)}-g1")]), duration_s=1)
             if len(active_faults) > lab.random.randrange(3):
                 target = choose(list(active_faults))
                 lab.run_fault_command(RESTORING_ACTIONS[active_faults.pop(target)], target)
@@ -435,6 +453,11 @@ def restart_random_controllers(lab: Lab) -> None:
         lab.wait_until_healthy()
         raise RuntimeError(f"the quorum returned only after confirm-restart: {error}") from error
     lab.destroy_site(choose(SITES))
+
+
+def roll_back_one_controller(lab: Lab) -> None:
+    """The same, while the map changes and one controller is repeatedly rolled back or emptied; no map may fork."""
+    restart_random_controllers(lab, has_rollbacks=True)
 
 
 def send_limit_requests(lab: Lab) -> None:
@@ -484,6 +507,7 @@ SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "long-outages": prolong_outages,
     "random": overlap_random_faults,
     "random-controllers": restart_random_controllers,
+    "random-rollbacks": roll_back_one_controller,
     "random-durability": inspect_disks_after_blackouts,
     "random-volumes": interrupt_all_copies,
     "random-pipeline": interrupt_pipelines,
@@ -495,6 +519,8 @@ SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "restore": restore_under_faults,
     "repeated-keys": import_repeated_keys,
     "command": commit_by_command,
+    "library": increment_with_library,
+    "alerts": post_alerts,
     "hot-keys": interrupt_hot_writes,
     "wide": interrupt_wide_transactions,
     "full-disks": fill_all_disks,

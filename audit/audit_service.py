@@ -3,11 +3,16 @@
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from functools import partial
 
+from audit_client import Client, Cluster
 from audit_history import BROKEN, NO_REPLY, NOT_SENT, OK, PENDING, Call, History, Json, Transaction, Window
+from audit_load import Worker, make_put, make_transaction_id
 from audit_records import Violation
 
 MAX_GAP_S = 30
+PROBE_INTERVAL_S = 0.4
+PROBE_TIMEOUT_MS = 1000
 # The longest detection time in docs/failover.md is that of a hung disk in an overloaded cluster: 1 s + 3 s.
 STATUS_GRACE_S = 4.0
 # A fault command may return before its signal is handled, and takes time before it returns.
@@ -46,6 +51,22 @@ def hash_key(key: str) -> int:
     state = (state ^ state >> 33) * prime2 & _MASK
     state = (state ^ state >> 29) * prime3 & _MASK
     return state ^ state >> 32
+
+
+def make_probe_workers(cluster: Cluster, status: Json) -> list[Worker]:
+    """Returns a writer of new records for each volume, so that the gaps do not depend on contended keys."""
+
+    def insert_probe(keyspace: str, index: int, volume_count: int, client: Client) -> None:
+        ids = iter(make_transaction_id, None)
+        text = next(text for text in ids if hash_key(f"{keyspace}/audit/r/{text}") % volume_count == index)
+        request = {"transactionId": text, "mutations": [make_put(f"{keyspace}/audit/r/{text}", text)]}
+        client.send_request("Commit", request, timeout_ms=PROBE_TIMEOUT_MS)
+
+    return [
+        (Client(cluster, cluster.urls), [partial(insert_probe, keyspace, index, volume_count)], PROBE_INTERVAL_S)
+        for keyspace, volume_count in Counter(volume["keyspace"] for volume in status["volumes"]).items()
+        for index in range(volume_count)
+    ]
 
 
 def get_first_status(history: History) -> Json:
@@ -143,7 +164,7 @@ def check_status(history: History) -> Iterator[Violation]:
         if call.method != "GetStatus" or call.result != OK:
             continue
         for finding in call.response.get("findings", []):
-            if finding["code"] == "REPLICA_MISMATCH":
+            if finding["code"] in ("REPLICA_MISMATCH", "MAP_CONFLICT"):
                 yield "single-history", f"status {call.id} at {call.start:.3f} reports {finding['message']}"
         down_disks = tuple(
             prefix

@@ -18,6 +18,7 @@ from audit_hot_keys import make_hot_workers
 from audit_lab import Lab, list_failed_assertions, run_lab_command
 from audit_load import make_bulk_workers, make_office_workers, read_back, run_workers
 from audit_scenarios import SCENARIOS
+from audit_service import make_probe_workers
 
 LAB_OPTIONS = "--nodes-per-site 4 --disks-per-node 2 --disk-groups 4 --volumes 8 --link-mbit 200"
 SMALL_STORAGE_OPTIONS = (
@@ -42,6 +43,7 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
         cluster = Cluster(lab_directory / "client.json", Recorder(history_path))
         lab = Lab(options.lab_binary, lab_directory, cluster, copies_per_site, seed)
         workers = make_office_workers(cluster, options.offices, options.think_time)
+        workers += make_probe_workers(cluster, lab.get_status())
         workers += make_bulk_workers(lab_directory / "client.json") if is_storage_small else []
         with run_workers(workers + make_hot_workers(cluster, options.hot_writers, options.think_time)):
             time.sleep(2)
