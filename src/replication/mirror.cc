@@ -18,9 +18,10 @@ constexpr Duration kIdleCommitDelay = 500ms;
 
 }  // namespace
 
-Mirror::Mirror(const NodeContext& context, Replica& replica)
+Mirror::Mirror(const NodeContext& context, Replica& replica, Task on_local_sync)
     : context_(context),
       replica_(replica),
+      on_local_sync_(std::move(on_local_sync)),
       first_epoch_(context.map.get_volume(replica.get_volume()).config().epoch()) {
   start_epoch();
 }
@@ -59,6 +60,7 @@ LogEntry Mirror::append_locally(std::string command) {
   replica_.append({entry}, lifetime_.bind([this, index = entry.index] {
     local_synced_index_ = index;
     advance_commit();
+    on_local_sync_();
   }));
   TWINSTORE_CHECK(replica_.get_contiguous_index() == entry.index);
   return entry;

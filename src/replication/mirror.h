@@ -14,8 +14,9 @@ namespace twinstore {
 // An entry commits when every member has synced it in the current epoch.
 class Mirror {
  public:
-  // The replica is complete, older epochs are sealed, and their leases are released.
-  Mirror(const NodeContext& context, Replica& replica);
+  // The replica is complete, older epochs are sealed, and their leases are released. `on_local_sync` runs
+  // after each of the owner's own syncs, which, like an acknowledgement, may commit entries.
+  Mirror(const NodeContext& context, Replica& replica, Task on_local_sync);
 
   // Begins the epoch that the map now names. Uncommitted entries carry over.
   void start_epoch();
@@ -67,6 +68,7 @@ class Mirror {
 
   const NodeContext& context_;
   Replica& replica_;
+  const Task on_local_sync_;
   const Epoch first_epoch_;
   wire::VolumeConfig config_;
   v1::Durability durability_ = v1::DURABILITY_UNSPECIFIED;

@@ -57,7 +57,7 @@ void ReplicatedVolume::advance_ownership() {
   used_single_survivor_ = recovery_ && recovery_->uses_single_survivor();
   recovery_.reset();
   fetcher_.set_goal({}, 0, false);
-  mirror_ = std::make_unique<Mirror>(context_, replica_);
+  mirror_ = std::make_unique<Mirror>(context_, replica_, [this] { advance_ownership(); });
 }
 
 void ReplicatedVolume::handle_append(wire::Append& append) {

@@ -33,6 +33,30 @@ TEST_P(PlannedMoveTest, PausesAVolumeForLessThan50Milliseconds) {
   }
 }
 
+TEST_P(PlannedMoveTest, NewOwnerWhoseOwnSyncFinishesLastWaitsForNoTick) {
+  start_cluster({.seed = GetParam()});
+  v1::SetDrainingRequest request;
+  request.set_site("north");
+  request.set_is_draining(true);
+  get_cluster().add_client(kSouth).call_admin<v1::ChangeResponse>(
+      "SetDraining", request, {}, [](const auto& response) { EXPECT_TRUE(response); });
+  const DiskId former_owner = get_owner();
+  ASSERT_TRUE(wait_until([&] { return get_owner() != former_owner; }));
+  Disk& disk = get_cluster().get_disk(get_owner());
+  disk.hang();
+  run_for(30ms);
+  const PendingCommit commit = start_commit(make_put("waiting", kKey, "waiting"), get_owner());
+  run_for(30ms);
+  const auto append_count = count_messages([](const Message& message) {
+    return message.append().volume() == 1 && !message.append().entries().empty();
+  });
+  disk.heal();
+  const Time start_time = get_scenario().get_world().now();
+  ASSERT_TRUE(wait_until([&] { return *append_count > 0; }));
+  EXPECT_LT((get_scenario().get_world().now() - start_time) / 1us, 1000);
+  EXPECT_TRUE(wait_for_commit(commit));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, PlannedMoveTest, testing::Range<uint64_t>(1, 6));
 
 }  // namespace
