@@ -153,12 +153,43 @@ Strict order starves the other replies, which had three consequences:
 - Estimates per disk became useless (170 to 10,077 s, where 200 to 400 s was right). The controller now treats the link as one queue: 254 s, then falling steadily.
 - Deferred volumes had no size, so 3.4 GB showed as 1.5 GB. Every snapshot now fetches its state first.
 
-Not built:
+Not built: small messages before photos. The queue is in the link, not in the sender, so it needs live traffic to be paced to the link's rate. At 10 Gb/s a photo takes 0.5 ms.
 
-- Small messages before photos. The queue is in the link, not in the sender, so it needs live traffic to be paced to the link's rate. At 10 Gb/s a photo takes 0.5 ms.
-- Sparing a second crossing. Offices send to the owner directly, so a value crosses twice only while its keyspace's owners are split.
+### The second crossing
 
-Fewer, larger fragments would save system calls. *Model:* with 4 instead of 8 to a window, two bounds were just missed; with 3 and 2, a single sender used 75% and 53% of the spare capacity.
+At 3 GB with one copy (4d8e4dc), the second half passed at 1.13x, because North's keyspace was nearly home at the halving. The first half failed instead, at 1.36x: for 20 s,
+while the keyspace's owners were split, p99 was 47 to 58 ms against 31 to 43 ms before. A client sent a commit to the owner of its first mutation, so a photo whose own volume was at the other site
+crossed the link twice. The C++ client now sends a large value to its own owner. In four runs of 1,200 MB, the 5 s after the first failbacks then had a p99 of 39 to 53 ms. Those runs are shorter, so what this gains alone is not established.
+The interval of the first failbacks stays at 49 to 56 ms: each move stalls a volume, and clients keep the old routes for up to 2 s.
+
+## Fragment size
+
+Each sender cut its own window into eight, so four senders sent 2 KB fragments. A first attempt had used fewer fragments to a window for everyone; with 3 and 2, a single sender used 75% and 53% of the
+spare capacity (*model*), because its own fragments counted as a queue. The bound is a fragment's time on the link, which follows from the site's windows together. *Model*, four senders, 200 Mb/s, 72 Mb/s live:
+
+| Fragment | Fragments a second | Spare capacity used | Added p99, ms |
+|---|---|---|---|
+| Own window / 8 | 7,726 | 98% | 1.6 |
+| Site's windows / 16, at most own / 2 | 2,659 | 98% | 2.0 |
+| Site's windows / 12, at most own / 3 | 2,174 | 98% | 2.1 |
+| Site's windows / 8, at most own / 2 | 1,496 | 97% | 2.5 |
+| Site's windows / 12, at most own / 3, but 2 KiB while probing a burst (kept) | 2,211 | 97% | 1.6 |
+
+One pair of real runs (1,200 MB, one copy, before the small probes) gave a p50 of 11.7 against 13.5 ms and a ratio of 1.30 against 1.45; other work disturbed the second run more. A source's event loop is now as busy
+with resync as without (84.6% and 84.0% in two 5 s profiles).
+
+## What is left of the ratio
+
+On a quiet machine the healthy p99 is 28 to 32 ms, so the bound allows 7 to 8 ms.
+
+| Cause | Evidence |
+|---|---|
+| South owns everything | 0 to 4 ms without any resync. All photos then share one direction. |
+| The standing queue | Its median is 1.2 ms and its 90th percentile 2.8 ms, as in the model. A commit waits for the slowest of about six crossings, and p50 rises by 2.5 to 3.5 ms. |
+| Failback | About 10 s at 40 to 56 ms. |
+
+A wrong guess: South's loops are 80% busy, where they space log entries and syncs by 4 ms. With that ramp moved to 85-97%, the loops were 91% busy and the rebuild's p99 was 41.2 ms, against 39.6 ms with it (one pair). It stayed.
+A lower delay target was not tried again: the halved link has only 4 points of link use to give.
 
 ## Short of CPU
 
@@ -190,6 +221,22 @@ minimum was too low. On a contended host, where the delay stayed above 1 ms with
 
 The third run finished in 484 s, against 215 s on an idle machine. On 8 cores, 400 MB with two copies took 301 s at 1.78x, where the old pacer took 99 s for 600 MB at 4.0x. Copies within a site still pause, and set the length of the tail.
 
+### The pause counted queueing
+
+`Drill.deferred-work` on four cores exceeded its 180 s. Copies within North ran at 0.4 to 1 MB/s, because the pause was 16 times a fetch's duration, and on saturated cores that duration is mostly queueing.
+A replay was worse off: it covers the entries that arrive during its pause, so each pause lengthened the next. The pause is now a multiple of the disk's shortest recent full fetch.
+
+| Pause within a site while batch work is refused | Rebuild after load falls, four cores | Two cores |
+|---|---|---|
+| 16 times the duration | over 180, 171, 34 s | over 180 s |
+| 16 times the shortest | 134, 148 s | over 180 s |
+| 4 times the shortest (kept) | 60, 38, 28, 42 s | not run |
+
+The 34 s run had measured a lower capacity or was otherwise lucky; that was not examined. On 8 cores, 400 MB with two copies took 161 and 245 s with the larger fragments, and 116 s with the shortest duration too.
+
+The profile of that run showed no single waste: the disk threads' largest items were context switches (4.8% of the machine), compression in flushes and compactions (1.3%) and cache lookups (0.9%).
+One known waste remains. A disk's log interleaves its volumes, so the replay of each volume reads nearly the whole log since the copy joined. Its copying was under 1% of the machine, but it grows with the rebuild's length.
+
 ## Timeouts on a slow link
 
 The strict proportion timed out 5 of 758 counters. An owner resent unacknowledged entries after 200 ms plus 100 ns a byte, which assumes 80 Mb/s, and each resend
@@ -197,7 +244,10 @@ queued behind the original. On an idle 3 Mb/s link, two puts of 400 KB took 4.8 
 200 ms had the same feedback. The owner now sends an empty message instead, and resends only when the member reports a gap. A real loss costs one more round trip.
 
 That did not end the timeouts: the next run had 5 of 1,095, in two bursts. Heartbeats leave 2.3 Mb/s, so the largest photo alone takes 2.2 s, and the senders' minimum windows
-take a share beside it. This explanation was not confirmed by a trace. The link and load of scale 1/100 pass.
+take a share beside it. That was only part of it.
+
+A client resends a slow commit to the other site, whose coordinator sends the photo back across the link, and repeated it after 0.3, 0.9 and 1.9 s. It now sends a probe on the same connection, and resends only if the owner lacks the prepare.
+One pair at 3 Mb/s and 4 tx/s, seven times the scale's load so that 500 s hold 20 photos, with the same seed: 96 of 2,017 counters timed out before, and 10 of 2,018 after. The client's one duplicate remains.
 
 ## The minimum round trip drifts
 

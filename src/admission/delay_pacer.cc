@@ -21,12 +21,12 @@ constexpr int kMaxLocalFetchCount = 2;
 constexpr int kMaxRemoteFetchCount = 3;
 // A volume on its last copy is charged this fraction.
 constexpr double kLastCopyCostFactor = 0.25;
-// Whatever the budget, a disk or node pauses for at most this multiple of its latest fetch's duration. That
+// Whatever the budget, a disk or node pauses for at most this multiple of a fetch's service time. That
 // is a minimum share in proportion to the hardware's speed, for when other work keeps the delay above the
 // target.
 constexpr int kMaxPauseFactor = 4;
-// Resynchronization ranks below batch work. While that is refused, the target does not grow, and only a last
-// copy keeps the full minimum share.
+// Resynchronization ranks below batch work. While that is refused, the target does not grow, and across
+// the link only a last copy keeps the full minimum share. Within a site, queueing already reduces the share.
 constexpr int kOverloadPauseFactor = 16;
 // While any last copy is being repaired, a disk fetches for other volumes only once in this interval. Repairs
 // on different disks share their sources, the nodes' CPUs and the link. So does a disk whose compactions are
@@ -77,10 +77,10 @@ class DelayPacer::Permit final : public ResyncPermit {
   ~Permit() override {
     const bool is_yielding = demand_->full_copy_count > 1 && pacer_.load_.is_batch_work_refused();
     const bool skips_cpu_pause = (demand_->crosses_link || is_replay(*demand_)) && !is_yielding;
-    disk_.active.erase(demand_);
     const Time now = pacer_.runtime_.now();
-    const Time pause_end_time =
-        now + (is_yielding ? kOverloadPauseFactor : kMaxPauseFactor) * (now - start_time_);
+    const int pause_factor = is_yielding && demand_->crosses_link ? kOverloadPauseFactor : kMaxPauseFactor;
+    const Time pause_end_time = now + pause_factor * measure_service_time(now);
+    disk_.active.erase(demand_);
     disk_.budget.end_fetch(pause_end_time);
     // A fetch across the link spends nearly all its time waiting. A replay waits for the loop between small
     // pieces, and must outrun the live writes of the copies behind it.
@@ -93,6 +93,7 @@ class DelayPacer::Permit final : public ResyncPermit {
   }
 
   void record_reply(size_t bytes, Duration source_cpu_delay) override {
+    is_full_size_ = 2 * bytes >= kFetchBytes;
     if (!is_replay(*demand_)) pacer_.fetched_bytes_ += bytes;
     (demand_->crosses_link ? pacer_.link_rate_ : disk_.local_rate)
         .add_bytes(bytes, start_time_, pacer_.runtime_.now());
@@ -105,12 +106,21 @@ class DelayPacer::Permit final : public ResyncPermit {
   }
 
  private:
+  // On a busy node most of a duration is queueing, which would shrink the minimum share until the copy no
+  // longer outruns the live writes. The shortest recent duration has the least of it.
+  Duration measure_service_time(Time now) {
+    const Duration duration = now - start_time_;
+    if (demand_->crosses_link || !is_full_size_) return duration;
+    return duration - disk_.local_fetch_durations.add_sample(duration, now);
+  }
+
   DelayPacer& pacer_;
   TargetDisk& disk_;
   const std::list<ResyncDemand>::iterator demand_;
   const Time start_time_;
   const bool is_disk_charged_;
   const bool is_cpu_charged_;
+  bool is_full_size_ = false;
 };
 
 DelayPacer::DelayPacer(NodeId node, ControlOptions options, Runtime& runtime, Transport& transport,

@@ -39,6 +39,7 @@ class DelayPacer final : public ResyncPacer {
     ResyncBudget budget;
     std::list<ResyncDemand> active;
     RateMeter local_rate;
+    RollingMinimum local_fetch_durations;
     // Until then, only last copies are fetched while one is being repaired.
     Time deferred_fetch_time = Time::min();
   };

@@ -22,7 +22,7 @@ class DelayPacerTest : public testing::Test {
         {.volume = 1, .source = source, .target = target, .crosses_link = crosses_link, .full_copy_count = 3},
         [this, target](std::shared_ptr<ResyncPermit> permit) {
           active_permits[target] = std::move(permit);
-          runtime.schedule(5ms, [this, target] { finish_fetch(target); });
+          runtime.schedule(fetch_duration, [this, target] { finish_fetch(target); });
         });
   }
 
@@ -56,6 +56,7 @@ class DelayPacerTest : public testing::Test {
   LoadMonitor load{1, runtime, map, leases};
   DelayPacer pacer{1, {}, runtime, transport, map, load};
   std::map<DiskId, std::shared_ptr<ResyncPermit>> active_permits;
+  Duration fetch_duration = 5ms;
   Duration source_cpu_delay{};
   Duration disk_delay{};
   double compaction_debt = 0;
@@ -85,8 +86,18 @@ TEST_F(DelayPacerTest, DisksShareOneMinimumUnderCpuDelayAtTargetOrSource) {
   EXPECT_GT(measure_rate(0ms), 100);
   source_cpu_delay = 2ms;
   EXPECT_NEAR(measure_rate(0ms), 10.5, 1.5);
+  crosses_link = true;
   is_batch_work_refused = true;
   EXPECT_NEAR(measure_rate(0ms), 3.2, 0.5) << "most intervals have no reply from the source";
+}
+
+TEST_F(DelayPacerTest, QueueingDoesNotLengthenPauseWithinSite) {
+  is_batch_work_refused = true;
+  fetch_forever();
+  measure_rate(10ms);
+  fetch_duration = 50ms;
+  // 256 KiB in each 50 ms plus 4 times 5 ms.
+  EXPECT_NEAR(measure_rate(10ms), 3.7, 0.4);
 }
 
 TEST_F(DelayPacerTest, OneFetchKeepsCrossingLinkUnderCpuDelay) {
@@ -122,7 +133,8 @@ TEST_F(DelayPacerTest, WaitingFetchesDoNotBlockRiskierVolume) {
   }
 }
 
-TEST_F(DelayPacerTest, YieldsFurtherWhileBatchWorkIsRefused) {
+TEST_F(DelayPacerTest, YieldsFurtherAcrossLinkWhileBatchWorkIsRefused) {
+  crosses_link = true;
   fetch_forever();
   is_batch_work_refused = true;
   EXPECT_NEAR(measure_rate(3ms), 3.2, 0.5);
