@@ -1,4 +1,4 @@
-# The loss and return of a site, on 48 machines
+# Failover and throughput on 48 machines
 
 [docs/scale.md](../docs/scale.md) describes the machines and the method.
 
@@ -77,8 +77,69 @@ The others were 0.80 to 0.96 s, and 1.21 s in one run of the old build.
 node, but the next runs split 7 to 17 and 9 to 15. `98de941` needs only one dead node, and most of the site silent and reported. Its one
 simultaneous loss took one revision and 0.91 s. A site whose machines stopped over 0.5 s still took four revisions and 1.44 s.
 
-## Open
+## With the site rule and the 400 ms lease
 
-- On a machine whose time is stolen, all 12 disks are slow or stall together. They are evicted a few at a time, return, and are evicted again: 82
-  revisions in 30 minutes. No commit failed. Judging the node as a whole would need fewer revisions.
-- Heartbeats go between all pairs, and with more peers fewer messages share a packet. Neither effect on throughput was isolated.
+[failure-detection.md](failure-detection.md) describes both, and the allowance for pauses. These runs used builds of main from the hour before `303bc63`. Two runs of 280 s at
+2,000 tx/s had three faults of each kind, with `SIGSTOP` for nodes and sites. The median machine lost 2% of its time to steal, and the worst about 20%.
+
+| Fault | Gap on `28904a8` | Gap, first run | Gap, second run |
+|---|---|---|---|
+| Disk hangs | 0.20, 0.65, 0.32 s | 0.22, 0.21, 0.23 s | 0.21, 0.19, 0.21 s |
+| Node stops | 0.69, 0.56, 0.67 s | 0.59, 0.60, 0.61 s | 0.63, 0.60, 0.60 s |
+| Site stops | 0.91, 1.17, 1.10 s | 0.66, 0.59, 0.61 s | 0.62, 0.65, 0.69 s |
+| Site restarts after 10 s | 0.59, 0.62, 0.83 s | 0.55, 0.21, 0.33 s | 0.22, **1.17**, 0.32 s |
+
+Each fault took one revision, nothing else was evicted, no transaction failed, and both histories passed. The machines differed from the earlier ones, so not all of the gain is the code's.
+A 30-minute run was interrupted after 5 minutes, with no eviction.
+
+### One stalled connection
+
+The 1.17 s was one connection between two North nodes, which delivered nothing until its 1 s timeout replaced it. Neither machine counted a TCP retransmission meanwhile, so we suspected
+a lost wake-up in `TlsStream`. Reading it and Asio's reactor showed none: every wait re-arms the descriptor. 64 pairs of transports on two machines then exchanged 62,000 messages of up to
+700 KB in 4 minutes, and logged the socket's state at each close. They logged 62 timeouts, in periods when the tunnel dropped packets. None had output waiting in the process behind an empty socket. **The cause is not known.**
+A shorter timeout would bound it, but each redial discards the queued messages, and it was not tried.
+
+## Packets
+
+### Problem
+
+An idle node sent 11,400 TCP segments a second, and its machine used 0.74 cores. The tunnel turns each of our segments into about four, but heartbeats and reports explain only 1,040.
+A sample of the sockets showed connections that received nothing but 26-byte records. All nodes learn the map at the same moment, so nearly every pair had dialled at once, and each end sent on its own connection.
+Linux acknowledges each segment of a one-way connection at once, and we added ten empty frames a second.
+
+### Options
+
+One run each on the same 48 machines, with eight generators and 5 s steps. Latencies are medians of the generators, and segments are per node, the tunnel's included.
+
+| Build | Segments a second: idle; 2,000; 20,000 tx/s | p50 at 2,000; 8,000; 20,000 tx/s | p99 at 20,000 | Committed of 40,000 |
+|---|---|---|---|---|
+| `2e84e63` | 11,400; 29,400; 60,000 | 35; 71; 149 ms | 391 ms | 33,700 |
+| *Chosen:* one connection, and later empty frames (`bf496ba`) | not sampled; 21,400; 51,900 | 42; 74; 147 ms | 308 ms | 31,200 |
+| The same, a second run | | not run; 70; 123 ms | 256 ms | not run |
+| Also write to peers at most every 2 ms | 6,700; 20,500; 44,600 | 40; 66; 137 ms | 372 ms | 37,500 |
+| Also write and sync at most every 4 ms | not sampled; 19,400; 39,900 | 52; 72; 121 ms | 265 ms | 37,300 |
+| Also keep each volume's copies within one set of 6 nodes per site | 6,500; 20,600; 48,100 | 34; 57; 106 ms | 213 ms | 38,800 |
+
+The chosen build's first run had up to 47% steal. It removes 40% of the idle segments and 27% of those at peak load, but **no gain in latency or throughput is shown**.
+Alternating runs of 20 nodes on one 8-core machine, without tunnels, confirm the counts: idle, 27,900, 28,300 and 27,900 segments a second before, and 17,100, 17,200 and 17,200 after;
+at 500 tx/s, 71,600, 73,100 and 73,600 before, and 55,100, 55,600 and 55,500 after. The machine's CPU use fell by 2 to 11%.
+
+- *Spaced writes* may add a tenth to the saturated rate, and cost latency at the registry's real load. Not kept.
+- *Sets of nodes* did best, because replication then goes to 11 peers instead of 47 and shares more writes. But a failed node's copies would be rebuilt from 4 or 5 nodes instead of 18, and its
+  volumes would fail over to as few. That slows the repair that the store exists for, and still misses the latency target fourfold. Not kept. It was a filter on the disks in `Placement::place_volumes`.
+
+### Where the time goes
+
+The guess that two generators were the limit was wrong: latency depended on the total rate alone, with 12 nodes as with 48, but eight generators gave the same figures.
+
+At 20,000 tx/s an event loop ran 60 to 72% of the time, and waited for a core for another 26%, on machines that were 37% idle. So it was saturated at 420 tx/s a node. A bare UDP round trip
+inside a site took 2.5 ms idle and 7 ms then. Changing the loop's scheduling during one run only moved the queue into the tunnel:
+
+| Event loop | Waits for a core, three nodes | UDP round trip | p50 |
+|---|---|---|---|
+| Default, before and after | 23 to 27% | 6.5 and 7.8 ms | 123 and 130 ms |
+| Nice -15 | 21 to 26% | 8.0 ms | 113 ms |
+| Pinned to a core without receive interrupts | 13 to 23% | 9.0 ms | 104 ms |
+| `SCHED_FIFO` | 0 to 3% | 14.5 ms | 129 ms |
+
+A transaction crosses the network about 11 times in sequence, and waits for the slowest of up to 24 copies. At 3.5 ms a crossing, that is about 40 ms at the median before any node has done any work.
