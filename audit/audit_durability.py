@@ -155,6 +155,19 @@ def interrupt_all_copies(lab: Lab) -> None:
     lab.destroy_site("north")
 
 
+def leave_one_group(lab: Lab) -> None:
+    """North is down, and South's disk groups fail in turn; with one group left, no write may be acknowledged."""
+    with lab.allow_outage("a site and disk groups are lost"), ExitStack() as faults:
+        for target in ("site:north", "group:south-g1", "group:south-g2", "group:south-g3"):
+            faults.enter_context(lab.hold_fault("fail", target, duration_s=2))
+        start = get_time()
+        time.sleep(FAULT_DURATION_S)
+        late_ids = [entry.id for entry in lab.list_transactions() if entry.is_committed and entry.start > start]
+    lab.destroy_site("south")
+    if late_ids:
+        raise RuntimeError(f"{len(late_ids)} transactions committed with one disk group, such as {late_ids[0]}")
+
+
 def accept_lost_writes(lab: Lab) -> None:
     """South takes writes alone and is destroyed; guided recovery must keep every write from before North's failure."""
     lab.is_loss_accepted = True

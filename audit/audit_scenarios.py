@@ -15,6 +15,7 @@ from audit_durability import (
     damage_single_files,
     inspect_disks_after_blackouts,
     interrupt_all_copies,
+    leave_one_group,
 )
 from audit_history import OK, Json, get_time
 from audit_hot_keys import make_hot_workers, make_pipeline_workers
@@ -544,6 +545,7 @@ SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "disk-sequence": lose_disks_in_sequence,
     "stale-site": alternate_sites,
     "site-then-group": fail_site_then_group,
+    "one-group": leave_one_group,
     "drain": drain_components,
     "limits": send_limit_requests,
     "short": fail_site_briefly,

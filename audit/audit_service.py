@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from functools import partial
 
 from audit_client import Client, Cluster
-from audit_history import BROKEN, NO_REPLY, NOT_SENT, OK, PENDING, Call, History, Json, Transaction, Window
+from audit_history import BROKEN, NO_REPLY, NOT_SENT, OK, PENDING, Call, History, Json, Transaction, Window, get_time
 from audit_load import Worker, make_put, make_transaction_id
 from audit_records import Violation
 
@@ -53,7 +53,7 @@ def hash_key(key: str) -> int:
     return state ^ state >> 32
 
 
-def make_probe_workers(cluster: Cluster, status: Json) -> list[Worker]:
+def make_probe_workers(cluster: Cluster) -> list[Worker]:
     """Returns a writer of new records for each volume, so that the gaps do not depend on contended keys."""
 
     def insert_probe(keyspace: str, index: int, volume_count: int, client: Client) -> None:
@@ -62,6 +62,9 @@ def make_probe_workers(cluster: Cluster, status: Json) -> list[Worker]:
         request = {"transactionId": text, "mutations": [make_put(f"{keyspace}/audit/r/{text}", text)]}
         client.send_request("Commit", request, timeout_ms=PROBE_TIMEOUT_MS)
 
+    status_client = Client(cluster, cluster.urls)
+    status = status_client.retry_request("GetStatus", {}, get_time() + MAX_GAP_S).response
+    status_client.close_connections()
     return [
         (Client(cluster, cluster.urls), [partial(insert_probe, keyspace, index, volume_count)], PROBE_INTERVAL_S)
         for keyspace, volume_count in Counter(volume["keyspace"] for volume in status["volumes"]).items()

@@ -14,6 +14,7 @@ from audit_client import Cluster
 from audit_history import Recorder, Window, read_history
 from audit_hot_keys import make_hot_workers
 from audit_load import make_office_workers, read_back, run_workers
+from audit_service import make_probe_workers
 
 
 def parse_options() -> argparse.Namespace:
@@ -54,7 +55,7 @@ def main() -> int:
         stop_signals = {signal.SIGINT, signal.SIGTERM}
         signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
         cluster = Cluster(options.config, recorder)
-        workers = make_office_workers(cluster, options.offices, options.think_time)
+        workers = make_office_workers(cluster, options.offices, options.think_time) + make_probe_workers(cluster)
         with run_workers(workers + make_hot_workers(cluster, options.hot_writers, options.think_time)):
             signal.sigtimedwait(stop_signals, options.duration)
     return 0

@@ -43,7 +43,7 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
         cluster = Cluster(lab_directory / "client.json", Recorder(history_path))
         lab = Lab(options.lab_binary, lab_directory, cluster, copies_per_site, seed)
         workers = make_office_workers(cluster, options.offices, options.think_time)
-        workers += make_probe_workers(cluster, lab.get_status())
+        workers += make_probe_workers(cluster)
         workers += make_bulk_workers(lab_directory / "client.json") if is_storage_small else []
         with run_workers(workers + make_hot_workers(cluster, options.hot_writers, options.think_time)):
             time.sleep(2)
