@@ -83,7 +83,7 @@ def check_contract(cluster: Cluster) -> Iterator[str]:
         *((f"put {key[:30]!r}", make_commit(make_put(key, text)), COMMITTED) for key, text in stored_values.items()),
         ("10,000 mutations", make_commit(*many_puts), COMMITTED),
         ("128-byte id", make_commit(make_add("maximum", 2**63 - 1), transaction_id="i" * 128), COMMITTED),
-        ("changed request", make_commit(refused, transaction_id="i" * 128), INVALID),
+        ("changed request", make_commit(refused, transaction_id="i" * 128), "already_exists"),
         ("1,025-byte key", make_commit(refused, make_put((PREFIX + "k" * 1025)[:1025], "text")), INVALID),
         ("value over 8 MiB", make_commit(refused, make_put(PREFIX + "large", "v" * (8 * MIB + 1))), INVALID),
         ("10,001 mutations", make_commit(refused, *many_puts), INVALID),

@@ -35,9 +35,10 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   }
 
   void commit_round(const v1::GetResponse& response) {
+    ++round_count_;
     v1::CommitRequest request;
     // The server stores a failed outcome too, so each round needs its own id.
-    request.set_transaction_id(fmt::format("{}.{}", transaction_.id, ++round_count_));
+    request.set_transaction_id(fmt::format("{}.{}", transaction_.id, stored_round_count_ + 1));
     for (const v1::Record& record : response.records()) {
       v1::Condition* condition = request.add_conditions();
       condition->set_key(record.key());
@@ -46,12 +47,36 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
     if (auto built = transaction_.build_mutations(response, request); !built) {
       return done_(tl::unexpected(std::move(built.error())));
     }
-    client_.commit(request, get_call_options(),
-                   [self = shared_from_this()](Result<v1::CommitResponse> result) {
-                     if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED)
-                       return self->schedule_round();
-                     self->done_(std::move(result));
-                   });
+    v1::GetTransactionRequest lookup;
+    lookup.set_transaction_id(request.transaction_id());
+    // A commit without mutations stores nothing, so a later run could not skip its id.
+    if (!request.mutations().empty()) {
+      lookup.set_key(request.mutations(0).key());
+      ++stored_round_count_;
+    }
+    client_.commit(
+        request, get_call_options(),
+        [self = shared_from_this(), lookup = std::move(lookup)](Result<v1::CommitResponse> result) {
+          if (!result && result.error().code == ErrorCode::kAlreadyExists)
+            return self->look_up_earlier_round(lookup);
+          if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED) return self->schedule_round();
+          self->done_(std::move(result));
+        });
+  }
+
+  // An earlier run with the same id has reached this round, with other versions.
+  void look_up_earlier_round(const v1::GetTransactionRequest& lookup) {
+    client_.get_transaction(
+        lookup, get_call_options(), [self = shared_from_this()](Result<v1::CommitResponse> result) {
+          if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED) return self->start_round();
+          // kInvalidArgument is the stored outcome of a failed add.
+          if (result ? result->outcome() == v1::OUTCOME_COMMITTED
+                     : result.error().code == ErrorCode::kInvalidArgument)
+            return self->done_(std::move(result));
+          self->done_(make_error(ErrorCode::kUnknown,
+                                 "an earlier run may have committed; its lookup failed: {}",
+                                 result ? "not found" : result.error().message));
+        });
   }
 
   void schedule_round() {
@@ -70,6 +95,8 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   Time deadline_;
   Completion<v1::CommitResponse> done_;
   int round_count_ = 0;
+  // The rounds whose failure the server has stored.
+  int stored_round_count_ = 0;
 };
 
 }  // namespace

@@ -221,9 +221,11 @@ void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vot
   const wire::Prepare& first = transaction->parts.front().prepare;
   if (vote.has_earlier_outcome()) {
     if (vote.earlier_outcome().request_hash() != first.request_hash()) {
-      return transaction->done(make_error(ErrorCode::kInvalidArgument,
-                                          "transactionId \"{}\" was already used for a different request",
-                                          first.transaction_id()));
+      return transaction->done(
+          make_error(ErrorCode::kAlreadyExists,
+                     "transactionId \"{}\" was already used for a different request, which "
+                     "may have committed; GetTransaction returns its outcome",
+                     first.transaction_id()));
     }
     const RequestContext request = transaction->request;
     return reads_.report_outcome(request, std::move(*vote.mutable_earlier_outcome()), vote.durability(),

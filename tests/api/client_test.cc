@@ -285,8 +285,14 @@ TEST_F(ClientTest, TransactionRereadsWithANewIdAfterAConflict) {
     return response.SerializeAsString();
   };
   Result<v1::CommitResponse> result;
-  run_transaction(*client, {"renewal", {"north/key"}, [](const auto&, auto&) { return Result<>(); }}, {},
-                  store_result(result));
+  run_transaction(*client,
+                  {"renewal",
+                   {"north/key"},
+                   [](const auto&, v1::CommitRequest& built) {
+                     built.add_mutations()->set_key("north/key");
+                     return Result<>();
+                   }},
+                  {}, store_result(result));
   runtime.advance_time(4s);
   EXPECT_EQ(result->outcome(), v1::OUTCOME_COMMITTED);
   EXPECT_THAT(commits, ElementsAre("renewal.1 at 1", "renewal.2 at 2"));

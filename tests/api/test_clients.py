@@ -6,7 +6,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from lab_test_case import REPOSITORY, LabTestCase
-from twinstore import Add, Client, ClientConfig, Delete, Put, TwinstoreError, Value
+from twinstore import Add, Client, ClientConfig, Delete, Put, Record, TwinstoreError, Value
 
 
 class PythonClientTest(LabTestCase):
@@ -36,6 +36,19 @@ class PythonClientTest(LabTestCase):
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(increment_count, range(40)))
         self.assertEqual(self.get_value("state/n"), 40)
+
+    def test_second_run_of_a_transaction_returns_the_commit_of_the_first(self) -> None:
+        mutations = [Add("state/rerun", 1)]
+
+        def build_with_conflicts(records: list[Record]) -> list[Add]:
+            """The first two rounds conflict, and the first has no mutations."""
+            if records[0].value != 2:
+                self.client.commit(mutations)
+            return mutations if records[0].value else []
+
+        first = self.client.run_transaction(["state/rerun"], build_with_conflicts, transaction_id="rerun")
+        second = self.client.run_transaction(["state/rerun"], lambda _: mutations, transaction_id="rerun")
+        self.assertEqual((second.version, self.get_value("state/rerun")), (first.version, 3))
 
     def test_scan_reads_every_page(self) -> None:
         keys = [f"south/scan/{index:02}" for index in range(25)]

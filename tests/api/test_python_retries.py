@@ -43,6 +43,13 @@ class RetryTest(unittest.TestCase):
         self.commit_with_errors(*[busy] * 21)
         self.commit_with_errors(TwinstoreError("unknown", ""), busy, busy, TwinstoreError("unauthenticated", ""))
 
+    def test_failed_lookup_of_an_earlier_run_is_unknown(self) -> None:
+        errors = [TwinstoreError("already_exists", ""), TwinstoreError("resource_exhausted", "", 61)]
+        self.send_request.side_effect = [{"records": []}, *errors]
+        with self.assertRaises(TwinstoreError) as raised:
+            self.client.run_transaction(["north/sum"], lambda _: [Add("north/sum", 1)], transaction_id="id")
+        self.assertTrue(raised.exception.is_outcome_unknown)
+
     def test_scan_retries_a_busy_page_unless_it_is_the_first(self) -> None:
         busy = TwinstoreError("resource_exhausted", "")
         pages = [{"records": [], "nextPageToken": token} for token in ("second", "")]

@@ -62,10 +62,12 @@ class Client:
             error.transaction_id = transaction_id
             raise
 
-    def get_transaction(self, transaction_id: str, first_mutation_key: str) -> CommitResult | None:
+    def get_transaction(
+        self, transaction_id: str, first_mutation_key: str, *, timeout: float | None = None
+    ) -> CommitResult | None:
         """Returns the stored outcome, or None if there is none yet."""
         request = {"transactionId": transaction_id, "key": first_mutation_key}
-        response = self._call_record_method("GetTransaction", request)
+        response = self._call_record_method("GetTransaction", request, timeout)
         return None if response["outcome"] == "OUTCOME_NOT_FOUND" else decode_commit_result(response)
 
     def scan(
@@ -102,10 +104,12 @@ class Client:
         """Reads `keys`, commits `build_mutations(records)` if none has changed, and otherwise starts again.
 
         `build_mutations` runs once per round, so it must have no side effects. Round N commits with the id
-        "<transaction_id>.<N>". The client's timeout covers all rounds.
+        "<transaction_id>.<N>". The client's timeout covers all rounds. A second run with the same id and first
+        mutation key returns the first run's commit, if there is one.
         """
         transaction_id = transaction_id or uuid.uuid4().hex
         deadline = time.monotonic() + self._timeout
+        stored_round_count = 0
         for round_number in itertools.count(1):
             try:
                 records = self.get(keys, timeout=deadline - time.monotonic())
@@ -113,18 +117,42 @@ class Client:
                 if error.is_outcome_unknown:
                     raise TwinstoreError("unavailable", error.message) from error
                 raise
-            result = self.commit(
-                build_mutations(records),
-                {record.key: record.version for record in records},
-                transaction_id=f"{transaction_id}.{round_number}",
-                timeout=deadline - time.monotonic(),
-            )
+            mutations = build_mutations(records)
+            round_id = f"{transaction_id}.{stored_round_count + 1}"
+            # A commit without mutations stores nothing, so a later run could not skip its id.
+            stored_round_count += bool(mutations)
+            conditions = {record.key: record.version for record in records}
+            try:
+                result = self.commit(
+                    mutations, conditions, transaction_id=round_id, timeout=deadline - time.monotonic()
+                )
+            except TwinstoreError as error:
+                if error.code != "already_exists":
+                    raise
+                result = self._look_up_earlier_round(round_id, mutations[0].key, deadline)
+                if not result.is_committed:
+                    continue
             if result.is_committed:
                 return result
             time.sleep(random.uniform(0, 0.001 * 2 ** min(round_number, 7)))
             if time.monotonic() >= deadline:
                 break
         raise TwinstoreError("aborted", f"a condition failed in each of {round_number} rounds")
+
+    def _look_up_earlier_round(self, round_id: str, first_mutation_key: str, deadline: float) -> CommitResult:
+        """Returns the outcome of a round that an earlier run with the same id has reached, with other versions."""
+        cause = "not found"
+        try:
+            if result := self.get_transaction(round_id, first_mutation_key, timeout=deadline - time.monotonic()):
+                return result
+        except TwinstoreError as error:
+            # This is the stored outcome of a failed add.
+            if error.code == "invalid_argument":
+                raise
+            cause = str(error)
+        failure = TwinstoreError("unknown", f"an earlier run may have committed; its lookup failed: {cause}")
+        failure.transaction_id = round_id
+        raise failure
 
     def call_admin(self, method: str, request: JsonObject | None = None) -> JsonObject:
         """Calls an AdminService method, such as "GetStatus", with its JSON messages."""

@@ -53,8 +53,8 @@ export class Client {
     return this.callMethod(RecordService.method.commit, request, timeoutMs);
   }
 
-  getTransaction(transactionId: string, firstMutationKey: string): Promise<CommitResponse> {
-    return this.callMethod(RecordService.method.getTransaction, { transactionId, key: firstMutationKey });
+  getTransaction(transactionId: string, firstMutationKey: string, timeoutMs?: number): Promise<CommitResponse> {
+    return this.callMethod(RecordService.method.getTransaction, { transactionId, key: firstMutationKey }, timeoutMs);
   }
 
   /** Yields the records of one snapshot in key order, and fetches pages of `range.limit` as needed. */
@@ -85,7 +85,8 @@ export class Client {
   /**
    * Reads `keys`, commits `buildMutations(records)` if none has changed, and otherwise starts again.
    * `buildMutations` runs once per round, so it must have no side effects. Round N commits with the id
-   * "<transactionId>.<N>". The client's timeout covers all rounds.
+   * "<transactionId>.<N>". The client's timeout covers all rounds. A second run with the same id and first
+   * mutation key returns the first run's commit, if there is one.
    */
   async runTransaction(
     keys: string[],
@@ -93,22 +94,46 @@ export class Client {
     transactionId: string = randomUUID(),
   ): Promise<CommitResponse> {
     const deadline = performance.now() + this.timeoutMs;
+    let storedRoundCount = 0;
     for (let round = 1; ; round++) {
       const records = await this.get(keys, deadline - performance.now()).catch((error: unknown) => {
         throw isOutcomeUnknown(error) ? new ConnectError(ConnectError.from(error).rawMessage, Code.Unavailable) : error;
       });
       const request = {
-        transactionId: `${transactionId}.${round}`,
+        transactionId: `${transactionId}.${storedRoundCount + 1}`,
         conditions: records.map(({ key, version }) => ({ key, version })),
         mutations: await buildMutations(records),
       };
-      const response = await this.commit(request, deadline - performance.now());
-      if (response.outcome === Outcome.COMMITTED) return response;
+      // A commit without mutations stores nothing, so a later run could not skip its id.
+      if (request.mutations.length > 0) storedRoundCount++;
+      try {
+        const response = await this.commit(request, deadline - performance.now());
+        if (response.outcome === Outcome.COMMITTED) return response;
+      } catch (error) {
+        if (!(error instanceof ConnectError) || error.code !== Code.AlreadyExists) throw error;
+        const earlier = await this.lookUpEarlierRound(request.transactionId, request.mutations[0].key ?? "", deadline);
+        if (earlier.outcome === Outcome.COMMITTED) return earlier;
+        continue;
+      }
       await sleep(Math.random() * 2 ** Math.min(round, 7));
       if (performance.now() >= deadline) {
         throw new ConnectError(`a condition failed in each of ${round} rounds`, Code.Aborted);
       }
     }
+  }
+
+  /** Returns the outcome of a round that an earlier run with the same id has reached, with other versions. */
+  private async lookUpEarlierRound(roundId: string, firstMutationKey: string, deadline: number): Promise<CommitResponse> {
+    let cause = "not found";
+    try {
+      const response = await this.getTransaction(roundId, firstMutationKey, deadline - performance.now());
+      if (response.outcome !== Outcome.NOT_FOUND) return response;
+    } catch (error) {
+      // This is the stored outcome of a failed add.
+      if (!(error instanceof ConnectError) || error.code === Code.InvalidArgument) throw error;
+      cause = error.message;
+    }
+    throw new ConnectError(`an earlier run may have committed; its lookup failed: ${cause}`, Code.Unknown);
   }
 
   /** Calls any method, such as AdminService.method.getStatus. */

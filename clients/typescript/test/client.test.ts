@@ -74,6 +74,20 @@ void test("concurrent transactions reread on conflict", async () => {
   assert.equal(await getValue(key), 10n);
 });
 
+void test("a second run of a transaction returns the commit of the first", async () => {
+  const key = "state/typescript/rerun";
+  const { mutations } = makeAddRequest("", key);
+  // Its first two rounds conflict, and the first has no mutations.
+  let roundCount = 0;
+  const buildWithConflicts = async () => {
+    if (++roundCount <= 2) await client.commit(makeAddRequest(`typescript-conflict-${roundCount}`, key));
+    return roundCount === 1 ? [] : mutations;
+  };
+  const first = await client.runTransaction([key], buildWithConflicts, "typescript-rerun");
+  assert.equal((await client.runTransaction([key], () => mutations, "typescript-rerun")).version, first.version);
+  assert.equal(await getValue(key), 15n);
+});
+
 void test("a scan reads every page in key order", async () => {
   const keys = Array.from({ length: 25 }, (_, index) => `north/typescript/scan/${100 + index}`);
   await Promise.all(keys.map((key) => client.commit(makeAddRequest(key, key))));
