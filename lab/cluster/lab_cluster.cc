@@ -142,15 +142,18 @@ Result<> LabCluster::start_process(const ProcessSpec& process) {
   std::vector<std::string> arguments = {get_program_path("twinstore"), is_node ? "node" : "controller", "run",
                                         "--config", layout_.directory / process.name / kConfigFileName};
   if (is_node) arguments.emplace_back("--enable-fault-injection");
-  return start_program(process.name, arguments, is_node ? process.id : 0);
+  return start_program(process.name, std::move(arguments), is_node ? process.id : 0);
 }
 
-Result<> LabCluster::start_program(std::string_view name, const std::vector<std::string>& arguments,
-                                   NodeId node) {
+Result<> LabCluster::start_program(std::string_view name, std::vector<std::string> arguments, NodeId node) {
   if (find_process(name)) return {};
   const LabOptions& options = layout_.manifest.options;
   Result<std::vector<int>> cpus = parse_cpu_list(options);
   if (!cpus) return tl::unexpected(cpus.error());
+  if (node != 0 && options.pin_event_loops) {
+    arguments.push_back(fmt::format("--event-loop-cpu={}", cpus->at((node - 1) % cpus->size())));
+    cpus->erase(cpus->begin(), cpus->begin() + ptrdiff_t{2} * options.nodes_per_site);
+  }
   if (node != 0 && options.cpus_per_node > 0) {
     const size_t first_index = size_t{node - 1} * options.cpus_per_node % cpus->size();
     std::ranges::rotate(*cpus, cpus->begin() + static_cast<ptrdiff_t>(first_index));

@@ -67,7 +67,7 @@ class LabCluster {
   explicit LabCluster(LabLayout layout) : layout_(std::move(layout)) {}
   static Result<std::unique_ptr<LabCluster>> open_layout(Result<LabLayout> layout);
   Result<> start_all_processes(Duration timeout);
-  Result<> start_program(std::string_view name, const std::vector<std::string>& arguments, NodeId node);
+  Result<> start_program(std::string_view name, std::vector<std::string> arguments, NodeId node);
   [[nodiscard]] std::vector<std::string> list_process_names() const;
 
   LabLayout layout_;

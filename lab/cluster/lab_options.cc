@@ -2,11 +2,11 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <sched.h>
 
 #include <CLI/CLI.hpp>
 #include <boost/json.hpp>
 
+#include "common/cpu_affinity.h"
 #include "disk/disk_mode.h"
 
 namespace twinstore {
@@ -53,6 +53,8 @@ void visit_options(Visitor visit) {
   visit(OptionInfo{"cpus", "Pin all processes to these CPUs, such as 0-7,16", true}, &LabOptions::cpus);
   visit(OptionInfo{"cpus-per-node", "Pin each node to this many of the CPUs; 0 is all", true},
         &LabOptions::cpus_per_node);
+  visit(OptionInfo{"pin-event-loops", "Reserve one of the CPUs for each node's event loop", true},
+        &LabOptions::pin_event_loops);
 }
 
 }  // namespace
@@ -94,6 +96,11 @@ Result<> validate_lab_options(const LabOptions& options) {
   const Result<std::vector<int>> cpus = parse_cpu_list(options);
   if (!cpus) return tl::unexpected(cpus.error());
   check_range("cpus-per-node", options.cpus_per_node, 0, static_cast<double>(cpus->size()));
+  if (options.pin_event_loops && cpus->size() <= size_t{2} * options.nodes_per_site) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--pin-event-loops needs more CPUs than nodes; there are {} for {}", cpus->size(),
+                      2 * options.nodes_per_site);
+  }
   return result;
 }
 
@@ -109,15 +116,8 @@ Result<> check_restart_options(const LabOptions& stored, const LabOptions& reque
 }
 
 Result<std::vector<int>> parse_cpu_list(const LabOptions& options) {
+  if (options.cpus.empty()) return get_cpu_affinity();
   std::vector<int> cpus;
-  if (options.cpus.empty()) {
-    cpu_set_t allowed{};
-    sched_getaffinity(0, sizeof(allowed), &allowed);
-    for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-      if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
-    }
-    return cpus;
-  }
   for (const auto range : absl::StrSplit(options.cpus, ',')) {
     const std::vector<std::string> bounds = absl::StrSplit(range, absl::MaxSplits('-', 1));
     int first = 0;

@@ -33,6 +33,7 @@ struct LabOptions {
   double link_buffer_ms = 100;
   std::string cpus;
   uint32_t cpus_per_node = 0;
+  bool pin_event_loops = false;
 };
 
 // Adds one option per field to `command`, with the values in `options` as defaults.

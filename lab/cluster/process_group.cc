@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
-#include <sched.h>
 #include <spawn.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -13,6 +12,8 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+
+#include "common/cpu_affinity.h"
 
 namespace twinstore {
 namespace {
@@ -101,11 +102,7 @@ Result<> ProcessGroup::start(const std::vector<std::string>& arguments, const st
   if (!pid) return tl::unexpected(pid.error());
 
   if (!cpus.empty()) {
-    cpu_set_t cpu_set{};
-    for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
-    if (sched_setaffinity(*pid, sizeof(cpu_set), &cpu_set) != 0) {
-      return make_errno_error(fmt::format("pin a process to CPUs {}", fmt::join(cpus, ",")));
-    }
+    if (Result<> result = set_cpu_affinity(cpus, *pid); !result) return result;
   }
   if (!(std::ofstream(pid_file) << *pid << ' ' << get_process_identity(*pid) << '\n' << std::flush)) {
     return make_errno_error("write " + pid_file.string());

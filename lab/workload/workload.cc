@@ -1,12 +1,12 @@
 #include "lab/workload/workload.h"
 
 #include <openssl/crypto.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <mutex>
 
+#include "common/cpu_affinity.h"
 #include "common/keys.h"
 #include "lab/workload/job_queue.h"
 #include "lab/workload/worker.h"
@@ -27,10 +27,8 @@ constexpr Duration kRoutesTimeout = 10s;
 using Chunk = std::vector<PlannedWrite>;
 
 void pin_thread(const std::vector<int>& cpus) {
-  cpu_set_t set{};
-  for (const int cpu : cpus) CPU_SET(cpu, &set);
-  if (!cpus.empty() && sched_setaffinity(0, sizeof(set), &set) != 0)
-    spdlog::warn("cannot pin a workload thread to CPUs {}", fmt::join(cpus, ","));
+  if (cpus.empty()) return;
+  if (const Result<> result = set_cpu_affinity(cpus); !result) spdlog::warn("{}", result.error().message);
 }
 
 // Threads that share an OpenSSL 3.0 library context spend much of each handshake on its locks. The contexts

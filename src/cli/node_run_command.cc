@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "common/cpu_affinity.h"
 #include "net/http_server.h"
 #include "net/process_host.h"
 #include "node/node.h"
@@ -16,6 +17,9 @@ struct NodeArguments {
   // Lets drills fail disks and simulate power loss. Off by default, because a signal can then discard
   // unsynced writes; turn it on only in a test cluster (journal/network-configuration.md).
   bool enable_fault_injection = false;
+  // Halves p99 near saturation when threads outnumber CPUs. Off by default, because only the operator knows
+  // which CPU nothing else uses; turn it on for nodes that share a machine (journal/throughput.md).
+  std::optional<int> event_loop_cpu;
 };
 
 StorageOptions make_storage_options(const ProcessConfig& config, const NodeSpec& node, DiskMode mode) {
@@ -98,6 +102,10 @@ Result<int> run_node(const NodeArguments& arguments) {
       HttpServer::start(loop, *tls, {.listen_address = config->get_listen_address(spec->client_address)},
                         node.get_http_handler());
   if (!server) return tl::unexpected(server.error());
+  if (arguments.event_loop_cpu) {
+    if (const Result<> result = set_cpu_affinity({*arguments.event_loop_cpu}); !result)
+      return make_error(ErrorCode::kInvalidArgument, "--event-loop-cpu: {}", result.error().message);
+  }
   spdlog::info("node {} serves https://{} with {} disks", spec->id, spec->client_address, spec->disks.size());
   (*host)->run(node);
   return 0;
@@ -111,6 +119,8 @@ void add_node_run_command(CLI::App& app) {
       ->required();
   command->add_flag("--enable-fault-injection", arguments->enable_fault_injection,
                     "For tests only: apply faults.json on SIGUSR1, and simulate power loss on SIGUSR2");
+  command->add_option("--event-loop-cpu", arguments->event_loop_cpu,
+                      "Run the event loop on this CPU; other threads keep the CPUs of the process");
   set_action(*command, [arguments] { return run_node(*arguments); });
 }
 

@@ -36,6 +36,8 @@ bool ThreadPool::shut_down(Duration timeout) {
 
 void ThreadPool::run_worker(Task task) {
   pthread_setname_np(pthread_self(), "disk");
+  // It fails only if all of these CPUs were taken away, and the inherited ones then remain.
+  std::ignore = set_cpu_affinity(cpus_);
   const auto worker = std::make_shared<Worker>();
   while (task) {
     std::exchange(task, nullptr)();

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "common/cpu_affinity.h"
 #include "disk/work_class.h"
 
 namespace twinstore {
@@ -27,6 +28,8 @@ class ThreadPool : public std::enable_shared_from_this<ThreadPool> {
 
   void run_worker(Task task);
 
+  // A thread would otherwise inherit the CPU of a pinned event loop that submits its first task.
+  const std::vector<int> cpus_ = get_cpu_affinity();
   std::mutex mutex_;
   std::condition_variable thread_exited_;
   // Used last in, first out, so that surplus threads reach their idle timeout.

@@ -113,6 +113,8 @@ TEST(LabOptionsTest, ErrorsNameTheOption) {
   EXPECT_THAT(validate_lab_options({.bypass_link = true, .link_rtt_ms = 2}).error().message,
               HasSubstr("--bypass-link"));
   EXPECT_THAT(validate_lab_options({.cpus = "3-1"}).error().message, HasSubstr("--cpus"));
+  EXPECT_THAT(validate_lab_options({.cpus = "0-1", .pin_event_loops = true}).error().message,
+              HasSubstr("--pin-event-loops"));
   EXPECT_THAT(parse_cpu_list({.cpus = "0-2,7"}).value(), ElementsAre(0, 1, 2, 7));
 }
 
