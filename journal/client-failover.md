@@ -29,3 +29,13 @@ site, after a delay that follows the observed latency, unless a node said "busy"
 | Every reply is busy | At most 10% more requests, plus 20 |
 
 The Python and TypeScript clients serve one counter each, so they skip routing and probes, and keep only the adaptive resend.
+
+## A busy reply after an unknown outcome
+
+The audit's import stopped 7 s after a site failure: its connection broke, the surviving site was busy, and the budget was empty. The importer waits out a plain refusal, but this error was an unknown outcome.
+Retrying in the importer would have fixed one caller, with a new transaction id. The dispatchers now resend such a write until its timeout. Only the calls that a failure interrupted qualify, and they still wait as told.
+
+## Running the transaction helper twice
+
+A second run with the same id read new versions, so the server refused round 1 with `invalid_argument`, which told the application that nothing was applied. A request option that returns the stored outcome of any request
+would have needed less client code, but also a reply field that marks a replay, so that stored rounds skip the backoff. Instead the refusal has its own code, and the helper looks the round up.

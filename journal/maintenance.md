@@ -33,9 +33,21 @@ partition, and the reader blocked on it while the others idled.
 
 ## Planned moves
 
-The workload's writes to a volume are too sparse to time a move, so the drill has closed-loop probes. The simulator's 12 to 20 ms shows that no step waits for a timer. On eight
+The workload's writes to a volume are too sparse to time a move, so the drill has closed-loop probes. The simulator showed 12 to 20 ms. On eight
 cores a move adds 1 to 7 ms to the median pause and 14 to 28 ms to the worst; a drain moves all of a site's volumes in one revision. With six nodes at
-1,000 tx/s, which nearly saturates that machine, the worst moves took 242 and 91 ms, against 75 and 67 ms without one. The cause of the worst cases was not isolated.
+1,000 tx/s, which nearly saturates that machine, the worst moves took 242 and 91 ms, against 75 and 67 ms without one.
+
+Tracing 672 moves on one 8-core VM isolated the cause. The median move took 7 ms from the map to serving. Most slow commits were not within 100 ms of any move, a real-time sleeper on each core saw
+no pause over 12 ms, and heartbeats between the sites were 10 to 26 ms late at the same moments. The workload's photos have up to 600 KB, which occupy a 200 Mb/s link for 24 ms, and a commit can wait behind two.
+
+| `--link-mbit` | Worst move | Worst period without a move |
+|---|---|---|
+| 200, five runs | 56, 53, 53, 67, 70 ms | 30, 34, 47, 38, 40 ms |
+| 5,000, two runs | 27, 26 ms | 17, 20 ms |
+
+The drill keeps its link and its photos, so it still misses. Meeting the target there needs small messages to overtake a photo on the link, which was not built.
+
+The simulator's figure did hide one timer. In 2 of the 672 moves the new owner's own sync finished after every acknowledgement, and it then waited for the next tick: 5 to 19 ms in the new simulator test, and 0.1 ms since the fix.
 
 ## Ids and removal
 
@@ -62,8 +74,20 @@ drill's longest gap was 96 ms with seed 1.
 | The same, without restarts | 55% | None failed in two runs of 75 s; 57 and 0 busy replies |
 | The same, with restarts | 30% | None failed |
 
-In the three runs that were broken down, every failed counter was a refusal, in a phase with many busy replies, and none timed out. So starvation brings the cluster close to its capacity, and the
-restart's missing node and resynchronization exceed it. The drill still fails on such a machine.
+In the three runs that were broken down, every failed counter was a refusal, in a phase with many busy replies, and none timed out. The first explanation was that starvation brings the cluster close to its capacity, and the
+restart exceeds it. That was wrong. These runs take 55% of each core, on 524d290 or later:
+
+| Mean burst | Admission control | Failed, all as refusals |
+|---|---|---|
+| 40 ms | Unchanged | 0 of 41,494; 0 of 37,418 |
+| 100 ms | Unchanged | 488 of 53,114; 1,579 of 55,081 |
+| 200 ms | Unchanged | 9,158 of 63,835, some before the first restart |
+| 100 ms | Also requires one node's delay to stay above 5 ms for 1 s | 286 of 50,624; 0 of 42,567 |
+| 100 ms | Never refuses a counter | 0 of 42,584, with a longest latency of 0.77 s. A second run had no failure until a suspension was refused, because three volumes lacked an in-sync copy. |
+
+The cluster has the capacity, and admission control takes the pauses for overload. A pause raises a node's averaged delay for several samples, the cluster's delay is the highest of any node's, and
+a transaction that meets several pauses takes over 300 ms. A loop that is often idle between pauses is not saturated, so the minimum of its raw delays over a second should tell the two apart. That changes
+the law that the overload drills measure, and was not built. The drill still fails with bursts of 100 ms.
 
 ## Accepting a loss
 

@@ -40,3 +40,8 @@ The audit still met the limit after faults. Reading the lease paths gave three m
 - A scan that was aborted by one volume kept its snapshot on all others.
 
 The audit's refusals were not reproduced in six labs before or after the change, so their causes are inferred. A client that abandons a scan still holds its snapshot for 65 s.
+
+## A lease that overtakes the release
+
+`FinishedScansLeaveNoSnapshots` failed once when timing shifted. It was a leak: a renewal from one node arrived after another node's final lease, and kept the snapshot for 65 s. ce12e37 ignores such
+a renewal. Over 300 seeds the test fails 223 times without that check, and never with it.
