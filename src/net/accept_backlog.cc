@@ -16,6 +16,9 @@ constexpr double kLightShare = 0.5;
 // A source is unserved after this long without a handshake. No source is blocked once all the connections
 // that arrived in this period were served in time.
 constexpr Duration kServicePeriod = 1s;
+// Two or three connections a second. Blocking a rarer source saves nothing, and would lock a health check or
+// an administrator out for up to a rotation.
+constexpr double kMinBlockedArrivalCount = 6;
 
 }  // namespace
 
@@ -110,7 +113,7 @@ std::vector<uint32_t> AcceptBacklog::update_blocked_sources() {
   for (auto& [hash, source] : sources_) {
     source.is_blocked = false;
     if (has_excess && source.handshake_time < now - kServicePeriod && hash + rotation <= kMaxBlockedRank &&
-        !is_light(hash))
+        source.arrival_count >= kMinBlockedArrivalCount && !is_light(hash))
       hashes.push_back(hash);
   }
   std::ranges::sort(hashes, std::greater(), [&](uint32_t hash) { return hash + rotation; });

@@ -170,6 +170,18 @@ TEST_F(BlockedSourcesTest, NeverBlocksSourceThatKeepsItsConnections) {
   EXPECT_FALSE(is_blocked(hash));
 }
 
+TEST_F(BlockedSourcesTest, NeverBlocksHealthCheckThatConnectsOnceASecond) {
+  run_storm(10s, 10);
+  const uint32_t hash = blocked_hashes.front() - UINT32_MAX / 4 - 1;
+  backlog.record_close(hash);
+  for (int second = 0; second < 10; ++second) {
+    push_connection(hash, 0);
+    run_storm(1s, 10);
+    ASSERT_FALSE(blocked_hashes.empty());
+    ASSERT_FALSE(is_blocked(hash)) << second;
+  }
+}
+
 TEST_F(BlockedSourcesTest, UnblocksAllSourcesSoonAfterLoadFalls) {
   run_storm(10s, 10);
   ASSERT_FALSE(blocked_hashes.empty());
