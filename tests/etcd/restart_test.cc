@@ -237,6 +237,21 @@ TEST_F(RestartTest, BlackoutLosesNothingWithOneRolledBackAndTwoLaggingMembers) {
   expect_map_survives({kNorth1, kNorth2, kWitness, kSouth2});
 }
 
+TEST_F(RestartTest, ResumedMembersDoNotReuseATermThatOnlyAStoppedMemberRemembers) {
+  kill_controllers({kNorth1});
+  commit_next(kWitness);
+  ASSERT_TRUE(wait_for_quorum({kNorth2, kSouth1, kWitness}));
+  const uint64_t absent_id = get_member_id(kSouth2);
+  kill_controllers(kAll);
+  // As if kNorth1 and a member that was then rolled back had elected kSouth2.
+  const uint64_t used_term = read_etcd_wal(get_etcd_path(kWitness)).term + 100;
+  ASSERT_TRUE(raise_etcd_term(get_etcd_path(kNorth1), used_term, absent_id));
+  start_controllers({kNorth1, kNorth2, kSouth1, kWitness});
+  ASSERT_TRUE(wait_until([&] { return get_supervisor(kWitness).get_member_pid() != 0; }));
+  EXPECT_GT(read_etcd_wal(get_etcd_path(kWitness)).term, used_term);
+  expect_map_survives({kNorth1, kNorth2, kSouth1, kWitness});
+}
+
 TEST_F(RestartTest, RestartedMajorityResumesAfterConfirmation) {
   kill_controllers(kAll);
   start_controllers({kNorth1, kNorth2, kSouth1});

@@ -201,6 +201,19 @@ TEST(StartPolicy, StalledMemberYieldsWhenNotAllMayResume) {
 }
 
 // Member 3 has logged its own removal, and its etcd exits.
+TEST(StartPolicy, UncommittedEntriesOfAnEarlierTermDoNotMatchThoseOfARunningMember) {
+  StartEvidence evidence = make_evidence({kRunningBehind, kRunningBehind, kRunning, kRunning, kRestarted});
+  for (auto& [id, status] : evidence.present) status.set_term(3);
+  wire::SupervisorStatus& witness = evidence.present[kWitnessId];
+  witness.set_log_commit_index(10);
+  witness.set_log_term(3);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kResume);
+  witness.set_log_term(2);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
+  witness.set_log_commit_index(20);
+  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kResume);
+}
+
 TEST(StartPolicy, FourMembersResumeWithoutOneThatCannotRun) {
   StartEvidence evidence =
       make_evidence({kRestartedBehind, kRestartedBehind, kRunning, kRestarted, kRestartedBehind});

@@ -108,6 +108,7 @@ void EtcdClient::get_status(Duration timeout, Completion<EtcdMemberStatus> done)
     return EtcdMemberStatus{
         .member_id = get_integer(reply.at("header"), "member_id"),
         .leader_id = get_integer(reply, "leader"),
+        .term = get_integer(reply, "raftTerm"),
         .applied_index = get_integer(reply, "raftAppliedIndex"),
         .revision = get_integer(reply.at("header"), "revision"),
         .file_bytes = get_integer(reply, "dbSize"),

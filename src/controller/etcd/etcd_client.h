@@ -13,6 +13,7 @@ struct EtcdMemberStatus {
   uint64_t member_id = 0;
   // 0 while there is no leader.
   uint64_t leader_id = 0;
+  uint64_t term = 0;
   uint64_t applied_index = 0;
   // etcd's revision, which is not the map's.
   uint64_t revision = 0;

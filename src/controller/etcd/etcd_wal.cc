@@ -73,9 +73,11 @@ void apply_record(const Record& record, EtcdWalSummary& summary) {
   }
 }
 
-// The valid prefix of a segment. Each segment repeats the running checksum, the metadata and the hard state.
+// The valid prefix of a segment. Each segment repeats the running checksum and the metadata. It repeats the
+// hard state only if the etcd process that began it had written one.
 struct Segment {
   EtcdWalSummary summary;
+  bool has_entry = false;
   off_t byte_count = 0;
   uint32_t crc = 0;
 };
@@ -97,6 +99,7 @@ Segment read_segment(const fs::path& path) {
     }
     segment.crc = record.crc();
     segment.byte_count += static_cast<off_t>(sizeof length_field + frame.size());
+    segment.has_entry |= record.type() == Record::TYPE_ENTRY;
     apply_record(record, segment.summary);
   }
   return segment;
@@ -119,19 +122,28 @@ std::string encode_frame(Record::Type type, const std::string& data, uint32_t pr
 
 EtcdWalSummary read_etcd_wal(const fs::path& etcd_directory) {
   EtcdWalSummary summary;
+  bool has_entry = false;
   for (const fs::path& path : list_segments(etcd_directory)) {
-    const EtcdWalSummary segment = read_segment(path).summary;
-    if (segment.member_id == 0) break;
-    if (summary.member_id == 0) summary = segment;
-    // A new segment has no entry yet.
-    summary.log_term = segment.log_term;
-    summary.log_index = segment.log_index;
-    if (summary.log_index > 0) break;
+    const Segment segment = read_segment(path);
+    if (segment.summary.member_id == 0) break;
+    summary.member_id = segment.summary.member_id;
+    if (summary.term == 0) {
+      summary.term = segment.summary.term;
+      summary.vote = segment.summary.vote;
+      summary.commit_index = segment.summary.commit_index;
+    }
+    // A new segment may hold only a snapshot, which can be behind the entries of the previous one.
+    if (!has_entry && segment.summary.log_index > summary.log_index) {
+      summary.log_term = segment.summary.log_term;
+      summary.log_index = segment.summary.log_index;
+    }
+    has_entry |= segment.has_entry;
+    if (has_entry && summary.term > 0) break;
   }
   return summary;
 }
 
-Result<> raise_etcd_term(const fs::path& etcd_directory, uint64_t term, uint64_t leader_id) {
+Result<> raise_etcd_term(const fs::path& etcd_directory, uint64_t term, uint64_t vote) {
   const auto segments = list_segments(etcd_directory);
   if (segments.empty()) return make_error(ErrorCode::kNotFound, "{} has no log", etcd_directory.string());
   const fs::path& path = *segments.begin();
@@ -148,11 +160,12 @@ Result<> raise_etcd_term(const fs::path& etcd_directory, uint64_t term, uint64_t
 
   const Segment segment = read_segment(path);
   if (segment.summary.member_id == 0) return make_error(ErrorCode::kDataLoss, "{} is damaged", path.string());
-  if (segment.summary.term > term) return {};
+  const EtcdWalSummary summary = segment.summary.term > 0 ? segment.summary : read_etcd_wal(etcd_directory);
+  if (summary.term > term) return {};
   wire::EtcdHardState state;
   state.set_term(term);
-  state.set_vote(leader_id);
-  state.set_commit_index(segment.summary.commit_index);
+  state.set_vote(vote);
+  state.set_commit_index(summary.commit_index);
   const std::string frame = encode_frame(Record::TYPE_HARD_STATE, state.SerializeAsString(), segment.crc);
   // Truncation zeroes a torn tail. etcd preallocates the segment again, to the size that it finds.
   const off_t file_bytes = lseek(descriptor, 0, SEEK_END);

@@ -23,9 +23,9 @@ struct EtcdWalSummary {
 // Ignores a torn or damaged record, and all that follow it. `etcd_directory` is etcd's --data-dir.
 EtcdWalSummary read_etcd_wal(const std::filesystem::path& etcd_directory);
 
-// Durably sets the member's term to `term` and its vote to `leader_id`, unless its term is higher. The member
+// Durably sets the member's term to `term` and its vote to `vote`, unless its term is higher. The member
 // then rejects leaders and candidates of earlier terms, even if a rollback made it forget that it had moved
 // on. Fails with kAborted while an etcd process has the log open.
-Result<> raise_etcd_term(const std::filesystem::path& etcd_directory, uint64_t term, uint64_t leader_id);
+Result<> raise_etcd_term(const std::filesystem::path& etcd_directory, uint64_t term, uint64_t vote);
 
 }  // namespace twinstore

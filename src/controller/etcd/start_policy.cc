@@ -112,6 +112,13 @@ const char* find_resume_rule(const StartEvidence& evidence, const Census& census
   return is_confirmed(evidence) ? "an operator confirmed the restart" : nullptr;
 }
 
+// Whether the log of `status` ends at the applied index of `running` with an entry that may have been
+// overwritten, because it is of an earlier term and not known to be committed.
+bool may_have_diverged(const Status* status, const Status* running) {
+  return !is_verified(status) && is_verified(running) && status->log_index() == running->applied_index() &&
+         status->log_term() < running->term() && status->log_commit_index() < status->log_index();
+}
+
 // Whether the log of `status` is not the latest among `members`; at least one is. Restarted members are
 // compared as in a Raft election, term first, because a former leader may have a longer log that was never
 // committed.
@@ -122,7 +129,8 @@ bool is_lagging(const Status* status, const std::vector<const Status*>& members)
   const Status* latest_restarted = std::ranges::max(members, {}, get_last_entry);
   if (!is_verified(status) && get_last_entry(status) < get_last_entry(latest_restarted)) return true;
   return std::ranges::any_of(members, [&](const Status* member) {
-    return (is_verified(member) || member == latest_restarted) && get_progress(member) > get_progress(status);
+    return may_have_diverged(status, member) || ((is_verified(member) || member == latest_restarted) &&
+                                                 get_progress(member) > get_progress(status));
   });
 }
 
@@ -167,6 +175,14 @@ bool has_current_data(const StartEvidence& evidence, const Status& status) {
   return std::max<uint64_t>(status.state().generation(), 1) >= find_highest_generation(evidence) &&
          !status.state().is_fenced() && status.phase() != wire::MEMBER_PHASE_JOINING &&
          (is_verified(&status) || status.log_index() > 0);
+}
+
+uint64_t get_resume_term(const StartEvidence& evidence) {
+  uint64_t term = 0;
+  for (const auto& [id, status] : evidence.present) {
+    if (has_current_data(evidence, status)) term = std::max(term, status.term());
+  }
+  return term + 1;
 }
 
 bool can_restart(const StartEvidence& evidence, const Status& status, const EtcdLeaderProgress& leader) {

@@ -50,6 +50,11 @@ struct StartDecision {
 
 StartDecision decide_start(const StartEvidence& evidence);
 
+// The Raft term in which a member resumes, above that of every earlier leader. A rolled-back member has
+// forgotten its vote, and the other voter that knows the term may not resume. A second leader of that term
+// would write entries that Raft cannot tell from those of the first.
+uint64_t get_resume_term(const StartEvidence& evidence);
+
 // Whether the member holds data of the highest generation in `evidence`.
 bool has_current_data(const StartEvidence& evidence, const wire::SupervisorStatus& status);
 

@@ -138,6 +138,7 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
   status.set_log_index(wal_.log_index);
   status.set_log_member_id(wal_.member_id);
   status.set_log_commit_index(wal_.commit_index);
+  status.set_term(std::max(wal_.term, member_ ? member_->status.term : 0));
   status.set_needs_replacement(needs_replacement_);
   if (first_resumed_at_) status.set_resume_duration_ms((now - *first_resumed_at_) / 1ms);
   if (now < confirmation_expires_at_) {
@@ -240,7 +241,7 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
     launch.is_forced = state.is_extracting();
     start_member(wire::MEMBER_PHASE_RESUMING, launch);
   } else if (decision_.action == StartAction::kResume && now - decided_at_ >= kResumeDelay) {
-    start_member(wire::MEMBER_PHASE_RESUMING, launch);
+    restart_member(wire::MEMBER_PHASE_RESUMING, get_resume_term(evidence), wal_.member_id);
   }
 }
 
@@ -393,15 +394,16 @@ void EtcdSupervisor::handle_grant(const wire::JoinGrant& grant) {
   if (grant.is_restart_refused() && !std::exchange(needs_replacement_, true))
     spdlog::warn(
         "the etcd member needs a replacement: its log is empty, or lacks entries that the leader requires");
-  if (grant.has_restart()) restart_member(grant.restart());
+  if (grant.has_restart())
+    restart_member(wire::MEMBER_PHASE_JOINING, grant.restart().term(), grant.restart().leader_id());
   if (grant.has_initial_cluster()) replace_member(grant);
 }
 
-void EtcdSupervisor::restart_member(const wire::RestartGrant& grant) {
-  const Result<> raised = raise_etcd_term(directory_->get_etcd_path(), grant.term(), grant.leader_id());
+void EtcdSupervisor::restart_member(wire::MemberPhase phase, uint64_t term, uint64_t vote) {
+  const Result<> raised = raise_etcd_term(directory_->get_etcd_path(), term, vote);
   needs_replacement_ |= !raised && raised.error().code != ErrorCode::kAborted;
   if (!raised) return stop_member(raised.error().message);
-  start_member(wire::MEMBER_PHASE_JOINING, {.initial_cluster = make_initial_cluster()});
+  start_member(phase, {.initial_cluster = make_initial_cluster()});
 }
 
 void EtcdSupervisor::replace_member(const wire::JoinGrant& grant) {
