@@ -16,8 +16,13 @@ namespace protobuf = google::protobuf;
 
 constexpr Duration kDefaultTimeout = 3s;
 constexpr Duration kMaxTimeout = 60s;
-// The part of a timeout, at most 5%, that is left for the reply to reach the client.
-constexpr Duration kMaxReplyMargin = 50ms;
+
+// The part of `timeout` that is left for the reply to reach the client. Batch work and reports get more,
+// because without counters they may keep the event loop 100 ms behind.
+Duration get_reply_margin(WorkClass priority, Duration timeout) {
+  return priority == WorkClass::kCounter ? std::min<Duration>(timeout / 20, 50ms)
+                                         : std::min<Duration>(timeout / 4, 250ms);
+}
 
 Result<Duration> parse_timeout(const HttpHeaders& headers) {
   const auto header = find_header(headers, "connect-timeout-ms");
@@ -242,7 +247,7 @@ Result<ApiService::Call> ApiService::parse_call(const HttpRequest& head, const R
   if (!priority) return tl::unexpected(priority.error());
   const Result<Duration> timeout = parse_timeout(head.headers);
   if (!timeout) return tl::unexpected(timeout.error());
-  const Time deadline = runtime_.now() + *timeout - std::min(*timeout / 20, kMaxReplyMargin);
+  const Time deadline = runtime_.now() + *timeout - get_reply_margin(*priority, *timeout);
   return admit_call(head, route,
                     {route.method, codec, {*priority, deadline}, std::move(*credential), nullptr});
 }

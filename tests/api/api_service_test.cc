@@ -199,6 +199,8 @@ TEST_F(ApiServiceTest, DeadlineHasADefaultACapAndAMargin) {
   call_method("RecordService/Get", kGetBody, {{"connect-timeout-ms", "9999999999"}});
   EXPECT_EQ(contexts.at(0).deadline - runtime.now(), 2950ms);
   EXPECT_EQ(contexts.at(1).deadline - runtime.now(), 59950ms);
+  call_method("RecordService/Get", kGetBody, {{"twinstore-priority", "report"}});
+  EXPECT_EQ(contexts.at(2).deadline - runtime.now(), 2750ms);
 }
 
 TEST_F(ApiServiceTest, BusyReplyCarriesRetryAfter) {
