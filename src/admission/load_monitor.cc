@@ -8,11 +8,16 @@ constexpr size_t kStandingSampleCount = 3;
 constexpr Duration kRefusalPeriod = 1s;
 constexpr Duration kCounterActivityPeriod = 2s;
 constexpr int kCpuDelayWeight = 2;
+// A site that serves all counters has little idle time, so each burst of other work takes longer to drain.
+// The weight applies above this busy fraction of the loop, because a light load's delay is mostly scheduling
+// noise.
+constexpr int kSurvivorCpuDelayWeight = 6;
+constexpr double kMinSurvivorBusyFraction = 0.5;
 constexpr int kIdleTargetFactor = 10;
-// Compaction debts at which each class yields. Resynchronization ranks lower, so it must yield first, with
-// room for the writes that it has left in memory.
-constexpr double kResyncDebtLimit = 0.4;
-constexpr double kBatchDebtLimit = 0.8;
+// The compaction debt from which a disk has a backlog.
+constexpr double kMaxCompactionDebt = 0.5;
+// After its last copy is in sync, a disk's backlog is attributed to resynchronization for this long.
+constexpr Duration kResyncDebtPeriod = 60s;
 
 bool is_recent(std::optional<Time> time, Time now, Duration period = kCounterActivityPeriod) {
   return time && now - *time < period;
@@ -23,13 +28,16 @@ bool is_recent(std::optional<Time> time, Time now, Duration period = kCounterAct
 void LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
   const Time now = runtime_.now();
   local_ = {.cpu = runtime_.get_load().queueing_delay, .link = sample_link(now)};
+  if (std::exchange(map_revision_, map_.get_revision()) != map_.get_revision()) read_volume_states();
+  for (const DiskId disk : syncing_disks_) resync_times_[disk] = now;
+  std::erase_if(resync_times_, [&](const auto& entry) { return now - entry.second > kResyncDebtPeriod; });
   has_own_backlog_ = false;
-  resync_blocked_disks_.clear();
+  backlogged_disks_.clear();
   for (const auto& [id, health] : disks) {
-    if (health.compaction_debt >= kResyncDebtLimit) resync_blocked_disks_.insert(id);
+    if (health.compaction_debt >= kMaxCompactionDebt) backlogged_disks_.insert(id);
     // An evicted disk delays nobody.
     if (map_.get_disk(id).state() != wire::DISK_STATE_UP || health.sync_latency == 0ns) continue;
-    has_own_backlog_ |= health.compaction_debt >= kBatchDebtLimit;
+    has_own_backlog_ |= backlogged_disks_.contains(id) && !resync_times_.contains(id);
     RollingMinimum& baseline = sync_latencies_[id];
     // Group commit turns a backlog into longer syncs. Waiting for one sync in progress is no backlog.
     const Duration excess = baseline.add_sample(health.sync_latency, now);
@@ -48,7 +56,26 @@ void LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
     cluster_delay_ = std::max(cluster_delay_, add_sample(peer.delays, delay));
     cpu_delay = std::max(cpu_delay, add_sample(peer.cpu_delays, std::min(delay, peer.cpu_delay)));
   }
-  weighted_delay_ = std::max(cluster_delay_, kCpuDelayWeight * cpu_delay);
+  const bool is_busy_survivor =
+      has_single_site_volume_ && runtime_.get_load().busy_fraction > kMinSurvivorBusyFraction;
+  weighted_delay_ =
+      std::max(cluster_delay_, (is_busy_survivor ? kSurvivorCpuDelayWeight : kCpuDelayWeight) * cpu_delay);
+}
+
+void LoadMonitor::read_volume_states() {
+  syncing_disks_.clear();
+  has_single_site_volume_ = false;
+  for (const auto& [id, volume] : map_.get_volumes()) {
+    std::set<SiteId> in_sync_sites;
+    for (const wire::Member& member : volume.config().members()) {
+      if (member.is_in_sync()) {
+        in_sync_sites.insert(map_.get_disk_site(member.disk()));
+      } else {
+        syncing_disks_.insert(member.disk());
+      }
+    }
+    has_single_site_volume_ |= in_sync_sites.size() == 1 && volume.degraded_since_seconds() != 0;
+  }
 }
 
 bool LoadMonitor::is_refusing_counters() const {
@@ -70,7 +97,7 @@ bool LoadMonitor::has_compaction_backlog() const {
 }
 
 bool LoadMonitor::should_defer_resync(DiskId target) const {
-  return resync_blocked_disks_.contains(target) && has_counter_load();
+  return backlogged_disks_.contains(target) && has_counter_load();
 }
 
 Duration LoadMonitor::sample_link(Time now) {

@@ -38,7 +38,8 @@ class LoadMonitor {
   [[nodiscard]] Duration get_node_delay(NodeId node) const;
   // The longest standing delay at any node or at the link, as of the last sample.
   [[nodiscard]] Duration get_cluster_delay() const { return cluster_delay_; }
-  // The same with CPU delays doubled, because a transaction waits in event loops more often than elsewhere.
+  // The same with CPU delays multiplied, because a transaction waits in event loops more often than
+  // elsewhere. The factor is larger on a busy node while a volume has lost its copies in one site.
   [[nodiscard]] Duration get_weighted_delay() const { return weighted_delay_; }
   // Whether this node has refused a counter in the last second.
   [[nodiscard]] bool is_refusing_counters() const;
@@ -46,9 +47,10 @@ class LoadMonitor {
   [[nodiscard]] bool are_counters_refused() const;
   // The same for batch work.
   [[nodiscard]] bool is_batch_work_refused() const;
-  // Whether compactions are far behind on a disk of any node.
+  // Whether compactions are far behind on a disk of any node. Targets of resynchronization do not count: it
+  // ranks below batch work, so it yields instead.
   [[nodiscard]] bool has_compaction_backlog() const;
-  // Whether further writes to `target`, a disk of this node, would soon cause that and so stop batch work.
+  // Whether compactions are far behind on `target`, a disk of this node, while counters are active.
   [[nodiscard]] bool should_defer_resync(DiskId target) const;
   // Whether any node has received a counter request in the last two seconds.
   [[nodiscard]] bool has_counter_load() const;
@@ -65,6 +67,7 @@ class LoadMonitor {
     DelayWindow cpu_delays;
   };
 
+  void read_volume_states();
   [[nodiscard]] Duration sample_link(Time now);
 
   const NodeId node_;
@@ -73,7 +76,13 @@ class LoadMonitor {
   const LeaseTable& leases_;
   Delays local_;
   bool has_own_backlog_ = false;
-  std::set<DiskId> resync_blocked_disks_;
+  std::set<DiskId> backlogged_disks_;
+  // The next two members describe this revision.
+  Revision map_revision_ = 0;
+  std::set<DiskId> syncing_disks_;
+  bool has_single_site_volume_ = false;
+  // When each disk last had a syncing member.
+  std::map<DiskId, Time> resync_times_;
   DelayWindow node_delays_;
   DelayWindow cpu_delays_;
   DelayWindow link_delays_;

@@ -67,6 +67,25 @@ class AdmissionTest : public testing::TestWithParam<AdmissionLaw> {
     return started_count;
   }
 
+  // Volume 1 has an in-sync member on the map's last disk, and a member on disk 1, which is in the other
+  // site.
+  void set_volume(bool is_disk_in_sync) {
+    wire::MapUpdate update = map.get_revision() == 0 ? make_test_map({}) : map.make_complete_update();
+    update.mutable_disks(0)->set_state(wire::DISK_STATE_UP);
+    update.clear_volumes();
+    wire::VolumeInfo& volume = *update.add_volumes();
+    volume.set_id(1);
+    volume.set_degraded_since_seconds(is_disk_in_sync ? 0 : 1);
+    for (const DiskId disk : {DiskId{1}, update.disks().rbegin()->id()}) {
+      wire::Member& member = *volume.mutable_config()->add_members();
+      member.set_disk(disk);
+      member.set_is_in_sync(disk != 1 || is_disk_in_sync);
+    }
+    update.set_is_complete(map.get_revision() == 0);
+    map.stamp_update(update);
+    ASSERT_TRUE(map.apply(update));
+  }
+
   LoadedRuntime runtime;
   CallbackTransport transport;
   ClusterMap map;
@@ -141,7 +160,7 @@ TEST_P(AdmissionTest, DefersBatchWorkBesideCountersWhileCompactionsAreBehindOnAn
   update.mutable_disks(0)->set_state(wire::DISK_STATE_UP);
   ClusterMap().stamp_update(update);
   ASSERT_TRUE(map.apply(update));
-  disks[1] = {.sync_latency = 1ms, .compaction_debt = 0.8};
+  disks[1] = {.sync_latency = 1ms, .compaction_debt = 0.5};
   run_counters(kInterval, 1, 0ms);
   offer_request({.priority = WorkClass::kBatch});
   wire::Heartbeat heartbeat;
@@ -153,6 +172,27 @@ TEST_P(AdmissionTest, DefersBatchWorkBesideCountersWhileCompactionsAreBehindOnAn
   EXPECT_THAT(outcomes, ElementsAre(kWaiting));
   run_counters(400ms, 1, 0ms);
   EXPECT_THAT(outcomes, ElementsAre(kStarted));
+}
+
+TEST_P(AdmissionTest, StartsBatchWorkDespiteCompactionDebtOfResyncTarget) {
+  set_volume(false);
+  disks[1] = {.sync_latency = 1ms, .compaction_debt = 1};
+  EXPECT_GT(run_deferrable(WorkClass::kBatch, 1s, 0ms), 0);
+  set_volume(true);
+  run_counters(50s, 1, 0ms);
+  EXPECT_GT(run_deferrable(WorkClass::kBatch, 1s, 0ms), 0);
+  run_counters(20s, 1, 0ms);
+  started_tickets.clear();
+  EXPECT_EQ(run_deferrable(WorkClass::kBatch, 1s, 0ms), 0);
+}
+
+TEST_P(AdmissionTest, DefersBatchWorkAtShorterCpuDelayWhileBusyWithoutOtherSite) {
+  set_volume(false);
+  EXPECT_GE(run_deferrable(WorkClass::kBatch, 20s, 1ms), 280);
+  runtime.load.busy_fraction = 0.6;
+  EXPECT_LE(run_deferrable(WorkClass::kBatch, 20s, 1ms), 40);
+  set_volume(true);
+  EXPECT_GE(run_deferrable(WorkClass::kBatch, 20s, 1ms), 280);
 }
 
 TEST_P(AdmissionTest, WeighsCpuDelayOfPeerAboveItsDiskDelay) {

@@ -141,11 +141,10 @@ TEST_F(DelayPacerTest, YieldsFurtherAcrossLinkWhileBatchWorkIsRefused) {
   EXPECT_GT(measure_rate(0ms), 50);
 }
 
-TEST_F(DelayPacerTest, YieldsToCompactionDebtBeforeBatchWorkDoes) {
+TEST_F(DelayPacerTest, YieldsToCompactionDebtOfTarget) {
   fetch_forever();
   compaction_debt = 0.5;
   EXPECT_NEAR(measure_rate(0ms), 0.26, 0.06);
-  EXPECT_FALSE(load.has_compaction_backlog());
   compaction_debt = 0.2;
   EXPECT_GT(measure_rate(0ms), 50);
 }
