@@ -29,6 +29,8 @@ void add_workload_options(CLI::App& command, WorkloadSpec& spec) {
           "Counter transactions per second, with as many lookups")
       ->default_str(fmt::to_string(counter_rate));
   command.add_option("--connections", spec.connection_count, "Service counters")->capture_default_str();
+  command.add_flag("--shared-address", spec.has_shared_address,
+                   "All clients dial from one address, as behind NAT");
   command.add_option("--workload-threads", spec.thread_count, "Threads that generate the load")
       ->capture_default_str();
   command

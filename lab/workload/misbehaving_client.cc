@@ -40,7 +40,7 @@ struct MisbehavingClient::Call {
 
 MisbehavingClient::MisbehavingClient(EventLoop& loop, std::shared_ptr<TlsContext> tls,
                                      const ClientConfig& config, size_t max_connection_count,
-                                     AttemptObserver observer)
+                                     bool has_shared_address, AttemptObserver observer)
     : loop_(loop),
       tls_(std::move(tls)),
       token_(config.token),
@@ -48,7 +48,7 @@ MisbehavingClient::MisbehavingClient(EventLoop& loop, std::shared_ptr<TlsContext
       max_connection_count_(max_connection_count),
       observer_(std::move(observer)) {
   for (const auto& [site, urls] : config.sites) urls_.insert(urls_.end(), urls.begin(), urls.end());
-  local_address_ = select_local_address(urls_.front(), office_);
+  if (!has_shared_address) local_address_ = select_local_address(urls_.front(), office_);
 }
 
 void MisbehavingClient::call_method(std::string_view method, const google::protobuf::Message& request,

@@ -17,9 +17,9 @@ using AttemptObserver = std::function<std::function<void(const Result<HttpRespon
 // connection to a random node for each attempt, and resends without cancelling the attempts in flight.
 class MisbehavingClient {
  public:
-  // Attempts beyond `max_connection_count` are skipped.
+  // Attempts beyond `max_connection_count` are skipped. `has_shared_address` is as in WorkloadSpec.
   MisbehavingClient(EventLoop& loop, std::shared_ptr<TlsContext> tls, const ClientConfig& config,
-                    size_t max_connection_count, AttemptObserver observer);
+                    size_t max_connection_count, bool has_shared_address, AttemptObserver observer);
 
   // Calls a RecordService method. As with Client, an error says whether any attempt may have been applied.
   void call_method(std::string_view method, const google::protobuf::Message& request, CallOptions options,

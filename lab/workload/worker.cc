@@ -63,7 +63,7 @@ Worker::Worker(EventLoop& loop, const std::shared_ptr<TlsContext>& tls, const Wo
         spec.office_name.empty() ? fmt::format("office{}", office.index) : spec.office_name;
     misbehaving_clients_.emplace_back(
         loop, tls, office_config, static_cast<size_t>(std::ceil(kMisbehavingConnectionCount * office.share)),
-        std::bind_front(&Worker::observe_attempt, this));
+        spec.has_shared_address, std::bind_front(&Worker::observe_attempt, this));
     clients_.push_back(std::make_unique<Client>(loop, connections_, std::move(office_config)));
   }
   office_distribution_ = {shares.begin(), shares.end()};
