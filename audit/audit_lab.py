@@ -38,7 +38,7 @@ def list_failed_assertions(log_directory: Path) -> list[str]:
         f"{path.name}: {line}"
         for path in log_directory.glob("*log")
         for line in path.read_text(errors="replace").splitlines()
-        if "invariant violated" in line or "CHECK failed" in line or "terminate called" in line
+        if re.search("invariant violated|CHECK failed|terminate called|Assertion .* failed", line)
     ]
 
 
