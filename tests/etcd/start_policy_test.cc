@@ -200,7 +200,6 @@ TEST(StartPolicy, StalledMemberYieldsWhenNotAllMayResume) {
   EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kResume);
 }
 
-// Member 3 has logged its own removal, and its etcd exits.
 TEST(StartPolicy, UncommittedEntriesOfAnEarlierTermDoNotMatchThoseOfARunningMember) {
   StartEvidence evidence = make_evidence({kRunningBehind, kRunningBehind, kRunning, kRunning, kRestarted});
   for (auto& [id, status] : evidence.present) status.set_term(3);
@@ -214,6 +213,7 @@ TEST(StartPolicy, UncommittedEntriesOfAnEarlierTermDoNotMatchThoseOfARunningMemb
   EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kResume);
 }
 
+// Member 3 has logged its own removal, and its etcd exits.
 TEST(StartPolicy, FourMembersResumeWithoutOneThatCannotRun) {
   StartEvidence evidence =
       make_evidence({kRestartedBehind, kRestartedBehind, kRunning, kRestarted, kRestartedBehind});
