@@ -238,6 +238,8 @@ class ControllerTest(RunbookTestCase):
         self.inject_controller_faults("kill", *CONTROLLERS[:3])
         self.wait_for_codes("NO_CONTROLLER_QUORUM")
         self.inject_faults("kill", "node:north-01")
+        # Without a quorum the code can appear before the node's last report expires.
+        self.wait_for_status(lambda status: status["disks"][0].get("state") != "COMPONENT_STATE_UP")
         self.wait_for_codes("VOLUMES_UNKNOWN")
         self.assertRegex(self.run_command("disk list"), "north-01-d01 .*unknown")
         self.run_command("controller list --config lab/witness/config.toml", exit_code=2)
