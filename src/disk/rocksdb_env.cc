@@ -141,9 +141,12 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   Disk& disk_;
 };
 
-// On a shared core these jobs would take half of the event loop's time (journal/admission-control.md).
-constexpr int kFlushNiceness = 5;
-constexpr int kCompactionNiceness = 10;
+// On a shared core these jobs would take half of the event loop's time. A compaction uses mostly idle time,
+// unless it starts with writes close to a stall (journal/admission-control.md).
+constexpr int kFlushNiceness = 10;
+constexpr int kCompactionNiceness = 16;
+constexpr int kUrgentCompactionNiceness = 10;
+constexpr double kUrgentCompactionDebt = 0.75;
 
 // Blocks until `job` has run on a thread of its own, because a thread cannot regain its priority.
 void run_with_niceness(int increment, const Task& job) {
@@ -158,8 +161,9 @@ void run_with_niceness(int increment, const Task& job) {
 
 class DiskEnv final : public rocksdb::EnvWrapper {
  public:
-  DiskEnv(Disk& disk, const std::shared_ptr<ThreadPool>& pool)
+  DiskEnv(Disk& disk, const std::shared_ptr<ThreadPool>& pool, std::function<double()> get_compaction_debt)
       : EnvWrapper(rocksdb::NewCompositeEnv(std::make_shared<DiskFileSystem>(disk))),
+        get_compaction_debt_(std::move(get_compaction_debt)),
         flush_queue_(pool, 1),
         compaction_queue_(pool, 1) {
     // RocksDB reads this member, which EnvWrapper leaves pointing at an adapter of the wrapper itself.
@@ -177,7 +181,10 @@ class DiskEnv final : public rocksdb::EnvWrapper {
     if (priority == HIGH) {
       flush_queue_.submit(WorkClass::kBatch, [job] { run_with_niceness(kFlushNiceness, job); });
     } else {
-      compaction_queue_.submit(WorkClass::kResync, [job] { run_with_niceness(kCompactionNiceness, job); });
+      compaction_queue_.submit(WorkClass::kResync, [this, job] {
+        const bool is_urgent = get_compaction_debt_() >= kUrgentCompactionDebt;
+        run_with_niceness(is_urgent ? kUrgentCompactionNiceness : kCompactionNiceness, job);
+      });
     }
   }
   // Jobs are never cancelled: one that starts during shutdown returns at once.
@@ -186,6 +193,7 @@ class DiskEnv final : public rocksdb::EnvWrapper {
   void IncBackgroundThreadsIfNeeded(int, Priority) override {}
 
  private:
+  const std::function<double()> get_compaction_debt_;
   WorkQueue flush_queue_;
   WorkQueue compaction_queue_;
 };
@@ -194,8 +202,9 @@ class DiskEnv final : public rocksdb::EnvWrapper {
 
 void disable_perf_counters() { rocksdb::SetPerfLevel(rocksdb::kDisable); }
 
-std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool) {
-  return std::make_unique<DiskEnv>(disk, pool);
+std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool,
+                                                 std::function<double()> get_compaction_debt) {
+  return std::make_unique<DiskEnv>(disk, pool, std::move(get_compaction_debt));
 }
 
 }  // namespace twinstore

@@ -131,7 +131,9 @@ Result<> CellDatabase::open(CellOpenMode mode) {
     if (current.error().code != ErrorCode::kNotFound) return tl::unexpected(current.error());
     return make_error(ErrorCode::kDataLoss, "{}", current.error().message);
   }
-  env_ = create_rocksdb_env(disk_, options_.pool);
+  compaction_monitor_ = std::make_shared<CompactionMonitor>();
+  env_ = create_rocksdb_env(disk_, options_.pool,
+                            [monitor = compaction_monitor_] { return monitor->get_debt(); });
   rocksdb::Options options =
       create_rocksdb_options(directory_, options_, [this](const rocksdb::Status& status) {
         if (const Result<> result = check_status(status); !result)
@@ -143,7 +145,6 @@ Result<> CellDatabase::open(CellOpenMode mode) {
   tombstones_ = std::make_unique<MemtableTombstones>();
   cell_cache_ = std::make_unique<CellCache>(options_.block_cache);
   options.listeners.push_back(blob_collector_);
-  compaction_monitor_ = std::make_shared<CompactionMonitor>();
   options.listeners.push_back(compaction_monitor_);
   options.create_if_missing = mode == CellOpenMode::kCreate;
   if (mode == CellOpenMode::kReadOnly) {
