@@ -129,3 +129,12 @@ Before it, p99 after / before was 1.29, 1.13 and 1.03 for `slow` with one copy o
 With a fifth of the time as a node's only minimum share ([pacing](resync-pacing.md#short-of-cpu)), one copy gave 1.20 and 1.13 for `slow` on 8 quiet cores, and 1.06 and 0.93 for `slow` and
 `hung` on 13. That share was too small to finish a large rebuild. With the larger one, on busier hosts, three of four one-copy runs missed (1.31 to 1.54).
 The builds did not alternate, so the share's part in that is unknown.
+
+## The ratio without a fault
+
+On a quiet machine (a177fad, one copy), `slow` gave 1.20, and `hung` 1.36, 1.15 and 1.33. As a control, a temporary build skipped the fault. Its four runs gave 0.96, 1.07, 0.99 and 1.17: a 10 s phase
+holds about 200 photos, and the largest few set its p99.
+
+One traced `hung` run split the phase into half seconds. The repair ended 1.5 s into it. Two intervals before that had a p99 of 46 and 33 ms, against 27 and 20 ms in the control. The other 17 were
+like the control's. So the fault adds about 0.15 to the ratio, through the repair of last copies across the link while the other site owns them, and sampling adds up to as much again. The drill was not changed: longer phases would
+reduce the noise, but would also dilute the fault's effect.

@@ -189,7 +189,9 @@ On a quiet machine the healthy p99 is 28 to 32 ms, so the bound allows 7 to 8 ms
 | Failback | About 10 s at 40 to 56 ms. |
 
 A wrong guess: South's loops are 80% busy, where they space log entries and syncs by 4 ms. With that ramp moved to 85-97%, the loops were 91% busy and the rebuild's p99 was 41.2 ms, against 39.6 ms with it (one pair). It stayed.
-A lower delay target was not tried again: the halved link has only 4 points of link use to give.
+
+*Model:* halving the delay target lowers the added p99 from 1.9 to 1.3 ms and the link's use by 2 points; a quarter gives 1.0 ms for 6 points. Slower growth and steeper decrease lie on about the same curve, and notices
+for smaller bursts gain nothing. That is 2% of the ratio, and the halved link has at most 4 points to give, so the constants stayed.
 
 ## Short of CPU
 
