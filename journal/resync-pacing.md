@@ -162,6 +162,9 @@ while the keyspace's owners were split, p99 was 47 to 58 ms against 31 to 43 ms 
 crossed the link twice. The C++ client now sends a large value to its own owner. In four runs of 1,200 MB, the 5 s after the first failbacks then had a p99 of 39 to 53 ms. Those runs are shorter, so what this gains alone is not established.
 The interval of the first failbacks stays at 49 to 56 ms: each move stalls a volume, and clients keep the old routes for up to 2 s.
 
+With two copies the first half then gave 1.23x, and 22 s passed from the first failback to the halving, with 7 volumes still away. With the threshold back at three quarters it was 13 s, with 5 away (one run each; the second was
+disturbed and stopped early, so it has no ratio). Failback thus ends no later, and the owners are split for less time. Three quarters was kept, again on this drill's figures.
+
 ## Fragment size
 
 Each sender cut its own window into eight, so four senders sent 2 KB fragments. A first attempt had used fewer fragments to a window for everyone; with 3 and 2, a single sender used 75% and 53% of the

@@ -121,7 +121,7 @@ bool has_overloaded_disk(const PlanContext& context, SiteId site) {
 }
 
 // A transaction on a keyspace whose owners are split between the sites crosses the link several times. So
-// none of a keyspace's volumes fails back while the returned site is copying over a third of those whose
+// none of a keyspace's volumes fails back while the returned site is copying over a quarter of those whose
 // home it is. With fewer at home, the extra crossings also cancel the relief for the link's busy direction.
 std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map, const ClusterView& view) {
   const wire::ClusterSettings& settings = map.get_settings();
@@ -145,7 +145,7 @@ std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map, const Clust
     std::vector<VolumeId> ids(keyspace.volume_count());
     std::iota(ids.begin(), ids.end(), keyspace.first_volume());
     std::erase_if(ids, [&](VolumeId id) { return map.get_home_site(id) == settings.winner_site(); });
-    if (3 * std::ranges::count_if(ids, is_copying) > std::ssize(ids))
+    if (4 * std::ranges::count_if(ids, is_copying) > std::ssize(ids))
       volumes.insert(volumes.end(), ids.begin(), ids.end());
   }
   std::ranges::sort(volumes);

@@ -65,9 +65,9 @@ TEST_F(RepairTest, CopiesThatCrossTheLinkShareOneQueue) {
   EXPECT_EQ(status.summary().repair().remaining_seconds(), 31);
 }
 
-TEST_F(RepairTest, KeyspaceFailsBackOnceTwoThirdsAreCopied) {
+TEST_F(RepairTest, KeyspaceFailsBackOnceThreeQuartersAreCopied) {
   // North is the home of the 16 even volumes.
-  for (const auto& [copied_count, away_count] : {std::pair(10U, 16U), {11, 5}}) {
+  for (const auto& [copied_count, away_count] : {std::pair(11U, 16U), {12, 4}}) {
     cluster->edit_report = [&](wire::NodeReport& report) {
       for (VolumeId id = 2; id <= 2 * copied_count; id += 2) {
         const wire::VolumeConfig& config = get_map().get_volume(id).config();
