@@ -1,6 +1,5 @@
 #include "net/accept_backlog.h"
 
-#include <algorithm>
 #include <cmath>
 
 namespace twinstore {
@@ -13,12 +12,6 @@ constexpr double kMinEventCount = 0.25;
 constexpr double kMaxCloseFraction = 0.5;
 // Of an equal share. Light sources together leave the rest to the ranked ones.
 constexpr double kLightShare = 0.5;
-// A source is unserved after this long without a handshake. No source is blocked once all the connections
-// that arrived in this period were served in time.
-constexpr Duration kServicePeriod = 1s;
-// Two or three connections a second. Blocking a rarer source saves nothing, and would lock a health check or
-// an administrator out for up to a rotation.
-constexpr double kMinBlockedArrivalCount = 6;
 
 }  // namespace
 
@@ -36,7 +29,7 @@ void AcceptBacklog::push_task(uint32_t source_hash, Task task) {
 bool AcceptBacklog::is_light(uint32_t source_hash) const {
   const auto entry = sources_.find(source_hash);
   if (entry == sources_.end()) return true;
-  const Source& source = entry->second;
+  const SourceCounts& source = entry->second;
   return source.close_count <= kMaxCloseFraction * source.handshake_count ||
          source.arrival_count * static_cast<double>(sources_.size()) <= kLightShare * handshake_count_;
 }
@@ -64,11 +57,8 @@ void AcceptBacklog::decay_counts(Time now) {
   if (now - decay_time_ < kCountHalfLife) return;
   const double factor = std::exp2(-1.0 * (now - std::exchange(decay_time_, now)) / kCountHalfLife);
   handshake_count_ *= factor;
-  for (auto& [source_hash, source] : sources_) {
-    if (source.is_blocked) continue;
-    for (double* count : {&source.arrival_count, &source.handshake_count, &source.close_count})
-      *count *= factor;
-  }
+  for (auto& [source_hash, source] : sources_)
+    source = {factor * source.arrival_count, factor * source.handshake_count, factor * source.close_count};
   absl::erase_if(sources_, [](const auto& entry) {
     return entry.second.arrival_count + entry.second.close_count < kMinEventCount;
   });
@@ -89,46 +79,15 @@ void AcceptBacklog::run_next_task() {
   ++handshake_count_;
   const Entry entry = has_light_task() ? take_entry(light_entries_, light_entries_.begin())
                                        : take_entry(ranked_entries_, select_ranked_entry(now));
-  Source& source = sources_[entry.source_hash];
-  ++source.handshake_count;
-  source.handshake_time = now;
+  ++sources_[entry.source_hash].handshake_count;
   entry.task();
 }
 
-bool AcceptBacklog::has_excess_arrivals(Time now) const {
-  const auto newest_stale = std::ranges::find_if(
-      ranked_entries_.rbegin(), ranked_entries_.rend(),
-      [&](const auto& entry) { return now - entry.second.arrival_time > kMaxRecentWait; });
-  return newest_stale != ranked_entries_.rend() && now - newest_stale->second.arrival_time < kServicePeriod;
-}
-
-std::vector<uint32_t> AcceptBacklog::update_blocked_sources() {
-  const Time now = runtime_.now();
-  const uint32_t rotation = get_rotation();
-  // A dropped SYN is retransmitted, and would look recent although its client has retried. So the sources
-  // that are about to rank first are unblocked while they still rank last.
-  constexpr auto kMaxBlockedRank = static_cast<uint32_t>(UINT32_MAX * (1 - 1.0 * kMaxWait / kRotationPeriod));
-  const bool has_excess = has_excess_arrivals(now);
-  std::vector<uint32_t> hashes;
-  for (auto& [hash, source] : sources_) {
-    source.is_blocked = false;
-    if (has_excess && source.handshake_time < now - kServicePeriod && hash + rotation <= kMaxBlockedRank &&
-        source.arrival_count >= kMinBlockedArrivalCount && !is_light(hash))
-      hashes.push_back(hash);
-  }
-  std::ranges::sort(hashes, std::greater(), [&](uint32_t hash) { return hash + rotation; });
-  hashes.resize(hashes.size() - std::min(hashes.size(), kStandbySourceCount));
-  for (const uint32_t hash : hashes) sources_[hash].is_blocked = true;
-  return hashes;
-}
-
-uint32_t AcceptBacklog::get_rotation() const {
-  constexpr uint64_t kPeriodMicros = kRotationPeriod / 1us;
-  return static_cast<uint32_t>((runtime_.get_wall_micros() % kPeriodMicros << 32) / kPeriodMicros);
-}
-
 AcceptBacklog::Entries::iterator AcceptBacklog::select_ranked_entry(Time now) {
-  const uint32_t rotation = get_rotation();
+  // A source's rank is its hash plus a term that grows with the wall clock. It wraps to 0, which is first.
+  constexpr uint64_t kPeriodMicros = kRotationPeriod / 1us;
+  const auto rotation =
+      static_cast<uint32_t>((runtime_.get_wall_micros() % kPeriodMicros << 32) / kPeriodMicros);
   while (!recent_entries_.empty()) {
     auto first = recent_entries_.lower_bound({-rotation, 0});
     if (first == recent_entries_.end()) first = recent_entries_.begin();

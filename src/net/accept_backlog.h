@@ -4,7 +4,6 @@
 
 #include <map>
 #include <set>
-#include <vector>
 
 #include "common/runtime.h"
 
@@ -27,9 +26,6 @@ class AcceptBacklog {
   // In this period each source has each rank once.
   static constexpr Duration kRotationPeriod = 120s;
 
-  // This many unserved sources are not blocked, so that they can use any capacity that becomes free.
-  static constexpr size_t kStandbySourceCount = 16;
-
   explicit AcceptBacklog(const Runtime& runtime) : runtime_(runtime) {}
 
   // `source_hash` is a uniform hash of the source address.
@@ -38,9 +34,6 @@ class AcceptBacklog {
   void record_close(uint32_t source_hash);
   // Runs the first task that has not expired, if any.
   void run_next_task();
-  // Returns the sources that rank too low to be served, lowest first. Their connections need not be accepted
-  // until the next call. Call at least once a second.
-  std::vector<uint32_t> update_blocked_sources();
   [[nodiscard]] bool has_light_task() const { return !light_entries_.empty(); }
   [[nodiscard]] bool is_empty() const { return light_entries_.empty() && ranked_entries_.empty(); }
 
@@ -50,13 +43,10 @@ class AcceptBacklog {
     uint32_t source_hash;
     Task task;
   };
-  struct Source {
+  struct SourceCounts {
     double arrival_count = 0;
     double handshake_count = 0;
     double close_count = 0;
-    Time handshake_time = Time::min();
-    // Its arrivals are not seen, so its counts do not decay.
-    bool is_blocked = false;
   };
   // By a number that grows in order of arrival.
   using Entries = std::map<uint64_t, Entry>;
@@ -66,10 +56,6 @@ class AcceptBacklog {
   Entry take_entry(Entries& entries, Entries::iterator position);
   void drop_oldest_entry(Entries& entries);
   void decay_counts(Time now);
-  [[nodiscard]] bool has_excess_arrivals(Time now) const;
-  // A source's rank is its hash plus this term, which grows with the wall clock. It wraps to 0, which is
-  // first.
-  [[nodiscard]] uint32_t get_rotation() const;
   Entries::iterator select_ranked_entry(Time now);
 
   const Runtime& runtime_;
@@ -79,7 +65,7 @@ class AcceptBacklog {
   // The source hashes and numbers of the ranked entries that may still be recent.
   std::set<std::pair<uint32_t, uint64_t>> recent_entries_;
   // These counts halve periodically. The key is the source hash.
-  absl::flat_hash_map<uint32_t, Source> sources_;
+  absl::flat_hash_map<uint32_t, SourceCounts> sources_;
   double handshake_count_ = 0;
   Time decay_time_{};
 };

@@ -1,13 +1,17 @@
 #include "net/accepted_socket.h"
 
 #include <poll.h>
-
-#include "net/syn_filter.h"
+#include <xxhash.h>
 
 namespace twinstore {
 
 AcceptedSocket::~AcceptedSocket() {
   if (descriptor_ >= 0) close(descriptor_);
+}
+
+uint32_t AcceptedSocket::hash_source_address() const {
+  const std::string address = source_.address().to_string();
+  return XXH3_64bits(address.data(), address.size());
 }
 
 bool AcceptedSocket::is_closed_by_peer() const {
@@ -16,7 +20,6 @@ bool AcceptedSocket::is_closed_by_peer() const {
 }
 
 boost::asio::ip::tcp::socket AcceptedSocket::release_socket(boost::asio::io_context& io) {
-  detach_syn_filter(descriptor_);
   boost::asio::ip::tcp::socket socket(io);
   boost::system::error_code error;
   if (!socket.assign(source_.protocol(), descriptor_, error)) descriptor_ = -1;

@@ -14,7 +14,8 @@ class AcceptedSocket {
       : descriptor_(std::exchange(other.descriptor_, -1)), source_(std::move(other.source_)) {}
   ~AcceptedSocket();
 
-  [[nodiscard]] boost::asio::ip::address get_source_address() const { return source_.address(); }
+  // A uniform hash of the source address, the same on every node.
+  [[nodiscard]] uint32_t hash_source_address() const;
   [[nodiscard]] bool is_closed_by_peer() const;
   // Transfers the connection to `io`. If that fails, the result is closed.
   boost::asio::ip::tcp::socket release_socket(boost::asio::io_context& io);

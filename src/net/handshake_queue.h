@@ -21,7 +21,6 @@ class HandshakeQueue {
   // For a task that starts the handshake of a client's connection. It may be dropped.
   void push_accept_task(uint32_t source_hash, Task task);
   void record_close(uint32_t source_hash) { accept_backlog_.record_close(source_hash); }
-  std::vector<uint32_t> update_blocked_sources() { return accept_backlog_.update_blocked_sources(); }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
  private:

@@ -1,7 +1,5 @@
 #include "net/http_server.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "net/http_server_connection.h"
@@ -23,10 +21,7 @@ class TlsHttpServer final : public HttpServer {
         listener_(loop, [this](AcceptedSocket socket) { queue_connection(std::move(socket)); }) {}
 
   Result<> start_listening() {
-    return listener_.listen(state_.options.listen_address).map([this] {
-      close_timed_out_connections();
-      update_syn_filter();
-    });
+    return listener_.listen(state_.options.listen_address).map([this] { close_timed_out_connections(); });
   }
 
   [[nodiscard]] uint16_t get_port() const override { return listener_.get_port(); }
@@ -34,7 +29,7 @@ class TlsHttpServer final : public HttpServer {
 
  private:
   void queue_connection(AcceptedSocket accepted) {
-    const uint32_t source_hash = hash_source_address(accepted.get_source_address());
+    const uint32_t source_hash = accepted.hash_source_address();
     handshake_queue_.push_accept_task(
         source_hash, [this, source_hash, socket = std::make_shared<AcceptedSocket>(std::move(accepted))] {
           if (socket->is_closed_by_peer()) return handshake_queue_.record_close(source_hash);
@@ -61,23 +56,10 @@ class TlsHttpServer final : public HttpServer {
     state_.loop.schedule(interval, lifetime_.bind([this] { close_timed_out_connections(); }));
   }
 
-  void update_syn_filter() {
-    std::vector<uint32_t> source_hashes = handshake_queue_.update_blocked_sources();
-    if (source_hashes != blocked_source_hashes_) {
-      blocked_source_hashes_ = std::move(source_hashes);
-      const Result<> result = listener_.block_sources(blocked_source_hashes_);
-      if (!result && !std::exchange(has_logged_filter_error_, true))
-        spdlog::warn("excess connections are accepted and then closed: {}", result.error().message);
-    }
-    state_.loop.schedule(AcceptBacklog::kMaxRecentWait, lifetime_.bind([this] { update_syn_filter(); }));
-  }
-
   std::shared_ptr<TlsContext> tls_;
   HandshakeQueue handshake_queue_;
   HttpServerState state_;
   TcpListener listener_;
-  std::vector<uint32_t> blocked_source_hashes_;
-  bool has_logged_filter_error_ = false;
   Lifetime lifetime_;
 };
 

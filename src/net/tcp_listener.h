@@ -3,7 +3,6 @@
 #include "common/result.h"
 #include "net/accepted_socket.h"
 #include "net/event_loop.h"
-#include "net/syn_filter.h"
 
 namespace twinstore {
 
@@ -18,10 +17,6 @@ class TcpListener {
   // `address` is host:port.
   Result<> listen(const std::string& address);
   [[nodiscard]] uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
-  // Replaces the sources whose connection requests the kernel drops.
-  Result<> block_sources(std::span<const uint32_t> source_hashes) {
-    return attach_syn_filter(acceptor_.native_handle(), source_hashes);
-  }
 
  private:
   void wait_for_connections();
