@@ -266,6 +266,23 @@ On 32 vCPUs the standard drill gives 1.17x and 1.14x in 227 and 214 s; before, o
 the versions were not alternated, so the changes' shares of that are unknown. One benchmark on a contended host (1,048 s of vCPU wait) had a healthy p99
 of 146 ms and 153 ms in the rebuild, against 61 ms afterwards, with 69% of the spare link.
 
+### Runs before the last measurements
+
+All at 3 GB on 22 of 32 vCPUs, while other work used the rest. The ratio moves with that work: it raises the healthy p99 or the rebuild's, whichever it meets.
+
+| Build | Run | Healthy / rebuild p99, ms | Ratio | Spare link used | Full redundancy |
+|---|---|---|---|---|---|
+| 2e84e63 | `constant-link`, two copies | 35.9 / 43.8 | 1.22 | 92% | 210 s |
+| 4d8e4dc | `halved-link`, one copy | 30.9 / 42.1; 76.4 / 86.1 | 1.36; 1.13 | 98%; 89% | 401 s |
+| Larger fragments and direct photos | `constant-link`, two copies | Stopped: 0.4 cores of steal, and a p50 of 20 ms | | | |
+| And the shorter pause | `constant-link`, two copies | 33.8 / 38.8 | 1.15 | 92% | 207 s |
+| The same | `constant-link`, one copy | 30.6 / 36.2 | 1.18 | 95% | 200 s |
+| The same | `halved-link`, two copies | 33.5 / 41.2; 76.4 / 87.0 | 1.23; 1.14 | 96%; 87% | 426 s |
+| The same | Pacing off, two copies | 33.1 / 23% refused | | 95% | 258 s |
+
+The CPU budget had not regressed the rebuild's speed; the 37% came from the contended host. With the link and load of scale 1/100 (8 vCPUs), the same build had a p99 of 29.1 ms before, 25.6 ms during and 19.2 ms after
+the rebuild, which is 1.33x of the lower. One transaction in a hundred has a photo, so at 20 tx/s p99 lies on the edge between the two kinds.
+
 ## Fixed rate and no pacing
 
 At 1,000 tx/s, a fixed 70 Mb/s per node gave a p99 of 57 ms and used 83% of the spare capacity; the delay law gave 53 ms and 85%. They
