@@ -60,7 +60,14 @@ class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* result, char* scratch,
                 IODebugContext*) const override {
-    return read_slice(*file_, offset, {scratch, size}, result);
+    IOStatus status = read_slice(*file_, offset, {scratch, size}, result);
+    // After a short read within a table, the readahead of RocksDB 7.8 fails an assertion.
+    if (status.ok() && result->size() < size && offset + result->size() < file_->get_size()) {
+      *result = {};
+      return IOStatus::Corruption(
+          fmt::format("a file of {} bytes was truncated while open", file_->get_size()));
+    }
+    return status;
   }
 
  private:

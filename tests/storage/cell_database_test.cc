@@ -79,6 +79,17 @@ TEST_F(CellDatabaseTest, ScanReportsDamageAtStartOfTable) {
   EXPECT_EQ(page.error().code, ErrorCode::kDataLoss);
 }
 
+TEST_F(CellDatabaseTest, ScanReportsTruncationOfAnOpenTable) {
+  write_cells(0, 10'000, 400);
+  ASSERT_TRUE(database_.flush());
+  ASSERT_TRUE(scan_cells());
+  const CellFile file = database_.list_files().at(0);
+  std::filesystem::resize_file(file.path, file.size / 3 | 1);
+  const Result<CellPage> page = scan_cells();
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.error().code, ErrorCode::kDataLoss);
+}
+
 TEST_F(CellDatabaseTest, CopyReportsDamageAtStartOfTable) {
   write_two_tables_in_one_level();
   // Moves the header out of the damaged table.
