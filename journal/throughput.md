@@ -105,6 +105,34 @@ A dash is a run that steal ruined.
 
 [hot-keys.md](hot-keys.md) covers Zipf keys.
 
+The 2 ms spacing of syncs in the earlier tables has since become an interval of up to 4 ms for entries and syncs ([storage-throughput.md](storage-throughput.md#fewer-syncs)).
+On 32 cores it added about 3.5 ms to p50 and saved 3% of the CPU, without a higher rate.
+
+## The last tenth
+
+With 2 million keys and 4 s steps, `fdb316e` reached 17,120, 22,157 and 23,779 tx/s, and `2e84e63` 30,874, 37,621 and 37,612, alternately. The first round had about one core of steal.
+PostgreSQL reached 20,870. Twinstore kept up at 42,900 tx/s, which would be twice that, but with p99 at 84 to 201 ms. So the rest of the gap is in the tail.
+
+At saturation the event loops have two thirds of the profile. Sockets and TLS take 37% of their time, applying entries 10%, and the look-up of the transaction id in RocksDB 5%.
+On 8 cores, p99 was 30 ms in runs with little compaction and 55 to 120 ms in the others. A trace of context switches showed why: of the waits over 5 ms, the loops spent 1.2 s preempted,
+1.2 s in `epoll_wait` (which includes the wait for a core after a wake-up), and under 0.1 s on RocksDB's locks. We inferred that a core that runs a low-priority compaction does not count as idle, so two loops share another.
+
+Three alternating runs of 15 s at 41,000 tx/s, with 14 nodes on 20 cores and under 0.05 cores of steal. No transaction failed. Commit `65e6ca6` has the variants.
+
+| Variant | p50, ms | p99, ms | Kept |
+|---|---|---|---|
+| Unchanged | 32, 34, 27 | 140, 98, 56 | |
+| Larger jemalloc thread caches; also in the rows below | 25, 31, 25 | 92, 91, 62 | No. The allocator's share fell from 5.6% to 4%, but each of a node's disk threads could hold megabytes. |
+| `SCHED_IDLE` for flushes and compactions | 27, 29, 26 | 71, 66, 51 | Not on this evidence, for fear of write stalls. The overload drills then added a lower priority that ends near a stall. |
+| Flushes of 128 MiB | 25, 25, 26 | 109, 90, 101 | No |
+| A core for each event loop, and 6 for all disk threads | 24, 20, 26 | 46, 38, 54 | Yes, as `--event-loop-cpu` |
+| All three, with disk threads on all cores | 27, 21, 29 | 76, 66, 121 | No |
+
+The pinning alone (`2e84e63` against `0b06b40`, which has 21 other commits), at 43,000 tx/s: p50 68, 42 and 37 ms before, and 31, 35 and 34 after; p99 187, 115 and 160, then 87, 176 and 121.
+Eight nodes a site were no better. An earlier attempt at this comparison lost 2 to 14 cores to steal, and both commits failed transactions in it.
+
+ThinLTO with `-O3` was measured again as a share of the profile, which noise hardly affects. Our code fell from 21.8% to 20.4%, so it stays off.
+
 ## Not tried
 
 - Several event loops per node. Sockets and TLS between the nodes of one machine take about 30% of an owner's time, and shared memory would save most of that. In the registry's topology
