@@ -97,6 +97,16 @@ def start_twinstore(stack: ExitStack, directory: Path, environment: Environment)
             )
         else:
             server_pids.append(pid)
+    if os.getenv("X_PIN"):
+        nodes = [pid for pid in server_pids if "node" in Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:2]]
+        rest = environment.server_cores[len(nodes):] if os.getenv("X_PIN") == "1" else environment.server_cores
+        Path("/dev/shm/xmask").write_text(" ".join(map(str, rest)))
+        stack.callback(os.unlink, "/dev/shm/xmask")
+        for pid, core in zip(nodes, environment.server_cores):
+            for tid in os.listdir(f"/proc/{pid}/task"):
+                try: os.sched_setaffinity(int(tid), rest)
+                except OSError: pass
+            os.sched_setaffinity(pid, [core])
     return Deployment([str(lab_directory / "client.json")], server_pids)
 
 

@@ -150,7 +150,7 @@ void run_with_niceness(int increment, const Task& job) {
   std::thread([&, work_class = current_work_class] {
     current_work_class = work_class;
     // On Linux it applies to the calling thread only. An increase cannot fail.
-    std::ignore = nice(increment);
+    std::ignore = nice(increment); if (getenv("X_IDLE")) { sched_param p{}; sched_setscheduler(0, SCHED_IDLE, &p); }
     disable_perf_counters();
     job();
   }).join();

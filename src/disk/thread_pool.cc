@@ -35,7 +35,7 @@ bool ThreadPool::shut_down(Duration timeout) {
 }
 
 void ThreadPool::run_worker(Task task) {
-  pthread_setname_np(pthread_self(), "disk");
+  pthread_setname_np(pthread_self(), "disk"); { cpu_set_t s; if (FILE* f = fopen("/dev/shm/xmask", "r")) { CPU_ZERO(&s); for (int c; fscanf(f, "%d", &c) == 1;) CPU_SET(c, &s); fclose(f); sched_setaffinity(0, sizeof s, &s); } }
   const auto worker = std::make_shared<Worker>();
   while (task) {
     std::exchange(task, nullptr)();

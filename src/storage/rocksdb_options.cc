@@ -134,12 +134,12 @@ rocksdb::Options create_rocksdb_options(const std::string& directory, const Cell
 
   // Each disk has a fixed share of the node's write buffer. With a shared WriteBufferManager, the
   // memtables of a hung disk would force the others to flush early.
-  uint64_t flush_bytes = std::clamp(options.write_buffer_bytes / 2, 256 * kKibibyte, 64 * kMebibyte);
+  uint64_t flush_bytes = std::clamp(options.write_buffer_bytes / 2, 256 * kKibibyte, (getenv("X_FLUSH") ? 128 : 64) * kMebibyte);
   // Disks take equal shares of the writes, so with equal sizes they would all flush and compact at once.
   flush_bytes -= std::random_device()() % (flush_bytes / 3);
   // One flush merges several small memtables. An insert into a large one mostly waits for CPU cache misses
   // (journal/storage-throughput.md).
-  const auto memtable_count = static_cast<int>(std::max<uint64_t>(1, flush_bytes / kMinMemtableBytes));
+  const auto memtable_count = static_cast<int>(std::clamp<uint64_t>(flush_bytes / kMinMemtableBytes, 1, 10));
   result.write_buffer_size = flush_bytes / memtable_count;
   result.min_write_buffer_number_to_merge = memtable_count;
   result.max_write_buffer_number = 2 * memtable_count;
