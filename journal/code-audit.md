@@ -1,7 +1,7 @@
 # Code audit
 
 Model-written, by a model that wrote none of the audited code. The method was reading, and a failing test for each
-suspected fault. It covers the code of 7 January 2027. A [second](#second-review) and a [third review](#third-review) cover the later changes.
+suspected fault. It covers the code of 7 January 2027. A [second](#second-review), a [third](#third-review) and a [fourth review](#fourth-review) cover the later changes.
 
 Read in full: `src/transaction`, `src/replication`, `src/storage`, and the implementation files of `src/controller/etcd`.
 Read in part: `src/node`, `src/controller`, `src/net`, `src/common`, `src/client`, `src/disk`, `src/cluster` and
@@ -214,3 +214,69 @@ The duplicate search found no repeated logic among the changes to `src/`.
 - `Attempt` now also holds the participant's side of tentative votes, and has about 20 fields. It is the next file to split.
 - While a key has a backlog of older overwrites, a read of it waits for all of them. It used to wait for one.
 - A scan cannot be resumed from an earlier page for longer than the final lease, once its last page was served.
+
+## Fourth review
+
+Model-written, by a model that wrote none of the reviewed code. It covers the third review's fixes and the changes from 303bc63 to 1e07f7d.
+Its own etcd fixes were read by the model that wrote the restart rules. Not read: the audit's new scenarios, the alert rules, and the figures in the documents.
+
+### Faults found and fixed
+
+Each test fails without its fix. The etcd tests show the term or the decision; no fork was run on real members.
+
+| Fault | Fix | Test |
+|---|---|---|
+| **A resumed quorum could reuse a Raft term.** A, B and E elect E, which logs entries alone. A is rolled back, and all stop. B remembers the term, but its log is not among the latest, so A, C and D resume and elect a second leader of that term. E then restarts on its own data, and Raft takes its entries for the new leader's. Replacing every restarted member had hidden this. | A member resumes in a term above that of every reachable member. | `ResumedMembersDoNotReuseATermThatOnlyAStoppedMemberRemembers` |
+| **A restarted log counted as equal to a running member's by index alone.** An image with overwritten entries of the same length could complete a stale quorum during a link cut. | It counts as behind if its last entry is of an earlier term and not known to be committed. | `UncommittedEntriesOfAnEarlierTermDoNotMatchThoseOfARunningMember` |
+| **The log reader trusted a new segment.** It could report a snapshot's index instead of the last entry, and lower the term and commit index when it appended a hard state. | It reads back until it has found an entry and a hard state. | `EtcdWalTest` |
+| **The SYN filter locked out a health check or one command for up to 2 minutes.** One closed connection ranked the source, and a blocked source's counts did not decay. | Rare sources were exempted (ecf2905). The filter was then removed for another reason (fe7c8e5). | Removed with the filter |
+
+### Assumptions about etcd
+
+Checked against the source of 3.4.23, as Debian ships it.
+
+| Assumption | Verdict |
+|---|---|
+| A heartbeat commits `min(Match, committed)` without comparing terms. | Holds (`sendHeartbeat`, `handleHeartbeat`). |
+| A member refuses messages of an earlier term, and a stored vote prevents a second one. | Holds (`Step`). |
+| Each log segment repeats the hard state. | **False after a restart:** `cut` repeats only a state that the same process has saved. Fixed above. |
+| The commit index on disk is current. | It can lag, because `Save` does not sync for it alone. Every use of it errs towards a replacement or a wait. |
+
+### Suspicions that were not confirmed
+
+| Suspicion | Evidence |
+|---|---|
+| A restart under a live quorum loses an entry, a vote or a membership change. | By reading: the barrier follows the status of the same attempt, and a grant is void once the member has started. |
+| Probes for prepares, the split of `Attempt` or the earlier start of a new owner change an outcome. | By reading. 1,500 new seeds passed near 2ed407f, and 3,000 others at 1e07f7d. |
+| Crossing dials leave a lane without a connection. | By reading each order of the two hellos: the lower id's dial is always answered, and an unanswered one times out. |
+| A client reports "nothing applied" after a resend, or a second run of a transaction helper commits twice. | By reading all three clients. An error of a second run speaks only for that run, as `docs/clients.md` says. |
+
+### Changed checks
+
+| Change | Verdict |
+|---|---|
+| Killed and hung etcd members must keep their identity instead of being replaced (5bffb3e). | Follows an intended change. Stricter: damaged and rolled-back members must get a new identity, and the site-loss and link-cut tests run both paths. |
+| `MirrorStreamTest` became `ResendTest`, with a remote coordinator (4d8e4dc). | As strict, with three more cases. |
+| A changed request under a used id must get `already_exists`; the helper's unit test now has a mutation (3ef8e32). | As strict. The tests of a second run cover a round without mutations. |
+| The pacer's larger pause is tested across the link only (33af998). | **Narrower, as the behaviour is.** Within a site, resynchronization no longer yields further while batch work is refused. |
+| The compaction debt is a fraction; a resync target's debt does not defer batch work (3c2e511, 457cf97). | Follows intended changes. The threshold of one half is still tested. |
+| `SourceStaysRankedWhileItsConnectionsWait` checks every round, and the source connects in each (359df37). | Stricter for a waiting source. One that has gone quiet may become light again, as intended. |
+| Failback at three quarters again (4833c89). | As strict. The threshold was chosen twice on the figures of the drill that judges it. |
+| The controller runbook waits for the killed node's report to expire (aaec869). | As strict: it removes a race, and the assertion and timeout remain. |
+| The SYN filter's tests were deleted (fe7c8e5). | With the filter. |
+| Four planted bugs follow moved code (59404f1). | As strict. Not run by this review. |
+| The audit measures gaps with an added writer of new records for each volume (fc9f043). | **More lenient; accepted.** The limit is unchanged, and it shows when a volume serves again. It no longer bounds how long contended keys stay locked. Gaps before and after cannot be compared. |
+| The audit accepts an add's type error as a refusal, and checks lookups during the run (b920863). | Stricter overall: the error must have applied nothing, and a lookup now acknowledges a commit. The backup check moved unchanged. |
+| The audit counts `MAP_CONFLICT` and a library's failed assertion as failures. | Stricter. |
+| The benchmark pins event loops in two cases, and runs seven nodes per site with four copies (0b06b40, 1e07f7d). | No fault test. Those figures need an option that is off by default, and cannot be compared with earlier ones. |
+
+### Design and what remains
+
+The duplicate search found only similar declarations. None of the following was run on real members.
+
+- **Three resumed members do not tolerate every single rollback.** If two of them missed the latest revisions and the third is rolled back, those revisions are lost, and nodes
+  refuse the map. `docs/controllers.md` claimed otherwise and now says so. Closing it would need a confirmation whenever only three members hold data.
+- Two restarted members with the same longer, uncommitted log count as not behind a running one. With one of them rolled back, a stalled resumption and an asymmetric partition, they could elect a stale leader.
+- The index of the membership's last enlargement is lost if the added member never receives its grant. It matters only for an image made during the regrowth after a forced recovery.
+- A client that connects for each request, such as a health check, is still ranked with the storm's sources, and may wait out the 3 s.
+- `start_policy.cc` now holds many interacting rules, and only scripted cases test them. A model checker or a simulator of etcd's members is the next step.
