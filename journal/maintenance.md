@@ -45,7 +45,7 @@ no pause over 12 ms, and heartbeats between the sites were 10 to 26 ms late at t
 | 200, five runs | 56, 53, 53, 67, 70 ms | 30, 34, 47, 38, 40 ms |
 | 5,000, two runs | 27, 26 ms | 17, 20 ms |
 
-The drill keeps its link and its photos, so it still misses. Meeting the target there needs small messages to overtake a photo on the link, which was not built.
+The worst move still exceeds the worst period without one, presumably because a move sends the photos in flight again. The drill keeps its link and its photos, so it still misses. Meeting the target there needs small messages to overtake a photo on the link, which was not built.
 
 The simulator's figure did hide one timer. In 2 of the 672 moves the new owner's own sync finished after every acknowledgement, and it then waited for the next tick: 5 to 19 ms in the new simulator test, and 0.1 ms since the fix.
 
