@@ -61,7 +61,8 @@ def ignore_absence_condition(history: History) -> None:
     for transaction in list_committed(history)[1000:]:
         key, version = transaction.request["mutations"][0]["key"], int(transaction.replies[0].response["version"])
         if HOT_MARKER in key and timelines[key].values[timelines[key].find_index(version - 1)]:
-            transaction.request["conditions"] = [{"key": key, "version": "0"}]
+            for attempt in transaction.attempts:
+                attempt.request["conditions"] = [{"key": key, "version": "0"}]
             return
 
 
