@@ -235,7 +235,7 @@ A replay was worse off: it covers the entries that arrive during its pause, so e
 |---|---|---|
 | 16 times the duration | over 180, 171, 34 s | over 180 s |
 | 16 times the shortest | 134, 148 s | over 180 s |
-| 4 times the shortest (kept) | 60, 38, 28, 42 s | not run |
+| 4 times the shortest (kept) | 60, 38, 28, 42, 30 s | 116 s, over 180 s |
 
 The 34 s run had measured a lower capacity or was otherwise lucky; that was not examined. On 8 cores, 400 MB with two copies took 161 and 245 s with the larger fragments, and 116 s with the shortest duration too.
 
