@@ -283,6 +283,12 @@ All at 3 GB on 22 of 32 vCPUs, while other work used the rest. The ratio moves w
 The CPU budget had not regressed the rebuild's speed; the 37% came from the contended host. With the link and load of scale 1/100 (8 vCPUs), the same build had a p99 of 29.1 ms before, 25.6 ms during and 19.2 ms after
 the rebuild, which is 1.33x of the lower. One transaction in a hundred has a photo, so at 20 tx/s p99 lies on the edge between the two kinds.
 
+### The last measurements
+
+They were spoiled. From the minute that commit 1e07f7d was built, the hypervisor withheld up to 20 of the machine's 32 cores, with pauses of under a minute. The healthy p99 rose as high as 330 ms. [docs/rebuild.md](../docs/rebuild.md#standard-scale) lists
+those runs; one more with two copies was stopped 30 s into its rebuild, at a p50 of 293 ms. The runs with `halved-link`, and the one without pacing at one copy, were dropped to wait for a quiet interval. The last quiet run, of 4833c89 with 1,200 MB and one copy,
+gave 1.18x and 93%. The 3 Mb/s run shared the machine with the others, on three cores of its own.
+
 ## Fixed rate and no pacing
 
 At 1,000 tx/s, a fixed 70 Mb/s per node gave a p99 of 57 ms and used 83% of the spare capacity; the delay law gave 53 ms and 85%. They
