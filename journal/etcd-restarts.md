@@ -115,3 +115,15 @@ A member that lost its data still passes through four voters. That window adds n
   whenever a site returns, and during a link cut could choose a target that cannot win.
 
 A removed or damaged member can still have the latest log. Once its etcd has exited by itself, it counts as absent if the other four hold data.
+
+These are runs of `audit/run.py --scenario random-controllers --copies-per-site 1 --link-rtt-ms 20 --offices 2 --hot-writers 1`, six at a time on one 8-core VM, with under 1% steal and a load average near 110.
+
+| Commit | Runs | Quorum did not return | Other failures |
+|---|---|---|---|
+| 2e84e63, before | 48 | 1 | 0 |
+| The first version; 3ef8e32 | 18; 26, both stopped early to free the machine | 0 | 0 |
+| b5c46df | 18 | 0 | 1: a read got no reply in 5 s, while requests to every node took 2 to 5 s |
+| e950602 | 36 | 0 | 0 |
+
+At the earlier rate, 98 runs without a failure are only moderate evidence. `InterruptedRestartsOfTwoMembersNeedNoConfirmation` is deterministic, and waits for a confirmation if every member is replaced.
+The logs of the 12 runs that were sampled show 139 restarts and no removal.
