@@ -1,6 +1,6 @@
 # Throughput
 
-The goal is twice the rate of PostgreSQL with a synchronous standby, on the same cores. It is missed; the current figures are in
+The goal is twice the rate of PostgreSQL with a synchronous standby, on the same cores. It is just met with two copies, and missed with four; the current figures are in
 [docs/performance.md](../docs/performance.md). The transaction reads 3 records and writes 6 of 300 bytes, with two copies.
 
 ## Roofline
