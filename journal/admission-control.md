@@ -227,10 +227,9 @@ Efficiency here is twice the completed transactions, divided by the handshakes. 
 A source that is never served closes few connections, so it could pass for light; it now stays ranked while its connections wait. The effect of that alone was not measured.
 Cheaper handshakes would raise capacity and goodput alike. A filter on SYN packets could save at most the remaining 4%, and would make retransmitted connections look new.
 
-## Runs before the last change
+## Runs with the queue
 
-The marked rows of [admission.md](../docs/admission.md#results) ran on the source of 424f04f, whose short targets applied to disks and the link too. The run with admission off
-used 3dba7e6. All these builds preceded a rebase. Other runs:
+In 424f04f the short targets applied to disks and the link too. All these builds preceded a rebase.
 
 | Drill | Source | Result |
 |---|---|---|
@@ -243,14 +242,101 @@ used 3dba7e6. All these builds preceded a rebase. Other runs:
 | `retry-storm`, disk | Every rate from the sustained capacity | Passed, with a storm of 90%. That made the surge too easy, so it again uses the burst rate. |
 | `deferred-work`, CPU | With the queue | Idle batch work reached 88%, 65% and 65% of the calibration, and 132%, 93% and 101% of its rate at counter priority. |
 | `deferred-work`, CPU | 424f04f | Idle batch work reached 77% of the calibration; the rest passed. |
+| `overload`, CPU | ec1d201 | p99 of 47, 84 and 123 ms; 48, 96 and 145 ms. |
+| `overload`, disk | ec1d201 | 27, 48 and 50 ms. |
+| `retry-storm` | ec1d201 | Storms of 70% (CPU) and 88% (disk). |
+| `deferred-work`, disk | ec1d201 | 4 of 11 jobs completed after the rebuild. |
+
+## The machines
+
+The next sections used three 8-core virtual machines, and a temporary trace of each node's delays, budgets, flushes, compactions and disk time. Two properties of the
+machines explain most of the spread between runs, and neither shows as steal time:
+
+- **A core has two speeds.** A fixed loop completed either 3,800 to 5,000 or 2,500 to 2,700 iterations in 0.7 s, and changed between consecutive samples. It was slow in 2 of 8 samples
+  with the other cores idle, and in 6 of 8 with six of them busy, which suggests shared physical cores. A capacity measured at the fast speed makes 0.6 of it a full core at the slow one.
+  The generator is busiest in a surge or storm, and never in a calibration.
+- **Memory that was free for 4 s takes 8 ms per 2 MiB to touch again**, against 0.1 ms. Clearing pages took 11% of the nodes' time in one surge, and 1% and 6% in one outage and its rebuild.
+
+## Batch work starved by a rebuild
+
+In `deferred-work --scenario disk`, resynchronization kept North's disks at 19 to 31 files in level 0, even at its minimum share. That backlog stopped batch work and reports in the whole cluster, so the
+lowest class blocked two higher ones. The drill judges only the 10 s after the rebuild, which hid most of it. One run each:
+
+| Variant | Jobs completed under light load: during the rebuild, after it | Rebuild |
+|---|---|---|
+| Before | 15 of 161, 9 of 9 | 144 s |
+| Fetches are deferred from 8 files, batch work from 14; less data | 152 of 182, 14 of 14 | 162 s |
+| The same from 8 and 16 files | 176 of 294, **3 of 8** | 241 s |
+| A target of resynchronization does not stop batch work; fetches are deferred from 8 files; less data | 244 of 248, 5 of 5 | 218 s |
+| The same from 15 files | 179 of 195, 7 of 7 | 170 s |
+| **The same from 10 files, which is also the limit for batch work** | 236 of 245, 16 of 16 | 175 s |
+
+Two limits were not enough, because replays are not deferred. They took up to 37% of North's disk time, at a higher priority than compactions, of which one then ran for 60 s. A replay reads
+its volume's entries together with any gap below 64 KiB, so it probably reads most of the log for each volume. With batch work deferred only from 16 files, the disk-bound outage reached RocksDB's stall.
+
+## Counter latency on a survivor
+
+p99 in ms: normal, outage, rebuild. Capacity was fixed at 2,900 or 3,200 tx/s.
+
+| Variant | Runs | Finding |
+|---|---|---|
+| Before | 46, 95, 116; 80, 147, 242; 48, 81, 96; one run with refusals | Flushes and compactions took 15 to 25% of a saturated core. Reports mostly failed under normal load in 3 of 4 runs. |
+| Compactions at niceness 12 to 19, flushes at 5 to 12, or a 100 to 300 us time slice | 10 runs; rebuilds from 76 ms to failures | No gain. Batch work took the freed time, and left a backlog for the rebuild. |
+| Budgets grow by 1 to 16% per interval, by headroom, instead of 4% | 35, 110, 99; 46, 87, 84; 58, 80, 113; 30, 81, 73 | One 200 ms stall had held the reports' budget down for 5 s. Now at least 95% completed under normal load, but so did 89 and 100% in two runs with 4% between these, and slow machines still shed them. And batch work now filled the outage up to its target: counters beside a batch read had a p50 of 29 ms, the others 10 ms. |
+| CPU delays count 8 times, in every phase | 48, 35, 55; 25, 37, 47 | Passes, but sheds all reports under normal load. |
+| 4 times while a site is lost | 54, 66, 238; 61, 54, 58; 61, 132, 155; 61, 89, 115 | 0.4 to 9% steal time. |
+| **6 times while a site is lost** | 46, 163, 118; 67, 52, 146; 76, 65, 126; 40, 30, 51; 42, 35, 43 | The first three had 3 to 10% steal time. |
+
+The weight applies only above 50% of the loop's time, so that scheduling noise does not starve reports during a long, quiet outage. That condition's effect was not measured.
+
+With batch work shed, a lower priority for the background threads did help. Alternated pairs, with the outage's and the rebuild's p99:
+
+| Flush at 5, compaction at 10 | **Flush at 10, compaction at 16** |
+|---|---|
+| 59, 73 | 40, 40 |
+| 38, 69 | 45, 58 |
+| 211, 53 | 116, 45 |
+| 233, 104 | 36, 59 |
+| 308, 255 | 102, 84 |
+| 58, 55 | 43, 46 |
+| 72, 146 | 84, 153 (11% steal time) |
+| 30, 51 | 31, 48 |
+| 35, 43 | 70, 53 (9% steal time) |
+
+Three more runs had over 25% steal time. This defers work and does not remove it: level 0 reached 15 files. A compaction that starts from 15 files therefore runs at niceness 10; the pairs did not have that rule.
+A surge also leaves more debt for the storm that follows it, whose calibration has none.
+
+North's return costs South about a second of peer handshakes, new epochs and snapshots, and then about 3% of the core for sending. On a full core that second is often the rebuild's whole tail.
+
+**Disk-bound, the tail is photos.** A 600 KB record holds a 12 MB/s disk's log for 50 ms, and every small record waits behind it. With no batch work or report in progress, p99 was 51 to 52 ms in the outage and 60 to 64 ms in the rebuild, against 26 to 33 ms normally.
+Deferring batch work from 10, 13 and 16 files gave outages of 58, 64 and 56 ms. Halving the disk target gave 51 ms and almost no batch work, so it was dropped. The fix is to write a large record in parts, between other frames, which changes the log format.
+
+**Silent timeouts** appeared in 2 of about 20 runs, each time after counters had stopped and the loops were 100 ms behind. The limit on work in progress now doubles from 500 operations instead of jumping to 16,000; the second run already had that.
+The reply margin of these classes is now 250 ms.
+
+## Where a storm's goodput goes
+
+| Loss | Size | Change |
+|---|---|---|
+| Sources looked light until they had closed enough connections | Efficiency of 35 to 63% for the first 2 to 4 s | A source that closes most of what it gets is judged by its arrivals. Efficiency was 98% from the second second. |
+| Reads without a commit, and duplicates | 3 to 6%; up to half on a slow machine, where latency passes the clients' 250 ms | None. With 28 or 32 queued counters instead of 16, two runs on slow machines had mostly 45 to 80%. |
+| Accepting and closing 5,200 connections a second | 7% of the nodes' time | None; see below. |
+| Compactions that the surge left behind | About 6% more of the nodes' time than in the calibration | None |
+| 14 requests in progress per node, against 25 to 30 in the calibration | Smaller batches; not measured alone | None |
+
+Refusing a request on an open connection takes about 5% of the nodes' time in a surge. OpenSSL takes 26% in a storm, but a cheaper handshake raises the capacity and the storm alike. The storm's clients do not resume sessions,
+and the server already prefers X25519 and signs with P-256, so nothing was changed there.
+
+**A SYN filter** (2371cd4, ecf2905) made the kernel ignore the sources that rank too low, except the next 16. Accepted connections fell to about 2,200 a second, and their cost to 3%. But an unblocked source's retransmitted SYNs look recent, although
+its client has long retried: efficiency averaged 89, 91 and 95% in three traces, against 94 to 96% without. Storms reached 78, 86, 83, 67, 67, 76 and 92% with it, the last four with the lower compaction priority. Before it they reached 93, 66, 81, 83, 110 and 58%. It was removed.
+It might pay against clients that do not limit their connections, as the generator does.
+
+**One address.** No byte before the handshake tells a commit from a read, so efficiency was 60 to 64%. Goodput was 87% and 67% (29% steal time) of the capacity from one address, which duplicates lower too.
 
 ## Open
 
-- Under light load on limited disks, `deferred-work` completed 4 of 11 jobs after the rebuild, where earlier source completed 14 of 14. The machine had 11% steal time. Whether that, the doubled
-  CPU delay or the compaction backlog refused them was not established.
-- A storm's goodput is still 70 to 90%. A storm from one address was not measured; by calculation a choice at random completes 45% of capacity.
-- Idle batch work is usually below the calibration, and so does the same work at counter priority. The drill's data differs, and its generator records a history. Neither was shown to be the cause.
-- Mirroring to a returning site, on top of counters at 0.6 of capacity, leaves a CPU-bound site near saturation. A slow minute of the machine then fails the rebuild's bound.
+- A storm's goodput is usually below 90%, and the disk-bound tail is about twice normal. The sections above name the causes.
+- During a CPU-bound rebuild under light load, resynchronization holds the delay near the reports' target: 21 of 94 and 49 of 181 reports were refused.
 - The cause of the flood in which 17% of the other offices' transactions failed was not found. Two later ones, with 8%, came in runs whose surges reached only 55% and 71% of the calibration.
-- The early limit on a growing backlog now waits while batch work is being refused. No counter was refused in three CPU-bound runs with that change, but neither in
-  one run without it on the same machine, so its effect is not shown. Their outage p99 was 3.5, 1.2 and 2.4 times normal.
+- The early limit on a growing backlog waits while batch work is being refused. No counter was refused in three CPU-bound runs with that change, but neither in
+  one run without it on the same machine, so its effect is not shown.
