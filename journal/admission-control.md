@@ -328,15 +328,20 @@ Refusing a request on an open connection takes about 5% of the nodes' time in a 
 and the server already prefers X25519 and signs with P-256, so nothing was changed there.
 
 **A SYN filter** (2371cd4, ecf2905) made the kernel ignore the sources that rank too low, except the next 16. Accepted connections fell to about 2,200 a second, and their cost to 3%. But an unblocked source's retransmitted SYNs look recent, although
-its client has long retried: efficiency averaged 89, 91 and 95% in three traces, against 94 to 96% without. Storms reached 78, 86, 83, 67, 67, 76 and 92% with it, the last four with the lower compaction priority. Before it they reached 93, 66, 81, 83, 110 and 58%. It was removed.
+its client has long retried: efficiency averaged 89, 91 and 95% in three traces, against 94 to 96% without. Storms reached 78, 86, 83, 67, 67, 76 and 92% with it, the last four with the lower compaction priority. Before it they reached 93, 66, 81, 83, 110 and 58%. It was removed, and
+the next four had 89, 63, 68 and 46% at 2.5, 7, 11 and 34% steal time.
 It might pay against clients that do not limit their connections, as the generator does.
 
 **One address.** No byte before the handshake tells a commit from a read, so efficiency was 60 to 64%. Goodput was 87% and 67% (29% steal time) of the capacity from one address, which duplicates lower too.
 
 ## Open
 
-- A storm's goodput is usually below 90%, and the disk-bound tail is about twice normal. The sections above name the causes.
-- During a CPU-bound rebuild under light load, resynchronization holds the delay near the reports' target: 21 of 94 and 49 of 181 reports were refused.
+- A storm's goodput is usually below 90%. The lower priority of compactions may have made that worse, most of all on limited disks; the two were not alternated.
+- The disk-bound `overload` passes because its normal p99 is now 33 to 39 ms. It was 26 to 33 ms in four earlier runs, of which three failed. The outage's and the rebuild's hardly changed.
+- On limited disks, idle batch work reached 85, 66 and 52% of its rate at counter priority in the last three runs, after 102 and 100% in the two before. The longer reply margin came in between, and the
+  gradual limit on work in progress one run earlier. Each sample lasts 2.5 s. Whether this is a regression was not established.
+- CPU-bound, idle batch work reached 76 to 80% of the calibration in four runs with the lower priority of compactions, and 105% in one without. At counter priority it is no faster, so admission control is not the cause.
+- During a CPU-bound rebuild under light load, resynchronization holds the delay near the reports' target: up to 38% of reports were refused.
 - The cause of the flood in which 17% of the other offices' transactions failed was not found. Two later ones, with 8%, came in runs whose surges reached only 55% and 71% of the calibration.
 - The early limit on a growing backlog waits while batch work is being refused. No counter was refused in three CPU-bound runs with that change, but neither in
   one run without it on the same machine, so its effect is not shown.
