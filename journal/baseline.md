@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is commit 3ce6d93, the first on which the full topology passed the site-failover drill with default timing and two copies per site.
-The fourteen 8-node scenarios passed on its ancestor cbaf0df. Their gaps and rebuild times are in [docs/lab.md](../docs/lab.md#site-failover).
+The fourteen 8-node scenarios passed on its ancestor cbaf0df. Their gaps were 0.61 to 0.78 s, and their rebuilds took 8 to 22 s.
 
 | Scenario `kill` | Commit | Counter p99 healthy / failover / rebuild, ms | Gap, s | Full redundancy, s |
 |---|---|---|---|---|

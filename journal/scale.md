@@ -128,6 +128,8 @@ at 500 tx/s, 71,600, 73,100 and 73,600 before, and 55,100, 55,600 and 55,500 aft
 - *Sets of nodes* did best, because replication then goes to 11 peers instead of 47 and shares more writes. But a failed node's copies would be rebuilt from 4 or 5 nodes instead of 18, and its
   volumes would fail over to as few. That slows the repair that the store exists for, and still misses the latency target fourfold. Not kept. It was a filter on the disks in `Placement::place_volumes`.
 
+Three runs each before `303bc63`, on other machines, committed at most 23,300 (with no step above 24,000), 31,100 and 30,300 tx/s with 48 nodes, and 15,600, 16,300 and 14,200 with 12. At 20,000 tx/s, p99 was 260 to 308 ms.
+
 ### Where the time goes
 
 The guess that two generators were the limit was wrong: latency depended on the total rate alone, with 12 nodes as with 48, but eight generators gave the same figures.
@@ -143,3 +145,16 @@ inside a site took 2.5 ms idle and 7 ms then. Changing the loop's scheduling dur
 | `SCHED_FIFO` | 0 to 3% | 14.5 ms | 129 ms |
 
 A transaction crosses the network about 11 times in sequence, and waits for the slowest of up to 24 copies. At 3.5 ms a crossing, that is about 40 ms at the median before any node has done any work.
+
+## The run on `1e07f7d`
+
+[docs/scale.md](../docs/scale.md) has its figures. The previous long run, on `5eac9cd`, evicted a node and 162 disks; this one evicted nothing. Its worst machine lost 11% to steal and the earlier one's 23%,
+so the allowance for pauses is not proven against the same disturbance. Earlier commits gave 0.61 to 0.78 s for the one-machine drills on `cbaf0df`, and 1.37 and 1.66 s for the full topology on one machine,
+which was not measured again.
+
+### Open
+
+- After the cut and power loss, no North copy caught up for 27 s, and 3,088 volumes in the next 20 s. After the other restarts the first ones took under 6 s. The cut hid the closing of North's connections.
+  Our guess is that each South node lost its first reply on a dead bulk connection, and each loss cost a fetch timeout of 5 s. A node could drop the connection that it dialled when its peer dials again. This was not reproduced.
+- After an outage of 7 to 9 s, half of the volumes have four copies within 9 s, but the last few take 22 s to over 49 s.
+- Replication within sets of nodes would raise throughput, at the cost described above.
