@@ -237,7 +237,7 @@ A replay was worse off: it covers the entries that arrive during its pause, so e
 | 16 times the shortest | 134, 148 s | over 180 s |
 | 4 times the shortest (kept) | 60, 38, 28, 42, 30 s | 116 s, over 180 s |
 
-The 34 s run had measured a lower capacity or was otherwise lucky; that was not examined. On 8 cores, 400 MB with two copies took 161 and 245 s with the larger fragments, and 116 s with the shortest duration too.
+The 34 s run had measured a lower capacity or was otherwise lucky; that was not examined. On 8 cores, 400 MB with two copies took 161 and 245 s with the larger fragments, 116 s with the shortest duration too, and 68 s at 1e07f7d, where steal was lowest.
 
 The profile of that run showed no single waste: the disk threads' largest items were context switches (4.8% of the machine), compression in flushes and compactions (1.3%) and cache lookups (0.9%).
 One known waste remains. A disk's log interleaves its volumes, so the replay of each volume reads nearly the whole log since the copy joined. Its copying was under 1% of the machine, but it grows with the rebuild's length.
