@@ -195,6 +195,12 @@ void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
   if (!response && call->last_error.message.find(endpoint.url) == std::string::npos) {
     call->last_error.message = fmt::format("{}: {}", endpoint.url, call->last_error.message);
   }
+  if (call->last_error.code == ErrorCode::kUnavailable) {
+    call->unavailable_message = call->last_error.message;
+  } else if (call->last_error.code == ErrorCode::kDeadlineExceeded && !call->unavailable_message.empty()) {
+    // The last attempt may have only a millisecond, and its timeout must not hide why the others failed.
+    call->last_error.message += "; an earlier attempt failed: " + call->unavailable_message;
+  }
   if (is_outcome_unknown(call->last_error)) call->ambiguous_error = call->last_error;
   plan_retry(*call, endpoint, call->last_error);
   if (call->request.is_read_only && call->next_attempt_time == Time::max()) return fail_call(*call);

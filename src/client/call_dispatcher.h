@@ -58,6 +58,7 @@ class CallDispatcher {
     Error last_error;
     // The latest failure after which the request may have been applied.
     std::optional<Error> ambiguous_error;
+    std::string unavailable_message;
     // Only the latest timer is current.
     uint32_t timer_generation = 0;
   };

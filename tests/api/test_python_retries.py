@@ -29,6 +29,15 @@ class RetryTest(unittest.TestCase):
         self.assertEqual(first[3], second[3])
         self.assertIn(str(error.transaction_id), first[3].decode())
 
+    def test_timeout_names_the_cause_of_an_earlier_failed_attempt(self) -> None:
+        self.send_request.side_effect = [
+            TwinstoreError("unavailable", "revoked"),
+            TwinstoreError("deadline_exceeded", ""),
+        ]
+        with self.assertRaisesRegex(TwinstoreError, "an earlier attempt failed: .*revoked") as raised:
+            self.client.call_admin("AddKeyspace")
+        self.assertEqual(raised.exception.code, "deadline_exceeded")
+
     def test_retry_after_beyond_the_timeout_ends_the_call(self) -> None:
         self.assertFalse(self.commit_with_errors(TwinstoreError("resource_exhausted", "", 61)).is_outcome_unknown)
 

@@ -105,6 +105,7 @@ class Dispatcher:
             hedge_delay = max(MIN_HEDGE_DELAY_SECONDS, 4 * self._mean_latency) + len(body) / HEDGE_BYTES_PER_SECOND
         in_flight: list[Attempt] = []
         error = TwinstoreError("unavailable", "the timeout elapsed before the request was sent")
+        unavailable_error: TwinstoreError | None = None
         is_ambiguous = is_stopped = False
         failure_count = 0
         next_attempt_time = -math.inf
@@ -132,6 +133,8 @@ class Dispatcher:
                 self._record_success(attempt, in_flight)
                 return reply
             error = reply
+            if error.code == "unavailable":
+                unavailable_error = error
             is_ambiguous = is_ambiguous or error.is_outcome_unknown
             failure_count += 1
             delay = self._plan_retry(attempt, error, failure_count, is_idempotent)
@@ -144,6 +147,9 @@ class Dispatcher:
 
         if in_flight:
             error = TwinstoreError("deadline_exceeded", f"{in_flight[0].url} did not reply within {timeout:g} s")
+        # The last attempt may have only a millisecond, and its timeout must not hide why the others failed.
+        if error.code == "deadline_exceeded" and unavailable_error:
+            error = TwinstoreError(error.code, f"{error.message}; an earlier attempt failed: {unavailable_error}")
         if is_ambiguous and not is_read_only and not error.is_outcome_unknown:
             error = TwinstoreError("unknown", f"an earlier attempt may have been applied; then {error}")
         raise error

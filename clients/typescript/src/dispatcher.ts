@@ -99,6 +99,8 @@ export class Dispatcher {
     const inFlight = new Set<Attempt>();
     const cancellation = new AbortController();
     let lastError = new ConnectError("the timeout elapsed before the request was sent", Code.Unavailable);
+    // The last attempt may have only a millisecond, and its timeout must not hide why the others failed.
+    let unavailableError: ConnectError | undefined;
     let isAmbiguous = false;
     let isStopped = false;
     let failureCount = 0;
@@ -120,6 +122,11 @@ export class Dispatcher {
         if (cancellation.signal.aborted) return;
         inFlight.delete(attempt);
         lastError = classifyError(reason);
+        if (lastError.code === Code.Unavailable) unavailableError = lastError;
+        if (lastError.code === Code.DeadlineExceeded && unavailableError) {
+          const message = `${lastError.rawMessage}; an earlier attempt failed: ${unavailableError.rawMessage}`;
+          lastError = new ConnectError(message, lastError.code, lastError.metadata, undefined, lastError);
+        }
         isAmbiguous ||= isOutcomeUnknown(lastError);
         const delayMs = this.planRetry(attempt, lastError, ++failureCount, call.isIdempotent);
         isStopped ||= delayMs === Infinity;

@@ -104,6 +104,20 @@ void test("the official Connect client decodes errors and admin replies", async 
   assert.equal((await client.callMethod(AdminService.method.getStatus, {})).sites.length, 2);
 });
 
+void test("a timeout names the cause of an earlier failed attempt", async () => {
+  const errors = [
+    new ConnectError("certificate revoked", Code.Unavailable, { "content-type": "application/json" }),
+    new ConnectError("timed out", Code.DeadlineExceeded),
+  ];
+  const dispatcher = new Dispatcher(config);
+  const send = () => Promise.reject(errors.shift() ?? new Error("unexpected attempt"));
+  await assert.rejects(dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: false, isIdempotent: false }), {
+    code: Code.DeadlineExceeded,
+    message: /timed out; an earlier attempt failed: certificate revoked/,
+  });
+  dispatcher.close();
+});
+
 void test("a refused connection is not an unknown outcome", async () => {
   const url = config.sites.south[0];
   const singleNodeClient = new Client({ ...config, home_site: "south", sites: { south: [url] } }, { timeoutMs: 30_000 });
