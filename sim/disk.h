@@ -11,6 +11,8 @@ namespace twinstore::sim {
 struct DiskOptions {
   Duration sync_latency = 500us;
   Duration read_latency = 100us;
+  // How long a read below counter priority waits in the queue first.
+  Duration background_read_delay{};
   // The time until a batch is visible.
   Duration write_latency = 200us;
   // The store flushes by itself about this often.

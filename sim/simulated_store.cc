@@ -266,8 +266,12 @@ bool SimulatedStore::try_read(CellSpace space, std::string_view key, CellValue& 
   return true;
 }
 
-void SimulatedStore::read(CellSpace space, std::string key, WorkClass /*work_class*/,
+void SimulatedStore::read(CellSpace space, std::string key, WorkClass work_class,
                           std::function<void(CellValue)> done) {
+  if (work_class != WorkClass::kCounter && options_.background_read_delay > 0ns) {
+    return run_io(options_.background_read_delay,
+                  [this, space, key, done] { read(space, key, WorkClass::kCounter, done); });
+  }
   run_read([this, space, key = std::move(key)] { return visible_cells_.read(space, key); }, std::move(done));
 }
 

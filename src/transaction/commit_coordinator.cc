@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "transaction/outcome_location.h"
 #include "transaction/record_operation.h"
 
 namespace twinstore {
@@ -31,10 +32,13 @@ void CommitCoordinator::commit(RequestContext request, v1::CommitRequest body,
   auto transaction = std::make_unique<Transaction>(Transaction{.request = request, .done = std::move(done)});
   std::vector<Part>& parts = transaction->parts;
   absl::flat_hash_map<VolumeId, size_t> part_indexes;
-  const auto get_prepare = [&](const std::string& key) -> wire::Prepare& {
-    const auto [entry, is_new] = part_indexes.try_emplace(context_.map.find_key_volume(key), parts.size());
+  const auto get_volume_prepare = [&](VolumeId volume) -> wire::Prepare& {
+    const auto [entry, is_new] = part_indexes.try_emplace(volume, parts.size());
     if (is_new) parts.emplace_back().prepare.set_volume(entry->first);
     return parts[entry->second].prepare;
+  };
+  const auto get_prepare = [&](const std::string& key) -> wire::Prepare& {
+    return get_volume_prepare(context_.map.find_key_volume(key));
   };
   parts.reserve(std::min(body.mutations_size() + body.conditions_size(), 16));
   for (const v1::Mutation& mutation : body.mutations())
@@ -50,8 +54,17 @@ void CommitCoordinator::commit(RequestContext request, v1::CommitRequest body,
     uint64_t hash = 0;
     for (const Part& part : parts)
       hash = hash_operations(part.prepare.conditions(), hash_operations(part.prepare.mutations(), hash));
-    parts.front().prepare.set_request_hash(hash);
-    parts.front().prepare.set_transaction_id(std::move(*body.mutable_transaction_id()));
+    const auto add_transaction_id = [&](wire::Prepare& prepare, bool omits_outcome) {
+      prepare.set_request_hash(hash);
+      prepare.set_transaction_id(body.transaction_id());
+      prepare.set_omits_outcome(omits_outcome);
+    };
+    add_transaction_id(parts.front().prepare, true);
+    for (const v1::Mutation& mutation : body.mutations()) {
+      add_transaction_id(
+          get_volume_prepare(find_outcome_volume(context_.map, mutation.key(), body.transaction_id())),
+          false);
+    }
   }
 
   const Timestamp age = clock_.generate_timestamp();
@@ -59,6 +72,15 @@ void CommitCoordinator::commit(RequestContext request, v1::CommitRequest body,
     part.prepare.set_coordinator(context_.node);
     part.prepare.set_priority(static_cast<uint32_t>(request.priority));
     part.prepare.set_age(age);
+  }
+  list_participants(parts);
+  start_attempt(std::move(transaction));
+}
+
+void CommitCoordinator::list_participants(std::vector<Part>& parts) {
+  for (Part& part : parts) {
+    part.prepare.clear_participants();
+    part.prepare.clear_has_partial_participants();
     if (parts.size() > kMaxListedParticipantCount && &part != &parts.front()) {
       part.prepare.set_has_partial_participants(true);
       part.prepare.add_participants(parts.front().prepare.volume());
@@ -68,7 +90,6 @@ void CommitCoordinator::commit(RequestContext request, v1::CommitRequest body,
     part.prepare.mutable_participants()->Reserve(static_cast<int>(parts.size()));
     for (const Part& other : parts) part.prepare.add_participants(other.prepare.volume());
   }
-  start_attempt(std::move(transaction));
 }
 
 void CommitCoordinator::start_attempt(TransactionPointer transaction) {
@@ -256,16 +277,17 @@ void CommitCoordinator::store_failure(TransactionPointer transaction, wire::Vote
     response.mutable_conflicts()->Swap(vote.mutable_conflicts());
     transaction->failure = std::move(response);
   }
-  transaction->parts.resize(1);
-  wire::Prepare& prepare = transaction->parts.front().prepare;
-  if (prepare.transaction_id().empty()) return transaction->done(std::move(*transaction->failure));
+  std::erase_if(transaction->parts, [](const Part& part) { return part.prepare.transaction_id().empty(); });
+  if (transaction->parts.empty()) return transaction->done(std::move(*transaction->failure));
 
   // The condition may have failed because an earlier attempt committed. Storing the failure takes the
   // transaction id's lock, so it finds that outcome, or keeps any other attempt from committing (C6).
-  prepare.clear_conditions();
-  prepare.clear_mutations();
-  prepare.mutable_participants()->Truncate(1);
-  *prepare.mutable_failure() = std::move(outcome);
+  for (Part& part : transaction->parts) {
+    part.prepare.clear_conditions();
+    part.prepare.clear_mutations();
+    *part.prepare.mutable_failure() = outcome;
+  }
+  list_participants(transaction->parts);
   start_attempt(std::move(transaction));
 }
 

@@ -37,7 +37,7 @@ class CommitCoordinator {
   struct Transaction {
     RequestContext request;
     Completion<v1::CommitResponse> done;
-    // The first is the first mutation's volume, which stores the outcome.
+    // The first is the first mutation's volume.
     std::vector<Part> parts;
     std::optional<VoteTally> tally;
     // While it exists no prepare goes to a new owner, which would choose another timestamp.
@@ -52,6 +52,7 @@ class CommitCoordinator {
   };
   using TransactionPointer = std::unique_ptr<Transaction>;
 
+  static void list_participants(std::vector<Part>& parts);
   void start_attempt(TransactionPointer transaction);
   void send_prepare(Transaction& transaction, Part& part);
   // Sends the prepare to a new owner, and otherwise only a probe: a large prepare may still be crossing the

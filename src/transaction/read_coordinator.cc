@@ -1,6 +1,7 @@
 #include "transaction/read_coordinator.h"
 
 #include "common/keys.h"
+#include "transaction/outcome_location.h"
 #include "transaction/record_cell.h"
 
 namespace twinstore {
@@ -31,13 +32,18 @@ void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completio
 void ReadCoordinator::get_transaction(RequestContext request, const v1::GetTransactionRequest& query,
                                       Completion<v1::CommitResponse> done) {
   PendingRead read{.request = request};
-  read.parts[context_.map.find_key_volume(query.key())].indexes.push_back(0);
-  read.response.add_records()->set_key(make_outcome_key(query.transaction_id()));
+  // Disk format 2 stored an outcome in the volume of the first mutation.
+  for (const VolumeId volume : {find_outcome_volume(context_.map, query.key(), query.transaction_id()),
+                                context_.map.find_key_volume(query.key())}) {
+    read.parts[volume].indexes.push_back(read.response.records_size());
+    read.response.add_records()->set_key(make_outcome_key(query.transaction_id()));
+  }
   read.done = [this, request, done = std::move(done)](Result<v1::GetResponse> response,
                                                       v1::Durability durability) {
     if (!response) return done(tl::unexpected(response.error()));
-    if (auto outcome = decode_outcome(response->records(0))) {
-      return report_outcome(request, std::move(*outcome), durability, done);
+    for (const v1::Record& record : response->records()) {
+      if (auto outcome = decode_outcome(record))
+        return report_outcome(request, std::move(*outcome), durability, done);
     }
     v1::CommitResponse not_found;
     not_found.set_outcome(v1::OUTCOME_NOT_FOUND);
@@ -111,6 +117,7 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
   const auto part = read.parts.extract(reply.volume());
   if (part.empty()) return;
   const size_t earlier_bytes = read.bytes;
+  if (!reply.records().empty() && reply.records(0).version() != 0) read.durability = reply.durability();
   for (int position = 0; position < reply.records_size(); ++position) {
     v1::Record& source = *reply.mutable_records(position);
     v1::Record& record = *read.response.mutable_records(part.mapped().indexes.at(position));
@@ -126,7 +133,7 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
         {});
   } else if (read.parts.empty()) {
     const auto finished = reads_.extract(entry);
-    finished.mapped().done(std::move(finished.mapped().response), reply.durability());
+    finished.mapped().done(std::move(finished.mapped().response), finished.mapped().durability);
   } else if (held_bytes_ > kMaxHeldBytes && read.bytes > kLargeReadBytes) {
     reads_.extract(entry).mapped().done(
         tl::unexpected(Error{ErrorCode::kResourceExhausted, "this node has too many large reads in progress",

@@ -38,7 +38,8 @@ class ReadCoordinator {
     v1::GetResponse response;
     std::map<VolumeId, Part> parts;
     size_t bytes = 0;
-    // Also receives the settled durability of the volume that replied last.
+    // The settled durability of the last record that was found.
+    v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
     std::function<void(Result<v1::GetResponse>, v1::Durability)> done;
   };
 

@@ -35,20 +35,31 @@ void ReadServer::advance_read(PendingRead& read) {
     ++read.active_count;
     key.rank = read.rank;
     key.is_brief = true;
-    key.add_lock(read.request.keys(key.index), LockMode::kShared);
-    if (owner_.locks.acquire(key)) read_key(key);
+    key.keeps_lock = static_cast<WorkClass>(read.request.priority()) == WorkClass::kCounter;
+    lock_key(key);
   }
   read.is_advancing = false;
   if (read.active_count == 0 && try_reply(read)) reads_.erase(ReadId{read.id});
+}
+
+void ReadServer::lock_key(KeyRead& key) {
+  key.add_lock(key.read.request.keys(key.index), LockMode::kShared);
+  if (owner_.locks.acquire(key)) read_key(key);
 }
 
 void ReadServer::read_key(KeyRead& key) {
   PendingRead& read = key.read;
   // A background read can wait long for its disk, and must not block a counter's write meanwhile. The grant
   // has ordered it after the earlier writes, and any later value that it finds is committed.
-  if (static_cast<WorkClass>(read.request.priority()) != WorkClass::kCounter) owner_.locks.release(key);
-  owner_.records.read(read.request.keys(key.index), static_cast<WorkClass>(read.request.priority()),
+  if (!key.keeps_lock) owner_.locks.release(key);
+  const auto work_class =
+      key.keeps_lock ? WorkClass::kCounter : static_cast<WorkClass>(read.request.priority());
+  owner_.records.read(read.request.keys(key.index), work_class,
                       read.lifetime.bind([this, &key, &read](v1::Record record) {
+                        // Without the lock, an integer may lack an add below its version (C8). It is cached
+                        // now.
+                        if (record.value().has_integer() && !std::exchange(key.keeps_lock, true))
+                          return lock_key(key);
                         read.bytes += record.ByteSizeLong();
                         *read.message.mutable_read_reply()->mutable_records(key.index) = std::move(record);
                         owner_.locks.release(key);

@@ -30,6 +30,7 @@ class ReadServer {
     ReadServer& server;
     PendingRead& read;
     const int index;
+    bool keeps_lock = false;
   };
 
   struct PendingRead {
@@ -46,6 +47,7 @@ class ReadServer {
     Lifetime lifetime;
   };
 
+  void lock_key(KeyRead& key);
   void read_key(KeyRead& key);
   // Starts further keys, and replies once none is left.
   void advance_read(PendingRead& read);

@@ -9,7 +9,7 @@ wire::Vote make_prepared_vote(const wire::Prepare& prepare, v1::Durability durab
   vote.set_kind(wire::Vote::KIND_PREPARED);
   vote.set_volume(prepare.volume());
   vote.set_timestamp(prepare.timestamp());
-  if (!prepare.mutations().empty()) vote.set_durability(durability);
+  if (!prepare.mutations().empty() || !prepare.transaction_id().empty()) vote.set_durability(durability);
   *vote.mutable_results() = prepare.results();
   return vote;
 }

@@ -35,7 +35,7 @@ WriteList::WriteList(const wire::Prepare& prepare, const wire::Decision& decisio
     value.set_integer(sum.value());
     writes_.push_back({mutation.key, sum.version(), store_value(value)});
   }
-  if (prepare.transaction_id().empty()) return;
+  if (prepare.transaction_id().empty() || prepare.omits_outcome()) return;
   writes_.push_back({generated_bytes_.emplace_front(make_outcome_key(prepare.transaction_id())),
                      decision.commit_timestamp(), store_value(make_outcome_value(prepare, decision))});
 }

@@ -1,0 +1,16 @@
+#include "transaction/outcome_location.h"
+
+#include <xxhash.h>
+
+#include "common/keys.h"
+
+namespace twinstore {
+
+VolumeId find_outcome_volume(const ClusterMap& map, std::string_view key, std::string_view transaction_id) {
+  const wire::KeyspaceInfo* keyspace = map.find_keyspace(get_keyspace_name(key));
+  if (keyspace == nullptr || map.find_volume(keyspace->first_volume()) == nullptr) return 0;
+  return keyspace->first_volume() +
+         XXH64(transaction_id.data(), transaction_id.size(), 0) % keyspace->volume_count();
+}
+
+}  // namespace twinstore
