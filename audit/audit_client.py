@@ -151,4 +151,7 @@ class Client:
         self._connections[call.url] = connection
         call.response = json.loads(body)
         call.result = OK if reply.status == 200 else call.response["code"]
+        # A refusal counts only with the node's header. Without it the audit reports an unexpected result.
+        if call.result in REFUSALS and reply.getheader("Twinstore-Not-Applied") != "true":
+            call.result += "_without_header"
         call.has_retry_after = reply.getheader("Retry-After") is not None

@@ -39,3 +39,18 @@ Retrying in the importer would have fixed one caller, with a new transaction id.
 
 A second run with the same id read new versions, so the server refused round 1 with `invalid_argument`, which told the application that nothing was applied. A request option that returns the stored outcome of any request
 would have needed less client code, but also a reply field that marks a replay, so that stored rounds skip the backoff. Instead the refusal has its own code, and the helper looks the round up.
+
+That lookup returned the earlier commit for any mutations, so a caller that reused an id was told that writes it never made were committed. The helper cannot tell a rerun of `balance + 2`, which now
+computes another value, from a different transaction.
+
+| Option | Verdict |
+|---|---|
+| Always fail a rerun whose request differs | True, but even a rerun with identical mutations fails, because its conditions have newer versions. |
+| Compare keys and operations, not values | Accepts `put "a"` followed by `put "b"`, which is the fault. |
+| Store the records read with the outcome | Up to 16 MiB per transaction, for 24 hours. |
+| The server compares only the mutations (`resendMayChangeConditions`), and the client keeps the records of recent rounds | Chosen. Only a value-dependent rerun in another process changes: it gets `already_exists`, which is true. |
+
+## A refusal that only a node can send
+
+Connect libraries report a broken connection, and a proxy's 502 to 504, as `unavailable`. No code is safe from that, since the protocol maps HTTP statuses to codes too. An error detail would need a
+protobuf `Any` in every curl user's JSON; a header reaches the error's metadata in the generated clients. The bundled clients now require it as well, because a proxy can send a Connect error body.

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "client/client_config.h"
+#include "client/round_cache.h"
 #include "common/connect_protocol.h"
 #include "common/http.h"
 #include "common/ids.h"
@@ -83,6 +84,7 @@ class Client {
   std::string generate_transaction_id();
 
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
+  [[nodiscard]] RoundCache& get_round_cache() { return round_cache_; }
   [[nodiscard]] const ClientStatistics& get_statistics() const;
 
  private:
@@ -103,6 +105,7 @@ class Client {
 
   Runtime& runtime_;
   std::unique_ptr<CallDispatcher> dispatcher_;
+  RoundCache round_cache_;
 };
 
 }  // namespace twinstore

@@ -14,19 +14,19 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
         transaction_(std::move(transaction)),
         priority_(options.priority),
         deadline_(client.get_runtime().now() + options.timeout),
-        done_(std::move(done)) {
-    if (transaction_.id.empty()) transaction_.id = client.generate_transaction_id();
+        done_(std::move(done)),
+        is_rerunnable_(!transaction_.id.empty()) {
+    if (!is_rerunnable_) transaction_.id = client.generate_transaction_id();
   }
 
-  void start_round() {
-    v1::GetRequest request;
-    request.mutable_keys()->Add(transaction_.keys.begin(), transaction_.keys.end());
-    client_.get(request, get_call_options(), [self = shared_from_this()](Result<v1::GetResponse> response) {
-      if (response) return self->commit_round(*response);
-      // A failed read applies nothing, whatever its code.
-      if (is_outcome_unknown(response.error())) response.error().code = ErrorCode::kUnavailable;
-      self->done_(tl::unexpected(std::move(response.error())));
-    });
+  void start() {
+    const TransactionRound* earlier = client_.get_round_cache().find_round(transaction_.id);
+    if (earlier == nullptr ||
+        !std::ranges::equal(earlier->records->records(), transaction_.keys, {}, &v1::Record::key)) {
+      return start_round();
+    }
+    round_ = *earlier;
+    client_.get_runtime().post([self = shared_from_this()] { self->commit_round(); });
   }
 
  private:
@@ -34,17 +34,32 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
     return {priority_, deadline_ - client_.get_runtime().now()};
   }
 
-  void commit_round(const v1::GetResponse& response) {
+  void start_round() {
+    v1::GetRequest request;
+    request.mutable_keys()->Add(transaction_.keys.begin(), transaction_.keys.end());
+    client_.get(request, get_call_options(), [self = shared_from_this()](Result<v1::GetResponse> response) {
+      if (response) {
+        self->round_.records = std::make_shared<const v1::GetResponse>(std::move(*response));
+        return self->commit_round();
+      }
+      // A failed read applies nothing, whatever its code.
+      if (is_outcome_unknown(response.error())) response.error().code = ErrorCode::kUnavailable;
+      self->done_(tl::unexpected(std::move(response.error())));
+    });
+  }
+
+  void commit_round() {
     ++round_count_;
     v1::CommitRequest request;
     // The server stores a failed outcome too, so each round needs its own id.
-    request.set_transaction_id(fmt::format("{}.{}", transaction_.id, stored_round_count_ + 1));
-    for (const v1::Record& record : response.records()) {
+    request.set_transaction_id(fmt::format("{}.{}", transaction_.id, round_.number));
+    request.set_resend_may_change_conditions(true);
+    for (const v1::Record& record : round_.records->records()) {
       v1::Condition* condition = request.add_conditions();
       condition->set_key(record.key());
       condition->set_version(record.version());
     }
-    if (auto built = transaction_.build_mutations(response, request); !built) {
+    if (auto built = transaction_.build_mutations(*round_.records, request); !built) {
       return done_(tl::unexpected(std::move(built.error())));
     }
     v1::GetTransactionRequest lookup;
@@ -52,7 +67,8 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
     // A commit without mutations stores nothing, so a later run could not skip its id.
     if (!request.mutations().empty()) {
       lookup.set_key(request.mutations(0).key());
-      ++stored_round_count_;
+      if (is_rerunnable_) client_.get_round_cache().add_round(transaction_.id, round_);
+      ++round_.number;
     }
     client_.commit(
         request, get_call_options(),
@@ -64,14 +80,20 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
         });
   }
 
-  // An earlier run with the same id has reached this round, with other versions.
+  // An earlier run with the same id has reached this round, with other mutations.
   void look_up_earlier_round(const v1::GetTransactionRequest& lookup) {
     client_.get_transaction(
-        lookup, get_call_options(), [self = shared_from_this()](Result<v1::CommitResponse> result) {
+        lookup, get_call_options(),
+        [self = shared_from_this(), round_id = lookup.transaction_id()](Result<v1::CommitResponse> result) {
           if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED) return self->start_round();
+          if (result && result->outcome() == v1::OUTCOME_COMMITTED) {
+            return self->done_(make_error(
+                ErrorCode::kAlreadyExists,
+                "an earlier run committed other mutations as {} at version {}; this run applied nothing",
+                round_id, result->version()));
+          }
           // kInvalidArgument is the stored outcome of a failed add.
-          if (result ? result->outcome() == v1::OUTCOME_COMMITTED
-                     : result.error().code == ErrorCode::kInvalidArgument)
+          if (!result && result.error().code == ErrorCode::kInvalidArgument)
             return self->done_(std::move(result));
           self->done_(make_error(ErrorCode::kUnknown,
                                  "an earlier run may have committed; its lookup failed: {}",
@@ -94,16 +116,17 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   std::optional<WorkClass> priority_;
   Time deadline_;
   Completion<v1::CommitResponse> done_;
+  // The caller chose the id.
+  const bool is_rerunnable_;
   int round_count_ = 0;
-  // The rounds whose failure the server has stored.
-  int stored_round_count_ = 0;
+  TransactionRound round_;
 };
 
 }  // namespace
 
 void run_transaction(Client& client, Transaction transaction, CallOptions options,
                      Completion<v1::CommitResponse> done) {
-  std::make_shared<TransactionRun>(client, std::move(transaction), options, std::move(done))->start_round();
+  std::make_shared<TransactionRun>(client, std::move(transaction), options, std::move(done))->start();
 }
 
 }  // namespace twinstore

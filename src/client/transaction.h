@@ -10,8 +10,8 @@ namespace twinstore {
 
 // A read-modify-write transaction.
 struct Transaction {
-  // Round N commits with the transaction id "<id>.<N>". A second run with the same id and first mutation key
-  // returns the first run's commit, if there is one. Empty: a random id.
+  // Round N commits with the transaction id "<id>.<N>". If an earlier run with this id committed, a run with
+  // the same mutations returns that commit, and any other fails with kAlreadyExists. Empty: a random id.
   std::string id;
   // The keys to read; at least one. The commit is conditional on the version of each.
   std::vector<std::string> keys;

@@ -40,30 +40,13 @@ constexpr std::array<std::string_view, 3> kPriorityNames = {"counter", "batch", 
 // Retry-After holds whole seconds, which is too coarse for a counter's 3 s timeout.
 constexpr std::string_view kRetryAfterMsHeader = "twinstore-retry-after-ms";
 constexpr std::string_view kDiskFullHeader = "twinstore-disk-full";
+// A proxy or a client library can report any code for a request that a node has applied, but never this
+// header.
+constexpr std::string_view kNotAppliedHeader = "twinstore-not-applied";
 
 const ErrorCodeInfo& get_error_code_info(ErrorCode code) {
   const auto* info = std::ranges::find(kErrorCodes, code, &ErrorCodeInfo::code);
   return info == kErrorCodes.end() ? kErrorCodes.front() : *info;
-}
-
-ErrorCode infer_error_code(int http_status) {
-  switch (http_status) {
-    case 400:
-    case 413:
-    case 415:
-    case 431:
-      return ErrorCode::kInvalidArgument;
-    case 401:
-      return ErrorCode::kUnauthenticated;
-    case 403:
-      return ErrorCode::kPermissionDenied;
-    case 404:
-      return ErrorCode::kUnimplemented;
-    case 429:
-      return ErrorCode::kResourceExhausted;
-    default:
-      return ErrorCode::kUnknown;
-  }
 }
 
 std::optional<uint32_t> find_number_header(const HttpHeaders& headers, std::string_view name) {
@@ -84,6 +67,7 @@ HttpResponse make_error_response(const Error& error) {
   HttpResponse response{.status = info.http_status,
                         .headers = {{"content-type", std::string(get_content_type(Codec::kJson))}},
                         .body = boost::json::serialize(body)};
+  if (!is_outcome_unknown(error)) response.headers.emplace_back(kNotAppliedHeader, "true");
   if (error.code == ErrorCode::kResourceExhausted) {
     const uint64_t delay_ms = error.retry_after_ms == 0 ? 1000 : error.retry_after_ms;
     response.headers.emplace_back("retry-after", std::to_string((delay_ms + 999) / 1000));
@@ -96,7 +80,7 @@ HttpResponse make_error_response(const Error& error) {
 }
 
 Error parse_error_response(const HttpResponse& response) {
-  Error error{infer_error_code(response.status), fmt::format("HTTP status {}", response.status)};
+  Error error{ErrorCode::kUnknown, fmt::format("HTTP status {}", response.status)};
   boost::json::error_code parse_error;
   const boost::json::value body = boost::json::parse(response.body, parse_error);
   const auto find_string = [&](std::string_view name) -> const boost::json::string* {
@@ -108,6 +92,8 @@ Error parse_error_response(const HttpResponse& response) {
     if (info != kErrorCodes.end()) error.code = info->code;
   }
   if (const auto* message = find_string("message")) error.message = std::string_view(*message);
+  if (!is_outcome_unknown(error) && find_header(response.headers, kNotAppliedHeader) != "true")
+    return {ErrorCode::kUnknown, fmt::format("{}: {}", get_error_code_name(error.code), error.message)};
   constexpr uint32_t kMaxRetryAfterSeconds = 86400;
   const uint32_t seconds = find_number_header(response.headers, "retry-after").value_or(0);
   error.retry_after_ms = find_number_header(response.headers, kRetryAfterMsHeader)

@@ -18,9 +18,10 @@ inline constexpr std::string_view kHealthPath = "/healthz";
 
 // Such as "resource_exhausted".
 std::string_view get_error_code_name(ErrorCode code);
+// Sets the Twinstore-Not-Applied header unless is_outcome_unknown(error).
 HttpResponse make_error_response(const Error& error);
-// Decodes a response whose status is not 200. A response with no Connect error in its body may come from
-// a proxy that forwarded the request, so its code is kUnknown unless the status proves a refusal.
+// Decodes a response whose status is not 200. A refusal without Twinstore-Not-Applied may come from a proxy
+// that forwarded the request, so its code is kUnknown.
 Error parse_error_response(const HttpResponse& response);
 
 // False if a request that failed with `error` certainly applied nothing.

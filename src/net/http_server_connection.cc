@@ -3,7 +3,8 @@
 #include <absl/strings/match.h>
 
 #include <boost/beast/http/status.hpp>
-#include <boost/json.hpp>
+
+#include "common/connect_protocol.h"
 
 namespace twinstore {
 namespace {
@@ -16,22 +17,19 @@ constexpr size_t kProgressBytes = size_t{64} << 10;
 // Large bodies may use three quarters of the buffer space, so that they cannot lock out small requests.
 constexpr size_t kSmallBodyBytes = size_t{64} << 10;
 
-HttpResponse make_error_response(int status, std::string_view code, const std::string& message) {
-  return {status,
-          {{"content-type", "application/json"}},
-          boost::json::serialize(boost::json::object{{"code", code}, {"message", message}})};
+HttpResponse make_invalid_response(int status, std::string message) {
+  HttpResponse response = make_error_response({ErrorCode::kInvalidArgument, std::move(message)});
+  response.status = status;
+  return response;
 }
 
 HttpResponse make_too_large_response(size_t limit) {
-  return make_error_response(400, "invalid_argument",
-                             fmt::format("the request body exceeds the limit of {} bytes", limit));
+  return make_invalid_response(400, fmt::format("the request body exceeds the limit of {} bytes", limit));
 }
 
 HttpResponse make_busy_response(size_t limit) {
-  HttpResponse response = make_error_response(
-      429, "resource_exhausted", fmt::format("buffered bodies have reached the limit of {} bytes", limit));
-  response.headers.emplace_back("retry-after", "1");
-  return response;
+  return make_error_response({ErrorCode::kResourceExhausted,
+                              fmt::format("buffered bodies have reached the limit of {} bytes", limit)});
 }
 
 bool expects_continue(const HttpParser<true>& parser) {
@@ -105,11 +103,10 @@ void HttpServerConnection::parse_input(std::string_view data) {
     if (error == http::error::header_limit) {
       const std::string message =
           fmt::format("the request head exceeds the limit of {} bytes", options.max_header_bytes);
-      return write_response(make_error_response(431, "invalid_argument", message), false);
+      return write_response(make_invalid_response(431, message), false);
     }
     if (error) {
-      return write_response(
-          make_error_response(400, "invalid_argument", "malformed HTTP: " + error.message()), false);
+      return write_response(make_invalid_response(400, "malformed HTTP: " + error.message()), false);
     }
     if (phase_ == Phase::kHead && parser_->is_header_done()) handle_head();
     if (phase_ == Phase::kBody || phase_ == Phase::kSkippingBody) handle_body_progress();
@@ -125,8 +122,7 @@ void HttpServerConnection::handle_head() {
   // Beast treats an unknown transfer coding as no body, which would turn the body into a request.
   const auto coding = find_header(parser_->message.headers, "transfer-encoding");
   if (coding && !absl::EqualsIgnoreCase({coding->data(), coding->size()}, "chunked")) {
-    return write_response(make_error_response(400, "invalid_argument", "transfer-encoding must be chunked"),
-                          false);
+    return write_response(make_invalid_response(400, "transfer-encoding must be chunked"), false);
   }
   const uint64_t body_size = parser_->content_length().value_or(0);
   if (body_size > options.max_body_bytes)

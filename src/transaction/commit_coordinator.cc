@@ -52,8 +52,13 @@ void CommitCoordinator::commit(RequestContext request, v1::CommitRequest body,
 
   if (!body.mutations().empty()) {
     uint64_t hash = 0;
-    for (const Part& part : parts)
-      hash = hash_operations(part.prepare.conditions(), hash_operations(part.prepare.mutations(), hash));
+    for (const Part& part : parts) {
+      if (!body.resend_may_change_conditions()) {
+        hash = hash_operations(part.prepare.conditions(), hash_operations(part.prepare.mutations(), hash));
+      } else if (!part.prepare.mutations().empty()) {
+        hash = hash_operations(part.prepare.mutations(), hash);
+      }
+    }
     const auto add_transaction_id = [&](wire::Prepare& prepare, bool omits_outcome) {
       prepare.set_request_hash(hash);
       prepare.set_transaction_id(body.transaction_id());

@@ -72,6 +72,7 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
 
   void expect_refusal(const HttpResponse& response, int status, const std::string& message) {
     EXPECT_EQ(response.status, status) << message;
+    EXPECT_EQ(find_header(response.headers, "twinstore-not-applied"), "true") << message;
     EXPECT_THAT(parse_error_response(response).message, HasSubstr(message));
     EXPECT_TRUE(contexts.empty());
   }
@@ -254,7 +255,15 @@ TEST_F(ApiServiceTest, MutatingAdminCallGoesOnceToAControllerThatAnswered) {
 
 TEST(ConnectProtocolTest, ProxyErrorLeavesTheOutcomeUnknown) {
   EXPECT_TRUE(is_outcome_unknown(parse_error_response({.status = 503, .body = "<html>"})));
-  EXPECT_EQ(parse_error_response({.status = 429, .headers = {{"retry-after", "2"}}}).retry_after_ms, 2000);
+  for (const ErrorCode code :
+       {ErrorCode::kUnavailable, ErrorCode::kResourceExhausted, ErrorCode::kInvalidArgument}) {
+    const HttpResponse refusal = make_error_response({code, "refused"});
+    EXPECT_EQ(parse_error_response(refusal).code, code);
+    EXPECT_TRUE(is_outcome_unknown(parse_error_response({.status = refusal.status, .body = refusal.body})));
+    EXPECT_TRUE(is_outcome_unknown(parse_error_response({.status = refusal.status})));
+  }
+  EXPECT_FALSE(
+      find_header(make_error_response({ErrorCode::kDeadlineExceeded, ""}).headers, "twinstore-not-applied"));
 }
 
 }  // namespace

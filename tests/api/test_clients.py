@@ -50,6 +50,27 @@ class PythonClientTest(LabTestCase):
         second = self.client.run_transaction(["state/rerun"], lambda _: mutations, transaction_id="rerun")
         self.assertEqual((second.version, self.get_value("state/rerun")), (first.version, 3))
 
+    def test_second_run_with_other_mutations_fails(self) -> None:
+        def run_put(client: Client, *mutations: Put) -> int:
+            return client.run_transaction(["state/reuse"], lambda _: mutations, transaction_id="reuse").version
+
+        first, second = Put("state/reuse", "first"), Put("state/reuse", "second")
+        version = run_put(self.client, first)
+        for client in (self.client, self.enterContext(Client(self.config, timeout=30))):
+            for mutations in ([second], [first, Put("state/reuse-extra", 1)]):
+                with self.assertRaisesRegex(TwinstoreError, f"already_exists.*reuse.1 at version {version}") as raised:
+                    run_put(client, *mutations)
+                self.assertFalse(raised.exception.is_outcome_unknown)
+            self.assertEqual(run_put(client, first), version)
+        self.assertEqual((self.get_value("state/reuse"), self.get_value("state/reuse-extra")), ("first", None))
+
+    def test_rerun_builds_from_the_records_that_the_first_run_read(self) -> None:
+        def increment_count(records: list[Record]) -> list[Put]:
+            return [Put("state/once", int(records[0].value or 0) + 1)]
+
+        results = [self.client.run_transaction(["state/once"], increment_count, transaction_id="once") for _ in "12"]
+        self.assertEqual((results[1].version, self.get_value("state/once")), (results[0].version, 1))
+
     def test_scan_reads_every_page(self) -> None:
         keys = [f"south/scan/{index:02}" for index in range(25)]
         self.client.commit([Put(key, 1) for key in keys])

@@ -4,6 +4,7 @@ import unittest
 from unittest import mock
 
 from twinstore import Add, Client, ClientConfig, TwinstoreError
+from twinstore.connection_pool import decode_response
 
 CONFIG = ClientConfig({"north": ["https://north"], "south": ["https://south"]}, "ca.pem", "token", home_site="north")
 
@@ -69,6 +70,15 @@ class RetryTest(unittest.TestCase):
             self.assertEqual(call.call_args.args[1]["pageToken"], "second")
             with self.assertRaises(TwinstoreError):
                 list(self.client.scan())
+
+
+class ResponseTest(unittest.TestCase):
+    def test_refusal_applied_nothing_only_if_a_node_says_so(self) -> None:
+        for header, expected_code in (("Server", "unknown"), ("Twinstore-Not-Applied", "unavailable")):
+            headers = {header: "true"}
+            with self.assertRaises(TwinstoreError) as raised:
+                decode_response(mock.Mock(status=503, getheader=headers.get), b'{"code": "unavailable"}')
+            self.assertEqual(raised.exception.code, expected_code)
 
 
 if __name__ == "__main__":

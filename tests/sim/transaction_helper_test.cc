@@ -26,5 +26,43 @@ TEST_F(TransactionHelperTest, SecondRunReturnsTheCommitOfTheFirst) {
   EXPECT_EQ(run_helper().value().version(), version);
 }
 
+class TransactionRerunTest : public ScenarioTest {
+ protected:
+  using BuildText = std::function<std::string(const std::string& current_text)>;
+
+  Result<v1::CommitResponse> run_put(Client& client, const BuildText& build_text) {
+    const auto build_mutations = [&](const v1::GetResponse& response,
+                                     v1::CommitRequest& request) -> Result<> {
+      *request.mutable_mutations() =
+          make_put("", kKey, build_text(response.records(0).value().text())).mutations();
+      return {};
+    };
+    return get_scenario().wait_for_call<v1::CommitResponse>(
+        [&](auto done) { run_transaction(client, {"id", {kKey}, build_mutations}, {}, std::move(done)); });
+  }
+};
+
+TEST_F(TransactionRerunTest, OnlyTheSameMutationsReturnTheEarlierCommit) {
+  start_cluster(1);
+  Client& client = get_cluster().add_client(kSouth);
+  const BuildText get_first = [](const std::string&) { return "first"; };
+  const BuildText get_second = [](const std::string&) { return "second"; };
+  const uint64_t version = run_put(client, get_first).value().version();
+  for (Client* rerunning_client : {&client, &get_cluster().add_client(kSouth)}) {
+    const Result<v1::CommitResponse> changed = run_put(*rerunning_client, get_second);
+    ASSERT_FALSE(changed);
+    EXPECT_EQ(changed.error().code, ErrorCode::kAlreadyExists);
+    EXPECT_EQ(run_put(*rerunning_client, get_first).value().version(), version);
+  }
+}
+
+TEST_F(TransactionRerunTest, RerunBuildsFromTheRecordsThatTheFirstRunRead) {
+  start_cluster(1);
+  Client& client = get_cluster().add_client(kSouth);
+  const BuildText append_text = [](const std::string& text) { return text + "x"; };
+  const uint64_t version = run_put(client, append_text).value().version();
+  EXPECT_EQ(run_put(client, append_text).value().version(), version);
+}
+
 }  // namespace
 }  // namespace twinstore::sim

@@ -9,7 +9,16 @@ from typing import Self
 
 from .dispatcher import ClientConfig, Dispatcher, Priority
 from .errors import TwinstoreError
-from .records import CommitResult, JsonObject, Mutation, Record, decode_commit_result, decode_record, encode_mutation
+from .records import (
+    CommitResult,
+    JsonObject,
+    Mutation,
+    Record,
+    decode_commit_result,
+    decode_record,
+    encode_commit_request,
+)
+from .round_cache import Round, RoundCache
 
 # The server releases a snapshot after this long without a page.
 MAX_PAGE_PAUSE_SECONDS = 60
@@ -24,6 +33,7 @@ class Client:
     def __init__(self, config: ClientConfig, *, priority: Priority | None = None, timeout: float = 3) -> None:
         self._dispatcher = Dispatcher(config, priority)
         self._timeout = timeout
+        self._round_cache = RoundCache()
 
     def __enter__(self) -> Self:
         return self
@@ -50,16 +60,14 @@ class Client:
         timeout: float | None = None,
     ) -> CommitResult:
         """Applies `mutations` if each key in `conditions` has that version; at most once per `transaction_id`."""
-        transaction_id = transaction_id or uuid.uuid4().hex
-        request = {
-            "transactionId": transaction_id,
-            "conditions": [{"key": key, "version": str(version)} for key, version in (conditions or {}).items()],
-            "mutations": [encode_mutation(mutation) for mutation in mutations],
-        }
+        request = encode_commit_request(transaction_id or uuid.uuid4().hex, conditions or {}, mutations)
+        return self._send_commit(request, timeout)
+
+    def _send_commit(self, request: JsonObject, timeout: float | None) -> CommitResult:
         try:
             return decode_commit_result(self._call_record_method("Commit", request, timeout))
         except TwinstoreError as error:
-            error.transaction_id = transaction_id
+            error.transaction_id = request["transactionId"]
             raise
 
     def get_transaction(
@@ -104,53 +112,64 @@ class Client:
         """Reads `keys`, commits `build_mutations(records)` if none has changed, and otherwise starts again.
 
         `build_mutations` runs once per round, so it must have no side effects. Round N commits with the id
-        "<transaction_id>.<N>". The client's timeout covers all rounds. A second run with the same id and first
-        mutation key returns the first run's commit, if there is one.
+        "<transaction_id>.<N>". The client's timeout covers all rounds. If an earlier run with this id committed, a
+        run with the same mutations returns that commit, and any other raises "already_exists".
         """
-        transaction_id = transaction_id or uuid.uuid4().hex
+        run_id = transaction_id or uuid.uuid4().hex
         deadline = time.monotonic() + self._timeout
-        stored_round_count = 0
-        for round_number in itertools.count(1):
-            try:
-                records = self.get(keys, timeout=deadline - time.monotonic())
-            except TwinstoreError as error:
-                if error.is_outcome_unknown:
-                    raise TwinstoreError("unavailable", error.message) from error
-                raise
-            mutations = build_mutations(records)
-            round_id = f"{transaction_id}.{stored_round_count + 1}"
+        cached_round = self._round_cache.find_round(run_id, keys)
+        round_number = cached_round.number if cached_round else 1
+        for round_count in itertools.count(1):
+            current_round = cached_round or Round(round_number, tuple(self._read_round(keys, deadline)))
+            cached_round = None
+            mutations = build_mutations(list(current_round.records))
+            round_id = f"{run_id}.{round_number}"
             # A commit without mutations stores nothing, so a later run could not skip its id.
-            stored_round_count += bool(mutations)
-            conditions = {record.key: record.version for record in records}
+            round_number += bool(mutations)
+            if mutations and transaction_id:
+                self._round_cache.add_round(run_id, current_round)
+            conditions = {record.key: record.version for record in current_round.records}
+            request = encode_commit_request(round_id, conditions, mutations) | {"resendMayChangeConditions": True}
             try:
-                result = self.commit(
-                    mutations, conditions, transaction_id=round_id, timeout=deadline - time.monotonic()
-                )
+                result = self._send_commit(request, deadline - time.monotonic())
             except TwinstoreError as error:
                 if error.code != "already_exists":
                     raise
-                result = self._look_up_earlier_round(round_id, mutations[0].key, deadline)
-                if not result.is_committed:
-                    continue
+                self._check_earlier_round_failed(round_id, mutations[0].key, deadline)
+                continue
             if result.is_committed:
                 return result
-            time.sleep(random.uniform(0, 0.001 * 2 ** min(round_number, 7)))
+            time.sleep(random.uniform(0, 0.001 * 2 ** min(round_count, 7)))
             if time.monotonic() >= deadline:
                 break
-        raise TwinstoreError("aborted", f"a condition failed in each of {round_number} rounds")
+        raise TwinstoreError("aborted", f"a condition failed in each of {round_count} rounds")
 
-    def _look_up_earlier_round(self, round_id: str, first_mutation_key: str, deadline: float) -> CommitResult:
-        """Returns the outcome of a round that an earlier run with the same id has reached, with other versions."""
+    def _read_round(self, keys: Sequence[str], deadline: float) -> list[Record]:
+        """A failed read applies nothing, whatever its code."""
+        try:
+            return self.get(keys, timeout=deadline - time.monotonic())
+        except TwinstoreError as error:
+            if error.is_outcome_unknown:
+                raise TwinstoreError("unavailable", error.message) from error
+            raise
+
+    def _check_earlier_round_failed(self, round_id: str, mutation_key: str, deadline: float) -> None:
+        """Raises unless a condition failed in the round that an earlier run sent with other mutations."""
         cause = "not found"
         try:
-            if result := self.get_transaction(round_id, first_mutation_key, timeout=deadline - time.monotonic()):
-                return result
+            result = self.get_transaction(round_id, mutation_key, timeout=deadline - time.monotonic())
         except TwinstoreError as error:
             # This is the stored outcome of a failed add.
             if error.code == "invalid_argument":
                 raise
-            cause = str(error)
-        failure = TwinstoreError("unknown", f"an earlier run may have committed; its lookup failed: {cause}")
+            result, cause = None, str(error)
+        if result is None:
+            failure = TwinstoreError("unknown", f"an earlier run may have committed; its lookup failed: {cause}")
+        elif result.is_committed:
+            message = f"an earlier run committed other mutations as {round_id} at version {result.version}"
+            failure = TwinstoreError("already_exists", f"{message}; this run applied nothing")
+        else:
+            return
         failure.transaction_id = round_id
         raise failure
 

@@ -9,7 +9,7 @@ import time
 from collections import defaultdict
 from urllib.parse import urlsplit
 
-from .errors import TwinstoreError
+from .errors import AMBIGUOUS_CODES, TwinstoreError
 from .records import JsonObject
 
 MAX_IDLE_CONNECTIONS_PER_NODE = 16
@@ -19,6 +19,9 @@ def decode_response(response: http.client.HTTPResponse, body: bytes) -> JsonObje
     document: JsonObject = json.loads(body)
     if response.status == 200:
         return document
+    # Only a node sends this header. A refusal without it may come from a proxy that forwarded the request.
+    if document["code"] not in AMBIGUOUS_CODES and response.getheader("Twinstore-Not-Applied") != "true":
+        raise TwinstoreError("unknown", f"{document['code']}: {document.get('message', '')}")
     seconds = response.getheader("Retry-After", "")
     milliseconds = response.getheader("Twinstore-Retry-After-Ms", "")
     delay = int(milliseconds) / 1000 if milliseconds.isdigit() else int(seconds) if seconds.isdigit() else 0

@@ -1,6 +1,7 @@
 """Records, mutations and their JSON encoding."""
 
 import base64
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -70,6 +71,16 @@ def encode_mutation(mutation: Mutation) -> JsonObject:
         case Delete(key):
             return {"key": key, "delete": {}}
     raise TypeError(f"mutation has type {type(mutation).__name__}; expected Put, Add or Delete")
+
+
+def encode_commit_request(
+    transaction_id: str, conditions: Mapping[str, int], mutations: Sequence[Mutation]
+) -> JsonObject:
+    return {
+        "transactionId": transaction_id,
+        "conditions": [{"key": key, "version": str(version)} for key, version in conditions.items()],
+        "mutations": [encode_mutation(mutation) for mutation in mutations],
+    }
 
 
 def decode_record(record: JsonObject) -> Record:

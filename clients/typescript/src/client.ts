@@ -5,7 +5,8 @@ import { create, type DescMessage, type DescMethodUnary, type MessageInitShape, 
 import { Code, ConnectError } from "@connectrpc/connect";
 
 import type { ClientConfig } from "./config.js";
-import { Dispatcher, getRetryAfterMs, isOutcomeUnknown } from "./dispatcher.js";
+import { Dispatcher } from "./dispatcher.js";
+import { createRefusal, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
 import {
   type CommitRequestSchema,
   type CommitResponse,
@@ -16,6 +17,7 @@ import {
   type ScanRequestSchema,
   type ScanResponse,
 } from "./generated/twinstore/v1/record_pb.js";
+import { RoundCache } from "./round-cache.js";
 
 /** The server releases a snapshot after this long without a page. */
 const MAX_PAGE_PAUSE_MS = 60_000;
@@ -33,6 +35,7 @@ type Mutations = MessageInitShape<typeof MutationSchema>[];
 export class Client {
   private readonly dispatcher: Dispatcher;
   private readonly timeoutMs: number;
+  private readonly roundCache = new RoundCache();
 
   constructor(config: ClientConfig, options: ClientOptions = {}) {
     this.dispatcher = new Dispatcher(config, options.priority);
@@ -85,48 +88,62 @@ export class Client {
   /**
    * Reads `keys`, commits `buildMutations(records)` if none has changed, and otherwise starts again.
    * `buildMutations` runs once per round, so it must have no side effects. Round N commits with the id
-   * "<transactionId>.<N>". The client's timeout covers all rounds. A second run with the same id and first
-   * mutation key returns the first run's commit, if there is one.
+   * "<transactionId>.<N>". The client's timeout covers all rounds. If an earlier run with this id committed, a run
+   * with the same mutations returns that commit, and any other throws Code.AlreadyExists.
    */
   async runTransaction(
     keys: string[],
     buildMutations: (records: Record[]) => Mutations | Promise<Mutations>,
-    transactionId: string = randomUUID(),
+    transactionId?: string,
   ): Promise<CommitResponse> {
+    const runId = transactionId ?? randomUUID();
     const deadline = performance.now() + this.timeoutMs;
-    let storedRoundCount = 0;
-    for (let round = 1; ; round++) {
-      const records = await this.get(keys, deadline - performance.now()).catch((error: unknown) => {
-        throw isOutcomeUnknown(error) ? new ConnectError(ConnectError.from(error).rawMessage, Code.Unavailable) : error;
-      });
+    let cachedRound = this.roundCache.findRound(runId, keys);
+    let roundNumber = cachedRound?.number ?? 1;
+    for (let roundCount = 1; ; roundCount++) {
+      const round = cachedRound ?? { number: roundNumber, records: await this.readRound(keys, deadline) };
+      cachedRound = undefined;
       const request = {
-        transactionId: `${transactionId}.${storedRoundCount + 1}`,
-        conditions: records.map(({ key, version }) => ({ key, version })),
-        mutations: await buildMutations(records),
+        transactionId: `${runId}.${roundNumber}`,
+        resendMayChangeConditions: true,
+        conditions: round.records.map(({ key, version }) => ({ key, version })),
+        // The function may change the records that it receives.
+        mutations: await buildMutations(structuredClone(round.records)),
       };
       // A commit without mutations stores nothing, so a later run could not skip its id.
-      if (request.mutations.length > 0) storedRoundCount++;
+      if (request.mutations.length > 0) {
+        roundNumber++;
+        if (transactionId !== undefined) this.roundCache.addRound(runId, round);
+      }
       try {
         const response = await this.commit(request, deadline - performance.now());
         if (response.outcome === Outcome.COMMITTED) return response;
       } catch (error) {
         if (!(error instanceof ConnectError) || error.code !== Code.AlreadyExists) throw error;
         const earlier = await this.lookUpEarlierRound(request.transactionId, request.mutations[0].key ?? "", deadline);
-        if (earlier.outcome === Outcome.COMMITTED) return earlier;
-        continue;
+        if (earlier.outcome !== Outcome.COMMITTED) continue;
+        const message = `an earlier run committed other mutations as ${request.transactionId} at version ${earlier.version}`;
+        throw createRefusal(`${message}; this run applied nothing`, Code.AlreadyExists);
       }
-      await sleep(Math.random() * 2 ** Math.min(round, 7));
+      await sleep(Math.random() * 2 ** Math.min(roundCount, 7));
       if (performance.now() >= deadline) {
-        throw new ConnectError(`a condition failed in each of ${round} rounds`, Code.Aborted);
+        throw createRefusal(`a condition failed in each of ${roundCount} rounds`, Code.Aborted);
       }
     }
   }
 
-  /** Returns the outcome of a round that an earlier run with the same id has reached, with other versions. */
-  private async lookUpEarlierRound(roundId: string, firstMutationKey: string, deadline: number): Promise<CommitResponse> {
+  /** A failed read applies nothing, whatever its code. */
+  private readRound(keys: string[], deadline: number): Promise<Record[]> {
+    return this.get(keys, deadline - performance.now()).catch((error: unknown) => {
+      throw isOutcomeUnknown(error) ? createRefusal(ConnectError.from(error).rawMessage, Code.Unavailable) : error;
+    });
+  }
+
+  /** Returns the outcome of a round that an earlier run with the same id has reached, with other mutations. */
+  private async lookUpEarlierRound(roundId: string, mutationKey: string, deadline: number): Promise<CommitResponse> {
     let cause = "not found";
     try {
-      const response = await this.getTransaction(roundId, firstMutationKey, deadline - performance.now());
+      const response = await this.getTransaction(roundId, mutationKey, deadline - performance.now());
       if (response.outcome !== Outcome.NOT_FOUND) return response;
     } catch (error) {
       // This is the stored outcome of a failed add.

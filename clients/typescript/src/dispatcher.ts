@@ -7,6 +7,7 @@ import { type CallOptions, Code, ConnectError, type Transport } from "@connectrp
 import { createConnectTransport } from "@connectrpc/connect-node";
 
 import type { ClientConfig } from "./config.js";
+import { classifyError, createRefusal, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
 
 const minHedgeDelayMs = 300;
 const suspicionMs = 5000;
@@ -34,27 +35,6 @@ export interface Call<Response> {
   isIdempotent: boolean;
   /** Lengthens the delay before a hedge, for a large request. */
   requestBytes?: number;
-}
-
-/** The delay that a busy reply asks for; 0 if none. */
-export function getRetryAfterMs({ metadata }: ConnectError): number {
-  return Number(metadata.get("twinstore-retry-after-ms")) || 1000 * Number(metadata.get("retry-after")) || 0;
-}
-
-/** False if the call that threw `error` certainly applied nothing. */
-export function isOutcomeUnknown(error: unknown): boolean {
-  const codes = [Code.Unknown, Code.DeadlineExceeded, Code.Internal, Code.DataLoss];
-  return error instanceof ConnectError && codes.includes(error.code);
-}
-
-/** Connect reports a broken connection or a proxy's 503 with codes that, from a node, mean "not applied". */
-function classifyError(reason: unknown): ConnectError {
-  const error = ConnectError.from(reason);
-  if (error.metadata.get("content-type") === "application/json") return error;
-  const cause = error.cause as NodeJS.ErrnoException | undefined;
-  const isUnsent = /^(connect|getaddrinfo)$/.test(cause?.syscall ?? "") || /CERT|VERIFY/.test(cause?.code ?? "");
-  const code = isUnsent ? Code.Unavailable : error.code === Code.DeadlineExceeded ? error.code : Code.Unknown;
-  return new ConnectError(error.rawMessage, code, undefined, undefined, error);
 }
 
 export class Dispatcher {
@@ -98,7 +78,7 @@ export class Dispatcher {
     const hedgeDelayMs = Math.max(minHedgeDelayMs, 4 * this.meanLatencyMs) + (call.requestBytes ?? 0) / 10_000;
     const inFlight = new Set<Attempt>();
     const cancellation = new AbortController();
-    let lastError = new ConnectError("the timeout elapsed before the request was sent", Code.Unavailable);
+    let lastError = createRefusal("the timeout elapsed before the request was sent", Code.Unavailable);
     // The last attempt may have only a millisecond, and its timeout must not hide why the others failed.
     let unavailableError: ConnectError | undefined;
     let isAmbiguous = false;

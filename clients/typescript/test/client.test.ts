@@ -2,12 +2,18 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 
-import { Code, ConnectError } from "@connectrpc/connect";
+import { Code, ConnectError, createClient } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-node";
 
 import { Dispatcher } from "../src/dispatcher.js";
-import { AdminService, Client, Durability, isOutcomeUnknown, Outcome, readClientConfig } from "../src/index.js";
+import { createRefusal } from "../src/errors.js";
+import { AdminService, Client, Durability, isOutcomeUnknown, Outcome, readClientConfig, RecordService } from "../src/index.js";
 
 const labDirectory = process.env.TWINSTORE_LAB_DIRECTORY ?? assert.fail("TWINSTORE_LAB_DIRECTORY is not set");
 const config = { ...readClientConfig(`${labDirectory}/client.json`), home_site: "north" };
@@ -44,7 +50,8 @@ void test("a scan retries a busy page unless it is the first", async (context) =
 void test("a write with an unknown outcome is resent outside the budget", async () => {
   const dispatcher = new Dispatcher(config);
   const failWith = (codes: Code[]) => {
-    const send = () => Promise.reject(new ConnectError("", codes.shift(), { "content-type": "application/json" }));
+    const createError = (code = Code.Unknown) => (code === Code.Unknown ? new ConnectError("") : createRefusal("", code));
+    const send = () => Promise.reject(createError(codes.shift()));
     return dispatcher.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: false, isIdempotent: true });
   };
   await assert.rejects(failWith(Array<Code>(21).fill(Code.ResourceExhausted)), { code: Code.ResourceExhausted });
@@ -88,6 +95,55 @@ void test("a second run of a transaction returns the commit of the first", async
   assert.equal(await getValue(key), 15n);
 });
 
+void test("a second run with other mutations fails", async () => {
+  const key = "state/typescript/reuse";
+  const runPut = (runningClient: Client, buildText: (text: string) => string) =>
+    runningClient.runTransaction(
+      [key],
+      ([{ value }]) => {
+        const text = buildText(value?.kind.case === "text" ? value.kind.value : "");
+        return [{ key, operation: { case: "put", value: { kind: { case: "text", value: text } } } }];
+      },
+      "typescript-reuse",
+    );
+  const { version } = await runPut(client, (text) => `${text}first`);
+  assert.equal((await runPut(client, (text) => `${text}first`)).version, version);
+  const otherClient = new Client(config, { timeoutMs: 30_000 });
+  for (const runningClient of [client, otherClient]) {
+    await assert.rejects(
+      runPut(runningClient, () => "second"),
+      (error) => ConnectError.from(error).code === Code.AlreadyExists && !isOutcomeUnknown(error),
+    );
+    assert.equal((await runPut(runningClient, () => "first")).version, version);
+  }
+  otherClient.close();
+  assert.equal(await getValue(key), "first");
+});
+
+void test("a generated client tells a node's refusal from a proxy's error and a broken connection", async () => {
+  const commitThrough = (baseUrl: string) => {
+    const transport = createConnectTransport({ baseUrl, httpVersion: "1.1", nodeOptions: { ca: readFileSync(config.ca_file) } });
+    return createClient(RecordService, transport).commit(makeAddRequest("typescript-generated", "north/generated"));
+  };
+  await assert.rejects(
+    commitThrough(config.sites.north[0]),
+    (error) => ConnectError.from(error).metadata.get("twinstore-not-applied") === "true" && !isOutcomeUnknown(error),
+  );
+  let requestCount = 0;
+  const proxy = createServer((request, response) => {
+    if (++requestCount === 1) return request.socket.destroy();
+    response.writeHead(503, { "content-type": "application/json", connection: "close" }).end('{"code": "unavailable"}');
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  const proxyUrl = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  try {
+    await assert.rejects(commitThrough(proxyUrl), isOutcomeUnknown);
+    await assert.rejects(commitThrough(proxyUrl), isOutcomeUnknown);
+  } finally {
+    proxy.close();
+  }
+});
+
 void test("a scan reads every page in key order", async () => {
   const keys = Array.from({ length: 25 }, (_, index) => `north/typescript/scan/${100 + index}`);
   await Promise.all(keys.map((key) => client.commit(makeAddRequest(key, key))));
@@ -106,7 +162,7 @@ void test("the official Connect client decodes errors and admin replies", async 
 
 void test("a timeout names the cause of an earlier failed attempt", async () => {
   const errors = [
-    new ConnectError("certificate revoked", Code.Unavailable, { "content-type": "application/json" }),
+    createRefusal("certificate revoked", Code.Unavailable),
     new ConnectError("timed out", Code.DeadlineExceeded),
   ];
   const dispatcher = new Dispatcher(config);

@@ -1,0 +1,35 @@
+// Tells a call that applied nothing from one whose outcome is unknown.
+
+import { Code, ConnectError } from "@connectrpc/connect";
+
+/** A proxy or the Connect library can report any code for a request that a node has applied, but never this header. */
+const notAppliedHeader = "twinstore-not-applied";
+
+/** An error for a call that certainly applied nothing. */
+export function createRefusal(message: string, code: Code, cause?: unknown): ConnectError {
+  return new ConnectError(message, code, { [notAppliedHeader]: "true" }, undefined, cause);
+}
+
+/** False if the call that threw `error` certainly applied nothing. It also accepts a generated client's errors. */
+export function isOutcomeUnknown(error: unknown): boolean {
+  return error instanceof ConnectError && error.metadata.get(notAppliedHeader) !== "true";
+}
+
+/** The delay that a busy reply asks for; 0 if none. */
+export function getRetryAfterMs({ metadata }: ConnectError): number {
+  return Number(metadata.get("twinstore-retry-after-ms")) || 1000 * Number(metadata.get("retry-after")) || 0;
+}
+
+/** Gives a failed attempt a code that agrees with isOutcomeUnknown. */
+export function classifyError(reason: unknown): ConnectError {
+  const error = ConnectError.from(reason);
+  if (!isOutcomeUnknown(error)) return error;
+  const cause = error.cause as NodeJS.ErrnoException | undefined;
+  const isUnsent = /^(connect|getaddrinfo)$/.test(cause?.syscall ?? "") || /CERT|VERIFY/.test(cause?.code ?? "");
+  if (isUnsent) return createRefusal(error.rawMessage, Code.Unavailable, error);
+  const isFromNode = error.metadata.get("content-type") === "application/json";
+  if (error.code === Code.DeadlineExceeded || (isFromNode && [Code.Internal, Code.DataLoss].includes(error.code))) {
+    return error;
+  }
+  return new ConnectError(error.rawMessage, Code.Unknown, undefined, undefined, error);
+}
