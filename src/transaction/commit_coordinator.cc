@@ -21,7 +21,7 @@ constexpr int kMaxStoredConflictCount = 3;
 // it only the first does, since the lists would grow with the square of their number.
 constexpr size_t kMaxListedParticipantCount = 12;
 
-uint64_t hash_operations(const std::string& operations, uint64_t seed) {
+uint64_t hash_operations(std::string_view operations, uint64_t seed) {
   return XXH3_64bits_withSeed(operations.data(), operations.size(), seed);
 }
 
@@ -41,23 +41,28 @@ void CommitCoordinator::commit(RequestContext request, v1::CommitRequest body,
     return get_volume_prepare(context_.map.find_key_volume(key));
   };
   parts.reserve(std::min(body.mutations_size() + body.conditions_size(), 16));
+  // It does not depend on the volumes, so it survives a restore into another layout.
+  uint64_t hash = 0;
+  const auto add_operation = [&](std::string& operations, const auto& operation, bool is_hashed) {
+    const size_t offset = operations.size();
+    append_operation(operations, operation);
+    if (is_hashed) hash = hash_operations(std::string_view(operations).substr(offset), hash);
+  };
   for (const v1::Mutation& mutation : body.mutations())
-    append_operation(*get_prepare(mutation.key()).mutable_mutations(), mutation);
-  for (const v1::Condition& condition : body.conditions())
-    append_operation(*get_prepare(condition.key()).mutable_conditions(), condition);
+    add_operation(*get_prepare(mutation.key()).mutable_mutations(), mutation, true);
+  for (const v1::Condition& condition : body.conditions()) {
+    add_operation(*get_prepare(condition.key()).mutable_conditions(), condition,
+                  !body.resend_may_change_conditions());
+  }
   if (parts.empty()) {
     return transaction->done(
         make_error(ErrorCode::kInvalidArgument, "conditions and mutations are both empty"));
   }
 
   if (!body.mutations().empty()) {
-    uint64_t hash = 0;
     for (const Part& part : parts) {
-      if (!body.resend_may_change_conditions()) {
-        hash = hash_operations(part.prepare.conditions(), hash_operations(part.prepare.mutations(), hash));
-      } else if (!part.prepare.mutations().empty()) {
-        hash = hash_operations(part.prepare.mutations(), hash);
-      }
+      transaction->format2_hash = hash_operations(
+          part.prepare.conditions(), hash_operations(part.prepare.mutations(), transaction->format2_hash));
     }
     const auto add_transaction_id = [&](wire::Prepare& prepare, bool omits_outcome) {
       prepare.set_request_hash(hash);
@@ -246,7 +251,8 @@ void CommitCoordinator::abandon_attempt(Transaction& transaction) {
 void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vote& vote) {
   const wire::Prepare& first = transaction->parts.front().prepare;
   if (vote.has_earlier_outcome()) {
-    if (vote.earlier_outcome().request_hash() != first.request_hash()) {
+    const uint64_t earlier_hash = vote.earlier_outcome().request_hash();
+    if (earlier_hash != first.request_hash() && earlier_hash != transaction->format2_hash) {
       return transaction->done(
           make_error(ErrorCode::kAlreadyExists,
                      "transactionId \"{}\" was already used for a different request, which "

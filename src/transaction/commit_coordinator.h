@@ -39,6 +39,8 @@ class CommitCoordinator {
     Completion<v1::CommitResponse> done;
     // The first is the first mutation's volume.
     std::vector<Part> parts;
+    // The request hash of an outcome that disk format 2 stored.
+    uint64_t format2_hash = 0;
     std::optional<VoteTally> tally;
     // While it exists no prepare goes to a new owner, which would choose another timestamp.
     std::unique_ptr<VoteTally> tentative_tally;
