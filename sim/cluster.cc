@@ -98,8 +98,8 @@ class Cluster::Host : public DiskOpener {
     controller.reset();
   }
 
-  void open_disk(DiskId disk, Completion<OpenedDisk> done) override {
-    cluster_.get_disk(disk).open(std::move(done));
+  void open_disk(DiskClaim claim, Completion<OpenedDisk> done) override {
+    cluster_.get_disk(claim.label.disk).open(claim, std::move(done));
   }
 
   std::unique_ptr<Node> node;

@@ -12,21 +12,29 @@ constexpr Duration kOpenRetryInterval = 20ms;
 Disk::Disk(World& world, Machine& machine, DiskId id, DiskOptions options, DiskObserver& observer)
     : world_(world), machine_(machine), id_(id), options_(options), observer_(observer) {}
 
-void Disk::open(Completion<OpenedDisk> done) {
-  world_.schedule_on(machine_, world_.get_random().draw_duration(1ms, kOpenRetryInterval) + extra_latency_,
-                     [this, done = std::move(done)]() mutable { finish_open(std::move(done)); });
+void Disk::open(const DiskClaim& claim, Completion<OpenedDisk> done) {
+  world_.schedule_on(
+      machine_, world_.get_random().draw_duration(1ms, kOpenRetryInterval) + extra_latency_,
+      [this, claim, done = std::move(done)]() mutable { finish_open(claim, std::move(done)); });
 }
 
-void Disk::finish_open(Completion<OpenedDisk> done) {
-  if (store_ != nullptr || is_hung()) return open(std::move(done));
+void Disk::finish_open(const DiskClaim& claim, Completion<OpenedDisk> done) {
+  if (store_ != nullptr || is_hung()) return open(claim, std::move(done));
   if (is_failed_) return done(make_error(ErrorCode::kUnavailable, "disk {}: injected I/O error", id_));
+  const DiskIdentity identity{.labels = image_.labels, .has_data = !image_.uuid.empty(), .uuid = image_.uuid};
+  if (const Result<> accepted = claim.check_identity(identity); !accepted)
+    return done(tl::unexpected(accepted.error()));
+  image_.labels = {claim.label};
+  add_incarnation(image_.incarnations, claim);
   if (image_.uuid.empty()) image_.uuid = fmt::format("{:016x}", world_.get_random().generate());
   ++open_count_;
 
   std::map<VolumeId, StoredVolume> volumes;
   for (const auto& [id, log] : image_.logs) volumes[id].metadata = log.metadata;
   for (const auto& [id, cells] : image_.cells.get_volumes()) volumes[id].header = cells->header;
-  OpenedDisk opened{.store = std::make_unique<SimulatedStore>(*this), .uuid = image_.uuid};
+  OpenedDisk opened{.store = std::make_unique<SimulatedStore>(*this),
+                    .uuid = image_.uuid,
+                    .incarnations = image_.incarnations};
   for (auto& [id, volume] : volumes) {
     volume.id = id;
     opened.volumes.push_back(std::move(volume));

@@ -43,7 +43,7 @@ class Disk {
  public:
   Disk(World& world, Machine& machine, DiskId id, DiskOptions options, DiskObserver& observer);
 
-  void open(Completion<OpenedDisk> done);
+  void open(const DiskClaim& claim, Completion<OpenedDisk> done);
 
   [[nodiscard]] DiskId get_id() const { return id_; }
   [[nodiscard]] Machine& get_machine() const { return machine_; }
@@ -86,7 +86,7 @@ class Disk {
  private:
   friend class SimulatedStore;
 
-  void finish_open(Completion<OpenedDisk> done);
+  void finish_open(const DiskClaim& claim, Completion<OpenedDisk> done);
   void fail_store(const char* error);
 
   World& world_;

@@ -51,6 +51,8 @@ class CellTable : public StoreSnapshot {
 struct DiskImage {
   // Empty if the disk is not formatted.
   std::string uuid;
+  std::vector<DiskLabel> labels;
+  std::vector<Incarnation> incarnations;
   uint64_t write_counter = 0;
   std::map<VolumeId, VolumeLog> logs;
   CellTable cells;

@@ -106,6 +106,35 @@ void add_component_findings(v1::GetStatusResponse& status) {
                   });
 }
 
+void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence,
+                           v1::GetStatusResponse& status) {
+  std::map<std::string, std::vector<std::string>> disks_by_cause;
+  for (const auto& [node, report] : evidence.node_reports) {
+    for (const wire::DiskReport& disk : report->disks()) {
+      const wire::DiskInfo* row = map.find_disk(disk.id());
+      if (disk.is_refused() && row != nullptr) disks_by_cause[disk.error()].push_back(row->name());
+    }
+  }
+  std::vector<std::string> refusals;
+  for (const auto& [cause, names] : disks_by_cause)
+    refusals.push_back(fmt::format("{} ({})", summarize_names(names), cause));
+  if (!refusals.empty())
+    add_finding(status, "DISKS_REFUSED", v1::HEALTH_DEGRADED, "Disks refused: " + summarize_names(refusals));
+
+  std::vector<std::string> duplicates;
+  for (const auto& [id, node] : map.get_nodes()) {
+    if (evidence.duplicate_peers.contains(id)) duplicates.push_back(node.name());
+  }
+  for (const wire::NodeInfo& controller : map.get_settings().controllers()) {
+    if (evidence.duplicate_peers.contains(controller.id())) duplicates.push_back(controller.name());
+  }
+  if (!duplicates.empty()) {
+    add_finding(
+        status, "DUPLICATE_PROCESS", v1::HEALTH_DEGRADED,
+        "A second process runs under each of these names, and is refused: " + summarize_names(duplicates));
+  }
+}
+
 }  // namespace
 
 std::string summarize_names(const std::vector<std::string>& names) {
@@ -138,6 +167,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   }
   add_row_finding(status, "CONTROLLERS_DOWN", v1::HEALTH_DEGRADED, status.controllers(),
                   "Controllers down or not voting", make_state_predicate(v1::COMPONENT_STATE_DOWN));
+  add_identity_findings(map, evidence, status);
   add_volume_findings(status);
   add_component_findings(status);
 

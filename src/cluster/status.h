@@ -22,6 +22,8 @@ struct StatusEvidence {
   std::set<PeerId> live_controllers;
   // Those whose etcd member is a caught-up voter.
   std::set<PeerId> voting_controllers;
+  // Nodes and controllers as which two processes are running.
+  std::set<PeerId> duplicate_peers;
   // 0 if none is known: the map cannot change, and may be outdated.
   PeerId active_controller = 0;
   bool has_map_conflict = false;

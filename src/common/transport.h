@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <set>
 #include <string>
 
 #include "common/ids.h"
@@ -26,6 +27,9 @@ class Transport {
 
   // Bytes accepted by send() and not yet written to the network.
   [[nodiscard]] virtual size_t get_queued_bytes(PeerId peer, Lane lane) const = 0;
+
+  // The peers as which two processes are running. Only the one that connected first is heard.
+  [[nodiscard]] virtual std::set<PeerId> list_duplicate_peers() const { return {}; }
 };
 
 class PeerHandler {

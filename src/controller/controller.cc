@@ -266,6 +266,7 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
   const Time now = runtime_.now();
   StatusEvidence evidence{.live_controllers = peers_.get_live_controllers(now),
                           .voting_controllers = peers_.get_voting_controllers(now),
+                          .duplicate_peers = transport_.list_duplicate_peers(),
                           .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
                           .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
                           .is_map_unconfirmed = !writer_.is_map_confirmed(),

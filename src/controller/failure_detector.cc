@@ -84,8 +84,8 @@ void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability
     // Keeps the first error, so that reopen attempts do not change the map.
     std::string error = report->error().substr(0, kMaxReasonBytes);
     std::erase_if(error, [](char character) { return character < ' ' || character > '~'; });
-    set_condition(DiskCondition::kFailed,
-                  disk.state() == wire::DISK_STATE_FAILED ? disk.state_reason() : error);
+    const bool keeps_reason = disk.state() == wire::DISK_STATE_FAILED && !report->is_refused();
+    set_condition(DiskCondition::kFailed, keeps_reason ? disk.state_reason() : error);
   } else if (!is_open && disk.state() == wire::DISK_STATE_FAILED) {
     set_condition(DiskCondition::kFailed, disk.state_reason());
   } else if (!is_connected && !reachability.cut_off.contains(disk.node())) {
@@ -117,7 +117,7 @@ void FailureDetector::detect_reset(const wire::DiskInfo& disk, DiskView& view) {
     observed.write_counter = view.report->write_counter();
   } else if (view.incarnation != disk.incarnation()) {
     const uint64_t counter = observed.counter_incarnation == disk.incarnation() ? observed.write_counter : 0;
-    view.is_reset = view.report->uuid() != disk.uuid() ||
+    view.is_reset = view.report->uuid() != disk.uuid() || view.report->has_missed_incarnation() ||
                     view.report->write_counter_at_open() < std::max(counter, disk.write_checkpoint());
   }
 }

@@ -207,12 +207,35 @@ Disk::Disk(fs::path directory, DiskMode mode, bool enable_fault_injection)
       enable_fault_injection_(enable_fault_injection),
       scheduler_(mode) {}
 
+Result<> Disk::pin_directory() {
+  pinned_inode_ = 0;
+  TWINSTORE_TRY_IO(create_directory(directory_));
+  return access_metadata("find", directory_, [&](std::error_code& error) {
+    struct stat attributes{};
+    if (::stat(directory_.c_str(), &attributes) != 0) return error.assign(errno, std::generic_category());
+    pinned_device_ = attributes.st_dev;
+    pinned_inode_ = attributes.st_ino;
+  });
+}
+
+Result<> Disk::check_pinned_directory() const {
+  const uint64_t inode = pinned_inode_;
+  if (inode == 0) return {};
+  struct stat attributes{};
+  const bool exists = ::stat(directory_.c_str(), &attributes) == 0;
+  if (!exists && errno != ENOENT) return make_io_error("find", directory_);
+  if (exists && attributes.st_ino == inode && attributes.st_dev == pinned_device_) return {};
+  return make_error(ErrorCode::kUnavailable, "{} was mounted, unmounted or replaced while the disk was open",
+                    directory_.string());
+}
+
 Result<std::unique_ptr<DiskFile>> Disk::open_file(const std::string& path, FileAccess access) {
   int flags = get_open_flags(access) | O_CLOEXEC;
   if (mode_ != DiskMode::kReal) flags &= ~(O_DIRECT | O_DSYNC);
   const bool is_truncated = (flags & O_TRUNC) != 0;
   std::unique_ptr<DiskFile> file;
   TWINSTORE_TRY_IO(scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+    TWINSTORE_TRY_IO(check_pinned_directory());
     if (is_truncated) used_bytes_ -= get_size_or_zero(path);
     int descriptor = ::open(path.c_str(), flags, S_IRUSR | S_IWUSR);
     // tmpfs before Linux 6.6 rejects O_DIRECT. Durability depends only on O_DSYNC.
@@ -237,6 +260,7 @@ Result<std::unique_ptr<DiskFile>> Disk::open_file(const std::string& path, FileA
 Result<> Disk::access_metadata(std::string_view verb, const std::string& path,
                                absl::FunctionRef<void(std::error_code&)> operation) {
   return scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+    TWINSTORE_TRY_IO(check_pinned_directory());
     std::error_code error;
     operation(error);
     if (error) return make_io_error(verb, path, error.value());

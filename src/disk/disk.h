@@ -84,6 +84,10 @@ class Disk {
  public:
   Disk(std::filesystem::path directory, DiskMode mode, bool enable_fault_injection);
 
+  // Creates the disk's directory if it is missing. Until the next call, an operation on a path fails once
+  // the directory's path leads elsewhere, as after a mount or an unmount.
+  Result<> pin_directory();
+
   Result<std::unique_ptr<DiskFile>> open_file(const std::string& path, FileAccess access);
   Result<> remove_file(const std::string& path);
   Result<> rename_file(const std::string& source, const std::string& target);
@@ -113,6 +117,7 @@ class Disk {
  private:
   friend class DiskFile;
 
+  Result<> check_pinned_directory() const;
   Result<> access_metadata(std::string_view verb, const std::string& path,
                            absl::FunctionRef<void(std::error_code&)> operation);
 
@@ -122,6 +127,9 @@ class Disk {
   IoScheduler scheduler_;
   UnsyncedWrites unsynced_writes_;
   std::atomic<int64_t> used_bytes_ = 0;
+  // The inode is 0 while no directory is pinned.
+  std::atomic<uint64_t> pinned_device_ = 0;
+  std::atomic<uint64_t> pinned_inode_ = 0;
 };
 
 }  // namespace twinstore

@@ -37,12 +37,14 @@ void PeerConnection::send(const google::protobuf::MessageLite& message, size_t s
   unanswered_tick_count_.reset();
 }
 
-void PeerConnection::send_hello() {
+void PeerConnection::send_hello(bool is_duplicate) {
   wire::PeerHello hello;
   hello.set_version(kProtocolVersion);
   hello.set_cluster_id(options_.cluster_id);
-  hello.set_receiver(peer_);
+  hello.set_receiver(*stream_->get_peer_id());
   hello.set_lane(static_cast<uint32_t>(lane_));
+  hello.set_process_id(process_id_);
+  hello.set_is_duplicate(is_duplicate);
   send(hello, hello.ByteSizeLong());
   has_sent_hello_ = true;
 }
@@ -97,6 +99,16 @@ Result<> PeerConnection::handle_hello_frame(std::string_view payload) {
     return make_error(ErrorCode::kFailedPrecondition, "the hello is for peer {} and lane {}; this is peer {}",
                       hello.receiver(), hello.lane(), options_.id);
   }
+  if (hello.is_duplicate()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "it refuses this process, because another one is connected under the same name");
+  }
+  if (!owner_.admit_process(*stream_->get_peer_id(), hello.process_id())) {
+    if (is_dialled_) return make_error(ErrorCode::kAlreadyExists, "a second process answers at this address");
+    // The dialler closes the connection when it has read the refusal.
+    send_hello(true);
+    return {};
+  }
   if (!is_dialled_ && !owner_.can_accept_hello(*stream_->get_peer_id(), static_cast<Lane>(hello.lane())))
     return {};
   is_ready_ = true;
@@ -121,6 +133,7 @@ void PeerConnection::handle_tick() {
   const bool is_waiting =
       is_answer_expected_ || stream_->get_unsent_bytes() > kFrameHeaderBytes || decoder_.has_partial_frame();
   silent_tick_count_ = is_waiting && !has_received ? silent_tick_count_ + 1 : 0;
+  idle_tick_count_ = has_received ? 0 : std::min(idle_tick_count_ + 1, kTicksPerStallTimeout);
   if (!is_ready_) ++set_up_tick_count_;
 
   const int factor = is_ready_ && lane_ == Lane::kBulk ? kBulkTimeoutFactor : 1;

@@ -11,7 +11,7 @@ namespace twinstore {
 // acknowledges received bytes, so that a sender can tell a stalled connection from a quiet one.
 class PeerConnection final : private TlsStream::Observer {
  public:
-  static constexpr uint32_t kProtocolVersion = 2;
+  static constexpr uint32_t kProtocolVersion = 3;
   // handle_tick() is called this many times per PeerTransportOptions::stall_timeout.
   static constexpr int kTicksPerStallTimeout = 10;
 
@@ -21,13 +21,16 @@ class PeerConnection final : private TlsStream::Observer {
     virtual ~Owner() = default;
     // Whether to answer the hello of a connection that `peer` dialled. An unanswered one times out.
     virtual bool can_accept_hello(PeerId peer, Lane lane) = 0;
+    // Whether the process with `process_id` may act as `peer`.
+    virtual bool admit_process(PeerId peer, uint64_t process_id) = 0;
     virtual void handle_hello(PeerConnection& connection) = 0;
     virtual void deliver_message(PeerId sender, wire::PeerMessage& message) = 0;
     virtual void handle_failure(PeerConnection& connection, const std::string& reason) = 0;
   };
 
   // `owner` and `options` outlive the connection. Call dial() or accept() next.
-  PeerConnection(Owner& owner, const PeerTransportOptions& options) : owner_(owner), options_(options) {}
+  PeerConnection(Owner& owner, const PeerTransportOptions& options, uint64_t process_id)
+      : owner_(owner), options_(options), process_id_(process_id) {}
   ~PeerConnection() override { close(); }
 
   void dial(HandshakeQueue& queue, const TlsContext& tls, const Address& address, PeerId peer, Lane lane);
@@ -46,6 +49,8 @@ class PeerConnection final : private TlsStream::Observer {
   [[nodiscard]] bool is_dialled() const { return is_dialled_; }
   [[nodiscard]] bool has_sent_hello() const { return has_sent_hello_; }
   [[nodiscard]] bool is_ready() const { return is_ready_; }
+  // Whether the other end has sent a byte within the stall timeout.
+  [[nodiscard]] bool is_peer_active() const { return is_ready_ && idle_tick_count_ < kTicksPerStallTimeout; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool has_input_ended() const { return stream_->has_input_ended(); }
   [[nodiscard]] size_t get_unsent_bytes() const { return stream_->get_unsent_bytes(); }
@@ -56,10 +61,11 @@ class PeerConnection final : private TlsStream::Observer {
   void handle_close(const std::string& reason) override;
   Result<> handle_frame(std::string_view payload);
   Result<> handle_hello_frame(std::string_view payload);
-  void send_hello();
+  void send_hello(bool is_duplicate = false);
 
   Owner& owner_;
   const PeerTransportOptions& options_;
+  const uint64_t process_id_;
   std::shared_ptr<TlsStream> stream_;
   FrameDecoder decoder_;
   PeerId peer_ = 0;
@@ -75,6 +81,7 @@ class PeerConnection final : private TlsStream::Observer {
   uint64_t received_bytes_at_tick_ = 0;
   // Ticks, not elapsed time, so that a pause of this process does not fail its connections.
   int silent_tick_count_ = 0;
+  int idle_tick_count_ = 0;
   int set_up_tick_count_ = 0;
 };
 

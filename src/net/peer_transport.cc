@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kMeanRedialDelay = 100ms;
 constexpr Duration kLogInterval = 10s;
+// A refused process dials again well within this time.
+constexpr Duration kMaxRefusalGap = 3s;
 // Several times the 3,000 lanes that the largest topology can open at once.
 constexpr size_t kMaxConnectionCount = 12000;
 
@@ -33,6 +35,11 @@ struct Peer {
   std::string address;
   std::array<Channel, kLaneCount> channels;
   Time next_log_time{};
+  // The process at the other end of all ready connections.
+  uint64_t process_id = 0;
+  // The first and the latest of a run of refusals of other processes.
+  Time first_refusal_time = Time::min();
+  Time last_refusal_time = Time::min();
 
   Channel& get_channel(Lane lane) { return channels[static_cast<size_t>(lane)]; }
 };
@@ -90,7 +97,21 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     return entry == peers_.end() ? 0 : get_queued_bytes(entry->second.channels[static_cast<size_t>(lane)]);
   }
 
+  [[nodiscard]] std::set<PeerId> list_duplicate_peers() const override {
+    std::set<PeerId> duplicates;
+    for (const auto& [id, peer] : peers_) {
+      if (is_duplicate(peer)) duplicates.insert(id);
+    }
+    return duplicates;
+  }
+
  private:
+  // A restarted process is refused too, but only until its predecessor's connections have timed out.
+  [[nodiscard]] bool is_duplicate(const Peer& peer) const {
+    return peer.last_refusal_time > loop_.now() - kMaxRefusalGap &&
+           peer.last_refusal_time - peer.first_refusal_time > 2 * options_.stall_timeout;
+  }
+
   static size_t get_queued_bytes(const Channel& channel) {
     return channel.waiting_bytes + (channel.sender ? channel.sender->get_unsent_bytes() : 0);
   }
@@ -113,7 +134,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
 
   PeerConnection& create_connection() {
     Owner& owner = *this;
-    return *connections_.emplace_back(std::make_unique<PeerConnection>(owner, options_));
+    return *connections_.emplace_back(std::make_unique<PeerConnection>(owner, options_, process_id_));
   }
 
   void accept_connection(TcpSocket socket) {
@@ -170,6 +191,26 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     return peer < options_.id || !sender || !sender->has_sent_hello() || sender->is_ready();
   }
 
+  bool admit_process(PeerId peer, uint64_t process_id) override {
+    Peer& state = peers_[peer];
+    if (state.process_id == process_id) return true;
+    std::set<PeerConnection*> established;
+    for (const Channel& channel : state.channels) {
+      for (PeerConnection* connection : {channel.sender, channel.accepted}) {
+        if (connection != nullptr && connection->is_ready()) established.insert(connection);
+      }
+    }
+    if (std::ranges::none_of(established, &PeerConnection::is_peer_active)) {
+      for (PeerConnection* connection : established) drop_connection(*connection);
+      state.process_id = process_id;
+      return true;
+    }
+    if (state.last_refusal_time < loop_.now() - kMaxRefusalGap) state.first_refusal_time = loop_.now();
+    state.last_refusal_time = loop_.now();
+    if (is_duplicate(state)) log_warning(peer, "refusing a second process that runs under the same name");
+    return false;
+  }
+
   void handle_hello(PeerConnection& connection) override {
     // Its handshake may have started before the last reload.
     connection.close_if_revoked();
@@ -216,6 +257,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   EventLoop& loop_;
   std::shared_ptr<TlsContext> tls_;
   PeerTransportOptions options_;
+  const uint64_t process_id_ = loop_.generate_random();
   PeerHandler* handler_ = nullptr;
   HandshakeQueue handshake_queue_;
   TcpListener listener_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/timestamp_samples.h"
+#include "node/disk_identity_check.h"
 
 namespace twinstore {
 namespace {
@@ -20,24 +21,34 @@ uint32_t to_saturated_micros(Duration duration) { return std::min<int64_t>(durat
 DiskSet::DiskSet(const std::vector<DiskId>& disks, Timing timing, Runtime& runtime, const ClusterMap& map,
                  DiskOpener& opener)
     : timing_(timing), runtime_(runtime), map_(map), opener_(opener) {
-  for (const DiskId id : disks) open_disk(id, slots_[id]);
+  for (const DiskId id : disks) slots_[id].reopen_time = runtime_.now();
 }
 
-void DiskSet::open_disk(DiskId id, Slot& slot) {
+void DiskSet::open_disk_if_due(DiskId id, Slot& slot) {
+  const wire::DiskInfo* row = map_.find_disk(id);
+  if (slot.opened.store || slot.is_opening || runtime_.now() < slot.reopen_time || row == nullptr) return;
   slot.is_opening = true;
-  opener_.open_disk(id, lifetime_.bind([this, id, &slot](Result<OpenedDisk> opened) {
-    slot.is_opening = false;
-    if (!opened) return fail_disk(id, slot, opened.error().message);
-    slot.opened = std::move(*opened);
-    slot.incarnation = runtime_.generate_random() | 1;
-    slot.write_counter_at_open = slot.opened.store->get_health().write_counter;
-    slot.open_time = runtime_.now();
-    slot.error.clear();
-  }));
+  const Incarnation incarnation = runtime_.generate_random() | 1;
+  opener_.open_disk({.label = {map_.get_settings().cluster_id(), id},
+                     .incarnation = incarnation,
+                     .registered_incarnation = row->incarnation(),
+                     .check_identity = DiskIdentityCheck(map_, id)},
+                    lifetime_.bind([this, id, incarnation, &slot](Result<OpenedDisk> opened) {
+                      slot.is_opening = false;
+                      if (!opened) return fail_disk(id, slot, opened.error());
+                      slot.opened = std::move(*opened);
+                      slot.incarnation = incarnation;
+                      slot.write_counter_at_open = slot.opened.store->get_health().write_counter;
+                      slot.open_time = runtime_.now();
+                      slot.error.clear();
+                      slot.is_refused = false;
+                    }));
 }
 
-void DiskSet::fail_disk(DiskId id, Slot& slot, std::string error) {
-  if (error != slot.error) spdlog::error("disk {} failed: {}", id, error);
+void DiskSet::fail_disk(DiskId id, Slot& slot, Error error) {
+  slot.is_refused = error.code == ErrorCode::kPermissionDenied;
+  if (error.message != slot.error)
+    spdlog::error("disk {} {}: {}", id, slot.is_refused ? "is refused" : "failed", error.message);
   const Time now = runtime_.now();
   if (slot.opened.store) {
     const bool was_stable = now - slot.open_time > kMaxReopenDelay;
@@ -47,27 +58,21 @@ void DiskSet::fail_disk(DiskId id, Slot& slot, std::string error) {
   slot.reopen_time = now + (slot.opened.store ? slot.reopen_delay : kFirstReopenDelay);
   slot.opened = {};
   slot.incarnation = 0;
-  slot.error = std::move(error);
+  slot.error = std::move(error.message);
 }
 
-std::optional<std::string> DiskSet::find_error(DiskId id, const Slot& slot) const {
-  constexpr const char* kFencedError = "its data was replaced or declared lost; mount an empty disk";
-  if (map_.get_removed_disks().contains(id)) return "it was removed from the cluster";
-  if (slot.is_attached && is_fenced(map_.get_disk(id), slot.opened.uuid)) return kFencedError;
-  if (!slot.is_attached) {
-    // Registering it here would delete its replicas, which the map expects elsewhere.
-    for (const auto& [other_id, other] : map_.get_disks()) {
-      if (is_fenced(other, slot.opened.uuid)) return kFencedError;
-      if (other_id != id && other.uuid() == slot.opened.uuid) {
-        return fmt::format("the directory holds the data of disk {}; check the mount points", other.name());
-      }
-    }
-  }
-  return slot.opened.store->get_health().error;
+std::optional<Error> DiskSet::find_error(DiskId id, const Slot& slot) const {
+  const wire::DiskInfo* row = map_.find_disk(id);
+  if (row == nullptr) return Error{ErrorCode::kNotFound, "it was removed from the cluster"};
+  if (is_fenced(*row, slot.opened.uuid)) return make_fenced_disk_error();
+  if (auto message = slot.opened.store->get_health().error)
+    return Error{ErrorCode::kUnavailable, std::move(*message)};
+  return std::nullopt;
 }
 
 void DiskSet::attach_registered_disks(Listener& listener) {
   for (auto& [id, slot] : slots_) {
+    open_disk_if_due(id, slot);
     if (slot.opened.store) slot.opened.store->set_expiry_timestamp(get_expiry_timestamp(map_.get_settings()));
     if (!slot.opened.store || slot.is_attached || !map_.get_disks().contains(id) ||
         map_.get_disk(id).incarnation() != slot.incarnation) {
@@ -82,8 +87,7 @@ bool DiskSet::tick(Listener& listener) {
   bool needs_report = false;
   for (auto& [id, slot] : slots_) {
     if (!slot.opened.store) {
-      if (!slot.is_opening && runtime_.now() >= slot.reopen_time && !map_.get_removed_disks().contains(id))
-        open_disk(id, slot);
+      open_disk_if_due(id, slot);
     } else if (auto error = find_error(id, slot)) {
       if (std::exchange(slot.is_attached, false)) listener.detach_disk(id);
       fail_disk(id, slot, std::move(*error));
@@ -110,12 +114,13 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     disk.set_id(id);
     disk.set_is_failed(!slot.error.empty());
     disk.set_error(slot.error);
-    if (!slot.opened.store) continue;
-    // Registration waits until find_error() has had a map to check the disk against.
-    if (!slot.is_attached && (map_.get_revision() == 0 || find_error(id, slot))) continue;
+    disk.set_is_refused(slot.is_refused);
+    if (!slot.opened.store || (!slot.is_attached && find_error(id, slot))) continue;
     const DiskHealth health = slot.opened.store->get_health();
     disk.set_uuid(slot.opened.uuid);
     disk.set_incarnation(slot.incarnation);
+    if (const wire::DiskInfo* row = map_.find_disk(id); row != nullptr && row->uuid() == slot.opened.uuid)
+      disk.set_has_missed_incarnation(std::ranges::count(slot.opened.incarnations, row->incarnation()) == 0);
     disk.set_write_counter_at_open(slot.write_counter_at_open);
     disk.set_write_counter(health.write_counter);
     disk.set_stall_us(to_saturated_micros(health.stall));

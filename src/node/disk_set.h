@@ -7,8 +7,9 @@
 
 namespace twinstore {
 
-// A node's disks: opens them, closes those that fail, and retries. A disk is handed to the listener only
-// once the map names its incarnation, since only then is the map known to be recent enough to act on it.
+// A node's disks: opens them once a map says what they must hold, closes those that fail, and retries. A disk
+// is handed to the listener only once the map names its incarnation, since only then is the map known to be
+// recent enough to act on it.
 class DiskSet {
  public:
   class Listener {
@@ -38,14 +39,16 @@ class DiskSet {
     bool is_opening = false;
     bool is_attached = false;
     std::string error;
+    // `error` is about which disk the directory holds, not about the device.
+    bool is_refused = false;
     Time reopen_time{};
     Duration reopen_delay{};
     Time open_time{};
   };
 
-  void open_disk(DiskId id, Slot& slot);
-  void fail_disk(DiskId id, Slot& slot, std::string error);
-  [[nodiscard]] std::optional<std::string> find_error(DiskId id, const Slot& slot) const;
+  void open_disk_if_due(DiskId id, Slot& slot);
+  void fail_disk(DiskId id, Slot& slot, Error error);
+  [[nodiscard]] std::optional<Error> find_error(DiskId id, const Slot& slot) const;
 
   Timing timing_;
   Runtime& runtime_;

@@ -63,9 +63,11 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
 
 void LeaseTable::record_issued_grant(Peer& peer, Time now) {
   std::erase_if(peer.issued_grants, [&](const Grant& grant) {
-    return grant.expiry <= now || grant.revision == map_.get_revision();
+    return grant.expiry <= now ||
+           (grant.revision == map_.get_revision() && grant.process_id == peer.process_id);
   });
-  peer.issued_grants.push_back({map_.get_revision(), peer.receive_time + timing_.lease_duration});
+  peer.issued_grants.push_back(
+      {map_.get_revision(), peer.receive_time + timing_.lease_duration, peer.process_id});
 }
 
 bool LeaseTable::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
@@ -73,7 +75,8 @@ bool LeaseTable::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbea
   if (found == peers_.end()) return false;
   Peer& peer = found->second;
   const Time now = runtime_.now();
-  peer.process_id = heartbeat.process_id();
+  if (std::exchange(peer.process_id, heartbeat.process_id()) != heartbeat.process_id())
+    peer.applied_revision = 0;
   peer.send_time = heartbeat.send_time();
   peer.receive_time = now;
   if (heartbeat.echoed_process_id() == process_id_) handle_echo(peer, heartbeat, now);
@@ -118,14 +121,16 @@ bool LeaseTable::are_former_leases_released(const wire::VolumeInfo& volume) cons
     const NodeId holder = map_.get_disk(former.owner()).node();
     if (holder == node_) return true;
     const auto found = peers_.find(holder);
-    if (found != peers_.end() && found->second.applied_revision >= revision) return true;
-    if (now < inherited_grant_expiry_) {
+    const bool has_applied = found != peers_.end() && found->second.applied_revision >= revision;
+    if (!has_applied && now < inherited_grant_expiry_) {
       TWINSTORE_PROBE("lease.wait_for_inherited_grant");
       return false;
     }
+    // A process releases only its own grants: an earlier one of its node may be a clone that still runs.
     return found == peers_.end() ||
            std::ranges::none_of(found->second.issued_grants, [&](const Grant& grant) {
-             return grant.revision < revision && now < grant.expiry;
+             const bool is_released = has_applied && grant.process_id == found->second.process_id;
+             return !is_released && grant.revision < revision && now < grant.expiry;
            });
   });
 }

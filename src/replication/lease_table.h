@@ -49,6 +49,8 @@ class LeaseTable {
   struct Grant {
     Revision revision = 0;
     Time expiry{};
+    // Of an issued grant: the process that holds it.
+    uint64_t process_id = 0;
   };
 
   struct Peer {
@@ -64,7 +66,7 @@ class LeaseTable {
     Time lease_expiry{};
     // Received, and not valid before this node applies its revision.
     Grant pending_grant;
-    // Unexpired grants to the peer, one per revision, oldest first.
+    // Unexpired grants to the peer, one per revision and process, oldest first.
     std::deque<Grant> issued_grants;
   };
 

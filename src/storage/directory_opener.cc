@@ -32,7 +32,8 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
     if (!pool_->shut_down(kCloseTimeout)) spdlog::warn("abandoning a disk that did not close in time");
   }
 
-  void open_disk(DiskId disk, Completion<OpenedDisk> done) override {
+  void open_disk(DiskClaim claim, Completion<OpenedDisk> done) override {
+    const DiskId disk = claim.label.disk;
     const auto slot = slots_.find(disk);
     if (slot == slots_.end()) {
       return runtime_.post(lifetime_.bind([disk, done = std::move(done)] {
@@ -48,12 +49,12 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
         .block_cache = block_cache_,
         .write_buffer_bytes = options_.write_buffer_bytes / slots_.size(),
         .on_background_error = [session](const Error& error) { session->fail(error.message); }};
-    slot->second.queue.submit(
-        WorkClass::kCounter,
-        [result, cell_options, channel = channel_, finish = lifetime_.bind([this, id] { finish_open(id); })] {
-          result->recovered = recover_disk(*result->disk, cell_options);
-          channel->post(finish);
-        });
+    slot->second.queue.submit(WorkClass::kCounter,
+                              [result, claim = std::move(claim), cell_options, channel = channel_,
+                               finish = lifetime_.bind([this, id] { finish_open(id); })] {
+                                result->recovered = recover_disk(*result->disk, claim, cell_options);
+                                channel->post(finish);
+                              });
   }
 
   Result<> set_fault_plan(const FaultPlan& plan) override {

@@ -132,7 +132,7 @@ OpenedDisk create_directory_store(Runtime& runtime, DirectoryStoreOptions option
   std::map<VolumeId, StoredVolume> volumes;
   for (const auto& [id, volume] : recovered.catalog.volumes) volumes[id].metadata = volume.metadata;
   for (const auto& [id, header] : recovered.headers) volumes[id].header = header.header;
-  OpenedDisk opened{.uuid = recovered.catalog.uuid};
+  OpenedDisk opened{.uuid = recovered.catalog.uuid, .incarnations = recovered.incarnations};
   for (auto& [id, volume] : volumes) {
     volume.id = id;
     opened.volumes.push_back(std::move(volume));

@@ -8,6 +8,7 @@
 
 #include "storage/cell_recovery.h"
 #include "storage/disk_layout.h"
+#include "storage/identity_files.h"
 #include "storage/log_recovery.h"
 #include "storage/space_reserve.h"
 
@@ -82,10 +83,14 @@ Result<std::unique_ptr<DiskFile>> lock_disk(Disk& disk) {
   return directory;
 }
 
-Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& options) {
-  TWINSTORE_TRY_IO(disk.create_directory(disk.get_directory()));
+Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const CellDatabaseOptions& options) {
+  TWINSTORE_TRY_IO(disk.pin_directory());
+  const auto check_identity = [&] { return read_disk_identity(disk).and_then(claim.check_identity); };
+  // Before locking too, so that a slot that names another disk's directory never locks that disk out.
+  TWINSTORE_TRY_IO(check_identity());
   auto directory_lock = lock_disk(disk);
   TWINSTORE_TRY_IO(directory_lock);
+  TWINSTORE_TRY_IO(check_identity());
   const auto file_system_bytes = disk.measure_usage();
   TWINSTORE_TRY_IO(file_system_bytes);
   auto log = recover_log(disk, LogVerification::kSuspectSegments);
@@ -94,6 +99,9 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& option
   // A segment whose creation ran out of space holds all that was left.
   for (const std::string& path : log->unused_paths) TWINSTORE_TRY_IO(disk.remove_file(path));
   TWINSTORE_TRY_IO(release_reserve_if_full(disk));
+  TWINSTORE_TRY_IO(write_label(disk, claim.label));
+  auto incarnations = store_incarnation(disk, claim);
+  TWINSTORE_TRY_IO(incarnations);
   TWINSTORE_TRY_IO(resolve_cell_replacement(disk));
   const std::string suspect_path = get_suspect_path(get_cell_directory(disk));
   const Result<bool> is_suspect = disk.has_path(suspect_path);
@@ -135,6 +143,7 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& option
   const auto quarantined_bytes = disk.measure_directory(get_quarantine_directory(disk));
   TWINSTORE_TRY_IO(quarantined_bytes);
   return RecoveredDisk{.directory_lock = std::move(*directory_lock),
+                       .incarnations = std::move(*incarnations),
                        .catalog = std::move(log->catalog),
                        .writer = std::move(*writer),
                        .database = database,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/cell_database.h"
+#include "storage/disk_claim.h"
 #include "storage/disk_verifier.h"
 #include "storage/log_catalog.h"
 #include "storage/segment_writer.h"
@@ -10,6 +11,7 @@ namespace twinstore {
 // The files of an open disk. Destroying it releases the directory's lock.
 struct RecoveredDisk {
   std::unique_ptr<DiskFile> directory_lock;
+  std::vector<Incarnation> incarnations;
   LogCatalog catalog;
   std::shared_ptr<SegmentWriter> writer;
   std::shared_ptr<CellDatabase> database;
@@ -23,7 +25,7 @@ struct RecoveredDisk {
 Result<std::unique_ptr<DiskFile>> lock_disk(Disk& disk);
 
 // Formats or recovers the disk, and renews its UUID if synced data is lost. Damaged files are
-// quarantined, never deleted. Blocks.
-Result<RecoveredDisk> recover_disk(Disk& disk, const CellDatabaseOptions& options);
+// quarantined, never deleted. A disk that the claim refuses is not changed. Blocks.
+Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const CellDatabaseOptions& options);
 
 }  // namespace twinstore

@@ -12,6 +12,7 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/runtime.h"
+#include "storage/disk_claim.h"
 
 namespace twinstore {
 
@@ -170,15 +171,17 @@ struct OpenedDisk {
   // Created when an empty directory is formatted. It is renewed, durably and before anything else is
   // changed, when synced data is found damaged, so that the disk is no longer recovery evidence.
   std::string uuid;
+  // See add_incarnation(). A copy of the disk lacks those that began after it was made.
+  std::vector<Incarnation> incarnations;
   std::vector<StoredVolume> volumes;
 };
 
 class DiskOpener {
  public:
   virtual ~DiskOpener() = default;
-  // Opens or formats the disk in the background; `done` runs on the loop. If an earlier store of this
+  // Opens or formats the claim's disk in the background; `done` runs on the loop. If an earlier store of this
   // disk is still closing, the open waits for it.
-  virtual void open_disk(DiskId disk, Completion<OpenedDisk> done) = 0;
+  virtual void open_disk(DiskClaim claim, Completion<OpenedDisk> done) = 0;
 };
 
 }  // namespace twinstore

@@ -161,7 +161,7 @@ TEST_F(CorruptionTest, PowerLossDuringReplacementLosesNoReadableVolume) {
   for (Duration delay = 1ms; fs::exists(get_disk_path("cells.suspect")); delay = delay * 11 / 10) {
     stop_process();
     set_faults({});
-    opener_->open_disk(1, [](const Result<OpenedDisk>&) {});
+    opener_->open_disk({.label = {"test", 1}}, [](const Result<OpenedDisk>&) {});
     run_loop_for(delay);
     opener_->discard_unsynced_writes();
   }

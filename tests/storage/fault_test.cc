@@ -47,7 +47,8 @@ TEST_F(StoreFaultTest, HungDiskClosesWithoutBlockingAndReopensAfterwards) {
   get_store().append(1, {{1, 2, create_payload(2)}}, [] { ADD_FAILURE(); });
   wait_until([this] { return get_store().get_health().stall > 50ms; });
   disk_ = {};
-  opener_->open_disk(1, [this](Result<OpenedDisk> opened) { disk_ = std::move(opened.value()); });
+  opener_->open_disk({.label = {"test", 1}},
+                     [this](Result<OpenedDisk> opened) { disk_ = std::move(opened.value()); });
   run_loop_for(100ms);
   EXPECT_EQ(disk_.store, nullptr);
   set_faults({});

@@ -180,7 +180,7 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
     if (draw_below(3) == 0) {
       // A second power loss interrupts recovery.
       set_faults({});
-      opener_->open_disk(1, [](const Result<OpenedDisk>&) {});
+      opener_->open_disk({.label = {"test", 1}}, [](const Result<OpenedDisk>&) {});
       run_loop_for(draw_below(15000) * 1us);
       opener_->discard_unsynced_writes();
     }

@@ -43,7 +43,8 @@ void StoreFixture::reopen_disk() {
 
 Result<OpenedDisk> StoreFixture::try_open_disk(DiskId disk) {
   if (!opener_) opener_ = create_directory_opener(loop_, options_);
-  return wait_for_value<Result<OpenedDisk>>([&](auto done) { opener_->open_disk(disk, done); });
+  return wait_for_value<Result<OpenedDisk>>(
+      [&](auto done) { opener_->open_disk({.label = {"test", disk}}, done); });
 }
 
 void StoreFixture::set_faults(const DiskFaults& faults) {

@@ -1,0 +1,67 @@
+#include "storage/identity_files.h"
+
+#include <regex>
+
+#include "storage/disk_layout.h"
+#include "storage/encoding.h"
+#include "storage/log_catalog.h"
+#include "storage/segment_reader.h"
+
+namespace twinstore {
+namespace {
+
+constexpr std::string_view kIncarnationsMagic = "TWININCA";
+
+bool is_missing_or_damaged(const Error& error) {
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kDataLoss;
+}
+
+}  // namespace
+
+Result<DiskIdentity> read_disk_identity(Disk& disk) {
+  const std::regex label_pattern(R"(cluster-(.*)\.disk-(\d{1,9}))");
+  const auto names = disk.list_directory(disk.get_directory());
+  TWINSTORE_TRY_IO(names);
+  DiskIdentity identity;
+  for (const std::string& name : *names) {
+    if (std::smatch match; std::regex_match(name, match, label_pattern))
+      identity.labels.push_back({match[1], static_cast<DiskId>(std::stoul(match[2]))});
+    const std::filesystem::path path = disk.get_directory() / name;
+    identity.has_data |= path == get_manifest_path(disk) || path == get_log_directory(disk) ||
+                         path == get_cell_directory(disk);
+  }
+  const auto catalog = read_whole_file(disk, get_manifest_path(disk)).and_then(decode_manifest);
+  if (catalog) {
+    identity.uuid = catalog->uuid;
+  } else if (!is_missing_or_damaged(catalog.error())) {
+    return tl::unexpected(catalog.error());
+  }
+  return identity;
+}
+
+// The label is a file's name, so that no damage to the contents of files can erase it.
+Result<> write_label(Disk& disk, const DiskLabel& label) {
+  const std::string path = disk.get_directory() / format_label(label);
+  const Result<bool> exists = disk.has_path(path);
+  TWINSTORE_TRY_IO(exists);
+  if (!*exists) TWINSTORE_TRY_IO(disk.open_file(path, FileAccess::kCreate));
+  return disk.sync_directory(disk.get_directory());
+}
+
+Result<std::vector<Incarnation>> store_incarnation(Disk& disk, const DiskClaim& claim) {
+  const std::filesystem::path path = disk.get_directory() / "incarnations";
+  const Result<std::string> contents = read_whole_file(disk, path);
+  const auto body =
+      contents.and_then([](const std::string& data) { return decode_envelope(kIncarnationsMagic, data); });
+  if (!body && !is_missing_or_damaged(body.error())) return tl::unexpected(body.error());
+  std::vector<Incarnation> incarnations;
+  for (ByteReader reader(body.value_or("")); reader.is_valid() && !reader.get_remainder().empty();)
+    incarnations.push_back(reader.read_integer<Incarnation>());
+  add_incarnation(incarnations, claim);
+  std::string new_body;
+  for (const Incarnation incarnation : incarnations) append_integer(new_body, incarnation);
+  TWINSTORE_TRY_IO(disk.replace_file(path, encode_envelope(kIncarnationsMagic, new_body)));
+  return incarnations;
+}
+
+}  // namespace twinstore
