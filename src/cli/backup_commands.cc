@@ -17,6 +17,7 @@ struct BackupArguments {
   uint32_t partition_count = 8;
   ExistingRecords existing = ExistingRecords::kRefuse;
   bool is_dry_run = false;
+  bool has_no_pending_resends = false;
   bool is_json = false;
 };
 
@@ -68,6 +69,8 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
   const BackupDirectory directory(arguments.path);
   const CallOptions options = client_arguments.get_call_options();
   Result<RestoreCounts> counts = compare_backup(**client, options, directory, make_observer());
+  if (counts && !arguments.has_no_pending_resends)
+    counts = check_resend_safety(**client, options, directory, *counts).map([&] { return *counts; });
   if (!counts) return make_error(counts.error().code, "{}\nNothing was restored.", counts.error().message);
   if (arguments.existing == ExistingRecords::kRefuse && !counts->first_conflict_key.empty()) {
     fmt::print(
@@ -78,8 +81,10 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
     return kExitConditionFailed;
   }
   if (!arguments.is_dry_run)
-    counts = restore_backup(**client, options, directory, arguments.existing, make_observer());
+    counts = restore_backup(**client, options, directory, arguments.existing, *counts, make_observer());
   if (counts) return print_counts(*counts, arguments, client_arguments.is_json);
+  if (counts.error().code == ErrorCode::kPermissionDenied)
+    return make_error(counts.error().code, "{}\nNothing was restored.", counts.error().message);
   fmt::print(stderr, "twinstore: {}\nThe restore may be partial. Run it again to continue.\n",
              counts.error().message);
   return kExitOutcomeUnknown;
@@ -128,6 +133,8 @@ void add_backup_commands(CLI::App& app) {
           "For records in the backup's range that differ from it or are not in it; replace also deletes")
       ->check(CLI::IsMember(modes))
       ->default_str("refuse");
+  restore->add_flag("--no-pending-resends", arguments->has_no_pending_resends,
+                    "For a format 2 backup: no application will resend a transaction from before it");
   restore->add_flag("--dry-run", arguments->is_dry_run,
                     "Only verify the backup and compare it with the cluster");
   set_action(*restore, [arguments,

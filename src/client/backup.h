@@ -31,6 +31,7 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
 
 // Reads and checks every file.
 Result<wire::BackupManifest> verify_backup(const BackupDirectory& directory, const BackupObserver& observer);
+Result<> verify_outcomes(const BackupDirectory& directory, const wire::BackupManifest& manifest);
 
 // What a restore does with records in the backup's range that differ from the backup or are not in it.
 enum class ExistingRecords : uint8_t { kRefuse, kKeep, kReplace };
@@ -44,16 +45,24 @@ struct RestoreCounts {
   uint64_t extra_count = 0;
   // The first key that is different or extra.
   std::string first_conflict_key;
+  // The highest version among the backup's records.
+  uint64_t newest_version = 0;
 };
 
 // Verifies the whole backup and compares it with the cluster. Writes nothing.
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options,
                                      const BackupDirectory& directory, const BackupObserver& observer);
 
-// Commits the differences between the backup and the cluster, so a second run continues an interrupted one.
-// With kRefuse it stops at the first conflict; call compare_backup() first to find one before any write.
+// Fails if the backup has no outcomes, the cluster lacks them too, and a transaction in the backup is recent
+// enough to be resent. `comparison` is from compare_backup().
+Result<> check_resend_safety(BlockingClient& client, CallOptions options, const BackupDirectory& directory,
+                             const RestoreCounts& comparison);
+
+// Records the restore in the cluster, and commits the differences between the backup and the cluster, so a
+// second run continues an interrupted one. `comparison` is from compare_backup(). With kRefuse it stops at
+// the first conflict.
 Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options,
                                      const BackupDirectory& directory, ExistingRecords existing,
-                                     const BackupObserver& observer);
+                                     const RestoreCounts& comparison, const BackupObserver& observer);
 
 }  // namespace twinstore

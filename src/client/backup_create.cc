@@ -5,6 +5,7 @@
 
 #include "client/backup.h"
 #include "common/files.h"
+#include "common/key_range.h"
 #include "common/token.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -48,7 +49,9 @@ class BackupWriter {
     if (!client) return tl::unexpected(client.error());
     CallOptions options = options_;
     options.node_affinity = partition;
-    v1::ScanRequest request = initial.scan();
+    v1::ScanRequest request;
+    request.set_outcome_keyspace(initial.partitions(partition).outcome_keyspace());
+    if (request.outcome_keyspace().empty()) request = initial.scan();
     request.set_page_token(initial.partitions(partition).page_token());
     std::future<Result<>> write;
     const auto wait_for_write = [&] { return write.valid() ? write.get() : Result<>(); };
@@ -56,6 +59,11 @@ class BackupWriter {
          !request.page_token().empty() && !has_failed(); ++index) {
       Result<wire::BackupChunk> chunk = scan_chunk(**client, options, request);
       if (!chunk) return tl::unexpected(chunk.error());
+      // The snapshot of the outcomes is later than that of the records.
+      auto& records = *chunk->mutable_records();
+      const auto later = std::ranges::remove_if(
+          records, [&](const v1::Record& record) { return record.version() > initial.snapshot_micros(); });
+      records.erase(later.begin(), later.end());
       chunk->set_backup_id(initial.backup_id());
       chunk->set_partition(partition);
       chunk->set_index(index);
@@ -95,7 +103,11 @@ class BackupWriter {
     partition.set_chunk_count(chunk.index() + 1);
     partition.set_page_token(next_page_token);
     manifest_.set_chunk_count(manifest_.chunk_count() + 1);
-    manifest_.set_record_count(manifest_.record_count() + chunk.records_size());
+    if (partition.outcome_keyspace().empty()) {
+      manifest_.set_record_count(manifest_.record_count() + chunk.records_size());
+    } else {
+      manifest_.set_outcome_count(manifest_.outcome_count() + chunk.records_size());
+    }
     manifest_.set_byte_count(manifest_.byte_count() + chunk.GetCachedSize());
     manifest_.set_is_complete(std::ranges::all_of(
         manifest_.partitions(), [](const auto& other) { return other.page_token().empty(); }));
@@ -131,24 +143,44 @@ class BackupWriter {
   Result<> status_;
 };
 
-// Opens the snapshot of a new backup.
+// Opens the snapshots of a new backup: that of the records, and then one of each keyspace's outcomes.
 Result<> add_partitions(BlockingClient& client, CallOptions options, const v1::ScanRequest& range,
                         wire::BackupManifest& manifest, const BackupObserver& observer) {
-  manifest.set_snapshot_micros(std::chrono::system_clock::now().time_since_epoch() / 1us);
-  return client
-      .scan_bulk_page(range, options,
-                      [&] { observer.report_progress("the cluster is busy; waiting to start"); })
-      .map([&](const v1::ScanResponse& response) {
-        for (const std::string& token : response.partition_tokens())
-          manifest.add_partitions()->set_page_token(token);
-        // No volume holds keys of the range.
-        manifest.set_is_complete(manifest.partitions().empty());
-      });
+  const auto open_snapshot = [&](const v1::ScanRequest& request) {
+    return client
+        .scan_bulk_page(request, options,
+                        [&] { observer.report_progress("the cluster is busy; waiting to start"); })
+        .map([&](const v1::ScanResponse& response) {
+          for (const std::string& token : response.partition_tokens()) {
+            wire::BackupManifest::Partition& partition = *manifest.add_partitions();
+            partition.set_page_token(token);
+            partition.set_outcome_keyspace(request.outcome_keyspace());
+          }
+          return response.snapshot_version();
+        });
+  };
+  const Result<uint64_t> version = open_snapshot(range);
+  if (!version) return tl::unexpected(version.error());
+  // No volume holds keys of the range.
+  manifest.set_is_complete(manifest.partitions().empty());
+  manifest.set_snapshot_micros(
+      manifest.is_complete() ? std::chrono::system_clock::now().time_since_epoch() / 1us : *version);
+  for (const wire::BackupManifest::Keyspace& keyspace : manifest.keyspaces()) {
+    if (manifest.is_complete() || !KeyRange::from_bounds(range).overlaps_keyspace(keyspace.name())) continue;
+    v1::ScanRequest request;
+    request.set_outcome_keyspace(keyspace.name());
+    request.set_partition_count(1);
+    if (const Result<uint64_t> opened = open_snapshot(request); !opened)
+      return tl::unexpected(opened.error());
+  }
+  return client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options)
+      .map([&](const v1::ListRestoresResponse& list) { *manifest.mutable_restores() = list.restores(); });
 }
 
 wire::BackupManifest make_manifest(const v1::GetStatusResponse& status, const v1::ScanRequest& range) {
   wire::BackupManifest manifest;
   manifest.set_backup_id(generate_random_hex(16));
+  manifest.set_has_outcomes(true);
   manifest.set_cluster_id(status.cluster_id());
   *manifest.mutable_scan() = range;
   manifest.mutable_scan()->clear_partition_count();
@@ -240,7 +272,18 @@ Result<wire::BackupManifest> verify_backup(const BackupDirectory& directory, con
           fmt::format("verified {} of {} records", record_count, manifest->record_count()));
     return Result<>();
   };
-  return directory.read_records(*manifest, count_record).map([&] { return *manifest; });
+  return directory.read_records(*manifest, count_record)
+      .and_then([&] { return verify_outcomes(directory, *manifest); })
+      .map([&] { return *manifest; });
+}
+
+Result<> verify_outcomes(const BackupDirectory& directory, const wire::BackupManifest& manifest) {
+  Result<> verified;
+  for (const wire::BackupManifest::Keyspace& keyspace : manifest.keyspaces()) {
+    if (verified)
+      verified = directory.read_outcomes(manifest, keyspace.name(), [](v1::Record&) { return Result<>(); });
+  }
+  return verified;
 }
 
 }  // namespace twinstore

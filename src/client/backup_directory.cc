@@ -16,18 +16,19 @@ namespace fs = std::filesystem;
 constexpr std::string_view kManifestFileName = "manifest";
 constexpr std::string_view kChunkFilePrefix = "chunk-";
 constexpr std::string_view kMagic = "twinstore-backup ";
-constexpr std::string_view kVersion = "2 ";
-constexpr size_t kHeaderBytes = kMagic.size() + kVersion.size() + 33;
+constexpr char kVersion = '3';
+constexpr char kOldestVersion = '2';
+constexpr size_t kHeaderBytes = kMagic.size() + 35;
 
-std::string format_header(std::string_view body) {
+std::string format_header(char version, std::string_view body) {
   const XXH128_hash_t hash = XXH3_128bits(body.data(), body.size());
-  return fmt::format("{}{}{:016x}{:016x}\n", kMagic, kVersion, hash.high64, hash.low64);
+  return fmt::format("{}{} {:016x}{:016x}\n", kMagic, version, hash.high64, hash.low64);
 }
 
 Result<> write_message(const fs::path& path, const google::protobuf::Message& message) {
   std::string contents(kHeaderBytes, ' ');
   message.AppendToString(&contents);
-  contents.replace(0, kHeaderBytes, format_header(std::string_view(contents).substr(kHeaderBytes)));
+  contents.replace(0, kHeaderBytes, format_header(kVersion, std::string_view(contents).substr(kHeaderBytes)));
   return write_file_atomically(path, contents);
 }
 
@@ -40,11 +41,12 @@ Result<Message> read_message(const fs::path& path) {
   };
   if (contents->size() < kHeaderBytes || !contents->starts_with(kMagic))
     return refuse("is not a backup file");
-  if (contents->compare(kMagic.size(), kVersion.size(), kVersion) != 0)
-    return refuse("has a format version other than 2");
+  const char version = (*contents)[kMagic.size()];
+  if (version < kOldestVersion || version > kVersion || (*contents)[kMagic.size() + 1] != ' ')
+    return refuse("has a format version other than 2 and 3");
   const std::string_view body = std::string_view(*contents).substr(kHeaderBytes);
   Message message;
-  if (!contents->starts_with(format_header(body)) ||
+  if (!contents->starts_with(format_header(version, body)) ||
       !message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
     return refuse("is damaged: its checksum does not match");
   }
@@ -128,15 +130,32 @@ void BackupDirectory::remove_chunks() const {
   }
 }
 
+Result<> BackupDirectory::read_outcomes(const wire::BackupManifest& manifest, const std::string& keyspace,
+                                        const std::function<Result<>(v1::Record&)>& handle_outcome) const {
+  return merge_partitions(manifest, keyspace, handle_outcome).map([](uint64_t) {});
+}
+
 Result<> BackupDirectory::read_records(const wire::BackupManifest& manifest,
                                        const std::function<Result<>(v1::Record&)>& handle_record) const {
+  return merge_partitions(manifest, "", handle_record).and_then([&](uint64_t record_count) -> Result<> {
+    if (record_count == manifest.record_count()) return {};
+    return make_error(ErrorCode::kDataLoss, "the chunks in {} hold {} records; the manifest lists {}",
+                      path_.string(), record_count, manifest.record_count());
+  });
+}
+
+Result<uint64_t> BackupDirectory::merge_partitions(
+    const wire::BackupManifest& manifest, const std::string& outcome_keyspace,
+    const std::function<Result<>(v1::Record&)>& handle_record) const {
   if (!manifest.is_complete()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the backup in {} is incomplete; run `twinstore backup create` again", path_.string());
   }
   std::deque<PartitionReader> readers;
-  for (int index = 0; index < manifest.partitions_size(); ++index)
-    readers.emplace_back(*this, manifest, index);
+  for (int index = 0; index < manifest.partitions_size(); ++index) {
+    if (manifest.partitions(index).outcome_keyspace() == outcome_keyspace)
+      readers.emplace_back(*this, manifest, index);
+  }
   using Head = std::pair<v1::Record*, PartitionReader*>;
   const auto is_later = [](const Head& left, const Head& right) {
     return left.first->key() > right.first->key();
@@ -148,18 +167,16 @@ Result<> BackupDirectory::read_records(const wire::BackupManifest& manifest,
     });
   };
   for (PartitionReader& reader : readers) {
-    if (Result<> added = add_head(reader); !added) return added;
+    if (Result<> added = add_head(reader); !added) return tl::unexpected(added.error());
   }
   uint64_t record_count = 0;
   for (; !heads.empty(); ++record_count) {
     const auto [record, reader] = heads.top();
     heads.pop();
-    if (Result<> handled = handle_record(*record); !handled) return handled;
-    if (Result<> added = add_head(*reader); !added) return added;
+    if (Result<> handled = handle_record(*record).and_then([&] { return add_head(*reader); }); !handled)
+      return tl::unexpected(handled.error());
   }
-  if (record_count == manifest.record_count()) return {};
-  return make_error(ErrorCode::kDataLoss, "the chunks in {} hold {} records; the manifest lists {}",
-                    path_.string(), record_count, manifest.record_count());
+  return record_count;
 }
 
 }  // namespace twinstore

@@ -28,8 +28,14 @@ class BackupDirectory {
   // Fails with kDataLoss unless the chunks are exactly those that `manifest` describes.
   Result<> read_records(const wire::BackupManifest& manifest,
                         const std::function<Result<>(v1::Record&)>& handle_record) const;
+  // The same for the stored outcomes of `keyspace`.
+  Result<> read_outcomes(const wire::BackupManifest& manifest, const std::string& keyspace,
+                         const std::function<Result<>(v1::Record&)>& handle_outcome) const;
 
  private:
+  // Returns the record count.
+  Result<uint64_t> merge_partitions(const wire::BackupManifest& manifest, const std::string& outcome_keyspace,
+                                    const std::function<Result<>(v1::Record&)>& handle_record) const;
   [[nodiscard]] std::filesystem::path get_chunk_path(uint32_t partition, uint64_t index) const;
 
   std::filesystem::path path_;

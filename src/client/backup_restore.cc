@@ -1,5 +1,8 @@
 #include "client/backup.h"
 #include "client/importer.h"
+#include "client/restore_session.h"
+#include "client/stored_record_reader.h"
+#include "common/key_range.h"
 #include "common/keys.h"
 #include "common/text.h"
 #include "twinstore/v1/admin.pb.h"
@@ -7,46 +10,8 @@
 namespace twinstore {
 namespace {
 
-// Reads the cluster's records in key order. It needs no single snapshot, so it may pause for any time.
-class StoredRecordReader {
- public:
-  StoredRecordReader(BlockingClient& client, CallOptions options, v1::ScanRequest request)
-      : client_(client), options_(options), request_(std::move(request)) {}
-
-  // Returns null at the end of the range.
-  Result<const v1::Record*> peek_record() {
-    while (index_ == page_.records_size() && !is_last_page_) {
-      if (Result<> fetched = fetch_page(); !fetched) return tl::unexpected(fetched.error());
-    }
-    return index_ < page_.records_size() ? &page_.records(index_) : nullptr;
-  }
-  void skip_record() { ++index_; }
-
- private:
-  Result<> fetch_page() {
-    if (!page_.records().empty()) last_key_ = page_.records().rbegin()->key();
-    Result<v1::ScanResponse> page = client_.scan_bulk_page(request_, options_, [] {});
-    if (!page && page.error().code == ErrorCode::kAborted) {
-      request_.clear_page_token();
-      if (!last_key_.empty()) request_.set_start_key(last_key_);
-      page = client_.scan_bulk_page(request_, options_, [] {});
-    }
-    if (!page) return tl::unexpected(page.error());
-    page_ = std::move(*page);
-    index_ = !page_.records().empty() && page_.records(0).key() == last_key_ ? 1 : 0;
-    is_last_page_ = page_.next_page_token().empty();
-    request_.set_page_token(page_.next_page_token());
-    return {};
-  }
-
-  BlockingClient& client_;
-  CallOptions options_;
-  v1::ScanRequest request_;
-  v1::ScanResponse page_;
-  std::string last_key_;
-  int index_ = 0;
-  bool is_last_page_ = false;
-};
+// The time within which a client may resend a transaction.
+constexpr Duration kResendPeriod = 24h;
 
 // Merges the backup with the cluster's records.
 class BackupComparison {
@@ -54,11 +19,12 @@ class BackupComparison {
   // Gets the record that the key should have, without a value if the backup lacks the key.
   using DifferenceHandler = std::function<Result<>(v1::Record, bool is_conflict)>;
 
-  BackupComparison(BlockingClient& client, CallOptions options, const wire::BackupManifest& manifest,
+  BackupComparison(BlockingClient& client, CallOptions options, const v1::ScanRequest& scan,
                    DifferenceHandler handle_difference)
-      : reader_(client, options, manifest.scan()), handle_difference_(std::move(handle_difference)) {}
+      : reader_(client, options, scan), handle_difference_(std::move(handle_difference)) {}
 
   Result<> add_backup_record(v1::Record record) {
+    counts_.newest_version = std::max(counts_.newest_version, record.version());
     const Result<const v1::Record*> stored = skip_extra_records(&record.key());
     if (!stored) return tl::unexpected(stored.error());
     if (*stored == nullptr || (*stored)->key() != record.key()) {
@@ -113,43 +79,120 @@ Result<> check_keyspace(const v1::GetStatusResponse& status, const wire::BackupM
 }
 
 Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options,
-                                   const BackupDirectory& directory, std::string_view progress_verb,
+                                   const BackupDirectory& directory, const wire::BackupManifest& manifest,
+                                   const v1::ScanRequest& scan, std::string_view progress_verb,
                                    const BackupObserver& observer,
                                    BackupComparison::DifferenceHandler handle_difference) {
-  const Result<wire::BackupManifest> manifest = directory.read_manifest();
-  if (!manifest) return tl::unexpected(manifest.error());
   const auto status = client.call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), options);
   if (!status) return tl::unexpected(status.error());
 
-  BackupComparison comparison(client, options, *manifest, std::move(handle_difference));
+  BackupComparison comparison(client, options, scan, std::move(handle_difference));
   std::string keyspace;
   uint64_t record_count = 0;
   const auto merge_record = [&](v1::Record& record) -> Result<> {
     if (get_keyspace_name(record.key()) != keyspace) {
       keyspace = get_keyspace_name(record.key());
-      if (Result<> valid = check_keyspace(*status, *manifest, keyspace); !valid) return valid;
+      if (Result<> valid = check_keyspace(*status, manifest, keyspace); !valid) return valid;
     }
     if (++record_count % kProgressRecordCount == 0)
       observer.report_progress(
-          fmt::format("{} {} of {} records", progress_verb, record_count, manifest->record_count()));
+          fmt::format("{} {} of {} records", progress_verb, record_count, manifest.record_count()));
     return comparison.add_backup_record(std::move(record));
   };
-  return directory.read_records(*manifest, merge_record).and_then([&] {
+  return directory.read_records(manifest, merge_record).and_then([&] {
     return comparison.finish_comparison();
   });
+}
+
+// Calls `visit` with each keyspace of the cluster in `range`, until it fails.
+Result<> visit_keyspaces(BlockingClient& client, CallOptions options, const KeyRange& range,
+                         const std::function<Result<>(const std::string&)>& visit) {
+  return client.get_routes(options).and_then([&](const v1::GetRoutesResponse& routes) {
+    Result<> visited;
+    for (const v1::GetRoutesResponse::Keyspace& keyspace : routes.keyspaces()) {
+      if (visited && range.overlaps_keyspace(keyspace.name())) visited = visit(keyspace.name());
+    }
+    return visited;
+  });
+}
+
+v1::Restore describe_restore(const wire::BackupManifest& manifest, ExistingRecords existing,
+                             const RestoreCounts& comparison) {
+  v1::Restore restore;
+  restore.set_prefix(manifest.scan().prefix());
+  restore.set_start_key(manifest.scan().start_key());
+  restore.set_end_key(manifest.scan().end_key());
+  restore.set_source_cluster_id(manifest.cluster_id());
+  // Format 2 lacks the snapshot's version. A transaction after the newest record left nothing in the backup.
+  restore.set_source_version(manifest.has_outcomes() || comparison.newest_version == 0
+                                 ? manifest.snapshot_micros()
+                                 : comparison.newest_version);
+  *restore.mutable_source_restores() = manifest.restores();
+  restore.set_keeps_existing(existing == ExistingRecords::kKeep);
+  return restore;
 }
 
 }  // namespace
 
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options,
                                      const BackupDirectory& directory, const BackupObserver& observer) {
-  return merge_backup(client, options, directory, "checked", observer,
-                      [](const v1::Record&, bool) { return Result<>(); });
+  const Result<wire::BackupManifest> manifest = directory.read_manifest();
+  if (!manifest) return tl::unexpected(manifest.error());
+  return verify_outcomes(directory, *manifest).and_then([&] {
+    return merge_backup(client, options, directory, *manifest, manifest->scan(), "checked", observer,
+                        [](const v1::Record&, bool) { return Result<>(); });
+  });
+}
+
+Result<> check_resend_safety(BlockingClient& client, CallOptions options, const BackupDirectory& directory,
+                             const RestoreCounts& comparison) {
+  const Result<wire::BackupManifest> manifest = directory.read_manifest();
+  if (!manifest) return tl::unexpected(manifest.error());
+  const uint64_t oldest_resend = (std::chrono::system_clock::now().time_since_epoch() - kResendPeriod) / 1us;
+  if (manifest->has_outcomes() || comparison.newest_version < oldest_resend) return {};
+  const auto status = client.call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), options);
+  if (!status) return tl::unexpected(status.error());
+  // A cluster that was created again has the same id, and no outcome from before the backup.
+  bool has_outcomes = false;
+  const auto find_outcome = [&](const std::string& keyspace) -> Result<> {
+    StoredRecordReader reader(client, options, make_outcome_scan(keyspace));
+    for (; !has_outcomes; reader.skip_record()) {
+      const Result<const v1::Record*> outcome = reader.peek_record();
+      if (!outcome || *outcome == nullptr) return outcome.map([](const auto*) {});
+      has_outcomes = (*outcome)->version() <= comparison.newest_version;
+    }
+    return {};
+  };
+  if (status->cluster_id() == manifest->cluster_id()) {
+    if (Result<> searched = visit_keyspaces(client, options, KeyRange::from_prefix(""), find_outcome);
+        !searched)
+      return searched;
+  }
+  if (has_outcomes) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the backup has format 2, which lacks transaction outcomes, and records written in the last "
+      "24 hours, so this cluster would apply a resend of their transactions again. Have the "
+      "applications discard their unanswered transactions, and add --no-pending-resends");
 }
 
 Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options,
                                      const BackupDirectory& directory, ExistingRecords existing,
-                                     const BackupObserver& observer) {
+                                     const RestoreCounts& comparison, const BackupObserver& observer) {
+  const Result<wire::BackupManifest> manifest = directory.read_manifest();
+  if (!manifest) return tl::unexpected(manifest.error());
+  RestoreSession session(client, options, describe_restore(*manifest, existing, comparison));
+  const Result<v1::ScanRequest> scan = session.begin_restore();
+  if (!scan) return tl::unexpected(scan.error());
+  const Result<> has_outcomes =
+      visit_keyspaces(client, options, KeyRange::from_bounds(*scan), [&](const std::string& keyspace) {
+        observer.report_progress("restoring the transaction outcomes of keyspace " + keyspace);
+        return session.restore_outcomes(keyspace, [&](const auto& handle_outcome) {
+          return directory.read_outcomes(*manifest, keyspace, handle_outcome);
+        });
+      });
+  if (!has_outcomes) return tl::unexpected(has_outcomes.error());
+
   Importer importer(client, options, existing == ExistingRecords::kReplace, observer.report_progress);
   uint64_t row_count = 0;
   const auto write_record = [&](v1::Record record, bool is_conflict) -> Result<> {
@@ -159,7 +202,8 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
     return make_error(ErrorCode::kAborted, "another client wrote {} during the restore",
                       quote_text(record.key()));
   };
-  Result<RestoreCounts> counts = merge_backup(client, options, directory, "restored", observer, write_record);
+  Result<RestoreCounts> counts =
+      merge_backup(client, options, directory, *manifest, *scan, "restored", observer, write_record);
   if (!counts) return counts;
   if (Result<> finished = importer.finish_import(); !finished) return tl::unexpected(finished.error());
   const uint64_t conflict_count = importer.get_counts().conflict_count;
@@ -169,7 +213,7 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
   }
   counts->missing_count -= conflict_count;
   counts->different_count += conflict_count;
-  return counts;
+  return session.finish_restore(importer.get_counts()).map([&] { return *counts; });
 }
 
 }  // namespace twinstore

@@ -104,6 +104,12 @@ Result<v1::GetStatisticsResponse> BlockingClient::get_statistics(CallOptions opt
       [&](Client& client, auto done) { client.get_statistics(options, std::move(done)); });
 }
 
+Result<> BlockingClient::put_outcomes(const v1::PutOutcomesRequest& request, CallOptions options) {
+  return wait_for_call<v1::PutOutcomesResponse>(
+             [&](Client& client, auto done) { client.put_outcomes(request, options, std::move(done)); })
+      .map([](const auto&) {});
+}
+
 std::string BlockingClient::generate_transaction_id() {
   return *wait_for_call<std::string>(
       [](Client& client, auto done) { done(client.generate_transaction_id()); });

@@ -34,6 +34,7 @@ class BlockingClient {
 
   Result<v1::GetRoutesResponse> get_routes(CallOptions options = {});
   Result<v1::GetStatisticsResponse> get_statistics(CallOptions options = {});
+  Result<> put_outcomes(const v1::PutOutcomesRequest& request, CallOptions options = {});
   template <typename Response>
   Result<Response> call_admin(std::string_view method, const google::protobuf::Message& request,
                               CallOptions options = {}) {

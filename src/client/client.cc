@@ -75,6 +75,14 @@ void Client::get_statistics(CallOptions options, Completion<v1::GetStatisticsRes
       decode_response(std::move(done)));
 }
 
+void Client::put_outcomes(const v1::PutOutcomesRequest& request, CallOptions options,
+                          Completion<v1::PutOutcomesResponse> done) {
+  dispatcher_->start_call({.target = fmt::format("{}PutOutcomes", kRestoreServicePath),
+                           .body = request.SerializeAsString(),
+                           .is_read_only = false},
+                          options, decode_response(std::move(done)));
+}
+
 void Client::send_admin_call(std::string_view method, const google::protobuf::Message& request,
                              CallOptions options, Completion<std::string> done) {
   const bool is_read_only = is_read_only_admin_method(method);

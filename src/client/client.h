@@ -15,6 +15,7 @@
 #include "common/runtime.h"
 #include "twinstore/v1/monitor.pb.h"
 #include "twinstore/v1/record.pb.h"
+#include "twinstore/v1/restore.pb.h"
 
 namespace twinstore {
 
@@ -72,6 +73,8 @@ class Client {
 
   void get_routes(CallOptions options, Completion<v1::GetRoutesResponse> done);
   void get_statistics(CallOptions options, Completion<v1::GetStatisticsResponse> done);
+  void put_outcomes(const v1::PutOutcomesRequest& request, CallOptions options,
+                    Completion<v1::PutOutcomesResponse> done);
   // Calls an AdminService method, such as "GetStatus". One that is not read-only is never sent again after
   // an attempt with an unknown outcome.
   template <typename Response>

@@ -39,6 +39,7 @@ void ImportCounts::add_counts(const ImportCounts& other) {
   unchanged_count += other.unchanged_count;
   conflict_count += other.conflict_count;
   first_conflict_line = std::min(first_conflict_line, other.first_conflict_line);
+  max_version = std::max(max_version, other.max_version);
 }
 
 Importer::Importer(BlockingClient& client, CallOptions options, bool should_overwrite,
@@ -153,7 +154,7 @@ Result<ImportCounts> Importer::write_batch(std::span<const Row> rows) {
   });
 }
 
-Result<bool> Importer::insert_rows(std::span<const Row> rows) const {
+Result<v1::CommitResponse> Importer::insert_rows(std::span<const Row> rows) const {
   v1::CommitRequest request;
   request.set_transaction_id(client_.generate_transaction_id());
   for (const Row& row : rows) {
@@ -162,16 +163,15 @@ Result<bool> Importer::insert_rows(std::span<const Row> rows) const {
     condition.set_version(0);
     add_mutation(row.record, request);
   }
-  return client_.commit(request, options_).map([](const v1::CommitResponse& response) {
-    return response.outcome() == v1::OUTCOME_COMMITTED;
-  });
+  return client_.commit(request, options_);
 }
 
 Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
   if (is_inserting_ && std::ranges::all_of(rows, [](const Row& row) { return row.record.has_value(); })) {
-    const Result<bool> is_inserted = insert_rows(rows);
-    if (!is_inserted) return tl::unexpected(is_inserted.error());
-    if (*is_inserted) return ImportCounts{.written_count = rows.size()};
+    const Result<v1::CommitResponse> inserted = insert_rows(rows);
+    if (!inserted) return tl::unexpected(inserted.error());
+    if (inserted->outcome() == v1::OUTCOME_COMMITTED)
+      return ImportCounts{.written_count = rows.size(), .max_version = inserted->version()};
   }
   ImportCounts counts;
   Transaction transaction;
@@ -193,7 +193,11 @@ Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
     }
     return {};
   };
-  return client_.run_transaction(std::move(transaction), options_).map([&](const auto&) { return counts; });
+  return client_.run_transaction(std::move(transaction), options_)
+      .map([&](const v1::CommitResponse& response) {
+        if (counts.written_count > 0) counts.max_version = response.version();
+        return counts;
+      });
 }
 
 }  // namespace twinstore

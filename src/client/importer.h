@@ -24,6 +24,8 @@ struct ImportCounts {
   // Rows skipped because their record has another value, and the lowest line number among them.
   uint64_t conflict_count = 0;
   uint64_t first_conflict_line = UINT64_MAX;
+  // Of the transactions that wrote rows.
+  uint64_t max_version = 0;
 
   void add_counts(const ImportCounts& other);
 };
@@ -70,9 +72,8 @@ class Importer {
   [[nodiscard]] Result<ImportCounts> run_batch(std::span<const Row> rows);
   [[nodiscard]] Result<ImportCounts> write_batch(std::span<const Row> rows);
   [[nodiscard]] Result<ImportCounts> commit_rows(std::span<const Row> rows);
-  // Commits `rows` without reading them first. Returns false, with nothing written, if any of their keys
-  // exists.
-  [[nodiscard]] Result<bool> insert_rows(std::span<const Row> rows) const;
+  // Commits `rows` without reading them first. Its condition fails if any of their keys exists.
+  [[nodiscard]] Result<v1::CommitResponse> insert_rows(std::span<const Row> rows) const;
 
   BlockingClient& client_;
   CallOptions options_;

@@ -34,6 +34,13 @@ char find_delimiter(std::string_view text) {
   return index == std::string_view::npos ? ',' : text[index];
 }
 
+// Empties Excel's first line "sep=;", which keeps the line numbers. The header shows the delimiter too.
+void remove_separator_line(std::string& text) {
+  const size_t size = std::min(text.find_first_of("\r\n"), text.size());
+  const size_t quote_count = text.starts_with('"') ? 1 : 0;
+  if (absl::AsciiStrToLower(text.substr(quote_count, 4)) == "sep=") text.erase(0, size);
+}
+
 uint64_t count_line_feeds(std::string_view text) {
   // find() is much faster than count() on text that has none.
   return std::ranges::count(text.substr(std::min(text.find('\n'), text.size())), '\n');
@@ -138,6 +145,7 @@ class RecordReader {
         text = std::string(strip_byte_order_mark(text));
         if (!is_valid_utf8(text.substr(0, text.find_first_of("\r\n"))))
           return fail_row("the text is not valid UTF-8; save the file as UTF-8");
+        if (format_.is_csv) remove_separator_line(text);
       }
       if (is_header_missing()) format_.delimiter = find_delimiter(text);
       pending_blocks_.push_back(

@@ -109,6 +109,8 @@ Result<v1::Record> CsvColumns::parse_row(const std::vector<std::string>& fields)
   std::string_view key;
   std::string_view value;
   std::string type = "text";
+  // The row is from an export, so its key is not a typing error.
+  bool has_version = false;
   for (size_t index = 0; index < std::max(fields.size(), names_.size()); ++index) {
     const std::string_view name = index < names_.size() ? names_[index] : std::string_view();
     if (index >= fields.size()) {
@@ -122,11 +124,12 @@ Result<v1::Record> CsvColumns::parse_row(const std::vector<std::string>& fields)
     }
     if (name == "key") key = fields[index];
     if (name == "type") type = normalize_name(fields[index]);
+    if (name == "version") has_version = !fields[index].empty();
     if (name == "value") value = fields[index];
   }
-  if (key.ends_with(' ') || key.ends_with("\u00a0")) {
+  if (!has_version && (key.ends_with(' ') || key.ends_with("\u00a0"))) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "key {} ends with a space; remove it, or use JSON Lines if it is intended",
+                      "key {} ends with a space; remove it, or if it is intended give the row a version",
                       quote_text(key));
   }
   if (is_value_padded_ && value.starts_with(' ')) {

@@ -14,6 +14,7 @@ namespace twinstore {
 inline constexpr std::string_view kRecordServicePath = "/twinstore.v1.RecordService/";
 inline constexpr std::string_view kMonitorServicePath = "/twinstore.v1.MonitorService/";
 inline constexpr std::string_view kAdminServicePath = "/twinstore.v1.AdminService/";
+inline constexpr std::string_view kRestoreServicePath = "/twinstore.v1.RestoreService/";
 inline constexpr std::string_view kHealthPath = "/healthz";
 
 // Such as "resource_exhausted".

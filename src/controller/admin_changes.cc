@@ -12,6 +12,7 @@
 #include "controller/admin_checks.h"
 #include "controller/hardware_changes.h"
 #include "controller/loss_changes.h"
+#include "controller/restore_changes.h"
 
 namespace twinstore {
 namespace {
@@ -215,6 +216,8 @@ Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& 
   if (call.method() == "SetDraining") return plan_call<v1::SetDrainingRequest>(map, view, call);
   if (call.method() == "CreateToken") return plan_call<v1::CreateTokenRequest>(map, view, call);
   if (call.method() == "RevokeToken") return plan_call<v1::RevokeTokenRequest>(map, view, call);
+  if (call.method() == "BeginRestore") return plan_call<v1::BeginRestoreRequest>(map, view, call);
+  if (call.method() == "FinishRestore") return plan_call<v1::FinishRestoreRequest>(map, view, call);
   if (call.method() == "AddKeyspace") return plan_call<v1::AddKeyspaceRequest>(map, view, call);
   if (call.method() == "AddDisks") return plan_call<v1::AddDisksRequest>(map, view, call);
   if (call.method() == "RemoveDisks") return plan_call<v1::RemoveDisksRequest>(map, view, call);

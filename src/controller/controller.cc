@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/admin_changes.h"
+#include "controller/restore_changes.h"
 
 namespace twinstore {
 namespace {
@@ -299,6 +300,8 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
   }
   // A node sends this before a change, to find a controller that answers.
   if (call.method() == "Ping") return send_admin_reply(sender, call, std::string());
+  if (call.method() == "ListRestores")
+    return send_admin_reply(sender, call, list_restores(get_map()).SerializeAsString());
   if (call.method() == "ListTokens")
     return send_admin_reply(sender, call, list_tokens(get_map()).SerializeAsString());
   if (admin_calls_.size() >= kMaxAdminCallCount) {

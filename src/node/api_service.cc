@@ -139,6 +139,9 @@ ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder&
     add_route(records->FindMethodByName(name), handler, wire::ROLE_READER,
               handler != &ApiService::handle_get_routes);
   }
+  const auto* restore = v1::PutOutcomesRequest::descriptor()->file()->FindServiceByName("RestoreService");
+  add_route(restore->FindMethodByName("PutOutcomes"), &ApiService::handle_put_outcomes, wire::ROLE_ADMIN,
+            true);
   const auto* monitor = v1::GetStatisticsRequest::descriptor()->file()->FindServiceByName("MonitorService");
   add_route(monitor->FindMethodByName("GetStatistics"), &ApiService::handle_get_statistics, wire::ROLE_READER,
             false);
@@ -306,6 +309,15 @@ Result<> ApiService::handle_get_transaction(const Call& call, std::string_view b
   if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
   backend_.get_transaction(call.context, std::move(request),
                            make_completion<v1::CommitResponse>(call.codec, call.ticket, respond));
+  return {};
+}
+
+Result<> ApiService::handle_put_outcomes(const Call& call, std::string_view body, HttpResponder& respond) {
+  v1::PutOutcomesRequest request;
+  if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
+  call.ticket->charge(request.outcomes_size(), 0);
+  backend_.put_outcomes(call.context, request,
+                        make_completion<v1::PutOutcomesResponse>(call.codec, call.ticket, respond));
   return {};
 }
 

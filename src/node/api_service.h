@@ -57,6 +57,7 @@ class ApiService : public HttpHandler {
   Result<> handle_commit(const Call& call, std::string_view body, HttpResponder& respond);
   Result<> handle_scan(const Call& call, std::string_view body, HttpResponder& respond);
   Result<> handle_get_transaction(const Call& call, std::string_view body, HttpResponder& respond);
+  Result<> handle_put_outcomes(const Call& call, std::string_view body, HttpResponder& respond);
   Result<> handle_get_routes(const Call& call, std::string_view body, HttpResponder& respond);
   Result<> handle_get_statistics(const Call& call, std::string_view body, HttpResponder& respond);
   Result<> handle_admin_call(const Call& call, std::string_view body, HttpResponder& respond);

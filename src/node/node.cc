@@ -64,7 +64,7 @@ void Node::commit(RequestContext context, v1::CommitRequest request, Completion<
   if (const Result<> space = space_guard_.check_commit(request); !space)
     return done(tl::unexpected(space.error()));
   schedule_deadline_tick(context);
-  commits_.commit(context, std::move(request), std::move(done));
+  restore_guard_.commit(context, std::move(request), std::move(done));
 }
 
 void Node::scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) {
@@ -75,7 +75,13 @@ void Node::scan(RequestContext context, v1::ScanRequest request, Completion<v1::
 void Node::get_transaction(RequestContext context, v1::GetTransactionRequest request,
                            Completion<v1::CommitResponse> done) {
   schedule_deadline_tick(context);
-  reads_.get_transaction(context, request, std::move(done));
+  restore_guard_.get_transaction(context, std::move(request), std::move(done));
+}
+
+void Node::put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,
+                        Completion<v1::PutOutcomesResponse> done) {
+  schedule_deadline_tick(context);
+  restore_guard_.put_outcomes(context, request, std::move(done));
 }
 
 void Node::handle_message(PeerId sender, wire::PeerMessage& message) {

@@ -9,6 +9,7 @@
 #include "common/timing.h"
 #include "node/api_service.h"
 #include "node/pause_tracker.h"
+#include "node/restore_guard.h"
 #include "node/space_guard.h"
 #include "node/statistics_collector.h"
 #include "node/volume_host.h"
@@ -50,6 +51,8 @@ class Node final : public PeerHandler, private RecordBackend {
   void scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) override;
   void get_transaction(RequestContext context, v1::GetTransactionRequest request,
                        Completion<v1::CommitResponse> done) override;
+  void put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,
+                    Completion<v1::PutOutcomesResponse> done) override;
 
   void handle_map_update(const wire::MapUpdate& update);
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
@@ -79,6 +82,8 @@ class Node final : public PeerHandler, private RecordBackend {
   VolumeHost volumes_;
   ReadCoordinator reads_;
   CommitCoordinator commits_;
+  RestoreGuard restore_guard_{context_.map, clock_, std::bind_front(&CommitCoordinator::commit, &commits_),
+                              std::bind_front(&ReadCoordinator::get_transaction, &reads_)};
   ScanCoordinator scans_;
   ReplicaScrubber scrubber_;
   StatisticsCollector statistics_;

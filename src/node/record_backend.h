@@ -25,6 +25,8 @@ class RecordBackend {
   virtual void scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) = 0;
   virtual void get_transaction(RequestContext context, v1::GetTransactionRequest request,
                                Completion<v1::CommitResponse> done) = 0;
+  virtual void put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,
+                            Completion<v1::PutOutcomesResponse> done) = 0;
 };
 
 }  // namespace twinstore

@@ -106,6 +106,25 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
   return validate_distinct_keys(request);
 }
 
+Result<> validate_request(const v1::PutOutcomesRequest& request, const ClusterMap& map) {
+  if (map.find_keyspace(request.keyspace()) == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "keyspace is {}, which does not exist",
+                      quote_text(request.keyspace()));
+  }
+  std::string_view previous_id;
+  for (const v1::PutOutcomesRequest::Outcome& outcome : request.outcomes()) {
+    if (outcome.transaction_id() <= previous_id || outcome.transaction_id().size() >= kMaxKeyBytes ||
+        outcome.value().size() > kMaxValueBytes) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the outcome of {} is too large, or outcomes are not in ascending order of transactionId",
+          quote_text(outcome.transaction_id()));
+    }
+    previous_id = outcome.transaction_id();
+  }
+  return validate_operation_count("outcomes", request.outcomes_size());
+}
+
 Result<> validate_request(const v1::GetTransactionRequest& request, const ClusterMap& map) {
   if (auto valid = validate_key(request.key(), map); !valid) {
     return make_error(ErrorCode::kInvalidArgument, "key{}", valid.error().message);

@@ -14,5 +14,6 @@ namespace twinstore {
 Result<> validate_request(const v1::GetRequest& request, const ClusterMap& map);
 Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& map);
 Result<> validate_request(const v1::GetTransactionRequest& request, const ClusterMap& map);
+Result<> validate_request(const v1::PutOutcomesRequest& request, const ClusterMap& map);
 
 }  // namespace twinstore

@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "transaction/outcome_location.h"
+#include "transaction/record_cell.h"
 #include "transaction/record_operation.h"
 
 namespace twinstore {
@@ -48,8 +49,16 @@ void CommitCoordinator::commit(RequestContext request, v1::CommitRequest body,
     append_operation(operations, operation);
     if (is_hashed) hash = hash_operations(std::string_view(operations).substr(offset), hash);
   };
-  for (const v1::Mutation& mutation : body.mutations())
-    add_operation(*get_prepare(mutation.key()).mutable_mutations(), mutation, true);
+  for (const v1::Mutation& mutation : body.mutations()) {
+    if (const auto id = parse_outcome_mutation_key(mutation.key())) {
+      v1::Mutation cell = mutation;
+      cell.set_key(make_outcome_key(*id));
+      const VolumeId volume = find_outcome_volume(context_.map, mutation.key(), *id);
+      add_operation(*get_volume_prepare(volume).mutable_mutations(), cell, true);
+    } else {
+      add_operation(*get_prepare(mutation.key()).mutable_mutations(), mutation, true);
+    }
+  }
   for (const v1::Condition& condition : body.conditions()) {
     add_operation(*get_prepare(condition.key()).mutable_conditions(), condition,
                   !body.resend_may_change_conditions());

@@ -13,4 +13,13 @@ VolumeId find_outcome_volume(const ClusterMap& map, std::string_view key, std::s
          XXH64(transaction_id.data(), transaction_id.size(), 0) % keyspace->volume_count();
 }
 
+std::string make_outcome_mutation_key(std::string_view keyspace, std::string_view transaction_id) {
+  return std::string(keyspace).append("/\xff").append(transaction_id);
+}
+
+std::optional<std::string_view> parse_outcome_mutation_key(std::string_view key) {
+  key.remove_prefix(key.find('/') + 1);
+  return key.starts_with('\xff') ? std::make_optional(key.substr(1)) : std::nullopt;
+}
+
 }  // namespace twinstore

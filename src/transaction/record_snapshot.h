@@ -8,6 +8,7 @@
 namespace twinstore {
 
 // Every record key lies in [kFirstRecordKey, kEndRecordKey): outcomes sort before it, and UTF-8 has no 0xff.
+inline constexpr std::string_view kFirstOutcomeKey = "\x01";
 inline constexpr std::string_view kFirstRecordKey = "\x02";
 inline constexpr std::string_view kEndRecordKey = "\xff";
 

@@ -154,8 +154,8 @@ void ScanCoordinator::advance(ScanMap::iterator entry) {
     const Result<bool> is_open = scan.opener->get_progress();
     if (!is_open) return finish_scan(entry, tl::unexpected(is_open.error()));
     if (!*is_open) return;
-    scan.opener.reset();
     if (scan.plan.partition_count != 0) return finish_partitioning(entry);
+    scan.opener.reset();
     if (scan.request.priority == WorkClass::kReport) {
       recent_snapshots_.push_back({scan.plan.volumes, scan.position, scan.snapshot_start_time,
                                    context_.runtime.now() + kSnapshotSharingPeriod});
@@ -198,6 +198,7 @@ void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
   position.set_staleness_ms((context_.runtime.now() - scan.snapshot_start_time) / 1ms);
   v1::ScanResponse response;
   response.set_staleness_ms(position.staleness_ms());
+  response.set_snapshot_version(scan.opener->get_timestamp());
   for (uint32_t index = 0; index < scan.plan.partition_count; ++index) {
     // Each partition has its own lease, so the snapshot lasts until the slowest has finished.
     position.set_scan_id(scan.position.scan_id() + 1 + index);

@@ -72,6 +72,18 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
                 .limit = request.limit() == 0 ? kDefaultScanLimit : request.limit()};
   if (!request.end_key().empty()) plan.end_key = std::min(plan.end_key, request.end_key());
   plan.volumes = find_volumes(map, request.prefix(), plan);
+  if (!request.outcome_keyspace().empty()) {
+    if (!request.prefix().empty() || !request.end_key().empty() ||
+        map.find_keyspace(request.outcome_keyspace()) == nullptr) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "outcomeKeyspace must name a keyspace, and excludes prefix and endKey");
+    }
+    const std::string prefix = request.outcome_keyspace() + '/';
+    plan.volumes =
+        find_volumes(map, prefix, {.start_key = prefix, .end_key = prefix + std::string(kEndRecordKey)});
+    plan.start_key = std::max(request.start_key(), std::string(kFirstOutcomeKey));
+    plan.end_key = kFirstRecordKey;
+  }
   plan.range_hash =
       XXH64(plan.end_key.data(), plan.end_key.size(), XXH64(plan.start_key.data(), plan.start_key.size(), 0));
   plan.partition_count = std::min<size_t>(request.partition_count(), plan.volumes.size());

@@ -19,6 +19,7 @@ class SnapshotOpener {
 
   // Whether the snapshot is open, or why it cannot be opened.
   [[nodiscard]] Result<bool> get_progress() const;
+  [[nodiscard]] Timestamp get_timestamp() const { return timestamp_; }
 
  private:
   void start_round();

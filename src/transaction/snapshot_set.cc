@@ -49,7 +49,7 @@ bool SnapshotLeases::is_leased(SnapshotId snapshot) const {
 
 void SnapshotSet::pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells) {
   if (!cells.is_exact() || snapshots_.size() >= 2 * kMaxSnapshotCount || snapshots_.contains(id)) return;
-  snapshots_[id] = {.records = std::make_unique<RecordSnapshot>(cells, kFirstRecordKey, kEndRecordKey),
+  snapshots_[id] = {.records = std::make_unique<RecordSnapshot>(cells, kFirstOutcomeKey, kEndRecordKey),
                     .pin_timestamp = max_timestamp};
 }
 
@@ -76,6 +76,13 @@ void SnapshotSet::record_commit(const std::shared_ptr<const wire::Prepare>& prep
     } else if (commit_timestamp <= snapshot.timestamp) {
       apply_commit(*snapshot.records, *prepare, commit_timestamp);
     }
+  }
+}
+
+void SnapshotSet::record_outcome(std::string_view key, Timestamp commit_timestamp, std::string_view value) {
+  for (auto& [id, snapshot] : snapshots_) {
+    if (snapshot.timestamp == 0 || commit_timestamp <= snapshot.timestamp)
+      snapshot.records->write(key, make_cell(commit_timestamp, value));
   }
 }
 

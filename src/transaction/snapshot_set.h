@@ -44,6 +44,8 @@ class SnapshotSet {
   void pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells);
   void close(SnapshotId id, Timestamp timestamp);
   void record_commit(const std::shared_ptr<const wire::Prepare>& prepare, Timestamp commit_timestamp);
+  // A snapshot has every outcome up to its timestamp, and may have later ones.
+  void record_outcome(std::string_view key, Timestamp commit_timestamp, std::string_view value);
   // A copy that is catching up replays the pins of scans that ended long ago, so they get no initial lease.
   void release_expired(SnapshotLeases& leases, bool is_catching_up);
 

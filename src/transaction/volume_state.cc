@@ -50,8 +50,10 @@ void VolumeState::apply_decision(const wire::Decision& decision, CellBuffer& cel
   const auto prepared = prepared_.extract(decision.attempt_id());
   if (decision.commit_timestamp() != 0) {
     TWINSTORE_CHECK(!prepared.empty());
-    for (const RecordWrite& write : WriteList(*prepared.mapped(), decision))
+    for (const RecordWrite& write : WriteList(*prepared.mapped(), decision)) {
       cells.put(std::string(write.key), make_cell(write.version, write.value));
+      if (write.key < kFirstRecordKey) snapshots_.record_outcome(write.key, write.version, write.value);
+    }
     snapshots_.record_commit(prepared.mapped(), decision.commit_timestamp());
     retained.durability = decision.durability();
     retained.results.assign(decision.results().begin(), decision.results().end());

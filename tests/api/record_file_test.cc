@@ -42,7 +42,7 @@ TEST_F(RecordFileTest, EveryValueSurvivesARoundTrip) {
     std::string expected;
     std::string contents = format_file_header(format);
     for (v1::Record& record : records) {
-      record.set_key("north/\"é\",\n");
+      record.set_key("north/\"é\",\n ");
       append_record(record, format, contents);
       append_record(record, {}, expected);
     }
@@ -55,6 +55,8 @@ TEST_F(RecordFileTest, ReadsASpreadsheetFile) {
   EXPECT_EQ(read_records("\xEF\xBB\xBF Value ,KEY,\r\n\r\n,,\r\n007,north/a,", {.is_csv = true}),
             "{\"key\":\"north/a\",\"version\":\"0\",\"value\":{\"text\":\"007\"}}\n");
   EXPECT_THAT(read_records("\t\n;\n\"key\";value\nnorth/a;1,5", {.is_csv = true}), HasSubstr("\"1,5\""));
+  EXPECT_THAT(read_records("sep=;\r\nkey;value\r\nnorth/a;1,5\r\n", {.is_csv = true}), HasSubstr("\"1,5\""));
+  EXPECT_THAT(read_records("sep=,\nkey,value\nnorth/a ,1\n", {.is_csv = true}), HasSubstr(":3: key"));
 }
 
 TEST_F(RecordFileTest, NamesTheLineOfABadRow) {

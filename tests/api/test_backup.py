@@ -71,7 +71,7 @@ class BackupTest(LabTestCase):
         for contents, message in [
             (original[:-1] + bytes([original[-1] ^ 1]), "checksum"),
             (original[:-5], "checksum"),
-            (original.replace(b"backup 2", b"backup 3", 1), "format version"),
+            (original.replace(b"backup 3", b"backup 4", 1), "format version"),
             ((self.directory / "other/chunk-000-00000000").read_bytes(), "not chunk 0 of this backup"),
             ((self.directory / "damaged/chunk-001-00000000").read_bytes(), "not chunk 0 of this backup"),
         ]:

@@ -1,0 +1,34 @@
+#include "client/stored_record_reader.h"
+
+namespace twinstore {
+
+v1::ScanRequest make_outcome_scan(const std::string& keyspace) {
+  v1::ScanRequest request;
+  request.set_outcome_keyspace(keyspace);
+  return request;
+}
+
+Result<const v1::Record*> StoredRecordReader::peek_record() {
+  while (index_ >= page_.records_size() && !is_last_page_) {
+    if (Result<> fetched = fetch_page(); !fetched) return tl::unexpected(fetched.error());
+  }
+  return index_ < page_.records_size() ? &page_.records(index_) : nullptr;
+}
+
+Result<> StoredRecordReader::fetch_page() {
+  if (!page_.records().empty()) last_key_ = page_.records().rbegin()->key();
+  Result<v1::ScanResponse> page = client_.scan_bulk_page(request_, options_, [] {});
+  if (!page && page.error().code == ErrorCode::kAborted) {
+    request_.clear_page_token();
+    if (!last_key_.empty()) request_.set_start_key(last_key_);
+    page = client_.scan_bulk_page(request_, options_, [] {});
+  }
+  if (!page) return tl::unexpected(page.error());
+  page_ = std::move(*page);
+  index_ = !page_.records().empty() && page_.records(0).key() == last_key_ ? 1 : 0;
+  is_last_page_ = page_.next_page_token().empty();
+  request_.set_page_token(page_.next_page_token());
+  return {};
+}
+
+}  // namespace twinstore

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "client/blocking_client.h"
+
+namespace twinstore {
+
+v1::ScanRequest make_outcome_scan(const std::string& keyspace);
+
+// Reads the cluster's records in key order. It needs no single snapshot, so it may pause for any time.
+class StoredRecordReader {
+ public:
+  StoredRecordReader(BlockingClient& client, CallOptions options, v1::ScanRequest request)
+      : client_(client), options_(options), request_(std::move(request)) {}
+
+  // Returns null at the end of the range.
+  Result<const v1::Record*> peek_record();
+  void skip_record() { ++index_; }
+
+ private:
+  Result<> fetch_page();
+
+  BlockingClient& client_;
+  CallOptions options_;
+  v1::ScanRequest request_;
+  v1::ScanResponse page_;
+  std::string last_key_;
+  int index_ = 0;
+  bool is_last_page_ = false;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,161 @@
+"""A resend after a restore applies once, and its answer is true."""
+
+import ctypes
+import json
+import subprocess
+import unittest
+from pathlib import Path
+from typing import Any
+
+from lab_test_case import LabTestCase
+
+LAB_OPTIONS = "--nodes-per-site 2 --disk-groups 2 --copies-per-site 1 --disk-mode modelled"
+
+
+class Hash128(ctypes.Structure):
+    _fields_ = (("low", ctypes.c_uint64), ("high", ctypes.c_uint64))
+
+
+def hash_body(body: bytes) -> str:
+    compute_hash = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
+    compute_hash.restype = Hash128
+    result = compute_hash(body, ctypes.c_size_t(len(body)))
+    return f"{result.high:016x}{result.low:016x}"
+
+
+class RestoreResendTest(LabTestCase):
+    lab_options = LAB_OPTIONS
+    new_cluster: str
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        directory = cls.directory / "new"
+        cls.addClassCleanup(subprocess.run, ["twinstore-lab", "down", "--destroy", "--dir", directory], check=True)
+        subprocess.run(["twinstore-lab", "up", *LAB_OPTIONS.split(), "--dir", directory], check=True)
+        cls.new_cluster = f"--config {directory / 'client.json'}"
+
+    def add(self, transaction_id: str, delta: int, *keys: str, cluster: str = "", exit_code: int = 0) -> Any:
+        request = {"transactionId": transaction_id, "mutations": [{"key": key, "add": {"delta": delta}} for key in keys]}
+        output = self.run_command(f"commit - --json {cluster}", stdin=json.dumps(request), exit_code=exit_code)
+        return output if exit_code else json.loads(output)
+
+    def get_integer(self, key: str, cluster: str = "") -> int:
+        return int(self.run_command(f"get {key} --raw {cluster}"))
+
+    def get_outcome(self, transaction_id: str, key: str) -> str:
+        config = json.loads(self.config_path.read_text())
+        output = self.run_program(
+            *f"curl --silent --cacert {self.config_path.parent / config['ca_file']}".split(),
+            *("--header", f"Authorization: Bearer {config['token']}", "--header", "Content-Type: application/json"),
+            *("--data", json.dumps({"transactionId": transaction_id, "key": key})),
+            f"{config['sites']['north'][0]}/twinstore.v1.RecordService/GetTransaction",
+        )
+        return str(json.loads(output)["outcome"])
+
+    def check_resends(self, name: str, cluster: str) -> None:
+        """The cluster holds the transaction that added 100, and not the one that added 7."""
+        key = f"north/{name}/sum"
+        self.assertEqual(self.get_integer(key, cluster), 100)
+        for _ in range(2):
+            self.assertEqual(self.add(f"{name}-100", 100, key, cluster=cluster)["outcome"], "OUTCOME_COMMITTED")
+            self.assertEqual(self.add(f"{name}-7", 7, key, cluster=cluster)["outcome"], "OUTCOME_COMMITTED")
+            self.assertEqual(self.get_integer(key, cluster), 107)
+
+    def create_backup_between_adds(self, name: str) -> None:
+        self.add(f"{name}-100", 100, f"north/{name}/sum")
+        self.run_command(f"backup create {name} north/{name}/")
+        self.add(f"{name}-7", 7, f"north/{name}/sum")
+
+    def convert_to_format_2(self, directory: Path) -> None:
+        """Removes the outcomes, and the manifest's fields 11 to 13, as written before they existed."""
+        root = Path(__file__).resolve().parents[2] / "proto"
+        protoc = ["protoc", f"-I{root}", "twinstore/wire/backup.proto"]
+        body = (directory / "manifest").read_bytes().split(b"\n", 1)[1]
+        text = subprocess.check_output([*protoc, "--decode=twinstore.wire.BackupManifest"], input=body).decode()
+        text = text[: text.rindex("partitions {")]
+        bodies = {path: path.read_bytes().split(b"\n", 1)[1] for path in directory.iterdir()}
+        bodies[directory / "manifest"] = subprocess.check_output(
+            [*protoc, "--encode=twinstore.wire.BackupManifest"], input=text.encode()
+        )
+        for path, body in bodies.items():
+            path.write_bytes(f"twinstore-backup 2 {hash_body(body)}\n".encode() + body)
+
+    def test_same_cluster(self) -> None:
+        self.create_backup_between_adds("same")
+        for _ in range(2):
+            self.run_command("backup restore same --existing replace")
+            self.assertEqual(self.get_outcome("same-100", "north/same/sum"), "OUTCOME_COMMITTED")
+            self.assertEqual(self.get_outcome("same-7", "north/same/sum"), "OUTCOME_NOT_FOUND")
+            self.check_resends("same", "")
+            self.assertEqual(self.get_outcome("same-7", "north/same/sum"), "OUTCOME_COMMITTED")
+        self.assertIn("RESTORE_FINISHED", self.run_command("events"))
+
+    def test_new_cluster(self) -> None:
+        self.add("outside", 5, "north/outside")
+        self.create_backup_between_adds("moved")
+        self.run_command(f"backup restore moved {self.new_cluster}")
+        self.check_resends("moved", self.new_cluster)
+        # The backup has this transaction's outcome, but not its record.
+        for _ in range(2):
+            self.add("outside", 5, "north/outside", cluster=self.new_cluster)
+            self.assertEqual(self.get_integer("north/outside", self.new_cluster), 5)
+
+    def test_backup_after_a_restore(self) -> None:
+        self.create_backup_between_adds("twice")
+        self.run_command("backup restore twice --existing replace")
+        self.run_command("backup create twice-again north/twice/")
+        self.run_command(f"backup restore twice-again {self.new_cluster}")
+        self.check_resends("twice", self.new_cluster)
+
+    def test_later_backup_puts_a_reverted_transaction_back(self) -> None:
+        self.create_backup_between_adds("back")
+        self.run_command("backup create back-later north/back/")
+        self.run_command("backup restore back --existing replace")
+        self.run_command("backup restore back-later --existing replace")
+        self.add("back-7", 7, "north/back/sum")
+        self.assertEqual(self.get_integer("north/back/sum"), 107)
+
+    def test_restore_by_prefix(self) -> None:
+        self.create_backup_between_adds("part")
+        self.add("part-beside", 1, "north/beside")
+        self.add("part-both", 2, "north/part/sum", "south/beside")
+        self.run_command("backup restore part --existing replace")
+        self.add("part-beside", 1, "north/beside")
+        self.assertIn("north/part/sum", self.add("part-both", 2, "north/part/sum", "south/beside", exit_code=1))
+        self.assertEqual([self.get_integer("north/beside"), self.get_integer("south/beside")], [1, 2])
+        self.check_resends("part", "")
+
+    def test_kept_records_keep_their_transactions(self) -> None:
+        self.create_backup_between_adds("kept")
+        self.run_command("backup restore kept --existing keep")
+        self.add("kept-7", 7, "north/kept/sum")
+        self.assertEqual(self.get_integer("north/kept/sum"), 107)
+
+    def test_format_2(self) -> None:
+        self.create_backup_between_adds("old")
+        self.convert_to_format_2(self.directory / "old")
+        self.run_command("backup restore old --existing replace")
+        self.check_resends("old", "")
+        self.assertIn("lacks transaction outcomes", self.run_command(f"backup restore old {self.new_cluster}", 1))
+        self.run_command(f"get north/old/sum {self.new_cluster}", exit_code=2)
+        self.run_command(f"backup restore old --no-pending-resends {self.new_cluster}")
+        self.assertEqual(self.get_integer("north/old/sum", self.new_cluster), 100)
+
+    def test_stated_time_is_the_snapshots(self) -> None:
+        """The backup waits for a paused cluster. Its time is between the writes that it has and lacks."""
+        self.run_lab("fault", "pause", "node:north-01")
+        command = ["twinstore", "backup", "create", "timed", "north/timed/", "--json", "--config", self.config_path]
+        with subprocess.Popen(command, cwd=self.directory, stdout=subprocess.PIPE) as backup:
+            versions = []
+            while backup.poll() is None:
+                versions.append(int(self.add(f"timed-{len(versions)}", 1, f"north/timed/{len(versions)}")["version"]))
+            manifest = json.loads(backup.communicate()[0])
+        self.run_lab("fault", "resume", "node:north-01")
+        self.assertEqual(
+            int(manifest.get("recordCount", 0)), sum(version <= int(manifest["snapshotMicros"]) for version in versions)
+        )
+
+
+if __name__ == "__main__":
+    unittest.main()
