@@ -6,6 +6,7 @@
 #include "lab/cluster/commands.h"
 #include "lab/drills/drills.h"
 #include "lab/workload/commands.h"
+#include "lab/workload/fill_command.h"
 #include "net/process_host.h"
 
 int main(int argc, char** argv) {
@@ -18,6 +19,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   twinstore::add_cluster_commands(app);
   twinstore::add_workload_command(app);
+  twinstore::add_fill_command(app);
   twinstore::add_check_command(app);
   twinstore::add_drill_command(app);
   twinstore::add_demo_command(app);

@@ -44,12 +44,18 @@ WorkloadSpec make_spec(const WorkloadArguments& arguments) {
   return spec;
 }
 
-// Returns after `duration_s` or the first SIGINT.
-void sleep_until_interrupted(double duration_s) {
+// Returns after `duration_s` or the first SIGINT. Each SIGUSR1 begins a phase.
+void run_phases(Workload& workload, double duration_s) {
   static std::atomic<bool> is_interrupted = false;
+  static std::atomic<int> signalled_phase_count = 0;
+  std::signal(SIGUSR1, [](int) { ++signalled_phase_count; });
   std::signal(SIGINT, [](int) { is_interrupted = true; });
   const auto end_time = std::chrono::steady_clock::now() + std::chrono::duration<double>(duration_s);
-  while (!is_interrupted && std::chrono::steady_clock::now() < end_time) std::this_thread::sleep_for(1ms);
+  spdlog::info("running for {} s", duration_s);
+  for (int phase_count = 0; !is_interrupted && std::chrono::steady_clock::now() < end_time;) {
+    if (phase_count < signalled_phase_count) workload.mark_phase(fmt::format("run-{}", ++phase_count + 1));
+    std::this_thread::sleep_for(1ms);
+  }
   std::signal(SIGINT, SIG_DFL);
 }
 
@@ -63,8 +69,7 @@ void run_workload(const WorkloadArguments& arguments) {
     get_value_or_exit(workload->preload());
   }
   workload->start("run");
-  spdlog::info("running for {} s", arguments.duration_s);
-  sleep_until_interrupted(arguments.duration_s);
+  run_phases(*workload, arguments.duration_s);
   workload->stop();
 
   // A failed read-back or history file still leaves results worth printing.
@@ -119,7 +124,9 @@ void add_workload_command(CLI::App& app) {
   command.add_option("--config", arguments->config_path,
                      "Any cluster's client.json, in place of the one in --dir");
   command.add_option("--file", arguments->spec_path, "A workload file, such as lab/workload/registry.toml");
-  command.add_option("--duration-s", arguments->duration_s, "How long arrivals last; SIGINT ends them early")
+  command
+      .add_option("--duration-s", arguments->duration_s,
+                  "How long arrivals last; SIGINT ends them early, and SIGUSR1 begins a phase")
       ->check(CLI::Range(0.0, 1e7))
       ->capture_default_str();
   command.add_option("--rate", arguments->rates[0], "Counter transactions per second");
