@@ -94,7 +94,7 @@ Result<> slow_target(const Fault& fault) {
   lab.link_mbit = options.link_mbit.value_or(lab.link_mbit);
   lab.link_rtt_ms = options.link_rtt_ms.value_or(lab.link_rtt_ms);
   return check_link_is_emulated(fault).and_then([&] { return validate_lab_options(lab); }).map([&] {
-    fault.cluster.get_link().set_shape({lab.link_mbit, lab.link_rtt_ms, lab.link_buffer_ms});
+    fault.cluster.get_link().set_shape(lab.get_link_shape());
   });
 }
 
@@ -108,8 +108,7 @@ Result<> heal_target(const Fault& fault) {
   LinkState& link = fault.cluster.get_link();
   const LabOptions& lab = fault.cluster.get_layout().manifest.options;
   for (const SiteId source : fault.target.link_directions) link.set_cut(source, false);
-  if (fault.target.link_directions.size() == 2)
-    link.set_shape({lab.link_mbit, lab.link_rtt_ms, lab.link_buffer_ms});
+  if (fault.target.link_directions.size() == 2) link.set_shape(lab.get_link_shape());
   return update_target_disks(fault, [](DiskFaults& faults) { faults = {}; });
 }
 

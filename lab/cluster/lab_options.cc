@@ -50,6 +50,12 @@ void visit_options(Visitor visit) {
   visit(OptionInfo{"link-rtt-ms", "Round trip time of the link", true}, &LabOptions::link_rtt_ms);
   visit(OptionInfo{"link-buffer-ms", "Buffer of the link, as the time that it takes to drain", true},
         &LabOptions::link_buffer_ms);
+  visit(OptionInfo{"link-jitter-ms", "Mean of a random extra delay in each direction of the link", true},
+        &LabOptions::link_jitter_ms);
+  visit(OptionInfo{"link-loss-percent", "Segments that cross the link only after a retransmission", true},
+        &LabOptions::link_loss_percent);
+  visit(OptionInfo{"pause-percent", "Share of the time for which each node is stopped, as by CPU steal"},
+        &LabOptions::pause_percent);
   visit(OptionInfo{"cpus", "Pin all processes to these CPUs, such as 0-7,16", true}, &LabOptions::cpus);
   visit(OptionInfo{"cpus-per-node", "Pin each node to this many of the CPUs; 0 is all", true},
         &LabOptions::cpus_per_node);
@@ -87,6 +93,9 @@ Result<> validate_lab_options(const LabOptions& options) {
   check_range("disks-per-node", options.disks_per_node, 1, 99);
   check_range("link-rtt-ms", options.link_rtt_ms, 0, 1e4);
   check_range("link-buffer-ms", options.link_buffer_ms, 1, 1e4);
+  check_range("link-jitter-ms", options.link_jitter_ms, 0, 1e3);
+  check_range("link-loss-percent", options.link_loss_percent, 0, 100);
+  check_range("pause-percent", options.pause_percent, 0, 90);
   if (options.link_mbit != 0) check_range("link-mbit", options.link_mbit, 0.01, 1e6);
   if (options.bypass_link && (options.link_mbit > 0 || options.link_rtt_ms > 0)) {
     return make_error(ErrorCode::kInvalidArgument, "--bypass-link excludes --link-mbit and --link-rtt-ms");

@@ -9,6 +9,7 @@
 namespace CLI {
 class App;
 }
+#include "lab/link/link_state.h"
 
 namespace twinstore {
 
@@ -31,9 +32,16 @@ struct LabOptions {
   double link_mbit = 0;
   double link_rtt_ms = 0;
   double link_buffer_ms = 100;
+  double link_jitter_ms = 0;
+  double link_loss_percent = 0;
+  double pause_percent = 0;
   std::string cpus;
   uint32_t cpus_per_node = 0;
   bool pin_event_loops = false;
+
+  [[nodiscard]] LinkShape get_link_shape() const {
+    return {link_mbit, link_rtt_ms, link_buffer_ms, link_jitter_ms, link_loss_percent};
+  }
 };
 
 // Adds one option per field to `command`, with the values in `options` as defaults.

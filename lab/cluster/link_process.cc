@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "lab/cluster/lab_layout.h"
+#include "lab/cluster/node_pauser.h"
 #include "lab/cluster/process_group.h"
 #include "lab/link/link_emulator.h"
 #include "lab/link/peer_socket.h"
@@ -86,6 +87,7 @@ Result<> run_link_process(const std::filesystem::path& directory, pid_t owner_pi
   std::ofstream("/proc/self/autogroup") << -10;
   const size_t cpu_count = parse_cpu_list({})->size();
   const LinkEmulator emulator(*link, *std::move(routes), std::clamp<size_t>(cpu_count / 4, 1, 8));
+  const std::vector<std::jthread> pausers = start_node_pausers(*layout);
 
   if (owner_pid == 0) {
     for (;;) pause();

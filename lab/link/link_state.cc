@@ -4,20 +4,34 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <random>
 
 #include "lab/posix.h"
 
 namespace twinstore {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 // A TCP segment with timestamps in a 1,500-byte MTU, and its headers and framing.
 constexpr size_t kSegmentPayloadBytes = 1448;
 constexpr size_t kSegmentOverheadBytes = 90;
 // A burst arrives as a whole, which delays its first byte by up to this much.
 constexpr double kBurstMicros = 100;
+constexpr Duration kMinRetransmissionTimeout = 200ms;
 
 Duration convert_millis(double millis) { return Duration(static_cast<int64_t>(millis * 1e6)); }
+
+// The jitter of a burst of `payload_bytes`, and its retransmission if a segment is lost.
+Duration draw_extra_delay(const LinkShape& shape, size_t payload_bytes) {
+  thread_local std::mt19937_64 random(std::random_device{}());
+  Duration delay = convert_millis(shape.jitter_ms * std::exponential_distribution()(random));
+  const size_t segment_count = payload_bytes / kSegmentPayloadBytes + 1;
+  if (std::binomial_distribution(segment_count, shape.loss_percent / 100)(random) > 0) {
+    // Later segments reveal a loss within a round trip. A short message waits for the timer.
+    delay += convert_millis(shape.rtt_ms) + (segment_count > 1 ? 0ms : kMinRetransmissionTimeout);
+  }
+  return delay;
+}
 
 }  // namespace
 
@@ -42,6 +56,8 @@ void LinkState::set_shape(const LinkShape& shape) {
   mbit_ = shape.mbit;
   rtt_ms_ = shape.rtt_ms;
   buffer_ms_ = shape.buffer_ms;
+  jitter_ms_ = shape.jitter_ms;
+  loss_percent_ = shape.loss_percent;
 }
 
 Duration LinkState::get_queue_delay(SiteId source) const {
@@ -77,7 +93,7 @@ LinkState::Transmission LinkState::transmit(SiteId source, size_t payload_bytes,
   do {
     departure = std::max(idle_at, sent_at) + send_time;
   } while (!direction.idle_at.compare_exchange_weak(idle_at, departure));
-  return {.arrival = departure + convert_millis(shape.rtt_ms / 2),
+  return {.arrival = departure + convert_millis(shape.rtt_ms / 2) + draw_extra_delay(shape, payload_bytes),
           .buffered_at = departure - convert_millis(shape.buffer_ms)};
 }
 

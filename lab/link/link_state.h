@@ -17,6 +17,10 @@ struct LinkShape {
   double rtt_ms = 0;
   // Size of each direction's buffer, as the time that a full buffer takes to drain.
   double buffer_ms = 100;
+  // The mean of an exponential extra delay of each burst. A connection's bytes stay in order.
+  double jitter_ms = 0;
+  // The share of segments that arrive only after a retransmission, which holds up their connection.
+  double loss_percent = 0;
 };
 
 // The settings, queue and counters of the emulated link. It lives in a shared file mapping, through which
@@ -38,7 +42,9 @@ class LinkState {
 
   // Bytes that are already queued keep their arrival times.
   void set_shape(const LinkShape& shape);
-  [[nodiscard]] LinkShape get_shape() const { return {mbit_, rtt_ms_, buffer_ms_}; }
+  [[nodiscard]] LinkShape get_shape() const {
+    return {mbit_, rtt_ms_, buffer_ms_, jitter_ms_, loss_percent_};
+  }
   void set_cut(SiteId source, bool is_cut) { directions_.at(source).is_cut = is_cut; }
   [[nodiscard]] bool is_cut(SiteId source) const { return directions_.at(source).is_cut; }
   // Bytes sent so far, TCP/IP and Ethernet headers included.
@@ -64,6 +70,8 @@ class LinkState {
   std::atomic<double> mbit_;
   std::atomic<double> rtt_ms_;
   std::atomic<double> buffer_ms_;
+  std::atomic<double> jitter_ms_;
+  std::atomic<double> loss_percent_;
   std::array<Direction, 2> directions_;
 };
 

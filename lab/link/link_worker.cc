@@ -99,11 +99,9 @@ void LinkWorker::run() {
     }
     for (const EndpointPointer& endpoint : std::exchange(ready_, {})) read_endpoint(endpoint);
     for (const SiteId site : {0, 1}) {
-      std::deque<Packet>& packets = in_flight_[site];
-      while (!packets.empty() && !link_.is_cut(site) && packets.front().arrival <= LinkState::get_time()) {
-        deliver_packet(packets.front());
-        packets.pop_front();
-      }
+      std::multimap<Time, Packet>& packets = in_flight_[site];
+      while (!packets.empty() && !link_.is_cut(site) && packets.begin()->first <= LinkState::get_time())
+        deliver_packet(packets.extract(packets.begin()).mapped());
     }
     closed_connections_.clear();
   }
@@ -116,7 +114,7 @@ void LinkWorker::wait_for_events() {
   if (!cut_off_.empty()) deadline = std::min(deadline, next_cut_check_);
   for (const SiteId site : {0, 1}) {
     if (in_flight_[site].empty()) continue;
-    deadline = std::min(deadline, link_.is_cut(site) ? next_cut_check_ : in_flight_[site].front().arrival);
+    deadline = std::min(deadline, link_.is_cut(site) ? next_cut_check_ : in_flight_[site].begin()->first);
   }
   const Duration timeout = std::max(deadline - now, Duration::zero());
   const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
@@ -213,8 +211,8 @@ Time LinkWorker::send_packet(Endpoint& source, Packet::Kind kind, std::string_vi
     return {};
   }
   const LinkState::Transmission transmission = link_.transmit(*source.site, bytes.size(), age);
-  packet.arrival = transmission.arrival - kDeliveryLead;
-  in_flight_[*source.site].push_back(std::move(packet));
+  source.last_arrival = std::max(source.last_arrival, transmission.arrival - kDeliveryLead);
+  in_flight_[*source.site].emplace(source.last_arrival, std::move(packet));
   return transmission.buffered_at;
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -36,6 +35,8 @@ class LinkWorker {
     std::optional<SiteId> site;
     // Bytes that crossed the link and that `socket` has not accepted yet.
     std::string unsent_bytes;
+    // Of the latest packet read from `socket`. No later one overtakes it.
+    Time last_arrival{};
     bool is_readable = false;
     bool has_hung_up = false;
     // In ready_, throttled_ or cut_off_, or read to its end.
@@ -60,7 +61,6 @@ class LinkWorker {
     Kind kind;
     EndpointPointer destination;
     std::string bytes;
-    Time arrival{};
   };
 
   static EndpointPointer share_endpoint(Endpoint& endpoint);
@@ -89,7 +89,8 @@ class LinkWorker {
   std::map<Connection*, std::shared_ptr<Connection>> connections_;
   // Closed connections, kept until no epoll event can name them.
   std::vector<std::shared_ptr<Connection>> closed_connections_;
-  std::array<std::deque<Packet>, 2> in_flight_;
+  // By arrival time.
+  std::array<std::multimap<Time, Packet>, 2> in_flight_;
   std::vector<EndpointPointer> ready_;
   // Endpoints that wait for buffer space, by the time at which they get it.
   std::multimap<Time, EndpointPointer> throttled_;

@@ -107,6 +107,24 @@ TEST_F(LinkTest, DelaysEachDirectionByHalfTheRoundTrip) {
   EXPECT_GE(LinkState::get_time() - start, 100ms - 2 * kPrecision);
 }
 
+TEST_F(LinkTest, JitterAndLossKeepAConnectionInOrder) {
+  link_->set_shape({.mbit = 100, .rtt_ms = 2, .jitter_ms = 5, .loss_percent = 5});
+  const SocketPair sockets = open_connection();
+  std::string text(1 << 20, '\0');
+  std::ranges::generate(text, std::minstd_rand(std::random_device()()));
+  const std::jthread sender([&] { send_text(sockets.dialer, text); });
+  EXPECT_TRUE(receive_text(sockets.target, text.size()) == text);
+}
+
+TEST_F(LinkTest, LostShortMessageWaitsForTheRetransmissionTimeout) {
+  const SocketPair sockets = open_connection();
+  link_->set_shape({.loss_percent = 100});
+  const Time start = LinkState::get_time();
+  send_text(sockets.dialer, "ping");
+  EXPECT_EQ(receive_text(sockets.target, 4), "ping");
+  EXPECT_GE(LinkState::get_time() - start, 200ms - kPrecision);
+}
+
 TEST_F(LinkTest, BulkTrafficDelaysAnotherConnection) {
   const SocketPair bulk = open_connection();
   const SocketPair live = open_connection();
