@@ -166,6 +166,16 @@ void TlsStream::start_socket() {
   fcntl(descriptor, F_SETFD, FD_CLOEXEC);
 }
 
+void TlsStream::enable_keepalive() {
+  const auto set_option = [this](int level, int name, int value) {
+    setsockopt(socket_.native_handle(), level, name, &value, sizeof(value));
+  };
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
 void TlsStream::wait_readable() {
   is_reading_ = true;
   socket_.async_wait(TcpSocket::wait_read, [self = shared_from_this()](const error_code& error) {

@@ -56,6 +56,9 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void write(std::string data);
   // Returns `size` bytes of output, which the caller fills before any other call.
   char* append_output(size_t size);
+  // Probes the other end every second while the connection is idle, and closes it after a reset or three
+  // unanswered probes. Requires a completed handshake.
+  void enable_keepalive();
   // Stops or resumes handle_data().
   void set_reading_paused(bool is_paused);
   // Sends close_notify after the queued output. Reading continues.
