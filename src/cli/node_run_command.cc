@@ -86,6 +86,8 @@ Result<int> run_node(const NodeArguments& arguments) {
 
   StorageOptions storage_options = make_storage_options(*config, *spec, *mode);
   storage_options.enable_fault_injection = arguments.enable_fault_injection;
+  const DescriptorBudget& descriptors = (*host)->get_descriptor_budget();
+  storage_options.open_table_count = descriptors.table_count_per_disk;
   const auto opener = create_directory_opener(loop, std::move(storage_options));
   if (arguments.enable_fault_injection) {
     if (const Result<> result = start_fault_injection(loop, *opener, *config); !result) {
@@ -98,9 +100,10 @@ Result<int> run_node(const NodeArguments& arguments) {
   NodeOptions node_options = make_node_options(config->topology, *spec);
   node_options.get_certificate_expiry = [tls = *tls] { return tls->get_expiry_seconds(); };
   Node node(std::move(node_options), loop, (*host)->get_transport(), *opener, (*host)->get_state_file());
-  const auto server =
-      HttpServer::start(loop, *tls, {.listen_address = config->get_listen_address(spec->client_address)},
-                        node.get_http_handler());
+  const auto server = HttpServer::start(loop, *tls,
+                                        {.listen_address = config->get_listen_address(spec->client_address),
+                                         .max_connections = descriptors.client_connection_count},
+                                        node.get_http_handler());
   if (!server) return tl::unexpected(server.error());
   if (arguments.event_loop_cpu) {
     if (const Result<> result = set_cpu_affinity({*arguments.event_loop_cpu}); !result)

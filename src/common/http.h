@@ -32,6 +32,8 @@ struct HttpResponse {
   int status = 200;
   HttpHeaders headers;
   std::string body;
+  // If set, it accounts for the memory of `body`, and the server keeps it until the body has been sent.
+  std::shared_ptr<void> memory = nullptr;
 };
 
 using HttpResponder = std::function<void(HttpResponse)>;

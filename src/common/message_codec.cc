@@ -25,14 +25,25 @@ void log_protobuf_message(protobuf::LogLevel level, const char* /*file*/, int /*
 [[maybe_unused]] protobuf::LogHandler* const kDefaultLogHandler =
     protobuf::SetLogHandler(log_protobuf_message);
 
-// Stops counting after kMaxElementCount.
-size_t count_top_level_fields(std::string_view body) {
-  protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
-                                       static_cast<int>(body.size()));
-  size_t count = 0;
-  while (count <= kMaxElementCount && protobuf::internal::WireFormatLite::SkipField(&input, input.ReadTag()))
-    ++count;
-  return count;
+// Adds the fields of the message at `input` to `count`, with those of its nested messages and of unknown
+// groups. It stops after kMaxElementCount, or at malformed input, which the parser then refuses.
+void count_fields(protobuf::io::CodedInputStream& input, const protobuf::Descriptor& type, size_t& count) {
+  using Format = protobuf::internal::WireFormatLite;
+  int group_depth = 0;
+  for (uint32_t tag = 0; count <= kMaxElementCount && (tag = input.ReadTag()) != 0; ++count) {
+    const Format::WireType wire_type = Format::GetTagWireType(tag);
+    const auto* field = group_depth > 0 ? nullptr : type.FindFieldByNumber(Format::GetTagFieldNumber(tag));
+    if (wire_type == Format::WIRETYPE_START_GROUP || wire_type == Format::WIRETYPE_END_GROUP) {
+      group_depth += wire_type == Format::WIRETYPE_START_GROUP ? 1 : -1;
+    } else if (wire_type == Format::WIRETYPE_LENGTH_DELIMITED && field != nullptr &&
+               field->message_type() != nullptr) {
+      const auto limit = input.ReadLengthAndPushLimit();
+      count_fields(input, *field->message_type(), count);
+      input.PopLimit(limit);
+    } else if (!Format::SkipField(&input, tag)) {
+      return;
+    }
+  }
 }
 
 // Returns the path of the first string field with invalid UTF-8, such as "mutations[2].key".
@@ -60,9 +71,16 @@ std::optional<std::string> find_invalid_string(std::string_view body, const prot
 
 Result<> decode_protobuf(std::string_view body, protobuf::Message& message) {
   if (body.size() > kMaxElementCount) {
-    if (auto valid = check_element_count(count_top_level_fields(body)); !valid) return valid;
+    protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
+                                         static_cast<int>(body.size()));
+    size_t count = 0;
+    count_fields(input, *message.GetDescriptor(), count);
+    if (auto valid = check_element_count(count); !valid) return valid;
   }
-  if (message.ParseFromArray(body.data(), static_cast<int>(body.size()))) return {};
+  if (message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+    message.DiscardUnknownFields();
+    return {};
+  }
   if (const auto path = find_invalid_string(body, *message.GetDescriptor())) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not valid UTF-8", *path);
   }

@@ -4,6 +4,9 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <utility>
+
+#include "common/ids.h"
 
 namespace twinstore {
 
@@ -38,6 +41,11 @@ class Runtime {
   // This is the only method that other threads may call.
   virtual void post(Task task) = 0;
   virtual void schedule(Duration delay, Task task) = 0;
+  // Runs and destroys `work`, which shares no state with the loop, on another thread. Then posts `done`.
+  virtual void run_in_worker(WorkClass /*work_class*/, Task work, Task done) {
+    std::exchange(work, nullptr)();
+    post(std::move(done));
+  }
 
   [[nodiscard]] virtual LoopLoad get_load() const { return {}; }
 };

@@ -15,13 +15,11 @@ constexpr double kLightShare = 0.5;
 
 }  // namespace
 
-void AcceptBacklog::push_task(uint32_t source_hash, Task task) {
+void AcceptBacklog::push_task(uint32_t source_hash, Task task, std::function<bool()> is_abandoned) {
   const Time now = runtime_.now();
   decay_counts(now);
-  if (light_entries_.size() + ranked_entries_.size() == kMaxTaskCount)
-    drop_oldest_entry(ranked_entries_.empty() ? light_entries_ : ranked_entries_);
   ++sources_[source_hash].arrival_count;
-  Entry entry{now, source_hash, std::move(task)};
+  Entry entry{now, source_hash, std::move(task), std::move(is_abandoned)};
   if (!is_light(source_hash)) return add_ranked_entry(++entry_count_, std::move(entry));
   light_entries_.emplace(++entry_count_, std::move(entry));
 }
@@ -44,8 +42,13 @@ AcceptBacklog::Entry AcceptBacklog::take_entry(Entries& entries, Entries::iterat
   return std::move(entries.extract(position).mapped());
 }
 
-void AcceptBacklog::drop_oldest_entry(Entries& entries) {
-  record_close(take_entry(entries, entries.begin()).source_hash);
+void AcceptBacklog::drop_abandoned_tasks() {
+  for (Entries* entries : {&light_entries_, &ranked_entries_}) {
+    for (auto next = entries->begin(); next != entries->end();) {
+      if (const auto entry = next++; entry->second.is_abandoned())
+        record_close(take_entry(*entries, entry).source_hash);
+    }
+  }
 }
 
 void AcceptBacklog::record_close(uint32_t source_hash) {
@@ -66,10 +69,6 @@ void AcceptBacklog::decay_counts(Time now) {
 
 void AcceptBacklog::run_next_task() {
   const Time now = runtime_.now();
-  for (Entries* entries : {&light_entries_, &ranked_entries_}) {
-    while (!entries->empty() && now - entries->begin()->second.arrival_time >= kMaxWait)
-      drop_oldest_entry(*entries);
-  }
   // A storm's first connections arrive before any has closed.
   while (!light_entries_.empty() && !is_light(light_entries_.begin()->second.source_hash)) {
     const uint64_t number = light_entries_.begin()->first;
@@ -80,7 +79,7 @@ void AcceptBacklog::run_next_task() {
   const Entry entry = has_light_task() ? take_entry(light_entries_, light_entries_.begin())
                                        : take_entry(ranked_entries_, select_ranked_entry(now));
   ++sources_[entry.source_hash].handshake_count;
-  entry.task();
+  entry.is_abandoned() ? record_close(entry.source_hash) : entry.task();
 }
 
 AcceptBacklog::Entries::iterator AcceptBacklog::select_ranked_entry(Time now) {

@@ -20,28 +20,29 @@ namespace twinstore {
 class AcceptBacklog {
  public:
   static constexpr Duration kMaxRecentWait = 200ms;
-  // Beyond either limit the oldest tasks are dropped, which closes their connections.
-  static constexpr Duration kMaxWait = 3s;
-  static constexpr size_t kMaxTaskCount = 4096;
   // In this period each source has each rank once.
   static constexpr Duration kRotationPeriod = 120s;
 
   explicit AcceptBacklog(const Runtime& runtime) : runtime_(runtime) {}
 
-  // `source_hash` is a uniform hash of the source address.
-  void push_task(uint32_t source_hash, Task task);
+  // `source_hash` is a uniform hash of the source address. A task is dropped only if `is_abandoned` says that
+  // its client has closed the connection.
+  void push_task(uint32_t source_hash, Task task, std::function<bool()> is_abandoned);
+  void drop_abandoned_tasks();
   // Call when an accepted connection ends.
   void record_close(uint32_t source_hash);
-  // Runs the first task that has not expired, if any.
+  // Runs the first task, if any, unless it is abandoned.
   void run_next_task();
   [[nodiscard]] bool has_light_task() const { return !light_entries_.empty(); }
-  [[nodiscard]] bool is_empty() const { return light_entries_.empty() && ranked_entries_.empty(); }
+  [[nodiscard]] size_t get_size() const { return light_entries_.size() + ranked_entries_.size(); }
+  [[nodiscard]] bool is_empty() const { return get_size() == 0; }
 
  private:
   struct Entry {
     Time arrival_time;
     uint32_t source_hash;
     Task task;
+    std::function<bool()> is_abandoned;
   };
   struct SourceCounts {
     double arrival_count = 0;
@@ -54,7 +55,6 @@ class AcceptBacklog {
   [[nodiscard]] bool is_light(uint32_t source_hash) const;
   void add_ranked_entry(uint64_t number, Entry entry);
   Entry take_entry(Entries& entries, Entries::iterator position);
-  void drop_oldest_entry(Entries& entries);
   void decay_counts(Time now);
   Entries::iterator select_ranked_entry(Time now);
 

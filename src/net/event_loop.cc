@@ -7,11 +7,15 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <tuple>
 #include <vector>
+
+#include "common/cpu_affinity.h"
 
 namespace twinstore {
 namespace {
@@ -147,6 +151,11 @@ struct EventLoop::State {
   uint64_t next_timer_sequence = 0;
   Time armed_deadline = Time::max();
 
+  // One thread each, started on demand. They would otherwise inherit the CPU of a pinned loop.
+  std::optional<asio::thread_pool> counter_worker;
+  std::optional<asio::thread_pool> background_worker;
+  const std::vector<int> worker_cpus = get_cpu_affinity();
+
   std::list<asio::signal_set> signal_sets;
   std::mt19937_64 generator = make_generator();
   LoopLoad load;
@@ -159,6 +168,8 @@ EventLoop::EventLoop() : state_(std::make_unique<State>()) {
 EventLoop::~EventLoop() {
   // A task's destructor may post another task, so tasks are destroyed while the state is intact.
   State& state = *state_;
+  state.counter_worker.reset();
+  state.background_worker.reset();
   while (!state.tasks.empty() || !state.end_of_turn_tasks.empty() || !state.foreign_tasks.empty() ||
          !state.timers.empty()) {
     std::exchange(state.tasks, {});
@@ -221,6 +232,15 @@ void EventLoop::post_at_end_of_turn(Task task) {
 }
 
 void EventLoop::schedule(Duration delay, Task task) { state_->add_timer(delay, std::move(task)); }
+
+void EventLoop::run_in_worker(WorkClass work_class, Task work, Task done) {
+  auto& worker = work_class == WorkClass::kCounter ? state_->counter_worker : state_->background_worker;
+  if (!worker) asio::post(worker.emplace(1), [this] { std::ignore = set_cpu_affinity(state_->worker_cpus); });
+  asio::post(*worker, [this, work = std::move(work), done = std::move(done)]() mutable {
+    std::exchange(work, nullptr)();
+    post(std::exchange(done, nullptr));
+  });
+}
 
 LoopLoad EventLoop::get_load() const { return state_->load; }
 

@@ -39,6 +39,7 @@ class EventLoop final : public Runtime {
   // Safe from any thread for as long as this object exists, also after run() has returned.
   void post(Task task) override;
   void schedule(Duration delay, Task task) override;
+  void run_in_worker(WorkClass work_class, Task work, Task done) override;
   [[nodiscard]] LoopLoad get_load() const override;
 
  private:

@@ -22,8 +22,8 @@ void HandshakeQueue::push_task(Task task) {
   schedule_tasks();
 }
 
-void HandshakeQueue::push_accept_task(uint32_t source_hash, Task task) {
-  accept_backlog_.push_task(source_hash, std::move(task));
+void HandshakeQueue::push_accept_task(uint32_t source_hash, Task task, std::function<bool()> is_abandoned) {
+  accept_backlog_.push_task(source_hash, std::move(task), std::move(is_abandoned));
   schedule_tasks();
 }
 

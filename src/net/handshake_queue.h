@@ -18,9 +18,9 @@ class HandshakeQueue {
       : loop_(loop), get_load_(std::move(get_load)), accept_backlog_(loop) {}
   // For a step of a handshake. These run first, in order.
   void push_task(Task task);
-  // For a task that starts the handshake of a client's connection. It may be dropped.
-  void push_accept_task(uint32_t source_hash, Task task);
-  void record_close(uint32_t source_hash) { accept_backlog_.record_close(source_hash); }
+  // For a task that starts the handshake of a client's connection. See AcceptBacklog::push_task().
+  void push_accept_task(uint32_t source_hash, Task task, std::function<bool()> is_abandoned);
+  [[nodiscard]] AcceptBacklog& get_accept_backlog() { return accept_backlog_; }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
  private:

@@ -8,6 +8,8 @@
 namespace twinstore {
 namespace {
 
+constexpr Duration kLimitCheckInterval = 10ms;
+
 class TlsHttpServer final : public HttpServer {
  public:
   TlsHttpServer(EventLoop& loop, std::shared_ptr<TlsContext> tls, HttpServerOptions options,
@@ -30,20 +32,35 @@ class TlsHttpServer final : public HttpServer {
  private:
   void queue_connection(AcceptedSocket accepted) {
     const uint32_t source_hash = accepted.hash_source_address();
+    const auto socket = std::make_shared<AcceptedSocket>(std::move(accepted));
     handshake_queue_.push_accept_task(
-        source_hash, [this, source_hash, socket = std::make_shared<AcceptedSocket>(std::move(accepted))] {
-          if (socket->is_closed_by_peer()) return handshake_queue_.record_close(source_hash);
-          start_connection(socket->release_socket(state_.loop.get_io_context()), source_hash);
-        });
+        source_hash,
+        [this, source_hash, socket] {
+          std::make_shared<HttpServerConnection>(state_, source_hash)
+              ->start(*tls_, socket->release_socket(state_.loop.get_io_context()));
+        },
+        [socket] { return socket->is_closed_by_peer(); });
+    enforce_connection_limit();
   }
 
-  void start_connection(TcpSocket socket, uint32_t source_hash) {
-    if (state_.connections.size() >= state_.options.max_connections) {
-      const auto evicted = std::ranges::find_if(state_.connections, &HttpServerConnection::is_evictable);
-      if (evicted == state_.connections.end()) return;
-      (*evicted)->close();
+  // The count may exceed the limit by one, which shows that a client is waiting.
+  void enforce_connection_limit() {
+    const size_t limit = state_.options.max_connections;
+    const size_t waiting_count = handshake_queue_.get_accept_backlog().get_size();
+    const auto is_full = [&] { return state_.connections.size() + waiting_count > limit; };
+    if (is_full()) {
+      const auto idle = std::ranges::find_if(
+          state_.connections, [now = state_.loop.now()](const auto& entry) { return entry->is_idle(now); });
+      if (idle != state_.connections.end()) (*idle)->close();
     }
-    std::make_shared<HttpServerConnection>(state_, source_hash)->start(*tls_, std::move(socket));
+    state_.is_full = is_full();
+    const bool is_paused = state_.is_full || 2 * waiting_count > limit;
+    listener_.set_paused(is_paused);
+    if (!is_paused || std::exchange(is_limit_check_pending_, true)) return;
+    state_.loop.schedule(kLimitCheckInterval, lifetime_.bind([this] {
+      is_limit_check_pending_ = false;
+      enforce_connection_limit();
+    }));
   }
 
   void close_timed_out_connections() {
@@ -52,6 +69,7 @@ class TlsHttpServer final : public HttpServer {
       HttpServerConnection& connection = **position++;
       if (connection.has_timed_out(now)) connection.close();
     }
+    handshake_queue_.get_accept_backlog().drop_abandoned_tasks();
     const Duration interval = std::min(state_.options.progress_timeout, state_.options.idle_timeout) / 10;
     state_.loop.schedule(interval, lifetime_.bind([this] { close_timed_out_connections(); }));
   }
@@ -60,6 +78,7 @@ class TlsHttpServer final : public HttpServer {
   HandshakeQueue handshake_queue_;
   HttpServerState state_;
   TcpListener listener_;
+  bool is_limit_check_pending_ = false;
   Lifetime lifetime_;
 };
 

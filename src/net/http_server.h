@@ -12,11 +12,14 @@ namespace twinstore {
 struct HttpServerOptions {
   // host:port. Port 0 selects a free one.
   std::string listen_address;
-  // At the limit, a new connection replaces the one that has been idle longest.
-  size_t max_connections = 16384;
+  // Includes those that wait for their handshake, which may be half. At the limit a new connection replaces
+  // one that has been idle for `min_idle_time`, or one that has just been answered. Until then it waits.
+  size_t max_connections = 20480;
+  Duration min_idle_time = 2s;
   size_t max_header_bytes = size_t{16} << 10;
   size_t max_body_bytes = kMaxRequestBytes;
-  // The sum over all connections of request bodies being received or handled, and of unsent responses.
+  // The sum over all connections of request bodies being received or handled, and of unsent responses
+  // without HttpResponse::memory.
   size_t max_buffered_bytes = size_t{512} << 20;
   // Between requests.
   Duration idle_timeout = 300s;

@@ -48,7 +48,7 @@ void HttpServerConnection::start(const TlsContext& tls, TcpSocket socket) {
 void HttpServerConnection::close() {
   if (std::exchange(is_closed_, true)) return;
   stream_->close();
-  server_.handshake_queue.record_close(source_hash_);
+  server_.handshake_queue.get_accept_backlog().record_close(source_hash_);
   set_buffered_bytes(0);
   server_.connections.erase(position_);
 }
@@ -57,7 +57,8 @@ void HttpServerConnection::handle_close(const std::string&) { close(); }
 
 void HttpServerConnection::enter_phase(Phase phase, Duration timeout) {
   phase_ = phase;
-  deadline_ = server_.loop.now() + timeout;
+  phase_start_time_ = server_.loop.now();
+  deadline_ = phase_start_time_ + timeout;
   transferred_bytes_at_deadline_ = stream_->get_received_bytes() + stream_->get_sent_bytes();
 }
 
@@ -72,15 +73,29 @@ bool HttpServerConnection::has_timed_out(Time now) {
   return now > deadline_;
 }
 
+bool HttpServerConnection::is_idle(Time now) const {
+  const bool is_in_handshake =
+      !stream_->is_established() && (stream_->is_handshake_queued() || stream_->get_received_bytes() > 0);
+  return (phase_ == Phase::kHead || phase_ == Phase::kClosing) && stream_->get_unsent_bytes() == 0 &&
+         !is_in_handshake && now - phase_start_time_ >= server_.options.min_idle_time;
+}
+
 bool HttpServerConnection::has_buffer_space(size_t byte_count) const {
   const size_t limit = server_.options.max_buffered_bytes;
   return byte_count == 0 || server_.buffered_bytes - buffered_bytes_ + byte_count <=
                                 (byte_count <= kSmallBodyBytes ? limit : limit - limit / 4);
 }
 
+// Other methods need no body, and some of them no token.
+size_t HttpServerConnection::get_max_body_bytes() const {
+  return parser_->message.method == "POST" ? server_.options.max_body_bytes : kSmallBodyBytes;
+}
+
 void HttpServerConnection::set_buffered_bytes(size_t byte_count) {
   server_.buffered_bytes += byte_count - std::exchange(buffered_bytes_, byte_count);
 }
+
+void HttpServerConnection::handle_handshake() { enter_phase(Phase::kHead, server_.options.progress_timeout); }
 
 void HttpServerConnection::handle_data(std::string_view data) {
   if (phase_ == Phase::kClosing) return;
@@ -125,8 +140,7 @@ void HttpServerConnection::handle_head() {
     return write_response(make_invalid_response(400, "transfer-encoding must be chunked"), false);
   }
   const uint64_t body_size = parser_->content_length().value_or(0);
-  if (body_size > options.max_body_bytes)
-    return refuse_request(make_too_large_response(options.max_body_bytes));
+  if (body_size > get_max_body_bytes()) return refuse_request(make_too_large_response(get_max_body_bytes()));
   if (!has_buffer_space(body_size)) return refuse_request(make_busy_response(options.max_buffered_bytes));
   auto decision = server_.handler.accept_request(parser_->message);
   if (!decision) return refuse_request(std::move(decision.error()));
@@ -158,8 +172,8 @@ void HttpServerConnection::handle_body_progress() {
                           parser_->is_done() && parser_->keep_alive());
   }
   // A chunked body's size is known only as it arrives.
-  if (body.size() > options.max_body_bytes)
-    return write_response(make_too_large_response(options.max_body_bytes), false);
+  if (body.size() > get_max_body_bytes())
+    return write_response(make_too_large_response(get_max_body_bytes()), false);
   if (body.size() > buffered_bytes_) {
     if (!has_buffer_space(body.size()))
       return write_response(make_busy_response(options.max_buffered_bytes), false);
@@ -176,6 +190,7 @@ void HttpServerConnection::handle_body_progress() {
 }
 
 void HttpServerConnection::write_response(HttpResponse response, bool is_keep_alive) {
+  is_keep_alive = is_keep_alive && !server_.is_full;
   const bool has_body = parser_->message.method != "HEAD";
   const auto reason = http::obsolete_reason(http::int_to_status(response.status));
   std::string head;
@@ -189,7 +204,8 @@ void HttpServerConnection::write_response(HttpResponse response, bool is_keep_al
 
   parser_.reset();
   body_handler_ = nullptr;
-  set_buffered_bytes(stream_->get_unsent_bytes());
+  response_memory_ = std::move(response.memory);
+  set_buffered_bytes(response_memory_ ? 0 : stream_->get_unsent_bytes());
   enter_phase(is_keep_alive ? Phase::kResponding : Phase::kClosing, server_.options.progress_timeout);
   if (is_keep_alive) return;
   stream_->finish_output();
@@ -197,9 +213,10 @@ void HttpServerConnection::write_response(HttpResponse response, bool is_keep_al
 }
 
 void HttpServerConnection::handle_drain() {
-  if (phase_ == Phase::kClosing) set_buffered_bytes(0);
-  if (phase_ != Phase::kResponding) return;
+  if (phase_ < Phase::kResponding) return;
   set_buffered_bytes(0);
+  response_memory_.reset();
+  if (phase_ == Phase::kClosing) return;
   enter_phase(Phase::kHead, server_.options.idle_timeout);
   if (!unparsed_.empty()) parse_input(std::exchange(unparsed_, {}));
   if (phase_ < Phase::kHandling || unparsed_.empty()) stream_->set_reading_paused(false);

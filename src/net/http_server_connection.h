@@ -18,6 +18,8 @@ struct HttpServerState {
   HandshakeQueue& handshake_queue;
   // Counted against HttpServerOptions::max_buffered_bytes.
   size_t buffered_bytes = 0;
+  // A client waits for room under HttpServerOptions::max_connections.
+  bool is_full = false;
   // Owns the connections, least recently active first.
   std::list<std::shared_ptr<HttpServerConnection>> connections;
 };
@@ -35,8 +37,8 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   // Removes the connection from HttpServerState::connections, which may destroy it.
   void close();
   [[nodiscard]] bool has_timed_out(Time now);
-  // Whether closing it interrupts no admitted request.
-  [[nodiscard]] bool is_evictable() const { return phase_ == Phase::kHead || phase_ == Phase::kClosing; }
+  // Whether it has no request, and has waited for its client for HttpServerOptions::min_idle_time.
+  [[nodiscard]] bool is_idle(Time now) const;
 
  private:
   enum class Phase : uint8_t {
@@ -51,6 +53,7 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
     kClosing,
   };
 
+  void handle_handshake() override;
   void handle_data(std::string_view data) override;
   void handle_drain() override;
   void handle_close(const std::string& reason) override;
@@ -62,6 +65,7 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   void write_response(HttpResponse response, bool is_keep_alive);
   void enter_phase(Phase phase, Duration timeout);
   void set_buffered_bytes(size_t byte_count);
+  [[nodiscard]] size_t get_max_body_bytes() const;
   [[nodiscard]] bool has_buffer_space(size_t byte_count) const;
 
   HttpServerState& server_;
@@ -72,10 +76,13 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   std::unique_ptr<HttpParser<true>> parser_;
   HttpHandler::BodyHandler body_handler_;
   std::optional<HttpResponse> refusal_;
+  // HttpResponse::memory of the response being sent.
+  std::shared_ptr<void> response_memory_;
   std::string unparsed_;
   size_t buffered_bytes_ = 0;
   size_t skipped_bytes_ = 0;
   Phase phase_ = Phase::kHead;
+  Time phase_start_time_{};
   Time deadline_{};
   uint64_t transferred_bytes_at_deadline_ = 0;
   bool is_closed_ = false;

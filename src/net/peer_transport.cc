@@ -15,8 +15,6 @@ constexpr Duration kMeanRedialDelay = 100ms;
 constexpr Duration kLogInterval = 10s;
 // A refused process dials again well within this time.
 constexpr Duration kMaxRefusalGap = 3s;
-// Several times the 3,000 lanes that the largest topology can open at once.
-constexpr size_t kMaxConnectionCount = 12000;
 
 // The state of one lane to one peer. Both ends share one connection, even if they dial at the same time:
 // TCP's acknowledgements then travel with the replies, which halves the packets (journal/scale.md).
@@ -138,7 +136,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   }
 
   void accept_connection(TcpSocket socket) {
-    if (connections_.size() >= kMaxConnectionCount) return log_warning(0, "too many connections");
+    if (connections_.size() >= options_.max_connection_count) return log_warning(0, "too many connections");
     create_connection().accept(handshake_queue_, *tls_, std::move(socket));
   }
 

@@ -21,6 +21,8 @@ struct PeerTransportOptions {
   Duration stall_timeout = 1s;
   // Per peer and lane: send() drops a message if this many bytes are already queued.
   size_t max_queued_bytes = size_t{64} << 20;
+  // Further connections that peers dial are closed.
+  size_t max_connection_count = 12000;
 };
 
 // The production Transport: length-prefixed protobuf over mutual TLS 1.3.

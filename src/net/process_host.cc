@@ -16,26 +16,32 @@
 
 namespace twinstore {
 
-void raise_open_file_limit() {
+size_t raise_open_file_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   if (setrlimit(RLIMIT_NOFILE, &limit) != 0)
     spdlog::warn("cannot raise RLIMIT_NOFILE: {}", get_errno_message());
+  getrlimit(RLIMIT_NOFILE, &limit);
   constexpr rlim_t kReservedDescriptorCount = 65536;
   close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kReservedDescriptorCount) - 1));
+  return limit.rlim_cur;
 }
 
 Result<std::unique_ptr<ProcessHost>> ProcessHost::start(const ProcessConfig& config) {
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>(config.name, std::make_shared<spdlog::sinks::stderr_sink_mt>()));
-  raise_open_file_limit();
+  const NodeSpec* node = config.topology.find_node(config.name);
+  const Result<DescriptorBudget> descriptor_budget = divide_descriptors(
+      raise_open_file_limit(), config.topology.list_processes().size(), node ? node->disks.size() : 0);
+  if (!descriptor_budget) return tl::unexpected(descriptor_budget.error());
   // Everything that the process stores is private.
   umask(S_IRWXG | S_IRWXO);
   // A closed log pipe must not end the process.
   std::signal(SIGPIPE, SIG_IGN);
 
   std::unique_ptr<ProcessHost> host(new ProcessHost(get_tls_files(config.directory)));
+  host->descriptor_budget_ = *descriptor_budget;
   EventLoop& loop = host->loop_;
   loop.handle_signal(SIGHUP, [self = host.get()] { self->reload_certificates(); });
   for (const int signal_number : {SIGTERM, SIGINT})
@@ -47,7 +53,8 @@ Result<std::unique_ptr<ProcessHost>> ProcessHost::start(const ProcessConfig& con
                                 {.id = process.id,
                                  .cluster_id = config.cluster_id,
                                  .listen_address = config.get_listen_address(process.peer_address),
-                                 .dial_overrides = config.dial_overrides});
+                                 .dial_overrides = config.dial_overrides,
+                                 .max_connection_count = descriptor_budget->peer_connection_count});
   });
   if (!transport) return tl::unexpected(transport.error());
   host->transport_ = std::move(*transport);

@@ -5,6 +5,7 @@
 
 #include "common/process_config.h"
 #include "common/state_file.h"
+#include "net/descriptor_budget.h"
 #include "net/event_loop.h"
 #include "net/peer_transport.h"
 
@@ -20,6 +21,7 @@ class ProcessHost {
   EventLoop& get_loop() { return loop_; }
   PeerTransport& get_transport() { return *transport_; }
   StateFile& get_state_file() { return *state_file_; }
+  [[nodiscard]] const DescriptorBudget& get_descriptor_budget() const { return descriptor_budget_; }
   // Loads the process's credentials for `role`, and reloads them on SIGHUP.
   Result<std::shared_ptr<TlsContext>> load_tls_context(TlsRole role);
 
@@ -32,6 +34,7 @@ class ProcessHost {
   void reload_certificates();
 
   TlsFiles tls_files_;
+  DescriptorBudget descriptor_budget_;
   EventLoop loop_;
   std::vector<std::shared_ptr<TlsContext>> tls_contexts_;
   std::unique_ptr<PeerTransport> transport_;
@@ -40,7 +43,7 @@ class ProcessHost {
 
 // Raises the soft RLIMIT_NOFILE to the hard limit, and grows the kernel's descriptor table. Call it before
 // starting threads: afterwards each doubling of the table blocks the caller for tens of milliseconds
-// (journal/throughput.md).
-void raise_open_file_limit();
+// (journal/throughput.md). Returns the soft limit.
+size_t raise_open_file_limit();
 
 }  // namespace twinstore

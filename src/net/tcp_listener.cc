@@ -1,5 +1,6 @@
 #include "net/tcp_listener.h"
 
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include "common/address.h"
@@ -10,6 +11,8 @@ namespace {
 
 using boost::asio::ip::tcp;
 
+// The kernel keeps a connection this long while it has sent nothing, so that it takes no descriptor.
+constexpr int kSilenceSeconds = 10;
 constexpr int kAcceptsPerTurn = 128;
 constexpr Duration kAcceptRetryDelay = 250ms;
 
@@ -28,6 +31,7 @@ Result<> TcpListener::listen(const std::string& address) {
     acceptor_.set_option(tcp::acceptor::reuse_address(true));
     acceptor_.non_blocking(true);
     acceptor_.bind(endpoint);
+    setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kSilenceSeconds, sizeof(int));
     acceptor_.listen();
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, error.code().message());
@@ -41,8 +45,15 @@ void TcpListener::wait_for_connections() {
                        lifetime_.bind([this](const boost::system::error_code&) { accept_connections(); }));
 }
 
+void TcpListener::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (!is_paused && std::exchange(is_stopped_, false)) wait_for_connections();
+}
+
 void TcpListener::accept_connections() {
   for (int count = 0; count < kAcceptsPerTurn; ++count) {
+    is_stopped_ = is_paused_;
+    if (is_stopped_) return;
     tcp::endpoint source;
     auto size = static_cast<socklen_t>(source.capacity());
     const int descriptor = accept4(acceptor_.native_handle(), source.data(), &size, SOCK_CLOEXEC);

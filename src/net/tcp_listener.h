@@ -16,6 +16,8 @@ class TcpListener {
 
   // `address` is host:port.
   Result<> listen(const std::string& address);
+  // While it is paused, new connections wait in the kernel. The handler may call it.
+  void set_paused(bool is_paused);
   [[nodiscard]] uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
 
  private:
@@ -25,6 +27,9 @@ class TcpListener {
   EventLoop& loop_;
   boost::asio::ip::tcp::acceptor acceptor_;
   Handler handler_;
+  bool is_paused_ = false;
+  // It has seen the pause, and has no wait pending.
+  bool is_stopped_ = false;
   Lifetime lifetime_;
 };
 

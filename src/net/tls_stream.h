@@ -72,6 +72,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   // These count bytes on the socket, handshake included.
   [[nodiscard]] uint64_t get_received_bytes() const { return received_bytes_; }
   [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
+  [[nodiscard]] bool is_established() const { return is_established_; }
   // Whether the next handshake step waits for this process, not for the other end.
   [[nodiscard]] bool is_handshake_queued() const { return is_handshake_queued_; }
   // Whether a read has found the socket closed or reset.

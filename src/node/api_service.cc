@@ -16,6 +16,8 @@ namespace protobuf = google::protobuf;
 
 constexpr Duration kDefaultTimeout = 3s;
 constexpr Duration kMaxTimeout = 60s;
+// Any token may make a read-only admin call, and a controller then parses it on its event loop.
+constexpr size_t kMaxReadOnlyAdminBytes = size_t{64} << 10;
 
 // The part of `timeout` that is left for the reply to reach the client. Batch work and reports get more,
 // because without counters they may keep the event loop 100 ms behind.
@@ -64,35 +66,6 @@ HttpResponse make_method_refusal(const HttpRequest& head, const char* allowed_me
                            {{"allow", allowed_method}});
 }
 
-HttpResponse make_success_response(Codec codec, std::string body) {
-  HttpResponse response{.body = std::move(body)};
-  response.headers.emplace_back("content-type", get_content_type(codec));
-  return response;
-}
-
-template <typename Response>
-Completion<Response> make_completion(Codec codec, std::shared_ptr<AdmissionController::Ticket> ticket,
-                                     HttpResponder& respond) {
-  return [codec, ticket = std::move(ticket), respond = std::move(respond)](Result<Response> result) {
-    if (!result) return respond(make_error_response(result.error()));
-    HttpResponse response = make_success_response(codec, encode_message(*result, codec));
-    if constexpr (requires { result->records(); })
-      ticket->charge(result->records_size(), response.body.size());
-    respond(std::move(response));
-  };
-}
-
-template <typename Request>
-Result<> parse_request(std::string_view body, Codec codec, const ClusterMap& map, Request& request) {
-  if (auto decoded = decode_message(body, codec, request); !decoded) return decoded;
-  return validate_request(request, map);
-}
-
-std::unique_ptr<protobuf::Message> create_message(const protobuf::Descriptor* type) {
-  return std::unique_ptr<protobuf::Message>(
-      protobuf::MessageFactory::generated_factory()->GetPrototype(type)->New());
-}
-
 v1::GetRoutesResponse list_owners(const ClusterMap& map) {
   v1::GetRoutesResponse routes;
   routes.set_revision(map.get_revision());
@@ -117,11 +90,13 @@ v1::GetRoutesResponse list_owners(const ClusterMap& map) {
 }  // namespace
 
 ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
-                       AdmissionController& admission, StatisticsSource& statistics)
+                       AdmissionController& admission, const MemoryBudget& memory,
+                       StatisticsSource& statistics)
     : runtime_(runtime),
       backend_(backend),
       admin_forwarder_(admin_forwarder),
       admission_(admission),
+      memory_(memory),
       statistics_(statistics) {
   const auto add_route = [this](const protobuf::MethodDescriptor* method, Handler handler, wire::Role role,
                                 bool needs_admission) {
@@ -173,27 +148,28 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
          fmt::format("Content-Type is {}; expected one of {}", quote_text(content_type), supported)},
         {{"accept-post", supported}}));
   }
-  Result<Call> call = parse_call(head, route->second, *codec);
+  Result<CallPointer> call = parse_call(head, route->second, *codec);
   if (!call) return tl::unexpected(make_error_response(call.error()));
 
   return [this, handler = route->second.handler, call = std::move(*call)](std::string body,
                                                                           HttpResponder respond) {
-    if (!call.ticket || !call.ticket->is_paced()) return run_handler(handler, call, body, respond);
-    call.ticket->wait_for_start([this, handler, call, body = std::move(body),
-                                 respond = std::move(respond)](const Result<>& started) mutable {
-      if (!started) return respond(make_error_response(started.error()));
-      run_handler(handler, call, body, respond);
-    });
+    call->respond = std::move(respond);
+    if (!call->ticket || !call->ticket->is_paced()) return start_call(handler, call, std::move(body));
+    call->ticket->wait_for_start(
+        [this, handler, call, body = std::move(body)](const Result<>& started) mutable {
+          started ? start_call(handler, call, std::move(body)) : call->send_error(started.error());
+        });
   };
 }
 
-void ApiService::run_handler(Handler handler, const Call& call, std::string_view body,
-                             HttpResponder& respond) {
-  const Result<> started =
-      runtime_.now() < call.context.deadline
-          ? (this->*handler)(call, body, respond)
-          : make_error(ErrorCode::kUnavailable, "Connect-Timeout-Ms elapsed before the body arrived");
-  if (!started) respond(make_error_response(started.error()));
+void ApiService::start_call(Handler handler, const CallPointer& call, std::string body) {
+  call->decode_request(std::move(body), lifetime_.bind([this, handler, call](RpcCall::Message& request) {
+    const Result<> started =
+        runtime_.now() < call->context.deadline
+            ? (this->*handler)(*call, request)
+            : make_error(ErrorCode::kUnavailable, "Connect-Timeout-Ms elapsed before the body arrived");
+    if (!started) call->send_error(started.error());
+  }));
 }
 
 tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_request(
@@ -238,7 +214,8 @@ HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view pa
 }
 
 // Every decision that is made from the headers, before the body is buffered.
-Result<ApiService::Call> ApiService::parse_call(const HttpRequest& head, const Route& route, Codec codec) {
+Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, const Route& route,
+                                                       Codec codec) {
   auto credential = authenticator_.authenticate(head.headers, backend_.get_map());
   if (!credential) return tl::unexpected(std::move(credential.error()));
   if (auto allowed = check_role(**credential, route.required_role, route.method->name()); !allowed) {
@@ -252,114 +229,100 @@ Result<ApiService::Call> ApiService::parse_call(const HttpRequest& head, const R
   if (!timeout) return tl::unexpected(timeout.error());
   const Time deadline = runtime_.now() + *timeout - get_reply_margin(*priority, *timeout);
   return admit_call(head, route,
-                    {route.method, codec, {*priority, deadline}, std::move(*credential), nullptr});
+                    std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec,
+                                              RequestContext{*priority, deadline}, std::move(*credential)));
 }
 
-Result<ApiService::Call> ApiService::admit_call(const HttpRequest& head, const Route& route, Call call) {
+Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, const Route& route,
+                                                       CallPointer call) {
   if (!route.needs_admission) return call;
   if (backend_.is_suspended()) return make_error(ErrorCode::kUnavailable, "this node is suspended");
-  AdmissionRequest request{.priority = call.context.priority,
-                           .office = call.credential->office(),
+  AdmissionRequest request{.priority = call->context.priority,
+                           .office = call->credential->office(),
                            .is_commit = route.handler == &ApiService::handle_commit,
-                           .deadline = call.context.deadline};
+                           .deadline = call->context.deadline};
   if (request.office.empty()) {
-    request.office = find_header(head.headers, "twinstore-office").value_or(call.credential->name());
+    request.office = find_header(head.headers, "twinstore-office").value_or(call->credential->name());
   }
   // A chunked body has no length here, and is charged only by its operations.
   const std::string_view length = find_header(head.headers, "content-length").value_or("");
   std::from_chars(length.begin(), length.end(), request.body_bytes);
   return admission_.admit(request).map([&](auto ticket) {
-    call.ticket = std::move(ticket);
+    call->ticket = std::move(ticket);
     return std::move(call);
   });
 }
 
-Result<> ApiService::handle_get(const Call& call, std::string_view body, HttpResponder& respond) {
-  v1::GetRequest request;
-  if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
-  backend_.get(call.context, std::move(request),
-               make_completion<v1::GetResponse>(call.codec, call.ticket, respond));
+Result<> ApiService::handle_get(RpcCall& call, RpcCall::Message& message) {
+  auto& request = static_cast<v1::GetRequest&>(message);
+  if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
+  if (auto charged = call.charge_operations(request.keys_size()); !charged) return charged;
+  backend_.get(call.context, std::move(request), call.make_completion<v1::GetResponse>());
   return {};
 }
 
-Result<> ApiService::handle_commit(const Call& call, std::string_view body, HttpResponder& respond) {
-  v1::CommitRequest request;
-  if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
+Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
+  auto& request = static_cast<v1::CommitRequest&>(message);
+  if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
   if (request.mutations_size() > 0) {
     if (auto allowed = check_role(*call.credential, wire::ROLE_WRITER, "a Commit with mutations"); !allowed) {
       return allowed;
     }
   }
-  call.ticket->charge(request.conditions_size() + request.mutations_size(), 0);
-  backend_.commit(call.context, std::move(request),
-                  make_completion<v1::CommitResponse>(call.codec, call.ticket, respond));
+  call.has_effects = true;
+  if (auto charged = call.charge_operations(request.conditions_size() + request.mutations_size()); !charged)
+    return charged;
+  backend_.commit(call.context, std::move(request), call.make_completion<v1::CommitResponse>());
   return {};
 }
 
-Result<> ApiService::handle_scan(const Call& call, std::string_view body, HttpResponder& respond) {
-  v1::ScanRequest request;
-  if (auto decoded = decode_message(body, call.codec, request); !decoded) return decoded;
-  backend_.scan(call.context, std::move(request),
-                make_completion<v1::ScanResponse>(call.codec, call.ticket, respond));
+Result<> ApiService::handle_scan(RpcCall& call, RpcCall::Message& message) {
+  backend_.scan(call.context, std::move(static_cast<v1::ScanRequest&>(message)),
+                call.make_completion<v1::ScanResponse>());
   return {};
 }
 
-Result<> ApiService::handle_get_transaction(const Call& call, std::string_view body, HttpResponder& respond) {
-  v1::GetTransactionRequest request;
-  if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
-  backend_.get_transaction(call.context, std::move(request),
-                           make_completion<v1::CommitResponse>(call.codec, call.ticket, respond));
+Result<> ApiService::handle_get_transaction(RpcCall& call, RpcCall::Message& message) {
+  auto& request = static_cast<v1::GetTransactionRequest&>(message);
+  if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
+  backend_.get_transaction(call.context, std::move(request), call.make_completion<v1::CommitResponse>());
   return {};
 }
 
-Result<> ApiService::handle_put_outcomes(const Call& call, std::string_view body, HttpResponder& respond) {
-  v1::PutOutcomesRequest request;
-  if (auto parsed = parse_request(body, call.codec, backend_.get_map(), request); !parsed) return parsed;
-  call.ticket->charge(request.outcomes_size(), 0);
-  backend_.put_outcomes(call.context, request,
-                        make_completion<v1::PutOutcomesResponse>(call.codec, call.ticket, respond));
+Result<> ApiService::handle_put_outcomes(RpcCall& call, RpcCall::Message& message) {
+  auto& request = static_cast<v1::PutOutcomesRequest&>(message);
+  if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
+  call.has_effects = true;
+  if (auto charged = call.charge_operations(request.outcomes_size()); !charged) return charged;
+  backend_.put_outcomes(call.context, request, call.make_completion<v1::PutOutcomesResponse>());
   return {};
 }
 
-Result<> ApiService::handle_get_routes(const Call& call, std::string_view body, HttpResponder& respond) {
-  v1::GetRoutesRequest request;
-  if (auto decoded = decode_message(body, call.codec, request); !decoded) return decoded;
+Result<> ApiService::handle_get_routes(RpcCall& call, RpcCall::Message& /*message*/) {
   if (owners_.revision() != backend_.get_map().get_revision()) owners_ = list_owners(backend_.get_map());
-  respond(make_success_response(call.codec, encode_message(owners_, call.codec)));
+  call.send_message(std::make_shared<v1::GetRoutesResponse>(owners_));
   return {};
 }
 
-Result<> ApiService::handle_get_statistics(const Call& call, std::string_view body, HttpResponder& respond) {
-  v1::GetStatisticsRequest request;
-  if (auto decoded = decode_message(body, call.codec, request); !decoded) return decoded;
-  statistics_.collect(make_completion<v1::GetStatisticsResponse>(call.codec, call.ticket, respond));
+Result<> ApiService::handle_get_statistics(RpcCall& call, RpcCall::Message& /*message*/) {
+  statistics_.collect(call.make_completion<v1::GetStatisticsResponse>());
   return {};
 }
 
-Result<> ApiService::handle_admin_call(const Call& call, std::string_view body, HttpResponder& respond) {
-  const auto request = create_message(call.method->input_type());
-  if (auto decoded = decode_message(body, call.codec, *request); !decoded) return decoded;
-  // The controller copies parts of a request into the map, where deeper nesting could exceed the parser's
-  // limit.
-  request->DiscardUnknownFields();
+Result<> ApiService::handle_admin_call(RpcCall& call, RpcCall::Message& message) {
+  call.has_effects = !is_read_only_admin_method(call.method.name());
+  if (const size_t size = message.ByteSizeLong(); !call.has_effects && size > kMaxReadOnlyAdminBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "the request has {} bytes; the limit for {} is {}", size,
+                      call.method.name(), kMaxReadOnlyAdminBytes);
+  }
   wire::AdminCall forwarded;
-  forwarded.set_method(call.method->name());
-  forwarded.set_request(request->SerializeAsString());
+  forwarded.set_method(call.method.name());
+  forwarded.set_request(message.SerializeAsString());
   forwarded.set_token_name(call.credential->name());
   admin_forwarder_.forward_call(std::move(forwarded), call.context.deadline,
-                                [call, respond = std::move(respond)](Result<std::string> reply) {
-                                  if (reply && call.codec == Codec::kJson) {
-                                    const auto response = create_message(call.method->output_type());
-                                    if (response->ParseFromString(*reply)) {
-                                      reply = encode_message(*response, call.codec);
-                                    } else {
-                                      reply = make_error(ErrorCode::kInternal,
-                                                         "the controller sent an invalid {}",
-                                                         response->GetTypeName());
-                                    }
-                                  }
-                                  respond(reply ? make_success_response(call.codec, std::move(*reply))
-                                                : make_error_response(reply.error()));
+                                [call = call.shared_from_this()](Result<std::string> reply) {
+                                  reply ? call->send_serialized_message(std::move(*reply))
+                                        : call->send_error(reply.error());
                                 });
   return {};
 }

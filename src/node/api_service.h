@@ -13,6 +13,7 @@
 #include "node/admin_forwarder.h"
 #include "node/authenticator.h"
 #include "node/record_backend.h"
+#include "node/rpc_call.h"
 #include "node/statistics_source.h"
 
 namespace twinstore {
@@ -22,23 +23,15 @@ namespace twinstore {
 class ApiService : public HttpHandler {
  public:
   ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
-             AdmissionController& admission, StatisticsSource& statistics);
+             AdmissionController& admission, const MemoryBudget& memory, StatisticsSource& statistics);
 
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override;
   [[nodiscard]] HandlerLoad get_load() const override;
 
  private:
-  // What the headers of an authenticated RPC say.
-  struct Call {
-    const google::protobuf::MethodDescriptor* method = nullptr;
-    Codec codec = Codec::kProtobuf;
-    RequestContext context;
-    std::shared_ptr<const Credential> credential;
-    // Null unless the route needs admission.
-    std::shared_ptr<AdmissionController::Ticket> ticket;
-  };
-  // A handler either fails, or takes the responder.
-  using Handler = Result<> (ApiService::*)(const Call&, std::string_view body, HttpResponder&);
+  using CallPointer = std::shared_ptr<RpcCall>;
+  // The message has the method's input type. A handler either fails, or answers the call.
+  using Handler = Result<> (ApiService::*)(RpcCall&, RpcCall::Message&);
   struct Route {
     const google::protobuf::MethodDescriptor* method = nullptr;
     Handler handler = nullptr;
@@ -49,29 +42,31 @@ class ApiService : public HttpHandler {
 
   [[nodiscard]] HttpResponse serve_page(const HttpRequest& head, std::string_view path) const;
   tl::expected<BodyHandler, HttpResponse> accept_metrics_request(const HttpRequest& head);
-  Result<Call> parse_call(const HttpRequest& head, const Route& route, Codec codec);
-  Result<Call> admit_call(const HttpRequest& head, const Route& route, Call call);
-  void run_handler(Handler handler, const Call& call, std::string_view body, HttpResponder& respond);
+  Result<CallPointer> parse_call(const HttpRequest& head, const Route& route, Codec codec);
+  Result<CallPointer> admit_call(const HttpRequest& head, const Route& route, CallPointer call);
+  void start_call(Handler handler, const CallPointer& call, std::string body);
 
-  Result<> handle_get(const Call& call, std::string_view body, HttpResponder& respond);
-  Result<> handle_commit(const Call& call, std::string_view body, HttpResponder& respond);
-  Result<> handle_scan(const Call& call, std::string_view body, HttpResponder& respond);
-  Result<> handle_get_transaction(const Call& call, std::string_view body, HttpResponder& respond);
-  Result<> handle_put_outcomes(const Call& call, std::string_view body, HttpResponder& respond);
-  Result<> handle_get_routes(const Call& call, std::string_view body, HttpResponder& respond);
-  Result<> handle_get_statistics(const Call& call, std::string_view body, HttpResponder& respond);
-  Result<> handle_admin_call(const Call& call, std::string_view body, HttpResponder& respond);
+  Result<> handle_get(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_commit(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_scan(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_get_transaction(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_put_outcomes(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_get_routes(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_get_statistics(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_admin_call(RpcCall& call, RpcCall::Message& message);
 
   Runtime& runtime_;
   RecordBackend& backend_;
   AdminForwarder& admin_forwarder_;
   AdmissionController& admission_;
+  const MemoryBudget& memory_;
   StatisticsSource& statistics_;
   Authenticator authenticator_;
   // By request path.
   absl::flat_hash_map<std::string, Route> routes_;
   // The owners at the map revision that it names.
   v1::GetRoutesResponse owners_;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinstore

@@ -33,7 +33,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       scrubber_(context_, options_.scrub_interval),
       statistics_(context_, load_, admission_, pacer_, options_.get_certificate_expiry),
       admin_forwarder_(runtime, transport, context_.map, options_.controllers),
-      api_service_(runtime, *this, admin_forwarder_, admission_, statistics_) {
+      api_service_(runtime, *this, admin_forwarder_, admission_, context_.memory, statistics_) {
   repeat(kTickInterval, &Node::tick);
   repeat(options_.timing.heartbeat_interval, &Node::adjust_to_load);
   repeat(options_.timing.heartbeat_interval, &Node::send_heartbeats);

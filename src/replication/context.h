@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_map.h"
+#include "common/memory_budget.h"
 #include "common/runtime.h"
 #include "common/transport.h"
 #include "replication/lease_table.h"
@@ -20,6 +21,7 @@ struct NodeContext {
   const ClusterMap& map;
   LeaseTable& leases;
   ResyncPacer& pacer;
+  MemoryBudget memory{};
 
   void send_to_disk(DiskId disk, Lane lane, wire::PeerMessage message) const {
     transport.send(map.get_disk(disk).node(), lane, std::move(message));

@@ -48,6 +48,7 @@ struct CellDatabaseOptions {
   std::shared_ptr<rocksdb::Cache> block_cache;
   // For this disk's memtables together.
   uint64_t write_buffer_bytes = 0;
+  size_t open_table_count = 8192;
   // Called from any thread when a flush or compaction fails.
   std::function<void(const Error&)> on_background_error;
 };

@@ -48,6 +48,7 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
         .pool = pool_,
         .block_cache = block_cache_,
         .write_buffer_bytes = options_.write_buffer_bytes / slots_.size(),
+        .open_table_count = options_.open_table_count,
         .on_background_error = [session](const Error& error) { session->fail(error.message); }};
     slot->second.queue.submit(WorkClass::kCounter,
                               [result, claim = std::move(claim), cell_options, channel = channel_,

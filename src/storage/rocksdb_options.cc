@@ -122,7 +122,7 @@ rocksdb::Options create_rocksdb_options(const std::string& directory, const Cell
   result.stats_dump_period_sec = 0;
   result.stats_persist_period_sec = 0;
   // A full disk has tens of thousands of files. With a limit, a restart also opens tables only on demand.
-  result.max_open_files = 8192;
+  result.max_open_files = static_cast<int>(options.open_table_count);
   result.max_file_opening_threads = 1;
   result.skip_stats_update_on_db_open = true;
   result.avoid_flush_during_shutdown = true;

@@ -9,10 +9,6 @@ namespace {
 
 // Each volume may reply with up to kMaxRequestBytes before the total is known to be too large.
 constexpr int kMaxActivePartCount = 12;
-// While unfinished reads hold more than this, the large ones among them are refused.
-constexpr size_t kMaxHeldBytes = size_t{512} << 20;
-constexpr size_t kLargeReadBytes = size_t{64} << 10;
-constexpr uint32_t kBusyRetryMs = 200;
 
 }  // namespace
 
@@ -85,6 +81,7 @@ void ReadCoordinator::start(PendingRead read) {
       return read.done(tl::unexpected(available.error()), {});
     }
   }
+  read.memory = context_.memory.make_reservation(read.request.priority);
   const uint64_t id = ++next_id_;
   PendingRead& pending = reads_.emplace(id, std::move(read)).first->second;
   send_parts(id, pending, context_.runtime.now());
@@ -116,7 +113,6 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
   PendingRead& read = entry->second;
   const auto part = read.parts.extract(reply.volume());
   if (part.empty()) return;
-  const size_t earlier_bytes = read.bytes;
   if (!reply.records().empty() && reply.records(0).version() != 0) read.durability = reply.durability();
   for (int position = 0; position < reply.records_size(); ++position) {
     v1::Record& source = *reply.mutable_records(position);
@@ -131,16 +127,13 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
                    "keys: the records exceed the limit of {} bytes per reply; read fewer keys",
                    kMaxRequestBytes),
         {});
+  } else if (reply.is_busy() || !read.memory.try_resize(read.bytes)) {
+    reads_.extract(entry).mapped().done(tl::unexpected(MemoryBudget::make_refusal()), {});
   } else if (read.parts.empty()) {
     const auto finished = reads_.extract(entry);
+    finished.mapped().memory.resize(0);
     finished.mapped().done(std::move(finished.mapped().response), finished.mapped().durability);
-  } else if (held_bytes_ > kMaxHeldBytes && read.bytes > kLargeReadBytes) {
-    reads_.extract(entry).mapped().done(
-        tl::unexpected(Error{ErrorCode::kResourceExhausted, "this node has too many large reads in progress",
-                             kBusyRetryMs}),
-        {});
   } else {
-    held_bytes_ += read.bytes - earlier_bytes;
     if (read.parts.size() >= kMaxActivePartCount) send_parts(entry->first, read, context_.runtime.now());
   }
 }
@@ -156,14 +149,12 @@ Result<> ReadCoordinator::check_progress(const PendingRead& read, Time now) cons
 
 void ReadCoordinator::tick() {
   const Time now = context_.runtime.now();
-  held_bytes_ = 0;
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     auto& [id, read] = *entry;
     if (const Result<> progress = check_progress(read, now); !progress) {
       reads_.extract(entry++).mapped().done(tl::unexpected(progress.error()), {});
       continue;
     }
-    held_bytes_ += read.bytes;
     send_parts(id, read, now);
     ++entry;
   }

@@ -38,6 +38,7 @@ class ReadCoordinator {
     v1::GetResponse response;
     std::map<VolumeId, Part> parts;
     size_t bytes = 0;
+    MemoryBudget::Reservation memory;
     // The settled durability of the last record that was found.
     v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
     std::function<void(Result<v1::GetResponse>, v1::Durability)> done;
@@ -51,8 +52,6 @@ class ReadCoordinator {
   const NodeContext& context_;
   uint64_t next_id_;
   std::map<uint64_t, PendingRead> reads_;
-  // An upper bound on the records that they hold, recounted at each tick.
-  size_t held_bytes_ = 0;
 };
 
 }  // namespace twinstore

@@ -9,6 +9,9 @@ namespace {
 constexpr size_t kMaxPendingReadCount = 16384;
 // Per request, so that an oversized one is noticed before much of it is in memory.
 constexpr int kMaxActiveKeyCount = 4;
+// A large reply that would make the data lane's queue longer takes the bulk lane, or is refused.
+constexpr size_t kMaxQueuedDataBytes = size_t{1} << 20;
+constexpr size_t kMaxQueuedBulkBytes = size_t{32} << 20;
 
 }  // namespace
 
@@ -22,6 +25,7 @@ void ReadServer::handle_read(NodeId sender, wire::Read& read) {
   pending.expiry = owner_.node.runtime.now() + read.timeout_ms() * 1ms;
   pending.request = std::move(read);
   pending.rank = {pending.request.priority(), owner_.clock.generate_timestamp(), pending.request.read_id()};
+  pending.memory = owner_.node.memory.make_reservation(static_cast<WorkClass>(pending.request.priority()));
   advance_read(pending);
 }
 
@@ -29,7 +33,7 @@ void ReadServer::advance_read(PendingRead& read) {
   if (std::exchange(read.is_advancing, true)) return;
   wire::ReadReply& reply = *read.message.mutable_read_reply();
   while (read.active_count < kMaxActiveKeyCount && reply.records_size() < read.request.keys_size() &&
-         read.bytes <= kMaxRequestBytes) {
+         read.bytes <= kMaxRequestBytes && !read.is_refused) {
     KeyRead& key = read.keys.emplace_back(*this, read, reply.records_size());
     reply.add_records();
     ++read.active_count;
@@ -61,7 +65,9 @@ void ReadServer::read_key(KeyRead& key) {
                         if (record.value().has_integer() && !std::exchange(key.keeps_lock, true))
                           return lock_key(key);
                         read.bytes += record.ByteSizeLong();
-                        *read.message.mutable_read_reply()->mutable_records(key.index) = std::move(record);
+                        read.is_refused = read.is_refused || !read.memory.try_resize(read.bytes);
+                        if (!read.is_refused)
+                          *read.message.mutable_read_reply()->mutable_records(key.index) = std::move(record);
                         owner_.locks.release(key);
                         --read.active_count;
                         advance_read(read);
@@ -80,11 +86,21 @@ bool ReadServer::try_reply(PendingRead& read) {
   // Used only for a stored outcome, whose version is the commit timestamp.
   reply.set_durability(
       owner_.get_settled_durability(reply.records().empty() ? 0 : reply.records(0).version()));
-  if (read.bytes > kMaxRequestBytes) {
-    reply.clear_records();
-    reply.set_is_too_large(true);
+  Transport& transport = owner_.node.transport;
+  const NodeId coordinator = read.id.first;
+  Lane lane = Lane::kData;
+  if (read.bytes > MemoryBudget::kSmallBytes &&
+      read.bytes + transport.get_queued_bytes(coordinator, lane) > kMaxQueuedDataBytes) {
+    lane = Lane::kBulk;
+    read.is_refused = read.is_refused || transport.get_queued_bytes(coordinator, lane) > kMaxQueuedBulkBytes;
   }
-  owner_.node.transport.send(read.id.first, Lane::kData, std::move(read.message));
+  if (read.bytes > kMaxRequestBytes || read.is_refused) {
+    lane = Lane::kData;
+    reply.clear_records();
+    reply.set_is_too_large(read.bytes > kMaxRequestBytes);
+    reply.set_is_busy(read.is_refused);
+  }
+  transport.send(coordinator, lane, std::move(read.message));
   return true;
 }
 

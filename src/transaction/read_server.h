@@ -44,6 +44,9 @@ class ReadServer {
     int active_count = 0;
     bool is_advancing = false;
     size_t bytes = 0;
+    MemoryBudget::Reservation memory;
+    // The records did not fit in the node's memory budget.
+    bool is_refused = false;
     Lifetime lifetime;
   };
 

@@ -93,7 +93,8 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   LoadMonitor load{1, runtime, map, leases};
   AdmissionController admission{AdmissionLaw::kOff, runtime, load};
   AdminForwarder forwarder{runtime, *this, map, {kFirstControllerId, kFirstControllerId + 1}};
-  ApiService service{runtime, *this, forwarder, admission, *this};
+  MemoryBudget memory;
+  ApiService service{runtime, *this, forwarder, admission, memory, *this};
   Result<v1::GetResponse> get_result;
   std::vector<RequestContext> contexts;
   std::vector<std::pair<PeerId, wire::AdminCall>> admin_calls;

@@ -31,13 +31,15 @@ class AcceptBacklogTest : public testing::Test {
       (*value ? served_labels : expired_labels).push_back(label);
       delete value;
     });
-    backlog.push_task(source_hash, [is_served] { *is_served = true; });
+    backlog.push_task(
+        source_hash, [is_served] { *is_served = true; }, [this, label] { return label == abandoned_label; });
   }
 
   void run_tasks(int task_count) {
     for (int index = 0; index < task_count; ++index) backlog.run_next_task();
   }
 
+  std::optional<uint32_t> abandoned_label;
   ManualRuntime runtime;
   std::vector<uint32_t> served_labels;
   std::vector<uint32_t> expired_labels;
@@ -110,26 +112,20 @@ TEST_F(AcceptBacklogTest, SourceStaysRankedWhileItsConnectionsWait) {
   }
 }
 
-TEST_F(AcceptBacklogTest, ServesOldConnectionsLastAndExpiresThem) {
+TEST_F(AcceptBacklogTest, ServesOldConnectionsLastAndDropsOnlyAbandonedOnes) {
   backlog.record_close(0);
-  for (const uint32_t label : {1, 2, 3}) {
+  for (const uint32_t label : {1, 2, 3, 4}) {
     push_connection(0, label);
-    runtime.advance_time(2 * AcceptBacklog::kMaxRecentWait);
+    runtime.advance_time(1min);
   }
-  run_tasks(2);
-  runtime.advance_time(AcceptBacklog::kMaxWait);
-  run_tasks(1);
-  EXPECT_THAT(served_labels, ElementsAre(3, 2));
-  EXPECT_THAT(expired_labels, ElementsAre(1));
+  abandoned_label = 2;
+  backlog.drop_abandoned_tasks();
+  EXPECT_THAT(expired_labels, ElementsAre(2));
+  abandoned_label = 3;
+  run_tasks(3);
+  EXPECT_THAT(served_labels, ElementsAre(4, 1));
+  EXPECT_THAT(expired_labels, ElementsAre(2, 3));
   EXPECT_TRUE(backlog.is_empty());
-}
-
-TEST_F(AcceptBacklogTest, FullBacklogDropsOldestConnectionOfReconnectingSource) {
-  push_connection(UINT32_MAX, 100);
-  push_storm(AcceptBacklog::kMaxTaskCount / kSourceCount);
-  EXPECT_THAT(expired_labels, ElementsAre(0));
-  run_tasks(1);
-  EXPECT_THAT(served_labels, ElementsAre(100));
 }
 
 }  // namespace

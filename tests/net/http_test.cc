@@ -185,7 +185,7 @@ TEST_F(HttpTest, ClosesIdleAndSlowConnections) {
 }
 
 TEST_F(HttpTest, NewConnectionReplacesAnIdleOneButNotABusyOne) {
-  start_server({.max_connections = 2});
+  start_server({.max_connections = 2, .min_idle_time = 0s});
   const auto busy = send_raw(format_post("/hold", ""));
   ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));
   const auto idle = send_raw(format_post("/", "idle"));
@@ -193,6 +193,49 @@ TEST_F(HttpTest, NewConnectionReplacesAnIdleOneButNotABusyOne) {
   EXPECT_EQ(send_request("/", "new").value().body, "new");
   EXPECT_TRUE(wait_until([&] { return idle->is_closed; }));
   EXPECT_FALSE(busy->is_closed);
+}
+
+TEST_F(HttpTest, ConnectionsBeyondTheLimitTakeTurns) {
+  start_server({.max_connections = 2, .min_idle_time = 1h});
+  const std::array busy = {send_raw(format_post("/hold", "")), send_raw(format_post("/hold", ""))};
+  ASSERT_TRUE(wait_until([&] { return handler.held_responders.size() == 2; }));
+  std::vector<std::unique_ptr<RawConnection>> waiting(5);
+  for (auto& connection : waiting) connection = send_raw(format_post("/", "served"));
+  for (size_t count = 0; count < waiting.size(); ++count) {
+    const auto find_served = [&] {
+      return std::ranges::find_if(waiting, [](const auto& entry) { return entry && entry->is_closed; });
+    };
+    ASSERT_TRUE(wait_until([&] { return find_served() != waiting.end(); }));
+    EXPECT_THAT(std::exchange(*find_served(), nullptr)->received, EndsWith("served"));
+    EXPECT_LE(server->get_connection_count(), 3);
+  }
+  EXPECT_FALSE(busy[0]->is_closed || busy[1]->is_closed);
+}
+
+TEST_F(HttpTest, ConnectionsThatWaitLongForTheirHandshakeAreServed) {
+  handler.load = HandlerLoad::kOverloaded;
+  std::vector<std::unique_ptr<RawConnection>> connections(450);
+  for (auto& connection : connections) connection = send_raw(format_post("/", "served"));
+  for (const auto& connection : connections) {
+    ASSERT_TRUE(
+        wait_until([&] { return connection->is_closed || connection->received.ends_with("served"); }));
+    EXPECT_FALSE(connection->is_closed);
+  }
+}
+
+TEST_F(HttpTest, KeepsResponseMemoryUntilTheBodyIsSent) {
+  const auto connection = send_raw(format_post("/hold", ""));
+  ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));
+  const auto memory = std::make_shared<int>();
+  handler.held_responders[0]({.body = std::string(kMaxRequestBytes, 'b') + "end", .memory = memory});
+  EXPECT_EQ(memory.use_count(), 2);
+  ASSERT_TRUE(wait_for_suffix(*connection, "end"));
+  EXPECT_EQ(memory.use_count(), 1);
+}
+
+TEST_F(HttpTest, OnlyPostMayHaveALargeBody) {
+  EXPECT_THAT(read_until_closed("GET / HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n"),
+              HasSubstr("limit of 65536 bytes"));
 }
 
 TEST_F(HttpTest, ResumesSessions) {

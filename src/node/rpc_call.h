@@ -1,0 +1,70 @@
+#pragma once
+
+#include <google/protobuf/descriptor.h>
+
+#include "admission/admission_controller.h"
+#include "common/http.h"
+#include "common/memory_budget.h"
+#include "common/message_codec.h"
+#include "common/request_context.h"
+#include "node/authenticator.h"
+
+namespace twinstore {
+
+// One authenticated RPC, from its headers until its response has been sent. It reserves memory before it
+// decodes or encodes a message, and converts large ones on a worker thread. Create it with make_shared.
+class RpcCall : public std::enable_shared_from_this<RpcCall> {
+ public:
+  using Message = google::protobuf::Message;
+
+  RpcCall(Runtime& runtime, const MemoryBudget& memory, const google::protobuf::MethodDescriptor& method,
+          Codec codec, RequestContext context, std::shared_ptr<const Credential> credential)
+      : method(method),
+        context(context),
+        credential(std::move(credential)),
+        runtime_(runtime),
+        codec_(codec),
+        memory_(memory.make_reservation(context.priority)) {}
+
+  // Calls `done`, possibly inline, with a message of the method's input type, or answers with an error.
+  void decode_request(std::string body, std::function<void(Message&)> done);
+  // Charges the records that the request names. Call it before the work starts.
+  Result<> charge_operations(size_t operation_count);
+
+  // Exactly one of these answers the call.
+  void send_error(const Error& error);
+  void send_message(std::shared_ptr<Message> message);
+  // `bytes` is a serialized message of the method's output type.
+  void send_serialized_message(std::string bytes);
+  template <typename Response>
+  Completion<Response> make_completion() {
+    return [self = shared_from_this()](Result<Response> result) {
+      if (!result) return self->send_error(result.error());
+      if constexpr (requires { result->records(); }) {
+        if (self->ticket) self->ticket->charge(result->records_size(), 0);
+      }
+      self->send_message(std::make_shared<Response>(std::move(*result)));
+    };
+  }
+
+  const google::protobuf::MethodDescriptor& method;
+  const RequestContext context;
+  const std::shared_ptr<const Credential> credential;
+  // Null unless the method needs admission.
+  std::shared_ptr<AdmissionController::Ticket> ticket;
+  // Set once the body has arrived.
+  HttpResponder respond;
+  // Whether the call may have changed something, so that its reply cannot be replaced by a refusal.
+  bool has_effects = false;
+
+ private:
+  void send_body(std::string body);
+  void send_response(HttpResponse response);
+
+  Runtime& runtime_;
+  const Codec codec_;
+  MemoryBudget::Reservation memory_;
+  size_t request_bytes_ = 0;
+};
+
+}  // namespace twinstore
