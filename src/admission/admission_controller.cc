@@ -101,6 +101,28 @@ void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
   if (start_time_ && !controller_.expired()) charge_queue(cost_);
 }
 
+void AdmissionController::Ticket::record_reply(const Error* error) {
+  const auto self = controller_.lock();
+  // A request that expired in its queue is already counted as refused.
+  if (!self || (is_paced() && !start_time_)) return;
+  ClassCounts& counts = (*self)->counts_.at(static_cast<size_t>(priority_));
+  if (error == nullptr) return static_cast<void>(++counts.succeeded_count);
+  switch (error->code) {
+    case ErrorCode::kResourceExhausted:
+      ++counts.refused_count;
+      break;
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kDeadlineExceeded:
+    case ErrorCode::kDataLoss:
+    case ErrorCode::kInternal:
+    case ErrorCode::kUnknown:
+      ++counts.failed_count;
+      break;
+    default:
+      ++counts.client_error_count;
+  }
+}
+
 void AdmissionController::Ticket::charge_queue(double total_cost) {
   if (total_cost > charged_cost_) queue_->charge(total_cost - std::exchange(charged_cost_, total_cost));
 }

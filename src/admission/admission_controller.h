@@ -36,6 +36,8 @@ class AdmissionController {
     void wait_for_start(Completion<> done);
     // Charges work that the headers did not show.
     void charge(size_t operation_count, size_t bytes);
+    // Counts the reply in ClassCounts. `error` is null for a success.
+    void record_reply(const Error* error);
 
    private:
     void charge_queue(double total_cost);
@@ -58,6 +60,10 @@ class AdmissionController {
   struct ClassCounts {
     uint64_t admitted_count = 0;
     uint64_t refused_count = 0;
+    // See v1::PriorityStatistics.
+    uint64_t succeeded_count = 0;
+    uint64_t failed_count = 0;
+    uint64_t client_error_count = 0;
     size_t active_count = 0;
     LatencyCounts latencies;
     // In cost units, decaying over a few seconds.

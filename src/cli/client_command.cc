@@ -63,6 +63,11 @@ std::string format_repair(const v1::RepairEstimate& repair) {
                                                      : fmt::format("about {} s", repair.remaining_seconds()));
 }
 
+std::string format_lower_bound(uint64_t count, bool is_exact) {
+  if (is_exact) return std::to_string(count);
+  return count == 0 ? "?" : fmt::format(">={}", count);
+}
+
 void print_json(const google::protobuf::Message& message) {
   fmt::print("{}\n", encode_message(message, Codec::kJson));
 }

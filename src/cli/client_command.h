@@ -41,6 +41,8 @@ std::string get_short_name(const std::string& enum_name);
 std::string format_utc_time(uint64_t seconds);
 // As "120 MiB left, about 35 s".
 std::string format_repair(const v1::RepairEstimate& repair);
+// As "3" if `is_exact`; otherwise as ">=3", or as "?" for 0.
+std::string format_lower_bound(uint64_t count, bool is_exact);
 // Prints `message` on one line.
 void print_json(const google::protobuf::Message& message);
 // Prints left-aligned columns. The first row is the heading.

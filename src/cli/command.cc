@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "common/version.h"
+
 namespace twinstore {
 namespace {
 
@@ -31,7 +33,7 @@ void set_action(CLI::App& command, std::function<Result<int>()> action) {
 
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("Twinstore: a transactional record store mirrored across two sites.", "twinstore");
-  app.set_version_flag("--version", "twinstore " TWINSTORE_VERSION);
+  app.set_version_flag("--version", "twinstore " + get_version());
   app.require_subcommand(1);
   for (const auto add_commands : get_registrations()) add_commands(app);
   CLI11_PARSE(app, argument_count, arguments);

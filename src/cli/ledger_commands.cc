@@ -13,14 +13,17 @@ using Table = std::vector<std::vector<std::string>>;
 
 void print_volumes(const google::protobuf::RepeatedPtrField<v1::VolumeStatus>& volumes) {
   Table rows = {{"ID", "KEYSPACE", "HEALTH", "COPIES", "WRITE GROUPS", "EPOCH", "OWNER", "DEGRADED", "REPAIR",
-                 "AWAITS"}};
+                 "SERVICE", "AWAITS"}};
   for (const v1::VolumeStatus& volume : volumes) {
+    const bool is_exact = volume.health() != v1::HEALTH_UNKNOWN;
     rows.push_back(
         {std::to_string(volume.id()), volume.keyspace(), get_short_name(v1::Health_Name(volume.health())),
-         fmt::format("{}/{}", volume.healthy_copies(), volume.target_copies()),
-         std::to_string(volume.write_domain_count()), std::to_string(volume.epoch()), volume.owner_disk(),
+         fmt::format("{}/{}", format_lower_bound(volume.healthy_copies(), is_exact), volume.target_copies()),
+         format_lower_bound(volume.write_domain_count(), is_exact), std::to_string(volume.epoch()),
+         volume.owner_disk(),
          volume.degraded_seconds() == 0 ? "" : fmt::format("{} s", volume.degraded_seconds()),
          volume.has_repair() ? format_repair(volume.repair()) : "",
+         get_short_name(v1::ServiceState_Name(volume.service())),
          fmt::to_string(fmt::join(volume.awaited_disks(), ", "))});
   }
   print_table(rows);
@@ -68,8 +71,10 @@ void print_disks(const v1::GetStatusResponse& status) {
         {disk.name(), disk.disk_group(),
          get_short_name(v1::ComponentState_Name(disk.state())) + (disk.is_draining() ? ", draining" : ""),
          std::to_string(disk.replica_count()), std::to_string(disk.owned_volume_count()),
-         fmt::format("{}/{}", disk.used_bytes() >> 20, disk.capacity_bytes() >> 20),
-         fmt::format("{:.1f}", disk.sync_latency_us() / 1000.0), disk.reason()});
+         disk.has_used_bytes() ? fmt::format("{}/{}", disk.used_bytes() >> 20, disk.capacity_bytes() >> 20)
+                               : "?",
+         disk.has_sync_latency_us() ? fmt::format("{:.1f}", disk.sync_latency_us() / 1000.0) : "?",
+         disk.reason()});
   }
   print_table(rows);
 }
@@ -81,6 +86,8 @@ void print_events(const v1::ListEventsResponse& response) {
                     event.code(), event.token_name(), event.message()});
   }
   print_table(rows);
+  if (response.is_map_unconfirmed())
+    fmt::print("\nNo quorum of controllers answered, so later events may exist.\n");
 }
 
 void set_status_action(CLI::App& command, bool omit_volumes,

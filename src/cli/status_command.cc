@@ -6,6 +6,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cluster/health_findings.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -26,74 +27,116 @@ int get_exit_code(v1::Health health) {
   }
 }
 
+using Table = std::vector<std::vector<std::string>>;
+
 void print_sites(const v1::GetStatusResponse& status) {
   constexpr double kGibibyte = 1 << 30;
-  std::vector<std::vector<std::string>> rows = {
-      {"SITE", "STATE", "DISKS UP", "GROUPS UP", "VOLUMES OWNED", "USED GiB"}};
+  Table rows = {{"SITE", "STATE", "DISKS UP", "GROUPS UP", "VOLUMES OWNED", "USED GiB"}};
   for (const v1::SiteStatus& site : status.sites()) {
+    const bool is_exact = site.unknown_disk_count() == 0;
     rows.push_back(
         {site.name(), get_short_name(v1::ComponentState_Name(site.state())),
-         fmt::format("{}/{}", site.up_disk_count(), site.disk_count()),
-         fmt::format("{}/{}", site.up_disk_group_count(), site.disk_group_count()),
-         std::to_string(site.owned_volume_count()),
-         fmt::format("{:.1f}/{:.1f}", site.used_bytes() / kGibibyte, site.capacity_bytes() / kGibibyte)});
+         fmt::format("{}/{}", format_lower_bound(site.up_disk_count(), is_exact), site.disk_count()),
+         fmt::format("{}/{}", format_lower_bound(site.up_disk_group_count(), is_exact),
+                     site.disk_group_count()),
+         status.is_map_unconfirmed() ? "?" : std::to_string(site.owned_volume_count()),
+         site.has_used_bytes()
+             ? fmt::format("{:.1f}/{:.1f}", site.used_bytes() / kGibibyte, site.capacity_bytes() / kGibibyte)
+             : "?"});
   }
   print_table(rows);
 }
 
-void print_readiness(const v1::GetStatisticsResponse& statistics) {
-  if (statistics.readiness().empty()) return;
-  std::vector<std::vector<std::string>> rows = {
-      {"SITE ALONE", "CARRIES COUNTERS", "COUNTER CPU", "TOTAL CPU", "WOULD SHED"}};
-  for (const v1::SiteReadiness& site : statistics.readiness()) {
-    const char* shed_work = site.would_shed_deferrable_work() ? "reports, batch" : "nothing";
-    rows.push_back({site.site(), site.can_carry_counters() ? "yes" : "no",
-                    fmt::format("{:.0f}%", 100 * site.projected_counter_cpu_utilization()),
-                    fmt::format("{:.0f}%", 100 * site.projected_cpu_utilization()),
-                    site.can_carry_counters() ? shed_work : "reports, batch, counters"});
+void print_readiness(const v1::GetStatusResponse& status, const v1::GetStatisticsResponse& statistics) {
+  Table rows = {{"SITE ALONE", "CARRIES COUNTERS", "COUNTER CPU", "TOTAL CPU", "WOULD SHED"}};
+  std::string reasons;
+  for (const v1::SiteStatus& site : status.sites()) {
+    auto& row = rows.emplace_back(std::vector<std::string>{site.name(), "?", "?", "?", "?"});
+    const auto load = std::ranges::find(statistics.readiness(), site.name(), &v1::SiteReadiness::site);
+    const bool has_load = load != statistics.readiness().end();
+    if (has_load) {
+      row = {site.name(), "yes", fmt::format("{:.0f}%", 100 * load->projected_counter_cpu_utilization()),
+             fmt::format("{:.0f}%", 100 * load->projected_cpu_utilization()),
+             load->would_shed_deferrable_work() ? "reports, batch" : "nothing"};
+    }
+    const auto& obstacles =
+        has_load && site.takeover_obstacles().empty() ? load->obstacles() : site.takeover_obstacles();
+    if (obstacles.empty()) continue;
+    row[1] = "no";
+    row[4] = "reports, batch, counters";
+    reasons += fmt::format("{} cannot take over: {}\n", site.name(), fmt::join(obstacles, "; "));
   }
-  fmt::print("\n");
   print_table(rows);
+  fmt::print("{}", reasons);
+}
+
+std::string format_copies(const v1::VolumeSummary& summary) {
+  std::vector<std::string> parts;
+  for (int count = summary.count_by_healthy_copies_size() - 1; count >= 0; --count) {
+    const uint32_t volume_count = summary.count_by_healthy_copies(count);
+    if (volume_count > 0) parts.push_back(fmt::format("{} with {}", volume_count, count));
+  }
+  if (summary.unknown_count() > 0) parts.push_back(fmt::format("{} unknown", summary.unknown_count()));
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+std::string format_controllers(const v1::GetStatusResponse& status) {
+  std::vector<std::string> parts;
+  for (const v1::ControllerStatus& controller : status.controllers()) {
+    std::string state = get_short_name(v1::ComponentState_Name(controller.state()));
+    if (controller.state() == v1::COMPONENT_STATE_IMPAIRED) state = "running without a vote";
+    parts.push_back(fmt::format("{} {}", controller.name(), controller.is_active() ? "active" : state));
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+// Names the processes unless all have one version.
+std::string format_versions(const v1::GetStatusResponse& status) {
+  std::map<std::string, std::vector<std::string>> processes;
+  const auto add_processes = [&](const auto& rows) {
+    for (const auto& row : rows)
+      processes[row.version().empty() ? "unknown" : row.version()].push_back(row.name());
+  };
+  add_processes(status.nodes());
+  add_processes(status.controllers());
+  if (processes.size() == 1)
+    return fmt::format("{} on all {} processes", processes.begin()->first, processes.begin()->second.size());
+  std::vector<std::string> parts;
+  parts.reserve(processes.size());
+  for (const auto& [version, names] : processes)
+    parts.push_back(fmt::format("{} on {}", version, summarize_names(names)));
+  return fmt::to_string(fmt::join(parts, "; "));
 }
 
 void print_status(const v1::GetStatusResponse& status, const Result<v1::GetStatisticsResponse>& statistics) {
   const v1::VolumeSummary& summary = status.summary();
-  std::vector<std::string> copies;
-  for (int count = summary.count_by_healthy_copies_size() - 1; count >= 0; --count) {
-    const uint32_t volume_count = summary.count_by_healthy_copies(count);
-    if (volume_count > 0) copies.push_back(fmt::format("{} with {}", volume_count, count));
-  }
-  std::vector<std::string> controllers;
-  for (const v1::ControllerStatus& controller : status.controllers()) {
-    controllers.push_back(fmt::format(
-        "{} {}", controller.name(),
-        controller.is_active() ? "active" : get_short_name(v1::ComponentState_Name(controller.state()))));
-  }
   std::string scrubs = fmt::format("{} of {} volumes", summary.scrubbed_count(), summary.volume_count());
   if (summary.scrubbed_count() > 0)
     scrubs += fmt::format(", the oldest at {} UTC", format_utc_time(summary.oldest_scrub_seconds()));
   std::string repair = fmt::format("{} copies syncing", summary.syncing_replica_count());
   if (summary.has_repair()) repair += ", " + format_repair(summary.repair());
+  const char* readiness = status.is_failover_ready() ? "yes" : "no";
   print_table({
       {"Health:", get_short_name(v1::Health_Name(status.health()))},
-      {"Failover ready:", status.is_failover_ready() ? "yes" : "no"},
+      {"Service:", status.counters().message()},
+      {"Failover ready:", status.has_is_failover_ready() ? readiness : "unknown"},
       {"Volumes:", fmt::format("{} healthy, {} degraded, {} critical, {} unknown", summary.healthy_count(),
                                summary.degraded_count(), summary.critical_count(), summary.unknown_count())},
-      {"Healthy copies:", fmt::to_string(fmt::join(copies, ", "))},
-      {"Repair:", repair},
+      {"Healthy copies:", format_copies(summary)},
+      {"Repair:", status.is_map_unconfirmed() ? "unknown" : repair},
       {"Scrubbed:", scrubs},
-      {"Controllers:", fmt::to_string(fmt::join(controllers, ", "))},
+      {"Link:", get_short_name(v1::ComponentState_Name(status.link_state()))},
+      {"Controllers:", format_controllers(status)},
+      {"Version:", format_versions(status)},
   });
   fmt::print("\n");
   print_sites(status);
-  if (statistics) {
-    print_readiness(*statistics);
-  } else {
-    fmt::print("\nThe load is unknown: {}\n", statistics.error().message);
-  }
+  fmt::print("\n");
+  print_readiness(status, statistics.value_or(v1::GetStatisticsResponse()));
+  if (!statistics) fmt::print("The load is unknown: {}\n", statistics.error().message);
   if (!status.findings().empty()) fmt::print("\n");
   for (const v1::HealthFinding& finding : status.findings())
-    fmt::print("{}: {}\n", finding.code(), finding.message());
+    fmt::print("{}: {}\n  Next: {}\n", finding.code(), finding.message(), finding.action());
 }
 
 int show_status(const ClientArguments& arguments, bool is_watching) {

@@ -18,6 +18,7 @@ v1::GetStatusResponse make_unreachable_status(const Error& error) {
   v1::HealthFinding& finding = *status.add_findings();
   finding.set_code("CLUSTER_UNREACHABLE");
   finding.set_message("No node returned a status: " + error.message);
+  finding.set_action("Check the token, the network and the nodes of each site.");
   return status;
 }
 
@@ -28,7 +29,8 @@ std::string format_body(const std::string& cluster_id, const v1::GetStatusRespon
     text += fmt::format("\n{}: {}", finding.code(), finding.message());
     findings.push_back(boost::json::object{{"code", finding.code()},
                                            {"health", get_health_name(finding.health())},
-                                           {"message", finding.message()}});
+                                           {"message", finding.message()},
+                                           {"action", finding.action()}});
   }
   return boost::json::serialize(boost::json::object{{"version", kBodyVersion},
                                                     {"clusterId", cluster_id},

@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "cluster/counter_service.h"
+
 namespace twinstore {
 namespace {
+
+constexpr const char* kRefusedDiskAction = "Mount the right disk, or an empty one, at the directory.";
 
 int get_severity(v1::Health health) {
   switch (health) {
@@ -21,89 +25,200 @@ int get_severity(v1::Health health) {
 std::string get_row_name(const v1::VolumeStatus& volume) { return std::to_string(volume.id()); }
 std::string get_row_name(const auto& row) { return row.name(); }
 
-void add_finding(v1::GetStatusResponse& status, const char* code, v1::Health health, std::string message) {
+v1::HealthFinding& add_finding(v1::GetStatusResponse& status, const char* code, v1::Health health,
+                               std::string message, std::string action) {
   v1::HealthFinding& finding = *status.add_findings();
   finding.set_code(code);
   finding.set_health(health);
   finding.set_message(std::move(message));
+  finding.set_action(std::move(action));
+  return finding;
 }
 
-// Adds one finding that names the selected rows, if there are any.
-void add_row_finding(v1::GetStatusResponse& status, const char* code, v1::Health health, const auto& rows,
-                     std::string_view description, const auto& is_selected) {
+// Adds nothing if `names` is empty.
+void add_name_finding(v1::GetStatusResponse& status, const char* code, v1::Health health,
+                      std::string_view description, const char* action,
+                      const std::vector<std::string>& names) {
+  if (names.empty()) return;
+  add_finding(status, code, health,
+              fmt::format("{} ({}): {}", description, names.size(), summarize_names(names)), action)
+      .mutable_names()
+      ->Add(names.begin(), names.end());
+}
+
+std::vector<std::string> list_names(const auto& rows, const auto& is_selected) {
   std::vector<std::string> names;
   for (const auto& row : rows) {
     if (is_selected(row)) names.push_back(get_row_name(row));
   }
-  if (names.empty()) return;
-  add_finding(status, code, health,
-              fmt::format("{} ({}): {}", description, names.size(), summarize_names(names)));
+  return names;
 }
 
-auto make_state_predicate(v1::ComponentState state) {
-  return [state](const auto& row) { return row.state() == state; };
+std::vector<std::string> list_names_in_state(const auto& rows, v1::ComponentState state) {
+  return list_names(rows, [state](const auto& row) { return row.state() == state; });
+}
+
+void add_controller_findings(const StatusEvidence& evidence, v1::GetStatusResponse& status) {
+  const auto& controllers = status.controllers();
+  if (evidence.live_controllers.empty()) {
+    add_finding(status, "NO_CONTROLLER", v1::HEALTH_UNKNOWN, "No controller answered",
+                "Start the controllers, or restore their network. If three are lost for good, follow the "
+                "runbook, which uses `twinstore controller recover`.");
+  } else if (evidence.active_controller == 0) {
+    std::string message = "No controller can change the cluster map, so failover and repair have stopped";
+    std::string action =
+        "Run `twinstore controller list` on a controller's machine. It says what each controller waits for.";
+    const std::vector<std::string> silent = list_names_in_state(controllers, v1::COMPONENT_STATE_UNKNOWN);
+    if (!silent.empty()) message += ". These do not answer: " + summarize_names(silent);
+    if (2 * std::ssize(silent) > controllers.size()) {
+      action = fmt::format(
+          "Start the controllers that do not answer, or restore their network; if they are only cut off, ask "
+          "their site for the status. "
+          "If they are lost for good, make sure that they and their site's nodes are powered off, then run "
+          "`twinstore controller recover` on {}.",
+          fmt::join(list_names(controllers,
+                               [](const auto& row) { return row.state() != v1::COMPONENT_STATE_UNKNOWN; }),
+                    " or "));
+    }
+    add_finding(status, "NO_CONTROLLER_QUORUM", v1::HEALTH_DEGRADED, std::move(message), std::move(action));
+  } else {
+    add_name_finding(
+        status, "CONTROLLERS_DOWN", v1::HEALTH_DEGRADED, "Controllers unreachable or not voting",
+        "Start them. `twinstore controller list` says why a running one does not vote.",
+        list_names(controllers, [](const auto& row) { return row.state() != v1::COMPONENT_STATE_UP; }));
+  }
+}
+
+void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
+                          v1::GetStatusResponse& status) {
+  add_name_finding(
+      status, "COUNTERS_NOT_SERVED", v1::HEALTH_CRITICAL, "Volumes that are stopped or take no writes",
+      evidence.active_controller == 0 ? "Restore the controllers' quorum, without which these volumes cannot "
+                                        "fail over, or bring back their nodes and disks."
+                                      : "Follow the other critical findings, which name the cause. A new "
+                                        "owner that is recovering needs no action.",
+      list_names(status.volumes(), [](const auto& volume) {
+        return volume.service() == v1::SERVICE_STATE_STOPPED || volume.service() == v1::SERVICE_STATE_PARTIAL;
+      }));
+  std::set<std::string> full_disks;
+  for (const auto& [id, volume] : map.get_volumes()) {
+    for (const wire::Member& member : volume.config().members()) {
+      if (const wire::DiskInfo& disk = map.get_disk(member.disk()); disk.is_full())
+        full_disks.insert(disk.name());
+    }
+  }
+  add_name_finding(status, "DISKS_FULL", v1::HEALTH_CRITICAL,
+                   "Full disks, whose volumes take only reads and deletions",
+                   "Delete records, or add disks to their site.", {full_disks.begin(), full_disks.end()});
+
+  const v1::CounterService& counters = status.counters();
+  if (counters.refused_count() == 0 && !are_counters_failing(counters)) return;
+  // A few requests of a nearly idle cluster are no outage.
+  constexpr uint64_t kMinCriticalCount = 100;
+  const uint64_t unserved_count = counters.refused_count() + counters.failed_count();
+  const uint64_t total_count = unserved_count + counters.succeeded_count();
+  const bool is_critical = unserved_count >= kMinCriticalCount && 10 * unserved_count >= total_count;
+  add_finding(
+      status, "COUNTERS_REFUSED", is_critical ? v1::HEALTH_CRITICAL : v1::HEALTH_DEGRADED,
+      fmt::format("Of {} counter requests in the last {} s, {} were refused and {} failed", total_count,
+                  kCounterWindow / 1s, counters.refused_count(), counters.failed_count()),
+      "If no other finding names a cause, the cluster is overloaded or a record is contended: return drained "
+      "sites and nodes to service, and look for a client that retries without backoff.");
 }
 
 void add_volume_findings(v1::GetStatusResponse& status) {
   const auto& volumes = status.volumes();
-  const auto is_critical = [](const auto& volume) { return volume.health() == v1::HEALTH_CRITICAL; };
-  add_row_finding(status, "VOLUMES_UNAVAILABLE", v1::HEALTH_CRITICAL, volumes,
-                  "Volumes with no working full copy",
-                  [&](const auto& volume) { return is_critical(volume) && volume.healthy_copies() == 0; });
-  add_row_finding(status, "VOLUMES_ON_LAST_COPY", v1::HEALTH_CRITICAL, volumes, "Volumes with one full copy",
-                  [&](const auto& volume) { return is_critical(volume) && volume.healthy_copies() == 1; });
-  add_row_finding(status, "VOLUMES_REFUSE_WRITES", v1::HEALTH_CRITICAL, volumes,
-                  "Volumes with fewer than two disk groups for writes",
-                  [&](const auto& volume) { return is_critical(volume) && volume.write_domain_count() < 2; });
-  add_row_finding(status, "VOLUMES_UNKNOWN", v1::HEALTH_UNKNOWN, volumes,
-                  "Volumes with a member that does not report",
-                  [](const auto& volume) { return volume.health() == v1::HEALTH_UNKNOWN; });
-  add_row_finding(status, "VOLUMES_DEGRADED", v1::HEALTH_DEGRADED, volumes,
-                  "Volumes below their target of copies or changing configuration",
-                  [](const auto& volume) { return volume.health() == v1::HEALTH_DEGRADED; });
-  add_row_finding(status, "RECORDS_LOCKED", v1::HEALTH_DEGRADED, volumes,
-                  "Serving volumes with records locked by transactions that wait for another volume",
-                  [](const auto& volume) { return volume.blocked_transaction_count() > 0; });
+  const auto list_critical = [&](const auto& is_selected) {
+    return list_names(volumes, [&](const auto& volume) {
+      return volume.health() == v1::HEALTH_CRITICAL && is_selected(volume);
+    });
+  };
+  add_name_finding(
+      status, "VOLUMES_UNAVAILABLE", v1::HEALTH_CRITICAL, "Volumes with no working full copy",
+      "Bring back the disks that `twinstore volume show ID` names, with their data. Wipe nothing.",
+      list_critical([](const auto& volume) { return volume.healthy_copies() == 0; }));
+  add_name_finding(status, "VOLUMES_ON_LAST_COPY", v1::HEALTH_CRITICAL, "Volumes with one full copy",
+                   "Stop all maintenance until the rebuild ends. If no copy is syncing, bring back a missing "
+                   "disk or node.",
+                   list_critical([](const auto& volume) { return volume.healthy_copies() == 1; }));
+  add_name_finding(status, "VOLUMES_REFUSE_WRITES", v1::HEALTH_CRITICAL,
+                   "Volumes with fewer than two disk groups for writes",
+                   "Bring back any disk in another disk group. An empty one is enough.",
+                   list_critical([](const auto& volume) { return volume.write_domain_count() < 2; }));
+  add_name_finding(
+      status, "VOLUMES_UNKNOWN", v1::HEALTH_UNKNOWN, "Volumes whose copies cannot be confirmed",
+      status.is_map_unconfirmed() ? "Restore the controllers' quorum, and stop all maintenance until then."
+                                  : "If this lasts, check the network between the nodes and the controllers.",
+      list_names(volumes, [](const auto& volume) { return volume.health() == v1::HEALTH_UNKNOWN; }));
+  add_name_finding(
+      status, "VOLUMES_DEGRADED", v1::HEALTH_DEGRADED,
+      "Volumes below their target of copies or changing configuration",
+      "Repair is automatic. Bring back the disks, nodes or site that the other findings name.",
+      list_names(volumes, [](const auto& volume) { return volume.health() == v1::HEALTH_DEGRADED; }));
+  add_name_finding(status, "RECORDS_LOCKED", v1::HEALTH_DEGRADED,
+                   "Serving volumes with records locked by transactions that wait for another volume",
+                   "Restore the volumes that are stopped.", list_names(volumes, [](const auto& volume) {
+                     return volume.blocked_transaction_count() > 0;
+                   }));
   std::vector<std::string> mismatches;
+  std::set<std::string> awaited;
   for (const auto& volume : volumes) {
+    awaited.insert(volume.awaited_disks().begin(), volume.awaited_disks().end());
     if (volume.mismatched_disks().empty()) continue;
     mismatches.push_back(fmt::format("{} on {}", volume.id(), fmt::join(volume.mismatched_disks(), " and ")));
   }
-  if (!mismatches.empty()) {
-    add_finding(
-        status, "REPLICA_MISMATCH", v1::HEALTH_CRITICAL,
-        fmt::format("Volumes whose copies differ ({}): {}", mismatches.size(), summarize_names(mismatches)));
-  }
-  std::set<std::string> awaited;
-  for (const auto& volume : volumes)
-    awaited.insert(volume.awaited_disks().begin(), volume.awaited_disks().end());
-  if (!awaited.empty()) {
-    add_finding(status, "RECOVERY_WAITING", v1::HEALTH_CRITICAL,
-                "Recovery waits for disks: " + summarize_names({awaited.begin(), awaited.end()}));
-  }
+  add_name_finding(status, "REPLICA_MISMATCH", v1::HEALTH_CRITICAL, "Volumes whose copies differ",
+                   "Replace the copy that `twinstore volume show ID` marks, as the runbook describes.",
+                   mismatches);
+  add_name_finding(status, "RECOVERY_WAITING", v1::HEALTH_CRITICAL, "Recovery waits for disks",
+                   "Bring them back with their data. If none can return, run `twinstore disk declare-lost`.",
+                   {awaited.begin(), awaited.end()});
 }
 
-// A lost disk, node or site lowers health through its volumes, so these findings are notices.
+// A lost disk, node, site or link lowers health through its volumes, so these findings are notices.
 void add_component_findings(v1::GetStatusResponse& status) {
-  const auto is_down = make_state_predicate(v1::COMPONENT_STATE_DOWN);
-  add_row_finding(status, "SITE_DOWN", v1::HEALTH_OK, status.sites(), "Sites down or cut off", is_down);
-  add_row_finding(status, "SITE_IMPAIRED", v1::HEALTH_OK, status.sites(),
-                  "Sites without half of their disk groups",
-                  make_state_predicate(v1::COMPONENT_STATE_IMPAIRED));
-  add_row_finding(status, "NODES_DOWN", v1::HEALTH_OK, status.nodes(), "Nodes down or cut off", is_down);
-  add_row_finding(status, "DISKS_DOWN", v1::HEALTH_OK, status.disks(),
-                  "Disks unreachable, hung, slow or full", is_down);
-  add_row_finding(status, "DISKS_FAILED", v1::HEALTH_OK, status.disks(), "Disks with I/O errors",
-                  make_state_predicate(v1::COMPONENT_STATE_FAILED));
-  add_row_finding(status, "DISKS_FILLING", v1::HEALTH_OK, status.disks(), "Disks nearly full",
-                  [](const auto& disk) {
-                    return static_cast<double>(disk.used_bytes()) >
-                           kFillingFraction * static_cast<double>(disk.capacity_bytes());
-                  });
-  add_row_finding(status, "NO_REBUILD_ROOM", v1::HEALTH_OK, status.sites(),
-                  "Sites that could not rebuild a lost disk group", [](const auto& site) {
-                    return site.state() == v1::COMPONENT_STATE_UP && !site.has_rebuild_room();
-                  });
+  if (status.link_state() == v1::COMPONENT_STATE_DOWN) {
+    add_finding(status, "LINK_DOWN", v1::HEALTH_OK,
+                "Nodes of both sites run, and the link between the sites is down",
+                "Restore the link. Catch-up and failback are automatic.");
+  }
+  add_name_finding(status, "SITE_DOWN", v1::HEALTH_OK, "Sites with no disk in service",
+                   "Restore the site's power, link or disks, and start its processes. Catch-up and failback "
+                   "are automatic.",
+                   list_names_in_state(status.sites(), v1::COMPONENT_STATE_DOWN));
+  add_name_finding(status, "SITE_IMPAIRED", v1::HEALTH_OK, "Sites without half of their disk groups",
+                   "Restore or replace the disks. Failback is automatic.",
+                   list_names_in_state(status.sites(), v1::COMPONENT_STATE_IMPAIRED));
+  add_name_finding(status, "NODES_DOWN", v1::HEALTH_OK, "Nodes down or cut off",
+                   "Start them, or restore their network.",
+                   list_names_in_state(status.nodes(), v1::COMPONENT_STATE_DOWN));
+  add_name_finding(
+      status, "DISKS_DOWN", v1::HEALTH_OK, "Disks out of service",
+      "`twinstore disk list` gives each one's reason. A disk that recovers is used again by itself.",
+      list_names_in_state(status.disks(), v1::COMPONENT_STATE_DOWN));
+  add_name_finding(status, "DISKS_FAILED", v1::HEALTH_OK, "Failed disks",
+                   "Once no volume is degraded, run `twinstore disk replace NAME`, and mount an empty file "
+                   "system at the disk's directory.",
+                   list_names_in_state(status.disks(), v1::COMPONENT_STATE_FAILED));
+  add_name_finding(status, "DISKS_FILLING", v1::HEALTH_OK, "Disks nearly full",
+                   "Add disks, or delete records.", list_names(status.disks(), [](const auto& disk) {
+                     return static_cast<double>(disk.used_bytes()) >
+                            kFillingFraction * static_cast<double>(disk.capacity_bytes());
+                   }));
+  add_name_finding(status, "NO_REBUILD_ROOM", v1::HEALTH_OK, "Sites that could not rebuild a lost disk group",
+                   "Add disks or a disk group.", list_names(status.sites(), [](const auto& site) {
+                     return site.state() == v1::COMPONENT_STATE_UP && site.unknown_disk_count() == 0 &&
+                            !site.has_rebuild_room();
+                   }));
+  std::set<std::string> versions;
+  for (const v1::NodeStatus& node : status.nodes()) versions.insert(node.version());
+  for (const v1::ControllerStatus& controller : status.controllers()) versions.insert(controller.version());
+  versions.erase("");
+  if (versions.size() > 1) {
+    add_name_finding(status, "MIXED_VERSIONS", v1::HEALTH_OK, "Versions that are running",
+                     "Finish the upgrade. `twinstore status` lists the processes of each version.",
+                     {versions.begin(), versions.end()});
+  }
 }
 
 void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence,
@@ -119,7 +234,8 @@ void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence
   for (const auto& [cause, names] : disks_by_cause)
     refusals.push_back(fmt::format("{} ({})", summarize_names(names), cause));
   if (!refusals.empty())
-    add_finding(status, "DISKS_REFUSED", v1::HEALTH_DEGRADED, "Disks refused: " + summarize_names(refusals));
+    add_finding(status, "DISKS_REFUSED", v1::HEALTH_DEGRADED, "Disks refused: " + summarize_names(refusals),
+                kRefusedDiskAction);
 
   std::vector<std::string> duplicates;
   for (const auto& [id, node] : map.get_nodes()) {
@@ -131,8 +247,33 @@ void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence
   if (!duplicates.empty()) {
     add_finding(
         status, "DUPLICATE_PROCESS", v1::HEALTH_DEGRADED,
-        "A second process runs under each of these names, and is refused: " + summarize_names(duplicates));
+        "A second process runs under each of these names, and is refused: " + summarize_names(duplicates),
+        "Stop the one whose log says `it refuses this process`.");
   }
+}
+
+// `disk` is not up.
+std::string get_disk_action(const StatusEvidence& evidence, const wire::DiskInfo& row,
+                            const v1::DiskStatus& disk, const v1::GetStatusResponse& status) {
+  if (std::ranges::find(status.nodes(), disk.node(), &v1::NodeStatus::name)->state() !=
+      v1::COMPONENT_STATE_UP)
+    return fmt::format("Start node {}, or restore its network.", disk.node());
+  const auto is_refused = [&](const wire::DiskReport& report) {
+    return report.id() == row.id() && report.is_refused();
+  };
+  if (std::ranges::any_of(evidence.node_reports.at(row.node())->disks(), is_refused))
+    return kRefusedDiskAction;
+  if (row.is_suspended()) return fmt::format("Run `twinstore node resume {}`.", disk.node());
+  if (disk.state() != v1::COMPONENT_STATE_FAILED) {
+    return fmt::format(
+        "Check the disk's free space and the kernel log of {}. A disk that recovers is used again by itself. "
+        "To rebuild its copies elsewhere now, run `twinstore disk drain {}`.",
+        disk.node(), disk.name());
+  }
+  return fmt::format("{} `twinstore disk replace {}`, and mount an empty file system at its directory.",
+                     disk.volumes().empty() ? "No volume depends on it. Run"
+                                            : "Keep its data until its volumes are rebuilt. Then run",
+                     disk.name());
 }
 
 }  // namespace
@@ -151,25 +292,28 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
       evidence.node_reports, [](const auto& entry) { return entry.second->has_map_conflict(); });
   if (has_conflict || evidence.has_map_conflict) {
     add_finding(status, "MAP_CONFLICT", v1::HEALTH_CRITICAL,
-                "A process holds a cluster map that is newer than, or forked from, the stored one");
+                "A process holds a cluster map that is newer than, or forked from, the stored one",
+                "Leave every node running. Stop all controllers but one, and run `twinstore controller "
+                "recover` on that one.");
   }
   size_t expected_volume_count = 0;
   for (const auto& keyspace : map.get_settings().keyspaces())
     expected_volume_count += keyspace.volume_count();
   if (map.get_revision() == 0 || map.get_volumes().size() < expected_volume_count) {
-    add_finding(status, "STARTING", v1::HEALTH_UNKNOWN, "The cluster map or some volumes do not exist yet");
+    add_finding(status, "STARTING", v1::HEALTH_UNKNOWN, "The cluster map or some volumes do not exist yet",
+                "Start every controller and node.");
   }
-  if (evidence.live_controllers.empty()) {
-    add_finding(status, "NO_CONTROLLER", v1::HEALTH_UNKNOWN, "No controller answered");
-  } else if (evidence.active_controller == 0) {
-    add_finding(status, "NO_CONTROLLER_QUORUM", v1::HEALTH_DEGRADED,
-                "No controller can change the cluster map, so failover and repair have stopped");
-  }
-  add_row_finding(status, "CONTROLLERS_DOWN", v1::HEALTH_DEGRADED, status.controllers(),
-                  "Controllers down or not voting", make_state_predicate(v1::COMPONENT_STATE_DOWN));
-  add_identity_findings(map, evidence, status);
+  add_service_findings(map, evidence, status);
+  add_controller_findings(evidence, status);
   add_volume_findings(status);
   add_component_findings(status);
+  add_identity_findings(map, evidence, status);
+  auto disk = status.mutable_disks()->begin();
+  for (const auto& [id, row] : map.get_disks()) {
+    if (disk->state() != v1::COMPONENT_STATE_UP)
+      disk->set_action(get_disk_action(evidence, row, *disk, status));
+    ++disk;
+  }
 
   auto& findings = *status.mutable_findings();
   std::stable_sort(findings.pointer_begin(), findings.pointer_end(), [](const auto* left, const auto* right) {

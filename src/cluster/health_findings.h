@@ -7,7 +7,7 @@
 
 namespace twinstore {
 
-// Sets the findings and the overall health of `status`, whose other fields are complete.
+// Sets the findings, the disks' actions and the overall health of `status`, whose other fields are complete.
 void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
                          v1::GetStatusResponse& status);
 

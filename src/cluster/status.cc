@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include "cluster/counter_service.h"
 #include "cluster/health_findings.h"
 #include "cluster/placement.h"
+#include "cluster/site_readiness.h"
+#include "common/text.h"
 
 namespace twinstore {
 namespace {
@@ -65,6 +68,7 @@ class StatusBuilder {
 
   v1::GetStatusResponse build() {
     status_.set_map_revision(map_.get_revision());
+    status_.set_is_map_unconfirmed(evidence_.is_map_unconfirmed);
     const wire::ClusterSettings& settings = map_.get_settings();
     status_.set_cluster_id(settings.cluster_id());
     if (settings.has_winner_site()) status_.set_winner_site(get_site_name(map_, settings.winner_site()));
@@ -76,6 +80,9 @@ class StatusBuilder {
       add_site(1);
     }
     add_controllers();
+    status_.set_link_state(get_link_state(map_, evidence_));
+    add_failover_readiness(map_, evidence_, up_disks_, status_);
+    add_counter_service(map_, evidence_, status_);
     add_health_findings(map_, evidence_, status_);
     return std::move(status_);
   }
@@ -94,12 +101,7 @@ class StatusBuilder {
           evidence_.active_controller != 0 && map_.get_disk(disk).state() != wire::DISK_STATE_UP;
       return is_known ? v1::COMPONENT_STATE_DOWN : v1::COMPONENT_STATE_UNKNOWN;
     }
-    if (report->is_failed()) return v1::COMPONENT_STATE_FAILED;
-    const bool is_working = incarnation != 0 && report->incarnation() == incarnation &&
-                            report->stall_us() < kMaxHealthyStallMicros;
-    if (!is_working) return v1::COMPONENT_STATE_DOWN;
-    return report->evidence_age_us() < kMaxEvidenceAgeMicros ? v1::COMPONENT_STATE_UP
-                                                             : v1::COMPONENT_STATE_UNKNOWN;
+    return get_reported_state(*report, incarnation);
   }
 
   [[nodiscard]] v1::ComponentState get_disk_state(const wire::DiskInfo& disk) const {
@@ -110,7 +112,20 @@ class StatusBuilder {
                                                                                   : state;
   }
 
-  v1::ReplicaStatus& add_replica(v1::VolumeStatus& volume, DiskId disk, v1::ReplicaState state) const {
+  // The map has no reason before the eviction, which needs a quorum.
+  [[nodiscard]] std::string get_disk_reason(const wire::DiskInfo& disk, v1::ComponentState state) const {
+    const wire::DiskReport* report = find_disk_report(disk.id());
+    if (state == v1::COMPONENT_STATE_UNKNOWN)
+      return report == nullptr ? "its node does not report" : "no recent write or probe";
+    if (!disk.state_reason().empty() || report == nullptr) return disk.state_reason();
+    if (report->is_failed()) return quote_text(report->error());
+    if (report->incarnation() == 0) return "not open";
+    return report->stall_us() >= kMaxHealthyStallMicros ? "hung" : "not registered";
+  }
+
+  v1::ReplicaStatus& add_replica(v1::VolumeStatus& volume, DiskId disk, v1::ReplicaState state) {
+    if (state != v1::REPLICA_STATE_IN_SYNC || map_.get_disk(disk).state() != wire::DISK_STATE_UP)
+      disk_volumes_[disk].push_back(volume.id());
     v1::ReplicaStatus& replica = *volume.add_replicas();
     replica.set_disk(map_.get_disk(disk).name());
     replica.set_site(get_site_name(map_, map_.get_disk_site(disk)));
@@ -169,9 +184,6 @@ class StatusBuilder {
       status.set_owner_site(get_site_name(map_, map_.get_disk_site(config.owner())));
       status.set_is_owner_home(map_.get_disk_site(config.owner()) == map_.get_home_site(volume.id()));
     }
-    if (const auto degraded = evidence_.degraded_durations.find(volume.id());
-        degraded != evidence_.degraded_durations.end())
-      status.set_degraded_seconds(degraded->second / 1s);
 
     add_scrub(volume.last_scrub(), status);
     if (const auto blocked = blocked_counts_.find(volume.id()); blocked != blocked_counts_.end())
@@ -203,11 +215,18 @@ class StatusBuilder {
     for (const wire::StaleCopy& copy : volume.stale())
       add_replica(status, copy.disk(), v1::REPLICA_STATE_STALE);
 
-    status.set_healthy_copies(healthy.size());
-    status.set_domain_count(placement_.count_groups(healthy));
-    status.set_site_count(std::ranges::count_if(site_copy_counts, [](uint32_t count) { return count > 0; }));
-    status.set_write_domain_count(placement_.count_groups(writable));
-    status.set_survivable_failure_count(std::max(1U, status.domain_count()) - 1);
+    const auto set_count = [&](auto setter, size_t count) {
+      if (count > 0 || !has_unknown_member) (status.*setter)(count);
+    };
+    set_count(&v1::VolumeStatus::set_healthy_copies, healthy.size());
+    set_count(&v1::VolumeStatus::set_domain_count, placement_.count_groups(healthy));
+    set_count(&v1::VolumeStatus::set_site_count,
+              std::ranges::count_if(site_copy_counts, [](uint32_t count) { return count > 0; }));
+    set_count(&v1::VolumeStatus::set_write_domain_count, placement_.count_groups(writable));
+    set_count(&v1::VolumeStatus::set_survivable_failure_count, std::max(1U, status.domain_count()) - 1);
+    const auto degraded = evidence_.degraded_durations.find(volume.id());
+    set_count(&v1::VolumeStatus::set_degraded_seconds,
+              degraded == evidence_.degraded_durations.end() ? 0 : degraded->second / 1s);
     if (healthy.empty() && !has_unknown_member) {
       add_awaited_disks(volume, status, std::ranges::count(writable, config.owner()) > 0);
     }
@@ -219,7 +238,6 @@ class StatusBuilder {
     } else if (healthy.size() <= 1 || !can_write || !status.mismatched_disks().empty()) {
       status.set_health(v1::HEALTH_CRITICAL);
       summary.set_critical_count(summary.critical_count() + 1);
-      summary.set_unavailable_count(summary.unavailable_count() + (can_write ? 0 : 1));
     } else if (std::ranges::min(site_copy_counts) < map_.get_settings().copies_per_site() ||
                !status.is_activated() || std::ssize(writable) < config.members_size()) {
       status.set_health(v1::HEALTH_DEGRADED);
@@ -234,7 +252,7 @@ class StatusBuilder {
     auto& histogram = *summary.mutable_count_by_healthy_copies();
     const int bucket_count = static_cast<int>(std::max(status.healthy_copies(), status.target_copies())) + 1;
     if (histogram.size() < bucket_count) histogram.Resize(bucket_count, 0);
-    ++histogram[static_cast<int>(healthy.size())];
+    if (!has_unknown_member) ++histogram[static_cast<int>(healthy.size())];
   }
 
   void add_disk(const wire::DiskInfo& disk) {
@@ -245,11 +263,17 @@ class StatusBuilder {
     status.set_site(get_site_name(map_, slot.site));
     status.set_disk_group(disk.group());
     status.set_state(get_disk_state(disk));
-    status.set_reason(disk.state_reason());
+    if (status.state() == v1::COMPONENT_STATE_UP) {
+      up_disks_.insert(disk.id());
+    } else {
+      status.set_reason(get_disk_reason(disk, status.state()));
+      status.mutable_volumes()->Add(disk_volumes_[disk.id()].begin(), disk_volumes_[disk.id()].end());
+    }
     status.set_replica_count(slot.replica_count + slot.leaving_count);
     status.set_owned_volume_count(slot.owned_count);
     status.set_is_draining(disk.is_draining());
-    if (const wire::DiskReport* report = find_disk_report(disk.id())) {
+    if (const wire::DiskReport* report = find_disk_report(disk.id());
+        report != nullptr && report->incarnation() != 0) {
       status.set_used_bytes(report->used_bytes());
       status.set_capacity_bytes(report->capacity_bytes());
       status.set_sync_latency_us(report->sync_latency_us());
@@ -273,6 +297,7 @@ class StatusBuilder {
       if (!has_up_disk && evidence_.active_controller != 0) status.set_state(v1::COMPONENT_STATE_DOWN);
       return;
     }
+    status.set_version(report->second->version());
     status.set_map_revision(report->second->map_revision());
     status.set_unreachable_node_count(report->second->unreachable_nodes_size());
     const bool is_cut_off =
@@ -304,13 +329,13 @@ class StatusBuilder {
                           map_.get_settings().drained_site() == site);
     std::set<std::string_view> groups;
     std::map<std::string_view, uint64_t> up_group_capacities;
-    bool has_unknown_disk = false;
     for (const v1::DiskStatus& disk : status_.disks()) {
       if (disk.site() != status.name()) continue;
       groups.insert(disk.disk_group());
       status.set_disk_count(status.disk_count() + 1);
       status.set_owned_volume_count(status.owned_volume_count() + disk.owned_volume_count());
-      has_unknown_disk |= disk.state() == v1::COMPONENT_STATE_UNKNOWN;
+      if (disk.state() == v1::COMPONENT_STATE_UNKNOWN)
+        status.set_unknown_disk_count(status.unknown_disk_count() + 1);
       if (disk.state() != v1::COMPONENT_STATE_UP) continue;
       up_group_capacities[disk.disk_group()] += disk.capacity_bytes();
       status.set_up_disk_count(status.up_disk_count() + 1);
@@ -319,7 +344,9 @@ class StatusBuilder {
     }
     status.set_disk_group_count(groups.size());
     status.set_up_disk_group_count(up_group_capacities.size());
-    status.set_has_rebuild_room(has_rebuild_room(up_group_capacities, status.used_bytes()));
+    const bool has_unknown_disk = status.unknown_disk_count() > 0;
+    if (!has_unknown_disk)
+      status.set_has_rebuild_room(has_rebuild_room(up_group_capacities, status.used_bytes()));
     if (!is_site_impaired(up_group_capacities.size(), groups.size())) {
       status.set_state(v1::COMPONENT_STATE_UP);
     } else if (!has_unknown_disk) {
@@ -328,26 +355,21 @@ class StatusBuilder {
   }
 
   void add_controllers() {
-    std::array<int, 3> live_counts{};
     for (const wire::NodeInfo& controller : map_.get_settings().controllers()) {
       v1::ControllerStatus& status = *status_.add_controllers();
       status.set_name(controller.name());
       status.set_site(get_site_name(map_, controller.site()));
       status.set_is_active(controller.id() == evidence_.active_controller);
-      if (evidence_.voting_controllers.contains(controller.id())) {
-        status.set_state(v1::COMPONENT_STATE_UP);
-        ++live_counts[std::min(controller.site(), kWitnessSite)];
-      } else if (!evidence_.live_controllers.empty()) {
+      if (const auto live = evidence_.live_controllers.find(controller.id());
+          live != evidence_.live_controllers.end()) {
+        status.set_version(live->second);
+        status.set_state(evidence_.voting_controllers.contains(controller.id())
+                             ? v1::COMPONENT_STATE_UP
+                             : v1::COMPONENT_STATE_IMPAIRED);
+      } else if (evidence_.active_controller != 0) {
         status.set_state(v1::COMPONENT_STATE_DOWN);
       }
     }
-    const int surviving_count = std::min(live_counts[0], live_counts[1]) + live_counts[kWitnessSite];
-    const auto has_two_groups = [](const auto& site) { return site.up_disk_group_count() >= 2; };
-    const auto has_both_sites = [](const auto& volume) { return volume.site_count() == 2; };
-    status_.set_is_failover_ready(evidence_.active_controller != 0 && !status_.volumes().empty() &&
-                                  2 * surviving_count > status_.controllers_size() &&
-                                  std::ranges::all_of(status_.sites(), has_two_groups) &&
-                                  std::ranges::all_of(status_.volumes(), has_both_sites));
   }
 
   struct NodeTotals {
@@ -364,6 +386,9 @@ class StatusBuilder {
   std::map<VolumeId, uint32_t> blocked_counts_;
   const RepairEstimates repairs_;
   std::map<NodeId, NodeTotals> node_totals_;
+  std::set<DiskId> up_disks_;
+  // Complete only for the disks that are not up.
+  std::map<DiskId, std::vector<VolumeId>> disk_volumes_;
   v1::GetStatusResponse status_;
 };
 
@@ -381,12 +406,19 @@ v1::GetStatusResponse build_status(const ClusterMap& map, const StatusEvidence& 
   return status;
 }
 
-v1::GetStatusResponse build_status(const ClusterMap& map, const v1::GetStatusRequest& request) {
-  return build_status(map, StatusEvidence{}, request);
+v1::ComponentState get_reported_state(const wire::DiskReport& report, Incarnation incarnation) {
+  if (report.is_failed()) return v1::COMPONENT_STATE_FAILED;
+  const bool is_working =
+      incarnation != 0 && report.incarnation() == incarnation && report.stall_us() < kMaxHealthyStallMicros;
+  if (!is_working) return v1::COMPONENT_STATE_DOWN;
+  return report.evidence_age_us() < kMaxEvidenceAgeMicros ? v1::COMPONENT_STATE_UP
+                                                          : v1::COMPONENT_STATE_UNKNOWN;
 }
 
-v1::ListEventsResponse list_events(const ClusterMap& map, const v1::ListEventsRequest& request) {
+v1::ListEventsResponse list_events(const ClusterMap& map, bool is_map_unconfirmed,
+                                   const v1::ListEventsRequest& request) {
   v1::ListEventsResponse response;
+  response.set_is_map_unconfirmed(is_map_unconfirmed);
   for (const wire::Event& event : map.get_events()) {
     if (event.revision() <= request.after_revision()) continue;
     if (request.is_audit_only() && event.token_name().empty()) continue;

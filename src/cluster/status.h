@@ -15,11 +15,14 @@ inline constexpr double kFillingFraction = 0.85;
 
 bool is_filled_above(const wire::DiskReport& report, double fraction);
 
-// What a controller knows now, beyond the map. The reports must outlive this object.
+using NodeReports = std::map<NodeId, wire::NodeReport>;
+
+// What a process knows now, beyond the map. The reports must outlive this object.
 struct StatusEvidence {
   // Only current reports.
   std::map<NodeId, const wire::NodeReport*> node_reports;
-  std::set<PeerId> live_controllers;
+  // Each one's version. Empty in a node, which builds a status only if no controller answers.
+  std::map<PeerId, std::string> live_controllers;
   // Those whose etcd member is a caught-up voter.
   std::set<PeerId> voting_controllers;
   // Nodes and controllers as which two processes are running.
@@ -38,10 +41,11 @@ struct StatusEvidence {
 v1::GetStatusResponse build_status(const ClusterMap& map, const StatusEvidence& evidence,
                                    const v1::GetStatusRequest& request);
 
-// For a process that reaches no controller: the map's layout, with every state unknown.
-v1::GetStatusResponse build_status(const ClusterMap& map, const v1::GetStatusRequest& request);
+// Whether the disk of `report` works in `incarnation`.
+v1::ComponentState get_reported_state(const wire::DiskReport& report, Incarnation incarnation);
 
-v1::ListEventsResponse list_events(const ClusterMap& map, const v1::ListEventsRequest& request);
+v1::ListEventsResponse list_events(const ClusterMap& map, bool is_map_unconfirmed,
+                                   const v1::ListEventsRequest& request);
 
 // Whether a site with `up_count` of `group_count` disk groups working hands over its volumes.
 constexpr bool is_site_impaired(size_t up_count, size_t group_count) { return up_count * 2 <= group_count; }

@@ -56,6 +56,8 @@ const wire::ClusterSettings& Controller::get_settings() const {
 void Controller::tick() {
   writer_.tick();
   refuse_expired_admin_calls();
+  incidents_.observe_leadership(is_active(), peers_.find_active_controller(runtime_.now()) != 0,
+                                get_map().get_revision() > 0, runtime_.now());
   decide();
   if (runtime_.now() >= next_report_time_) send_controller_report();
   transfer_leadership_if_due();
@@ -205,6 +207,7 @@ void Controller::decide() {
   if (plan.may_rebalance) next_rebalance_time_ = now + kRebalanceInterval;
   wire::MapUpdate update = plan_revision(get_map(), view, collect_volume_reports(), plan);
   add_timestamp_sample_if_due(update, now);
+  if (incidents_.is_sample_due(now)) incidents_.add_events(get_map(), get_status({}), now, update);
   log_evictions(update, now);
   if (update.ByteSizeLong() > 0) commit(std::move(update), [](Result<>) {});
 }
@@ -265,7 +268,7 @@ void Controller::transfer_leadership_if_due() {
 
 v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request) const {
   const Time now = runtime_.now();
-  StatusEvidence evidence{.live_controllers = peers_.get_live_controllers(now),
+  StatusEvidence evidence{.live_controllers = peers_.get_versions(now),
                           .voting_controllers = peers_.get_voting_controllers(now),
                           .duplicate_peers = transport_.list_duplicate_peers(),
                           .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
@@ -294,7 +297,7 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
   }
   if (call.method() == "ListEvents") {
     const auto serve = [&](const auto& request) {
-      return list_events(get_map(), request).SerializeAsString();
+      return list_events(get_map(), !writer_.is_map_confirmed(), request).SerializeAsString();
     };
     return send_admin_reply(sender, call, parse_admin_request<v1::ListEventsRequest>(call).map(serve));
   }

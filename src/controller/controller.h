@@ -13,6 +13,7 @@
 #include "controller/controller_peers.h"
 #include "controller/degradation_timer.h"
 #include "controller/failure_detector.h"
+#include "controller/incident_recorder.h"
 #include "controller/map_writer.h"
 #include "controller/metadata_store.h"
 #include "controller/report_table.h"
@@ -82,6 +83,7 @@ class Controller : public PeerHandler {
   ReportTable reports_;
   FailureDetector detector_;
   ControllerPeers peers_;
+  IncidentRecorder incidents_;
 
   // No decision is made before this time, while reports catch up after a start or a pause.
   Time resume_time_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/version.h"
+
 namespace twinstore {
 namespace {
 
@@ -19,6 +21,7 @@ wire::ControllerReport ControllerPeers::make_report(const ClusterMap& map, const
                                                     Time now) {
   wire::ControllerReport report;
   report.set_map_revision(map.get_revision());
+  report.set_version(get_version());
   std::array<bool, 2> is_site_reached{};
   for (const auto& [id, node] : map.get_nodes()) {
     const NodeRecord* record = reports.find_current_record(id, now);
@@ -47,6 +50,13 @@ std::set<PeerId> ControllerPeers::get_live_controllers(Time now) const {
     if (find_current_report(id, now) != nullptr) controllers.insert(id);
   }
   return controllers;
+}
+
+std::map<PeerId, std::string> ControllerPeers::get_versions(Time now) const {
+  std::map<PeerId, std::string> versions;
+  for (const PeerId id : get_live_controllers(now))
+    versions[id] = id == self_ ? get_version() : peers_.at(id).report.version();
+  return versions;
 }
 
 std::set<PeerId> ControllerPeers::get_voting_controllers(Time now) const {

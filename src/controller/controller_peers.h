@@ -20,6 +20,8 @@ class ControllerPeers {
 
   // Includes this controller.
   [[nodiscard]] std::set<PeerId> get_live_controllers(Time now) const;
+  // By live controller.
+  [[nodiscard]] std::map<PeerId, std::string> get_versions(Time now) const;
   // The other live controllers whose etcd members vote.
   [[nodiscard]] std::set<PeerId> get_voting_controllers(Time now) const;
   // Another controller that reports itself active, or 0.

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/status.h"
 #include "common/connect_protocol.h"
+#include "node/statistics_source.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -11,7 +11,8 @@ namespace {
 
 constexpr size_t kMaxPendingCalls = 256;
 constexpr Duration kRetryInterval = 300ms;
-// GetStatus falls back to the node's own map after this long, even if the client would wait longer.
+// GetStatus and ListEvents fall back to the node's own map after this long, even if the client would wait
+// longer.
 constexpr Duration kMaxStatusWait = 2s;
 // No controller implements this method. Its refusal shows that the controller is reachable.
 constexpr std::string_view kPingMethod = "Ping";
@@ -23,24 +24,25 @@ bool is_safe_to_resend(const wire::AdminCall& call) {
 }  // namespace
 
 AdminForwarder::AdminForwarder(Runtime& runtime, Transport& transport, const ClusterMap& map,
-                               std::vector<PeerId> controllers)
-    : runtime_(runtime), transport_(transport), map_(map), initial_controllers_(std::move(controllers)) {}
+                               std::vector<PeerId> controllers, ReportCollector collect_reports)
+    : runtime_(runtime),
+      transport_(transport),
+      map_(map),
+      initial_controllers_(std::move(controllers)),
+      collect_reports_(std::move(collect_reports)) {}
 
 void AdminForwarder::forward_call(wire::AdminCall call, Time deadline, Completion<std::string> done) {
   if (calls_.size() >= kMaxPendingCalls) {
     return done(make_error(ErrorCode::kResourceExhausted, "this node has {} pending admin calls, its limit",
                            kMaxPendingCalls));
   }
-  if (call.method() == "GetStatus") {
-    deadline = std::min(deadline, runtime_.now() + kMaxStatusWait);
-    v1::GetStatusRequest request;
+  if (call.method() == "GetStatus") return forward_status_call(std::move(call), deadline, std::move(done));
+  if (call.method() == "ListEvents") {
+    v1::ListEventsRequest request;
     request.ParseFromString(call.request());
-    done = [this, request, done = std::move(done)](Result<std::string> reply) {
-      if (!reply && reply.error().code == ErrorCode::kUnavailable) {
-        reply = build_status(map_, request).SerializeAsString();
-      }
-      done(std::move(reply));
-    };
+    send_with_fallback(std::move(call), std::min(deadline, runtime_.now() + kMaxStatusWait), std::move(done),
+                       [this, request] { return list_events(map_, true, request).SerializeAsString(); });
+    return;
   }
   if (is_safe_to_resend(call))
     return send_to_next_controller(add_call(std::move(call), deadline, std::move(done)));
@@ -53,6 +55,38 @@ void AdminForwarder::forward_call(wire::AdminCall call, Time deadline, Completio
     send_call(preferred_controller_, calls_.at(add_call(call, deadline, done)).call);
   };
   send_to_next_controller(add_call(std::move(ping), deadline, std::move(send_once)));
+}
+
+void AdminForwarder::forward_status_call(wire::AdminCall call, Time deadline, Completion<std::string> done) {
+  deadline = std::min(deadline, runtime_.now() + kMaxStatusWait);
+  v1::GetStatusRequest request;
+  request.ParseFromString(call.request());
+  const auto reports = std::make_shared<NodeReports>();
+  const uint64_t call_id = send_with_fallback(std::move(call), deadline, std::move(done), [=, this] {
+    StatusEvidence evidence{.is_map_unconfirmed = true};
+    for (const auto& [node, report] : *reports) evidence.node_reports[node] = &report;
+    return build_status(map_, evidence, request).SerializeAsString();
+  });
+  // The collection ends just before the deadline, so the reports are recent and the controllers get all the
+  // time.
+  const Duration delay = deadline - runtime_.now() - kNodeCollectionTimeout * 6 / 5;
+  runtime_.schedule(std::max(0ns, delay), lifetime_.bind([this, call_id, reports] {
+    if (calls_.contains(call_id))
+      collect_reports_([reports](const NodeReports& latest) { *reports = latest; });
+  }));
+}
+
+uint64_t AdminForwarder::send_with_fallback(wire::AdminCall call, Time deadline, Completion<std::string> done,
+                                            std::function<std::string()> make_local_response) {
+  const uint64_t call_id =
+      add_call(std::move(call), deadline,
+               [done = std::move(done),
+                make_local_response = std::move(make_local_response)](Result<std::string> reply) {
+                 if (!reply && reply.error().code == ErrorCode::kUnavailable) reply = make_local_response();
+                 done(std::move(reply));
+               });
+  send_to_next_controller(call_id);
+  return call_id;
 }
 
 void AdminForwarder::handle_reply(PeerId sender, wire::AdminReply& reply) {

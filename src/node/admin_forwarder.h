@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/cluster_map.h"
+#include "cluster/status.h"
 #include "common/result.h"
 #include "common/runtime.h"
 #include "common/transport.h"
@@ -15,12 +15,16 @@ namespace twinstore {
 // controllers while none answers. Any other call is sent once, to a controller that has just answered.
 class AdminForwarder {
  public:
+  // Gathers the reports of the nodes that answer within kNodeCollectionTimeout.
+  using ReportCollector = std::function<void(std::function<void(const NodeReports&)>)>;
+
   // `map` is the node's current map, and `controllers` is used until that map lists any.
   AdminForwarder(Runtime& runtime, Transport& transport, const ClusterMap& map,
-                 std::vector<PeerId> controllers);
+                 std::vector<PeerId> controllers, ReportCollector collect_reports);
 
   // Assigns `call.call_id`. `done` receives the serialized response by `deadline`, possibly inline. If no
-  // controller answers GetStatus, the response describes this node's map, with HEALTH_UNKNOWN.
+  // controller answers GetStatus or ListEvents, the response comes from this node's map and its peers'
+  // reports.
   void forward_call(wire::AdminCall call, Time deadline, Completion<std::string> done);
 
   void handle_reply(PeerId sender, wire::AdminReply& reply);
@@ -32,6 +36,10 @@ class AdminForwarder {
     PeerId last_controller = 0;
   };
 
+  void forward_status_call(wire::AdminCall call, Time deadline, Completion<std::string> done);
+  // `make_local_response` answers if no controller has by `deadline`. Returns the call's id.
+  uint64_t send_with_fallback(wire::AdminCall call, Time deadline, Completion<std::string> done,
+                              std::function<std::string()> make_local_response);
   uint64_t add_call(wire::AdminCall call, Time deadline, Completion<std::string> done);
   void send_to_next_controller(uint64_t call_id);
   void send_call(PeerId controller, const wire::AdminCall& call);
@@ -41,6 +49,7 @@ class AdminForwarder {
   Transport& transport_;
   const ClusterMap& map_;
   std::vector<PeerId> initial_controllers_;
+  ReportCollector collect_reports_;
   // The controller that answered last.
   PeerId preferred_controller_ = 0;
   std::map<uint64_t, PendingCall> calls_;

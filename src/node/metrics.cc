@@ -46,6 +46,13 @@ void add_requests(const v1::PriorityStatistics& requests, MetricSet& metrics) {
   metrics.add_counter("requests_admitted_total", "Requests admitted.", requests.admitted_count(), labels);
   metrics.add_counter("requests_refused_total", "Requests refused as busy.", requests.refused_count(),
                       labels);
+  metrics.add_counter("requests_succeeded_total", "Requests answered without an error.",
+                      requests.succeeded_count(), labels);
+  metrics.add_counter("requests_failed_total",
+                      "Requests that timed out, or met an unavailable volume or an internal error.",
+                      requests.failed_count(), labels);
+  metrics.add_counter("requests_client_errors_total", "Admitted requests that were invalid.",
+                      requests.client_error_count(), labels);
   metrics.add_gauge("requests_active", "Requests in progress.", requests.active_count(), labels);
   auto& histogram = metrics
                         .add_metric("request_duration_seconds", "Time from admission to reply.",
@@ -63,6 +70,7 @@ void add_requests(const v1::PriorityStatistics& requests, MetricSet& metrics) {
 
 void add_node(const v1::NodeStatistics& node, MetricSet& metrics) {
   for (const v1::PriorityStatistics& requests : node.priorities()) add_requests(requests, metrics);
+  metrics.add_gauge("build_info", "The version of this node.", 1, {{"version", node.version()}});
   metrics.add_gauge("cpu_utilization", "Busy fraction of the event loop.", node.cpu_utilization());
   for (const auto& [resource, delay_ms] :
        {std::pair("cpu", node.cpu_delay_ms()), std::pair("disk", node.disk_delay_ms()),
@@ -95,6 +103,7 @@ void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& 
     if (disk.node() != node) continue;
     local_disks.insert(disk.name());
     const Labels labels{{"disk", disk.name()}};
+    if (!disk.has_used_bytes()) continue;
     metrics.add_gauge("disk_used_bytes", "Bytes in use.", static_cast<double>(disk.used_bytes()), labels);
     metrics.add_gauge("disk_capacity_bytes", "Bytes in all.", static_cast<double>(disk.capacity_bytes()),
                       labels);
@@ -108,6 +117,10 @@ void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& 
   for (const v1::VolumeStatus& volume : status.volumes()) {
     if (!local_disks.contains(volume.owner_disk())) continue;
     const Labels labels{{"volume", std::to_string(volume.id())}, {"keyspace", volume.keyspace()}};
+    metrics.add_gauge("volume_last_scrub_timestamp_seconds",
+                      "When the copies were last compared; 0 if never.",
+                      static_cast<double>(volume.last_scrub_seconds()), labels);
+    if (volume.health() == v1::HEALTH_UNKNOWN) continue;
     metrics.add_gauge("volume_healthy_copies", "Full copies with current evidence.", volume.healthy_copies(),
                       labels);
     metrics.add_gauge("volume_write_domains", "Disk groups that take new writes.",
@@ -116,9 +129,6 @@ void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& 
                       static_cast<double>(volume.degraded_seconds()), labels);
     metrics.add_gauge("volume_survivable_failures", "Further disk group failures that lose no data.",
                       volume.survivable_failure_count(), labels);
-    metrics.add_gauge("volume_last_scrub_timestamp_seconds",
-                      "When the copies were last compared; 0 if never.",
-                      static_cast<double>(volume.last_scrub_seconds()), labels);
     if (volume.has_repair()) add_repair("volume_", volume.repair(), labels, metrics);
   }
 }
@@ -131,21 +141,38 @@ void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
   }
   for (const auto& [code, health] : findings)
     metrics.add_gauge("finding", "A health code, valued as twinstore_health.", health, {{"code", code}});
-  // Without a controller's evidence, counts would look like facts.
-  if (status.health() == v1::HEALTH_UNKNOWN) return;
-  metrics.add_gauge("failover_ready", "1 if either site could fail now.", status.is_failover_ready() ? 1 : 0);
-  const v1::VolumeSummary& summary = status.summary();
-  for (int copies = 0; copies < summary.count_by_healthy_copies_size(); ++copies) {
-    metrics.add_gauge("volumes", "Volumes by healthy copies.", summary.count_by_healthy_copies(copies),
-                      {{"healthy_copies", std::to_string(copies)}});
+  const v1::CounterService& counters = status.counters();
+  metrics.add_gauge("service_state",
+                    "Whether counters are served: 0 unknown, 1 served, 2 partly served, 3 stopped.",
+                    counters.state());
+  // An unknown value has no series, because 0 would look like a fact.
+  if (status.has_is_failover_ready())
+    metrics.add_gauge("failover_ready", "1 if either site could fail now.",
+                      status.is_failover_ready() ? 1 : 0);
+  if (status.link_state() != v1::COMPONENT_STATE_UNKNOWN)
+    metrics.add_gauge("link_up", "1 if the sites reach each other.",
+                      status.link_state() == v1::COMPONENT_STATE_UP ? 1 : 0);
+  for (const v1::ControllerStatus& controller : status.controllers()) {
+    if (controller.version().empty()) continue;
+    metrics.add_gauge("controller_info", "The version of a controller that answers.", 1,
+                      {{"controller", controller.name()}, {"version", controller.version()}});
   }
-  metrics.add_gauge("volumes_unavailable", "Volumes that cannot take writes.", summary.unavailable_count());
-  metrics.add_gauge("replicas_syncing", "Copies that are closing a gap.", summary.syncing_replica_count());
-  if (summary.has_repair()) add_repair("", summary.repair(), {}, metrics);
   for (const v1::SiteStatus& site : status.sites()) {
     metrics.add_gauge("disks_not_up", "Disks that are down, failed or unknown.",
                       site.disk_count() - site.up_disk_count(), {{"site", site.name()}});
   }
+  const v1::VolumeSummary& summary = status.summary();
+  if (summary.volume_count() == 0) return;
+  metrics.add_gauge("volumes_unknown", "Volumes whose copies cannot be confirmed.", summary.unknown_count());
+  if (summary.unavailable_count() > 0 || counters.unknown_volume_count() == 0)
+    metrics.add_gauge("volumes_unavailable", "Volumes that cannot take writes.", summary.unavailable_count());
+  if (summary.unknown_count() == summary.volume_count()) return;
+  for (int copies = 0; copies < summary.count_by_healthy_copies_size(); ++copies) {
+    metrics.add_gauge("volumes", "Volumes by healthy copies.", summary.count_by_healthy_copies(copies),
+                      {{"healthy_copies", std::to_string(copies)}});
+  }
+  metrics.add_gauge("replicas_syncing", "Copies that are closing a gap.", summary.syncing_replica_count());
+  if (summary.has_repair()) add_repair("", summary.repair(), {}, metrics);
 }
 
 }  // namespace
@@ -154,7 +181,7 @@ std::string format_metrics(const v1::NodeStatistics& node, const v1::GetStatusRe
   MetricSet metrics;
   add_node(node, metrics);
   add_cluster(status, metrics);
-  if (status.health() != v1::HEALTH_UNKNOWN) add_local_redundancy(node.name(), status, metrics);
+  add_local_redundancy(node.name(), status, metrics);
   return metrics.format_text();
 }
 

@@ -2,6 +2,7 @@
 
 #include "cluster/timestamp_samples.h"
 #include "common/check.h"
+#include "common/version.h"
 
 namespace twinstore {
 namespace {
@@ -31,8 +32,11 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       commits_(context_, clock_, reads_),
       scans_(context_),
       scrubber_(context_, options_.scrub_interval),
-      statistics_(context_, load_, admission_, pacer_, options_.get_certificate_expiry),
-      admin_forwarder_(runtime, transport, context_.map, options_.controllers),
+      statistics_(
+          context_, load_, admission_, pacer_, service_, [this] { return make_report(); },
+          options_.get_certificate_expiry),
+      admin_forwarder_(runtime, transport, context_.map, options_.controllers,
+                       [this](auto done) { statistics_.collect_reports(std::move(done)); }),
       api_service_(runtime, *this, admin_forwarder_, admission_, context_.memory, statistics_) {
   repeat(kTickInterval, &Node::tick);
   repeat(options_.timing.heartbeat_interval, &Node::adjust_to_load);
@@ -194,12 +198,11 @@ void Node::send_heartbeats() {
   leases_.send_heartbeats(heartbeat);
 }
 
-void Node::send_report() {
-  wire::PeerMessage message;
-  wire::NodeReport& report = *message.mutable_node_report();
+wire::NodeReport Node::make_report() {
+  wire::NodeReport report;
+  report.set_version(get_version());
   report.set_node(options_.id);
   report.set_process_id(leases_.get_process_id());
-  report.set_sequence(++report_sequence_);
   report.set_map_revision(get_map().get_revision());
   report.set_persisted_map_revision(map_follower_.get_persisted_revision());
   report.set_has_map_conflict(map_follower_.has_conflict());
@@ -213,6 +216,14 @@ void Node::send_report() {
   disks_.fill_report(report);
   volumes_.fill_report(report);
   scrubber_.fill_report(report);
+  service_.fill_report(report);
+  return report;
+}
+
+void Node::send_report() {
+  wire::PeerMessage message;
+  wire::NodeReport& report = *message.mutable_node_report() = make_report();
+  report.set_sequence(++report_sequence_);
   if (report_sequence_ % kRepairReportPeriod == 1) *report.mutable_repairs() = pacer_.make_report();
   for (const PeerId controller : options_.controllers) transport_.send(controller, Lane::kControl, message);
 }

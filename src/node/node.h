@@ -62,6 +62,8 @@ class Node final : public PeerHandler, private RecordBackend {
   void schedule_deadline_tick(const RequestContext& request);
   void adjust_to_load();
   void send_heartbeats();
+  // Without the sequence number and the repairs.
+  wire::NodeReport make_report();
   void send_report();
 
   const NodeOptions options_;
@@ -86,6 +88,7 @@ class Node final : public PeerHandler, private RecordBackend {
                               std::bind_front(&ReadCoordinator::get_transaction, &reads_)};
   ScanCoordinator scans_;
   ReplicaScrubber scrubber_;
+  ServiceMonitor service_{context_, volumes_, admission_};
   StatisticsCollector statistics_;
   AdminForwarder admin_forwarder_;
   ApiService api_service_;

@@ -50,6 +50,7 @@ Result<> RpcCall::charge_operations(size_t operation_count) {
 }
 
 void RpcCall::send_error(const Error& error) {
+  if (ticket) ticket->record_reply(&error);
   memory_.resize(0);
   send_response(make_error_response(error));
 }
@@ -75,7 +76,10 @@ void RpcCall::send_serialized_message(std::string bytes) {
 }
 
 void RpcCall::send_body(std::string body) {
-  if (ticket) ticket->charge(0, body.size());
+  if (ticket) {
+    ticket->record_reply(nullptr);
+    ticket->charge(0, body.size());
+  }
   memory_.resize(body.size());
   HttpResponse response{.body = std::move(body), .memory = shared_from_this()};
   response.headers.emplace_back("content-type", get_content_type(codec_));

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "cluster/site_readiness.h"
 #include "common/connect_protocol.h"
+#include "common/version.h"
 
 namespace twinstore {
 namespace {
 
-constexpr Duration kCollectionTimeout = 500ms;
 // Above this utilization the queues are long enough for admission control to shed work.
 constexpr double kSaturatedUtilization = 0.9;
 
@@ -15,21 +16,47 @@ double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
-void add_readiness(const std::string& site, v1::GetStatisticsResponse& response) {
+void add_site_readiness(const ClusterMap& map, SiteId site, const std::set<DiskId>& up_disks,
+                        v1::GetStatisticsResponse& response) {
+  v1::SiteReadiness& readiness = *response.add_readiness();
+  readiness.set_site(get_site_name(map, site));
+  const auto node_count = std::ranges::count(response.nodes(), readiness.site(), &v1::NodeStatistics::site);
   double total = 0;
   double counter_total = 0;
-  int site_node_count = 0;
   for (const v1::NodeStatistics& node : response.nodes()) {
-    total += node.cpu_utilization();
-    counter_total += node.cpu_utilization() * node.counter_share();
-    site_node_count += node.site() == site ? 1 : 0;
+    total += node.cpu_utilization() / static_cast<double>(node_count);
+    counter_total += node.cpu_utilization() * node.counter_share() / static_cast<double>(node_count);
   }
-  v1::SiteReadiness& readiness = *response.add_readiness();
-  readiness.set_site(site);
-  readiness.set_projected_cpu_utilization(total / site_node_count);
-  readiness.set_projected_counter_cpu_utilization(counter_total / site_node_count);
-  readiness.set_can_carry_counters(counter_total / site_node_count < kSaturatedUtilization);
-  readiness.set_would_shed_deferrable_work(total / site_node_count >= kSaturatedUtilization);
+  readiness.set_projected_cpu_utilization(total);
+  readiness.set_projected_counter_cpu_utilization(counter_total);
+  for (std::string& obstacle : list_storage_obstacles(map, site, up_disks))
+    readiness.add_obstacles(std::move(obstacle));
+  if (counter_total >= kSaturatedUtilization)
+    readiness.add_obstacles(fmt::format("counters would need {:.0f}% of its CPU", 100 * counter_total));
+  readiness.set_can_carry_counters(readiness.obstacles().empty());
+  readiness.set_would_shed_deferrable_work(total >= kSaturatedUtilization || !readiness.can_carry_counters());
+}
+
+// Adds nothing if the total load is unknown, or if a site would look incapable only because it is unheard.
+void add_readiness(const ClusterMap& map, const NodeReports& reports, v1::GetStatisticsResponse& response) {
+  std::set<SiteId> heard_sites;
+  std::set<DiskId> up_disks;
+  for (const auto& [id, disk] : map.get_disks()) {
+    const bool is_in_service = disk.state() == wire::DISK_STATE_UP;
+    const auto report = reports.find(disk.node());
+    if (report == reports.end()) {
+      if (is_in_service) return;
+      continue;
+    }
+    heard_sites.insert(map.get_disk_site(id));
+    const auto& disks = report->second.disks();
+    const auto disk_report = std::ranges::find(disks, id, &wire::DiskReport::id);
+    if (is_in_service && disk_report != disks.end() &&
+        get_reported_state(*disk_report, disk.incarnation()) == v1::COMPONENT_STATE_UP)
+      up_disks.insert(id);
+  }
+  if (heard_sites.size() < 2) return;
+  for (const SiteId site : heard_sites) add_site_readiness(map, site, up_disks, response);
 }
 
 }  // namespace
@@ -47,10 +74,16 @@ v1::NodeStatistics StatisticsCollector::describe_node() const {
     statistics.set_priority(std::string(get_priority_name(priority)));
     statistics.set_admitted_count(counts.admitted_count);
     statistics.set_refused_count(counts.refused_count);
+    statistics.set_succeeded_count(counts.succeeded_count);
+    statistics.set_failed_count(counts.failed_count);
+    statistics.set_client_error_count(counts.client_error_count);
+    if (const auto& baseline = service_.get_baseline(priority))
+      statistics.mutable_baseline_latency_counts()->Add(baseline->begin(), baseline->end());
     statistics.set_active_count(counts.active_count);
     statistics.mutable_latency_counts()->Add(counts.latencies.counts.begin(), counts.latencies.counts.end());
     statistics.set_latency_sum_ms(counts.latencies.sum_ms);
   }
+  node.set_version(get_version());
   node.set_certificate_expiry_seconds(get_certificate_expiry_());
   node.set_cpu_utilization(context_.runtime.get_load().busy_fraction);
   node.set_counter_share(admission_.get_counter_share());
@@ -68,25 +101,42 @@ v1::NodeStatistics StatisticsCollector::describe_node() const {
 }
 
 void StatisticsCollector::collect(Completion<v1::GetStatisticsResponse> done) {
+  join_call([this, done = std::move(done)](const Call& call) {
+    v1::GetStatisticsResponse response;
+    for (const auto& [id, node] : call.nodes) *response.add_nodes() = node;
+    response.mutable_latency_bounds_ms()->Add(LatencyCounts::kBoundsMs.begin(),
+                                              LatencyCounts::kBoundsMs.end());
+    add_readiness(context_.map, call.reports, response);
+    done(std::move(response));
+  });
+}
+
+void StatisticsCollector::collect_reports(std::function<void(const NodeReports&)> done) {
+  join_call([done = std::move(done)](const Call& call) { done(call.reports); });
+}
+
+void StatisticsCollector::join_call(std::function<void(const Call&)> done) {
   call_.completions.push_back(std::move(done));
   if (call_.completions.size() > 1) return;
   call_id_ = context_.runtime.generate_random();
   wire::PeerMessage message;
   message.mutable_statistics_request()->set_call_id(call_id_);
   context_.broadcast(message);
-  context_.runtime.schedule(kCollectionTimeout, lifetime_.bind([this] { finish_call(); }));
+  context_.runtime.schedule(kNodeCollectionTimeout, lifetime_.bind([this] { finish_call(); }));
 }
 
 void StatisticsCollector::handle_request(NodeId sender, const wire::StatisticsRequest& request) const {
   wire::PeerMessage message;
   message.mutable_statistics_reply()->set_call_id(request.call_id());
   *message.mutable_statistics_reply()->mutable_statistics() = describe_node();
+  *message.mutable_statistics_reply()->mutable_report() = make_report_();
   context_.transport.send(sender, Lane::kData, std::move(message));
 }
 
 void StatisticsCollector::handle_reply(NodeId sender, const wire::StatisticsReply& reply) {
   if (call_.completions.empty() || reply.call_id() != call_id_) return;
   call_.nodes[sender] = reply.statistics();
+  call_.reports[sender] = reply.report();
   if (call_.nodes.size() + context_.leases.get_unreachable_nodes().size() >=
       context_.map.get_nodes().size()) {
     finish_call();
@@ -95,19 +145,8 @@ void StatisticsCollector::handle_reply(NodeId sender, const wire::StatisticsRepl
 
 void StatisticsCollector::finish_call() {
   lifetime_.reset();
-  Call call = std::exchange(call_, {});
-  v1::GetStatisticsResponse response;
-  for (auto& [id, node] : call.nodes) *response.add_nodes() = std::move(node);
-  response.mutable_latency_bounds_ms()->Add(LatencyCounts::kBoundsMs.begin(), LatencyCounts::kBoundsMs.end());
-  // Without both sites' figures the total load is unknown, and an unheard site would look incapable.
-  const auto& sites = context_.map.get_settings().site_names();
-  const bool has_both_sites = std::ranges::all_of(sites, [&](const std::string& site) {
-    return std::ranges::count(response.nodes(), site, &v1::NodeStatistics::site) > 0;
-  });
-  if (has_both_sites) {
-    for (const std::string& site : sites) add_readiness(site, response);
-  }
-  for (const auto& done : call.completions) done(response);
+  const Call call = std::exchange(call_, {});
+  for (const auto& done : call.completions) done(call);
 }
 
 }  // namespace twinstore

@@ -1,9 +1,13 @@
 #pragma once
 
 #include "common/result.h"
+#include "common/runtime.h"
 #include "twinstore/v1/monitor.pb.h"
 
 namespace twinstore {
+
+// How long a node waits for the statistics and reports of the others.
+inline constexpr Duration kNodeCollectionTimeout = 500ms;
 
 // Supplies /metrics and MonitorService.
 class StatisticsSource {

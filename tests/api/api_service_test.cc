@@ -92,7 +92,8 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   LeaseTable leases{1, {}, runtime, *this, map};
   LoadMonitor load{1, runtime, map, leases};
   AdmissionController admission{AdmissionLaw::kOff, runtime, load};
-  AdminForwarder forwarder{runtime, *this, map, {kFirstControllerId, kFirstControllerId + 1}};
+  AdminForwarder forwarder{
+      runtime, *this, map, {kFirstControllerId, kFirstControllerId + 1}, [](auto done) { done({}); }};
   MemoryBudget memory;
   ApiService service{runtime, *this, forwarder, admission, memory, *this};
   Result<v1::GetResponse> get_result;

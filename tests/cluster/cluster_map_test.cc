@@ -122,7 +122,7 @@ TEST(PlacementTest, NodesGetEqualSharesOfCopiesAndOwners) {
 }
 
 TEST(StatusTest, EmptyMapIsUnknown) {
-  EXPECT_EQ(build_status(ClusterMap(), {}).health(), v1::HEALTH_UNKNOWN);
+  EXPECT_EQ(build_status(ClusterMap(), {}, {}).health(), v1::HEALTH_UNKNOWN);
 }
 
 TEST(StatusTest, RebuildRoomNeedsSpaceInSeparateDiskGroups) {

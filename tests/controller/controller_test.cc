@@ -335,6 +335,25 @@ TEST_F(ControllerTest, FailoverIsNotReadyWhileMemberIsLearner) {
   EXPECT_LT(cluster->wait_until_settled(), 1s);
 }
 
+TEST_F(ControllerTest, RefusedCountersAreNeverHealthyAndLeaveEvents) {
+  start_cluster();
+  uint64_t refused_count = 1;
+  cluster->edit_report = [&](wire::NodeReport& report) {
+    report.mutable_service()->set_succeeded_count(1000);
+    report.mutable_service()->set_refused_count(refused_count);
+  };
+  cluster->runtime.run_for(4s);
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_DEGRADED);
+  refused_count = 500;
+  cluster->runtime.run_for(20s);
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_CRITICAL);
+  refused_count = 0;
+  cluster->runtime.run_for(20s);
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_OK);
+  EXPECT_EQ(std::ranges::count(get_map().get_events(), "COUNTERS_REFUSED", &wire::Event::code), 1);
+  EXPECT_EQ(get_map().get_events().back().code(), "COUNTERS_ACCEPTED");
+}
+
 TEST_F(ControllerTest, ImpairedSiteHandsOverEverything) {
   start_cluster();
   for (const DiskId disk : {1, 2, 3, 4}) cluster->disks[disk].set_is_failed(true);

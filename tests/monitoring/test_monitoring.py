@@ -82,8 +82,7 @@ class MetricsTest(LabTestCase):
         for name in re.findall(r"^# TYPE twinstore_(\w+)", metrics, re.MULTILINE):
             self.assertIn(f"`{name}`", manual)
 
-        self.run_lab("fault", "kill", "site:north")
-        for controller in ("south-c1", "south-c2", "witness"):
+        for controller in ("north-c1", "north-c2", "south-c1", "south-c2", "witness"):
             self.run_lab("fault", "kill", f"controller:{controller}")
         self.assertNotIn("twinstore_volumes{", self.wait_for_metric("twinstore_health 0"))
 

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "cluster/status.h"
+
+namespace twinstore {
+
+// The period of the request counts in wire::ServiceReport.
+inline constexpr Duration kCounterWindow = 5s;
+
+// Sets `counters`, each volume's `service` and the summary's `unavailable_count`. The volumes and disks of
+// `status` are complete.
+void add_counter_service(const ClusterMap& map, const StatusEvidence& evidence,
+                         v1::GetStatusResponse& status);
+
+// Whether over 1% of the recent counter requests failed. A few do in any cluster, such as those with a short
+// timeout.
+bool are_counters_failing(const v1::CounterService& counters);
+
+}  // namespace twinstore

@@ -1,0 +1,80 @@
+#include "cluster/site_readiness.h"
+
+#include <algorithm>
+
+namespace twinstore {
+
+std::vector<std::string> list_storage_obstacles(const ClusterMap& map, SiteId site,
+                                                const std::set<DiskId>& up_disks) {
+  std::set<std::string_view> groups;
+  for (const DiskId disk : up_disks) {
+    if (map.get_disk_site(disk) == site) groups.insert(map.get_disk(disk).group());
+  }
+  size_t missing_count = 0;
+  size_t full_count = 0;
+  for (const auto& [id, volume] : map.get_volumes()) {
+    bool has_copy = false;
+    bool has_full_disk = false;
+    for (const wire::Member& member : volume.config().members()) {
+      if (map.get_disk_site(member.disk()) != site) continue;
+      const wire::DiskInfo& disk = map.get_disk(member.disk());
+      has_copy |=
+          member.is_in_sync() && member.incarnation() == disk.incarnation() && up_disks.contains(disk.id());
+      has_full_disk |= disk.is_full();
+    }
+    missing_count += has_copy ? 0 : 1;
+    full_count += has_full_disk ? 1 : 0;
+  }
+  std::vector<std::string> obstacles;
+  const size_t volume_count = map.get_volumes().size();
+  if (volume_count == 0) obstacles.emplace_back("no volume exists yet");
+  if (missing_count > 0)
+    obstacles.push_back(
+        fmt::format("it has no confirmed in-sync copy of {} of {} volumes", missing_count, volume_count));
+  if (groups.size() < 2)
+    obstacles.push_back(
+        fmt::format("writes need 2 working disk groups, and it has {} confirmed", groups.size()));
+  if (full_count > 0)
+    obstacles.push_back(fmt::format("its disks of {} of {} volumes are full", full_count, volume_count));
+  return obstacles;
+}
+
+void add_failover_readiness(const ClusterMap& map, const StatusEvidence& evidence,
+                            const std::set<DiskId>& up_disks, v1::GetStatusResponse& status) {
+  bool is_ready = !status.sites().empty();
+  for (int index = 0; index < status.sites_size(); ++index) {
+    v1::SiteStatus& site = *status.mutable_sites(index);
+    for (std::string& obstacle : list_storage_obstacles(map, index, up_disks))
+      site.add_takeover_obstacles(std::move(obstacle));
+    const auto voter_count =
+        std::ranges::count_if(status.controllers(), [&](const v1::ControllerStatus& controller) {
+          return controller.state() == v1::COMPONENT_STATE_UP &&
+                 controller.site() != status.sites(1 - index).name();
+        });
+    if (evidence.active_controller == 0 || evidence.is_map_unconfirmed) {
+      site.add_takeover_obstacles("no quorum of controllers is confirmed");
+    } else if (2 * voter_count <= status.controllers_size()) {
+      site.add_takeover_obstacles(fmt::format("{} of {} controllers would vote, which is no quorum",
+                                              voter_count, status.controllers_size()));
+    }
+    is_ready &= site.takeover_obstacles().empty();
+  }
+  if (!evidence.live_controllers.empty()) status.set_is_failover_ready(is_ready);
+}
+
+v1::ComponentState get_link_state(const ClusterMap& map, const StatusEvidence& evidence) {
+  v1::ComponentState state = v1::COMPONENT_STATE_UNKNOWN;
+  for (const auto& [node, report] : evidence.node_reports) {
+    for (const auto& [peer, peer_report] : evidence.node_reports) {
+      if (!map.are_in_different_sites(node, peer) || report->map_revision() == 0 ||
+          peer_report->map_revision() == 0 || std::ranges::count(report->uncontacted_nodes(), peer) > 0)
+        continue;
+      if (std::ranges::count(report->unreachable_nodes(), peer) == 0) return v1::COMPONENT_STATE_UP;
+      // A node that has just started is unreachable for its peers, and does not list them.
+      if (std::ranges::count(peer_report->unreachable_nodes(), node) > 0) state = v1::COMPONENT_STATE_DOWN;
+    }
+  }
+  return state;
+}
+
+}  // namespace twinstore

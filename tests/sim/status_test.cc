@@ -1,0 +1,65 @@
+// Status while counters are refused, or their writes cannot finish.
+#include <gmock/gmock.h>
+
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+auto has_code(const char* code) {
+  return testing::Contains(testing::Property(&v1::HealthFinding::code, code));
+}
+
+class ServiceStatusTest : public ScenarioTest {
+ protected:
+  v1::GetStatusResponse get_status() { return get_scenario().get_status().value(); }
+};
+
+TEST_F(ServiceStatusTest, FullDisksAreCriticalBeforeAnyRequestIsRefused) {
+  start_cluster(1);
+  for (const DiskId disk : {1, 2, 3}) get_cluster().get_disk(disk).set_used_percent(96);
+  run_for(1s);
+  const v1::GetStatusResponse status = get_status();
+  EXPECT_EQ(status.health(), v1::HEALTH_CRITICAL);
+  EXPECT_THAT(status.findings(), has_code("DISKS_FULL"));
+  EXPECT_EQ(status.counters().state(), v1::SERVICE_STATE_PARTIAL);
+  EXPECT_EQ(status.summary().unavailable_count(), 3);
+  EXPECT_FALSE(status.is_failover_ready());
+
+  ASSERT_FALSE(get_scenario().put(kKey, "refused"));
+  run_for(500ms);
+  EXPECT_GT(get_status().counters().refused_count(), 0);
+  for (const DiskId disk : {1, 2, 3}) get_cluster().get_disk(disk).set_used_percent(10);
+  run_for(1s);
+  EXPECT_EQ(get_status().health(), v1::HEALTH_DEGRADED) << "a refusal counts for 5 s";
+  EXPECT_THAT(get_status().findings(), has_code("COUNTERS_REFUSED"));
+}
+
+TEST_F(ServiceStatusTest, CountersThatTimeOutLowerHealth) {
+  start_cluster(1);
+  const FaultId fault = drop_messages(Message::kAppend);
+  ASSERT_FALSE(wait_for_commit(start_commit(make_put("stalled", kKey, "new"), get_owner())));
+  run_for(500ms);
+  const v1::GetStatusResponse status = get_status();
+  EXPECT_THAT(status.findings(), has_code("COUNTERS_REFUSED"));
+  EXPECT_GT(status.counters().failed_count(), 0);
+  EXPECT_EQ(status.counters().state(), v1::SERVICE_STATE_PARTIAL);
+  get_network().remove_fault(fault);
+}
+
+TEST_F(ServiceStatusTest, HungMemberStopsWritesWhileNoControllerCanEvictIt) {
+  start_cluster(1);
+  const DiskId member = get_south_member();
+  cut_power({kFirstControllerId, kFirstControllerId + 1, kWitness});
+  run_for(6s);
+  ASSERT_EQ(get_status().counters().state(), v1::SERVICE_STATE_SERVED);
+  get_cluster().get_disk(member).hang();
+  run_for(3s);
+  const v1::GetStatusResponse status = get_status();
+  EXPECT_EQ(status.volumes(0).service(), v1::SERVICE_STATE_PARTIAL);
+  EXPECT_EQ(status.disks(static_cast<int>(member) - 1).reason(), "hung");
+  EXPECT_FALSE(get_scenario().put(kKey, "stalled"));
+}
+
+}  // namespace
+}  // namespace twinstore::sim
