@@ -127,3 +127,19 @@ These are runs of `audit/run.py --scenario random-controllers --copies-per-site 
 
 At the earlier rate, 98 runs without a failure are only moderate evidence. `InterruptedRestartsOfTwoMembersNeedNoConfirmation` is deterministic, and waits for a confirmation if every member is replaced.
 The logs of the 12 runs that were sampled show 139 restarts and no removal.
+
+## Three members cannot vouch for a restarted one
+
+Two rules let three members resume: the map recorded the absent site as down, or the witness had not restarted. Both lost revisions that a rolled-back member had committed
+with the two absent ones, which `RolledBackWitnessDoesNotResumeWithTheFormerWinner` and `RolledBackMemberDoesNotResumeWithAWitnessThatMissedItsCommits` show on real members.
+
+| Option | Verdict |
+|---|---|
+| The other two remember the member's last log position. | Not built. It misses an image from the moment at which they lost contact, and a clean shutdown is a likely moment for an image. |
+| Ask the nodes for their revisions. | Not built. The nodes that applied the lost revisions may be in the absent site. |
+| Detect a restore from inodes and the boot id. | Not built. A copy in place and a block-level restore keep the inodes. |
+| Remove a lost site's members from etcd, so that two of three are a quorum. | Not built. It would restore the automatic restart, but the census needs a membership that shrinks, and the loss of the surviving site just after the other's return would leave no quorum. |
+| Wait for a fourth member or an operator, unless no controller process restarted. | Chosen. |
+
+The cost: during a site's outage a restarted controller stops failover and repair until it is confirmed, and so does a blackout from which only one site returns.
+This gives up the first of C10's two constraints for the second.

@@ -32,7 +32,7 @@ Controller::Controller(ControllerOptions options, Runtime& runtime, Transport& t
       store_(store),
       follower_(runtime, transport, state_file,
                 [this](const wire::MapUpdate& update) { handle_map_change(update); }),
-      writer_(runtime, store, follower_),
+      writer_(runtime, store, follower_, options_.initial_map.settings().cluster_id()),
       reports_(options_.timing),
       detector_(options_.id, options_.timing),
       peers_(options_.id, options_.timing),

@@ -53,6 +53,14 @@ void MapWriter::load() {
         next_load_time_ = std::min(next_load_time_, runtime_.now() + kLoadInterval / 4);
       return;
     }
+    for (const wire::MapUpdate& update : *updates) {
+      if (!update.is_complete() || update.settings().cluster_id() == cluster_id_) continue;
+      spdlog::critical(
+          "etcd holds the map of cluster {:?}, and this is cluster {:?}; check the data directory",
+          update.settings().cluster_id(), cluster_id_);
+      next_load_time_ += kConfirmationTimeout;
+      return;
+    }
     load_time_ = runtime_.now();
     if (known == 0 && !updates->empty() && updates->front().revision() < follower_.get_persisted_revision()) {
       // The follower refuses the revisions below its persisted one, so it gets only the result.

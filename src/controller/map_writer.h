@@ -10,8 +10,8 @@ namespace twinstore {
 // Keeps a MapFollower level with the metadata store, and commits revisions one at a time.
 class MapWriter {
  public:
-  MapWriter(Runtime& runtime, MetadataStore& store, MapFollower& follower)
-      : runtime_(runtime), store_(store), follower_(follower) {}
+  MapWriter(Runtime& runtime, MetadataStore& store, MapFollower& follower, std::string cluster_id)
+      : runtime_(runtime), store_(store), follower_(follower), cluster_id_(std::move(cluster_id)) {}
 
   // Call frequently. Loads from the store when due.
   void tick();
@@ -38,6 +38,7 @@ class MapWriter {
   Runtime& runtime_;
   MetadataStore& store_;
   MapFollower& follower_;
+  const std::string cluster_id_;
   bool is_loading_ = false;
   bool is_committing_ = false;
   bool needs_load_ = true;

@@ -100,9 +100,9 @@ class IdentityTest(MaintenanceTestCase):
         self.check_refusal({"north-01": source}, "data that this cluster does not know")
 
     def test_unlabelled_disks_open_in_their_own_cluster(self) -> None:
+        event_count = self.run_command("events").count("DISKS_RESET")
         self.inject_faults("kill", *(f"node:{node}" for node in NODES))
         labels = [remove_label(find_disk(self.lab_directory, node)) for node in NODES]
-        event_count = self.run_command("events").count("DISKS_RESET")
         self.inject_faults("start", "all")
         self.assertEqual(self.read_records("kept"), self.records)
         self.wait_until_healthy()

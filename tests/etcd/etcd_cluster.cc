@@ -37,6 +37,8 @@ class EtcdClusterTest::LocalTransport final : public Transport {
 
   void set_peer_address(PeerId /*peer*/, const std::string& /*address*/) override {}
   void send(PeerId peer, Lane /*lane*/, wire::PeerMessage message) override {
+    // A member dials at once, while the next supervisor's tick may block in the same handler.
+    test_.record_etcd_pids();
     test_.loop.post([&test = test_, id = id_, peer, message] { test.deliver_message(id, peer, message); });
   }
   [[nodiscard]] size_t get_queued_bytes(PeerId /*peer*/, Lane /*lane*/) const override { return 0; }
@@ -145,9 +147,9 @@ void EtcdClusterTest::start_controllers(const std::vector<ControllerIndex>& inde
   for (const ControllerIndex index : indexes) {
     ControllerProcess& controller = controllers_[index];
     controller.http = make_client(get_tls_files(controller.config.directory));
-    controller.supervisor = std::make_unique<EtcdSupervisor>(
-        controller.config, MemberDirectory::open(get_data_directory(controller.config)).value(), loop,
-        *controller.transport, *controller.http);
+    controller.supervisor =
+        std::make_unique<EtcdSupervisor>(controller.config, MemberDirectory::open(controller.config).value(),
+                                         loop, *controller.transport, *controller.http);
   }
 }
 
@@ -205,12 +207,16 @@ void EtcdClusterTest::move_leadership(ControllerIndex target) {
   }));
 }
 
+void EtcdClusterTest::record_etcd_pids() {
+  for (ControllerProcess& controller : controllers_) {
+    controller.etcd_pid = controller.supervisor ? controller.supervisor->get_member_pid() : 0;
+  }
+}
+
 bool EtcdClusterTest::wait_until(const std::function<bool()>& is_done, Duration timeout) {
   return loop.run_until(
       [&] {
-        for (ControllerProcess& controller : controllers_) {
-          controller.etcd_pid = controller.supervisor ? controller.supervisor->get_member_pid() : 0;
-        }
+        record_etcd_pids();
         return is_done();
       },
       timeout);

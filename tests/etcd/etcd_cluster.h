@@ -91,6 +91,7 @@ class EtcdClusterTest : public testing::Test {
   uint16_t reserve_port();
   void deliver_message(PeerId sender, PeerId receiver, wire::PeerMessage message);
   void send_node_reports();
+  void record_etcd_pids();
   [[nodiscard]] bool is_from_site(SiteId site, int socket) const;
 
   std::vector<Descriptor> reserved_ports_;

@@ -2,6 +2,7 @@
 
 #include "common/files.h"
 #include "controller/etcd/control_socket.h"
+#include "net/tcp_listener.h"
 #include "tests/etcd/etcd_cluster.h"
 
 namespace twinstore {
@@ -214,15 +215,90 @@ TEST_F(RestartTest, MemberIsRestartedAndReplacedDuringALinkCut) {
   }
 }
 
-TEST_F(RestartTest, WitnessResumesWhileTheMapRecordsASiteAsDown) {
+TEST_F(RestartTest, MemberResumesWithASiteDownIfItsControllerDidNotRestart) {
   kill_controllers({kNorth1, kNorth2});
   commit_next(kWitness, kSouthSite);
-  ASSERT_TRUE(wait_for_quorum({kSouth1, kSouth2, kWitness}));
-  kill_controllers({kWitness});
-  start_controllers({kWitness});
+  const pid_t pid = get_supervisor(kWitness).get_member_pid();
+  ASSERT_EQ(kill(pid, SIGKILL), 0);
+  ASSERT_TRUE(wait_until([&] { return get_supervisor(kWitness).get_member_pid() != pid; }));
   ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1, kSouth2, kWitness}));
   start_controllers({kNorth1, kNorth2});
   expect_map_survives(kAll);
+}
+
+// South's members last saw North recorded as down, and missed what North and the witness committed next.
+TEST_F(RestartTest, RolledBackWitnessDoesNotResumeWithTheFormerWinner) {
+  commit_next(kWitness, kSouthSite);
+  for (const ControllerIndex index : kAll) {
+    ASSERT_TRUE(wait_until([&] { return get_supervisor(index).make_status().state().has_winner_site(); }));
+  }
+  save_image(kWitness);
+  kill_controllers({kSouth1, kSouth2});
+  commit_next(kWitness);
+  kill_controllers(kAll);
+  restore_image(kWitness);
+  start_controllers({kSouth1, kSouth2, kWitness});
+  expect_stopped({kSouth1, kSouth2, kWitness}, "confirm-restart");
+  start_controllers({kNorth1});
+  expect_map_survives({kNorth1, kSouth1, kSouth2, kWitness});
+}
+
+TEST_F(RestartTest, RolledBackMemberDoesNotResumeWithAWitnessThatMissedItsCommits) {
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kNorth1));
+  save_image(kSouth1);
+  kill_controllers({kSouth2});
+  const pid_t witness_pid = get_supervisor(kWitness).get_member_pid();
+  ASSERT_EQ(kill(witness_pid, SIGSTOP), 0);
+  commit_next(kNorth1);
+  kill_controllers({kNorth1, kNorth2, kSouth1});
+  ASSERT_EQ(kill(witness_pid, SIGCONT), 0);
+  restore_image(kSouth1);
+  start_controllers({kSouth1, kSouth2});
+  expect_stopped({kSouth1, kSouth2}, "confirm-restart");
+  start_controllers({kNorth1});
+  expect_map_survives({kNorth1, kSouth1, kSouth2, kWitness});
+}
+
+TEST_F(RestartTest, BusyPortIsNotTakenForDamage) {
+  const uint64_t member_id = get_member_id(kNorth1);
+  kill_controllers({kNorth1});
+  {
+    TcpListener listener(loop, [](AcceptedSocket) {});
+    ASSERT_TRUE(listener.listen(get_controller_spec(get_config(kNorth1)).etcd_client_address));
+    start_controllers({kNorth1});
+    expect_stopped({kNorth1}, "Address already in use");
+  }
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  EXPECT_EQ(get_member_id(kNorth1), member_id);
+}
+
+TEST_F(RestartTest, UnsupportedEtcdVersionLeavesTheLogUnchanged) {
+  const uint64_t member_id = get_member_id(kNorth1);
+  kill_controllers({kNorth1});
+  const auto wal_path = get_etcd_path(kNorth1) / "member/wal/0000000000000000-0000000000000000.wal";
+  const std::string wal = read_file(wal_path).value();
+  ASSERT_TRUE(write_file_atomically(root / "etcd", "#!/bin/sh\necho 'etcd Version: 3.5.16'\n"));
+  std::filesystem::permissions(root / "etcd", std::filesystem::perms::owner_all);
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread reads the environment.
+  const std::string search_path = std::getenv("PATH");
+  setenv("PATH", root.c_str(), 1);
+  start_controllers({kNorth1});
+  expect_stopped({kNorth1}, "3.5.16");
+  setenv("PATH", search_path.c_str(), 1);
+  // NOLINTEND(concurrency-mt-unsafe)
+  EXPECT_TRUE(read_file(wal_path).value() == wal);
+  ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  EXPECT_EQ(get_member_id(kNorth1), member_id);
+}
+
+TEST_F(RestartTest, DataDirectoryOfAnotherClusterOrControllerIsRefused) {
+  kill_controllers({kNorth1, kNorth2});
+  ProcessConfig foreign = get_config(kNorth1);
+  foreign.cluster_id = "other";
+  EXPECT_THAT(MemberDirectory::open(foreign).error().message, HasSubstr(get_config(kNorth1).cluster_id));
+  ProcessConfig neighbor = get_config(kNorth2);
+  neighbor.directory = get_config(kNorth1).directory;
+  EXPECT_THAT(MemberDirectory::open(neighbor).error().message, HasSubstr(get_config(kNorth1).name));
 }
 
 TEST_F(RestartTest, BlackoutLosesNothingWithOneRolledBackAndTwoLaggingMembers) {
@@ -335,7 +411,7 @@ TEST_F(RestartTest, ForcedRecoveryFencesTheLostMembers) {
 
 TEST_F(RestartTest, OperatorReplacesAMemberThroughTheControlSocket) {
   const std::filesystem::path directory = get_data_directory(get_config(kNorth1));
-  EXPECT_THAT(MemberDirectory::open(directory).error().message, HasSubstr("another controller"));
+  EXPECT_THAT(MemberDirectory::open(get_config(kNorth1)).error().message, HasSubstr("another controller"));
   EXPECT_EQ(send_control_request(directory, {}).error().code, ErrorCode::kUnavailable);
   const auto server = ControlServer::start(
       loop, directory, std::bind_front(&EtcdSupervisor::handle_control_request, &get_supervisor(kNorth1)));

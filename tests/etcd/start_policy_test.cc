@@ -41,6 +41,7 @@ StartEvidence make_evidence(const Conditions& conditions, std::optional<SiteId> 
     if (conditions[id] >= kRunningBehind) {
       status.set_phase(wire::MEMBER_PHASE_VERIFIED);
       status.set_applied_index(index);
+      status.set_is_log_trusted(true);
     } else {
       status.set_log_index(index);
     }
@@ -54,13 +55,8 @@ StartAction decide_action(StartEvidence evidence, PeerId self) {
 }
 
 // C10 as docs/controllers.md states it.
-bool is_resumption_allowed(const Conditions& conditions, std::optional<SiteId> winner) {
-  const auto has_data = [](Condition condition) { return condition > kEmpty; };
-  const auto data_count = std::ranges::count_if(conditions, has_data);
-  const bool is_winner_present = winner && has_data(conditions[2 * *winner]) &&
-                                 has_data(conditions[2 * *winner + 1]) && has_data(conditions[kWitnessId]);
-  return data_count >= 4 || is_winner_present ||
-         (data_count == 3 && conditions[kWitnessId] >= kRunningBehind);
+bool is_resumption_allowed(const Conditions& conditions) {
+  return std::ranges::count_if(conditions, [](Condition condition) { return condition > kEmpty; }) >= 4;
 }
 
 void check_conditions(const Conditions& conditions, std::optional<SiteId> winner) {
@@ -79,7 +75,7 @@ void check_conditions(const Conditions& conditions, std::optional<SiteId> winner
       behind_count += conditions[id] == kRestartedBehind || conditions[id] == kRunningBehind ? 1 : 0;
     }
   }
-  if (!is_resumption_allowed(conditions, winner)) {
+  if (!is_resumption_allowed(conditions)) {
     ASSERT_EQ(resumed_count, 0);
   } else if (running_count < 3) {
     ASSERT_EQ(running_count + resumed_count, 3);
@@ -98,6 +94,7 @@ void check_conditions(const Conditions& conditions, std::optional<SiteId> winner
 
 TEST(StartPolicyTest, EmptyReplacementCountsAsAVoterThatIsBehind) {
   StartEvidence evidence = make_evidence({kEmpty, kRestartedBehind, kRunningBehind, kAbsent, kRunning});
+  evidence.present[1].set_is_log_trusted(true);
   EXPECT_EQ(decide_action(evidence, 1), StartAction::kResume);
   evidence.present[0].set_phase(wire::MEMBER_PHASE_JOINING);
   *evidence.present[0].mutable_state() = evidence.present[kWitnessId].state();
@@ -160,11 +157,13 @@ TEST(StartPolicyTest, BootstrapsOnlyWithEveryControllerAndAMajorityOfNodesWithou
             StartAction::kWait);
 }
 
-TEST(StartPolicyTest, IgnoresTheWinnerInARolledBackMap) {
-  StartEvidence evidence = make_evidence({kRestarted, kRestarted, kAbsent, kAbsent, kRestartedBehind}, 0);
-  evidence.present[0].mutable_state()->set_map_revision(9);
-  evidence.present[0].mutable_state()->clear_winner_site();
-  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
+TEST(StartPolicyTest, BareMajorityResumesOnlyIfEveryLogIsTrusted) {
+  StartEvidence evidence = make_evidence({kRestarted, kRestarted, kAbsent, kAbsent, kRestarted}, 0);
+  for (const PeerId id : {0, 1, 4}) {
+    EXPECT_EQ(decide_action(evidence, 0), StartAction::kWait);
+    evidence.present[id].set_is_log_trusted(true);
+  }
+  EXPECT_EQ(decide_action(evidence, 0), StartAction::kResume);
 }
 
 TEST(StartPolicyTest, ConfirmationAppliesOnlyToTheNamedAttempts) {

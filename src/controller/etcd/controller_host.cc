@@ -20,7 +20,7 @@ Result<std::unique_ptr<ControllerHost>> ControllerHost::start(const std::filesys
   host->config = std::move(*config);
   const std::filesystem::path data_directory = get_data_directory(host->config);
 
-  auto directory = MemberDirectory::open(data_directory);
+  auto directory = MemberDirectory::open(host->config);
   if (!directory) return tl::unexpected(directory.error());
   auto process = ProcessHost::start(host->config);
   if (!process) return tl::unexpected(process.error());

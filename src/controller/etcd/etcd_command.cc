@@ -8,15 +8,14 @@ namespace {
 
 constexpr uintmax_t kMaxLogBytes = uintmax_t{8} << 20;
 
+}  // namespace
+
 // etcd binds only IP addresses and "localhost". The configuration's addresses have been validated.
-std::string make_listen_url(const ProcessConfig& config, const std::string& address) {
+std::string get_etcd_listen_address(const ProcessConfig& config, const std::string& address) {
   const std::string listen_address = config.get_listen_address(address);
   const auto [host, port] = parse_address(listen_address).value();
-  if (host == "localhost" || is_ip_address(host)) return "https://" + listen_address;
-  return fmt::format("https://0.0.0.0:{}", port);
+  return host == "localhost" || is_ip_address(host) ? listen_address : fmt::format("0.0.0.0:{}", port);
 }
-
-}  // namespace
 
 const ControllerSpec& get_controller_spec(const ProcessConfig& config) {
   return *config.topology.find_controller(config.name);
@@ -47,9 +46,9 @@ ChildProcessOptions make_etcd_command(const ProcessConfig& config,
       "etcd",
       "--name=" + self.name,
       "--data-dir=" + etcd_directory.string(),
-      "--listen-client-urls=" + make_listen_url(config, self.etcd_client_address),
+      "--listen-client-urls=https://" + get_etcd_listen_address(config, self.etcd_client_address),
       "--advertise-client-urls=" + get_etcd_client_url(self),
-      "--listen-peer-urls=" + make_listen_url(config, self.etcd_peer_listen_address),
+      "--listen-peer-urls=https://" + get_etcd_listen_address(config, self.etcd_peer_listen_address),
       "--initial-advertise-peer-urls=" + get_etcd_peer_url(self),
       "--initial-cluster=" + launch.initial_cluster,
       fmt::format("--initial-cluster-state={}", launch.is_new_cluster ? "new" : "existing"),

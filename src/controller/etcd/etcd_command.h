@@ -22,6 +22,7 @@ struct EtcdLaunch {
 const ControllerSpec& get_controller_spec(const ProcessConfig& config);
 std::filesystem::path get_data_directory(const ProcessConfig& config);
 std::filesystem::path get_etcd_log_path(const ProcessConfig& config);
+std::string get_etcd_listen_address(const ProcessConfig& config, const std::string& address);
 std::string get_etcd_client_url(const ControllerSpec& controller);
 std::string get_etcd_peer_url(const ControllerSpec& controller);
 std::string format_cluster_entry(const std::string& name, const std::string& peer_url);

@@ -7,24 +7,35 @@
 
 #include "common/files.h"
 #include "common/runtime.h"
+#include "controller/etcd/etcd_command.h"
 
 namespace twinstore {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kStateFileName = "supervisor.state";
+constexpr const char* kSupervisorStateFileName = "supervisor.state";
 constexpr const char* kRecoveryMapFileName = "recovery.map";
+constexpr const char* kLabelFileName = "label";
 constexpr uint32_t kFormatVersion = 1;
 
 Result<> write_state(const fs::path& directory, wire::SupervisorState state) {
   state.set_format_version(kFormatVersion);
-  return write_file_atomically(directory / kStateFileName, state.SerializeAsString());
+  return write_file_atomically(directory / kSupervisorStateFileName, state.SerializeAsString());
 }
 
 }  // namespace
 
-Result<std::unique_ptr<MemberDirectory>> MemberDirectory::open(const fs::path& path) {
+Result<std::unique_ptr<MemberDirectory>> MemberDirectory::open(const ProcessConfig& config) {
+  const fs::path path = get_data_directory(config);
+  const std::string label = fmt::format("controller {} of cluster {}", config.name, config.cluster_id);
+  const Result<std::string> stored_label = read_file(path / kLabelFileName);
+  if (stored_label && *stored_label != label) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "data directory {} belongs to {:?}, and this is {:?}; use its own or an empty directory",
+        path.string(), *stored_label, label);
+  }
   std::error_code error;
   fs::create_directories(path, error);
   if (!error) fs::permissions(path, fs::perms::owner_all, error);
@@ -38,7 +49,12 @@ Result<std::unique_ptr<MemberDirectory>> MemberDirectory::open(const fs::path& p
     return make_error(ErrorCode::kFailedPrecondition, "another controller is using data directory {}",
                       path.string());
   }
-  const fs::path state_path = path / kStateFileName;
+  if (!stored_label) {
+    if (stored_label.error().code != ErrorCode::kNotFound) return tl::unexpected(stored_label.error());
+    if (const Result<> written = write_file_atomically(path / kLabelFileName, label); !written)
+      return tl::unexpected(written.error());
+  }
+  const fs::path state_path = path / kSupervisorStateFileName;
   const Result<std::string> bytes = read_file(state_path);
   if (!bytes && bytes.error().code == ErrorCode::kNotFound) return directory;
   if (!bytes) return tl::unexpected(bytes.error());

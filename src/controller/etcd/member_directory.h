@@ -4,6 +4,7 @@
 #include <future>
 #include <memory>
 
+#include "common/process_config.h"
 #include "common/result.h"
 #include "twinstore/wire/cluster.pb.h"
 #include "twinstore/wire/etcd.pb.h"
@@ -15,12 +16,14 @@ namespace twinstore {
 //   etcd/               the member's data
 //   etcd.retired/       the data of the member that was replaced last
 //   etcd.fenced-N/      the data that generation N fenced; never deleted
+//   label               the cluster and the controller that the data belongs to
 //   recovery.map        the map that the latest forced recovery read from the former member
 //   supervisor.state    a SupervisorState
 class MemberDirectory {
  public:
-  // Creates the directory if it is missing. Fails if another process has it open, or the state is damaged.
-  static Result<std::unique_ptr<MemberDirectory>> open(const std::filesystem::path& path);
+  // Creates the directory if it is missing. Fails if it is another controller's, another process has it open,
+  // or the state is damaged.
+  static Result<std::unique_ptr<MemberDirectory>> open(const ProcessConfig& config);
 
   MemberDirectory(const MemberDirectory&) = delete;
   MemberDirectory& operator=(const MemberDirectory&) = delete;

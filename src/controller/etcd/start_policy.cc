@@ -80,19 +80,6 @@ StartDecision decide_bootstrap(const StartEvidence& evidence) {
   return {StartAction::kBootstrap, "no controller and no node holds a map"};
 }
 
-// Every absent member is in the site that lost, by the latest map that a holder has read.
-bool is_absence_recorded(const StartEvidence& evidence, const Census& census) {
-  const Status* latest = std::ranges::max(
-      census.holders, {}, [](const Status* status) { return status->state().map_revision(); });
-  if (!latest->state().has_winner_site()) return false;
-  return std::ranges::all_of(evidence.controller_sites, [&](const auto& controller) {
-    const auto& [id, site] = controller;
-    const bool is_required =
-        census.admitted.contains(id) && (site == kWitnessSite || site == latest->state().winner_site());
-    return !is_required || std::ranges::count(census.holders, id, &Status::controller) > 0;
-  });
-}
-
 bool is_confirmed(const StartEvidence& evidence) {
   const uint64_t attempt_id = evidence.present.at(evidence.self).attempt_id();
   return std::ranges::any_of(evidence.present, [&](const auto& controller) {
@@ -104,11 +91,8 @@ bool is_confirmed(const StartEvidence& evidence) {
 const char* find_resume_rule(const StartEvidence& evidence, const Census& census) {
   if (census.can_detect_rollback(census.holders.size()))
     return "enough members are present to detect a rollback";
-  if (is_absence_recorded(evidence, census)) return "the map records the absent site as down";
-  const bool has_running_witness = std::ranges::any_of(census.holders, [&](const Status* status) {
-    return is_verified(status) && evidence.controller_sites.at(status->controller()) == kWitnessSite;
-  });
-  if (has_running_witness) return "the witness did not restart";
+  // Any one of a bare majority may be the only holder of an entry that it committed with the absent members.
+  if (std::ranges::all_of(census.holders, &Status::is_log_trusted)) return "no controller has restarted";
   return is_confirmed(evidence) ? "an operator confirmed the restart" : nullptr;
 }
 

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "common/check.h"
+#include "controller/etcd/etcd_preflight.h"
 
 namespace twinstore {
 namespace {
@@ -29,6 +30,7 @@ constexpr Duration kJoinTimeout = 90s;
 constexpr Duration kHangTimeout = 15s;
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 5s;
+constexpr Duration kEnvironmentCheckInterval = 2s;
 constexpr Duration kSubstituteDelay = 500ms;
 // See ChildProcess::poll_exit_code().
 constexpr int kFirstSignalExitCode = 128;
@@ -140,6 +142,7 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
   status.set_log_commit_index(wal_.commit_index);
   status.set_term(std::max(wal_.term, member_ ? member_->status.term : 0));
   status.set_needs_replacement(needs_replacement_);
+  status.set_is_log_trusted(is_log_trusted_);
   if (first_resumed_at_) status.set_resume_duration_ms((now - *first_resumed_at_) / 1ms);
   if (now < confirmation_expires_at_) {
     status.mutable_confirmed_attempts()->Add(confirmed_attempts_.begin(), confirmed_attempts_.end());
@@ -159,12 +162,8 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
 
 void EtcdSupervisor::run_tick() {
   const Time now = runtime_.now();
-  if (const std::optional<int> exit_code = member_ ? member_->process->poll_exit_code() : std::nullopt) {
-    // etcd exits by itself if its data is damaged, or if it has been removed.
-    needs_replacement_ |= *exit_code < kFirstSignalExitCode;
-    stop_member(
-        fmt::format("it exited with code {}; see {}", *exit_code, get_etcd_log_path(config_).string()));
-  }
+  if (const std::optional<int> exit_code = member_ ? member_->process->poll_exit_code() : std::nullopt)
+    handle_member_exit(*exit_code);
   const StartEvidence evidence = collector_.collect_evidence(now, make_status());
   const bool has_quorum = evidence.present.at(id_).has_quorum();
   if (!has_quorum || is_leader_controller_present(evidence)) leader_controller_seen_at_ = now;
@@ -188,6 +187,12 @@ void EtcdSupervisor::run_tick() {
   }
   rotate_etcd_log(get_etcd_log_path(config_));
   runtime_.schedule(kTickInterval, lifetime_.bind([this] { run_tick(); }));
+}
+
+void EtcdSupervisor::handle_member_exit(int exit_code) {
+  // etcd exits by itself if its data is damaged, if it has been removed, or if its machine fails it.
+  needs_replacement_ |= exit_code < kFirstSignalExitCode && check_etcd_environment(config_).has_value();
+  stop_member(fmt::format("it exited with code {}; see {}", exit_code, get_etcd_log_path(config_).string()));
 }
 
 void EtcdSupervisor::supervise_unverified_member(const StartEvidence& evidence) {
@@ -227,6 +232,14 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
   StartDecision decision = state.is_recovering()
                                ? StartDecision{StartAction::kResume, "an operator forced a recovery"}
                                : decide_start(evidence);
+  if (decision.action != StartAction::kWait && now >= next_environment_check_at_) {
+    next_environment_check_at_ = now + kEnvironmentCheckInterval;
+    environment_ = check_etcd_environment(config_);
+    // It counts as stalled, so that other members resume in its place.
+    if (!environment_ && decision.action == StartAction::kResume && !first_resumed_at_)
+      first_resumed_at_ = now;
+  }
+  if (!environment_) decision = {StartAction::kWait, environment_.error().message};
   if (decision.action != decision_.action) decided_at_ = now;
   if (decision.reason != decision_.reason) spdlog::info("etcd member is stopped: {}", decision.reason);
   decision_ = std::move(decision);
@@ -283,6 +296,7 @@ void EtcdSupervisor::stop_member(const std::string& cause) {
       member_ && member_->phase == wire::MEMBER_PHASE_VERIFIED && now - member_->started_at > kMaxBackoff;
   backoff_ = was_stable ? kMinBackoff : std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
   next_start_at_ = now + backoff_;
+  next_environment_check_at_ = now;
   member_.reset();
   attempt_id_ = runtime_.generate_random();
   wal_ = read_etcd_wal(directory_->get_etcd_path());
@@ -321,6 +335,7 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
     member_->phase = wire::MEMBER_PHASE_VERIFIED;
     first_resumed_at_.reset();
     needs_replacement_ = false;
+    is_log_trusted_ = true;
   }
 
   wire::SupervisorState state = directory_->get_state();
@@ -387,15 +402,17 @@ void EtcdSupervisor::adopt_state(const wire::SupervisorState& peer_state) {
 
 void EtcdSupervisor::handle_grant(const wire::JoinGrant& grant) {
   adopt_state(grant.state());
-  if (member_ || grant.attempt_id() != attempt_id_ ||
+  if (member_ || !environment_ || grant.attempt_id() != attempt_id_ ||
       grant.state().generation() != directory_->get_state().generation()) {
     return;
   }
   if (grant.is_restart_refused() && !std::exchange(needs_replacement_, true))
     spdlog::warn(
         "the etcd member needs a replacement: its log is empty, or lacks entries that the leader requires");
-  if (grant.has_restart())
+  if (grant.has_restart()) {
+    is_log_trusted_ = true;
     restart_member(wire::MEMBER_PHASE_JOINING, grant.restart().term(), grant.restart().leader_id());
+  }
   if (grant.has_initial_cluster()) replace_member(grant);
 }
 

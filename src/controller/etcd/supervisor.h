@@ -64,6 +64,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void supervise_unverified_member(const StartEvidence& evidence);
   void supervise_verified_member(const StartEvidence& evidence);
   void consider_start(const StartEvidence& evidence);
+  void handle_member_exit(int exit_code);
   void start_member(wire::MemberPhase phase, EtcdLaunch launch);
   void stop_member(const std::string& cause);
   void poll_status();
@@ -104,6 +105,10 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   // As of the member's last stop.
   EtcdWalSummary wal_;
   bool needs_replacement_ = false;
+  bool is_log_trusted_ = false;
+  // The latest result of check_etcd_environment().
+  Result<> environment_;
+  Time next_environment_check_at_{};
   StartDecision decision_;
   Time decided_at_;
   Time next_start_at_{};
