@@ -17,3 +17,12 @@ No option here was measured; these are the reasons for the choices.
 - **Fault injection is off by default.** With it, a signal discards unsynced writes. The modelled disk modes never sync, so
   they need the same flag: a lab topology copied to production fails at start instead of losing data.
 - **Exit is forced 3 s after SIGTERM.** A thread in a hung disk cannot be joined, and nothing is acknowledged before it is durable.
+
+## Names without name servers
+
+Each dial resolved its host within the dial's timeout of 1 s, on one thread per event loop, and glibc waits 5 s for a dead name server. With the first server in a lost site, no peer could be dialled.
+
+- *A longer timeout.* Not built: failover would wait for DNS, and would stop without it.
+- *Chosen: a cache that never expires,* refreshed in the background and stored for the next start. After a peer's address changes, one dial goes to the old one; the certificate check makes that harmless.
+- *etcd* resolves its peers itself. `RES_OPTIONS=timeout:1` fits one dead server into its dial timeout. Peer URLs with cached IP addresses would fail its certificate check, and a proxy in the
+  supervisor would tie the member's liveness to that process; neither was built. Its established streams need no lookup.

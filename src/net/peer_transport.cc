@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "net/host_cache.h"
 #include "net/peer_connection.h"
 #include "net/tcp_listener.h"
 
@@ -69,6 +70,9 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   void set_peer_address(PeerId peer, const std::string& address) override {
     Peer& state = peers_[peer];
     if (std::exchange(state.address, address) == address) return;
+    // The first dial may come only after the name servers have failed.
+    if (const Result<Address> parsed = parse_address(address))
+      std::ignore = HostCache::get_instance().find_addresses(parsed->host);
     for (Channel& channel : state.channels) {
       if (channel.sender && channel.sender->is_dialled()) drop_connection(*channel.sender);
     }

@@ -13,6 +13,7 @@
 
 #include "common/files.h"
 #include "net/background_state_file.h"
+#include "net/host_cache.h"
 
 namespace twinstore {
 
@@ -47,6 +48,7 @@ Result<std::unique_ptr<ProcessHost>> ProcessHost::start(const ProcessConfig& con
   for (const int signal_number : {SIGTERM, SIGINT})
     loop.handle_signal(signal_number, [&loop] { loop.stop(); });
 
+  HostCache::get_instance().use_file(config.directory / "hosts");
   const ProcessSpec& process = config.get_process();
   auto transport = host->load_tls_context(TlsRole::kPeer).and_then([&](const auto& tls) {
     return PeerTransport::start(loop, tls,

@@ -5,6 +5,7 @@
 
 #include "common/address.h"
 #include "common/files.h"
+#include "net/host_cache.h"
 
 namespace twinstore {
 namespace {
@@ -21,54 +22,72 @@ constexpr Duration kAcceptRetryDelay = 250ms;
 Result<> TcpListener::listen(const std::string& address) {
   const Result<Address> parsed = parse_address(address);
   if (!parsed) return tl::unexpected(parsed.error());
-  try {
-    const tcp::endpoint endpoint =
-        *tcp::resolver(loop_.get_io_context())
-             .resolve(parsed->host, std::to_string(parsed->port), tcp::resolver::numeric_service)
-             .begin();
-    acceptor_.open(endpoint.protocol());
-    fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
-    acceptor_.set_option(tcp::acceptor::reuse_address(true));
-    acceptor_.non_blocking(true);
-    acceptor_.bind(endpoint);
-    setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kSilenceSeconds, sizeof(int));
-    acceptor_.listen();
-  } catch (const boost::system::system_error& error) {
-    return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, error.code().message());
+  const Result<IpAddresses> addresses = HostCache::get_instance().wait_for_addresses(parsed->host);
+  if (!addresses)
+    return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, addresses.error().message);
+  boost::system::error_code error;
+  for (const auto& ip : *addresses) {
+    error = open_acceptor({ip, acceptors_.empty() ? parsed->port : get_port()});
+    // A name may also have addresses of other machines, or of a protocol that this one lacks.
+    if (error && error != std::errc::address_not_available &&
+        error != std::errc::address_family_not_supported) {
+      acceptors_.clear();
+      break;
+    }
   }
-  wait_for_connections();
+  if (acceptors_.empty())
+    return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, error.message());
+  for (Acceptor& acceptor : acceptors_) wait_for_connections(acceptor);
   return {};
 }
 
-void TcpListener::wait_for_connections() {
-  acceptor_.async_wait(tcp::acceptor::wait_read,
-                       lifetime_.bind([this](const boost::system::error_code&) { accept_connections(); }));
+boost::system::error_code TcpListener::open_acceptor(const tcp::endpoint& endpoint) {
+  Acceptor acceptor(loop_.get_io_context());
+  try {
+    acceptor.open(endpoint.protocol());
+    fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    acceptor.non_blocking(true);
+    acceptor.bind(endpoint);
+    setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kSilenceSeconds, sizeof(int));
+    acceptor.listen();
+  } catch (const boost::system::system_error& error) {
+    return error.code();
+  }
+  acceptors_.push_back(std::move(acceptor));
+  return {};
+}
+
+void TcpListener::wait_for_connections(Acceptor& acceptor) {
+  acceptor.async_wait(
+      tcp::acceptor::wait_read,
+      lifetime_.bind([this, &acceptor](const boost::system::error_code&) { accept_connections(acceptor); }));
 }
 
 void TcpListener::set_paused(bool is_paused) {
   is_paused_ = is_paused;
-  if (!is_paused && std::exchange(is_stopped_, false)) wait_for_connections();
+  if (is_paused) return;
+  for (Acceptor* acceptor : std::exchange(stopped_acceptors_, {})) wait_for_connections(*acceptor);
 }
 
-void TcpListener::accept_connections() {
+void TcpListener::accept_connections(Acceptor& acceptor) {
   for (int count = 0; count < kAcceptsPerTurn; ++count) {
-    is_stopped_ = is_paused_;
-    if (is_stopped_) return;
+    if (is_paused_) return stopped_acceptors_.push_back(&acceptor);
     tcp::endpoint source;
     auto size = static_cast<socklen_t>(source.capacity());
-    const int descriptor = accept4(acceptor_.native_handle(), source.data(), &size, SOCK_CLOEXEC);
+    const int descriptor = accept4(acceptor.native_handle(), source.data(), &size, SOCK_CLOEXEC);
     if (descriptor < 0 && (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED)) break;
     if (descriptor < 0) {
       // Typically the descriptor limit. The connection stays in the backlog, so an immediate retry would
       // spin.
       const std::string message = get_errno_message();
       spdlog::warn("cannot accept on port {}: {}", get_port(), message);
-      loop_.schedule(kAcceptRetryDelay, lifetime_.bind([this] { accept_connections(); }));
+      loop_.schedule(kAcceptRetryDelay, lifetime_.bind([this, &acceptor] { accept_connections(acceptor); }));
       return;
     }
     handler_({descriptor, source});
   }
-  wait_for_connections();
+  wait_for_connections(acceptor);
 }
 
 }  // namespace twinstore

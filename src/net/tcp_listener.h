@@ -11,25 +11,27 @@ class TcpListener {
  public:
   using Handler = std::function<void(AcceptedSocket)>;
 
-  TcpListener(EventLoop& loop, Handler handler)
-      : loop_(loop), acceptor_(loop.get_io_context()), handler_(std::move(handler)) {}
+  TcpListener(EventLoop& loop, Handler handler) : loop_(loop), handler_(std::move(handler)) {}
 
-  // `address` is host:port.
+  // `address` is host:port. Binds every address of the host that this machine has. Blocks to resolve it.
   Result<> listen(const std::string& address);
   // While it is paused, new connections wait in the kernel. The handler may call it.
   void set_paused(bool is_paused);
-  [[nodiscard]] uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
+  [[nodiscard]] uint16_t get_port() const { return acceptors_.front().local_endpoint().port(); }
 
  private:
-  void wait_for_connections();
-  void accept_connections();
+  using Acceptor = boost::asio::ip::tcp::acceptor;
+
+  boost::system::error_code open_acceptor(const boost::asio::ip::tcp::endpoint& endpoint);
+  void wait_for_connections(Acceptor& acceptor);
+  void accept_connections(Acceptor& acceptor);
 
   EventLoop& loop_;
-  boost::asio::ip::tcp::acceptor acceptor_;
+  std::vector<Acceptor> acceptors_;
   Handler handler_;
   bool is_paused_ = false;
-  // It has seen the pause, and has no wait pending.
-  bool is_stopped_ = false;
+  // These have seen the pause, and have no wait pending.
+  std::vector<Acceptor*> stopped_acceptors_;
   Lifetime lifetime_;
 };
 

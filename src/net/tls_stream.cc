@@ -10,6 +10,7 @@
 #include "common/check.h"
 #include "common/files.h"
 #include "net/certificate_authority.h"
+#include "net/host_cache.h"
 #include "net/openssl.h"
 
 namespace twinstore {
@@ -18,6 +19,7 @@ namespace {
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
+constexpr Duration kLookupPollInterval = 2ms;
 constexpr size_t kRecordBytes = size_t{16} << 10;
 // One connection reads and writes at most this much per turn, so that it cannot delay the others.
 constexpr size_t kTurnBytes = size_t{256} << 10;
@@ -113,31 +115,36 @@ std::shared_ptr<TlsStream> TlsStream::dial(HandshakeQueue& queue, const TlsConte
   // OpenSSL invalidates a session when it is used, so each connection gets a copy.
   if (options.session) SSL_set_session(ssl, copy_session(options.session.get()).get());
 
-  const auto& [host, port] = options.address;
-  error_code parse_error;
-  const boost::asio::ip::address ip = boost::asio::ip::make_address(host, parse_error);
+  const std::string& host = options.address.host;
   // SSL_set1_host() also accepts an IP address.
   if (options.verify_host) TWINSTORE_CHECK(SSL_set1_host(ssl, host.c_str()) == 1);
-  if (!parse_error) {
-    stream->connect_socket({tcp::endpoint(ip, port)}, options.local_address);
-    return stream;
-  }
-  SSL_set_tlsext_host_name(ssl, host.c_str());
-  stream->resolver_ = std::make_unique<tcp::resolver>(io);
-  stream->resolver_->async_resolve(
-      host, std::to_string(port), tcp::resolver::numeric_service,
-      [stream, local_address = options.local_address](const error_code& error,
-                                                      const tcp::resolver::results_type& results) {
-        if (!stream->observer_) return;
-        if (error) return stream->fail_stream("cannot resolve the host: " + error.message());
-        stream->connect_socket({results.begin(), results.end()}, local_address);
-      });
+  if (!is_ip_address(host)) SSL_set_tlsext_host_name(ssl, host.c_str());
+  stream->connect_host(options.address, options.local_address);
   return stream;
 }
 
-void TlsStream::connect_socket(const std::vector<tcp::endpoint>& endpoints,
+void TlsStream::connect_host(const Address& address, const std::string& local_address) {
+  const Result<IpAddresses> addresses = HostCache::get_instance().find_addresses(address.host);
+  if (!addresses) {
+    return loop_.post(
+        [self = shared_from_this(), reason = addresses.error().message] { self->fail_stream(reason); });
+  }
+  if (addresses->empty()) {
+    return loop_.schedule(kLookupPollInterval, [self = shared_from_this(), address, local_address] {
+      if (self->observer_) self->connect_host(address, local_address);
+    });
+  }
+  std::vector<tcp::endpoint> endpoints;
+  for (const auto& ip : *addresses) endpoints.emplace_back(ip, address.port);
+  connect_socket(address.host, endpoints, local_address);
+}
+
+void TlsStream::connect_socket(const std::string& host, const std::vector<tcp::endpoint>& endpoints,
                                const std::string& local_address) {
-  const auto done = [self = shared_from_this()](const error_code& error, const auto&...) {
+  const auto done = [self = shared_from_this(), host, first = endpoints.front()](const error_code& error,
+                                                                                 const auto&...) {
+    // An address that stays silent until the dial is abandoned would hide those after it.
+    if (error) HostCache::get_instance().demote_address(host, first.address());
     self->handle_connect(error);
   };
   if (local_address.empty()) return boost::asio::async_connect(socket_, endpoints, done);
@@ -360,7 +367,6 @@ void TlsStream::fail_stream(const std::string& reason) {
 
 void TlsStream::close() {
   observer_ = nullptr;
-  resolver_.reset();
   error_code ignored;
   socket_.close(ignored);  // NOLINT(bugprone-unused-return-value): returns `ignored` again.
 }

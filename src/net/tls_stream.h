@@ -87,7 +87,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   static int write_bio(bio_st* bio, const char* data, int size);
 
   void create_ssl();
-  void connect_socket(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints,
+  void connect_host(const Address& address, const std::string& local_address);
+  void connect_socket(const std::string& host, const std::vector<boost::asio::ip::tcp::endpoint>& endpoints,
                       const std::string& local_address);
   void handle_connect(const boost::system::error_code& error);
   void start_socket();
@@ -105,7 +106,6 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   HandshakeQueue& handshake_queue_;
   EventLoop& loop_;
   TcpSocket socket_;
-  std::unique_ptr<boost::asio::ip::tcp::resolver> resolver_;
   const TlsContext& tls_;
   std::shared_ptr<ssl_st> ssl_;
   // Null once closed.

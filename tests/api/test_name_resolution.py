@@ -1,0 +1,110 @@
+"""A cluster whose topology has DNS names, in namespaces with their own loopback network and name servers."""
+
+import json
+import os
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+from pathlib import Path
+
+from lab_test_case import REPOSITORY
+
+NAMESPACE_VARIABLE = "TWINSTORE_TEST_NAMESPACE"
+NODES = ("north-01", "north-02", "south-01", "south-02")
+CONTROLLERS = ("north-c1", "north-c2", "south-c1", "south-c2", "witness")
+HOST_ADDRESSES = ("127.0.0.1", "127.0.0.4")
+TIMEOUT_SECONDS = 180
+
+
+class NameServer:
+    """Resolves every name to HOST_ADDRESSES while `is_answering`, and otherwise drops the query."""
+
+    def __init__(self, address: str, is_answering: bool) -> None:
+        self.is_answering = is_answering
+        self.socket = socket.socket(type=socket.SOCK_DGRAM)
+        self.socket.bind((address, 53))
+        threading.Thread(target=self.serve_queries, daemon=True).start()
+
+    def serve_queries(self) -> None:
+        while True:
+            query, client = self.socket.recvfrom(512)
+            question = query[12 : query.index(0, 12) + 5]
+            addresses = HOST_ADDRESSES if question.endswith(struct.pack("!HH", 1, 1)) else ()
+            header = query[:2] + struct.pack("!5H", 0x8580, 1, len(addresses), 0, 0)
+            records = (struct.pack("!3HIH", 0xC00C, 1, 1, 0, 4) + socket.inet_aton(address) for address in addresses)
+            if self.is_answering:
+                self.socket.sendto(header + question + b"".join(records), client)
+
+
+class NameResolutionTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="twinstore-dns-")))
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        (self.directory / "resolv.conf").write_text("nameserver 127.0.0.2\nnameserver 127.0.0.3\n")
+        subprocess.run(["mount", "--bind", self.directory / "resolv.conf", "/etc/resolv.conf"], check=True)
+        self.servers = [NameServer("127.0.0.2", is_answering=False), NameServer("127.0.0.3", is_answering=True)]
+        topology = (REPOSITORY / "deploy/single-machine.toml").read_text()
+        (self.directory / "topology.toml").write_text(
+            topology.replace('peer_address = "127.0.0.1', 'peer_address = "machine.twinstore.test')
+        )
+        self.wait_for_command("init", str(self.directory / "topology.toml"), "--output", str(self.directory / "cluster"))
+
+    def start_processes(self, *names: str) -> None:
+        for name in names:
+            directory = self.directory / "cluster" / name
+            command = ["twinstore", "node" if name in NODES else "controller", "run", "--config", directory / "config.toml"]
+            with (directory / "log").open("a") as log:
+                self.processes[name] = self.enterContext(subprocess.Popen(command, stderr=log))
+            self.addCleanup(self.processes[name].kill)
+
+    def kill_processes(self, *names: str) -> None:
+        for name in names:
+            self.processes[name].kill()
+            self.processes[name].wait()
+
+    def wait_for_command(self, *arguments: str) -> str:
+        """Repeats the command until it succeeds, and returns its output."""
+        environment = {**os.environ, "TWINSTORE_CONFIG": str(self.directory / "cluster/client.json")}
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            result = subprocess.run(["twinstore", *arguments], capture_output=True, text=True, env=environment, check=False)
+            if result.returncode == 0:
+                return result.stdout
+            self.assertLess(time.monotonic(), deadline, result.stdout + result.stderr)
+            time.sleep(0.2)
+
+    def test_cluster_starts_without_its_first_name_server_and_fails_over_without_any(self) -> None:
+        self.start_processes(*NODES, *CONTROLLERS)
+        self.wait_for_command("status")
+        for address in HOST_ADDRESSES:
+            socket.create_connection((address, 7051)).close()
+        self.wait_for_command("put", "north/before", "1")
+
+        self.servers[1].is_answering = False
+        self.kill_processes("north-01", "north-02", "north-c1", "north-c2")
+        self.wait_for_command("put", "north/during", "2")
+        self.kill_processes("south-01")
+        self.start_processes("south-01", "north-01", "north-02")
+        self.wait_for_command("put", "north/after", "3")
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while {volume.get("healthyCopies") for volume in self.list_volumes()} != {4}:
+            self.assertLess(time.monotonic(), deadline, "the volumes were not rebuilt")
+            time.sleep(0.2)
+        self.assertEqual(self.wait_for_command("get", "north/during").split()[-1], '"2"')
+
+    def list_volumes(self) -> list[dict[str, object]]:
+        volumes: list[dict[str, object]] = json.loads(self.wait_for_command("volume", "list", "--json"))["volumes"]
+        return volumes
+
+
+if __name__ == "__main__":
+    if NAMESPACE_VARIABLE not in os.environ:
+        os.environ[NAMESPACE_VARIABLE] = "1"
+        os.execvp("unshare", ["unshare", "--map-root-user", "--mount", "--net", sys.executable, *sys.argv])
+    unittest.main()
