@@ -80,8 +80,6 @@ void FaultInjector::observe_redundancy() {
   });
   if (!has_faulty_disk && cluster_.is_fully_redundant()) {
     destroyed_groups_.clear();
-    failed_groups_.clear();
-    has_rollback_ = false;
     may_have_lost_data_ = false;
   }
   if (std::ranges::count(injections_, &FaultInjector::roll_back_disks) == 0) return;
@@ -255,15 +253,13 @@ void FaultInjector::impair_disks(std::string_view name, const std::vector<DiskId
   });
 }
 
-void FaultInjector::fail_disks() {
-  if (const auto disks = draw_disks(); reserve_failure(disks)) impair_disks("failed", disks, &Disk::fail);
-}
+void FaultInjector::fail_disks() { impair_disks("failed", draw_disks(), &Disk::fail); }
 
 void FaultInjector::fill_disks() {
   const auto disks = draw_disks();
   if (random_.draw_chance(0.3)) {
     impair_disks("filling", disks, [](Disk& disk) { disk.set_used_percent(88); });
-  } else if (reserve_failure(disks)) {
+  } else {
     impair_disks("full", disks, &Disk::fill);
   }
 }
@@ -275,29 +271,17 @@ void FaultInjector::slow_down_disks() {
   impair_disks("slow", draw_disks(), [&](Disk& disk) { disk.slow_down(latency); });
 }
 
-// Recovery trusts a single survivor when all other members are known failed. A rollback of that survivor
-// at the same time is therefore a double fault.
-bool FaultInjector::reserve_failure(const std::vector<DiskId>& disks) {
-  std::set<std::string> groups = failed_groups_;
+bool FaultInjector::reserve_destruction(const std::vector<DiskId>& disks) {
+  std::set<std::string> groups = destroyed_groups_;
   for (const DiskId disk : disks) groups.insert(cluster_.get_map().get_disk(disk).group());
-  if (has_rollback_ && groups.size() > 1) return false;
-  failed_groups_ = std::move(groups);
-  return true;
-}
-
-bool FaultInjector::reserve_destruction(const std::vector<DiskId>& disks, bool is_rollback) {
-  std::set<std::string> groups = is_rollback ? failed_groups_ : destroyed_groups_;
-  for (const DiskId disk : disks) groups.insert(cluster_.get_map().get_disk(disk).group());
-  if (groups.size() > 1 || !reserve_failure(disks)) return false;
+  if (groups.size() > 1) return false;
   destroyed_groups_ = std::move(groups);
-  has_rollback_ |= is_rollback;
   return true;
 }
 
-void FaultInjector::destroy_disks(std::string_view name, bool is_rollback,
-                                  const std::function<void(Disk&)>& destroy) {
+void FaultInjector::destroy_disks(std::string_view name, const std::function<void(Disk&)>& destroy) {
   const std::vector<DiskId> disks = draw_disks();
-  if (!reserve_destruction(disks, is_rollback)) return;
+  if (!reserve_destruction(disks)) return;
   world_.trace("FAULT {} disks {}", name, disks);
   if (random_.draw_chance(0.5)) {
     Machine& machine = cluster_.get_disk(disks.front()).get_machine();
@@ -307,13 +291,13 @@ void FaultInjector::destroy_disks(std::string_view name, bool is_rollback,
   for (const DiskId disk : disks) destroy(cluster_.get_disk(disk));
 }
 
-void FaultInjector::corrupt_disks() { destroy_disks("corrupt", false, &Disk::corrupt); }
+void FaultInjector::corrupt_disks() { destroy_disks("corrupt", &Disk::corrupt); }
 
-void FaultInjector::wipe_disks() { destroy_disks("emptied", false, &Disk::wipe); }
+void FaultInjector::wipe_disks() { destroy_disks("emptied", &Disk::wipe); }
 
 void FaultInjector::roll_back_disks() {
   if (images_.empty()) return;
-  destroy_disks("rolled-back", true,
+  destroy_disks("rolled-back",
                 [&](Disk& disk) { disk.restore_image(random_.choose(images_[disk.get_id()])); });
 }
 
@@ -356,7 +340,6 @@ void FaultInjector::wipe_site(SiteId site) {
     disk.get_machine().erase_state_file();
     destroyed_groups_.insert(cluster_.get_map().get_disk(disk.get_id()).group());
   }
-  failed_groups_.insert(destroyed_groups_.begin(), destroyed_groups_.end());
 }
 
 void FaultInjector::resume_after_failover(SiteId lost_site) {

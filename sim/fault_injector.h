@@ -45,10 +45,9 @@ class FaultInjector {
   void stop_peers(const std::vector<PeerId>& peers, bool is_power_loss);
   void impair_disks(std::string_view name, const std::vector<DiskId>& disks,
                     const std::function<void(Disk&)>& impair);
-  // These return false, and record nothing, if the fault would exceed what the design survives.
-  bool reserve_destruction(const std::vector<DiskId>& disks, bool is_rollback);
-  bool reserve_failure(const std::vector<DiskId>& disks);
-  void destroy_disks(std::string_view name, bool is_rollback, const std::function<void(Disk&)>& destroy);
+  // Returns false, and records nothing, if the fault would exceed what the design survives.
+  bool reserve_destruction(const std::vector<DiskId>& disks);
+  void destroy_disks(std::string_view name, const std::function<void(Disk&)>& destroy);
 
   void crash_processes();
   void cut_power();
@@ -84,8 +83,6 @@ class FaultInjector {
 
   // Since the last moment of full redundancy.
   std::set<std::string> destroyed_groups_;
-  std::set<std::string> failed_groups_;
-  bool has_rollback_ = false;
   bool may_have_lost_data_ = false;
   bool is_suspended_ = false;
   Lifetime lifetime_;

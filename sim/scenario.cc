@@ -87,8 +87,13 @@ void Scenario::require_progress(Duration timeout, v1::Durability durability) {
       timeout);
 }
 
-void Scenario::require_recovery() {
+void Scenario::heal_cluster() {
   cluster_.heal();
+  if (!operator_) operator_.emplace(cluster_);
+}
+
+void Scenario::require_recovery() {
+  heal_cluster();
   require_progress(kRecoveryTimeout);
   require_by_polling(
       "redundancy was not restored", [&] { return cluster_.is_fully_redundant(); }, kRecoveryTimeout);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/check/history.h"
+#include "sim/loss_operator.h"
 #include "sim/recording_client.h"
 
 namespace twinstore::sim {
@@ -48,7 +49,9 @@ class Scenario {
   bool require_by_polling(std::string_view failure, const std::function<bool()>& condition, Duration timeout);
   // One transaction that writes every volume commits, with `durability` or better.
   void require_progress(Duration timeout, v1::Durability durability = v1::DURABILITY_TWO_DISK_GROUPS);
-  // Heals every fault. Requires progress, full redundancy, HEALTH_OK and identical replicas.
+  // Heals every fault, and starts a LossOperator.
+  void heal_cluster();
+  // Calls heal_cluster(). Requires progress, full redundancy, HEALTH_OK and identical replicas.
   void require_recovery();
   // Reads every written key, and runs the history checker.
   void require_valid_history();
@@ -61,6 +64,7 @@ class Scenario {
   Cluster cluster_;
   History history_;
   std::deque<RecordingClient> clients_;
+  std::optional<LossOperator> operator_;
   uint64_t transaction_count_ = 0;
 };
 

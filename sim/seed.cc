@@ -99,7 +99,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   FaultInjector injector(cluster, draw_fault_options(random));
   world.run_for(random.choose<Duration>({4s, 7s, 7s, 14s}));
   injector.stop();
-  cluster.heal();
+  scenario.heal_cluster();
   // Recovery starts under load.
   world.run_for(1s);
   workload.stop();

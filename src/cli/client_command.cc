@@ -1,7 +1,6 @@
 #include "cli/client_command.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/chrono.h>
 
 #include "common/text.h"
 
@@ -51,10 +50,6 @@ void add_range_options(CLI::App& command, v1::ScanRequest& request) {
 
 std::string get_short_name(const std::string& enum_name) {
   return absl::AsciiStrToLower(enum_name.substr(enum_name.rfind('_') + 1));
-}
-
-std::string format_utc_time(uint64_t seconds) {
-  return fmt::format("{:%F %T}", fmt::gmtime(static_cast<std::time_t>(seconds)));
 }
 
 std::string format_repair(const v1::RepairEstimate& repair) {

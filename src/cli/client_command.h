@@ -37,8 +37,6 @@ void add_range_options(CLI::App& command, v1::ScanRequest& request);
 
 // "HEALTH_OK" becomes "ok".
 std::string get_short_name(const std::string& enum_name);
-// Seconds since 1970 become "2027-01-31 23:59:59".
-std::string format_utc_time(uint64_t seconds);
 // As "120 MiB left, about 35 s".
 std::string format_repair(const v1::RepairEstimate& repair);
 // As "3" if `is_exact`; otherwise as ">=3", or as "?" for 0.

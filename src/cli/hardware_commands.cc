@@ -112,7 +112,7 @@ void add_loss_commands(CLI::App& disk_group, CLI::App& volume_group) {
           "Volume ids")
       ->required();
   accept->add_option("--disk", *acceptance->mutable_disk(),
-                     "Use this disk's copy, not the one that was in sync last");
+                     "Assemble the volumes on this disk, not on the one that was in sync last");
   set_confirmed_action(*accept, "AcceptLoss", acceptance);
 }
 

@@ -4,6 +4,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "common/utc_time.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -46,6 +47,10 @@ Result<int> show_volume(const ClientArguments& arguments, uint32_t id) {
   if (volume->blocked_transaction_count() > 0)
     fmt::print("\nTransactions that hold locks and wait for another volume: {}\n",
                volume->blocked_transaction_count());
+  if (volume->lost_end_micros() != 0) {
+    fmt::print("\nSince its salvage it may lack writes {}\n",
+               format_period(volume->lost_start_micros(), volume->lost_end_micros()));
+  }
   fmt::print("\nLast scrub: {}\n\n", volume->last_scrub_seconds() == 0
                                          ? "never"
                                          : format_utc_time(volume->last_scrub_seconds()) + " UTC");

@@ -7,6 +7,7 @@
 #include "cli/client_command.h"
 #include "cli/command.h"
 #include "cluster/health_findings.h"
+#include "common/utc_time.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {

@@ -10,8 +10,8 @@ namespace twinstore {
 enum class Evidence { kMissing, kSingleSurvivor, kSufficient };
 
 // Whether some members of one configuration vouch for every entry that it committed (C1). Recovery adds
-// the members by their replies; the controller adds them by their reports, to predict that result. A member
-// that is known to have failed or lost data is not added.
+// the members by their replies; the controller adds them by their reports, to predict that result. Only a
+// member whose data an operator declared lost is not added.
 class EvidenceTally {
  public:
   // Available, and still in the incarnation that the configuration names.
@@ -23,7 +23,7 @@ class EvidenceTally {
     reopened_group_ = disk.group();
   }
 
-  // Unavailable, and may return with its data.
+  // Unavailable, failed or emptied. It may return with its data.
   void add_awaited_member() { is_any_awaited_ = true; }
 
   [[nodiscard]] bool has_available_member() const { return is_sufficient_ || reopened_group_; }

@@ -171,7 +171,8 @@ void add_volume_findings(v1::GetStatusResponse& status) {
                    "Replace the copy that `twinstore volume show ID` marks, as the runbook describes.",
                    mismatches);
   add_name_finding(status, "RECOVERY_WAITING", v1::HEALTH_CRITICAL, "Recovery waits for disks",
-                   "Bring them back with their data. If none can return, run `twinstore disk declare-lost`.",
+                   "Bring them back with their data; for one that is up, check its mount point. If none can "
+                   "return, run `twinstore disk declare-lost`.",
                    {awaited.begin(), awaited.end()});
 }
 

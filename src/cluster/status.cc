@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/counter_service.h"
+#include "cluster/disk_history.h"
 #include "cluster/health_findings.h"
 #include "cluster/placement.h"
 #include "cluster/site_readiness.h"
@@ -136,17 +137,17 @@ class StatusBuilder {
 
   void add_awaited_disks(const wire::VolumeInfo& volume, v1::VolumeStatus& status,
                          bool has_live_owner) const {
+    std::set<DiskId> disks = list_absent_disks(map_, volume);
     if (!has_live_owner) {
       for (const wire::Member& member : volume.config().members()) {
-        const wire::DiskInfo& disk = map_.get_disk(member.disk());
-        if (get_disk_state(disk) != v1::COMPONENT_STATE_UP) status.add_awaited_disks(disk.name());
+        if (get_disk_state(map_.get_disk(member.disk())) != v1::COMPONENT_STATE_UP)
+          disks.insert(member.disk());
       }
-      return;
+    } else if (const auto report = volume_reports_.find(volume.id()); report != volume_reports_.end()) {
+      disks.insert(report->second->awaited_disks().begin(), report->second->awaited_disks().end());
     }
-    const auto report = volume_reports_.find(volume.id());
-    if (report == volume_reports_.end()) return;
-    for (const DiskId id : report->second->awaited_disks()) {
-      if (const auto* disk = map_.find_disk(id)) status.add_awaited_disks(disk->name());
+    for (const DiskId id : disks) {
+      if (const wire::DiskInfo* disk = map_.find_disk(id)) status.add_awaited_disks(disk->name());
     }
   }
 
@@ -227,6 +228,8 @@ class StatusBuilder {
     const auto degraded = evidence_.degraded_durations.find(volume.id());
     set_count(&v1::VolumeStatus::set_degraded_seconds,
               degraded == evidence_.degraded_durations.end() ? 0 : degraded->second / 1s);
+    status.set_lost_start_micros(volume.lost_period().start_micros());
+    status.set_lost_end_micros(volume.lost_period().end_micros());
     if (healthy.empty() && !has_unknown_member) {
       add_awaited_disks(volume, status, std::ranges::count(writable, config.owner()) > 0);
     }

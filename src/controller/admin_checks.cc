@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/disk_history.h"
 #include "cluster/health_findings.h"
 #include "cluster/status.h"
 #include "common/text.h"
@@ -51,6 +52,7 @@ bool has_copy_on(const wire::VolumeInfo& volume, const std::set<DiskId>& disks) 
 }
 
 void fence_disk(wire::DiskInfo& row, std::string reason) {
+  fence_absent_data(row);
   if (!row.uuid().empty() && !is_fenced(row, row.uuid())) row.add_fenced_uuids(row.uuid());
   row.set_state(wire::DISK_STATE_FAILED);
   row.set_state_reason(std::move(reason));

@@ -27,8 +27,8 @@ struct DiskView {
   std::string reason;
   // The incarnation that the next revision registers.
   Incarnation incarnation = 0;
-  // The next revision registers the disk as emptied or rolled back.
-  bool is_reset = false;
+  // Set if the next revision registers the disk as emptied, exchanged or rolled back: its row after that.
+  std::optional<wire::DiskInfo> reset_row;
   // Out of service for so short a time that its copies are expected back (C13).
   bool is_expected_back = false;
   // Up for long enough to take ownership back.

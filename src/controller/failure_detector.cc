@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/disk_history.h"
 #include "cluster/status.h"
 #include "common/check.h"
 #include "controller/reachability_graph.h"
@@ -109,16 +110,19 @@ void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability
   }
 }
 
-void FailureDetector::detect_reset(const wire::DiskInfo& disk, DiskView& view) {
+void FailureDetector::detect_reset(const wire::DiskInfo& disk, Revision next_revision, DiskView& view) {
   if (view.report == nullptr || disk.incarnation() == 0) return;
   DiskHistory& observed = histories_.at(disk.id());
   if (view.report->incarnation() == disk.incarnation()) {
     observed.counter_incarnation = disk.incarnation();
     observed.write_counter = view.report->write_counter();
   } else if (view.incarnation != disk.incarnation()) {
-    const uint64_t counter = observed.counter_incarnation == disk.incarnation() ? observed.write_counter : 0;
-    view.is_reset = view.report->uuid() != disk.uuid() || view.report->has_missed_incarnation() ||
-                    view.report->write_counter_at_open() < std::max(counter, disk.write_checkpoint());
+    const uint64_t counter =
+        std::max(disk.write_checkpoint(),
+                 observed.counter_incarnation == disk.incarnation() ? observed.write_counter : 0);
+    const bool is_rolled_back = view.report->write_counter_at_open() < counter;
+    if (is_rolled_back || view.report->has_missed_incarnation() || view.report->uuid() != disk.uuid())
+      reset_disk(view.reset_row.emplace(disk), counter, *view.report, next_revision);
   }
 }
 
@@ -185,7 +189,7 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   suspect_full_disks(map, view);
   for (const auto& [id, disk] : map.get_disks()) {
     apply_timers(disk, now, view.disks[id]);
-    detect_reset(disk, view.disks[id]);
+    detect_reset(disk, map.get_revision() + 1, view.disks[id]);
   }
   assess_sites(map, reachability, view);
   return view;

@@ -38,7 +38,7 @@ class FailureDetector {
   };
 
   void assess_disk(const wire::DiskInfo& disk, const Reachability& reachability, DiskView& view) const;
-  void detect_reset(const wire::DiskInfo& disk, DiskView& view);
+  void detect_reset(const wire::DiskInfo& disk, Revision next_revision, DiskView& view);
   void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);
 
   PeerId controller_;

@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <tuple>
 
+#include "cluster/disk_history.h"
 #include "cluster/health_findings.h"
 #include "cluster/placement.h"
 #include "common/text.h"
+#include "common/utc_time.h"
 #include "controller/admin_checks.h"
+#include "controller/member_evidence.h"
 
 namespace twinstore {
 namespace {
@@ -16,46 +19,54 @@ namespace {
 // Ordered from best to worst.
 enum class CopyState : uint8_t { kWorking, kMayReturn, kLost };
 
-// What the map says about the copies of one volume, if the disks in `declared` are lost too.
+// What the map says about the copies of one volume.
 class CopyEvidence {
  public:
   CopyEvidence(const ClusterMap& map, const ClusterView& view, const Placement& placement,
-               const wire::VolumeInfo& volume, const std::set<DiskId>& declared)
-      : map_(map), view_(view), placement_(placement), volume_(volume), declared_(declared) {}
+               const wire::VolumeInfo& volume)
+      : map_(map),
+        view_(view),
+        placement_(placement),
+        volume_(volume),
+        absent_disks_(list_absent_disks(map, volume)) {}
 
   [[nodiscard]] CopyState get_disk_state(DiskId id) const {
     const wire::DiskInfo& disk = map_.get_disk(id);
-    if (declared_.contains(id) || is_fenced(disk, disk.uuid())) return CopyState::kLost;
+    if (is_fenced(disk, disk.uuid())) return CopyState::kLost;
     return view_.disks[id].condition >= DiskCondition::kCutOff ? CopyState::kWorking : CopyState::kMayReturn;
   }
 
-  // The last epoch in which the data that `disk` holds now was in sync; 0 if none.
   [[nodiscard]] Epoch get_last_full_epoch(DiskId disk) const {
-    if (const wire::Member* member = find_member(volume_.config(), disk)) {
-      if (!is_trusted(disk, volume_.config())) return 0;
-      return member->is_in_sync() ? volume_.config().epoch() : member->last_full_epoch();
-    }
-    const auto stale = std::ranges::find(volume_.stale(), disk, &wire::StaleCopy::disk);
-    return stale == volume_.stale().end() ? 0 : stale->last_full_epoch();
+    return twinstore::get_last_full_epoch(map_.get_disk(disk), volume_);
   }
 
-  // Whether copies in state `worst` or better include a full copy of the activated epoch, and a member of
-  // each later configuration that could commit. Those hold every acknowledged write.
+  // Working disks whose earlier data may return.
+  [[nodiscard]] const std::set<DiskId>& get_absent_disks() const { return absent_disks_; }
+
+  // Whether each configuration that could commit has a member in state `worst` or better. The logs of those
+  // hold every write since the activated epoch began.
+  [[nodiscard]] bool has_latest_writes(CopyState worst) const {
+    return check_committing_configs([&](const wire::VolumeConfig& config) {
+      return std::ranges::any_of(config.members(), [&](const wire::Member& member) {
+        return get_disk_state(member.disk()) <= worst && holds_data(map_.get_disk(member.disk()), config);
+      });
+    });
+  }
+
+  // Whether copies in state `worst` or better hold every acknowledged write.
   [[nodiscard]] bool is_covered(CopyState worst) const {
-    const auto has_survivor = [&](const wire::VolumeConfig& config) {
-      DiskList disks;
-      for (const wire::Member& member : config.members()) disks.push_back(member.disk());
-      return placement_.count_groups(disks) < 2 ||
-             std::ranges::any_of(
-                 disks,
-                 [&](DiskId disk) { return get_disk_state(disk) <= worst && is_trusted(disk, config); });
-    };
     const auto is_full = [&](DiskId disk) {
       return get_disk_state(disk) <= worst &&
              get_last_full_epoch(disk) >= std::max<Epoch>(volume_.activated_epoch(), 1);
     };
-    return std::ranges::any_of(get_copy_disks(volume_), is_full) && has_survivor(volume_.config()) &&
-           std::ranges::all_of(volume_.history(), has_survivor);
+    return std::ranges::any_of(get_copy_disks(volume_), is_full) && has_latest_writes(worst);
+  }
+
+  // Whether a recovery would trust the working copies.
+  [[nodiscard]] bool has_evidence() const {
+    return check_committing_configs([&](const wire::VolumeConfig& config) {
+      return tally_members(map_, view_, config).get_evidence() != Evidence::kMissing;
+    });
   }
 
   [[nodiscard]] bool has_in_sync_member() const {
@@ -74,22 +85,29 @@ class CopyEvidence {
     for (const DiskId disk : get_copy_disks(volume_)) {
       const Epoch epoch = get_last_full_epoch(disk);
       response.add_evidence(
-          fmt::format("  {}: {}, {}", map_.get_disk(disk).name(),
+          fmt::format("  {}: {}, {}{}", map_.get_disk(disk).name(),
                       kStateNames.at(static_cast<size_t>(get_disk_state(disk))),
-                      epoch == 0 ? "no full copy" : fmt::format("in sync in epoch {}", epoch)));
+                      epoch == 0 ? "no full copy" : fmt::format("in sync in epoch {}", epoch),
+                      absent_disks_.contains(disk) ? ", its earlier data may return" : ""));
     }
   }
 
  private:
-  [[nodiscard]] bool is_trusted(DiskId disk, const wire::VolumeConfig& config) const {
-    return map_.get_disk(disk).trusted_since_revision() <= config.revision();
+  [[nodiscard]] bool check_committing_configs(
+      const std::function<bool(const wire::VolumeConfig&)>& predicate) const {
+    const auto check_config = [&](const wire::VolumeConfig& config) {
+      DiskList disks;
+      for (const wire::Member& member : config.members()) disks.push_back(member.disk());
+      return placement_.count_groups(disks) < 2 || predicate(config);
+    };
+    return check_config(volume_.config()) && std::ranges::all_of(volume_.history(), check_config);
   }
 
   const ClusterMap& map_;
   const ClusterView& view_;
   const Placement& placement_;
   const wire::VolumeInfo& volume_;
-  const std::set<DiskId>& declared_;
+  const std::set<DiskId> absent_disks_;
 };
 
 Result<AdminChange> check_confirmation(AdminChange change, const auto& request) {
@@ -103,36 +121,44 @@ Result<AdminChange> check_confirmation(AdminChange change, const auto& request) 
                     quote_text(request.confirmation_code()));
 }
 
-// The working disk that was in sync last; else one with part of the volume; else any.
+// The working disk that was in sync last; else one with part of the volume; else any. Among equal members it
+// is the one that copied across the link, which alone may hold part of a snapshot.
 DiskId choose_salvage_disk(const ClusterMap& map, const ClusterView& view, const wire::VolumeInfo& volume,
                            const CopyEvidence& evidence, const std::string& required_name) {
   const std::set<DiskId> copies = get_copy_disks(volume);
-  std::tuple<Epoch, bool, uint32_t, DiskId> best{};
+  std::tuple<Epoch, bool, std::tuple<bool, Epoch, DiskId>, uint32_t, DiskId> best{};
   for (const auto& [id, disk] : map.get_disks()) {
     const DiskView& state = view.disks[id];
     if (state.condition != DiskCondition::kUp || state.incarnation != disk.incarnation() ||
         (!required_name.empty() && disk.name() != required_name)) {
       continue;
     }
+    std::tuple<bool, Epoch, DiskId> link_rank{};
+    if (const wire::Member* member = find_member(volume.config(), id); member && !member->is_log_only())
+      link_rank = {true, ~member->copy_start_epoch(), volume.id() % 2 == 0 ? ~id : id};
     // The hash spreads empty volumes over the disks.
-    best = std::max(best, {evidence.get_last_full_epoch(id), copies.contains(id),
+    best = std::max(best, {evidence.get_last_full_epoch(id), copies.contains(id), link_rank,
                            XXH32(&id, sizeof(id), volume.id()), id});
   }
-  return std::get<3>(best);
+  return std::get<4>(best);
 }
 
 // A configuration in one disk group commits nothing. The planner adds members to it.
 wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, const CopyEvidence& evidence,
                                    DiskId disk) {
   const std::set<DiskId> copies = get_copy_disks(row);
-  const Epoch epoch = row.config().epoch() + 1;
+  // The salvage ends in an epoch of its own, which no configuration has.
+  const Epoch epoch = row.config().epoch() + 2;
+  const bool is_repeated = row.salvage_epoch() > row.activated_epoch();
+  if (!is_repeated) row.set_is_salvage_tail_complete(evidence.has_latest_writes(CopyState::kWorking));
+  row.clear_lost_period();
   row.clear_history();
   row.clear_stale();
   for (const DiskId other : copies) {
     if (other != disk && evidence.get_disk_state(other) == CopyState::kWorking)
       row.add_stale()->set_disk(other);
   }
-  row.set_salvage_epoch(epoch);
+  row.set_salvage_epoch(epoch - 1);
   row.set_salvage_disk(disk);
   wire::VolumeConfig& config = *row.mutable_config() = {};
   config.set_epoch(epoch);
@@ -167,22 +193,35 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   std::vector<std::string> names;
   for (const DiskId id : disks) {
     const wire::DiskInfo& disk = map.get_disk(id);
-    if (view.disks[id].condition >= DiskCondition::kCutOff)
+    wire::DiskInfo& row = *change.update.add_disks() = disk;
+    if (view.disks[id].condition < DiskCondition::kCutOff) {
+      change.response.add_evidence(fmt::format("disk {}: {}", disk.name(), view.disks[id].reason));
+      fence_disk(row, "declared lost");
+    } else if (disk.lost_before_revision() < disk.trusted_since_revision()) {
+      change.response.add_evidence(
+          fmt::format("disk {}: stays in use; only the data that it had before map revision {}, and no "
+                      "longer has, is lost",
+                      disk.name(), disk.trusted_since_revision()));
+      fence_absent_data(row);
+    } else {
       return make_error(ErrorCode::kFailedPrecondition, "refused: disk {} is working", disk.name());
-    change.response.add_evidence(fmt::format("disk {}: {}", disk.name(), view.disks[id].reason));
-    fence_disk(*change.update.add_disks() = disk, "declared lost");
+    }
     names.push_back(disk.name());
   }
+  wire::MapUpdate rows = map.make_complete_update();
+  rows.mutable_disks()->MergeFrom(change.update.disks());
+  ClusterMap next_map;
+  if (const Result<> applied = next_map.apply(rows); !applied) return tl::unexpected(applied.error());
   const Placement placement(map);
   std::vector<std::string> losing_volumes;
   for (const auto& [id, volume] : map.get_volumes()) {
-    const CopyEvidence evidence(map, view, placement, volume, disks);
+    const CopyEvidence evidence(next_map, view, placement, volume);
     if (!has_copy_on(volume, disks) || evidence.has_in_sync_member()) continue;
-    if (evidence.is_covered(CopyState::kWorking)) {
+    if (evidence.is_covered(CopyState::kWorking) && evidence.has_evidence()) {
       evidence.describe_volume(
           "recovers; it loses writes only if its working copies were rolled back unnoticed", change.response);
-    } else if (evidence.is_covered(CopyState::kMayReturn)) {
-      evidence.describe_volume("keeps waiting for a disk that is out of service", change.response);
+    } else if (evidence.is_covered(CopyState::kMayReturn) || !evidence.get_absent_disks().empty()) {
+      evidence.describe_volume("keeps waiting for a disk that may return", change.response);
     } else {
       evidence.describe_volume(
           "MAY LOSE DATA; unless its partial copies add up, it stays unavailable until `volume accept-loss`",
@@ -204,21 +243,23 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   if (request.volumes().empty()) return make_error(ErrorCode::kInvalidArgument, "volumes is empty");
   AdminChange change{.event_code = "DATA_LOSS_ACCEPTED"};
   const Placement placement(map);
-  const std::set<DiskId> no_disks;
   std::vector<std::string> names;
   for (const VolumeId id : std::set(request.volumes().begin(), request.volumes().end())) {
     const wire::VolumeInfo* volume = map.find_volume(id);
     if (volume == nullptr) return make_error(ErrorCode::kNotFound, "there is no volume {}", id);
-    const CopyEvidence evidence(map, view, placement, *volume, no_disks);
+    const CopyEvidence evidence(map, view, placement, *volume);
     // The operator may choose another disk if the first choice cannot be used.
     const bool is_salvaging = volume->salvage_epoch() > volume->activated_epoch() && !request.disk().empty();
     if (evidence.has_in_sync_member() || (evidence.is_covered(CopyState::kWorking) && !is_salvaging))
       return make_error(ErrorCode::kFailedPrecondition, "refused: volume {} has a working current copy", id);
     for (const DiskId disk : get_copy_disks(*volume)) {
-      if (evidence.get_disk_state(disk) != CopyState::kMayReturn) continue;
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "refused: disk {} may hold data of volume {}; bring it back or declare it lost",
-                        map.get_disk(disk).name(), id);
+      if (evidence.get_disk_state(disk) != CopyState::kMayReturn &&
+          !evidence.get_absent_disks().contains(disk))
+        continue;
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "refused: disk {} may return with data of volume {}; bring it back or declare it lost",
+          map.get_disk(disk).name(), id);
     }
     const DiskId disk = choose_salvage_disk(map, view, *volume, evidence, request.disk());
     if (disk == 0) {
@@ -226,10 +267,12 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                         request.disk().empty() ? "" : " named " + quote_text(request.disk()));
     }
     const std::string& name = map.get_disk(disk).name();
-    const Epoch epoch = evidence.get_last_full_epoch(disk);
+    const std::string loss = evidence.get_last_full_epoch(disk) == 0
+                                 ? "no disk has a full copy, so ALL ITS RECORDS MAY BE LOST"
+                                 : fmt::format("WRITES AFTER {} UTC MAY BE LOST",
+                                               format_utc_time(volume->degraded_since_seconds()));
     evidence.describe_volume(
-        epoch == 0 ? fmt::format("restarts on {}, which has no full copy; ALL ITS RECORDS MAY BE LOST", name)
-                   : fmt::format("restarts from {}; WRITES AFTER ITS EPOCH {} ARE LOST", name, epoch),
+        fmt::format("restarts on {} with everything that the working disks hold; {}", name, loss),
         change.response);
     *change.update.add_volumes() = make_salvaged_row(map, *volume, evidence, disk);
     names.push_back(std::to_string(id));

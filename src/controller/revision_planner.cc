@@ -5,6 +5,7 @@
 
 #include "cluster/health_findings.h"
 #include "cluster/status.h"
+#include "common/utc_time.h"
 #include "controller/volume_planner.h"
 
 namespace twinstore {
@@ -22,7 +23,18 @@ class EventBatch {
   void add_name(const char* code, std::string description, std::string name) {
     names_[{code, std::move(description)}].push_back(std::move(name));
   }
+  void add_lost_period(const wire::LostPeriod& period, std::string volume) {
+    lost_start_micros_ = std::min(lost_start_micros_, period.start_micros());
+    lost_end_micros_ = std::max(lost_end_micros_, period.end_micros());
+    salvaged_volumes_.push_back(std::move(volume));
+  }
   void add_events(wire::MapUpdate& update) const {
+    if (!salvaged_volumes_.empty()) {
+      add_event(update, "VOLUMES_SALVAGED",
+                fmt::format("Volumes that may lack writes {} ({}): {}",
+                            format_period(lost_start_micros_, lost_end_micros_), salvaged_volumes_.size(),
+                            summarize_names(salvaged_volumes_)));
+    }
     for (const auto& [kind, names] : names_) {
       add_event(update, kind.first,
                 fmt::format("{} ({}): {}", kind.second, names.size(), summarize_names(names)));
@@ -31,6 +43,9 @@ class EventBatch {
 
  private:
   std::map<std::pair<std::string_view, std::string>, std::vector<std::string>> names_;
+  std::vector<std::string> salvaged_volumes_;
+  uint64_t lost_start_micros_ = UINT64_MAX;
+  uint64_t lost_end_micros_ = 0;
 };
 
 void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView& view,
@@ -45,19 +60,21 @@ void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView
                           (view.reason != disk.state_reason() && view.incarnation != 0);
   if (!is_reopened && !is_changed && !(should_checkpoint && counter > disk.write_checkpoint())) return;
 
-  wire::DiskInfo& row = *update.add_disks() = disk;
+  wire::DiskInfo& row = *update.add_disks() = view.reset_row ? *view.reset_row : disk;
   row.set_state(state);
   row.set_state_reason(view.reason);
   row.set_is_full(view.is_full);
-  row.set_write_checkpoint(view.is_reset ? counter : std::max(counter, disk.write_checkpoint()));
+  row.set_write_checkpoint(std::max(counter, row.write_checkpoint()));
   if (is_reopened) {
     row.set_incarnation(view.incarnation);
     row.set_incarnation_revision(map.get_revision() + 1);
     row.set_uuid(view.report->uuid());
   }
-  if (view.is_reset) {
+  if (view.reset_row && std::ranges::count(row.earlier_periods(), row.uuid(), &wire::DiskPeriod::uuid) > 0) {
+    TWINSTORE_PROBE("controller.register_returned_disk");
+    events.add_name("DISKS_RETURNED", "Disks that returned with their earlier data", disk.name());
+  } else if (view.reset_row) {
     TWINSTORE_PROBE("controller.register_reset_disk");
-    row.set_trusted_since_revision(map.get_revision() + 1);
     events.add_name("DISKS_RESET", "Disks that returned empty or rolled back", disk.name());
   }
   if (view.is_full && !disk.is_full())
@@ -216,6 +233,7 @@ void add_volume_events(const ClusterView& view, const wire::VolumeInfo& before, 
       after.activated_epoch() > before.activated_epoch()) {
     events.add_name("SINGLE_SURVIVOR_RECOVERY", "Volumes recovered from one reopened disk", name);
   }
+  if (after.has_lost_period() && !before.has_lost_period()) events.add_lost_period(after.lost_period(), name);
 }
 
 }  // namespace

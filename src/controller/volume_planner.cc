@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
-#include "cluster/evidence_tally.h"
+#include "cluster/disk_history.h"
+#include "controller/member_evidence.h"
 #include "controller/member_selection.h"
 
 namespace twinstore {
@@ -16,12 +17,6 @@ bool is_reachable(const PlanContext& context, DiskId disk) {
   return context.view.disks[disk].condition >= DiskCondition::kSuspect;
 }
 
-// Whether the disk has kept its data since `config` was created.
-bool is_trusted(const PlanContext& context, DiskId disk, const wire::VolumeConfig& config) {
-  return !context.view.disks[disk].is_reset &&
-         context.map.get_disk(disk).trusted_since_revision() <= config.revision();
-}
-
 // The members and stale copies of `volume`, with the promotions in `report` applied.
 CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
                      const wire::VolumeReport* report) {
@@ -31,8 +26,10 @@ CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
     Copy copy{.disk = member.disk()};
     const bool is_full = member.is_in_sync() ||
                          (report != nullptr && std::ranges::count(report->caught_up_disks(), copy.disk) > 0);
-    if (is_trusted(context, copy.disk, config)) {
-      copy.last_full_epoch = is_full ? config.epoch() : member.last_full_epoch();
+    const wire::DiskInfo& disk = get_next_row(context.map, context.view, copy.disk);
+    copy.last_full_epoch = get_last_full_epoch(disk, volume);
+    if (holds_data(disk, config)) {
+      if (is_full) copy.last_full_epoch = config.epoch();
       copy.copy_start_epoch = is_full ? 0 : member.copy_start_epoch();
     }
     if (member.incarnation() == context.view.disks[copy.disk].incarnation) {
@@ -44,10 +41,10 @@ CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
     copies.push_back(copy);
   }
   for (const wire::StaleCopy& stale : volume.stale()) {
-    const bool is_reset = context.view.disks[stale.disk()].is_reset;
+    const wire::DiskInfo& disk = get_next_row(context.map, context.view, stale.disk());
     copies.push_back({.disk = stale.disk(),
-                      .last_full_epoch = is_reset ? 0 : stale.last_full_epoch(),
-                      .copy_start_epoch = is_reset ? 0 : stale.copy_start_epoch()});
+                      .last_full_epoch = get_last_full_epoch(disk, volume),
+                      .copy_start_epoch = holds_data(disk, config) ? stale.copy_start_epoch() : 0});
   }
   return copies;
 }
@@ -60,19 +57,8 @@ bool is_recovery_possible(const PlanContext& context, const wire::VolumeInfo& vo
     const wire::VolumeConfig& config =
         index == volume.history_size() ? volume.config() : volume.history(index);
     DiskList disks;
-    EvidenceTally tally;
-    for (const wire::Member& member : config.members()) {
-      const DiskView& view = context.view.disks[member.disk()];
-      disks.push_back(member.disk());
-      if (!is_trusted(context, member.disk(), config)) continue;
-      if (!is_reachable(context, member.disk())) {
-        if (view.condition != DiskCondition::kFailed) tally.add_awaited_member();
-      } else if (member.incarnation() == view.incarnation) {
-        tally.add_unchanged_member();
-      } else {
-        tally.add_reopened_member(context.map.get_disk(member.disk()));
-      }
-    }
+    for (const wire::Member& member : config.members()) disks.push_back(member.disk());
+    const EvidenceTally tally = tally_members(context.map, context.view, config);
     // A configuration in one disk group committed nothing (C11), but its members may hold all earlier
     // entries.
     if (context.placement.count_groups(disks) < 2) {
@@ -220,6 +206,10 @@ class RowEditor {
 void record_progress(const PlanContext& context, RowEditor& row, const wire::VolumeReport* report) {
   if (report != nullptr && report->is_activated() && report->epoch() > row.get().activated_epoch() &&
       report->epoch() <= row.get().config().epoch()) {
+    if (report->has_lost_period() && row.get().salvage_epoch() > row.get().activated_epoch()) {
+      wire::LostPeriod& period = *row.edit().mutable_lost_period() = report->lost_period();
+      if (period.end_micros() == 0) period.set_end_micros(context.wall_micros);
+    }
     row.edit().set_activated_epoch(report->epoch());
     auto& history = *row.edit().mutable_history();
     history.erase(history.begin(), std::ranges::find_if(history, [&](const auto& config) {
@@ -229,14 +219,6 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
   if (!row.get().stale().empty() && row.get().history().empty() &&
       has_target_copies(context, row.get().config())) {
     row.edit().clear_stale();
-  }
-  for (int index = 0; index < row.get().stale_size(); ++index) {
-    const wire::StaleCopy& stale = row.get().stale(index);
-    if ((stale.last_full_epoch() != 0 || stale.copy_start_epoch() != 0) &&
-        context.view.disks[stale.disk()].is_reset) {
-      row.edit().mutable_stale(index)->clear_last_full_epoch();
-      row.edit().mutable_stale(index)->clear_copy_start_epoch();
-    }
   }
 }
 

@@ -7,6 +7,7 @@ DiskIdentityCheck::DiskIdentityCheck(const ClusterMap& map, DiskId disk)
   for (const auto& [id, row] : map.get_disks()) {
     disk_names_[id] = row.name();
     if (!row.uuid().empty()) disks_by_uuid_[row.uuid()] = id;
+    for (const wire::DiskPeriod& period : row.earlier_periods()) disks_by_uuid_[period.uuid()] = id;
     fenced_uuids_.insert(row.fenced_uuids().begin(), row.fenced_uuids().end());
   }
 }

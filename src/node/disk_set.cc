@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/disk_history.h"
 #include "cluster/timestamp_samples.h"
 #include "node/disk_identity_check.h"
 
@@ -119,8 +120,14 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     const DiskHealth health = slot.opened.store->get_health();
     disk.set_uuid(slot.opened.uuid);
     disk.set_incarnation(slot.incarnation);
-    if (const wire::DiskInfo* row = map_.find_disk(id); row != nullptr && row->uuid() == slot.opened.uuid)
-      disk.set_has_missed_incarnation(std::ranges::count(slot.opened.incarnations, row->incarnation()) == 0);
+    if (const wire::DiskInfo* row = map_.find_disk(id)) {
+      // A disk of format 2 lists no incarnations, and takes over the registered one when it is first opened.
+      const std::optional<Incarnation> last = find_last_incarnation(*row, slot.opened.uuid);
+      disk.set_has_missed_incarnation(last &&
+                                      std::ranges::none_of(slot.opened.incarnations, [&](Incarnation own) {
+                                        return own == *last || own == row->incarnation();
+                                      }));
+    }
     disk.set_write_counter_at_open(slot.write_counter_at_open);
     disk.set_write_counter(health.write_counter);
     disk.set_stall_us(to_saturated_micros(health.stall));

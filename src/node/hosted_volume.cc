@@ -8,7 +8,8 @@ HostedVolume::HostedVolume(const NodeContext& context, HybridClock& clock, const
       clock_(clock),
       watermarks_(watermarks),
       disk_(disk.id),
-      replication_(context, disk, stored, state_, [this](Mirror* mirror) { handle_ownership(mirror); }) {}
+      replication_(context, disk, stored, state_machine_,
+                   [this](Mirror* mirror) { handle_ownership(mirror); }) {}
 
 void HostedVolume::handle_ownership(Mirror* mirror) {
   owner_.reset();

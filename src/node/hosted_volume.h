@@ -2,6 +2,7 @@
 
 #include "node/message_queue.h"
 #include "replication/replicated_volume.h"
+#include "transaction/salvaging_state_machine.h"
 #include "transaction/volume_owner.h"
 
 namespace twinstore {
@@ -34,6 +35,7 @@ class HostedVolume {
   const WatermarkTable& watermarks_;
   const DiskId disk_;
   VolumeState state_;
+  SalvagingStateMachine state_machine_{state_};
   ReplicatedVolume replication_;
   std::unique_ptr<VolumeOwner> owner_;
   MessageQueue waiting_messages_;

@@ -30,6 +30,7 @@ std::vector<DiskId> Recovery::get_unsealed_disks() const {
 }
 
 void Recovery::tick() {
+  if (salvage_) salvage_->tick();
   const Time now = context_.runtime.now();
   if (now < next_seal_time_) return;
   next_seal_time_ = now + kSealInterval;
@@ -53,7 +54,7 @@ void Recovery::handle_reply(const wire::SealReply& reply) {
 }
 
 void Recovery::choose_history() {
-  if (last_index_ || !replies_.contains(replica_.get_disk().id)) return;
+  if (last_index_ || salvage_ || !replies_.contains(replica_.get_disk().id)) return;
   const bool is_live_disk_unsealed = std::ranges::any_of(get_unsealed_disks(), [&](DiskId disk) {
     return context_.map.get_disk(disk).state() == wire::DISK_STATE_UP;
   });
@@ -65,7 +66,7 @@ void Recovery::choose_history() {
     TWINSTORE_PROBE("recovery.wait_for_evidence");
     return;
   }
-  if (verdict.winner->last_epoch() < volume.salvage_epoch()) return salvage_own_copy(volume);
+  if (verdict.winner->last_epoch() < volume.salvage_epoch()) return start_salvage(volume, *verdict.winner);
   TWINSTORE_PROBE("recovery.choose_history");
   if (verdict.uses_single_survivor) TWINSTORE_PROBE("recovery.use_single_survivor");
   uses_single_survivor_ = verdict.uses_single_survivor;
@@ -75,16 +76,17 @@ void Recovery::choose_history() {
   update_sources();
 }
 
-void Recovery::salvage_own_copy(const wire::VolumeInfo& volume) {
-  const LogIndex index = replica_.get_contiguous_index();
-  const bool is_loaded = index >= replica_.get_last().index || replica_.find_gap(0);
-  if (volume.salvage_disk() != replica_.get_disk().id || !is_loaded || !replica_.is_base_usable() ||
-      index < replica_.get_consistent_index()) {
-    return;
+void Recovery::start_salvage(const wire::VolumeInfo& volume, const wire::SealReply& winner) {
+  const bool may_copy_return = std::ranges::any_of(get_unsealed_disks(), [&](DiskId id) {
+    const wire::DiskInfo& disk = context_.map.get_disk(id);
+    return !is_fenced(disk, disk.uuid());
+  });
+  // An earlier epoch's salvage may be writing its end, or have ended since this copy replied.
+  if (replica_.has_volatile_repair() || replica_.get_last().epoch >= volume.salvage_epoch()) {
+    replies_.erase(replica_.get_disk().id);
+  } else if (volume.salvage_disk() == replica_.get_disk().id && !may_copy_return) {
+    salvage_.emplace(context_, replica_, fetcher_, replies_, winner.lineage());
   }
-  TWINSTORE_PROBE("recovery.salvage_copy");
-  last_index_ = index;
-  replica_.adopt_lineage(extend_lineage(replica_.get_lineage(), index, volume.config().epoch()));
 }
 
 void Recovery::update_sources() {
@@ -100,6 +102,7 @@ void Recovery::update_sources() {
 }
 
 bool Recovery::is_finished() const {
+  if (salvage_) return salvage_->is_finished();
   return last_index_ && replica_.is_complete() && replica_.get_contiguous_index() == *last_index_;
 }
 
@@ -116,6 +119,11 @@ void Recovery::fill_report(wire::VolumeReport& report) const {
   if (is_choice_outdated()) {
     TWINSTORE_PROBE("recovery.request_new_epoch");
     return report.set_needs_new_epoch(true);
+  }
+  if (salvage_) {
+    if (!fetcher_.is_stalled()) return;
+    return report.mutable_awaited_disks()->Add(salvage_->get_sources().begin(),
+                                               salvage_->get_sources().end());
   }
   const bool has_source = std::ranges::any_of(replies_, [&](const auto& entry) {
     return entry.first != replica_.get_disk().id && entry.second.last_index() != 0;

@@ -4,6 +4,7 @@
 
 #include "replication/gap_fetcher.h"
 #include "replication/replica.h"
+#include "replication/salvage.h"
 
 namespace twinstore {
 
@@ -24,8 +25,7 @@ class Recovery {
  private:
   [[nodiscard]] std::vector<DiskId> get_unsealed_disks() const;
   void choose_history();
-  // After an operator accepted data loss: ends the history at this copy's first gap.
-  void salvage_own_copy(const wire::VolumeInfo& volume);
+  void start_salvage(const wire::VolumeInfo& volume, const wire::SealReply& winner);
   void update_sources();
   [[nodiscard]] bool is_choice_outdated() const;
 
@@ -37,9 +37,11 @@ class Recovery {
   std::map<DiskId, wire::SealReply> replies_;
   // The last index of the chosen history.
   std::optional<LogIndex> last_index_;
-  // The winner's last entry. Empty after a salvage.
+  // The winner's last entry.
   std::optional<LogPosition> chosen_position_;
   bool uses_single_survivor_ = false;
+  // Replaces the choice of a history after an operator accepted data loss.
+  std::optional<Salvage> salvage_;
 };
 
 }  // namespace twinstore

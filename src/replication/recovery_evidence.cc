@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/disk_history.h"
 #include "cluster/evidence_tally.h"
 #include "replication/lineage.h"
 #include "replication/write_set.h"
@@ -24,8 +25,7 @@ bool may_still_serve_reads(const ClusterMap& map, const wire::VolumeConfig& conf
 bool is_last_entry_untrusted(const ClusterMap& map, const wire::VolumeInfo& volume,
                              const wire::SealReply& reply) {
   const auto config = std::ranges::find(volume.history(), reply.last_epoch(), &wire::VolumeConfig::epoch);
-  return config != volume.history().end() &&
-         map.get_disk(reply.disk()).trusted_since_revision() > config->revision();
+  return config != volume.history().end() && !holds_data(map.get_disk(reply.disk()), *config);
 }
 
 Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeConfig& config,
@@ -38,14 +38,14 @@ Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeConfig& config,
   for (const wire::Member& member : config.members()) {
     const wire::DiskInfo& disk = map.get_disk(member.disk());
     const auto reply = replies.find(member.disk());
-    if (reply != replies.end() && reply->second.incarnation() == member.incarnation()) {
+    const DataLocation location = locate_data(disk, config);
+    const Incarnation incarnation = reply == replies.end() ? 0 : reply->second.incarnation();
+    if (incarnation == member.incarnation()) {
       tally.add_unchanged_member();
-    } else if (disk.trusted_since_revision() > config.revision()) {
-      continue;
-    } else if (reply != replies.end() && reply->second.incarnation() == disk.incarnation()) {
+    } else if (location == DataLocation::kPresent && incarnation == disk.incarnation()) {
       // Only a registered incarnation has been compared with the disk's write checkpoint.
       tally.add_reopened_member(disk);
-    } else if (disk.state() != wire::DISK_STATE_FAILED) {
+    } else if (location != DataLocation::kLost) {
       tally.add_awaited_member();
     }
   }

@@ -11,7 +11,7 @@ namespace twinstore {
 struct RecoveryVerdict {
   // The copy with the highest last entry, if its history provably holds every committed entry.
   const wire::SealReply* winner = nullptr;
-  // The proof relies on one reopened member of a configuration whose other members are known failed.
+  // The proof relies on one reopened member of a configuration whose other members were declared lost.
   bool uses_single_survivor = false;
 };
 

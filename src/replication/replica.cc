@@ -147,7 +147,8 @@ void Replica::apply_committed() {
     unapplied_bytes_ -= entry.payload->size();
     cells_.set_exact(applied_.index >= get_consistent_index());
     applied_ = {entry.epoch, entry.index};
-    state_machine_.apply(decode_entry_body(*entry.payload).command, cells_);
+    const std::string_view command = decode_entry_body(*entry.payload).command;
+    entry.epoch < header_.salvage().epoch() ? apply_salvaged(command) : state_machine_.apply(command, cells_);
   }
   if (cells_.get_buffered_bytes() >= std::max(kCheckpointBytes, kCellBytesPerHeaderByte * header_bytes_))
     write_checkpoint(nullptr);
@@ -294,6 +295,56 @@ void Replica::switch_to_staging() {
   header_.set_consistent_index(header_.staging().consistent_index());
   header_.clear_staging();
   cells_.reset(header_.generation());
+}
+
+void Replica::start_salvage(wire::Lineage lineage, Epoch epoch) {
+  adopt_lineage(std::move(lineage));
+  if (header_.salvage().epoch() != epoch) header_.clear_salvage();
+  header_.mutable_salvage()->set_epoch(epoch);
+}
+
+void Replica::apply_salvaged(std::string_view command) {
+  const uint64_t previous_version = state_machine_.get_max_version();
+  state_machine_.apply_salvaged(command, cells_);
+  const uint64_t version = state_machine_.get_max_version();
+  if (header_.salvage().has_lost_period() && header_.salvage().lost_period().end_micros() == 0 &&
+      version > previous_version) {
+    header_.mutable_salvage()->mutable_lost_period()->set_end_micros(version);
+  }
+}
+
+void Replica::open_lost_period() {
+  wire::ReplicaHeader::Salvage& salvage = *header_.mutable_salvage();
+  if (!salvage.has_lost_period())
+    salvage.mutable_lost_period()->set_start_micros(state_machine_.get_max_version());
+  salvage.mutable_lost_period()->clear_end_micros();
+  state_machine_.skip_lost_commands();
+}
+
+void Replica::skip_lost_entries(LogIndex last_index) {
+  open_lost_period();
+  applied_ = {get_epoch_at(lineage_, last_index), last_index};
+  unapplied_.clear();
+  unapplied_bytes_ = 0;
+  has_gap_ = false;
+  write_checkpoint(nullptr);
+}
+
+void Replica::finish_salvage(bool is_tail_lost, Task on_durable) {
+  if (is_tail_lost || !is_base_usable()) open_lost_period();
+  const LogPosition position{header_.salvage().epoch(), applied_.index + 1};
+  adopt_lineage(extend_lineage(lineage_, position.index - 1, position.epoch));
+  // The lineage is durable before the header that depends on it, and the header before any later entry.
+  ++volatile_repair_count_;
+  disk_.store.append(volume_, {}, lifetime_.bind([this, position, on_durable = std::move(on_durable)] {
+    applied_ = position;
+    header_.clear_consistent_index();
+    write_checkpoint(nullptr);
+    disk_.store.flush(lifetime_.bind([this, on_durable] {
+      --volatile_repair_count_;
+      on_durable();
+    }));
+  }));
 }
 
 void Replica::tick() {

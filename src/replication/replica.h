@@ -35,6 +35,8 @@ class Replica {
   [[nodiscard]] bool is_base_usable() const;
   // Whether the copy durably holds the whole history through its last entry.
   [[nodiscard]] bool is_complete() const;
+  // Whether fetched or salvaged data is still being made durable.
+  [[nodiscard]] bool has_volatile_repair() const { return volatile_repair_count_ > 0; }
   // The first entries that are missing up to max(`last_index`, the last entry). Empty while stored
   // entries remain to be applied first.
   [[nodiscard]] std::optional<LogRun> find_gap(LogIndex last_index) const;
@@ -67,11 +69,23 @@ class Replica {
   // chunk replaces the base.
   void install_chunk(wire::FetchReply& chunk, bool is_first, Task on_stored);
 
+  // Adopts `lineage` for a salvage that ends in `epoch`.
+  void start_salvage(wire::Lineage lineage, Epoch epoch);
+  // Moves the base to `last_index` without the entries up to there.
+  void skip_lost_entries(LogIndex last_index);
+  // Moves the base to a position in the salvage's epoch that no log holds. Every other copy therefore needs a
+  // snapshot of the result.
+  void finish_salvage(bool is_tail_lost, Task on_durable);
+  // Of the last salvage that ran on this copy.
+  [[nodiscard]] const wire::ReplicaHeader::Salvage& get_salvage() const { return header_.salvage(); }
+
   void tick();
 
  private:
   void add_contiguous(LogEntry entry);
   void apply_committed();
+  void apply_salvaged(std::string_view command);
+  void open_lost_period();
   void load_entries();
   void discard_staging();
   void switch_to_staging();

@@ -86,6 +86,14 @@ void ReplicatedVolume::handle_seal(NodeId sender, const wire::Seal& seal) {
   *reply.mutable_lineage() = replica_.get_lineage();
   reply.set_last_epoch(replica_.get_last().epoch);
   reply.set_last_index(replica_.get_last().index);
+  reply.set_applied_epoch(replica_.get_applied().epoch);
+  reply.set_applied_index(replica_.get_applied().index);
+  for (const LogRun& run : replica_.get_disk().store.get_runs(seal.volume())) {
+    wire::EntryRun& stored = *reply.add_runs();
+    stored.set_epoch(run.epoch);
+    stored.set_first(run.first);
+    stored.set_last(run.last);
+  }
   context_.transport.send(sender, Lane::kData, std::move(message));
 }
 
@@ -120,6 +128,10 @@ std::optional<wire::VolumeReport> ReplicatedVolume::make_report() const {
     return std::nullopt;
   report.set_id(replica_.get_volume());
   report.set_epoch(epoch_);
+  if (const auto& salvage = replica_.get_salvage();
+      salvage.has_lost_period() && salvage.epoch() == get_info().salvage_epoch()) {
+    *report.mutable_lost_period() = salvage.lost_period();
+  }
   report.set_used_single_survivor(used_single_survivor_ &&
                                   !find_member(get_info().config(), replica_.get_disk().id)->is_in_sync());
   return report;

@@ -20,6 +20,11 @@ class StateMachine {
   // No applied command wrote a cell with a higher get_cell_version().
   [[nodiscard]] virtual uint64_t get_max_version() const = 0;
   [[nodiscard]] virtual uint64_t get_cell_version(const std::string& cell) const = 0;
+
+  // For a salvage, which applies a log with gaps. skip_lost_commands() marks each gap, and apply_salvaged()
+  // replaces apply(). Override them if a command depends on an earlier one.
+  virtual void skip_lost_commands() {}
+  virtual void apply_salvaged(std::string_view command, CellBuffer& cells) { apply(command, cells); }
 };
 
 }  // namespace twinstore

@@ -27,6 +27,7 @@ TEST_F(DiskIdentityTest, OriginalThatReturnsAfterItsCopyIsNoSurvivor) {
   get_cluster().start(owner);
   run_for(5s);
   EXPECT_GT(get_cluster().get_map().get_disk(owner).trusted_since_revision(), revision);
+  ASSERT_TRUE(declare_disk_lost(owner));
   EXPECT_FALSE(get_scenario().get(kKey));
   get_cluster().get_disk(member).heal();
   EXPECT_EQ(read_value().text(), "new");

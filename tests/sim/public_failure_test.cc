@@ -210,12 +210,13 @@ TEST_F(PublicFailure, LastInSyncCopyThatLostDataDoesNotLead) {
   get_cluster().get_disk(owner).restore_image(image);
   get_cluster().start(owner);
   run_for(5s);
+  ASSERT_TRUE(declare_disk_lost(owner));
   EXPECT_FALSE(get_scenario().get(kKey));
   get_cluster().start(member);
   EXPECT_EQ(read_value().text(), "x");
 }
 
-// Like the last test, but the other member is known failed, so a single trusted survivor would suffice.
+// Like the last test, but the other member is known failed.
 TEST_F(PublicFailure, DiskBehindItsCheckpointIsNoSurvivor) {
   start_cluster(1);
   const DiskId owner = get_owner();
@@ -228,6 +229,7 @@ TEST_F(PublicFailure, DiskBehindItsCheckpointIsNoSurvivor) {
   get_cluster().get_disk(owner).restore_image(image);
   get_cluster().start(owner);
   run_for(5s);
+  ASSERT_TRUE(declare_disk_lost(owner));
   EXPECT_FALSE(get_scenario().get(kKey));
   get_cluster().get_disk(member).heal();
   EXPECT_EQ(read_value().text(), "x");

@@ -34,6 +34,8 @@ TEST_F(Regression, DamagedLogWithAnUncommittedTailDoesNotWinARecovery) {
   cut_power(get_cluster().list_nodes());
   damage_second_last_entry(owner);
   get_cluster().heal();
+  run_for(3s);
+  ASSERT_TRUE(declare_disk_lost(owner));
   EXPECT_EQ(read_value().text(), "x");
 }
 
@@ -65,6 +67,7 @@ TEST_F(Regression, RecoveryLeavesADamagedLogWhenTheIntactLogReturns) {
   get_network().remove_fault(fetch_fault);
   ASSERT_TRUE(wait_until([&] { return is_member(owner); }));
   run_for(3s);
+  ASSERT_TRUE(declare_disk_lost(owner));
   ASSERT_FALSE(is_activated());
   get_cluster().get_disk(intact_disk).heal();
   EXPECT_EQ(read_value().text(), "x");

@@ -111,11 +111,11 @@ TEST_F(StaleReadCounterexample, C3aSecondSuccessorAlsoWaits) {
 }
 
 TEST_F(StaleReadCounterexample, C3bRecoveryWaitsForTheGrantsOfSealedNodes) {
-  prepare_owner(1);
-  const DiskId member = get_south_member();
-  get_cluster().get_disk(former_owner).fail();
-  get_cluster().get_disk(member).fail();
-  get_cluster().get_disk(member).heal();
+  prepare_owner(2);
+  for (const wire::Member& member : get_volume().config().members()) {
+    get_cluster().get_disk(member.disk()).fail();
+    if (member.disk() != former_owner) get_cluster().get_disk(member.disk()).heal();
+  }
   ASSERT_TRUE(wait_until([&] { return get_owner() != former_owner && !is_in_sync(get_owner()); }));
   expect_no_stale_read();
 }

@@ -22,8 +22,12 @@ void ScenarioTest::start_workload(WorkloadOptions options) {
 
 void ScenarioTest::TearDown() {
   if (workload_) workload_->stop();
-  scenario_->require_recovery();
-  scenario_->require_valid_history();
+  if (expects_recovery_) {
+    scenario_->require_recovery();
+    scenario_->require_valid_history();
+  } else {
+    scenario_->require_valid_answers();
+  }
   EXPECT_EQ(scenario_->get_world().get_violation().value_or(""), "");
 }
 
@@ -78,6 +82,13 @@ void ScenarioTest::cut_power(const std::vector<PeerId>& peers) {
 void ScenarioTest::restart(const std::vector<PeerId>& peers) {
   cut_power(peers);
   for (const PeerId peer : peers) get_cluster().start(peer);
+}
+
+bool ScenarioTest::declare_disk_lost(DiskId disk) {
+  const std::string name = get_cluster().get_map().get_disk(disk).name();
+  Client& client = get_cluster().add_client(kNorth);
+  return scenario_->wait_for_call<v1::ChangeResponse>([&](auto done) { declare_lost(client, {name}, done); })
+      .has_value();
 }
 
 std::shared_ptr<const int> ScenarioTest::count_messages(std::function<bool(const Message&)> selector) {

@@ -23,6 +23,8 @@ class ScenarioTest : public testing::Test {
   void start_cluster(ClusterOptions options);
   void start_workload(WorkloadOptions options = {});
   void TearDown() override;
+  // For a test that destroys acknowledged writes: volumes may then wait forever, but no answer may be wrong.
+  void end_without_recovery() { expects_recovery_ = false; }
 
   Scenario& get_scenario() { return *scenario_; }
   Cluster& get_cluster() { return scenario_->get_cluster(); }
@@ -56,6 +58,8 @@ class ScenarioTest : public testing::Test {
   FaultId hold_messages(Message::KindCase kind, std::vector<PeerId> receivers = {});
   void cut_power(const std::vector<PeerId>& peers);
   void restart(const std::vector<PeerId>& peers);
+  // For a disk that is up, this concerns the data that it lost when it was emptied, damaged or rolled back.
+  [[nodiscard]] bool declare_disk_lost(DiskId disk);
   // Counts the messages sent from now on that `selector` accepts.
   std::shared_ptr<const int> count_messages(std::function<bool(const Message&)> selector);
 
@@ -73,6 +77,7 @@ class ScenarioTest : public testing::Test {
 
   std::optional<Scenario> scenario_;
   std::optional<Workload> workload_;
+  bool expects_recovery_ = true;
 };
 
 v1::CommitRequest make_put(const std::string& transaction_id, const std::string& key,

@@ -1,0 +1,46 @@
+# Recovery: absent data, single survivors and salvage
+
+Model-written. Three faults of commit 0ede9cc had one cause: the map could not tell data that is gone from data that is away.
+
+## Disks that return after a start on empty mount points
+
+A node formatted each empty mount point, and the controller moved `trusted_since_revision`. The intact disks then came back with
+"another" UUID and were distrusted again, so every volume waited for good and named no disk.
+
+| Option | Verdict |
+|---|---|
+| Format a directory only on an operator's command | Rejected: a replaced disk or a wiped site would no longer rebuild by itself. |
+| Restore the old `trusted_since_revision` when the UUID returns | Wrong: the disk would vouch for writes that its substitute took meanwhile. `EarlierUuidIsNoEvidenceForWritesToItsSubstitute` replays this. |
+| Keep a period of revisions, a write counter and an incarnation for each earlier UUID | Chosen. It also covers the formatted directory below the mount point, which returns at the next blackout. |
+
+Stale copies used to lose their `last_full_epoch` at a reset. They now keep it, and it counts only while the disk holds the data of that time.
+
+## Single survivor
+
+Recovery trusted one reopened member when the others were failed or reset. Failed disks return, and so do unmounted ones, so a slightly
+rolled-back survivor could drop acknowledged writes that still existed. Now only `disk declare-lost` ends the wait.
+
+The alternative kept automatic recovery when the other member had returned damaged or rolled back, since that data cannot return. It was rejected
+because a noticed rollback makes an unnoticed one beside it likely: both follow from one restored image or one lying cache.
+The cost is an operator's command when a write set of two loses one member's data while the other restarts.
+
+Five scripted tests assumed the automatic path. Four now declare the loss. `C3b` recovers from three reopened members, so that no command delays it.
+Seeds have an operator that acts only in this situation, and the injector no longer avoids rollbacks while other disks are failed.
+1,200 seeds passed with both changes.
+
+## Salvage
+
+`accept-loss` cut the log at its first gap. A returning site takes live writes before it closes its gap, so that discarded writes
+acknowledged as two-site.
+
+| Option | Verdict |
+|---|---|
+| Export the entries behind the gap | Leaves transactions half applied until somebody replays them, and replayed adds would miss those in the gap. |
+| Fill the gap with empty entries | Gives one (epoch, index) two payloads. |
+| Log the entries again in the new epoch | After a crash halfway the originals are outside the lineage and can be trimmed. |
+| Move the base over each gap and apply the rest | Chosen. Entries carry sums, so every key written after the gap gets its true value. Progress is the ordinary checkpoint. |
+
+A first design pruned the lineage so that no other copy could join real entries to the salvaged history. That needs the log's metadata and the
+cells' header to change atomically. Ending the salvage at a position that no log holds has the same effect without it.
+
+Not recovered: the partial snapshot of a copy other than the assembling one, and a transaction whose prepare lies in the gap.

@@ -1,0 +1,101 @@
+#include "cluster/disk_history.h"
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+constexpr int kMaxPeriodCount = 16;
+
+void remove_periods(wire::DiskInfo& disk, const auto& predicate) {
+  auto& periods = *disk.mutable_earlier_periods();
+  periods.erase(std::remove_if(periods.begin(), periods.end(), predicate), periods.end());
+}
+
+}  // namespace
+
+bool holds_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config) {
+  return disk.trusted_since_revision() <= config.revision() ||
+         std::ranges::any_of(disk.earlier_periods(), [&](const wire::DiskPeriod& period) {
+           return period.uuid() == disk.uuid() && period.first_revision() <= config.revision() &&
+                  config.revision() < period.end_revision();
+         });
+}
+
+DataLocation locate_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config) {
+  if (is_fenced(disk, disk.uuid())) return DataLocation::kLost;
+  if (holds_data(disk, config)) return DataLocation::kPresent;
+  return config.revision() < disk.lost_before_revision() ? DataLocation::kLost : DataLocation::kAbsent;
+}
+
+std::optional<Incarnation> find_last_incarnation(const wire::DiskInfo& disk, std::string_view uuid) {
+  if (disk.uuid() == uuid) return disk.incarnation();
+  std::optional<Incarnation> incarnation;
+  for (const wire::DiskPeriod& period : disk.earlier_periods()) {
+    if (period.uuid() == uuid) incarnation = period.last_incarnation();
+  }
+  return incarnation;
+}
+
+std::set<DiskId> list_absent_disks(const ClusterMap& map, const wire::VolumeInfo& volume) {
+  std::set<DiskId> disks;
+  const auto add_members = [&](const wire::VolumeConfig& config) {
+    for (const wire::Member& member : config.members()) {
+      if (locate_data(map.get_disk(member.disk()), config) == DataLocation::kAbsent)
+        disks.insert(member.disk());
+    }
+  };
+  add_members(volume.config());
+  std::ranges::for_each(volume.history(), add_members);
+  return disks;
+}
+
+Epoch get_last_full_epoch(const wire::DiskInfo& disk, const wire::VolumeInfo& volume) {
+  const auto get_member_epoch = [&](const wire::VolumeConfig& config) -> Epoch {
+    const wire::Member* member = find_member(config, disk.id());
+    if (member == nullptr || !holds_data(disk, config)) return 0;
+    return member->is_in_sync() ? config.epoch() : member->last_full_epoch();
+  };
+  Epoch epoch = get_member_epoch(volume.config());
+  // The stale copies are listed when a configuration is created, and describe the data of that time.
+  const auto stale = std::ranges::find(volume.stale(), disk.id(), &wire::StaleCopy::disk);
+  if (stale != volume.stale().end() && holds_data(disk, volume.config())) epoch = stale->last_full_epoch();
+  for (const wire::VolumeConfig& config : volume.history()) epoch = std::max(epoch, get_member_epoch(config));
+  return epoch;
+}
+
+void reset_disk(wire::DiskInfo& disk, uint64_t write_counter, const wire::DiskReport& report,
+                Revision revision) {
+  if (is_fenced(disk, disk.uuid())) {
+    disk.clear_earlier_periods();
+    disk.set_lost_before_revision(revision);
+  } else {
+    wire::DiskPeriod& period = *disk.add_earlier_periods();
+    period.set_uuid(disk.uuid());
+    period.set_first_revision(disk.trusted_since_revision());
+    period.set_end_revision(revision);
+    period.set_write_checkpoint(write_counter);
+    period.set_last_incarnation(disk.incarnation());
+  }
+  const bool is_rolled_back =
+      std::ranges::any_of(disk.earlier_periods(), [&](const wire::DiskPeriod& period) {
+        return period.uuid() == report.uuid() && report.write_counter_at_open() < period.write_checkpoint();
+      });
+  if (is_rolled_back || report.has_missed_incarnation())
+    remove_periods(disk, [&](const wire::DiskPeriod& period) { return period.uuid() == report.uuid(); });
+  if (disk.earlier_periods_size() > kMaxPeriodCount) disk.mutable_earlier_periods()->DeleteSubrange(0, 1);
+  disk.set_uuid(report.uuid());
+  disk.set_trusted_since_revision(revision);
+  disk.set_write_checkpoint(0);
+}
+
+void fence_absent_data(wire::DiskInfo& disk) {
+  const auto is_absent = [&](const wire::DiskPeriod& period) { return period.uuid() != disk.uuid(); };
+  for (const wire::DiskPeriod& period : disk.earlier_periods()) {
+    if (is_absent(period) && !is_fenced(disk, period.uuid())) disk.add_fenced_uuids(period.uuid());
+  }
+  remove_periods(disk, is_absent);
+  disk.set_lost_before_revision(disk.trusted_since_revision());
+}
+
+}  // namespace twinstore

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "cluster/cluster_map.h"
+
+// A disk's directory can hold different data over time: a node formats an empty mount point, and the
+// original disk may be mounted there later. The map records which UUID the directory had at which revision.
+namespace twinstore {
+
+// Where the data is that a disk stored as a member of one configuration.
+enum class DataLocation : uint8_t {
+  kPresent,
+  // The directory was emptied, damaged or rolled back since. The data may return.
+  kAbsent,
+  // An operator declared it lost.
+  kLost
+};
+
+DataLocation locate_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config);
+// Whether the registered UUID is the one that the disk had in `config`, with no known rollback.
+bool holds_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config);
+// The last one registered with `uuid`, which may be an earlier UUID of the disk.
+std::optional<Incarnation> find_last_incarnation(const wire::DiskInfo& disk, std::string_view uuid);
+
+// The members of the volume's configuration and history whose data is kAbsent.
+std::set<DiskId> list_absent_disks(const ClusterMap& map, const wire::VolumeInfo& volume);
+// The last epoch in which the data that `disk` holds now was in sync; 0 if none.
+Epoch get_last_full_epoch(const wire::DiskInfo& disk, const wire::VolumeInfo& volume);
+
+// Registers in `revision` that the disk has opened with another UUID, or behind `write_counter`, which is the
+// highest counter known for its current UUID.
+void reset_disk(wire::DiskInfo& disk, uint64_t write_counter, const wire::DiskReport& report,
+                Revision revision);
+// Marks all kAbsent data as kLost, and fences its UUIDs.
+void fence_absent_data(wire::DiskInfo& disk);
+
+}  // namespace twinstore

@@ -1,0 +1,18 @@
+#include "common/utc_time.h"
+
+#include <fmt/chrono.h>
+
+namespace twinstore {
+
+std::string format_utc_time(uint64_t seconds) {
+  return fmt::format("{:%F %T}", fmt::gmtime(static_cast<std::time_t>(seconds)));
+}
+
+std::string format_period(uint64_t start_micros, uint64_t end_micros) {
+  constexpr uint64_t kMicrosPerSecond = 1'000'000;
+  const std::string end = format_utc_time(end_micros / kMicrosPerSecond + 1);
+  if (start_micros == 0) return fmt::format("before {} UTC", end);
+  return fmt::format("from {} to {} UTC", format_utc_time(start_micros / kMicrosPerSecond), end);
+}
+
+}  // namespace twinstore
