@@ -1,0 +1,108 @@
+"""Runs the processes of a directory that `twinstore init` wrote from topology.toml. twinstore must be on PATH."""
+
+import fcntl
+import http.client
+import json
+import os
+import signal
+import ssl
+import subprocess
+import tempfile
+import time
+import urllib.parse
+from collections.abc import Callable
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from typing import Any, Self
+
+NODES = ("north-01", "north-02", "south-01", "south-02")
+CONTROLLERS = ("north-c1", "north-c2", "south-c1", "south-c2", "witness")
+KEYSPACES = ("north", "south", "state")
+WAIT_TIMEOUT_SECONDS = 180
+Json = dict[str, Any]
+
+
+class CallError(Exception):
+    """The call has no reply, or an error reply."""
+
+
+class ArchivedCluster(ExitStack):
+    def __init__(self, directory: Path) -> None:
+        super().__init__()
+        self.directory = directory
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def __enter__(self) -> Self:
+        # The addresses are fixed, so clusters on one machine run in turn.
+        lock_path = Path(tempfile.gettempdir()) / f"twinstore-upgrade-{os.getuid()}.lock"
+        fcntl.flock(self.enter_context(lock_path.open("w")), fcntl.LOCK_EX)
+        self.callback(lambda: self.kill_processes(*self.processes))
+        return self
+
+    def start_processes(self, *node_options: str) -> None:
+        for name in (*CONTROLLERS, *NODES):
+            role, options = ("node", node_options) if name in NODES else ("controller", ())
+            command = ["twinstore", role, "run", "--config", str(self.directory / name / "config.toml"), *options]
+            with (self.directory.parent / f"{name}.log").open("ab") as log:
+                self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+
+    def kill_processes(self, *names: str) -> None:
+        for name in names:
+            process = self.processes.pop(name)
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+
+    def run_command(self, *arguments: str | Path) -> str:
+        environment = {**os.environ, "TWINSTORE_CONFIG": str(self.directory / "client.json")}
+        command = ["twinstore", *arguments]
+        return subprocess.run(command, env=environment, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def call_api(self, method: str, request: Json, node_index: int = 0) -> Json:
+        """Sends the request once."""
+        config = json.loads((self.directory / "client.json").read_text())
+        urls = [*config["sites"]["north"], *config["sites"]["south"]]
+        context = ssl.create_default_context(cafile=self.directory / config["ca_file"])
+        address = urllib.parse.urlsplit(urls[node_index % len(urls)]).netloc
+        headers = {"Authorization": f"Bearer {config['token']}", "Content-Type": "application/json"}
+        try:
+            with closing(http.client.HTTPSConnection(address, context=context, timeout=30)) as connection:
+                connection.request("POST", f"/twinstore.v1.{method}", json.dumps(request), headers)
+                response = connection.getresponse()
+                body: Json = json.loads(response.read())
+        except (OSError, http.client.HTTPException) as error:
+            raise CallError(f"{method}: {error!r}") from error
+        if response.status != http.HTTPStatus.OK:
+            raise CallError(f"{method}: {body}")
+        return body
+
+    def wait_for_reply(self, method: str, request: Json, predicate: Callable[[Json], object] = bool) -> Json:
+        """Repeats the request until its reply satisfies `predicate`."""
+        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+        last_reply: object = None
+        while time.monotonic() < deadline:
+            for name, process in self.processes.items():
+                if process.poll() is not None:
+                    log = (self.directory.parent / f"{name}.log").read_text()
+                    raise RuntimeError(f"{name} exited with {process.returncode}:\n{log[-4000:]}")
+            try:
+                last_reply = reply = self.call_api(method, request)
+                if predicate(reply):
+                    return reply
+            except CallError as error:
+                last_reply = error
+            time.sleep(0.2)
+        raise TimeoutError(f"{method} {str(request)[:200]}: the last reply was {str(last_reply)[:4000]}")
+
+    def wait_for_status(self, predicate: Callable[[Json], object]) -> Json:
+        return self.wait_for_reply("AdminService/GetStatus", {}, predicate)
+
+    def wait_until_healthy(self) -> Json:
+        return self.wait_for_status(lambda status: status.get("health") == "HEALTH_OK")
+
+    def commit_request(self, request: Json) -> Json:
+        return self.wait_for_reply("RecordService/Commit", request)
+
+    def export_records(self) -> dict[str, Json]:
+        rows = (json.loads(line) for name in KEYSPACES for line in self.run_command("export", f"{name}/").splitlines())
+        return {row["key"]: row["value"] for row in rows}
