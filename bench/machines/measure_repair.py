@@ -130,7 +130,9 @@ def main() -> int:
     cluster = Cluster(arguments.config, arguments.surviving_site)
     revision = int(cluster.get_status()["mapRevision"])
     command = ["twinstore-lab", "workload", "--config", arguments.config, "--json", "--duration-s", "1000000"]
-    workload = subprocess.Popen([*command, *workload_options], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    workload = subprocess.Popen(
+        [*command, *workload_options], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    )
     try:
         assert workload.stderr is not None
         # SIGUSR1 would end the workload before it logs this line.

@@ -207,9 +207,14 @@ void Worker::scan_pages(const ArrivalPointer& arrival, const v1::ScanRequest& re
       handle_wrong_answer_(
           {.message = fmt::format("a Scan page starts at or before {}, the previous key", last_key)});
     }
-    if (page_count == 1 || page->next_page_token().empty()) return finish_arrival(*arrival, {});
+    if (page->next_page_token().empty()) return finish_arrival(*arrival, {});
     v1::ScanRequest next_request = request;
     next_request.set_page_token(page->next_page_token());
+    if (page_count == 1) {
+      next_request.set_release_snapshot(true);
+      return arrival->session.scan_page(next_request,
+                                        [=, this](const auto&) { finish_arrival(*arrival, {}); });
+    }
     scan_pages(arrival, next_request, page_count - 1,
                page->records().empty() ? last_key : page->records().rbegin()->key());
   });

@@ -57,13 +57,22 @@ Result<> BlockingClient::scan(v1::ScanRequest request,
                               CallOptions options) {
   // The server releases a snapshot after this long without a page.
   constexpr Duration kMaxPagePause = 60s;
+  constexpr Duration kReleaseTimeout = 1s;
   do {
     const auto deadline =
         std::chrono::steady_clock::now() + (request.page_token().empty() ? 0s : kMaxPagePause);
     const auto page = scan_page(request, options,
                                 [&](const Error&) { return std::chrono::steady_clock::now() < deadline; });
-    if (auto handled = page.and_then(handle_page); !handled) return handled;
-    request.set_page_token(page->next_page_token());
+    const Result<> handled = page.and_then(handle_page);
+    if (page) request.set_page_token(page->next_page_token());
+    if (handled) continue;
+    if (page && !request.page_token().empty()) {
+      // If this fails, the snapshot expires by itself.
+      request.set_release_snapshot(true);
+      std::ignore =
+          scan_page(request, {options.priority, kReleaseTimeout}, [](const Error&) { return false; });
+    }
+    return handled;
   } while (!request.page_token().empty());
   return {};
 }

@@ -21,7 +21,8 @@ class BlockingClient {
   Result<v1::CommitResponse> commit(const v1::CommitRequest& request, CallOptions options = {});
   Result<v1::CommitResponse> get_transaction(const v1::GetTransactionRequest& request,
                                              CallOptions options = {});
-  // Passes each page to `handle_page` in key order, until the last page or the first error.
+  // Passes each page to `handle_page` in key order, until the last page or the first error. An error
+  // from `handle_page` releases the snapshot.
   // `options.timeout` applies to each attempt at a page. After the first page, a busy refusal is retried for
   // as long as the snapshot lasts, because it would discard the pages read so far.
   Result<> scan(v1::ScanRequest request, const std::function<Result<>(const v1::ScanResponse&)>& handle_page,

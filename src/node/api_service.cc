@@ -7,6 +7,7 @@
 #include "node/dashboard.h"
 #include "node/metrics.h"
 #include "node/request_validation.h"
+#include "transaction/scan_request.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -277,8 +278,13 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
 }
 
 Result<> ApiService::handle_scan(RpcCall& call, RpcCall::Message& message) {
-  backend_.scan(call.context, std::move(static_cast<v1::ScanRequest&>(message)),
-                call.make_completion<v1::ScanResponse>());
+  auto& request = static_cast<v1::ScanRequest&>(message);
+  const Result<ScanPlan> plan = plan_scan(backend_.get_map(), request);
+  if (!plan) return tl::unexpected(plan.error());
+  // Each volume beyond the first costs about as much as another key.
+  if (plan->volumes.size() > 1 && !request.release_snapshot())
+    call.ticket->charge(plan->volumes.size() - 1, 0);
+  backend_.scan(call.context, std::move(request), call.make_completion<v1::ScanResponse>());
   return {};
 }
 

@@ -19,6 +19,8 @@ class HostedVolume {
   [[nodiscard]] bool is_serving() const { return owner_ != nullptr; }
   [[nodiscard]] const VolumeState& get_state() const { return state_; }
   [[nodiscard]] uint32_t get_blocked_count() const { return owner_ ? owner_->get_blocked_count() : 0; }
+  // Null unless it serves.
+  [[nodiscard]] OwnerContext* find_owner_context() { return owner_ ? &owner_->get_context() : nullptr; }
 
   // Holds the message until this owner serves.
   void handle_owner_message(NodeId sender, wire::PeerMessage& message);

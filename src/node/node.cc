@@ -109,6 +109,8 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
     case wire::PeerMessage::kSnapshotStepReply:
       scrubber_.handle_step_reply(message.snapshot_step_reply());
       return scans_.handle_step_reply(message.snapshot_step_reply());
+    case wire::PeerMessage::kOwnerScanReply:
+      return scans_.handle_owner_reply(*message.mutable_owner_scan_reply());
     case wire::PeerMessage::kScanReadReply:
       scrubber_.handle_read_reply(message.scan_read_reply());
       return scans_.handle_read_reply(*message.mutable_scan_read_reply());

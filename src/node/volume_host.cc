@@ -82,6 +82,11 @@ HostedVolume* VolumeHost::find_owner(VolumeId volume) {
   return found == copies_[volume].end() ? nullptr : found->get();
 }
 
+OwnerContext* VolumeHost::find_owner_context(VolumeId volume) {
+  HostedVolume* owner = find_owner(volume);
+  return owner == nullptr ? nullptr : owner->find_owner_context();
+}
+
 void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
   switch (message.kind_case()) {
     case wire::PeerMessage::kAppend:
@@ -130,8 +135,9 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
     case wire::PeerMessage::kSnapshotLease:
       return snapshot_leases_.set_lease(message.snapshot_lease());
     case wire::PeerMessage::kScanRead:
-      if (message.scan_read().snapshot_id() != 0) return handle_scan_read(sender, message.scan_read());
-      [[fallthrough]];
+      return handle_scan_read(sender, message.scan_read());
+    case wire::PeerMessage::kOwnerScanRequest:
+      return owner_scans_.handle_request(sender, std::move(*message.mutable_owner_scan_request()));
     default:
       if (auto* owner = find_owner(get_addressed_volume(message)))
         owner->handle_owner_message(sender, message);

@@ -5,6 +5,7 @@
 
 #include "node/disk_set.h"
 #include "node/hosted_volume.h"
+#include "transaction/owner_scan_server.h"
 
 namespace twinstore {
 
@@ -32,6 +33,7 @@ class VolumeHost final : public DiskSet::Listener {
  private:
   void add_copy(const LocalDisk& disk, const StoredVolume& stored);
   void apply_volume(VolumeId volume);
+  OwnerContext* find_owner_context(VolumeId volume);
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
   void broadcast_watermarks();
 
@@ -39,6 +41,7 @@ class VolumeHost final : public DiskSet::Listener {
   HybridClock& clock_;
   WatermarkTable watermarks_;
   SnapshotLeases snapshot_leases_{context_.runtime};
+  OwnerScanServer owner_scans_{context_, [this](VolumeId volume) { return find_owner_context(volume); }};
   std::map<DiskId, LocalDisk> disks_;
   // By volume id. A node has more than one copy of a volume only while some are stale.
   std::vector<std::vector<std::unique_ptr<HostedVolume>>> copies_;

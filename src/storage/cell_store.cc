@@ -97,8 +97,10 @@ void CellStore::schedule_compaction(const CellRange& range) {
 }
 
 void CellStore::create_snapshot(std::function<void(SnapshotHandle)> done) {
-  WriteGroup& group = get_open_group();
-  group.snapshot = std::make_shared<SnapshotHandle>();
+  // Requests with no write between them share one snapshot.
+  const bool is_shared = groups_.size() > (is_writing_ ? 1 : 0) && groups_.back().snapshot;
+  WriteGroup& group = is_shared ? groups_.back() : get_open_group();
+  if (!is_shared) group.snapshot = std::make_shared<SnapshotHandle>();
   group.callbacks.emplace_back([snapshot = group.snapshot, done = std::move(done)] { done(*snapshot); });
 }
 

@@ -144,6 +144,8 @@ void Attempt::log_decision(wire::Decision decision) {
   decision.clear_volume();
   owner_.clock.observe(std::max(decision.start_timestamp(), decision.commit_timestamp()));
   if (records_) records_->apply_decision(decision);
+  if (decision.commit_timestamp() != 0)
+    owner_.snapshots.record_commit(prepare_->mutations(), decision.commit_timestamp());
   owner_.log.add_command(CommandKind::kDecision, decision);
   if (is_final) owner_.locks.release(*this);
 }

@@ -92,6 +92,7 @@ void LockTable::acquire_by_force(LockRequest& request) {
 void LockTable::release(LockRequest& request) {
   const LockRequest::State state = std::exchange(request.state_, LockRequest::State::kIdle);
   if (state == LockRequest::State::kIdle) return;
+  request.watch_token_.reset();
   if (is_notifying_)
     std::erase_if(notifications_, [&](const auto& entry) { return entry.first == &request; });
   const auto is_own = [&](const Queue::Entry& entry) { return entry.request == &request; };
@@ -136,12 +137,17 @@ void LockTable::send_notifications() {
   is_notifying_ = false;
 }
 
-bool LockTable::has_writer(std::string_view start_key, std::string_view end_key) const {
-  return std::ranges::any_of(queues_, [&](const auto& entry) {
-    const auto& [key, queue] = entry;
-    return start_key <= key && key < end_key && !queue.holders.empty() &&
-           queue.holders.back().mode != LockMode::kShared;
-  });
+HolderWatch LockTable::watch_writers(std::string_view start_key, std::string_view end_key) const {
+  HolderWatch watch;
+  for (const auto& [key, queue] : queues_) {
+    if (key < start_key || key >= end_key) continue;
+    for (const auto& [holder, mode] : queue.holders) {
+      if (mode == LockMode::kShared) continue;
+      if (!holder->watch_token_) holder->watch_token_ = std::make_shared<bool>();
+      watch.tokens_.push_back(holder->watch_token_);
+    }
+  }
+  return watch;
 }
 
 void LockTable::grant_waiters(Queue& queue) {

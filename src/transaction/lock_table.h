@@ -3,9 +3,11 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
+#include <algorithm>
 #include <array>
 #include <compare>
 #include <deque>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -62,6 +64,20 @@ class LockRequest {
   absl::InlinedVector<Lock, 2> locks_;
   State state_ = State::kIdle;
   bool is_ordered_ = false;
+  // Set while it holds its locks, once a HolderWatch refers to it.
+  std::shared_ptr<bool> watch_token_;
+};
+
+// Some holders of locks at one moment.
+class HolderWatch {
+ public:
+  [[nodiscard]] bool are_all_released() const {
+    return std::ranges::all_of(tokens_, &std::weak_ptr<bool>::expired);
+  }
+
+ private:
+  friend class LockTable;
+  std::vector<std::weak_ptr<bool>> tokens_;
 };
 
 struct LockRequest::Queue {
@@ -93,8 +109,8 @@ class LockTable {
   // Whether `request` holds a key behind another holder, whose write must take effect first.
   [[nodiscard]] static bool has_predecessor(const LockRequest& request);
 
-  // Whether a key in [start_key, end_key) is locked for writing.
-  [[nodiscard]] bool has_writer(std::string_view start_key, std::string_view end_key) const;
+  // Watches the requests that now hold a write lock in [start_key, end_key). It blocks nobody.
+  [[nodiscard]] HolderWatch watch_writers(std::string_view start_key, std::string_view end_key) const;
 
  private:
   using Queue = LockRequest::Queue;

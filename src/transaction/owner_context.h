@@ -5,6 +5,7 @@
 #include "transaction/decision_cleaner.h"
 #include "transaction/hybrid_clock.h"
 #include "transaction/lock_table.h"
+#include "transaction/owner_snapshot_set.h"
 #include "transaction/record_view.h"
 #include "transaction/volume_state.h"
 
@@ -20,6 +21,7 @@ struct OwnerContext {
         mirror(mirror),
         state(state),
         records(replica.get_cells()),
+        snapshots(node.runtime, clock, locks, records),
         log(node.runtime, mirror),
         single_site_timestamp(mirror.get_config().has_single_site_writes() ||
                                       mirror.get_durability() != v1::DURABILITY_TWO_SITES
@@ -41,6 +43,7 @@ struct OwnerContext {
   VolumeState& state;
   LockTable locks;
   RecordView records;
+  OwnerSnapshotSet snapshots;
   CommandLog log;
   // Logged and not yet applied, in log order.
   std::deque<std::shared_ptr<const wire::Prepare>> logged_prepares;

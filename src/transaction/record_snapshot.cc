@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "transaction/outcome_location.h"
 #include "transaction/record_cell.h"
 
 namespace twinstore {
@@ -31,10 +32,12 @@ void RecordSnapshot::write(std::string_view key, CellValue cell) {
   changes_[std::string(key)] = {.cell = std::make_optional(std::move(cell))};
 }
 
-void RecordSnapshot::add(std::string_view key, Timestamp version, int64_t delta) {
-  Change& change = changes_[std::string(key)];
-  change.delta += delta;
-  change.add_version = std::max(change.add_version, version);
+void RecordSnapshot::apply_mutation(const RecordOperation& mutation, Timestamp commit_timestamp) {
+  if (parse_outcome_mutation_key(mutation.key)) return;
+  if (!mutation.is_add()) return write(mutation.key, make_cell(commit_timestamp, mutation.value));
+  Change& change = changes_[std::string(mutation.key)];
+  change.delta += mutation.delta;
+  change.add_version = std::max(change.add_version, commit_timestamp);
 }
 
 void RecordSnapshot::read(const wire::ScanRead& read, std::function<void(wire::ScanReadReply)> done) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "replication/cell_buffer.h"
+#include "transaction/record_operation.h"
 #include "twinstore/wire/scan.pb.h"
 
 namespace twinstore {
@@ -19,7 +20,7 @@ class RecordSnapshot {
   RecordSnapshot(const CellBuffer& cells, std::string_view start_key, std::string_view end_key);
 
   void write(std::string_view key, CellValue cell);
-  void add(std::string_view key, Timestamp version, int64_t delta);
+  void apply_mutation(const RecordOperation& mutation, Timestamp commit_timestamp);
 
   // `done` is not called if the snapshot is destroyed first, and it may destroy the snapshot.
   void read(const wire::ScanRead& read, std::function<void(wire::ScanReadReply)> done);

@@ -40,7 +40,7 @@ class RecordView {
   void add_writes(const WriteList& writes);
   void remove_writes(const WriteList& writes);
 
-  // Captures the current records in [start_key, end_key), none of which is locked for writing.
+  // Captures the current records in [start_key, end_key).
   std::unique_ptr<RecordSnapshot> capture(const std::string& start_key, const std::string& end_key) const;
 
  private:

@@ -15,7 +15,7 @@ constexpr Duration kSearchInterval = 1s;
 constexpr Duration kResendTimeout = 2s;
 // A scrub is abandoned when one copy makes no progress for this long.
 constexpr Duration kProgressTimeout = 30s;
-constexpr Duration kLeaseRenewalInterval = kInitialSnapshotLease / 3;
+static_assert(kLeaseRenewalInterval < kInitialSnapshotLease / 2);
 constexpr Duration kMaxRetryDelay = 10min;
 
 uint64_t get_wall_seconds(const Runtime& runtime) { return runtime.get_wall_micros() / 1'000'000; }

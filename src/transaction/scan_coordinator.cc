@@ -3,26 +3,18 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "transaction/owner_scan_round.h"
 
 namespace twinstore {
 namespace {
 
 constexpr size_t kMaxCursorCount = 32;
 constexpr size_t kMaxScanCount = 1024;
-constexpr uint32_t kBusyRetryMs = 500;
-constexpr Duration kDirectReadTimeout = 300ms;
 constexpr Duration kIdleCursorTimeout = 10s;
 // Reports that start within this time of each other share a snapshot.
 constexpr Duration kSnapshotSharingPeriod = 1s;
-constexpr Duration kLeaseRenewalInterval = 5s;
-// A client may pause for a minute between pages.
-constexpr Duration kSnapshotLease = 60s + kLeaseRenewalInterval;
 // The last page may be requested again if its reply is lost.
 constexpr Duration kFinalSnapshotLease = 5s;
-
-tl::unexpected<Error> make_busy_error(std::string message) {
-  return tl::unexpected(Error{ErrorCode::kResourceExhausted, std::move(message), kBusyRetryMs});
-}
 
 }  // namespace
 
@@ -36,23 +28,28 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
       return done(make_error(ErrorCode::kUnavailable, "volume {} has not been created yet", volume));
     }
   }
+  if (body.release_snapshot()) {
+    release_scan(*plan);
+    return done(v1::ScanResponse());
+  }
   auto entry = plan->position ? find_idle_scan(*plan->position) : scans_.end();
   if (entry == scans_.end()) {
     if (!make_room(plan->volumes.size() > 1))
-      return done(make_busy_error("this node has too many scans in progress"));
+      return done(make_scan_busy_error("this node has too many scans in progress"));
     entry = scans_.try_emplace(++next_id_).first;
   }
   auto& [id, scan] = *entry;
   scan.plan = std::move(*plan);
   scan.request = request;
   scan.done = std::move(done);
+  scan.has_restarted = false;
   if (scan.plan.position) {
     scan.position = *scan.plan.position;
+    scan.is_on_owners = scan.position.owner_instance() != 0;
     start_cursor(id, scan);
-  } else if (scan.plan.volumes.size() == 1 && scan.plan.partition_count == 0) {
-    return read_directly(id, scan);
   } else {
-    open_snapshot(id, scan);
+    scan.position.set_range_hash(scan.plan.range_hash);
+    if (!share_recent_snapshot(id, scan)) open_snapshot(id, scan, !scan.plan.needs_replicas);
   }
   advance(entry);
 }
@@ -78,45 +75,63 @@ bool ScanCoordinator::make_room(bool is_wide) {
   return true;
 }
 
-void ScanCoordinator::read_directly(uint32_t id, Scan& scan) {
-  wire::PeerMessage message;
-  wire::ScanRead& read = *message.mutable_scan_read();
-  read.set_volume(scan.plan.volumes.front());
-  read.set_call_id(uint64_t{id} << 32);
-  read.set_start_key(scan.plan.start_key);
-  read.set_end_key(scan.plan.end_key);
-  // One more than the limit shows whether the range ends within it.
-  read.set_max_count(scan.plan.limit + 1);
-  read.set_max_bytes(kMaxPageBytes);
-  read.set_priority(static_cast<uint32_t>(scan.request.priority));
-  scan.timeout_time = context_.runtime.now() + kDirectReadTimeout;
-  context_.send_to_owner(scan.plan.volumes.front(), std::move(message));
+bool ScanCoordinator::is_long(const Scan& scan) {
+  return scan.request.priority != WorkClass::kCounter || scan.plan.limit >= kDefaultScanLimit;
 }
 
-void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan) {
-  const uint64_t scan_id = uint64_t{id} << 32 | static_cast<uint32_t>(context_.runtime.generate_random() | 1);
+bool ScanCoordinator::can_restart(const Scan& scan) const {
+  if (!scan.done || scan.has_restarted || scan.plan.needs_replicas) return false;
+  if (!scan.plan.position) return true;
+  // Wall clocks decide only whether an expired token gets another chance.
+  const wire::ReturnedRecords& returned = scan.position.returned();
+  return returned.count() != 0 && returned.count() <= kMaxScanLimit &&
+         context_.runtime.get_wall_micros() < returned.last_page_time() + kSnapshotLease / 1us;
+}
+
+uint64_t ScanCoordinator::generate_scan_id(uint32_t id) {
+  return uint64_t{id} << 32 | static_cast<uint32_t>(context_.runtime.generate_random() | 1);
+}
+
+bool ScanCoordinator::share_recent_snapshot(uint32_t id, Scan& scan) {
+  if (scan.request.priority != WorkClass::kReport || scan.plan.partition_count != 0) return false;
   const auto recent = std::ranges::find_if(recent_snapshots_, [&](const RecentSnapshot& candidate) {
     return context_.runtime.now() < candidate.expiry && candidate.volumes == scan.plan.volumes;
   });
-  if (scan.request.priority == WorkClass::kReport && scan.plan.partition_count == 0 &&
-      recent != recent_snapshots_.end()) {
-    scan.position = recent->position;
-    scan.snapshot_start_time = recent->start_time;
-    start_cursor(id, scan);
-  } else {
-    scan.position.set_snapshot_id(scan_id);
-    scan.snapshot_start_time = context_.runtime.now();
+  if (recent == recent_snapshots_.end()) return false;
+  scan.position.set_snapshot_id(recent->position.snapshot_id());
+  scan.position.set_scan_id(generate_scan_id(id));
+  scan.snapshot_start_time = recent->start_time;
+  start_cursor(id, scan);
+  return true;
+}
+
+void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan, bool is_on_owners) {
+  const SnapshotId snapshot = generate_scan_id(id);
+  scan.position.set_snapshot_id(snapshot);
+  scan.position.set_scan_id(snapshot);
+  scan.position.clear_owner_instance();
+  scan.is_on_owners = is_on_owners;
+  scan.is_snapshot_new = true;
+  scan.snapshot_start_time = context_.runtime.now();
+  if (!is_on_owners) {
     scan.opener =
-        std::make_unique<SnapshotOpener>(context_, scan_id, scan.plan.volumes, scan.request.priority);
+        std::make_unique<SnapshotOpener>(context_, snapshot, scan.plan.volumes, scan.request.priority);
+  } else if (scan.plan.volumes.size() > 1) {
+    scan.owner_opener = std::make_unique<OwnerSnapshotOpener>(context_, snapshot, scan.plan);
+  } else {
+    start_cursor(id, scan);
   }
-  scan.position.set_scan_id(scan_id);
-  scan.position.set_range_hash(scan.plan.range_hash);
 }
 
 void ScanCoordinator::start_cursor(uint32_t id, Scan& scan) {
-  if (!scan.cursor)
-    scan.cursor = std::make_unique<ScanCursor>(context_, id, scan.position.snapshot_id(), scan.plan);
-  scan.cursor->start_page(scan.plan.limit, scan.request.priority);
+  if (!scan.cursor) {
+    const auto owner_instance =
+        scan.is_on_owners ? std::optional(scan.position.owner_instance()) : std::nullopt;
+    scan.cursor =
+        std::make_unique<ScanCursor>(context_, id, scan.position.snapshot_id(), owner_instance, scan.plan);
+  }
+  scan.cursor->start_page(scan.is_verifying ? scan.position.returned().count() : scan.plan.limit,
+                          scan.request.priority);
 }
 
 void ScanCoordinator::handle_step_reply(const wire::SnapshotStepReply& reply) {
@@ -131,61 +146,127 @@ void ScanCoordinator::handle_step_reply(const wire::SnapshotStepReply& reply) {
 
 void ScanCoordinator::handle_read_reply(wire::ScanReadReply& reply) {
   const auto entry = scans_.find(reply.call_id() >> 32);
-  if (entry == scans_.end() || entry->second.opener) return;
+  if (entry == scans_.end() || !entry->second.cursor) return;
+  entry->second.cursor->handle_reply(reply);
+  advance(entry);
+}
+
+void ScanCoordinator::handle_owner_reply(wire::OwnerScanReply& reply) {
+  const uint64_t id = reply.reads().empty() ? reply.snapshot_id() : reply.reads(0).call_id();
+  const auto entry = scans_.find(id >> 32);
+  if (entry == scans_.end() || entry->second.position.snapshot_id() != reply.snapshot_id()) return;
   Scan& scan = entry->second;
-  if (scan.cursor) {
-    scan.cursor->handle_reply(reply);
-  } else if (reply.status() == wire::ScanReadReply::STATUS_OK && reply.next_key().empty() &&
-             std::cmp_less_equal(reply.records_size(), scan.plan.limit) &&
-             std::ranges::all_of(reply.records(), &v1::Record::has_value)) {
-    v1::ScanResponse response;
-    response.mutable_records()->Swap(reply.mutable_records());
-    return finish_scan(entry, std::move(response));
-  } else {
-    TWINSTORE_PROBE("scan.fall_back_to_snapshot");
-    open_snapshot(entry->first, scan);
-  }
+  if (scan.owner_opener) scan.owner_opener->handle_reply(reply);
+  if (scan.cursor) scan.cursor->handle_owner_reply(reply);
   advance(entry);
 }
 
 void ScanCoordinator::advance(ScanMap::iterator entry) {
   Scan& scan = entry->second;
-  if (scan.opener) {
-    const Result<bool> is_open = scan.opener->get_progress();
-    if (!is_open) return finish_scan(entry, tl::unexpected(is_open.error()));
+  if (!scan.cursor) {
+    const Result<bool> is_open =
+        scan.opener ? scan.opener->get_progress() : scan.owner_opener->get_progress();
+    if (!is_open) return handle_error(entry, is_open.error());
     if (!*is_open) return;
     if (scan.plan.partition_count != 0) return finish_partitioning(entry);
-    scan.opener.reset();
-    if (scan.request.priority == WorkClass::kReport) {
-      recent_snapshots_.push_back({scan.plan.volumes, scan.position, scan.snapshot_start_time,
-                                   context_.runtime.now() + kSnapshotSharingPeriod});
-      // The initial lease now serves all the reports that share the snapshot, so this scan takes its own.
-      scan.position.set_scan_id(scan.position.scan_id() - 1);
-    }
-    start_cursor(entry->first, scan);
+    handle_open_snapshot(entry->first, scan);
   }
-  if (!scan.cursor) return;
   const Result<bool> is_complete = scan.cursor->get_progress();
-  if (!is_complete) return finish_scan(entry, tl::unexpected(is_complete.error()));
-  if (*is_complete && scan.done) finish_page(entry);
+  if (!is_complete) return handle_error(entry, is_complete.error());
+  if (!*is_complete || !scan.done) return;
+  scan.is_verifying ? finish_verification(entry) : finish_page(entry);
+}
+
+void ScanCoordinator::handle_open_snapshot(uint32_t id, Scan& scan) {
+  if (scan.owner_opener) {
+    scan.position.set_owner_instance(scan.owner_opener->get_instance());
+  } else if (scan.request.priority == WorkClass::kReport && !scan.plan.position) {
+    recent_snapshots_.push_back({scan.plan.volumes, scan.position, scan.snapshot_start_time,
+                                 context_.runtime.now() + kSnapshotSharingPeriod});
+    // The initial lease now serves all the reports that share the snapshot, so this scan takes its own.
+    scan.position.set_scan_id(scan.position.scan_id() - 1);
+    scan.is_snapshot_new = false;
+  }
+  scan.opener.reset();
+  scan.owner_opener.reset();
+  start_cursor(id, scan);
+}
+
+void ScanCoordinator::handle_error(ScanMap::iterator entry, Error error) {
+  Scan& scan = entry->second;
+  if (error.code != ErrorCode::kAborted || !can_restart(scan))
+    return finish_scan(entry, tl::unexpected(std::move(error)));
+  TWINSTORE_PROBE("scan.restart_on_new_snapshot");
+  scan.has_restarted = true;
+  scan.is_verifying = scan.plan.position.has_value();
+  replace_snapshot(entry, scan.is_verifying ? !is_long(scan) : scan.is_on_owners);
+}
+
+void ScanCoordinator::replace_snapshot(ScanMap::iterator entry, bool is_on_owners) {
+  send_lease(entry->second, 0s);
+  // Under a new id, it receives no reply that was meant for the old cursor.
+  auto node = scans_.extract(entry);
+  node.key() = ++next_id_;
+  entry = scans_.insert(std::move(node)).position;
+  Scan& scan = entry->second;
+  scan.owner_opener.reset();
+  scan.cursor.reset();
+  scan.lease_renewal_time = {};
+  scan.plan.start_key = scan.plan.range_start_key;
+  open_snapshot(entry->first, scan, is_on_owners);
+  advance(entry);
+}
+
+// If the new snapshot begins with the records of the earlier pages, those pages are also pages of it.
+void ScanCoordinator::finish_verification(ScanMap::iterator entry) {
+  Scan& scan = entry->second;
+  wire::ReturnedRecords current;
+  add_returned_page(current, scan.cursor->take_page());
+  if (current.digest() != scan.position.returned().digest()) {
+    return finish_scan(entry, make_error(ErrorCode::kAborted,
+                                         "the scan's snapshot was lost, and the records of its earlier pages "
+                                         "have changed; start the scan again"));
+  }
+  scan.is_verifying = false;
+  start_cursor(entry->first, scan);
+  advance(entry);
 }
 
 void ScanCoordinator::finish_page(ScanMap::iterator entry) {
   Scan& scan = entry->second;
   const Time now = context_.runtime.now();
-  v1::ScanResponse response = scan.cursor->take_page();
-  if (!scan.plan.position) scan.position.set_staleness_ms((now - scan.snapshot_start_time) / 1ms);
-  response.set_staleness_ms(scan.position.staleness_ms());
+  const bool is_first_page = !scan.plan.position;
   scan.position.set_next_key(scan.cursor->get_next_key());
-  if (scan.position.next_key().empty()) {
-    if (scan.plan.position) broadcast_lease(scan.position, kFinalSnapshotLease);
+  const bool is_last_page = scan.position.next_key().empty() || scan.plan.is_single_page;
+  if (is_first_page && !is_last_page && scan.is_on_owners && is_long(scan)) {
+    TWINSTORE_PROBE("scan.fall_back_to_snapshot");
+    return replace_snapshot(entry, false);
+  }
+  v1::ScanResponse response = scan.cursor->take_page();
+  if (is_first_page) scan.position.set_staleness_ms((now - scan.snapshot_start_time) / 1ms);
+  response.set_staleness_ms(scan.position.staleness_ms());
+  if (is_last_page) {
+    response.set_next_start_key(scan.position.next_key());
+    if (!is_first_page) send_lease(scan, kFinalSnapshotLease);
     return finish_scan(entry, std::move(response));
   }
-  if (now >= scan.lease_renewal_time) {
-    scan.lease_renewal_time = now + kLeaseRenewalInterval;
-    broadcast_lease(scan.position, kSnapshotLease);
+  scan.is_snapshot_new = false;
+  scan.position.set_owner_instance(scan.cursor->get_owner_instance().value_or(0));
+  if (is_first_page || scan.position.has_returned()) {
+    wire::ReturnedRecords& returned = *scan.position.mutable_returned();
+    add_returned_page(returned, response);
+    returned.set_last_page_time(context_.runtime.get_wall_micros());
+    // One page must be able to verify them.
+    if (returned.count() > kMaxScanLimit || returned.bytes() > kMaxPageBytes) scan.position.clear_returned();
   }
   response.set_next_page_token(format_page_token(scan.position));
+  if (is_first_page && scan.is_on_owners) return finish_scan(entry, std::move(response));
+  if (is_first_page) {
+    broadcast_lease(scan.position, kSnapshotLease, true);
+  } else if (now >= scan.lease_renewal_time) {
+    scan.lease_renewal_time = now + kLeaseRenewalInterval;
+    send_lease(scan, kSnapshotLease);
+  }
   scan.timeout_time = now + kIdleCursorTimeout;
   std::exchange(scan.done, nullptr)(std::move(response));
 }
@@ -213,26 +294,42 @@ void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
 void ScanCoordinator::finish_scan(ScanMap::iterator entry, Result<v1::ScanResponse> result) {
   const Scan scan = std::move(scans_.extract(entry).mapped());
   const bool is_aborted = !result && result.error().code == ErrorCode::kAborted;
-  // One volume has lost the snapshot, and the others would keep it until the lease expires.
-  if (is_aborted && scan.position.scan_id() != 0) broadcast_lease(scan.position, 0s);
+  // After one volume has lost the snapshot, the others would keep it until the lease expires.
+  if (is_aborted || scan.is_snapshot_new) send_lease(scan, 0s);
   if (!scan.done) return;
-  if (!scan.plan.position) {
-    // No token refers to the snapshot, and a resent request opens another.
-    const wire::ScanPosition& position = scan.position;
-    if (position.snapshot_id() != 0 && position.snapshot_id() == position.scan_id())
-      broadcast_lease(position, 0s);
-    if (is_aborted) result.error().code = ErrorCode::kUnavailable;
-  }
+  // A resent request opens another snapshot.
+  if (is_aborted && !scan.plan.position) result.error().code = ErrorCode::kUnavailable;
   scan.done(std::move(result));
 }
 
-void ScanCoordinator::broadcast_lease(const wire::ScanPosition& position, Duration duration) {
+void ScanCoordinator::release_scan(const ScanPlan& plan) {
+  const wire::ScanPosition& position = plan.position.value();
+  if (const auto idle = find_idle_scan(position); idle != scans_.end()) scans_.erase(idle);
+  send_lease({.plan = plan, .position = position, .is_on_owners = position.owner_instance() != 0}, 0s);
+}
+
+void ScanCoordinator::send_lease(const Scan& scan, Duration duration) {
+  if (!scan.is_on_owners) return broadcast_lease(scan.position, duration);
+  wire::OwnerScanRequest header;
+  header.set_kind(wire::OwnerScanRequest::KIND_LEASE);
+  header.set_snapshot_id(scan.position.snapshot_id());
+  header.set_lease_ms(duration / 1ms);
+  // In the same queue as the pins, so that a release does not overtake them.
+  header.set_is_background(scan.plan.volumes.size() > 1);
+  OwnerScanRound round(context_, std::move(header));
+  for (const VolumeId volume : scan.plan.volumes) round.add_volume(volume);
+  round.send_requests();
+}
+
+void ScanCoordinator::broadcast_lease(const wire::ScanPosition& position, Duration duration,
+                                      bool is_first_page) {
   wire::PeerMessage message;
   wire::SnapshotLease& lease = *message.mutable_snapshot_lease();
   lease.set_snapshot_id(position.snapshot_id());
   lease.set_scan_id(position.scan_id());
   lease.set_duration_ms(duration / 1ms);
   lease.set_is_final(duration < kSnapshotLease);
+  lease.set_is_first_page(is_first_page);
   context_.broadcast(message);
 }
 
@@ -257,16 +354,12 @@ void ScanCoordinator::tick() {
     const auto entry = next++;
     Scan& scan = entry->second;
     if (scan.done ? is_due(scan.request, now) : now >= scan.timeout_time) {
-      finish_scan(entry, make_busy_error("the page was not ready before the deadline"));
+      finish_scan(entry, make_scan_busy_error("the page was not ready before the deadline"));
       continue;
     }
-    if (scan.opener) {
-      scan.opener->tick();
-    } else if (scan.cursor) {
-      scan.cursor->tick();
-    } else if (now >= scan.timeout_time) {
-      open_snapshot(entry->first, scan);
-    }
+    if (scan.opener) scan.opener->tick();
+    if (scan.owner_opener) scan.owner_opener->tick();
+    if (scan.cursor) scan.cursor->tick();
     advance(entry);
   }
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "transaction/owner_snapshot_opener.h"
 #include "transaction/scan_cursor.h"
 #include "transaction/snapshot_opener.h"
 
@@ -9,6 +10,9 @@ namespace twinstore {
 
 // Runs client scans. A page token is self-contained, so any node can serve the next page; the node that
 // served the last one keeps its cursor for a while and has already read ahead.
+//
+// A first page is read from an owner snapshot, which is cheap. If the range goes on and the scan is likely to
+// be long, it starts again on a replicated snapshot, which survives a failover.
 class ScanCoordinator {
  public:
   explicit ScanCoordinator(const NodeContext& context)
@@ -19,10 +23,11 @@ class ScanCoordinator {
 
   void handle_step_reply(const wire::SnapshotStepReply& reply);
   void handle_read_reply(wire::ScanReadReply& reply);
+  void handle_owner_reply(wire::OwnerScanReply& reply);
   void tick();
 
  private:
-  // It waits for the owner's direct reply while it has neither an opener nor a cursor.
+  // It has one of the openers, or a cursor.
   struct Scan {
     ScanPlan plan;
     wire::ScanPosition position;
@@ -30,10 +35,18 @@ class ScanCoordinator {
     Completion<v1::ScanResponse> done;
     RequestContext request;
     std::unique_ptr<SnapshotOpener> opener;
+    std::unique_ptr<OwnerSnapshotOpener> owner_opener;
     std::unique_ptr<ScanCursor> cursor;
+    bool is_on_owners = false;
+    // No token refers to the snapshot yet.
+    bool is_snapshot_new = false;
+    // The snapshot was lost and replaced during this request.
+    bool has_restarted = false;
+    // The cursor is reading the records that earlier pages returned.
+    bool is_verifying = false;
     // When this node began to open the snapshot. Not set for a scan that continues from a token.
     Time snapshot_start_time{};
-    // Ends the wait for the direct reply, or for the next page request.
+    // Ends the wait for the next page request.
     Time timeout_time{};
     Time lease_renewal_time{};
   };
@@ -50,17 +63,27 @@ class ScanCoordinator {
   ScanMap::iterator find_idle_scan(const wire::ScanPosition& position);
   // Evicts an idle cursor if needed. A wide scan reads more than one volume.
   bool make_room(bool is_wide);
-  void read_directly(uint32_t id, Scan& scan);
-  void open_snapshot(uint32_t id, Scan& scan);
+  // Whether pages after the first need a replicated snapshot.
+  static bool is_long(const Scan& scan);
+  [[nodiscard]] bool can_restart(const Scan& scan) const;
+  bool share_recent_snapshot(uint32_t id, Scan& scan);
+  void open_snapshot(uint32_t id, Scan& scan, bool is_on_owners);
   void start_cursor(uint32_t id, Scan& scan);
+  void handle_open_snapshot(uint32_t id, Scan& scan);
   // These may erase the scan.
   void advance(ScanMap::iterator entry);
+  void handle_error(ScanMap::iterator entry, Error error);
+  void replace_snapshot(ScanMap::iterator entry, bool is_on_owners);
+  void finish_verification(ScanMap::iterator entry);
   void finish_page(ScanMap::iterator entry);
   void finish_partitioning(ScanMap::iterator entry);
   void finish_scan(ScanMap::iterator entry, Result<v1::ScanResponse> result);
+  void release_scan(const ScanPlan& plan);
   void release_shared_snapshots();
   // A lease shorter than the full one is the scan's last.
-  void broadcast_lease(const wire::ScanPosition& position, Duration duration);
+  void send_lease(const Scan& scan, Duration duration);
+  void broadcast_lease(const wire::ScanPosition& position, Duration duration, bool is_first_page = false);
+  uint64_t generate_scan_id(uint32_t id);
 
   const NodeContext& context_;
   uint32_t next_id_;

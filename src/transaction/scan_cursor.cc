@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "transaction/owner_call.h"
+#include "transaction/owner_scan_round.h"
 
 namespace twinstore {
 namespace {
@@ -15,9 +17,10 @@ constexpr Duration kReadTimeout = 1s;
 }  // namespace
 
 ScanCursor::ScanCursor(const NodeContext& context, uint32_t cursor_id, SnapshotId snapshot,
-                       const ScanPlan& plan)
+                       std::optional<uint64_t> owner_instance, const ScanPlan& plan)
     : context_(context),
       snapshot_(snapshot),
+      owner_instance_(owner_instance),
       end_key_(plan.end_key),
       sources_(plan.volumes.size()),
       starved_count_(plan.volumes.size()),
@@ -30,11 +33,14 @@ ScanCursor::ScanCursor(const NodeContext& context, uint32_t cursor_id, SnapshotI
 
 void ScanCursor::start_page(uint32_t limit, WorkClass priority) {
   limit_ = limit;
-  priority_ = priority;
+  memory_ = context_.memory.make_reservation(priority);
+  // The reads of many volumes would fill the disks' queues for counters.
+  priority_ = owner_instance_ && sources_.size() > 1 ? std::max(priority, WorkClass::kBatch) : priority;
   page_bytes_ = 0;
   is_page_full_ = false;
   for (size_t index = 0; index < sources_.size(); ++index) read_ahead(index);
   fill_page();
+  send_owner_reads();
 }
 
 void ScanCursor::fill_page() {
@@ -49,6 +55,8 @@ void ScanCursor::fill_page() {
     is_page_full_ = page_.records_size() == static_cast<int>(limit_) ||
                     (page_bytes_ > kMaxPageBytes && !page_.records().empty());
     if (is_page_full_) return;
+    if (source.items.front().record.has_value()) item_bytes_ -= source.items.front().bytes;
+    if (!reserve_memory()) return;
 
     heads_.erase(heads_.begin());
     const v1::Record& record = *page_.add_records() = std::move(source.items.front().record);
@@ -65,6 +73,11 @@ void ScanCursor::fill_page() {
     }
     read_ahead(source_index);
   }
+}
+
+bool ScanCursor::reserve_memory() {
+  if (status_) status_ = memory_.try_resize(item_bytes_ + page_bytes_);
+  return status_.has_value();
 }
 
 void ScanCursor::read_ahead(size_t source_index) {
@@ -105,7 +118,26 @@ std::vector<DiskId> ScanCursor::get_candidates(VolumeId volume) const {
   return disks;
 }
 
+void ScanCursor::send_owner_reads() {
+  if (unsent_call_ids_.empty()) return;
+  wire::OwnerScanRequest header;
+  header.set_kind(wire::OwnerScanRequest::KIND_READ);
+  header.set_snapshot_id(snapshot_);
+  header.set_instance(owner_instance_.value_or(0));
+  header.set_is_background(priority_ != WorkClass::kCounter);
+  OwnerScanRound round(context_, std::move(header));
+  const Time resend_time = context_.runtime.now() + (sources_.size() == 1 ? kOwnerScanTimeout : kReadTimeout);
+  for (const uint64_t call_id : std::exchange(unsent_call_ids_, {})) {
+    Call& call = calls_.at(call_id);
+    call.resend_time = resend_time;
+    if (status_) status_ = check_volume_available(context_, call.read.volume(), false);
+    round.add_read(call.read);
+  }
+  if (status_) round.send_requests();
+}
+
 void ScanCursor::send_call(Call& call) {
+  if (owner_instance_) return unsent_call_ids_.push_back(call.read.call_id());
   const Source& source = sources_[call.source_index];
   const std::vector<DiskId> candidates = get_candidates(source.volume);
   call.resend_time = context_.runtime.now() + kReadTimeout;
@@ -116,10 +148,16 @@ void ScanCursor::send_call(Call& call) {
   context_.send_to_disk(call.read.disk(), Lane::kBulk, std::move(message));
 }
 
+void ScanCursor::handle_owner_reply(wire::OwnerScanReply& reply) {
+  for (wire::ScanReadReply& read_reply : *reply.mutable_reads()) handle_reply(read_reply);
+  send_owner_reads();
+}
+
 void ScanCursor::handle_reply(wire::ScanReadReply& reply) {
   const auto entry = calls_.find(reply.call_id());
-  if (entry == calls_.end()) return;
+  if (!status_ || entry == calls_.end()) return;
   if (reply.status() != wire::ScanReadReply::STATUS_OK) return handle_refusal(entry->second, reply.status());
+  if (owner_instance_ == 0) owner_instance_ = reply.instance();
   const Call call = std::move(calls_.extract(entry).mapped());
   if (call.record_index) {
     TWINSTORE_CHECK(reply.records_size() == 1);
@@ -136,12 +174,10 @@ void ScanCursor::handle_refusal(Call& call, wire::ScanReadReply::Status status) 
   TWINSTORE_PROBE("scan.try_another_copy");
   // Twice round, because a copy may not have applied the pin when it was first asked.
   if (status == wire::ScanReadReply::STATUS_MISSING &&
-      ++call.missing_count >= 2 * get_candidates(source.volume).size()) {
-    status_ = make_error(
-        ErrorCode::kAborted,
-        "the scan's snapshot has expired, or every copy of volume {} that held it has restarted; start "
-        "the scan again",
-        source.volume);
+      (owner_instance_ || ++call.missing_count >= 2 * get_candidates(source.volume).size())) {
+    status_ = make_error(ErrorCode::kAborted,
+                         "the scan's snapshot has expired, or volume {} has lost it; start the scan again",
+                         source.volume);
   }
   call.resend_time = {};
 }
@@ -150,8 +186,10 @@ void ScanCursor::add_items(size_t source_index, wire::ScanReadReply& reply) {
   Source& source = sources_[source_index];
   const bool was_starved = source.items.empty();
   for (int index = 0; index < reply.records_size(); ++index) {
+    if (reply.records(index).has_value()) item_bytes_ += reply.sizes().at(index);
     source.items.push_back({std::move(*reply.mutable_records(index)), reply.sizes().at(index)});
   }
+  reserve_memory();
   source.next_key = reply.next_key();
   source.refill_count = reply.records_size() / 2;
   source.is_reading = false;
@@ -171,6 +209,7 @@ void ScanCursor::tick() {
     ++sources_[call.source_index].copy_index;
     send_call(call);
   }
+  send_owner_reads();
 }
 
 Result<bool> ScanCursor::get_progress() const {

@@ -12,6 +12,7 @@ namespace twinstore {
 namespace {
 
 constexpr uint32_t kTokenVersion = 1;
+constexpr uint32_t kBusyRetryMs = 500;
 
 std::vector<VolumeId> find_volumes(const ClusterMap& map, const std::string& prefix, const ScanPlan& plan) {
   if (plan.start_key >= plan.end_key) return {};
@@ -43,6 +44,20 @@ Result<wire::ScanPosition> parse_page_token(const std::string& token) {
   return position;
 }
 
+void add_returned_page(wire::ReturnedRecords& returned, const v1::ScanResponse& page) {
+  for (const v1::Record& record : page.records()) {
+    returned.set_count(returned.count() + 1);
+    returned.set_bytes(returned.bytes() + record.ByteSizeLong());
+    const uint64_t seed = XXH64(record.key().data(), record.key().size(), returned.digest());
+    const std::string version = std::to_string(record.version());
+    returned.set_digest(XXH64(version.data(), version.size(), seed));
+  }
+}
+
+tl::unexpected<Error> make_scan_busy_error(std::string message) {
+  return tl::unexpected(Error{ErrorCode::kResourceExhausted, std::move(message), kBusyRetryMs});
+}
+
 Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request) {
   for (const auto& [field, text] :
        {std::pair("prefix", &request.prefix()), std::pair("startKey", &request.start_key()),
@@ -61,6 +76,10 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
                       "partitionCount is {}; the maximum is {}, and 0 with a pageToken",
                       request.partition_count(), kMaxPartitionCount);
   }
+  if (request.single_page() && (request.partition_count() != 0 || !request.page_token().empty()))
+    return make_error(ErrorCode::kInvalidArgument, "singlePage excludes pageToken and partitionCount");
+  if (request.release_snapshot() && request.page_token().empty())
+    return make_error(ErrorCode::kInvalidArgument, "releaseSnapshot needs a pageToken");
   const std::string_view keyspace = get_keyspace_name(request.prefix());
   if (!keyspace.empty() && map.find_keyspace(keyspace) == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "prefix names keyspace \"{}\", which does not exist",
@@ -84,6 +103,9 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
     plan.start_key = std::max(request.start_key(), std::string(kFirstOutcomeKey));
     plan.end_key = kFirstRecordKey;
   }
+  plan.range_start_key = plan.start_key;
+  plan.is_single_page = request.single_page();
+  plan.needs_replicas = request.partition_count() != 0 || !request.outcome_keyspace().empty();
   plan.range_hash =
       XXH64(plan.end_key.data(), plan.end_key.size(), XXH64(plan.start_key.data(), plan.start_key.size(), 0));
   plan.partition_count = std::min<size_t>(request.partition_count(), plan.volumes.size());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "common/runtime.h"
 #include "twinstore/v1/record.pb.h"
 #include "twinstore/wire/scan.pb.h"
 
@@ -14,9 +15,13 @@ inline constexpr uint32_t kMaxScanLimit = 10000;
 inline constexpr uint32_t kMaxPartitionCount = 256;
 // A page ends before the record that would exceed this, unless that is its first.
 inline constexpr size_t kMaxPageBytes = size_t{4} << 20;
+// A request to an owner is repeated after this long.
+inline constexpr Duration kOwnerScanTimeout = 300ms;
 
 // A validated ScanRequest.
 struct ScanPlan {
+  // Of the first page, and of this page.
+  std::string range_start_key;
   std::string start_key;
   // Exclusive, and never empty.
   std::string end_key;
@@ -26,6 +31,9 @@ struct ScanPlan {
   uint64_t range_hash = 0;
   // If not 0, the reply has this many partition tokens instead of records.
   uint32_t partition_count = 0;
+  bool is_single_page = false;
+  // Even the first page reads a replicated snapshot.
+  bool needs_replicas = false;
   // From the page token.
   std::optional<wire::ScanPosition> position;
 };
@@ -34,5 +42,10 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
 
 std::string format_page_token(wire::ScanPosition position);
 Result<wire::ScanPosition> parse_page_token(const std::string& token);
+
+// Adds `page` to what a scan has returned.
+void add_returned_page(wire::ReturnedRecords& returned, const v1::ScanResponse& page);
+
+tl::unexpected<Error> make_scan_busy_error(std::string message);
 
 }  // namespace twinstore

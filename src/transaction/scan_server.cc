@@ -6,14 +6,13 @@ namespace twinstore {
 namespace {
 
 constexpr size_t kMaxWaitingStepCount = 256;
-constexpr size_t kMaxDirectReadCount = 256;
 
 void send_scan_reply(const NodeContext& context, NodeId sender, const wire::ScanRead& read,
                      wire::ScanReadReply reply) {
   reply.set_call_id(read.call_id());
   wire::PeerMessage message;
   *message.mutable_scan_read_reply() = std::move(reply);
-  context.transport.send(sender, read.snapshot_id() == 0 ? Lane::kData : Lane::kBulk, std::move(message));
+  context.transport.send(sender, Lane::kBulk, std::move(message));
 }
 
 }  // namespace
@@ -72,23 +71,6 @@ void ScanServer::send_step_reply(NodeId sender, const wire::SnapshotStep& step, 
   reply.set_max_timestamp(owner_.state.get_max_timestamp());
   reply.set_is_refused(is_refused);
   owner_.node.transport.send(sender, Lane::kData, std::move(message));
-}
-
-void ScanServer::handle_read(NodeId sender, const wire::ScanRead& read) {
-  if (direct_reads_.size() >= kMaxDirectReadCount ||
-      owner_.locks.has_writer(read.start_key(), read.end_key())) {
-    return send_scan_status(owner_.node, sender, read, wire::ScanReadReply::STATUS_NOT_READY);
-  }
-  const auto records =
-      direct_reads_.insert(direct_reads_.end(), owner_.records.capture(read.start_key(), read.end_key()));
-  (*records)->read(read, [this, records, sender, read](wire::ScanReadReply reply) {
-    if (owner_.node.leases.has_leases(owner_.mirror.get_config())) {
-      send_scan_reply(owner_.node, sender, read, std::move(reply));
-    } else {
-      send_scan_status(owner_.node, sender, read, wire::ScanReadReply::STATUS_NOT_READY);
-    }
-    direct_reads_.erase(records);
-  });
 }
 
 }  // namespace twinstore

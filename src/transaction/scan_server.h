@@ -1,13 +1,12 @@
 #pragma once
 
-#include <list>
+#include <deque>
 
 #include "transaction/owner_context.h"
 
 namespace twinstore {
 
-// An owner's side of scans: logs the steps that open a snapshot, and scans its current records directly
-// when no write to the range is in progress.
+// An owner's side of replicated snapshots: logs the steps that open one.
 class ScanServer {
  public:
   explicit ScanServer(OwnerContext& owner) : owner_(owner) {}
@@ -16,8 +15,6 @@ class ScanServer {
   // Replies to the steps that are applied and have no undecided prepare before them.
   void answer_steps();
   [[nodiscard]] bool has_waiting_steps() const { return !steps_.empty(); }
-
-  void handle_read(NodeId sender, const wire::ScanRead& read);
 
  private:
   struct WaitingStep {
@@ -30,7 +27,6 @@ class ScanServer {
   OwnerContext& owner_;
   // In log order.
   std::deque<WaitingStep> steps_;
-  std::list<std::unique_ptr<RecordSnapshot>> direct_reads_;
 };
 
 // Answers a read of a snapshot from any copy.

@@ -25,8 +25,9 @@ void SnapshotOpener::handle_reply(const wire::SnapshotStepReply& reply) {
   const VolumeId volume = reply.step().volume();
   if (!status_ || reply.step().timestamp() != timestamp_ || calls_.erase(volume) == 0) return;
   if (reply.is_refused()) {
-    status_ = tl::unexpected(Error{ErrorCode::kResourceExhausted,
-                                   fmt::format("volume {} has too many open snapshots", volume), 1000});
+    status_ =
+        tl::unexpected(Error{ErrorCode::kResourceExhausted,
+                             fmt::format("volume {} is busy with other scans or writes", volume), 1000});
     return;
   }
   max_timestamp_ = std::max(max_timestamp_, reply.max_timestamp());

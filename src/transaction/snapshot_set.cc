@@ -1,6 +1,7 @@
 #include "transaction/snapshot_set.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/check.h"
 #include "transaction/record_cell.h"
@@ -11,16 +12,13 @@ namespace {
 
 constexpr size_t kMaxSnapshotCount = 128;
 constexpr size_t kCounterReserveCount = 32;
+// Above this many, the snapshots of scans that stopped after their first page are dropped, oldest first.
+constexpr size_t kEvictionThreshold = 64;
 
 void apply_commit(RecordSnapshot& records, const wire::Prepare& prepare, Timestamp commit_timestamp) {
   TWINSTORE_PROBE("snapshot.apply_late_commit");
-  for (const RecordOperation& mutation : decode_operations(prepare.mutations())) {
-    if (mutation.is_add()) {
-      records.add(mutation.key, commit_timestamp, mutation.delta);
-    } else {
-      records.write(mutation.key, make_cell(commit_timestamp, mutation.value));
-    }
-  }
+  for (const RecordOperation& mutation : decode_operations(prepare.mutations()))
+    records.apply_mutation(mutation, commit_timestamp);
 }
 
 }  // namespace
@@ -32,7 +30,11 @@ void SnapshotLeases::add_initial_lease(SnapshotId snapshot) {
 void SnapshotLeases::set_lease(const wire::SnapshotLease& lease) {
   Lease& known = leases_[{lease.snapshot_id(), lease.scan_id()}];
   if (known.is_final && !lease.is_final()) return TWINSTORE_PROBE("snapshot.ignore_late_lease");
-  known = {.expiry = runtime_.now() + lease.duration_ms() * 1ms, .is_final = lease.is_final()};
+  if (known.is_continued && lease.is_first_page()) return;
+  known = {.expiry = runtime_.now() + lease.duration_ms() * 1ms,
+           .is_final = lease.is_final(),
+           .is_first_page = lease.is_first_page(),
+           .is_continued = !lease.is_first_page()};
 }
 
 void SnapshotLeases::remove_expired() {
@@ -42,9 +44,12 @@ void SnapshotLeases::remove_expired() {
   });
 }
 
-bool SnapshotLeases::is_leased(SnapshotId snapshot) const {
+bool SnapshotLeases::is_leased(SnapshotId snapshot, bool includes_first_pages) const {
   return std::any_of(leases_.lower_bound({snapshot, 0}), leases_.upper_bound({snapshot, UINT64_MAX}),
-                     [now = runtime_.now()](const auto& entry) { return entry.second.expiry > now; });
+                     [&, now = runtime_.now()](const auto& entry) {
+                       return entry.second.expiry > now &&
+                              (includes_first_pages || !entry.second.is_first_page);
+                     });
 }
 
 void SnapshotSet::pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells) {
@@ -90,7 +95,15 @@ void SnapshotSet::release_expired(SnapshotLeases& leases, bool is_catching_up) {
   for (auto& [id, snapshot] : snapshots_) {
     if (!std::exchange(snapshot.has_initial_lease, true) && !is_catching_up) leases.add_initial_lease(id);
   }
-  std::erase_if(snapshots_, [&](const auto& entry) { return !leases.is_leased(entry.first); });
+  std::erase_if(snapshots_, [&](const auto& entry) { return !leases.is_leased(entry.first, true); });
+  if (snapshots_.size() <= kEvictionThreshold) return;
+  std::set<std::pair<Timestamp, SnapshotId>> evictable;
+  for (const auto& [id, snapshot] : snapshots_) {
+    if (!leases.is_leased(id, false)) evictable.emplace(snapshot.pin_timestamp, id);
+  }
+  for (const auto& [pin_timestamp, id] : evictable) {
+    if (snapshots_.size() > kEvictionThreshold) snapshots_.erase(id);
+  }
 }
 
 const SnapshotSet::Snapshot* SnapshotSet::find_snapshot(SnapshotId id) const {

@@ -11,6 +11,9 @@ using SnapshotId = uint64_t;
 
 // How long a snapshot is kept after it is pinned, unless its first scan sets another lease.
 inline constexpr Duration kInitialSnapshotLease = 15s;
+inline constexpr Duration kLeaseRenewalInterval = 5s;
+// A client may pause for a minute between pages.
+inline constexpr Duration kSnapshotLease = 60s + kLeaseRenewalInterval;
 
 // Which snapshots scans still need, on one node.
 class SnapshotLeases {
@@ -21,12 +24,15 @@ class SnapshotLeases {
   void add_initial_lease(SnapshotId snapshot);
   void set_lease(const wire::SnapshotLease& lease);
   void remove_expired();
-  [[nodiscard]] bool is_leased(SnapshotId snapshot) const;
+  [[nodiscard]] bool is_leased(SnapshotId snapshot, bool includes_first_pages) const;
 
  private:
   struct Lease {
     Time expiry{};
     bool is_final = false;
+    bool is_first_page = false;
+    // Neither is set for an initial lease.
+    bool is_continued = false;
   };
 
   const Runtime& runtime_;

@@ -18,8 +18,6 @@ VolumeId get_addressed_volume(const wire::PeerMessage& message) {
       return message.vote().asking_volume();
     case wire::PeerMessage::kSnapshotStep:
       return message.snapshot_step().volume();
-    case wire::PeerMessage::kScanRead:
-      return message.scan_read().volume();
     default:
       return 0;
   }
@@ -37,6 +35,16 @@ VolumeOwner::VolumeOwner(const NodeContext& node, HybridClock& clock, const Wate
 }
 
 void VolumeOwner::handle_message(NodeId sender, wire::PeerMessage& message) {
+  dispatch_message(sender, message);
+  context_.snapshots.advance();
+}
+
+void VolumeOwner::handle_commit() {
+  scan_server_.answer_steps();
+  context_.snapshots.advance();
+}
+
+void VolumeOwner::dispatch_message(NodeId sender, wire::PeerMessage& message) {
   switch (message.kind_case()) {
     case wire::PeerMessage::kPrepare:
       return participant_.handle_prepare(sender, std::unique_ptr<wire::Prepare>(message.release_prepare()));
@@ -54,8 +62,6 @@ void VolumeOwner::handle_message(NodeId sender, wire::PeerMessage& message) {
       return participant_.handle_vote(message.vote());
     case wire::PeerMessage::kSnapshotStep:
       return scan_server_.handle_step(sender, message.snapshot_step());
-    case wire::PeerMessage::kScanRead:
-      return scan_server_.handle_read(sender, message.scan_read());
     default:
       return;
   }
@@ -66,6 +72,7 @@ void VolumeOwner::tick() {
   participant_.tick(now);
   read_server_.tick(now);
   scan_server_.answer_steps();
+  context_.snapshots.tick();
   if (!context_.mirror.is_backlogged()) cleaner_.tick(context_.node.runtime);
   context_.log.tick();
 }

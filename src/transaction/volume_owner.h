@@ -16,11 +16,14 @@ class VolumeOwner {
   // `message` is one for which get_addressed_volume() names this volume.
   void handle_message(NodeId sender, wire::PeerMessage& message);
   // Call after the mirror may have committed entries.
-  void handle_commit() { scan_server_.answer_steps(); }
+  void handle_commit();
   void tick();
   [[nodiscard]] uint32_t get_blocked_count() const { return participant_.get_blocked_count(); }
+  [[nodiscard]] OwnerContext& get_context() { return context_; }
 
  private:
+  void dispatch_message(NodeId sender, wire::PeerMessage& message);
+
   OwnerContext context_;
   Participant participant_;
   ReadServer read_server_;

@@ -14,13 +14,15 @@ class PartitionedScanTest : public ScenarioTest {
     for (const std::string& key : keys) ASSERT_TRUE(put_text("old", key));
   }
 
+  // A batch scan of several pages has a replicated snapshot.
   Result<v1::ScanResponse> scan_page(const std::string& page_token, uint32_t partition_count = 0) {
     v1::ScanRequest request;
     request.set_limit(1);
     request.set_page_token(page_token);
     request.set_partition_count(partition_count);
     return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
-      get_cluster().add_client(kSouth).scan(request, {.timeout = 10s}, std::move(done));
+      get_cluster().add_client(kSouth).scan(request, {.priority = WorkClass::kBatch, .timeout = 10s},
+                                            std::move(done));
     });
   }
 
@@ -103,7 +105,7 @@ TEST_F(SnapshotLimitTest, FinishedScansLeaveNoSnapshots) {
 TEST_F(SnapshotLimitTest, LogReplayRevivesNoSnapshots) {
   cut_power(get_cluster().list_peers(kNorth));
   get_scenario().require_progress(kFailoverTimeout);
-  for (int index = 0; index < 50; ++index) ASSERT_TRUE(scan_page(""));
+  for (int index = 0; index < 50; ++index) ASSERT_TRUE(scan_page("", 1));
   run_for(70s);
   get_cluster().heal();
   ASSERT_TRUE(wait_until([&] { return get_cluster().get_map().get_disk_site(get_owner()) == kNorth; }));
@@ -122,16 +124,35 @@ TEST_F(SnapshotLimitTest, RefusedScansLeaveNoSnapshotsOnOtherVolumes) {
   run_for(70s);
 }
 
-TEST_F(SnapshotLimitTest, FinishedReportsLeaveNoSnapshots) {
+TEST_F(SnapshotLimitTest, ReleasedReportsLeaveNoSnapshots) {
+  for (const char* key : {"north/a", "south/a"}) ASSERT_TRUE(put_text("old", key));
   for (const NodeId node : get_cluster().list_nodes()) {
-    ASSERT_TRUE(get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
-      get_cluster()
-          .add_client(kSouth, {node}, {.route_to_owners = false})
-          .scan({}, {.priority = WorkClass::kReport}, std::move(done));
-    }));
+    Client& client = get_cluster().add_client(kSouth, {node}, {.route_to_owners = false});
+    v1::ScanRequest request;
+    request.set_limit(1);
+    const auto send_request = [&](auto done) {
+      client.scan(request, {.priority = WorkClass::kReport}, done);
+    };
+    request.set_page_token(
+        get_scenario().wait_for_call<v1::ScanResponse>(send_request).value().next_page_token());
+    request.set_release_snapshot(true);
+    ASSERT_TRUE(get_scenario().wait_for_call<v1::ScanResponse>(send_request));
   }
   run_for(1200ms);
   EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 128);
+  run_for(70s);
+}
+
+TEST_F(SnapshotLimitTest, AbandonedFirstPagesGiveWayToOtherScans) {
+  for (const char* key : {"north/a", "north/b", "south/a"}) ASSERT_TRUE(put_text("old", key));
+  const std::string evicted_token = scan_page("").value().next_page_token();
+  const std::string continued_token =
+      scan_page(scan_page("").value().next_page_token()).value().next_page_token();
+  ASSERT_TRUE(put_text("new", "north/b"));
+  for (int index = 0; index < 300; ++index) ASSERT_TRUE(scan_page(""));
+  EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 127);
+  EXPECT_EQ(scan_page(continued_token).value().records(0).key(), "south/a");
+  EXPECT_EQ(scan_page(evicted_token).error().code, ErrorCode::kResourceExhausted);
   run_for(70s);
 }
 

@@ -90,13 +90,16 @@ TEST(LockTable, OnlyAnOverwriteFollowsAnOrderedHolder) {
   table.mark_ordered(holder);
   EXPECT_TRUE(overwrite.is_granted);
   EXPECT_TRUE(LockTable::has_predecessor(overwrite));
-  EXPECT_TRUE(table.has_writer("a", "b"));
+  const HolderWatch watch = table.watch_writers("a", "b");
+  EXPECT_TRUE(table.watch_writers("b", "c").are_all_released());
   table.mark_ordered(overwrite);
   table.release(holder);
   EXPECT_FALSE(LockTable::has_predecessor(overwrite));
   EXPECT_FALSE(conditional.is_granted);
+  EXPECT_FALSE(watch.are_all_released());
   table.release(overwrite);
   EXPECT_TRUE(conditional.is_granted);
+  EXPECT_TRUE(watch.are_all_released());
 }
 
 TEST(LockTable, OverwritesDoNotStarveAReadOfLowerPriority) {

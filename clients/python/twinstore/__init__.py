@@ -3,7 +3,7 @@
 from .client import Client
 from .dispatcher import ClientConfig, Priority
 from .errors import TwinstoreError
-from .records import Add, CommitResult, Delete, Mutation, Put, Record, Value
+from .records import Add, CommitResult, Delete, Mutation, Page, Put, Record, Value
 
 __all__ = [
     "Add",
@@ -12,6 +12,7 @@ __all__ = [
     "CommitResult",
     "Delete",
     "Mutation",
+    "Page",
     "Priority",
     "Put",
     "Record",

@@ -1,10 +1,13 @@
 """The record and admin calls."""
 
+import contextlib
 import itertools
 import random
+import sys
+import threading
 import time
 import uuid
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from typing import Self
 
 from .dispatcher import ClientConfig, Dispatcher, Priority
@@ -13,6 +16,7 @@ from .records import (
     CommitResult,
     JsonObject,
     Mutation,
+    Page,
     Record,
     decode_commit_result,
     decode_record,
@@ -22,6 +26,7 @@ from .round_cache import Round, RoundCache
 
 # The server releases a snapshot after this long without a page.
 MAX_PAGE_PAUSE_SECONDS = 60
+RELEASE_TIMEOUT_SECONDS = 1
 
 
 class Client:
@@ -80,15 +85,37 @@ class Client:
 
     def scan(
         self, prefix: str = "", *, start_key: str = "", end_key: str = "", page_size: int = 1000
-    ) -> Iterator[Record]:
-        """Yields the records of one snapshot in key order, and fetches pages as needed."""
-        request = {"prefix": prefix, "startKey": start_key, "endKey": end_key, "limit": page_size}
-        while True:
-            page = self._scan_page(request)
-            yield from map(decode_record, page["records"])
-            if not page["nextPageToken"]:
-                return
-            request["pageToken"] = page["nextPageToken"]
+    ) -> Generator[Record, None, None]:
+        """Yields the records of one snapshot in key order, and fetches pages as needed.
+
+        Closing or dropping the generator early releases the snapshot.
+        """
+        request: JsonObject = {"prefix": prefix, "startKey": start_key, "endKey": end_key, "limit": page_size}
+        try:
+            while True:
+                page = self._scan_page(request)
+                request["pageToken"] = page["nextPageToken"]
+                yield from map(decode_record, page["records"])
+                if not request["pageToken"]:
+                    return
+        except GeneratorExit:
+            if request["pageToken"] and not sys.is_finalizing():
+                # The garbage collector may close the generator while this thread holds the dispatcher's lock.
+                thread = threading.Thread(target=self._release_scan, args=(request,), daemon=True)
+                thread.start()
+                thread.join(RELEASE_TIMEOUT_SECONDS)
+            raise
+
+    def search(self, prefix: str = "", *, start_key: str = "", end_key: str = "", limit: int = 20) -> Page:
+        """Returns one page, and keeps no snapshot. To go on, pass its `next_start_key` as `start_key`."""
+        request = {"prefix": prefix, "startKey": start_key, "endKey": end_key, "limit": limit, "singlePage": True}
+        page = self._call_record_method("Scan", request)
+        return Page([decode_record(record) for record in page["records"]], page["nextStartKey"])
+
+    def _release_scan(self, request: JsonObject) -> None:
+        """If this fails, the snapshot expires by itself."""
+        with contextlib.suppress(TwinstoreError):
+            self._call_record_method("Scan", request | {"releaseSnapshot": True}, RELEASE_TIMEOUT_SECONDS)
 
     def _scan_page(self, request: JsonObject) -> JsonObject:
         """Retries a busy page after the first while the snapshot lasts, because a new scan would add more load."""

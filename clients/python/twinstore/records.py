@@ -19,6 +19,14 @@ class Record:
 
 
 @dataclass(frozen=True)
+class Page:
+    """`next_start_key` is the first key after `records`; empty at the end of the range."""
+
+    records: list[Record]
+    next_start_key: str
+
+
+@dataclass(frozen=True)
 class Put:
     key: str
     value: Value

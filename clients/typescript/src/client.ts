@@ -21,6 +21,7 @@ import { RoundCache } from "./round-cache.js";
 
 /** The server releases a snapshot after this long without a page. */
 const MAX_PAGE_PAUSE_MS = 60_000;
+const RELEASE_TIMEOUT_MS = 1000;
 
 export interface ClientOptions {
   /** By default the token's highest. */
@@ -60,14 +61,30 @@ export class Client {
     return this.callMethod(RecordService.method.getTransaction, { transactionId, key: firstMutationKey }, timeoutMs);
   }
 
-  /** Yields the records of one snapshot in key order, and fetches pages of `range.limit` as needed. */
+  /**
+   * Yields the records of one snapshot in key order, and fetches pages of `range.limit` as needed. Leaving the loop
+   * early releases the snapshot.
+   */
   async *scan(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
     let pageToken = "";
     do {
       const page = await this.scanPage({ ...range, pageToken });
-      yield* page.records;
       pageToken = page.nextPageToken;
+      let isAbandoned = pageToken !== "";
+      try {
+        yield* page.records;
+        isAbandoned = false;
+      } finally {
+        // If this fails, the snapshot expires by itself.
+        const request = { ...range, pageToken, releaseSnapshot: true };
+        if (isAbandoned) await this.callMethod(RecordService.method.scan, request, RELEASE_TIMEOUT_MS).catch(() => {});
+      }
     } while (pageToken !== "");
+  }
+
+  /** Returns one page, by default of 20 records, and keeps no snapshot. To go on, pass its nextStartKey as startKey. */
+  search(range: MessageInitShape<typeof ScanRequestSchema>): Promise<ScanResponse> {
+    return this.callMethod(RecordService.method.scan, { ...range, limit: range.limit || 20, singlePage: true });
   }
 
   /** Retries a busy page after the first while the snapshot lasts, because a new scan would add more load. */

@@ -152,6 +152,19 @@ void test("a scan reads every page in key order", async () => {
   assert.deepEqual(scanned, keys);
 });
 
+void test("a search continues from a key, and a scan that stops early releases its snapshot", async (context) => {
+  const prefix = "north/typescript/search/";
+  const mutations = ["a", "b", "c"].flatMap((name) => makeAddRequest("", prefix + name).mutations);
+  await client.commit({ transactionId: "typescript-search", mutations });
+  assert.equal((await client.search({ prefix, limit: 2 })).nextStartKey, `${prefix}c`);
+  const { mock } = context.mock.method(client, "callMethod");
+  for await (const record of client.scan({ prefix, limit: 2 })) if (record.key === `${prefix}a`) break;
+  assert.deepEqual(
+    mock.calls.map((call) => (call.arguments[1] as { releaseSnapshot?: boolean }).releaseSnapshot),
+    [undefined, true],
+  );
+});
+
 void test("the official Connect client decodes errors and admin replies", async () => {
   await assert.rejects(
     client.get(["west/key"]),

@@ -1,0 +1,118 @@
+#include "transaction/owner_scan_server.h"
+
+#include "common/check.h"
+
+namespace twinstore {
+namespace {
+
+using Request = wire::OwnerScanRequest;
+
+constexpr int kSlicePartCount = 64;
+// With this many rounds queued, new scans are refused and those in progress finish.
+constexpr size_t kMaxQueuedRoundCount = 32;
+
+}  // namespace
+
+void OwnerScanServer::handle_request(NodeId sender, wire::OwnerScanRequest request) {
+  const auto round = std::make_shared<Round>(Round{.sender = sender, .request = std::move(request)});
+  round->part_count = round->request.volumes_size() + round->request.reads_size();
+  if (!round->request.is_background()) {
+    while (round->started_count < round->part_count) start_next_part(round);
+  } else if (round->request.kind() == Request::KIND_PIN &&
+             background_rounds_.size() >= kMaxQueuedRoundCount) {
+    round->reply.set_is_busy(true);
+    send_reply(*round);
+  } else if (round->part_count > 0) {
+    if (background_rounds_.empty()) schedule_slice();
+    background_rounds_.push_back(round);
+  }
+}
+
+void OwnerScanServer::schedule_slice() {
+  context_.runtime.post(lifetime_.bind([this] { run_slice(); }));
+}
+
+void OwnerScanServer::run_slice() {
+  for (int count = 0; count < kSlicePartCount && !background_rounds_.empty(); ++count) {
+    const RoundPointer& round = background_rounds_.front();
+    start_next_part(round);
+    if (round->started_count == round->part_count) background_rounds_.pop_front();
+  }
+  if (!background_rounds_.empty()) schedule_slice();
+}
+
+void OwnerScanServer::start_next_part(const RoundPointer& round) {
+  const int index = round->started_count++;
+  if (round->request.kind() == Request::KIND_READ) return start_read(round, round->request.reads().at(index));
+  start_step(round, round->request.volumes().at(index));
+}
+
+void OwnerScanServer::start_step(const RoundPointer& round, VolumeId volume) {
+  const Request& request = round->request;
+  OwnerContext* owner = find_owner_(volume);
+  if (request.kind() == Request::KIND_LEASE) {
+    if (owner != nullptr) owner->snapshots.set_lease(request.snapshot_id(), request.lease_ms() * 1ms);
+    return;
+  }
+  if (owner == nullptr) return finish_part(*round);
+  const auto finish_step = [this, round, volume](Timestamp timestamp) {
+    round->reply.add_volumes(volume);
+    round->reply.set_max_timestamp(std::max(round->reply.max_timestamp(), timestamp));
+    if (timestamp == 0) round->reply.set_is_lost(true);
+    finish_part(*round);
+  };
+  if (request.kind() == Request::KIND_CLOSE)
+    return owner->snapshots.close(request.snapshot_id(), request.instance(), finish_step);
+  owner->snapshots.pin(request.snapshot_id(), request.start_key(), request.end_key(), finish_step);
+}
+
+void OwnerScanServer::start_read(const RoundPointer& round, const wire::ScanRead& read) {
+  OwnerContext* owner = find_owner_(read.volume());
+  const uint64_t instance = round->request.instance();
+  if (owner == nullptr) {
+    return finish_read(
+        *round, read,
+        instance == 0 ? wire::ScanReadReply::STATUS_NOT_READY : wire::ScanReadReply::STATUS_MISSING);
+  }
+  if (instance != 0) return read_records(round, read, *owner, instance);
+  owner->snapshots.open(round->request.snapshot_id(), read.start_key(), read.end_key(),
+                        [this, round, &read, owner](uint64_t opened_instance) {
+                          read_records(round, read, *owner, opened_instance);
+                        });
+}
+
+void OwnerScanServer::read_records(const RoundPointer& round, const wire::ScanRead& read, OwnerContext& owner,
+                                   uint64_t instance) {
+  RecordSnapshot* records = owner.snapshots.find_records(round->request.snapshot_id(), instance);
+  if (records == nullptr) return finish_read(*round, read, wire::ScanReadReply::STATUS_MISSING);
+  records->read(read, [this, round, &read, &owner, instance](wire::ScanReadReply reply) {
+    // The lease shows that no successor gave out a timestamp before every volume had closed the snapshot.
+    if (!context_.leases.has_leases(owner.mirror.get_config()))
+      return finish_read(*round, read, wire::ScanReadReply::STATUS_NOT_READY);
+    reply.set_instance(instance);
+    finish_read(*round, read, wire::ScanReadReply::STATUS_OK, std::move(reply));
+  });
+}
+
+void OwnerScanServer::finish_read(Round& round, const wire::ScanRead& read,
+                                  wire::ScanReadReply::Status status, wire::ScanReadReply reply) {
+  reply.set_call_id(read.call_id());
+  reply.set_status(status);
+  *round.reply.add_reads() = std::move(reply);
+  finish_part(round);
+}
+
+void OwnerScanServer::finish_part(Round& round) {
+  if (++round.finished_count == round.part_count) send_reply(round);
+}
+
+void OwnerScanServer::send_reply(Round& round) {
+  const bool is_bulk = round.request.is_background() && round.request.kind() == Request::KIND_READ;
+  round.reply.set_kind(round.request.kind());
+  round.reply.set_snapshot_id(round.request.snapshot_id());
+  wire::PeerMessage message;
+  *message.mutable_owner_scan_reply() = std::move(round.reply);
+  context_.transport.send(round.sender, is_bulk ? Lane::kBulk : Lane::kData, std::move(message));
+}
+
+}  // namespace twinstore

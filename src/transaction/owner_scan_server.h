@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "transaction/owner_context.h"
+
+namespace twinstore {
+
+// Runs a round on an owner snapshot for all of this node's volumes, and sends one reply. Background requests
+// run in short slices, so that no number of them delays a commit by more than one slice.
+class OwnerScanServer {
+ public:
+  // Returns null unless this node serves the volume.
+  using OwnerFinder = std::function<OwnerContext*(VolumeId)>;
+
+  OwnerScanServer(const NodeContext& context, OwnerFinder find_owner)
+      : context_(context), find_owner_(std::move(find_owner)) {}
+
+  void handle_request(NodeId sender, wire::OwnerScanRequest request);
+
+ private:
+  // A request has one part per volume or read.
+  struct Round {
+    NodeId sender = 0;
+    wire::OwnerScanRequest request;
+    wire::OwnerScanReply reply;
+    int part_count = 0;
+    int started_count = 0;
+    int finished_count = 0;
+  };
+  using RoundPointer = std::shared_ptr<Round>;
+
+  void schedule_slice();
+  void run_slice();
+  void start_next_part(const RoundPointer& round);
+  void start_step(const RoundPointer& round, VolumeId volume);
+  void start_read(const RoundPointer& round, const wire::ScanRead& read);
+  void read_records(const RoundPointer& round, const wire::ScanRead& read, OwnerContext& owner,
+                    uint64_t instance);
+  void finish_read(Round& round, const wire::ScanRead& read, wire::ScanReadReply::Status status,
+                   wire::ScanReadReply reply = {});
+  void finish_part(Round& round);
+  void send_reply(Round& round);
+
+  const NodeContext& context_;
+  const OwnerFinder find_owner_;
+  // A slice is scheduled while it is not empty.
+  std::deque<RoundPointer> background_rounds_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

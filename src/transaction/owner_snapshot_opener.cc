@@ -1,0 +1,55 @@
+#include "transaction/owner_snapshot_opener.h"
+
+#include "transaction/owner_call.h"
+#include "transaction/owner_scan_round.h"
+
+namespace twinstore {
+
+OwnerSnapshotOpener::OwnerSnapshotOpener(const NodeContext& context, SnapshotId id, const ScanPlan& plan)
+    : context_(context), volumes_(plan.volumes) {
+  header_.set_kind(wire::OwnerScanRequest::KIND_PIN);
+  header_.set_snapshot_id(id);
+  header_.set_start_key(plan.start_key);
+  header_.set_end_key(plan.end_key);
+  header_.set_is_background(true);
+  start_round();
+}
+
+void OwnerSnapshotOpener::start_round() {
+  unanswered_volumes_.insert(volumes_.begin(), volumes_.end());
+  send_requests();
+}
+
+void OwnerSnapshotOpener::send_requests() {
+  resend_time_ = context_.runtime.now() + kOwnerScanTimeout;
+  OwnerScanRound round(context_, header_);
+  for (const VolumeId volume : unanswered_volumes_) {
+    if (status_) status_ = check_volume_available(context_, volume, false);
+    round.add_volume(volume);
+  }
+  if (status_) round.send_requests();
+}
+
+void OwnerSnapshotOpener::handle_reply(const wire::OwnerScanReply& reply) {
+  if (!status_ || reply.kind() != header_.kind()) return;
+  if (reply.is_busy()) status_ = make_scan_busy_error("a node has too many scans of several volumes queued");
+  if (reply.is_lost())
+    status_ = make_error(ErrorCode::kAborted, "a volume's owner changed while the scan began");
+  for (const VolumeId volume : reply.volumes()) unanswered_volumes_.erase(volume);
+  max_timestamp_ = std::max(max_timestamp_, reply.max_timestamp());
+  if (!status_ || !unanswered_volumes_.empty() || header_.kind() == wire::OwnerScanRequest::KIND_CLOSE)
+    return;
+  header_.set_kind(wire::OwnerScanRequest::KIND_CLOSE);
+  header_.set_instance(max_timestamp_);
+  start_round();
+}
+
+void OwnerSnapshotOpener::tick() {
+  if (context_.runtime.now() >= resend_time_) send_requests();
+}
+
+Result<bool> OwnerSnapshotOpener::get_progress() const {
+  return status_.map([&] { return unanswered_volumes_.empty(); });
+}
+
+}  // namespace twinstore

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <set>
+
+#include "replication/context.h"
+#include "transaction/scan_request.h"
+#include "transaction/snapshot_set.h"
+
+namespace twinstore {
+
+// Opens an owner snapshot of several volumes in two rounds, each of one message per node: pins it, then
+// closes it at the highest timestamp that they report.
+class OwnerSnapshotOpener {
+ public:
+  OwnerSnapshotOpener(const NodeContext& context, SnapshotId id, const ScanPlan& plan);
+
+  void handle_reply(const wire::OwnerScanReply& reply);
+  void tick();
+
+  // Whether the snapshot is open, or why it cannot be opened; kAborted if an owner has lost it.
+  [[nodiscard]] Result<bool> get_progress() const;
+  [[nodiscard]] uint64_t get_instance() const { return header_.instance(); }
+
+ private:
+  void start_round();
+  void send_requests();
+
+  const NodeContext& context_;
+  const std::vector<VolumeId> volumes_;
+  wire::OwnerScanRequest header_;
+  std::set<VolumeId> unanswered_volumes_;
+  Timestamp max_timestamp_ = 0;
+  Time resend_time_{};
+  Result<> status_;
+};
+
+}  // namespace twinstore

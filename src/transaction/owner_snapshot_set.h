@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+
+#include "transaction/hybrid_clock.h"
+#include "transaction/lock_table.h"
+#include "transaction/record_view.h"
+#include "transaction/snapshot_set.h"
+
+namespace twinstore {
+
+// Snapshots of key ranges that only the serving owner has. Nothing is logged, and no write waits for them.
+// They are lost with the owner, and a new one evicts an old one when there are too many.
+//
+// A pin waits for the range's current writers, and then captures its records. A close at T raises the clock
+// above T and waits again. The snapshot is the captured records plus the later commits up to T.
+class OwnerSnapshotSet {
+ public:
+  // It is dropped if the snapshot is, or if the step is repeated before it has finished.
+  using StepCallback = std::function<void(uint64_t)>;
+
+  OwnerSnapshotSet(Runtime& runtime, HybridClock& clock, const LockTable& locks, const RecordView& records)
+      : runtime_(runtime), clock_(clock), locks_(locks), records_(records) {}
+
+  // `done` receives the lowest timestamp at which the snapshot may be closed.
+  void pin(SnapshotId id, const std::string& start_key, const std::string& end_key, StepCallback done);
+  // `done` receives the snapshot's instance, which is `timestamp`, or 0 if the snapshot is lost.
+  void close(SnapshotId id, Timestamp timestamp, StepCallback done);
+  // Pins and closes a snapshot of this volume alone. `done` receives its instance.
+  void open(SnapshotId id, const std::string& start_key, const std::string& end_key, StepCallback done);
+  void set_lease(SnapshotId id, Duration duration);
+  // Null unless the snapshot is open.
+  [[nodiscard]] RecordSnapshot* find_records(SnapshotId id, uint64_t instance);
+
+  // Call when `mutations` become visible to reads, before their locks are released.
+  void record_commit(std::string_view mutations, Timestamp commit_timestamp);
+  // Call after locks may have been released.
+  void advance();
+  void tick();
+
+ private:
+  enum class Stage : uint8_t { kPinning, kPinned, kClosing, kOpen };
+
+  struct Snapshot {
+    std::string start_key;
+    std::string end_key;
+    bool closes_itself = false;
+    Stage stage = Stage::kPinning;
+    HolderWatch writers;
+    StepCallback done;
+    std::unique_ptr<RecordSnapshot> records;
+    // The pin's until the close.
+    Timestamp timestamp = 0;
+    uint64_t instance = 0;
+    // The mutations that became visible between the pin and the close, if any of them is in the range.
+    std::vector<std::pair<std::shared_ptr<const std::string>, Timestamp>> commits;
+    Time expiry{};
+    // A second page has been read.
+    bool is_continued = false;
+
+    [[nodiscard]] bool is_in_range(const RecordOperation& mutation) const {
+      return start_key <= mutation.key && mutation.key < end_key;
+    }
+    void apply_commit(const RecordOperationList& mutations, Timestamp commit_timestamp) const;
+  };
+
+  Snapshot& add_snapshot(SnapshotId id, const std::string& start_key, const std::string& end_key);
+  void evict_snapshot();
+  void start_close(Snapshot& snapshot, Timestamp timestamp);
+  void advance_snapshot(Snapshot& snapshot);
+
+  Runtime& runtime_;
+  HybridClock& clock_;
+  const LockTable& locks_;
+  const RecordView& records_;
+  std::map<SnapshotId, Snapshot> snapshots_;
+  // Includes every snapshot that is not open yet.
+  std::vector<SnapshotId> opening_ids_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,144 @@
+// Counters' searches: scans that read an owner snapshot.
+#include <gmock/gmock.h>
+
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+using testing::ElementsAre;
+
+// The parameter is the prefix: a tagged one reads one volume, and the other 24.
+class OwnerScanTest : public ScenarioTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    start_cluster({.copies_per_site = 1,
+                   .keyspaces = {{"north", kNorth, 24}, {"south", kSouth, 1}, {"state", std::nullopt, 1}},
+                   .scrub_interval = 2400h});
+    for (const char* name : {"a", "b", "c", "d"}) ASSERT_TRUE(put_text("old", GetParam() + name));
+    client = &get_cluster().add_client(kSouth);
+  }
+
+  static v1::ScanRequest make_request(const std::string& page_token = "") {
+    v1::ScanRequest request;
+    request.set_prefix(GetParam());
+    request.set_limit(2);
+    request.set_page_token(page_token);
+    return request;
+  }
+
+  Result<v1::ScanResponse> send_request(const v1::ScanRequest& request,
+                                        WorkClass priority = WorkClass::kCounter) {
+    return get_scenario().wait_for_call<v1::ScanResponse>(
+        [&](auto done) { client->scan(request, {.priority = priority, .timeout = 10s}, std::move(done)); });
+  }
+
+  std::string read_first_page() { return send_request(make_request()).value().next_page_token(); }
+
+  std::vector<std::string> read_texts(const std::string& page_token) {
+    const v1::ScanResponse page = send_request(make_request(page_token)).value();
+    std::vector<std::string> texts;
+    for (const v1::Record& record : page.records()) texts.push_back(record.value().text());
+    return texts;
+  }
+
+  Client* client = nullptr;
+};
+
+TEST_P(OwnerScanTest, FirstPageSendsMessagesPerNodeAndLogsNothing) {
+  run_for(10s);
+  const auto step_count = count_messages([](const Message& message) {
+    return message.has_snapshot_step() || message.has_scan_read() || message.has_snapshot_lease();
+  });
+  const auto request_count =
+      count_messages([](const Message& message) { return message.has_owner_scan_request(); });
+  EXPECT_NE(read_first_page(), "");
+  EXPECT_EQ(*step_count, 0);
+  // Three rounds to North's three nodes, and at most one refill for each record returned.
+  EXPECT_THAT(*request_count, testing::AllOf(testing::Ge(1), testing::Le(3 * 3 + 2)));
+}
+
+TEST_P(OwnerScanTest, AbandonedFirstPagesRefuseNothing) {
+  for (int index = 0; index < 300; ++index) ASSERT_NE(read_first_page(), "");
+  v1::ScanRequest backup = make_request();
+  backup.set_partition_count(1);
+  EXPECT_TRUE(send_request(backup, WorkClass::kReport));
+}
+
+TEST_P(OwnerScanTest, LaterPageShowsTheSnapshotOfTheFirst) {
+  const std::string page_token = read_first_page();
+  for (const char* name : {"a", "c"}) ASSERT_TRUE(put_text("new", GetParam() + name));
+  run_for(55s);
+  EXPECT_THAT(read_texts(page_token), ElementsAre("old", "old"));
+}
+
+TEST_P(OwnerScanTest, ContinuedScanOutlastsAnyNumberOfFirstPages) {
+  v1::ScanRequest request = make_request(read_first_page());
+  request.set_limit(1);
+  const std::string page_token = send_request(request).value().next_page_token();
+  for (const char* name : {"a", "d"}) ASSERT_TRUE(put_text("new", GetParam() + name));
+  // By then the coordinator has dropped what it had read ahead.
+  run_for(11s);
+  for (int index = 0; index < 300; ++index) read_first_page();
+  EXPECT_THAT(read_texts(page_token), ElementsAre("old"));
+}
+
+TEST_P(OwnerScanTest, EvictedScanContinuesIfItsEarlierPagesAreUnchanged) {
+  const std::string page_token = read_first_page();
+  ASSERT_TRUE(put_text("new", GetParam() + "c"));
+  for (int index = 0; index < 200; ++index) read_first_page();
+  EXPECT_THAT(read_texts(page_token), ElementsAre("new", "old"));
+}
+
+TEST_P(OwnerScanTest, FailoverAbortsOnlyAScanWhoseEarlierPagesHaveChanged) {
+  const std::string changed_token = read_first_page();
+  ASSERT_TRUE(put_text("new", GetParam() + "b"));
+  const std::string unchanged_token = read_first_page();
+  cut_power(get_cluster().list_peers(kNorth));
+  get_scenario().require_progress(kFailoverTimeout);
+  EXPECT_EQ(send_request(make_request(changed_token)).error().code, ErrorCode::kAborted);
+  EXPECT_THAT(read_texts(unchanged_token), ElementsAre("old", "old"));
+}
+
+TEST_P(OwnerScanTest, TokenExpiresAMinuteAfterItsPage) {
+  const std::string page_token = read_first_page();
+  run_for(70s);
+  EXPECT_EQ(send_request(make_request(page_token)).error().code, ErrorCode::kAborted);
+}
+
+TEST_P(OwnerScanTest, ReleaseDropsTheSnapshot) {
+  v1::ScanRequest request = make_request(read_first_page());
+  request.set_release_snapshot(true);
+  EXPECT_TRUE(send_request(request).value().records().empty());
+  ASSERT_TRUE(put_text("new", GetParam() + "a"));
+  EXPECT_EQ(send_request(make_request(request.page_token())).error().code, ErrorCode::kAborted);
+}
+
+TEST_P(OwnerScanTest, SinglePageNamesTheNextKeyAndLogsNothingAtAnyPriority) {
+  const auto step_count = count_messages([](const Message& message) { return message.has_snapshot_step(); });
+  v1::ScanRequest request = make_request();
+  request.set_single_page(true);
+  const v1::ScanResponse first = send_request(request, WorkClass::kBatch).value();
+  EXPECT_EQ(first.next_page_token(), "");
+  EXPECT_EQ(first.next_start_key(), GetParam() + "c");
+  request.set_start_key(first.next_start_key());
+  const v1::ScanResponse second = send_request(request, WorkClass::kReport).value();
+  EXPECT_EQ(second.records_size(), 2);
+  EXPECT_EQ(second.next_start_key(), "");
+  EXPECT_EQ(*step_count, 0);
+}
+
+TEST_P(OwnerScanTest, PageHoldsAnAcknowledgedWriteWhoseDecisionIsDelayed) {
+  const FaultId hold = hold_messages(Message::kDecision);
+  v1::CommitRequest request = make_put("delayed", GetParam() + "a", "new");
+  add_put(request, "south/x", "new");
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(request, 4))));
+  EXPECT_THAT(read_texts(""), ElementsAre("new", "old"));
+  get_network().remove_fault(hold);
+}
+
+INSTANTIATE_TEST_SUITE_P(Prefixes, OwnerScanTest, testing::Values("north/{tag}/", "north/name/"),
+                         [](const auto& test) { return test.index == 0 ? "Tagged" : "Untagged"; });
+
+}  // namespace
+}  // namespace twinstore::sim
