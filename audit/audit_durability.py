@@ -109,7 +109,7 @@ def damage_single_files(lab: Lab) -> None:
     for _ in range(DAMAGE_COUNT):
         directory, is_stopped = lab.directory / "disks" / node / choose(["d01", "d02"]), lab.random.random() < 0.6
         pattern = choose(
-            ["manifest", "cells/MANIFEST-*", "cells/CURRENT", *["log/*.segment", "cells/*.sst", "cells/*.blob"] * 3]
+            ["manifest", "cells/MANIFEST-*", "cells/CURRENT", *["log/*.segment", "cells/*.sst", "cells/values/*.values"] * 3]
         )
         fault = lab.hold_fault(choose(["kill", "power-loss"]), f"node:{node}", duration_s=0.3)
         # A running node may delete the file first.

@@ -275,6 +275,19 @@ void SimulatedStore::read(CellSpace space, std::string key, WorkClass work_class
   run_read([this, space, key = std::move(key)] { return visible_cells_.read(space, key); }, std::move(done));
 }
 
+bool SimulatedStore::try_read_head(CellSpace space, std::string_view key, std::optional<CellHead>& head) {
+  CellValue value;
+  const bool is_cached = try_read(space, key, value);
+  head = find_cell_head(value);
+  return is_cached;
+}
+
+void SimulatedStore::read_head(CellSpace space, std::string key, WorkClass work_class,
+                               std::function<void(std::optional<CellHead>)> done) {
+  read(space, std::move(key), work_class,
+       [done = std::move(done)](const CellValue& value) { done(find_cell_head(value)); });
+}
+
 void SimulatedStore::scan(CellScan scan, WorkClass /*work_class*/, std::function<void(CellPage)> done) {
   if (scan.max_bytes != SIZE_MAX) scan.max_bytes = std::min(scan.max_bytes, options_.max_page_bytes);
   run_read(

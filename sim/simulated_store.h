@@ -32,6 +32,9 @@ class SimulatedStore final : public DiskStore {
   bool try_read(CellSpace space, std::string_view key, CellValue& value) override;
   void read(CellSpace space, std::string key, WorkClass work_class,
             std::function<void(CellValue)> done) override;
+  bool try_read_head(CellSpace space, std::string_view key, std::optional<CellHead>& head) override;
+  void read_head(CellSpace space, std::string key, WorkClass work_class,
+                 std::function<void(std::optional<CellHead>)> done) override;
   void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) override;
   void remove_volume(VolumeId volume) override;
 

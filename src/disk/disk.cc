@@ -41,6 +41,8 @@ int get_open_flags(FileAccess access) {
       return O_WRONLY | O_CREAT | O_TRUNC;
     case FileAccess::kCreateDirect:
       return O_WRONLY | O_CREAT | O_TRUNC | O_DIRECT;
+    case FileAccess::kUpdate:
+      return O_WRONLY;
     case FileAccess::kUpdateDirect:
       return O_RDWR | O_DIRECT | O_DSYNC;
     case FileAccess::kDirectory:
@@ -49,10 +51,20 @@ int get_open_flags(FileAccess access) {
   return O_RDONLY | O_DIRECTORY;
 }
 
+int64_t get_hole_bytes(const struct stat& attributes) {
+  return std::max<int64_t>(0, attributes.st_size - (attributes.st_blocks * S_BLKSIZE));
+}
+
+int64_t get_used_size(const std::string& path, const struct stat& attributes) {
+  return attributes.st_size - (path.ends_with(kSparseFileExtension) ? get_hole_bytes(attributes) : 0);
+}
+
+// Without the holes.
 int64_t get_size_or_zero(const fs::path& path) {
-  std::error_code error;
-  const uint64_t size = fs::file_size(path, error);
-  return error ? 0 : static_cast<int64_t>(size);
+  struct stat attributes{};
+  return ::stat(path.c_str(), &attributes) == 0 && S_ISREG(attributes.st_mode)
+             ? get_used_size(path, attributes)
+             : 0;
 }
 
 }  // namespace
@@ -178,6 +190,25 @@ Result<> DiskFile::write_back(uint64_t offset, uint64_t size) {
   });
 }
 
+void DiskFile::evict_pages(uint64_t offset, uint64_t size) const {
+  ::posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
+}
+
+Result<> DiskFile::punch_hole(ByteRange range) {
+  return disk_.scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+    struct stat before{};
+    struct stat after{};
+    if (::fstat(descriptor_, &before) != 0 ||
+        ::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(range.offset),
+                    static_cast<off_t>(range.size)) != 0 ||
+        ::fstat(descriptor_, &after) != 0) {
+      return errno == EOPNOTSUPP ? Result<>() : make_io_error("punch a hole into", path_);
+    }
+    disk_.used_bytes_ -= get_hole_bytes(after) - get_hole_bytes(before);
+    return {};
+  });
+}
+
 Result<> DiskFile::sync() {
   TWINSTORE_TRY_IO(write_back_result_);
   TWINSTORE_TRY_IO(disk_.scheduler_.perform(IoKind::kSync, 0, [&]() -> Result<> {
@@ -288,6 +319,22 @@ Result<> Disk::rename_file(const std::string& source, const std::string& target)
 Result<> Disk::link_file(const std::string& source, const std::string& target) {
   return access_metadata("link", source,
                          [&](std::error_code& error) { fs::create_hard_link(source, target, error); });
+}
+
+Result<> Disk::punch_holes(const std::string& path, std::span<const ByteRange> ranges) {
+  const auto file = open_file(path, FileAccess::kUpdate);
+  TWINSTORE_TRY_IO(file);
+  for (const ByteRange& range : ranges) TWINSTORE_TRY_IO((*file)->punch_hole(range));
+  return {};
+}
+
+Result<FileSize> Disk::measure_file(const std::string& path) {
+  struct stat attributes{};
+  TWINSTORE_TRY_IO(access_metadata("measure", path, [&](std::error_code& error) {
+    if (::stat(path.c_str(), &attributes) != 0) error.assign(errno, std::generic_category());
+  }));
+  return FileSize{static_cast<uint64_t>(attributes.st_size),
+                  static_cast<uint64_t>(get_used_size(path, attributes))};
 }
 
 Result<bool> Disk::has_path(const std::string& path) {

@@ -28,9 +28,25 @@ enum class FileAccess : uint8_t {
   // Creates or truncates the file, for append().
   kCreate,
   kCreateDirect,
+  // An existing file, for append().
+  kUpdate,
   // An existing file, for read() and write_synced().
   kUpdateDirect,
   kDirectory,
+};
+
+// Only files with this extension may have holes.
+inline constexpr std::string_view kSparseFileExtension = ".values";
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+struct FileSize {
+  uint64_t logical_bytes = 0;
+  // Without the holes.
+  uint64_t used_bytes = 0;
 };
 
 class Disk;
@@ -52,11 +68,16 @@ class DiskFile {
   // Waits until the device has the range, so that little background data is queued ahead of a log write.
   // The range is not durable yet.
   Result<> write_back(uint64_t offset, uint64_t size);
+  // Drops a range that the device has from the page cache.
+  void evict_pages(uint64_t offset, uint64_t size) const;
   Result<> sync();
   // The data is durable on return.
   Result<> write_synced(uint64_t offset, std::string_view data);
   // Excludes other processes until the file is closed; fails if one holds the lock.
   Result<> lock_exclusively();
+
+  // Frees the blocks of `range`, which then reads as zeros. Does nothing if the file system cannot.
+  Result<> punch_hole(ByteRange range);
 
   // The size when the file was opened, plus this object's writes.
   [[nodiscard]] uint64_t get_size() const { return size_; }
@@ -92,6 +113,8 @@ class Disk {
   Result<> remove_file(const std::string& path);
   Result<> rename_file(const std::string& source, const std::string& target);
   Result<> link_file(const std::string& source, const std::string& target);
+  Result<> punch_holes(const std::string& path, std::span<const ByteRange> ranges);
+  Result<FileSize> measure_file(const std::string& path);
   Result<bool> has_path(const std::string& path);
   // Atomic, and durable on return.
   Result<> replace_file(const std::filesystem::path& path, std::string_view contents);

@@ -168,9 +168,9 @@ void run_with_niceness(int increment, const Task& job) {
 
 class DiskEnv final : public rocksdb::EnvWrapper {
  public:
-  DiskEnv(Disk& disk, const std::shared_ptr<ThreadPool>& pool, std::function<double()> get_compaction_debt)
+  DiskEnv(Disk& disk, const std::shared_ptr<ThreadPool>& pool, JobHooks hooks)
       : EnvWrapper(rocksdb::NewCompositeEnv(std::make_shared<DiskFileSystem>(disk))),
-        get_compaction_debt_(std::move(get_compaction_debt)),
+        hooks_(std::move(hooks)),
         flush_queue_(pool, 1),
         compaction_queue_(pool, 1) {
     // RocksDB reads this member, which EnvWrapper leaves pointing at an adapter of the wrapper itself.
@@ -184,12 +184,12 @@ class DiskEnv final : public rocksdb::EnvWrapper {
   [[nodiscard]] const char* Name() const override { return "TwinstoreEnv"; }
 
   void Schedule(void (*function)(void*), void* argument, Priority priority, void*, void (*)(void*)) override {
-    const auto job = [=] { function(argument); };
+    const auto job = [=, this] { hooks_.run_job([=] { function(argument); }); };
     if (priority == HIGH) {
       flush_queue_.submit(WorkClass::kBatch, [job] { run_with_niceness(kFlushNiceness, job); });
     } else {
       compaction_queue_.submit(WorkClass::kResync, [this, job] {
-        const bool is_urgent = get_compaction_debt_() >= kUrgentCompactionDebt;
+        const bool is_urgent = hooks_.get_compaction_debt() >= kUrgentCompactionDebt;
         run_with_niceness(is_urgent ? kUrgentCompactionNiceness : kCompactionNiceness, job);
       });
     }
@@ -200,7 +200,7 @@ class DiskEnv final : public rocksdb::EnvWrapper {
   void IncBackgroundThreadsIfNeeded(int, Priority) override {}
 
  private:
-  const std::function<double()> get_compaction_debt_;
+  const JobHooks hooks_;
   WorkQueue flush_queue_;
   WorkQueue compaction_queue_;
 };
@@ -210,8 +210,8 @@ class DiskEnv final : public rocksdb::EnvWrapper {
 void disable_perf_counters() { rocksdb::SetPerfLevel(rocksdb::kDisable); }
 
 std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool,
-                                                 std::function<double()> get_compaction_debt) {
-  return std::make_unique<DiskEnv>(disk, pool, std::move(get_compaction_debt));
+                                                 JobHooks hooks) {
+  return std::make_unique<DiskEnv>(disk, pool, std::move(hooks));
 }
 
 }  // namespace twinstore

@@ -11,11 +11,18 @@ class Env;
 
 namespace twinstore {
 
+// Both are called from any thread.
+struct JobHooks {
+  // Returns the backlog of compactions as a fraction of the one that stalls writes.
+  std::function<double()> get_compaction_debt;
+  // Runs a flush or compaction, on the thread of low priority that calls it.
+  std::function<void(const Task&)> run_job = [](const Task& job) { job(); };
+};
+
 // An environment for one RocksDB instance. Its file I/O goes through `disk`, and it runs one flush and
-// one compaction at a time on `pool`. Its destructor waits for those jobs. `get_compaction_debt` is
-// thread-safe, and returns the backlog of compactions as a fraction of the one that stalls writes.
+// one compaction at a time on `pool`. Its destructor waits for those jobs.
 std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_ptr<ThreadPool>& pool,
-                                                 std::function<double()> get_compaction_debt);
+                                                 JobHooks hooks);
 
 // Applies to the calling thread. By default RocksDB counts every key comparison in thread-local storage.
 void disable_perf_counters();

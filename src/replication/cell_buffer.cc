@@ -9,29 +9,49 @@ void CellBuffer::put(std::string key, CellValue value) {
   buffered_.insert_or_assign(std::move(key), std::move(value));
 }
 
-bool CellBuffer::try_read(std::string_view key, CellValue& value) {
+const CellValue* CellBuffer::find_recent_write(std::string_view key) const {
   const auto find_in = [&](const CellMap& cells) {
     const auto found = cells.find(absl::string_view(key.data(), key.size()));
-    if (found != cells.end()) value = found->second;
-    return found != cells.end();
+    return found == cells.end() ? nullptr : &found->second;
   };
-  if (find_in(buffered_)) return true;
-  for (auto batch = writing_.rbegin(); batch != writing_.rend(); ++batch) {
-    if (find_in(**batch)) return true;
-  }
-  return store_.try_read(space_, key, value);
+  const CellValue* value = find_in(buffered_);
+  for (auto batch = writing_.rbegin(); value == nullptr && batch != writing_.rend(); ++batch)
+    value = find_in(**batch);
+  return value;
+}
+
+bool CellBuffer::try_read(std::string_view key, CellValue& value) {
+  const CellValue* recent = find_recent_write(key);
+  if (recent == nullptr) return store_.try_read(space_, key, value);
+  value = *recent;
+  return true;
+}
+
+bool CellBuffer::try_read_head(std::string_view key, std::optional<CellHead>& head) {
+  const CellValue* recent = find_recent_write(key);
+  if (recent == nullptr) return store_.try_read_head(space_, key, head);
+  head = find_cell_head(*recent);
+  return true;
 }
 
 void CellBuffer::start_reads() {
   constexpr int kMaxActiveReadCount = 16;
+  const auto bind_completion = [this](auto& done) {
+    return lifetime_.bind([this, done = std::move(done)](auto result) {
+      --active_read_count_;
+      start_reads();
+      done(std::move(result));
+    });
+  };
   for (; active_read_count_ < kMaxActiveReadCount && !waiting_reads_.empty(); ++active_read_count_) {
-    auto read = waiting_reads_.extract(waiting_reads_.begin());
-    store_.read(space_, std::move(read.mapped().first), read.key(),
-                lifetime_.bind([this, done = std::move(read.mapped().second)](CellValue value) {
-                  --active_read_count_;
-                  start_reads();
-                  done(std::move(value));
-                }));
+    auto item = waiting_reads_.extract(waiting_reads_.begin());
+    WaitingRead& read = item.mapped();
+    if (auto* done = std::get_if<ValueCallback>(&read.done)) {
+      store_.read(space_, std::move(read.key), item.key(), bind_completion(*done));
+    } else {
+      store_.read_head(space_, std::move(read.key), item.key(),
+                       bind_completion(std::get<HeadCallback>(read.done)));
+    }
   }
 }
 

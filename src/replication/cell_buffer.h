@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <variant>
 
 #include "storage/disk_store.h"
 
@@ -21,7 +22,19 @@ class CellBuffer {
     if (try_read(key, value)) {
       done(std::move(value));
     } else {
-      waiting_reads_.emplace(work_class, std::pair(std::string(key), std::move(done)));
+      waiting_reads_.emplace(work_class, WaitingRead{std::string(key), ValueCallback(std::move(done))});
+      start_reads();
+    }
+  }
+
+  // Like read(), at a cost that does not depend on the cell's size. `done` takes a std::optional<CellHead>.
+  template <typename Callback>
+  void read_head(std::string_view key, WorkClass work_class, Callback done) {
+    std::optional<CellHead> head;
+    if (try_read_head(key, head)) {
+      done(head);
+    } else {
+      waiting_reads_.emplace(work_class, WaitingRead{std::string(key), HeadCallback(std::move(done))});
       start_reads();
     }
   }
@@ -43,7 +56,18 @@ class CellBuffer {
   [[nodiscard]] size_t get_unfinished_write_count() const { return writing_.size(); }
 
  private:
+  using ValueCallback = std::function<void(CellValue)>;
+  using HeadCallback = std::function<void(std::optional<CellHead>)>;
+
+  struct WaitingRead {
+    std::string key;
+    std::variant<ValueCallback, HeadCallback> done;
+  };
+
+  // Null unless the key has a write that the store does not show yet.
+  [[nodiscard]] const CellValue* find_recent_write(std::string_view key) const;
   bool try_read(std::string_view key, CellValue& value);
+  bool try_read_head(std::string_view key, std::optional<CellHead>& head);
 
   void start_reads();
 
@@ -55,7 +79,7 @@ class CellBuffer {
   // Batches that the store has not made visible yet, oldest first.
   std::deque<std::shared_ptr<const CellMap>> writing_;
   // Few reads go to the store at a time, which bounds the memory of their values.
-  std::multimap<WorkClass, std::pair<std::string, std::function<void(CellValue)>>> waiting_reads_;
+  std::multimap<WorkClass, WaitingRead> waiting_reads_;
   int active_read_count_ = 0;
   Lifetime lifetime_;
 };

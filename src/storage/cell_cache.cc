@@ -7,12 +7,10 @@
 #include <cstring>
 
 #include "storage/encoding.h"
+#include "storage/value_reference.h"
 
 namespace twinstore {
 namespace {
-
-// A larger value would displace many records, and its transfer costs more than its look-up.
-constexpr size_t kMaxValueBytes = 8 << 10;
 
 // Longer than 16 bytes, which is the size of the keys of RocksDB's blocks.
 class CacheKey {
@@ -68,7 +66,7 @@ std::optional<std::string> CellCache::find_cell(SpaceVersion version, std::strin
 
 void CellCache::insert_read_result(CellSpace space, SpaceVersion version, std::string_view key,
                                    std::string_view value) {
-  if (!is_cacheable_key(key) || value.size() > kMaxValueBytes) return;
+  if (!is_cacheable_key(key) || value.size() >= kMinLargeValueBytes) return;
   const std::lock_guard lock(mutex_);
   const auto current = versions_.find({space.volume, space.generation});
   if (current != versions_.end() && current->second == version)
@@ -86,7 +84,7 @@ void CellCache::apply_batch(const StoreBatch& batch) {
   lock.unlock();
   for (const auto& [key, value] : *batch.cells) {
     if (!is_cacheable_key(key)) continue;
-    if (value && value->size() <= kMaxValueBytes) {
+    if (value && !is_large_value(key, *value)) {
       insert_entry(*cache_, {space_id, key}, *value);
     } else {
       cache_->Erase(CacheKey(space_id, key).get_slice());

@@ -13,7 +13,7 @@ namespace twinstore {
 
 // Single cells of one database, kept in the node's block cache. A hit costs one hash look-up, where a
 // RocksDB read searches every memtable and level. Writes fill it only for generations that serve reads,
-// so a copy that is not an owner pays nothing. Thread-safe.
+// so a copy that is not an owner pays nothing. Of a large value it holds at most the reference. Thread-safe.
 class CellCache {
  public:
   // Identifies the contents of one generation between two writes.

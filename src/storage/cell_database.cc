@@ -5,112 +5,47 @@
 #include <algorithm>
 
 #include "disk/rocksdb_env.h"
-#include "storage/blob_collector.h"
+#include "storage/cell_batch.h"
 #include "storage/cell_cache.h"
 #include "storage/cell_iterator.h"
 #include "storage/compaction_monitor.h"
 #include "storage/disk_layout.h"
-#include "storage/encoding.h"
+#include "storage/mutex_monitor.h"
 #include "storage/rocksdb_options.h"
 
 namespace twinstore {
 namespace {
 
-constexpr char kHeaderKeyTag = 'h';
-// Follows all tags.
-constexpr const char* kEndKey = "\xff";
 constexpr int kReadOnlyOpenFileCount = 256;
-constexpr size_t kCopyBatchBytes = size_t{1} << 20;
+// Large values fill no memtable. A flush after this many bytes of them bounds the log's replay after a crash.
+constexpr uint64_t kMaxBypassedBytes = uint64_t{128} << 20;
 
-std::string encode_volume_key(char tag, VolumeId volume) {
-  std::string key(1, tag);
-  append_integer(key, volume);
-  return key;
+std::optional<CellHead> find_stored_head(std::string_view key, const CellValue& stored) {
+  const auto reference = stored ? find_reference(key, *stored) : std::nullopt;
+  return reference ? reference->head : find_cell_head(stored);
 }
 
-std::string encode_cell_key(CellSpace space, std::string_view key) {
-  std::string result = encode_volume_key(kCellKeyTag, space.volume);
-  append_integer(result, space.generation);
-  return result.append(key);
+VolumeHeader decode_header(std::string_view value) {
+  ByteReader reader(value);
+  return {.applied_index = reader.read_integer<LogIndex>(), .header = std::string(reader.get_remainder())};
 }
 
-// The first key after all keys with `prefix`, whose first byte is a tag.
-std::string get_prefix_end(std::string prefix) {
-  while (prefix.back() == '\xff') prefix.pop_back();
-  prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
-  return prefix;
+uint64_t read_property(rocksdb::DB& database, const std::string& name) {
+  uint64_t value = 0;
+  database.GetIntProperty(name, &value);
+  return value;
 }
 
-Result<> convert_status(const rocksdb::Status& status) {
-  if (status.ok()) return {};
-  const bool is_data_lost = status.IsCorruption() || status.IsPathNotFound();
-  return make_error(is_data_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable, "RocksDB: {}",
-                    status.ToString());
-}
-
-// Builds one atomic write. Only the last header of each volume is written.
-class BatchBuilder {
- public:
-  void operator()(const StoreBatch& batch) {
-    if (batch.dropped_generation) {
-      delete_prefix(encode_cell_key({batch.space.volume, *batch.dropped_generation}, {}));
-    }
-    headers_[batch.space.volume] = &batch;
-    if (!batch.cells) return;
-    std::string encoded_key = encode_cell_key(batch.space, {});
-    // The memtable inserts ascending keys faster.
-    std::vector<std::pair<std::string_view, const CellValue*>> cells;
-    cells.reserve(batch.cells->size());
-    for (const auto& [key, value] : *batch.cells) cells.emplace_back(key, &value);
-    std::ranges::sort(cells);
-    for (const auto& [key, value] : cells) {
-      encoded_key.replace(kCellKeyPrefixBytes, std::string::npos, key);
-      TWINSTORE_CHECK((*value ? batch_.Put(encoded_key, **value) : batch_.Delete(encoded_key)).ok());
-    }
+// The generations that have entries in the value index, deleted or not.
+Result<std::vector<CellSpace>> list_indexed_spaces(rocksdb::DB& database) {
+  std::vector<CellSpace> spaces;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(create_iterator_options()));
+  for (iterator->Seek({&kValueIndexTag, 1}); iterator->Valid() && iterator->key()[0] == kValueIndexTag;) {
+    spaces.push_back(decode_space(iterator->key().ToStringView()));
+    iterator->Seek(get_space_range(kValueIndexTag, spaces.back()).end);
   }
-
-  void operator()(const VolumeRemoval& removal) {
-    delete_prefix(encode_volume_key(kCellKeyTag, removal.volume));
-    TWINSTORE_CHECK(batch_.Delete(encode_volume_key(kHeaderKeyTag, removal.volume)).ok());
-    headers_.erase(removal.volume);
-  }
-
-  [[nodiscard]] const std::vector<EncodedKeyRange>& get_deleted_ranges() const { return deleted_ranges_; }
-
-  rocksdb::WriteBatch& finish() {
-    for (const auto& [volume, batch] : headers_) {
-      std::string value;
-      append_integer(value, batch->applied_index);
-      TWINSTORE_CHECK(batch_.Put(encode_volume_key(kHeaderKeyTag, volume), value + batch->header).ok());
-    }
-    return batch_;
-  }
-
- private:
-  void delete_prefix(const std::string& prefix) {
-    // A longer key would get an insert hint; see create_rocksdb_options().
-    TWINSTORE_CHECK(prefix.size() <= kCellKeyPrefixBytes);
-    deleted_ranges_.push_back({prefix, get_prefix_end(prefix)});
-    TWINSTORE_CHECK(batch_.DeleteRange(prefix, deleted_ranges_.back().end).ok());
-  }
-
-  rocksdb::WriteBatch batch_;
-  std::vector<EncodedKeyRange> deleted_ranges_;
-  std::map<VolumeId, const StoreBatch*> headers_;
-};
-
-// RocksDB does not know a range's share of the blob files, so it is taken to be its share of the tables.
-uint64_t estimate_size(rocksdb::DB& database, const rocksdb::Range& range) {
-  rocksdb::ColumnFamilyMetaData metadata;
-  database.GetColumnFamilyMetaData(&metadata);
-  uint64_t table_bytes = 0;
-  uint64_t memtable_bytes = 0;
-  uint64_t memtable_count = 0;
-  database.GetApproximateMemTableStats(range, &memtable_count, &memtable_bytes);
-  if (metadata.size == 0 || !database.GetApproximateSizes(&range, 1, &table_bytes).ok())
-    return memtable_bytes;
-  const double blob_ratio = static_cast<double>(metadata.blob_file_size) / static_cast<double>(metadata.size);
-  return memtable_bytes + static_cast<uint64_t>(static_cast<double>(table_bytes) * (1 + blob_ratio));
+  TWINSTORE_TRY_IO(convert_status(iterator->status()));
+  return spaces;
 }
 
 }  // namespace
@@ -119,7 +54,8 @@ CellDatabase::CellDatabase(Disk& disk, std::string directory, CellDatabaseOption
     : disk_(disk),
       directory_(std::move(directory)),
       options_(std::move(options)),
-      expiry_filter_(create_expiry_filter(expiry_timestamp_)) {}
+      expiry_filter_(create_expiry_filter(expiry_timestamp_)),
+      values_(disk, directory_ + "/values") {}
 
 CellDatabase::~CellDatabase() { close(); }
 
@@ -132,8 +68,11 @@ Result<> CellDatabase::open(CellOpenMode mode) {
     return make_error(ErrorCode::kDataLoss, "{}", current.error().message);
   }
   compaction_monitor_ = std::make_shared<CompactionMonitor>();
-  env_ = create_rocksdb_env(disk_, options_.pool,
-                            [monitor = compaction_monitor_] { return monitor->get_debt(); });
+  mutex_monitor_ = std::make_shared<MutexMonitor>();
+  env_ = create_rocksdb_env(
+      disk_, options_.pool,
+      {.get_compaction_debt = [monitor = compaction_monitor_] { return monitor->get_debt(); },
+       .run_job = [monitor = mutex_monitor_](const Task& job) { monitor->run_as_holder(job); }});
   rocksdb::Options options =
       create_rocksdb_options(directory_, options_, [this](const rocksdb::Status& status) {
         if (const Result<> result = check_status(status); !result)
@@ -141,11 +80,10 @@ Result<> CellDatabase::open(CellOpenMode mode) {
       });
   options.env = env_.get();
   options.compaction_filter = expiry_filter_.get();
-  blob_collector_ = std::make_shared<BlobCollector>();
   tombstones_ = std::make_unique<MemtableTombstones>();
   cell_cache_ = std::make_unique<CellCache>(options_.block_cache);
-  options.listeners.push_back(blob_collector_);
   options.listeners.push_back(compaction_monitor_);
+  options.listeners.push_back(mutex_monitor_);
   options.create_if_missing = mode == CellOpenMode::kCreate;
   if (mode == CellOpenMode::kReadOnly) {
     // Files are opened on demand, and a damaged one fails only the reads that need it.
@@ -159,104 +97,71 @@ Result<> CellDatabase::open(CellOpenMode mode) {
                                      ? rocksdb::DB::OpenForReadOnly(options, directory_, &database)
                                      : rocksdb::DB::Open(options, directory_, &database);
   database_.reset(database);
-  return convert_status(status);
+  TWINSTORE_TRY_IO(convert_status(status));
+  return load_state(mode);
+}
+
+Result<> CellDatabase::load_state(CellOpenMode mode) {
+  const Result<std::vector<CellSpace>> indexed_spaces = list_indexed_spaces(*database_);
+  // A read-only database serves what is undamaged.
+  if (mode == CellOpenMode::kReadOnly) return values_.load(indexed_spaces.value_or(std::vector<CellSpace>()));
+  TWINSTORE_TRY_IO(indexed_spaces);
+  TWINSTORE_TRY_IO(disk_.create_directory(values_.get_directory().path));
+  TWINSTORE_TRY_IO(values_.load(*indexed_spaces));
+
+  deletion_counts_.clear();
+  CellIterator iterator = create_iterator(get_prefix_range({kDeletionCountTag}));
+  for (; iterator.is_valid(); iterator.advance()) {
+    deletion_counts_[std::string(iterator.get_key().substr(1))] =
+        ByteReader(iterator.get_value()).read_integer<uint64_t>();
+  }
+  TWINSTORE_TRY_IO(convert_status(iterator.get_status()));
+
+  needs_migration_marker_ = get_sequence() == 0;
+  std::string marker;
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;
+  const rocksdb::Status status = database_->Get(options, {&kMigratedTag, 1}, &marker);
+  is_migrated_ = status.ok() || needs_migration_marker_;
+  return status.IsNotFound() ? Result<>() : convert_status(status);
 }
 
 void CellDatabase::close() {
   {
     const std::lock_guard lock(snapshot_mutex_);
-    for (const rocksdb::Snapshot* snapshot : std::exchange(snapshots_, {}))
-      database_->ReleaseSnapshot(snapshot);
+    for (const auto& [snapshot, pin] : std::exchange(snapshots_, {})) database_->ReleaseSnapshot(snapshot);
   }
   database_.reset();
   env_.reset();
 }
 
-Result<> CellDatabase::verify_checksums() {
-  for (const CellFile& file : list_files()) {
-    const Result<> result = verify_file_checksum(disk_, file);
-    if (!result && result.error().code == ErrorCode::kNotFound) {
-      return make_error(ErrorCode::kDataLoss, "{}", result.error().message);
-    }
-    TWINSTORE_TRY_IO(result);
-  }
-  // A block that was damaged in memory, before it was written, has a matching file checksum.
-  TWINSTORE_TRY_IO(convert_status(database_->VerifyChecksum()));
-  // VerifyChecksum() does not read blob files; an iterator does. Deleted cells need not be told apart.
-  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(create_iterator_options()));
-  iterator->SeekToFirst();
-  while (iterator->Valid()) iterator->Next();
-  return convert_status(iterator->status());
-}
-
-std::vector<CellFile> CellDatabase::list_files() {
-  rocksdb::ColumnFamilyMetaData metadata;
-  database_->GetColumnFamilyMetaData(&metadata);
-  std::vector<CellFile> files;
-  const auto add_file = [&](uint64_t number, std::string_view extension, uint64_t size,
-                            std::string checksum) {
-    files.push_back(
-        {number, fmt::format("{}/{:06}.{}", directory_, number, extension), size, std::move(checksum)});
-  };
-  for (const rocksdb::LevelMetaData& level : metadata.levels) {
-    for (const auto& table : level.files) add_file(table.file_number, "sst", table.size, table.file_checksum);
-  }
-  for (const auto& blob : metadata.blob_files) {
-    add_file(blob.blob_file_number, "blob", blob.blob_file_size, blob.checksum_value);
-  }
-  std::ranges::sort(files, {}, &CellFile::number);
-  return files;
-}
-
-Result<> CellDatabase::verify_file(const CellFile& file) {
-  Result<> result = verify_file_checksum(disk_, file);
-  if (result || result.error().code == ErrorCode::kUnavailable) return result;
-  if (result.error().code == ErrorCode::kNotFound &&
-      !std::ranges::binary_search(list_files(), file.number, {}, &CellFile::number)) {
-    return {};
-  }
-  return report_corruption(disk_, directory_, result.error().message);
-}
-
-Result<> CellDatabase::copy_volume(VolumeId volume, CellDatabase& target) {
-  const std::string header_key = encode_volume_key(kHeaderKeyTag, volume);
-  std::string header;
-  const rocksdb::Status status = database_->Get({}, header_key, &header);
-  if (status.IsNotFound()) return {};
-  TWINSTORE_TRY_IO(convert_status(status));
-
-  const std::string prefix = encode_volume_key(kCellKeyTag, volume);
-  CellIterator iterator(*database_, *tombstones_, nullptr, {prefix, get_prefix_end(prefix)});
-  rocksdb::WriteBatch batch;
-  for (; iterator.is_valid(); iterator.advance()) {
-    TWINSTORE_CHECK(batch.Put(iterator.get_key(), iterator.get_value()).ok());
-    if (batch.GetDataSize() < kCopyBatchBytes) continue;
-    TWINSTORE_TRY_IO(target.write_batch(batch));
-    batch.Clear();
-  }
-  TWINSTORE_TRY_IO(convert_status(iterator.get_status()));
-  TWINSTORE_CHECK(batch.Put(header_key, header).ok());
-  return target.write_batch(batch);
-}
-
 Result<std::map<VolumeId, VolumeHeader>> CellDatabase::read_headers() {
   std::map<VolumeId, VolumeHeader> headers;
-  CellIterator iterator(*database_, *tombstones_, nullptr, {encode_volume_key(kHeaderKeyTag, 0), kEndKey});
-  for (; iterator.is_valid(); iterator.advance()) {
-    ByteReader value(iterator.get_value());
-    headers[ByteReader(iterator.get_key().substr(1)).read_integer<VolumeId>()] = {
-        .applied_index = value.read_integer<LogIndex>(), .header = std::string(value.get_remainder())};
-  }
+  CellIterator iterator = create_iterator(get_prefix_range({kHeaderKeyTag}));
+  for (; iterator.is_valid(); iterator.advance())
+    headers[decode_space(iterator.get_key()).volume] = decode_header(iterator.get_value());
   TWINSTORE_TRY_IO(convert_status(iterator.get_status()));
   return headers;
 }
 
+Result<std::optional<VolumeHeader>> CellDatabase::read_header(VolumeId volume) {
+  std::string value;
+  const rocksdb::Status status = database_->Get({}, encode_volume_key(kHeaderKeyTag, volume), &value);
+  if (status.IsNotFound()) return std::nullopt;
+  return convert_status(status).map([&] { return std::optional(decode_header(value)); });
+}
+
 Result<> CellDatabase::write(std::span<const CellMutation> mutations) {
-  BatchBuilder builder;
-  for (const CellMutation& mutation : mutations) std::visit(builder, mutation);
-  for (const EncodedKeyRange& range : builder.get_deleted_ranges())
-    tombstones_->add_range(range, get_sequence() + 1);
-  TWINSTORE_TRY_IO(write_batch(builder.finish()));
+  const std::lock_guard lock(write_mutex_);
+  CellBatch builder(values_, deletion_counts_);
+  for (const CellMutation& mutation : mutations) {
+    if (const auto* batch = std::get_if<StoreBatch>(&mutation)) {
+      TWINSTORE_TRY_IO(builder.add_batch(*batch));
+    } else {
+      builder.remove_volume(std::get<VolumeRemoval>(mutation).volume);
+    }
+  }
+  TWINSTORE_TRY_IO(write_batch(builder));
   for (const CellMutation& mutation : mutations) {
     if (const auto* batch = std::get_if<StoreBatch>(&mutation)) {
       cell_cache_->apply_batch(*batch);
@@ -267,12 +172,28 @@ Result<> CellDatabase::write(std::span<const CellMutation> mutations) {
   return {};
 }
 
-Result<> CellDatabase::write_batch(rocksdb::WriteBatch& batch) {
-  TWINSTORE_TRY_IO(check_status(blob_collector_->apply_cutoff(*database_)));
+Result<> CellDatabase::write_batch(CellBatch& batch) {
+  const Result<rocksdb::WriteBatch*> encoded = batch.finish();
+  TWINSTORE_TRY_IO(encoded);
+  if (std::exchange(needs_migration_marker_, false))
+    TWINSTORE_CHECK((*encoded)->Put({&kMigratedTag, 1}, rocksdb::Slice()).ok());
+  for (const EncodedKeyRange& range : batch.get_deleted_ranges())
+    tombstones_->add_range(range, get_sequence() + 1);
   disable_perf_counters();
   rocksdb::WriteOptions options;
   options.disableWAL = true;
-  return check_status(database_->Write(options, &batch));
+  TWINSTORE_TRY_IO(check_status(database_->Write(options, *encoded)));
+  return add_bypassed_bytes(batch.get_large_value_bytes());
+}
+
+Result<> CellDatabase::add_bypassed_bytes(uint64_t byte_count) {
+  bypassed_bytes_ += byte_count;
+  if (bypassed_bytes_ < kMaxBypassedBytes) return {};
+  bypassed_bytes_ = 0;
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  options.allow_write_stall = true;
+  return check_status(database_->Flush(options));
 }
 
 Result<uint64_t> CellDatabase::flush() {
@@ -284,90 +205,244 @@ Result<uint64_t> CellDatabase::flush() {
   return sequence;
 }
 
-Result<> CellDatabase::compact_range(const CellRange& range) {
-  const auto& [volume, generation] = range;
-  const std::string prefix =
-      generation ? encode_cell_key({volume, *generation}, {}) : encode_volume_key(kCellKeyTag, volume);
-  const std::string end_key = get_prefix_end(prefix);
-  const rocksdb::Range keys(prefix, end_key);
-  uint64_t table_bytes = 0;
-  TWINSTORE_TRY_IO(check_status(database_->GetApproximateSizes(&keys, 1, &table_bytes)));
-  if (table_bytes == 0) return {};
-  rocksdb::CompactRangeOptions options;
-  options.exclusive_manual_compaction = false;
-  options.canceled = &is_compaction_cancelled_;
-  TWINSTORE_TRY_IO(check_status(database_->CompactRange(options, &keys.start, &keys.limit)));
-  return check_status(blob_collector_->apply_cutoff(*database_));
-}
-
 uint64_t CellDatabase::get_sequence() const { return database_->GetLatestSequenceNumber(); }
 
+double CellDatabase::get_compaction_debt() const { return compaction_monitor_->get_debt(); }
+
 const rocksdb::Snapshot* CellDatabase::create_snapshot() {
+  auto pin = std::make_unique<ReadPins::Pin>(read_pins_);
   const std::lock_guard lock(snapshot_mutex_);
-  return *snapshots_.insert(database_->GetSnapshot()).first;
+  return snapshots_.emplace(database_->GetSnapshot(), std::move(pin)).first->first;
 }
 
 void CellDatabase::release_snapshot(const rocksdb::Snapshot* snapshot) {
   const std::lock_guard lock(snapshot_mutex_);
-  if (snapshots_.erase(snapshot) != 0) database_->ReleaseSnapshot(snapshot);
+  if (const auto entry = snapshots_.extract(snapshot)) database_->ReleaseSnapshot(snapshot);
 }
 
-rocksdb::Status CellDatabase::read_cell(CellSpace space, std::string_view key, bool allows_io,
-                                        CellValue& value) {
+rocksdb::Status CellDatabase::read_stored(CellSpace space, std::string_view key, bool allows_io,
+                                          CellValue& stored) {
   const CellCache::SpaceVersion version = cell_cache_->begin_read(space);
-  value = cell_cache_->find_cell(version, key);
-  if (value) return rocksdb::Status::OK();
+  stored = cell_cache_->find_cell(version, key);
+  if (stored) return rocksdb::Status::OK();
+  if (!allows_io && mutex_monitor_->may_be_held()) return rocksdb::Status::Incomplete();
   disable_perf_counters();
   rocksdb::ReadOptions options;
   options.read_tier = allows_io ? rocksdb::kReadAllTier : rocksdb::kBlockCacheTier;
-  rocksdb::Status status = database_->Get(options, encode_cell_key(space, key), &value.emplace());
+  rocksdb::Status status =
+      database_->Get(options, encode_space_key(kCellKeyTag, space, key), &stored.emplace());
   if (status.IsNotFound()) {
-    value.reset();
+    stored.reset();
     return rocksdb::Status::OK();
   }
   // On some paths RocksDB reports "may exist, needs I/O" as success with an empty value.
-  if (status.ok() && !allows_io && value->empty()) return rocksdb::Status::Incomplete();
-  if (status.ok()) cell_cache_->insert_read_result(space, version, key, *value);
+  if (status.ok() && !allows_io && stored->empty()) return rocksdb::Status::Incomplete();
+  if (status.ok()) cell_cache_->insert_read_result(space, version, key, *stored);
   return status;
 }
 
-double CellDatabase::get_compaction_debt() const { return compaction_monitor_->get_debt(); }
-
 bool CellDatabase::try_read(CellSpace space, std::string_view key, CellValue& value) {
-  return read_cell(space, key, false, value).ok();
+  return read_stored(space, key, false, value).ok() && !(value && find_reference(key, *value));
+}
+
+bool CellDatabase::try_read_head(CellSpace space, std::string_view key, std::optional<CellHead>& head) {
+  CellValue stored;
+  if (!read_stored(space, key, false, stored).ok()) return false;
+  head = find_stored_head(key, stored);
+  return true;
 }
 
 Result<CellValue> CellDatabase::read(CellSpace space, std::string_view key) {
+  const ReadPins::Pin pin(read_pins_);
   CellValue value;
-  TWINSTORE_TRY_IO(check_status(read_cell(space, key, true, value)));
+  TWINSTORE_TRY_IO(check_status(read_stored(space, key, true, value)));
+  ValueReader reader(values_.get_directory(), space);
+  if (value) TWINSTORE_TRY_IO(check_result(reader.resolve_reference(key, *value)));
   return value;
 }
 
+Result<std::optional<CellHead>> CellDatabase::read_head(CellSpace space, std::string_view key) {
+  CellValue stored;
+  TWINSTORE_TRY_IO(check_status(read_stored(space, key, true, stored)));
+  return find_stored_head(key, stored);
+}
+
 Result<CellPage> CellDatabase::scan(const CellScan& scan, const rocksdb::Snapshot* snapshot) {
-  const std::string start_key = encode_cell_key(scan.space, scan.start_key);
-  std::string end_key = encode_cell_key(scan.space, scan.end_key);
-  if (scan.end_key.empty()) end_key = get_prefix_end(std::move(end_key));
-  if (start_key >= end_key) return CellPage{.is_last = true};
-  CellIterator iterator(*database_, *tombstones_, snapshot, {start_key, end_key});
+  EncodedKeyRange range = get_space_range(kCellKeyTag, scan.space, scan.start_key);
+  if (!scan.end_key.empty()) range.end = encode_space_key(kCellKeyTag, scan.space, scan.end_key);
+  if (range.start >= range.end) return CellPage{.is_last = true};
+  const ReadPins::Pin pin(read_pins_);
+  CellIterator iterator = create_iterator(std::move(range), snapshot);
+  ValueReader reader(values_.get_directory(), scan.space);
   CellPage page;
   size_t total_bytes = 0;
   bool is_full = false;
   for (; iterator.is_valid() && !is_full; iterator.advance()) {
-    const auto& [key, value] =
+    auto& [key, value] =
         page.cells.emplace_back(iterator.get_key().substr(kCellKeyPrefixBytes), iterator.get_value());
+    TWINSTORE_TRY_IO(check_result(reader.resolve_reference(key, value)));
     total_bytes += key.size() + value.size();
     is_full = total_bytes >= scan.max_bytes || page.cells.size() >= scan.max_count;
   }
   TWINSTORE_TRY_IO(check_status(iterator.get_status()));
   page.is_last = !iterator.is_valid();
-  if (scan.estimates_size) page.range_bytes = estimate_size(*database_, {start_key, end_key});
+  if (scan.estimates_size) page.range_bytes = estimate_space_bytes(scan.space, scan.start_key);
   return page;
 }
 
+uint64_t CellDatabase::estimate_range_bytes(const EncodedKeyRange& range) {
+  const rocksdb::Range keys(range.start, range.end);
+  uint64_t bytes = 0;
+  const rocksdb::SizeApproximationOptions options{.include_memtables = true};
+  database_->GetApproximateSizes(options, database_->DefaultColumnFamily(), &keys, 1, &bytes)
+      .PermitUncheckedError();
+  if (is_migrated_) return bytes;
+  // RocksDB does not know a range's share of the blob files, so it is taken to be its share of the tables.
+  const uint64_t table_bytes = read_property(*database_, rocksdb::DB::Properties::kLiveSstFilesSize);
+  const double blob_ratio = static_cast<double>(measure_live_blobs()) / static_cast<double>(table_bytes + 1);
+  return static_cast<uint64_t>(static_cast<double>(bytes) * (1 + blob_ratio));
+}
+
+uint64_t CellDatabase::estimate_space_bytes(CellSpace space, std::string_view start_key) {
+  return estimate_range_bytes(get_space_range(kCellKeyTag, space, start_key)) +
+         values_.estimate_bytes(space, start_key);
+}
+
+uint64_t CellDatabase::estimate_volume_bytes(VolumeId volume) {
+  return estimate_range_bytes(get_prefix_range(encode_volume_key(kCellKeyTag, volume))) +
+         values_.estimate_volume_bytes(volume);
+}
+
+CellIterator CellDatabase::create_iterator(EncodedKeyRange range, const rocksdb::Snapshot* snapshot) {
+  return {*database_, *tombstones_, snapshot, std::move(range)};
+}
+
+Result<ValueIndexSummary> CellDatabase::read_value_index(CellSpace space) {
+  ValueIndexSummary summary;
+  CellIterator iterator = create_iterator(get_space_range(kValueIndexTag, space));
+  for (; iterator.is_valid(); iterator.advance())
+    summary.add_entry(iterator.get_key().substr(kCellKeyPrefixBytes), decode_extent(iterator.get_value()));
+  TWINSTORE_TRY_IO(convert_status(iterator.get_status()));
+  return summary;
+}
+
+std::vector<CellFile> CellDatabase::list_tables() {
+  rocksdb::ColumnFamilyMetaData metadata;
+  mutex_monitor_->run_as_holder([&] { database_->GetColumnFamilyMetaData(&metadata); });
+  std::vector<CellFile> files;
+  const auto add_file = [&](uint64_t number, std::string_view extension, uint64_t size,
+                            std::string checksum) {
+    files.push_back({.number = number,
+                     .path = fmt::format("{}/{:06}.{}", directory_, number, extension),
+                     .size = size,
+                     .checksum = std::move(checksum)});
+  };
+  for (const rocksdb::LevelMetaData& level : metadata.levels) {
+    for (const auto& table : level.files) add_file(table.file_number, "sst", table.size, table.file_checksum);
+  }
+  for (const auto& blob : metadata.blob_files) {
+    add_file(blob.blob_file_number, "blob", blob.blob_file_size, blob.checksum_value);
+  }
+  std::ranges::sort(files, {}, &CellFile::number);
+  return files;
+}
+
+Result<> CellDatabase::verify_blocks() {
+  TWINSTORE_TRY_IO(convert_status(database_->VerifyChecksum()));
+  // VerifyChecksum() does not read blob files; an iterator does. Deleted cells need not be told apart.
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(create_iterator_options()));
+  iterator->SeekToFirst();
+  while (iterator->Valid()) iterator->Next();
+  return convert_status(iterator->status());
+}
+
+DeletionCounts CellDatabase::list_deletion_counts() {
+  return run_between_writes([this] { return deletion_counts_; });
+}
+
+Result<> CellDatabase::subtract_deletions(const std::string& prefix, uint64_t count) {
+  const std::lock_guard lock(write_mutex_);
+  CellBatch batch(values_, deletion_counts_);
+  batch.subtract_deletions(prefix, count);
+  return write_batch(batch);
+}
+
+Result<RangeSize> CellDatabase::measure_range(const EncodedKeyRange& range) {
+  const rocksdb::Range keys(range.start, range.end);
+  rocksdb::TablePropertiesCollection tables;
+  TWINSTORE_TRY_IO(check_status(
+      database_->GetPropertiesOfTablesInRange(database_->DefaultColumnFamily(), &keys, 1, &tables)));
+  uint64_t total_bytes = 0;
+  uint64_t total_count = 0;
+  for (const auto& [path, table] : tables) {
+    total_bytes += table->data_size + table->index_size + table->filter_size;
+    total_count += table->num_entries - table->num_deletions;
+  }
+  uint64_t table_bytes = 0;
+  TWINSTORE_TRY_IO(check_status(database_->GetApproximateSizes(&keys, 1, &table_bytes)));
+  const uint64_t mean_cell_bytes = (total_bytes / (total_count + 1)) + 1;
+  return RangeSize{.bytes = estimate_range_bytes(range), .cell_count = table_bytes / mean_cell_bytes};
+}
+
+Result<> CellDatabase::compact_range(const EncodedKeyRange& range) {
+  const rocksdb::Range keys(range.start, range.end);
+  uint64_t table_bytes = 0;
+  TWINSTORE_TRY_IO(check_status(database_->GetApproximateSizes(&keys, 1, &table_bytes)));
+  if (table_bytes == 0) return {};
+  rocksdb::CompactRangeOptions options = create_compaction_options(is_compaction_cancelled_);
+  return check_status(database_->CompactRange(options, &keys.start, &keys.limit));
+}
+
+Result<bool> CellDatabase::has_room_to_compact(uint64_t garbage_bytes) {
+  const uint64_t table_bytes = read_property(*database_, rocksdb::DB::Properties::kLiveSstFilesSize);
+  const uint64_t output_bytes =
+      std::min(kMaxCompactionBytes, table_bytes - std::min(table_bytes, garbage_bytes));
+  return disk_.measure_free_space().map([&](uint64_t free_bytes) { return free_bytes > output_bytes; });
+}
+
+uint64_t CellDatabase::measure_live_blobs() {
+  const uint64_t total_bytes = read_property(*database_, rocksdb::DB::Properties::kLiveBlobFileSize);
+  return total_bytes -
+         std::min(total_bytes, read_property(*database_, rocksdb::DB::Properties::kLiveBlobFileGarbageSize));
+}
+
+Result<> CellDatabase::rewrite_cells(std::span<const std::string> encoded_keys) {
+  const std::lock_guard lock(write_mutex_);
+  CellBatch batch(values_, deletion_counts_);
+  for (const std::string& encoded_key : encoded_keys) {
+    std::string stored;
+    const rocksdb::Status status = database_->Get({}, encoded_key, &stored);
+    if (status.IsNotFound()) continue;
+    TWINSTORE_TRY_IO(check_status(status));
+    // The cell cache holds no value of this size, so it stays valid.
+    if (stored.size() < kMinLargeValueBytes) continue;
+    TWINSTORE_TRY_IO(batch.add_cells(decode_space(encoded_key),
+                                     {{encoded_key.substr(kCellKeyPrefixBytes), std::move(stored)}}));
+  }
+  return write_batch(batch);
+}
+
+Result<> CellDatabase::finish_migration() {
+  rocksdb::CompactRangeOptions options = create_compaction_options(is_compaction_cancelled_);
+  options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
+  options.blob_garbage_collection_age_cutoff = 1;
+  TWINSTORE_TRY_IO(check_status(database_->CompactRange(options, nullptr, nullptr)));
+  TWINSTORE_TRY_IO(run_between_writes([this] {
+    is_migrated_ = needs_migration_marker_ = true;
+    CellBatch batch(values_, deletion_counts_);
+    return write_batch(batch);
+  }));
+  TWINSTORE_TRY_IO(flush());
+  return {};
+}
+
 Result<> CellDatabase::check_status(const rocksdb::Status& status) {
-  Result<> result = convert_status(status);
-  if (result || result.error().code != ErrorCode::kDataLoss) return result;
-  return report_corruption(disk_, directory_, result.error().message);
+  return check_result(convert_status(status));
+}
+
+Result<> CellDatabase::report_error(const Error& error) {
+  if (error.code != ErrorCode::kDataLoss) return tl::unexpected(error);
+  return report_corruption(disk_, directory_, error.message);
 }
 
 }  // namespace twinstore

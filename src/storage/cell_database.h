@@ -1,15 +1,17 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
-#include <set>
 #include <span>
 #include <variant>
 
 #include "disk/disk.h"
 #include "disk/thread_pool.h"
 #include "storage/cell_file.h"
-#include "storage/disk_store.h"
+#include "storage/cell_keys.h"
+#include "storage/read_pins.h"
+#include "storage/value_catalog.h"
 
 namespace rocksdb {
 class Cache;
@@ -18,27 +20,39 @@ class DB;
 class Env;
 class Snapshot;
 class Status;
-class WriteBatch;
 }  // namespace rocksdb
 
 namespace twinstore {
 
-class BlobCollector;
-class CompactionMonitor;
+class CellBatch;
 class CellCache;
+class CellIterator;
+class CompactionMonitor;
 class MemtableTombstones;
+class MutexMonitor;
 
 struct VolumeRemoval {
   VolumeId volume = 0;
 };
 using CellMutation = std::variant<StoreBatch, VolumeRemoval>;
 
-// One generation of a volume, or all of them.
-using CellRange = std::pair<VolumeId, std::optional<uint32_t>>;
+// By the prefix of a range of cells: how many were deleted since it was last compacted.
+using DeletionCounts = std::map<std::string, uint64_t>;
+// The count of a range that was deleted as a whole.
+inline constexpr uint64_t kRangeDeletionCount = uint64_t{1} << 40;
+// About the most that one compaction reads.
+inline constexpr uint64_t kMaxCompactionBytes = uint64_t{800} << 20;
 
 struct VolumeHeader {
   LogIndex applied_index = 0;
   std::string header;
+};
+
+// An estimate that includes deleted cells and excludes value files.
+struct RangeSize {
+  uint64_t bytes = 0;
+  // In tables only.
+  uint64_t cell_count = 0;
 };
 
 enum class CellOpenMode : uint8_t { kCreate, kExisting, kReadOnly };
@@ -55,72 +69,124 @@ struct CellDatabaseOptions {
 
 std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes);
 
-// One disk's cells and volume headers in RocksDB, without a write-ahead log. Thread-safe. All methods
-// but try_read(), get_sequence(), get_compaction_debt() and set_expiry_timestamp() block. A checksum
+// One disk's cells and volume headers in RocksDB, without a write-ahead log, and their large values in value
+// files. Thread-safe. All methods block, except those that start with get, is, set or try. A checksum
 // mismatch is kDataLoss.
 class CellDatabase {
  public:
   CellDatabase(Disk& disk, std::string directory, CellDatabaseOptions options);
   ~CellDatabase();
 
-  // Fails with kDataLoss if files are missing or damaged. Closes the database first, if it is open.
+  // Fails with kDataLoss if tables are missing or damaged. Closes the database first, if it is open.
   Result<> open(CellOpenMode mode);
   // Loses the writes since the last flush. Only release_snapshot() may run concurrently or afterwards.
   void close();
-  // Reads everything, checking all checksums.
-  Result<> verify_checksums();
-  // The files in use, by ascending number.
-  std::vector<CellFile> list_files();
-  // Succeeds without reading if compaction has deleted `file` since it was listed.
-  Result<> verify_file(const CellFile& file);
   Result<std::map<VolumeId, VolumeHeader>> read_headers();
-  // Copies the volume's header and cells. After an error `target` may hold a part of them.
-  Result<> copy_volume(VolumeId volume, CellDatabase& target);
+  Result<std::optional<VolumeHeader>> read_header(VolumeId volume);
 
-  // Applies all of `mutations` atomically. Calls must not overlap.
+  // Applies all of `mutations` atomically.
   Result<> write(std::span<const CellMutation> mutations);
   // Returns a sequence number through which all writes are durable.
   Result<uint64_t> flush();
   // Increases with every write. Directly after open() it is durable.
   [[nodiscard]] uint64_t get_sequence() const;
-
-  // Frees the space of a deleted range. RocksDB alone does so only when later writes cause a compaction.
-  Result<> compact_range(const CellRange& range);
-  // Makes running and later calls of compact_range() fail soon. Does not block.
-  void cancel_compactions() { is_compaction_cancelled_ = true; }
   [[nodiscard]] double get_compaction_debt() const;
+  // Sets the timestamp below which expiring cells may be dropped.
+  void set_expiry_timestamp(uint64_t expiry_timestamp) { expiry_timestamp_ = expiry_timestamp; }
 
   const rocksdb::Snapshot* create_snapshot();
   void release_snapshot(const rocksdb::Snapshot* snapshot);
 
-  // Returns false if the answer is not in memory, or on any error.
+  // These return false if the answer is not in memory, or on any error.
   bool try_read(CellSpace space, std::string_view key, CellValue& value);
+  bool try_read_head(CellSpace space, std::string_view key, std::optional<CellHead>& head);
   Result<CellValue> read(CellSpace space, std::string_view key);
+  Result<std::optional<CellHead>> read_head(CellSpace space, std::string_view key);
   Result<CellPage> scan(const CellScan& scan, const rocksdb::Snapshot* snapshot);
+  // The approximate stored bytes of the cells from `start_key` on.
+  uint64_t estimate_space_bytes(CellSpace space, std::string_view start_key);
+  uint64_t estimate_volume_bytes(VolumeId volume);
 
-  // Sets the timestamp below which expiring cells may be dropped.
-  void set_expiry_timestamp(uint64_t expiry_timestamp) { expiry_timestamp_ = expiry_timestamp; }
+  // The rest serves verification, repair, reclamation and migration.
+
+  [[nodiscard]] const std::string& get_directory() const { return directory_; }
+  [[nodiscard]] ValueCatalog& get_values() { return values_; }
+  // Hold a pin from before a reference is read until its value is.
+  [[nodiscard]] ReadPins& get_read_pins() { return read_pins_; }
+  // Over the keys and values as tables hold them.
+  CellIterator create_iterator(EncodedKeyRange range, const rocksdb::Snapshot* snapshot = nullptr);
+  Result<ValueIndexSummary> read_value_index(CellSpace space);
+  // The table and blob files in use, by ascending number.
+  std::vector<CellFile> list_tables();
+  // Reads all tables and blob files, checking the checksum of each block.
+  Result<> verify_blocks();
+
+  template <typename Work>
+  auto run_between_writes(const Work& work) {
+    const std::lock_guard lock(write_mutex_);
+    return work();
+  }
+  DeletionCounts list_deletion_counts();
+  Result<> subtract_deletions(const std::string& prefix, uint64_t count);
+  Result<RangeSize> measure_range(const EncodedKeyRange& range);
+  // Frees the space of deleted cells. RocksDB alone does so only when later writes cause a compaction.
+  Result<> compact_range(const EncodedKeyRange& range);
+  // A compaction writes its output before it deletes its input, which may include tables of any range.
+  // `garbage_bytes` of the tables are expected to be dropped.
+  Result<bool> has_room_to_compact(uint64_t garbage_bytes);
+  // Makes running and later compactions of ranges fail soon. Does not block.
+  void cancel_compactions() { is_compaction_cancelled_ = true; }
+
+  [[nodiscard]] bool is_migrated() const { return is_migrated_; }
+  uint64_t measure_live_blobs();
+  // Writes the current values of `encoded_keys` again, which moves the large ones to value files.
+  Result<> rewrite_cells(std::span<const std::string> encoded_keys);
+  // Rewrites all tables so that they refer to no blob file.
+  Result<> finish_migration();
+
+  // These return their argument's error, if any, and mark the database suspect if it is kDataLoss.
+  Result<> check_status(const rocksdb::Status& status);
+  template <typename T>
+  Result<> check_result(const Result<T>& result) {
+    return result ? Result<>() : report_error(result.error());
+  }
 
  private:
-  // Also marks the database suspect if `status` is a checksum mismatch.
-  Result<> check_status(const rocksdb::Status& status);
-  Result<> write_batch(rocksdb::WriteBatch& batch);
-  rocksdb::Status read_cell(CellSpace space, std::string_view key, bool allows_io, CellValue& value);
+  Result<> report_error(const Error& error);
+  Result<> load_state(CellOpenMode mode);
+  // These require `write_mutex_`.
+  Result<> write_batch(CellBatch& batch);
+  Result<> add_bypassed_bytes(uint64_t byte_count);
+  // Reads what the tables hold for the cell, which may be a reference.
+  rocksdb::Status read_stored(CellSpace space, std::string_view key, bool allows_io, CellValue& stored);
+  // The approximate bytes of `range` in tables, blob files and memtables.
+  uint64_t estimate_range_bytes(const EncodedKeyRange& range);
 
   Disk& disk_;
   const std::string directory_;
   CellDatabaseOptions options_;
   std::atomic<uint64_t> expiry_timestamp_ = 0;
   std::atomic<bool> is_compaction_cancelled_ = false;
+  std::atomic<bool> is_migrated_ = false;
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::CompactionFilter> expiry_filter_;
-  std::shared_ptr<BlobCollector> blob_collector_;
   std::shared_ptr<CompactionMonitor> compaction_monitor_;
+  std::shared_ptr<MutexMonitor> mutex_monitor_;
   std::unique_ptr<MemtableTombstones> tombstones_;
   std::unique_ptr<CellCache> cell_cache_;
   std::unique_ptr<rocksdb::DB> database_;
+  ValueCatalog values_;
+  ReadPins read_pins_;
+
+  std::mutex write_mutex_;
+  DeletionCounts deletion_counts_;
+  // The next write stores the key kMigratedTag.
+  bool needs_migration_marker_ = false;
+  // Stored outside the memtables since the last flush that they caused.
+  uint64_t bypassed_bytes_ = 0;
+
   std::mutex snapshot_mutex_;
-  std::set<const rocksdb::Snapshot*> snapshots_;
+  std::map<const rocksdb::Snapshot*, std::unique_ptr<ReadPins::Pin>> snapshots_;
 };
 
 }  // namespace twinstore

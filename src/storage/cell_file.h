@@ -4,6 +4,7 @@
 #include <string>
 
 #include "disk/disk.h"
+#include "storage/disk_store.h"
 
 namespace rocksdb {
 class FileChecksumGenFactory;
@@ -11,13 +12,15 @@ class FileChecksumGenFactory;
 
 namespace twinstore {
 
-// An immutable table or blob file of RocksDB.
+// A table or blob file of RocksDB, or a value file.
 struct CellFile {
   uint64_t number = 0;
   std::string path;
   uint64_t size = 0;
   // Of the whole file, computed while it was written and stored in RocksDB's MANIFEST.
   std::string checksum;
+  // Set for a value file, whose values have a checksum each.
+  std::optional<CellSpace> value_space;
 };
 
 std::shared_ptr<rocksdb::FileChecksumGenFactory> create_file_checksum_factory();

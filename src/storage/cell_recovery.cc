@@ -2,10 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/cell_iterator.h"
+#include "storage/cell_verification.h"
 #include "storage/disk_layout.h"
+#include "storage/rocksdb_options.h"
 
 namespace twinstore {
 namespace {
+
+constexpr size_t kCopyBatchBytes = size_t{1} << 20;
 
 std::string get_replacement_directory(const Disk& disk) { return get_cell_directory(disk) += ".new"; }
 
@@ -36,7 +41,7 @@ Result<> copy_readable_volumes(Disk& disk, const CellDatabaseOptions& options, s
   }
   for (const auto& [id, header] : source.read_headers().value_or(VolumeHeaders())) volumes.insert(id);
   for (const VolumeId volume : volumes) {
-    const Result<> copied = source.copy_volume(volume, target);
+    const Result<> copied = copy_volume(source, volume, target);
     if (is_data_loss(copied)) {
       spdlog::error("volume {} in {} is not readable: {}", volume, directory, copied.error().message);
       const CellMutation removal = VolumeRemoval{volume};
@@ -51,12 +56,40 @@ Result<> copy_readable_volumes(Disk& disk, const CellDatabaseOptions& options, s
 
 }  // namespace
 
+Result<> copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target) {
+  const Result<std::optional<VolumeHeader>> header = source.read_header(volume);
+  TWINSTORE_TRY_IO(header);
+  if (!*header) return {};
+  const ReadPins::Pin pin(source.get_read_pins());
+  CellIterator iterator = source.create_iterator(get_prefix_range(encode_volume_key(kCellKeyTag, volume)));
+  do {
+    const CellSpace space = iterator.is_valid() ? decode_space(iterator.get_key()) : CellSpace{volume};
+    ValueReader reader(source.get_values().get_directory(), space);
+    const auto cells = std::make_shared<CellMap>();
+    for (size_t bytes = 0;
+         bytes < kCopyBatchBytes && iterator.is_valid() && decode_space(iterator.get_key()) == space;
+         iterator.advance()) {
+      std::string key(iterator.get_key().substr(kCellKeyPrefixBytes));
+      std::string value(iterator.get_value());
+      TWINSTORE_TRY_IO(reader.resolve_reference(key, value));
+      bytes += key.size() + value.size();
+      cells->emplace(std::move(key), std::move(value));
+    }
+    const CellMutation batch = StoreBatch{.space = space,
+                                          .cells = cells,
+                                          .header = (*header)->header,
+                                          .applied_index = (*header)->applied_index};
+    TWINSTORE_TRY_IO(target.write({&batch, 1}));
+  } while (iterator.is_valid());
+  return convert_status(iterator.get_status());
+}
+
 Result<> check_cells(CellDatabase& database, CellChecks checks) {
   if (database.get_sequence() < checks.min_sequence) {
     return make_error(ErrorCode::kDataLoss, "the cells end at sequence number {}, but {} was durable",
                       database.get_sequence(), checks.min_sequence);
   }
-  return checks.verify_checksums ? database.verify_checksums() : Result<>();
+  return checks.verify_checksums ? verify_all_cells(database) : Result<>();
 }
 
 Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, CellChecks checks) {

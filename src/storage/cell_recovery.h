@@ -16,6 +16,9 @@ struct CellChecks {
   bool verify_checksums = false;
 };
 
+// Copies the volume's header and cells. After an error `target` may hold a part of them.
+Result<> copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target);
+
 // Fails with kDataLoss if the open `database` is damaged.
 Result<> check_cells(CellDatabase& database, CellChecks checks);
 

@@ -11,8 +11,6 @@ namespace {
 constexpr int kCounterReadConcurrency = 8;
 constexpr int kBackgroundReadConcurrency = 2;
 constexpr size_t kMaxGroupBytes = size_t{1} << 20;
-// Lets ranges that are deleted together share one flush.
-constexpr Duration kCompactionDelay = 5s;
 constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 // The delay starts at this backlog, and grows by kBackpressureStep with each further multiple of it.
 constexpr size_t kBackpressureBytes = size_t{128} << 20;
@@ -52,7 +50,6 @@ CellStore::CellStore(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>&
       database_(std::move(database)),
       write_queue_(pool, 1),
       flush_queue_(pool, 1),
-      compaction_queue_(pool, 1),
       counter_read_queue_(pool, kCounterReadConcurrency),
       background_read_queue_(pool, kBackgroundReadConcurrency) {
   for (const auto& [volume, header] : headers) {
@@ -73,7 +70,6 @@ void CellStore::write(StoreBatch batch, Task on_visible) {
   indexes = {.written = batch.applied_index,
              .flushing = std::min(indexes.flushing, batch.applied_index),
              .durable = std::min(indexes.durable, batch.applied_index)};
-  if (batch.dropped_generation) schedule_compaction({batch.space.volume, batch.dropped_generation});
   WriteGroup& group = get_open_group();
   group.byte_count += byte_count;
   group.mutations.emplace_back(std::move(batch));
@@ -83,17 +79,6 @@ void CellStore::write(StoreBatch batch, Task on_visible) {
 void CellStore::remove_volume(VolumeId volume) {
   applied_indexes_.erase(volume);
   get_open_group().mutations.emplace_back(VolumeRemoval{volume});
-  schedule_compaction({volume, std::nullopt});
-}
-
-void CellStore::schedule_compaction(const CellRange& range) {
-  if (!scheduled_compactions_.insert(range).second) return;
-  executor_.schedule(kCompactionDelay, [this, range] {
-    executor_.execute(
-        compaction_queue_, WorkClass::kScrub,
-        [database = database_, range] { return database->compact_range(range); },
-        [this, range] { scheduled_compactions_.erase(range); });
-  });
 }
 
 void CellStore::create_snapshot(std::function<void(SnapshotHandle)> done) {
@@ -166,6 +151,14 @@ void CellStore::read(CellSpace space, std::string key, WorkClass work_class,
       std::move(done));
 }
 
+void CellStore::read_head(CellSpace space, std::string key, WorkClass work_class,
+                          std::function<void(std::optional<CellHead>)> done) {
+  executor_.execute(
+      get_read_queue(work_class), work_class,
+      [database = database_, space, key = std::move(key)] { return database->read_head(space, key); },
+      std::move(done));
+}
+
 void CellStore::scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) {
   const rocksdb::Snapshot* handle =
       scan.snapshot ? dynamic_cast<const CellSnapshot&>(*scan.snapshot).get_handle(database_) : nullptr;
@@ -177,6 +170,12 @@ void CellStore::scan(CellScan scan, WorkClass work_class, std::function<void(Cel
 
 WorkQueue& CellStore::get_read_queue(WorkClass work_class) {
   return work_class == WorkClass::kCounter ? counter_read_queue_ : background_read_queue_;
+}
+
+std::vector<VolumeId> CellStore::list_volumes() const {
+  std::vector<VolumeId> volumes;
+  for (const auto& [volume, indexes] : applied_indexes_) volumes.push_back(volume);
+  return volumes;
 }
 
 AppliedIndexes CellStore::get_applied_indexes(VolumeId volume) const {
@@ -197,9 +196,8 @@ Duration CellStore::get_backpressure_delay() const {
 }
 
 Task CellStore::create_close_task() const {
-  return [database = database_, queues = std::vector{write_queue_, flush_queue_, compaction_queue_,
-                                                     counter_read_queue_, background_read_queue_}] {
-    database->cancel_compactions();
+  return [database = database_,
+          queues = std::vector{write_queue_, flush_queue_, counter_read_queue_, background_read_queue_}] {
     for (const WorkQueue& queue : queues) queue.wait_until_idle();
     database->close();
   };

@@ -26,9 +26,12 @@ class CellStore {
   void flush(Task on_durable);
   void create_snapshot(std::function<void(std::shared_ptr<const StoreSnapshot>)> done);
   void read(CellSpace space, std::string key, WorkClass work_class, std::function<void(CellValue)> done);
+  void read_head(CellSpace space, std::string key, WorkClass work_class,
+                 std::function<void(std::optional<CellHead>)> done);
   void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done);
 
   [[nodiscard]] CellDatabase& get_database() const { return *database_; }
+  [[nodiscard]] std::vector<VolumeId> list_volumes() const;
   [[nodiscard]] AppliedIndexes get_applied_indexes(VolumeId volume) const;
   // The RocksDB sequence number that belongs to the durable applied indexes.
   [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
@@ -56,14 +59,12 @@ class CellStore {
   WriteGroup& get_open_group();
   void start_write();
   void start_flush();
-  void schedule_compaction(const CellRange& range);
   WorkQueue& get_read_queue(WorkClass work_class);
 
   AsyncExecutor& executor_;
   std::shared_ptr<CellDatabase> database_;
   WorkQueue write_queue_;
   WorkQueue flush_queue_;
-  WorkQueue compaction_queue_;
   WorkQueue counter_read_queue_;
   WorkQueue background_read_queue_;
   // The first group is running if `is_writing_`.
@@ -74,7 +75,6 @@ class CellStore {
   uint64_t durable_sequence_ = database_->get_sequence();
   bool is_flushing_ = false;
   std::map<VolumeId, AppliedIndexes> applied_indexes_;
-  std::set<CellRange> scheduled_compactions_;
 };
 
 }  // namespace twinstore

@@ -110,6 +110,7 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
                                          .capacity_bytes = options_.capacity_bytes,
                                          .log_retention_bytes = options_.log_retention_bytes,
                                          .scrub_interval = options_.scrub_interval,
+                                         .reclaim_interval = options_.reclaim_interval,
                                          .close_queue = slot.queue},
                                         std::move(*recovered)));
   }

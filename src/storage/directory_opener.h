@@ -29,6 +29,8 @@ struct StorageOptions {
   uint64_t log_retention_bytes = 0;
   // Every file is read from the device and its checksums are verified at least this often.
   Duration scrub_interval = std::chrono::days(7);
+  // The shortest time between two searches for the space of deleted cells.
+  Duration reclaim_interval = 2s;
 };
 
 // Opens the disks of one node, each a directory with a log and a RocksDB instance.

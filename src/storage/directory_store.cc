@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/cell_maintenance.h"
 #include "storage/cell_store.h"
 #include "storage/disk_log.h"
 #include "storage/space_reserve.h"
@@ -26,6 +27,8 @@ class DirectoryStore final : public DiskStore {
         verifier_(executor_, options_.pool, *options_.disk, log_.get_catalog(), recovered.database,
                   options_.scrub_interval, recovered.verification),
         space_(executor_, options_.pool, *options_.disk),
+        maintenance_(executor_, options_.pool, cells_, recovered.database, options_.reclaim_interval,
+                     [this] { return get_space(); }),
         quarantined_bytes_(recovered.quarantined_bytes) {
     if (options_.capacity_bytes == 0) options_.capacity_bytes = recovered.file_system_bytes;
     run_maintenance();
@@ -37,10 +40,12 @@ class DirectoryStore final : public DiskStore {
         WorkClass::kCounter,
         [disk = options_.disk, lock = std::move(directory_lock_),
          close_verifier = verifier_.create_close_task(), close_space = space_.create_close_task(),
-         close_log = log_.create_close_task(), close_cells = cells_.create_close_task()] {
+         close_maintenance = maintenance_.create_close_task(), close_log = log_.create_close_task(),
+         close_cells = cells_.create_close_task()] {
           close_log();
           close_verifier();
           close_space();
+          close_maintenance();
           close_cells();
         });
   }
@@ -52,6 +57,7 @@ class DirectoryStore final : public DiskStore {
     health.compaction_debt = cells_.get_compaction_debt();
     health.used_bytes = options_.disk->get_used_bytes();
     health.capacity_bytes = get_capacity_bytes();
+    health.large_volumes = maintenance_.get_large_volumes();
     health.quarantined_bytes = quarantined_bytes_;
     health.last_verification_micros = verifier_.get_finish_micros();
     return health;
@@ -89,6 +95,13 @@ class DirectoryStore final : public DiskStore {
             std::function<void(CellValue)> done) override {
     if (is_running()) cells_.read(space, std::move(key), work_class, std::move(done));
   }
+  bool try_read_head(CellSpace space, std::string_view key, std::optional<CellHead>& head) override {
+    return is_running() && cells_.get_database().try_read_head(space, key, head);
+  }
+  void read_head(CellSpace space, std::string key, WorkClass work_class,
+                 std::function<void(std::optional<CellHead>)> done) override {
+    if (is_running()) cells_.read_head(space, std::move(key), work_class, std::move(done));
+  }
   void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) override {
     if (is_running()) cells_.scan(std::move(scan), work_class, std::move(done));
   }
@@ -108,11 +121,17 @@ class DirectoryStore final : public DiskStore {
         {injected == 0 ? UINT64_MAX : injected, options_.capacity_bytes, space_.get_usable_bytes()});
   }
 
+  [[nodiscard]] DiskSpace get_space() const {
+    const uint64_t used_bytes = options_.disk->get_used_bytes();
+    return {.used_bytes = used_bytes, .free_bytes = std::max(get_capacity_bytes(), used_bytes) - used_bytes};
+  }
+
   void run_maintenance() {
     log_.run_maintenance(options_.log_retention_bytes != 0
                              ? options_.log_retention_bytes
                              : std::min(get_capacity_bytes() / 10, kMaxDefaultRetentionBytes));
     verifier_.advance_verification();
+    maintenance_.update_large_volumes();
     executor_.schedule(kMaintenanceInterval, [this] { run_maintenance(); });
   }
 
@@ -123,6 +142,7 @@ class DirectoryStore final : public DiskStore {
   DiskLog log_;
   DiskVerifier verifier_;
   SpaceMonitor space_;
+  CellMaintenance maintenance_;
   const uint64_t quarantined_bytes_;
 };
 

@@ -13,6 +13,7 @@ struct DirectoryStoreOptions {
   uint64_t capacity_bytes = 0;
   uint64_t log_retention_bytes = 0;
   Duration scrub_interval{};
+  Duration reclaim_interval{};
   // Runs the blocking task that closes the disk, which the store's destructor passes to it.
   WorkQueue close_queue;
 };

@@ -41,7 +41,7 @@ Result<DiskInspection> inspect_disk(const std::filesystem::path& directory) {
   const auto quarantined_bytes = disk.measure_directory(get_quarantine_directory(disk));
   TWINSTORE_TRY_IO(quarantined_bytes);
 
-  DiskInspection inspection{.format_version = kDiskFormatVersion,
+  DiskInspection inspection{.format_version = log->format_version,
                             .uuid = log->catalog.uuid,
                             .write_counter = log->catalog.sequence,
                             .last_verification_micros = verification->finish_micros,

@@ -12,6 +12,7 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/runtime.h"
+#include "storage/cell_head.h"
 #include "storage/disk_claim.h"
 
 namespace twinstore {
@@ -37,6 +38,8 @@ struct LogRun {
 struct CellSpace {
   VolumeId volume = 0;
   uint32_t generation = 0;
+
+  auto operator<=>(const CellSpace&) const = default;
 };
 
 // A key with this first byte has a value that starts with a big-endian 64-bit timestamp.
@@ -88,6 +91,8 @@ struct CellPage {
   uint64_t range_bytes = 0;
 };
 
+inline constexpr double kMinReportedVolumeFraction = 0.2;
+
 struct DiskHealth {
   // Set for good after an I/O error or a checksum mismatch.
   std::optional<std::string> error;
@@ -109,6 +114,8 @@ struct DiskHealth {
   uint64_t capacity_bytes = 0;
   // Damaged files that only an operator removes, as of when the disk was opened. Part of `used_bytes`.
   uint64_t quarantined_bytes = 0;
+  // The stored bytes of each volume that takes more than kMinReportedVolumeFraction of the capacity.
+  std::map<VolumeId, uint64_t> large_volumes;
   // Wall time at which the last verification of all files finished; 0 if none has.
   uint64_t last_verification_micros = 0;
 };
@@ -150,6 +157,11 @@ class DiskStore {
   virtual bool try_read(CellSpace space, std::string_view key, CellValue& value) = 0;
   virtual void read(CellSpace space, std::string key, WorkClass work_class,
                     std::function<void(CellValue)> done) = 0;
+  // Like try_read() and read(), at a cost that does not depend on the cell's size. An absent cell has no
+  // head.
+  virtual bool try_read_head(CellSpace space, std::string_view key, std::optional<CellHead>& head) = 0;
+  virtual void read_head(CellSpace space, std::string key, WorkClass work_class,
+                         std::function<void(std::optional<CellHead>)> done) = 0;
   virtual void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) = 0;
 
   // Deletes the volume's cells, header, metadata and log entries, in order with other calls. After a

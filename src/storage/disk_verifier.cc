@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/cell_verification.h"
 #include "storage/disk_layout.h"
 #include "storage/encoding.h"
 #include "storage/segment_reader.h"
@@ -97,7 +98,7 @@ void DiskVerifier::start_pass() {
   if (progress_.segment == 0) progress_.start_micros = executor_.get_runtime().get_wall_micros();
   run_step(
       [&disk = disk_, database = database_] {
-        return verify_manifest(disk).map([&] { return database->list_files(); });
+        return verify_manifest(disk).map([&] { return list_cell_files(*database); });
       },
       [this](std::vector<CellFile> cell_files) { plan_pass(std::move(cell_files)); });
 }
@@ -123,7 +124,7 @@ void DiskVerifier::verify_next_file() {
   const PendingFile& pending = pending_files_.front();
   if (const auto* file = std::get_if<CellFile>(&pending.file)) {
     progress_.cell_file_number = file->number;
-    return run_step([database = database_, file = *file] { return database->verify_file(file); },
+    return run_step([database = database_, file = *file] { return verify_cell_file(*database, file); },
                     [this] { finish_file(); });
   }
   const SegmentId segment = progress_.segment = std::get<SegmentId>(pending.file);

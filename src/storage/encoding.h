@@ -22,6 +22,13 @@ void append_integer(std::string& output, T value) {
   store_integer(&output[output.size() - sizeof(T)], value);
 }
 
+template <typename T>
+std::string encode_integer(T value) {
+  std::string output;
+  append_integer(output, value);
+  return output;
+}
+
 inline void append_sized_bytes(std::string& output, std::string_view bytes) {
   append_integer<uint32_t>(output, bytes.size());
   output += bytes;

@@ -64,11 +64,16 @@ Result<std::string_view> decode_envelope(std::string_view magic, std::string_vie
   if (reader.read_integer<uint64_t>() != checksum || !has_magic || !reader.is_valid()) {
     return make_error(ErrorCode::kDataLoss, "checksum mismatch");
   }
-  if (version != kDiskFormatVersion) {
+  if (version < kOldestDiskFormatVersion || version > kDiskFormatVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "disk format version is {}; this build reads version {}", version, kDiskFormatVersion);
+                      "disk format version is {}; this build reads versions {} to {}", version,
+                      kOldestDiskFormatVersion, kDiskFormatVersion);
   }
   return body;
+}
+
+uint32_t get_envelope_version(std::string_view data) {
+  return ByteReader(data.substr(kSegmentMagic.size())).read_integer<uint32_t>();
 }
 
 std::string encode_segment_header(SegmentId segment, uint64_t salt) {

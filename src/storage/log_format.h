@@ -15,7 +15,9 @@ namespace twinstore {
 
 using SegmentId = uint64_t;
 
-inline constexpr uint32_t kDiskFormatVersion = 2;
+inline constexpr uint32_t kDiskFormatVersion = 3;
+// Opening a disk of an earlier version, from this one on, migrates it.
+inline constexpr uint32_t kOldestDiskFormatVersion = 2;
 // A segment's first block is its header. The second holds the sync mark: an empty frame whose sequence
 // number is known to be synced.
 inline constexpr uint64_t kSyncMarkOffset = kBlockBytes;
@@ -45,8 +47,12 @@ uint64_t compute_checksum(std::string_view data, uint64_t seed = 0);
 
 // An envelope adds a magic string, the format version and a checksum to `body`.
 std::string encode_envelope(std::string_view magic, std::string_view body);
-// Ignores trailing bytes. Fails with kDataLoss if damaged, and kFailedPrecondition for another version.
+// Ignores trailing bytes. Fails with kDataLoss if damaged, and kFailedPrecondition for a version that
+// this build does not read.
 Result<std::string_view> decode_envelope(std::string_view magic, std::string_view data);
+
+// `data` has passed decode_envelope().
+uint32_t get_envelope_version(std::string_view data);
 
 // The salt is random. It seeds frame checksums, so that no payload can imitate a frame.
 std::string encode_segment_header(SegmentId segment, uint64_t salt);

@@ -36,7 +36,9 @@ class LogRecovery {
       report_lost_frames(marked_sequence_);
       catalog_.sequence = marked_sequence_;
     }
-    log_.is_last_segment_usable = log_.damage.empty() && !catalog_.segment_ends.empty();
+    // A new segment makes an earlier build refuse the disk even if the manifest is lost.
+    log_.is_last_segment_usable =
+        log_.damage.empty() && !catalog_.segment_ends.empty() && log_.format_version == kDiskFormatVersion;
     for (const auto& [segment, end_offset] : catalog_.segment_ends) names_.erase(get_segment_name(segment));
     for (const std::string& name : names_) {
       const bool is_unused = name.ends_with(".tmp") || name.ends_with(".free");
@@ -62,8 +64,10 @@ class LogRecovery {
   }
 
   Result<> load_manifest() {
-    auto catalog = read_whole_file(disk_, get_manifest_path(disk_)).and_then(decode_manifest);
+    const Result<std::string> manifest = read_whole_file(disk_, get_manifest_path(disk_));
+    auto catalog = manifest.and_then(decode_manifest);
     if (catalog) {
+      log_.format_version = get_envelope_version(*manifest);
       catalog_ = std::move(*catalog);
       return {};
     }

@@ -8,6 +8,8 @@ namespace twinstore {
 struct RecoveredLog {
   // The UUID is empty if the disk has no valid manifest.
   LogCatalog catalog;
+  // Of the manifest; 0 without a valid one.
+  uint32_t format_version = 0;
   // One description for each loss of synced data. A torn tail is not a loss.
   std::vector<std::string> damage;
   // The segments that were read past the manifest's checkpoint; their frames may not be synced yet.

@@ -7,19 +7,11 @@
 #include <string>
 #include <vector>
 
+#include "storage/cell_keys.h"
+
 // Tells which key ranges may hold range tombstones, which RocksDB itself does not.
 
 namespace twinstore {
-
-// The keys in [start, end).
-struct EncodedKeyRange {
-  [[nodiscard]] bool overlaps(const EncodedKeyRange& other) const {
-    return start < other.end && other.start < end;
-  }
-
-  std::string start;
-  std::string end;
-};
 
 // The range tombstones that may not be in a table yet. Thread-safe.
 class MemtableTombstones {

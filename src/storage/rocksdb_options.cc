@@ -5,6 +5,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/slice_transform.h>
+#include <rocksdb/sst_partitioner.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
@@ -48,6 +49,38 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
   }
 
   const std::atomic<uint64_t>& expiry_timestamp_;
+};
+
+// Ends a table with its generation, unless it is still tiny. A copy of a volume can then be ingested into the
+// last level, between the tables of its neighbours, and a volume's removal rewrites none of them.
+class SpacePartitioner final : public rocksdb::SstPartitioner {
+ public:
+  [[nodiscard]] const char* Name() const override { return "TwinstoreSpacePartitioner"; }
+
+  rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& request) override {
+    return request.current_output_file_size >= kMinPartitionBytes &&
+                   !is_same_space(*request.prev_user_key, *request.current_user_key)
+               ? rocksdb::kRequired
+               : rocksdb::kNotRequired;
+  }
+  bool CanDoTrivialMove(const rocksdb::Slice&, const rocksdb::Slice&) override { return true; }
+
+ private:
+  static constexpr uint64_t kMinPartitionBytes = 256 * kKibibyte;
+
+  static bool is_same_space(const rocksdb::Slice& first, const rocksdb::Slice& second) {
+    return first.ToStringView().substr(0, kCellKeyPrefixBytes) ==
+           second.ToStringView().substr(0, kCellKeyPrefixBytes);
+  }
+};
+
+class SpacePartitionerFactory final : public rocksdb::SstPartitionerFactory {
+ public:
+  [[nodiscard]] const char* Name() const override { return "TwinstoreSpacePartitionerFactory"; }
+  [[nodiscard]] std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(
+      const rocksdb::SstPartitioner::Context&) const override {
+    return std::make_unique<SpacePartitioner>();
+  }
 };
 
 class ErrorListener final : public rocksdb::EventListener {
@@ -99,6 +132,21 @@ class WarningLogger final : public rocksdb::Logger {
 
 }  // namespace
 
+Result<> convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  const bool is_data_lost = status.IsCorruption() || status.IsPathNotFound();
+  return make_error(is_data_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable, "RocksDB: {}",
+                    status.ToString());
+}
+
+rocksdb::CompactRangeOptions create_compaction_options(std::atomic<bool>& is_cancelled) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.canceled = &is_cancelled;
+  return options;
+}
+
 std::shared_ptr<rocksdb::Cache> create_block_cache(uint64_t capacity_bytes) {
   // Few shards, so that each can hold many index and filter blocks.
   constexpr int kShardBits = 3;
@@ -121,7 +169,7 @@ rocksdb::Options create_rocksdb_options(const std::string& directory, const Cell
   result.max_bgerror_resume_count = 0;
   result.stats_dump_period_sec = 0;
   result.stats_persist_period_sec = 0;
-  // A full disk has tens of thousands of files. With a limit, a restart also opens tables only on demand.
+  // A full disk has thousands of tables. With a limit, a restart also opens tables only on demand.
   result.max_open_files = static_cast<int>(options.open_table_count);
   result.max_file_opening_threads = 1;
   result.skip_stats_update_on_db_open = true;
@@ -155,13 +203,11 @@ rocksdb::Options create_rocksdb_options(const std::string& directory, const Cell
   result.max_bytes_for_level_base = 8 * flush_bytes;
   result.target_file_size_base = 32 * kMebibyte;
   result.compression_per_level = {rocksdb::kNoCompression, rocksdb::kLZ4Compression};
-
-  result.enable_blob_files = true;
-  result.min_blob_size = 8 * kKibibyte;
-  result.enable_blob_garbage_collection = true;
-  // BlobCollector raises it when there is garbage.
-  result.blob_garbage_collection_age_cutoff = 0;
-  result.blob_garbage_collection_force_threshold = 0.5;
+  result.max_compaction_bytes = kMaxCompactionBytes;
+  result.sst_partitioner_factory = std::make_shared<SpacePartitionerFactory>();
+  // Both default to 30 days, after which a rebuilt site would rewrite all its tables at once.
+  result.ttl = 0;
+  result.periodic_compaction_seconds = 0;
 
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = options.block_cache;

@@ -9,9 +9,11 @@
 
 namespace twinstore {
 
-// A cell's RocksDB key is this byte, its volume, its generation and its own key.
-inline constexpr char kCellKeyTag = 'c';
-inline constexpr size_t kCellKeyPrefixBytes = 9;
+// A checksum mismatch and a missing file are kDataLoss.
+Result<> convert_status(const rocksdb::Status& status);
+
+// For a compaction that rewrites every level of a range, and stops once `is_cancelled` is set.
+rocksdb::CompactRangeOptions create_compaction_options(std::atomic<bool>& is_cancelled);
 
 // Drops expiring cells whose timestamp is below `expiry_timestamp`, which must outlive the filter.
 std::unique_ptr<rocksdb::CompactionFilter> create_expiry_filter(

@@ -15,9 +15,8 @@ int get_job_niceness(rocksdb::Env::Priority priority, double compaction_debt) {
   const auto pool = std::make_shared<ThreadPool>();
   int niceness = 0;
   // The environment's destructor waits for the job.
-  create_rocksdb_env(disk, pool, [=] {
-    return compaction_debt;
-  })->Schedule([](void* result) { *static_cast<int*>(result) = nice(0); }, &niceness, priority);
+  create_rocksdb_env(disk, pool, {.get_compaction_debt = [=] { return compaction_debt; }})
+      ->Schedule([](void* result) { *static_cast<int*>(result) = nice(0); }, &niceness, priority);
   EXPECT_TRUE(pool->shut_down(60s));
   return niceness;
 }

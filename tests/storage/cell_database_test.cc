@@ -6,6 +6,8 @@
 #include <rocksdb/cache.h>
 #include <xxhash.h>
 
+#include "storage/cell_recovery.h"
+#include "storage/cell_verification.h"
 #include "tests/storage/store_fixture.h"
 #include "tests/support/temporary_directory.h"
 
@@ -35,13 +37,14 @@ class CellDatabaseTest : public testing::Test {
   void write_two_tables_in_one_level() {
     for (int index = 0; index < 10'000; index += 500) write_cells(index, 500, 4000);
     ASSERT_TRUE(database_.flush());
-    ASSERT_TRUE(database_.compact_range({kSpace.volume, std::nullopt}));
-    ASSERT_EQ(database_.list_files().size(), 2);
+    ASSERT_TRUE(database_.compact_range(get_space_range(kCellKeyTag, kSpace)));
+    // The third holds the header.
+    ASSERT_EQ(list_cell_files(database_).size(), 3);
   }
 
   // Closes the database.
   void damage_first_block_of_second_table() {
-    const std::string path = database_.list_files().at(1).path;
+    const std::string path = list_cell_files(database_).at(1).path;
     database_.close();
     flip_bit(path, 100);
   }
@@ -83,7 +86,7 @@ TEST_F(CellDatabaseTest, ScanReportsTruncationOfAnOpenTable) {
   write_cells(0, 10'000, 400);
   ASSERT_TRUE(database_.flush());
   ASSERT_TRUE(scan_cells());
-  const CellFile file = database_.list_files().at(0);
+  const CellFile file = list_cell_files(database_).at(0);
   std::filesystem::resize_file(file.path, file.size / 3 | 1);
   const Result<CellPage> page = scan_cells();
   ASSERT_FALSE(page);
@@ -99,7 +102,7 @@ TEST_F(CellDatabaseTest, CopyReportsDamageAtStartOfTable) {
   ASSERT_TRUE(database_.open(CellOpenMode::kReadOnly));
   CellDatabase target(disk_, directory_.get_path() / "target", options_);
   ASSERT_TRUE(target.open(CellOpenMode::kCreate));
-  const Result<> result = database_.copy_volume(kSpace.volume, target);
+  const Result<> result = copy_volume(database_, kSpace.volume, target);
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kDataLoss);
 }
@@ -108,12 +111,12 @@ TEST_F(CellDatabaseTest, CompactionReportsDamageAtStartOfTable) {
   write_two_tables_in_one_level();
   damage_first_block_of_second_table();
   ASSERT_TRUE(database_.open(CellOpenMode::kExisting));
-  const Result<> result = database_.compact_range({kSpace.volume, std::nullopt});
+  const Result<> result = database_.compact_range(get_space_range(kCellKeyTag, kSpace));
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kDataLoss);
 }
 
-// The offsets reach data, index, filter, tombstone and property blocks, and the blobs.
+// The offsets reach data, index, filter, tombstone and property blocks, and the large value.
 TEST_F(CellDatabaseTest, DamageAnywhereIsAnErrorOrHarmless) {
   write_cells(0, 60, 100);
   ASSERT_TRUE(database_.flush());
@@ -124,7 +127,7 @@ TEST_F(CellDatabaseTest, DamageAnywhereIsAnErrorOrHarmless) {
   write_cells(50, 1, 8192);
   ASSERT_TRUE(database_.flush());
   int failed_scan_count = 0;
-  for (const CellFile& file : database_.list_files()) {
+  for (const CellFile& file : list_cell_files(database_)) {
     for (uint64_t offset = 0; offset < file.size; offset += offset + 1800 < file.size ? 2003 : 3) {
       SCOPED_TRACE(fmt::format("{} at offset {} of {}", file.path, offset, file.size));
       database_.close();
@@ -149,15 +152,15 @@ TEST_F(CellDatabaseTest, DamageAnywhereIsAnErrorOrHarmless) {
 TEST_F(CellDatabaseTest, DamagedIndexPartitionFailsScanAndCompaction) {
   write_cells(0, 1000, 4000);
   ASSERT_TRUE(database_.flush());
-  ASSERT_TRUE(database_.compact_range({kSpace.volume, std::nullopt}));
-  const CellFile file = database_.list_files().at(0);
+  ASSERT_TRUE(database_.compact_range(get_space_range(kCellKeyTag, kSpace)));
+  const CellFile file = list_cell_files(database_).at(0);
   database_.close();
   // The index partitions precede the few small blocks that end the table.
   flip_bit(file.path, file.size - 3000);
   options_.block_cache->EraseUnRefEntries();
   ASSERT_TRUE(database_.open(CellOpenMode::kExisting));
   EXPECT_FALSE(scan_cells());
-  EXPECT_FALSE(database_.compact_range({kSpace.volume, std::nullopt}));
+  EXPECT_FALSE(database_.compact_range(get_space_range(kCellKeyTag, kSpace)));
 }
 
 TEST_F(CellDatabaseTest, ScanOmitsCellsOfRemovedVolume) {
@@ -171,7 +174,7 @@ TEST_F(CellDatabaseTest, ScanOmitsCellsOfRemovedVolume) {
   ASSERT_TRUE(database_.flush());
   expect_cells(expected_, nullptr);
   // The snapshot keeps the removed cells in the last level, beside the range tombstone.
-  ASSERT_TRUE(database_.compact_range({kSpace.volume, std::nullopt}));
+  ASSERT_TRUE(database_.compact_range(get_space_range(kCellKeyTag, kSpace)));
   expect_cells(expected_, nullptr);
   expect_cells(earlier_cells, earlier_snapshot);
   for (const CellOpenMode mode : {CellOpenMode::kExisting, CellOpenMode::kReadOnly}) {
@@ -197,7 +200,7 @@ TEST_F(CellDatabaseTest, CacheOnlyReadIsNeverStaleOrWronglyAbsent) {
   constexpr int kKeyCount = 60'000;
   write_cells(0, kKeyCount, 100);
   ASSERT_TRUE(database_.flush());
-  ASSERT_TRUE(database_.compact_range({kSpace.volume, std::nullopt}));
+  ASSERT_TRUE(database_.compact_range(get_space_range(kCellKeyTag, kSpace)));
   write_cells(kKeyCount / 4, kKeyCount / 2, 100);
   write_cells(0, 100, 10'000);
   ASSERT_TRUE(database_.flush());

@@ -17,15 +17,6 @@ using testing::HasSubstr;
 
 constexpr const char* kFirstSegment = "log/000000000001.segment";
 
-std::vector<fs::path> find_files(const fs::path& directory, std::string_view extension) {
-  std::vector<fs::path> paths;
-  for (const auto& entry : fs::recursive_directory_iterator(directory)) {
-    if (entry.path().extension() == extension) paths.push_back(entry.path());
-  }
-  std::ranges::sort(paths);
-  return paths;
-}
-
 std::map<fs::path, std::string> read_directory(const fs::path& directory) {
   std::map<fs::path, std::string> files;
   for (const auto& entry : fs::recursive_directory_iterator(directory)) {
@@ -36,7 +27,7 @@ std::map<fs::path, std::string> read_directory(const fs::path& directory) {
 
 class CorruptionTest : public StoreFixture {
  protected:
-  // Volumes 1 to 3 each get one log entry, and a table file and a blob file of their own.
+  // Volumes 1 to 3 each get one log entry, and a table file and a value file of their own.
   void SetUp() override {
     options_.scrub_interval = 1s;
     restart_process();
@@ -102,8 +93,8 @@ TEST_P(CellFileCorruptionTest, VerifierFindsDamageBehindCachesAndOnlyItsVolumeIs
   restart_process();
   EXPECT_NE(disk_.uuid, uuid_);
   expect_intact_volumes({1, 3});
-  EXPECT_TRUE(read_file(get_disk_path("quarantine") / disk_.uuid / "cells" / path.filename()) ==
-              damaged_contents);
+  EXPECT_TRUE(read_file(get_disk_path("quarantine") / disk_.uuid /
+                        path.lexically_relative(get_disk_path(""))) == damaged_contents);
   EXPECT_GT(get_store().get_health().quarantined_bytes, 300000);
   wait_for_verification();
 }
@@ -139,10 +130,21 @@ TEST_P(CellFileCorruptionTest, UnreadableSectorLosesOnlyItsVolumeAndFailsDiskOnc
   wait_for_verification();
 }
 
-INSTANTIATE_TEST_SUITE_P(Extensions, CellFileCorruptionTest, testing::Values(".sst", ".blob"));
+INSTANTIATE_TEST_SUITE_P(Extensions, CellFileCorruptionTest, testing::Values(".sst", ".values"));
+
+TEST_F(CorruptionTest, MissingValueFileIsFoundSoonAfterOpening) {
+  options_.scrub_interval = 24h;
+  wait_for_verification();
+  stop_process();
+  fs::remove(get_cell_file(2, ".values"));
+  restart_process();
+  EXPECT_THAT(wait_for_failure(), HasSubstr("No such file"));
+  restart_process();
+  expect_intact_volumes({1, 3});
+}
 
 TEST_F(CorruptionTest, SecondDamageKeepsFirstQuarantine) {
-  flip_bit(get_cell_file(2, ".blob"), 25000);
+  flip_bit(get_cell_file(2, ".values"), 25000);
   wait_for_failure();
   restart_process();
   const fs::path first_quarantine = get_disk_path("quarantine") / disk_.uuid;
@@ -150,8 +152,8 @@ TEST_F(CorruptionTest, SecondDamageKeepsFirstQuarantine) {
   fs::remove(get_disk_path("cells/CURRENT"));
   restart_process();
   expect_intact_volumes({});
-  EXPECT_EQ(find_files(first_quarantine, ".blob").size(), 3);
-  EXPECT_EQ(find_files(get_disk_path("quarantine") / disk_.uuid, ".blob").size(), 1);
+  EXPECT_EQ(find_files(first_quarantine, ".values").size(), 3);
+  EXPECT_EQ(find_files(get_disk_path("quarantine") / disk_.uuid, ".values").size(), 2);
 }
 
 TEST_F(CorruptionTest, PowerLossDuringReplacementLosesNoReadableVolume) {
@@ -212,11 +214,11 @@ TEST_F(CorruptionTest, InspectionReportsStateAndDamageAndChangesNothing) {
   EXPECT_EQ(intact.volumes.at(2).runs.size(), 1);
   EXPECT_TRUE(intact.damage.empty());
 
-  flip_bit(get_cell_file(2, ".blob"), 25000);
+  flip_bit(get_cell_file(2, ".values"), 25000);
   flip_bit(get_disk_path(kFirstSegment), 10000);
   const auto files = read_directory(directory);
   EXPECT_THAT(inspect_disk(directory).value().damage,
-              testing::ElementsAre(HasSubstr("log frames"), HasSubstr(".blob")));
+              testing::ElementsAre(HasSubstr("log frames"), HasSubstr(".values")));
   EXPECT_TRUE(read_directory(directory) == files);
 }
 

@@ -160,6 +160,9 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
       const std::string key = draw_key();
       if (CellValue value; get_store().try_read(space, key, value)) EXPECT_TRUE(value == expected[key]);
       EXPECT_TRUE(read_cell(space, key) == expected[key]);
+      if (std::optional<CellHead> head; get_store().try_read_head(space, key, head))
+        EXPECT_EQ(head, find_cell_head(expected[key]));
+      EXPECT_EQ(read_head(space, key), find_cell_head(expected[key]));
     }
     if (snapshot_) {
       EXPECT_TRUE(scan_cells({.space = space, .max_bytes = 100, .snapshot = snapshot_}) ==
@@ -237,6 +240,7 @@ TEST_P(StoreModelTest, MatchesModelAcrossCrashes) {
   options_.block_cache_bytes = 1 << 20;
   // The verifier must not mistake trimming or compaction for damage.
   options_.scrub_interval = 100ms;
+  options_.reclaim_interval = 20ms;
   restart_process();
   const std::string uuid = disk_.uuid;
   for (int crash = 0; crash < kCrashCount && !HasFailure(); ++crash) {

@@ -15,6 +15,16 @@ void flip_bit(const std::filesystem::path& path, uint64_t offset) {
   std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ 1));
 }
 
+std::vector<std::filesystem::path> find_files(const std::filesystem::path& directory,
+                                              std::string_view extension) {
+  std::vector<std::filesystem::path> paths;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    if (entry.path().extension() == extension) paths.push_back(entry.path());
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
 std::string generate_bytes(uint64_t seed, size_t size) {
   std::string bytes(size, '\0');
   std::ranges::generate(bytes, std::minstd_rand(std::mt19937_64(seed)()));
@@ -97,6 +107,11 @@ void StoreFixture::write_cells(VolumeId volume, CellMap cells, LogIndex applied_
 CellValue StoreFixture::read_cell(CellSpace space, const std::string& key) {
   return wait_for_value<CellValue>(
       [&](auto done) { get_store().read(space, key, WorkClass::kCounter, done); });
+}
+
+std::optional<CellHead> StoreFixture::read_head(CellSpace space, const std::string& key) {
+  return wait_for_value<std::optional<CellHead>>(
+      [&](auto done) { get_store().read_head(space, key, WorkClass::kCounter, done); });
 }
 
 CellMap StoreFixture::scan_cells(CellScan scan) {

@@ -10,6 +10,9 @@ namespace twinstore {
 
 // Incompressible bytes that depend only on `seed`.
 std::string generate_bytes(uint64_t seed, size_t size);
+// The files under `directory` with `extension`, sorted.
+std::vector<std::filesystem::path> find_files(const std::filesystem::path& directory,
+                                              std::string_view extension);
 void flip_bit(const std::filesystem::path& path, uint64_t offset);
 
 // Runs disk 1 of a DirectoryOpener on a real event loop. Its helpers throw on a timeout or a failed open.
@@ -46,6 +49,7 @@ class StoreFixture : public testing::Test {
   // Writes generation 0 with the header "header", and flushes.
   void write_cells(VolumeId volume, CellMap cells, LogIndex applied_index = 0);
   CellValue read_cell(CellSpace space, const std::string& key);
+  std::optional<CellHead> read_head(CellSpace space, const std::string& key);
   // Follows the pages of `scan` to its end.
   CellMap scan_cells(CellScan scan);
   std::vector<LogEntry> read_run(VolumeId volume, LogRun run, size_t max_bytes = SIZE_MAX);

@@ -1,0 +1,97 @@
+#include "storage/cell_maintenance.h"
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+constexpr int kJobCount = 3;
+// A periodic search pauses for this many times as long as it took.
+constexpr int kPauseFactor = 50;
+constexpr Duration kMaxPause = 60s;
+// The volumes are measured at least this often while the disk fills.
+constexpr uint64_t kMeasurementStepCount = 100;
+
+}  // namespace
+
+CellMaintenance::CellMaintenance(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool,
+                                 const CellStore& cells, std::shared_ptr<CellDatabase> database,
+                                 Duration interval, std::function<DiskSpace()> get_space)
+    : executor_(executor),
+      cells_(cells),
+      database_(std::move(database)),
+      interval_(interval),
+      get_space_(std::move(get_space)),
+      reclaimer_(std::make_shared<SpaceReclaimer>(*database_)),
+      migration_(std::make_shared<CellMigration>(*database_)),
+      queue_(pool, kJobCount) {
+  executor_.schedule(interval_, [this] {
+    reclaim_space();
+    advance_migration();
+  });
+}
+
+void CellMaintenance::reclaim_space() {
+  executor_.execute(
+      queue_, WorkClass::kResync,
+      [reclaimer = reclaimer_, space = get_space_()] { return reclaimer->reclaim_space(space.used_bytes); },
+      [this](Duration search_time) {
+        executor_.schedule(std::max(interval_, std::min(search_time * kPauseFactor, kMaxPause)),
+                           [this] { reclaim_space(); });
+      });
+}
+
+void CellMaintenance::advance_migration() {
+  if (database_->is_migrated()) return;
+  executor_.execute(
+      queue_, WorkClass::kScrub,
+      [migration = migration_, space = get_space_()] { return migration->advance_migration(space); },
+      [this, start_time = executor_.get_runtime().now()](bool can_continue) {
+        // The pause leaves half of the disk's time to other work.
+        executor_.schedule(can_continue ? executor_.get_runtime().now() - start_time : interval_,
+                           [this] { advance_migration(); });
+      });
+}
+
+void CellMaintenance::update_large_volumes() {
+  const DiskSpace space = get_space_();
+  const uint64_t capacity_bytes = space.used_bytes + space.free_bytes;
+  const auto is_near = [&](uint64_t first, uint64_t second) {
+    return std::max(first, second) - std::min(first, second) < capacity_bytes / kMeasurementStepCount;
+  };
+  if (is_measuring_ || (is_near(space.used_bytes, measured_space_.used_bytes) &&
+                        is_near(space.free_bytes, measured_space_.free_bytes) &&
+                        executor_.get_runtime().now() < next_measurement_time_)) {
+    return;
+  }
+  is_measuring_ = true;
+  measured_space_ = space;
+  const auto min_bytes =
+      static_cast<uint64_t>(kMinReportedVolumeFraction * static_cast<double>(capacity_bytes));
+  executor_.execute(
+      queue_, WorkClass::kBatch,
+      [database = database_, volumes = cells_.list_volumes(),
+       min_bytes]() -> Result<std::map<VolumeId, uint64_t>> {
+        std::map<VolumeId, uint64_t> large_volumes;
+        for (const VolumeId volume : volumes) {
+          if (const uint64_t bytes = database->estimate_volume_bytes(volume); bytes > min_bytes)
+            large_volumes[volume] = bytes;
+        }
+        return large_volumes;
+      },
+      [this](std::map<VolumeId, uint64_t> large_volumes) {
+        large_volumes_ = std::move(large_volumes);
+        is_measuring_ = false;
+        next_measurement_time_ =
+            executor_.get_runtime().now() + (large_volumes_.empty() ? kMaxPause : interval_);
+      });
+}
+
+Task CellMaintenance::create_close_task() const {
+  return [database = database_, queue = queue_] {
+    database->cancel_compactions();
+    queue.wait_until_idle();
+  };
+}
+
+}  // namespace twinstore

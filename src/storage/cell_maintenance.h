@@ -1,0 +1,44 @@
+#pragma once
+
+#include "storage/cell_migration.h"
+#include "storage/cell_store.h"
+#include "storage/space_reclaimer.h"
+
+namespace twinstore {
+
+// Runs an open disk's reclamation and migration in the background, and measures its volumes. Use it on the
+// event loop.
+class CellMaintenance {
+ public:
+  CellMaintenance(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, const CellStore& cells,
+                  std::shared_ptr<CellDatabase> database, Duration interval,
+                  std::function<DiskSpace()> get_space);
+
+  // Call periodically. Measures the volumes if the disk's usage has changed much.
+  void update_large_volumes();
+  // See DiskHealth.
+  [[nodiscard]] const std::map<VolumeId, uint64_t>& get_large_volumes() const { return large_volumes_; }
+  // Returns a blocking task that waits for running work. Close the session first.
+  [[nodiscard]] Task create_close_task() const;
+
+ private:
+  void reclaim_space();
+  void advance_migration();
+
+  AsyncExecutor& executor_;
+  const CellStore& cells_;
+  const std::shared_ptr<CellDatabase> database_;
+  const Duration interval_;
+  const std::function<DiskSpace()> get_space_;
+  const std::shared_ptr<SpaceReclaimer> reclaimer_;
+  const std::shared_ptr<CellMigration> migration_;
+  // Each of the three jobs has at most one task in it.
+  WorkQueue queue_;
+  std::map<VolumeId, uint64_t> large_volumes_;
+  // At the last measurement.
+  DiskSpace measured_space_;
+  Time next_measurement_time_{};
+  bool is_measuring_ = false;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,151 @@
+#include "storage/space_reclaimer.h"
+
+#include <algorithm>
+
+#include "disk/aligned_buffer.h"
+
+namespace twinstore {
+namespace {
+
+// Less garbage than this share of the disk's data is not worth a flush.
+constexpr uint64_t kUsedBytesPerGarbageByte = 500;
+// A compaction may rewrite this many bytes to free one.
+constexpr uint64_t kMaxRewriteRatio = 7;
+
+// The whole blocks below `file_size` that no extent touches. `extents` are in ascending order.
+std::vector<ByteRange> find_holes(std::span<const ValueExtent> extents, uint64_t file_size) {
+  std::vector<ByteRange> holes;
+  uint64_t start = 0;
+  const auto add_hole = [&](uint64_t end) {
+    end = align_down(std::min(end, file_size));
+    if (end > start) holes.push_back({start, end - start});
+  };
+  for (const ValueExtent& extent : extents) {
+    add_hole(extent.offset);
+    start = align_up(extent.offset + extent.size);
+  }
+  add_hole(file_size);
+  return holes;
+}
+
+}  // namespace
+
+uint64_t SpaceReclaimer::Garbage::sum_value_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [space, files] : values) {
+    for (const FileGarbage& file : files) bytes += file.garbage_bytes;
+  }
+  return bytes;
+}
+
+uint64_t SpaceReclaimer::Garbage::sum_table_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [prefix, table] : tables) bytes += table.garbage_bytes;
+  return bytes;
+}
+
+Result<Duration> SpaceReclaimer::reclaim_space(uint64_t used_bytes) {
+  const auto start_time = SteadyClock::now();
+  Duration search_time{};
+  if (!ticket_) {
+    for (const CellSpace changed : database_.get_values().list_changed_spaces())
+      TWINSTORE_TRY_IO(find_value_garbage(changed));
+    for (const auto& [prefix, count] : database_.list_deletion_counts())
+      TWINSTORE_TRY_IO(find_table_garbage(prefix, count));
+    search_time = SteadyClock::now() - start_time;
+
+    const Result<bool> has_room = database_.has_room_to_compact(garbage_.sum_table_bytes());
+    TWINSTORE_TRY_IO(has_room);
+    const uint64_t garbage_bytes = garbage_.sum_value_bytes() + (*has_room ? garbage_.sum_table_bytes() : 0);
+    if (garbage_bytes <= used_bytes / kUsedBytesPerGarbageByte) return search_time;
+    const ReadPins::Ticket ticket = database_.get_read_pins().get_next_ticket();
+    TWINSTORE_TRY_IO(database_.flush());
+    ticket_ = ticket;
+  }
+  if (!database_.get_read_pins().has_pin_before(*ticket_)) TWINSTORE_TRY_IO(free_garbage());
+  return search_time;
+}
+
+Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {
+  ValueCatalog& values = database_.get_values();
+  const ValueFileSizes file_sizes =
+      database_.run_between_writes([&] { return values.begin_index_scan(space); });
+  Result<ValueIndexSummary> summary = database_.read_value_index(space);
+  TWINSTORE_TRY_IO(database_.check_result(summary));
+  values.finish_index_scan(space, *summary);
+  std::vector<ValueExtent>& extents = summary->extents;
+  std::ranges::sort(extents);
+
+  // The last value of each file shows whether the file is missing or truncated.
+  ValueReader reader(values.get_directory(), space);
+  for (auto extent = extents.begin(); extent != extents.end(); ++extent) {
+    const auto file = file_sizes.find(extent->file);
+    const bool is_last = extent + 1 == extents.end() || (extent + 1)->file != extent->file;
+    if (is_last && (file == file_sizes.end() || file->second < extent->offset + extent->size))
+      TWINSTORE_TRY_IO(database_.check_result(reader.verify_value(*extent)));
+  }
+
+  std::vector<FileGarbage>& files = garbage_.values[space] = {};
+  for (const auto& [number, size] : file_sizes) {
+    const auto live = std::ranges::equal_range(extents, number, {}, &ValueExtent::file);
+    FileGarbage file{.number = number, .size = size};
+    if (!live.empty()) file.holes = find_holes(live, size);
+    if (!live.empty() && file.holes.empty()) continue;
+    const auto usage =
+        values.get_directory().disk.measure_file(values.get_directory().get_file_path(space, number));
+    TWINSTORE_TRY_IO(usage);
+    uint64_t kept_bytes = live.empty() ? 0 : usage->logical_bytes;
+    for (const ByteRange& hole : file.holes) kept_bytes -= std::min(kept_bytes, hole.size);
+    file.garbage_bytes = usage->used_bytes - std::min(usage->used_bytes, kept_bytes);
+    if (file.garbage_bytes != 0 || live.empty()) files.push_back(std::move(file));
+  }
+  return {};
+}
+
+Result<> SpaceReclaimer::find_table_garbage(const std::string& prefix, uint64_t deletion_count) {
+  TableGarbage& table = garbage_.tables[prefix];
+  // An estimate reads the properties of every table in the range.
+  const uint64_t new_count = deletion_count - table.deletion_count;
+  if (new_count == 0 || new_count < table.deletion_count % kRangeDeletionCount / 16) return {};
+  const Result<RangeSize> size = database_.measure_range(get_prefix_range(prefix));
+  TWINSTORE_TRY_IO(size);
+  const double deleted_fraction =
+      static_cast<double>(deletion_count) / static_cast<double>(std::max(size->cell_count, deletion_count));
+  const auto garbage_bytes = static_cast<uint64_t>(deleted_fraction * static_cast<double>(size->bytes));
+  table = {.deletion_count = deletion_count, .live_bytes = size->bytes - garbage_bytes};
+  if (garbage_bytes * kMaxRewriteRatio >= table.live_bytes) table.garbage_bytes = garbage_bytes;
+  return {};
+}
+
+Result<> SpaceReclaimer::free_garbage() {
+  ticket_.reset();
+  for (const auto& [space, files] : std::exchange(garbage_.values, {})) {
+    for (const FileGarbage& file : files) TWINSTORE_TRY_IO(free_value_garbage(space, file));
+  }
+  const Result<bool> has_room = database_.has_room_to_compact(garbage_.sum_table_bytes());
+  if (!has_room.value_or(false)) return has_room.map([](bool) {});
+  for (const auto& [prefix, table] : std::map(garbage_.tables)) {
+    if (table.garbage_bytes == 0 && table.live_bytes != 0) continue;
+    TWINSTORE_TRY_IO(free_table_garbage(prefix, table));
+    garbage_.tables.erase(prefix);
+  }
+  return {};
+}
+
+Result<> SpaceReclaimer::free_value_garbage(CellSpace space, const FileGarbage& file) {
+  ValueCatalog& values = database_.get_values();
+  Disk& disk = values.get_directory().disk;
+  const std::string path = values.get_directory().get_file_path(space, file.number);
+  if (!file.holes.empty()) return disk.punch_holes(path, file.holes);
+  if (database_.run_between_writes([&] { return values.remove_file(space, file.number, file.size); }))
+    return disk.remove_file(path);
+  return disk.punch_holes(path, find_holes({}, file.size));
+}
+
+Result<> SpaceReclaimer::free_table_garbage(const std::string& prefix, const TableGarbage& table) {
+  TWINSTORE_TRY_IO(database_.compact_range(get_prefix_range(prefix)));
+  TWINSTORE_TRY_IO(database_.compact_range(get_prefix_range(kValueIndexTag + prefix.substr(1))));
+  return database_.subtract_deletions(prefix, table.deletion_count);
+}
+
+}  // namespace twinstore

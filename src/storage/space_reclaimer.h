@@ -1,0 +1,56 @@
+#pragma once
+
+#include "storage/cell_database.h"
+
+namespace twinstore {
+
+// Returns the space of deleted and overwritten cells to the file system, also on a disk that gets no further
+// writes. It punches holes into value files, which needs no free space, and compacts the tables of ranges
+// that are largely deleted. Not thread-safe.
+class SpaceReclaimer {
+ public:
+  explicit SpaceReclaimer(CellDatabase& database) : database_(database) {}
+
+  // Call periodically. Finds garbage, and frees what no read, snapshot or crash can need any more. Blocks.
+  // Returns the time that it spent on the search. `used_bytes` is the size of all files of the disk.
+  Result<Duration> reclaim_space(uint64_t used_bytes);
+
+ private:
+  struct FileGarbage {
+    ValueFileNumber number = 0;
+    uint64_t size = 0;
+    // Empty if the whole file is dead.
+    std::vector<ByteRange> holes;
+    uint64_t garbage_bytes = 0;
+  };
+
+  struct TableGarbage {
+    // When it was estimated.
+    uint64_t deletion_count = 0;
+    // 0 if a compaction is not worth its cost.
+    uint64_t garbage_bytes = 0;
+    uint64_t live_bytes = 0;
+  };
+
+  struct Garbage {
+    [[nodiscard]] uint64_t sum_value_bytes() const;
+    [[nodiscard]] uint64_t sum_table_bytes() const;
+
+    std::map<CellSpace, std::vector<FileGarbage>> values;
+    // By key prefix.
+    std::map<std::string, TableGarbage> tables;
+  };
+
+  Result<> find_value_garbage(CellSpace space);
+  Result<> find_table_garbage(const std::string& prefix, uint64_t deletion_count);
+  Result<> free_value_garbage(CellSpace space, const FileGarbage& file);
+  Result<> free_table_garbage(const std::string& prefix, const TableGarbage& table);
+  Result<> free_garbage();
+
+  CellDatabase& database_;
+  Garbage garbage_;
+  // Set once the deletions behind `garbage_` are durable. Only earlier reads can then need it.
+  std::optional<ReadPins::Ticket> ticket_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,177 @@
+#include "storage/value_catalog.h"
+
+#include <algorithm>
+
+#include "storage/log_format.h"
+
+namespace twinstore {
+namespace {
+
+constexpr uint64_t kMaxFileBytes = uint64_t{256} << 20;
+constexpr size_t kMaxSampleCount = 128;
+
+}  // namespace
+
+void ValueIndexSummary::add_entry(std::string_view key, const ValueExtent& extent) {
+  if (extents.size() % sample_interval == 0) {
+    if (sample_keys.size() == kMaxSampleCount) {
+      for (size_t index = 1; index < kMaxSampleCount / 2; ++index)
+        sample_keys[index] = sample_keys[2 * index];
+      sample_keys.resize(kMaxSampleCount / 2);
+      sample_interval *= 2;
+    }
+    sample_keys.emplace_back(key);
+  }
+  extents.push_back(extent);
+  key_hashes.push_back(compute_checksum(key));
+}
+
+Result<> ValueCatalog::load(const std::vector<CellSpace>& indexed_spaces) {
+  std::map<CellSpace, Space> spaces;
+  for (const CellSpace space : indexed_spaces) spaces.try_emplace(space);
+  const auto names = directory_.disk.list_directory(directory_.path);
+  if (!names && names.error().code != ErrorCode::kNotFound) return tl::unexpected(names.error());
+  ValueFileNumber last_number = 0;
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    const auto id = parse_value_file_name(name);
+    if (!id) continue;
+    const auto size = directory_.disk.measure_file(directory_.path + '/' + name);
+    TWINSTORE_TRY_IO(size);
+    spaces[id->first].file_sizes[id->second] = size->logical_bytes;
+    spaces[id->first].scanned_bytes += size->used_bytes;
+    last_number = std::max(last_number, id->second);
+  }
+  for (auto& [id, space] : spaces) {
+    space.filter.reset();
+    space.needs_scan = true;
+  }
+  const std::lock_guard lock(mutex_);
+  spaces_ = std::move(spaces);
+  last_number_ = last_number;
+  return {};
+}
+
+ValueFileNumber ValueCatalog::reserve_number() {
+  const std::lock_guard lock(mutex_);
+  return ++last_number_;
+}
+
+Result<ValueWriter> ValueCatalog::open_writer(CellSpace space) {
+  std::unique_lock lock(mutex_);
+  Space& state = spaces_[space];
+  const bool is_new = state.active_file == 0 || state.file_sizes[state.active_file] >= kMaxFileBytes;
+  if (is_new) state.active_file = ++last_number_;
+  const ValueFileNumber number = state.active_file;
+  lock.unlock();
+  return ValueWriter::open(directory_, space, number, is_new);
+}
+
+void ValueCatalog::add_values(CellSpace space, const ValueWriter& writer, uint64_t value_bytes,
+                              std::span<const uint64_t> key_hashes) {
+  const std::lock_guard lock(mutex_);
+  Space& state = spaces_[space];
+  state.file_sizes[writer.get_number()] = writer.get_size();
+  state.added_bytes += value_bytes;
+  if (state.added_hashes)
+    state.added_hashes->insert(state.added_hashes->end(), key_hashes.begin(), key_hashes.end());
+  if (!state.filter) return;
+  for (const uint64_t hash : key_hashes) state.filter->add_hash(hash);
+  state.needs_scan |= state.filter->is_full();
+}
+
+bool ValueCatalog::has_values(CellSpace space) const {
+  const std::lock_guard lock(mutex_);
+  return spaces_.contains(space);
+}
+
+bool ValueCatalog::release_key(CellSpace space, std::string_view key) {
+  const uint64_t hash = compute_checksum(key);
+  const std::lock_guard lock(mutex_);
+  const auto state = spaces_.find(space);
+  if (state == spaces_.end() || (state->second.filter && !state->second.filter->may_contain(hash)))
+    return false;
+  state->second.needs_scan = true;
+  return true;
+}
+
+bool ValueCatalog::release_range(VolumeId volume, std::optional<uint32_t> generation) {
+  const std::lock_guard lock(mutex_);
+  const auto first = spaces_.lower_bound({volume, generation.value_or(0)});
+  const auto last = spaces_.upper_bound({volume, generation.value_or(UINT32_MAX)});
+  for (auto state = first; state != last; ++state) {
+    state->second.needs_scan = true;
+    state->second.scanned_bytes = state->second.added_bytes = 0;
+  }
+  return first != last;
+}
+
+std::vector<CellSpace> ValueCatalog::list_changed_spaces() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<CellSpace> changed;
+  for (const auto& [id, space] : spaces_) {
+    if (space.needs_scan) changed.push_back(id);
+  }
+  return changed;
+}
+
+ValueFileSizes ValueCatalog::begin_index_scan(CellSpace space) {
+  const std::lock_guard lock(mutex_);
+  Space& state = spaces_[space];
+  state.needs_scan = false;
+  state.added_hashes.emplace();
+  state.scanned_bytes += std::exchange(state.added_bytes, 0);
+  return state.file_sizes;
+}
+
+void ValueCatalog::finish_index_scan(CellSpace space, const ValueIndexSummary& summary) {
+  KeyFilter filter(2 * summary.key_hashes.size());
+  for (const uint64_t hash : summary.key_hashes) filter.add_hash(hash);
+  uint64_t live_bytes = 0;
+  for (const ValueExtent& extent : summary.extents) live_bytes += extent.size;
+
+  const std::lock_guard lock(mutex_);
+  Space& state = spaces_.at(space);
+  const std::vector<uint64_t> added_hashes = std::exchange(state.added_hashes, std::nullopt).value();
+  for (const uint64_t hash : added_hashes) filter.add_hash(hash);
+  state.filter = std::move(filter);
+  state.scanned_bytes = live_bytes;
+  state.sample_keys = summary.sample_keys;
+}
+
+bool ValueCatalog::remove_file(CellSpace space, ValueFileNumber number, uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  Space& state = spaces_.at(space);
+  if (state.file_sizes.at(number) != size) return false;
+  state.file_sizes.erase(number);
+  if (state.active_file == number) state.active_file = 0;
+  if (state.file_sizes.empty()) spaces_.erase(space);
+  return true;
+}
+
+std::map<CellSpace, ValueFileSizes> ValueCatalog::list_files() const {
+  const std::lock_guard lock(mutex_);
+  std::map<CellSpace, ValueFileSizes> files;
+  for (const auto& [id, space] : spaces_) files[id] = space.file_sizes;
+  return files;
+}
+
+uint64_t ValueCatalog::estimate_bytes(CellSpace space, std::string_view start_key) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = spaces_.find(space);
+  if (found == spaces_.end()) return 0;
+  const std::vector<std::string>& keys = found->second.sample_keys;
+  const uint64_t bytes = found->second.scanned_bytes + found->second.added_bytes;
+  return keys.empty() ? bytes
+                      : bytes * (keys.end() - std::ranges::lower_bound(keys, start_key)) / keys.size();
+}
+
+uint64_t ValueCatalog::estimate_volume_bytes(VolumeId volume) const {
+  const std::lock_guard lock(mutex_);
+  uint64_t bytes = 0;
+  for (auto item = spaces_.lower_bound({volume, 0}); item != spaces_.end() && item->first.volume == volume;
+       ++item)
+    bytes += item->second.scanned_bytes + item->second.added_bytes;
+  return bytes;
+}
+
+}  // namespace twinstore

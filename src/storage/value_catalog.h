@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "storage/key_filter.h"
+#include "storage/value_file.h"
+
+namespace twinstore {
+
+using ValueFileSizes = std::map<ValueFileNumber, uint64_t>;
+
+// What one pass over a generation's value index found.
+struct ValueIndexSummary {
+  void add_entry(std::string_view key, const ValueExtent& extent);
+
+  std::vector<ValueExtent> extents;
+  std::vector<uint64_t> key_hashes;
+  // Every `sample_interval`-th key.
+  std::vector<std::string> sample_keys;
+  size_t sample_interval = 1;
+};
+
+// The value files of one database, and which keys may refer to them. It is kept only in memory. Thread-safe,
+// but begin_index_scan() and remove_file() must not run between the values of a write and their references.
+class ValueCatalog {
+ public:
+  ValueCatalog(Disk& disk, std::string path) : directory_{disk, std::move(path)} {}
+
+  [[nodiscard]] const ValueDirectory& get_directory() const { return directory_; }
+
+  // Lists the directory. `indexed_spaces` have entries in the value index. Blocks.
+  Result<> load(const std::vector<CellSpace>& indexed_spaces);
+  ValueFileNumber reserve_number();
+  // Opens the file to which `space` appends. That is never a file of an earlier process. Blocks.
+  Result<ValueWriter> open_writer(CellSpace space);
+  // Records that `writer` has stored `value_bytes` more bytes, for the keys with `key_hashes`.
+  void add_values(CellSpace space, const ValueWriter& writer, uint64_t value_bytes,
+                  std::span<const uint64_t> key_hashes);
+
+  [[nodiscard]] bool has_values(CellSpace space) const;
+  // Call before a key is overwritten or deleted. False if it certainly has no large value.
+  bool release_key(CellSpace space, std::string_view key);
+  // Call before `generation` of `volume` is deleted, or all of them. False if none has large values.
+  bool release_range(VolumeId volume, std::optional<uint32_t> generation);
+
+  // The generations whose index should be read again, because values may have died or many were added.
+  [[nodiscard]] std::vector<CellSpace> list_changed_spaces() const;
+  // Call before and after reading the index of `space`. A byte of the returned files that the index does
+  // not refer to is dead.
+  ValueFileSizes begin_index_scan(CellSpace space);
+  void finish_index_scan(CellSpace space, const ValueIndexSummary& summary);
+  // Forgets a file, unless it has grown beyond `size`. Returns whether it did.
+  bool remove_file(CellSpace space, ValueFileNumber number, uint64_t size);
+
+  [[nodiscard]] std::map<CellSpace, ValueFileSizes> list_files() const;
+  // The approximate size of the live large values of `space` from `start_key` on.
+  [[nodiscard]] uint64_t estimate_bytes(CellSpace space, std::string_view start_key) const;
+  [[nodiscard]] uint64_t estimate_volume_bytes(VolumeId volume) const;
+
+ private:
+  struct Space {
+    ValueFileSizes file_sizes;
+    // 0 if the next value starts a new file.
+    ValueFileNumber active_file = 0;
+    // Matches every key with a large value. Without it, any key may have one.
+    std::optional<KeyFilter> filter = KeyFilter(0);
+    // During an index scan: the keys added since it began.
+    std::optional<std::vector<uint64_t>> added_hashes;
+    bool needs_scan = false;
+    uint64_t scanned_bytes = 0;
+    // Since the last scan began.
+    uint64_t added_bytes = 0;
+    std::vector<std::string> sample_keys;
+  };
+
+  const ValueDirectory directory_;
+  mutable std::mutex mutex_;
+  std::map<CellSpace, Space> spaces_;
+  ValueFileNumber last_number_ = 0;
+};
+
+}  // namespace twinstore

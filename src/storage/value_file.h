@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "disk/disk.h"
+#include "storage/disk_store.h"
+#include "storage/value_reference.h"
+
+// A value file holds large values of one generation of one volume, back to back. Everything here blocks.
+
+namespace twinstore {
+
+// The directory of one database's value files.
+struct ValueDirectory {
+  [[nodiscard]] std::string get_file_path(CellSpace space, ValueFileNumber number) const;
+
+  Disk& disk;
+  std::string path;
+};
+
+// Empty if `name` is not that of a value file.
+std::optional<std::pair<CellSpace, ValueFileNumber>> parse_value_file_name(const std::string& name);
+
+class ValueWriter {
+ public:
+  // Creates the file if `is_new`, and otherwise continues it.
+  static Result<ValueWriter> open(const ValueDirectory& directory, CellSpace space, ValueFileNumber number,
+                                  bool is_new);
+
+  // `checksum` is that of `value`.
+  Result<ValueExtent> append(std::string_view value, uint64_t checksum);
+  // Makes the file and its name durable.
+  Result<> sync();
+
+  [[nodiscard]] ValueFileNumber get_number() const { return number_; }
+  [[nodiscard]] uint64_t get_size() const { return file_->get_size(); }
+
+ private:
+  const ValueDirectory* directory_ = nullptr;
+  ValueFileNumber number_ = 0;
+  std::unique_ptr<DiskFile> file_;
+  bool is_new_ = false;
+  // The device has the bytes before this offset.
+  uint64_t written_offset_ = 0;
+};
+
+// Keeps the last file open. A missing file, a short one and a checksum mismatch are kDataLoss.
+class ValueReader {
+ public:
+  ValueReader(const ValueDirectory& directory, CellSpace space) : directory_(directory), space_(space) {}
+
+  // Fills `extent.size` bytes at `output`.
+  Result<> read_value(const ValueExtent& extent, char* output);
+  // Replaces `stored`, which a table holds for the cell `key`, by the cell's value.
+  Result<> resolve_reference(std::string_view key, std::string& stored);
+  // Reads the value from the device, bypassing all caches. Do not mix it with read_value().
+  Result<> verify_value(const ValueExtent& extent);
+
+ private:
+  Result<size_t> read_range(ValueFileNumber number, FileAccess access, uint64_t offset,
+                            std::span<char> buffer);
+  [[nodiscard]] Result<> check_value(const ValueExtent& extent, std::string_view value) const;
+
+  const ValueDirectory& directory_;
+  const CellSpace space_;
+  ValueFileNumber number_ = 0;
+  std::unique_ptr<DiskFile> file_;
+};
+
+}  // namespace twinstore

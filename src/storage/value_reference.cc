@@ -1,0 +1,52 @@
+#include "storage/value_reference.h"
+
+#include "storage/disk_store.h"
+#include "storage/encoding.h"
+
+namespace twinstore {
+namespace {
+
+// No cell of disk format 2 starts with it: there, the first 8 bytes are a timestamp.
+constexpr std::string_view kReferencePrefix = "\xff\xff\xff\xff\xff\xff\xff\xff";
+
+ValueExtent read_extent(ByteReader& reader) {
+  return {reader.read_integer<ValueFileNumber>(), reader.read_integer<uint64_t>(),
+          reader.read_integer<uint32_t>(), reader.read_integer<uint64_t>()};
+}
+
+}  // namespace
+
+bool is_large_value(std::string_view key, std::string_view value) {
+  return (value.size() >= kMinLargeValueBytes || value.starts_with(kReferencePrefix)) &&
+         !key.starts_with(kExpiringKeyPrefix);
+}
+
+std::string encode_extent(const ValueExtent& extent) {
+  std::string bytes;
+  append_integer(bytes, extent.file);
+  append_integer(bytes, extent.offset);
+  append_integer(bytes, extent.size);
+  append_integer(bytes, extent.checksum);
+  return bytes;
+}
+
+ValueExtent decode_extent(std::string_view bytes) {
+  ByteReader reader(bytes);
+  return read_extent(reader);
+}
+
+std::string encode_reference(const ValueExtent& extent, std::string_view value) {
+  return std::string(kReferencePrefix)
+      .append(encode_extent(extent))
+      .append(value.substr(0, CellHead::kMaxBytes));
+}
+
+std::optional<ValueReference> find_reference(std::string_view key, std::string_view stored) {
+  if (!stored.starts_with(kReferencePrefix) || key.starts_with(kExpiringKeyPrefix)) return std::nullopt;
+  ByteReader reader(stored.substr(kReferencePrefix.size()));
+  ValueReference reference{.extent = read_extent(reader), .head = make_cell_head(reader.get_remainder())};
+  reference.head.cell_size = reference.extent.size;
+  return reference;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "storage/cell_head.h"
+
+namespace twinstore {
+
+inline constexpr size_t kMinLargeValueBytes = size_t{8} << 10;
+
+using ValueFileNumber = uint64_t;
+
+// Where a large value lies.
+struct ValueExtent {
+  ValueFileNumber file = 0;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+  uint64_t checksum = 0;
+
+  auto operator<=>(const ValueExtent&) const = default;
+};
+
+// What a table holds in place of a large value.
+struct ValueReference {
+  ValueExtent extent;
+  CellHead head;
+};
+
+// Whether the cell belongs in a value file. That includes a short value that would pass for a reference.
+// An expiring cell never does, because compaction drops it without updating the value index.
+bool is_large_value(std::string_view key, std::string_view value);
+
+std::string encode_extent(const ValueExtent& extent);
+ValueExtent decode_extent(std::string_view bytes);
+
+std::string encode_reference(const ValueExtent& extent, std::string_view value);
+// `stored` is what a table holds for the cell `key`. Empty if that is the value itself.
+std::optional<ValueReference> find_reference(std::string_view key, std::string_view stored);
+
+}  // namespace twinstore
