@@ -3,18 +3,23 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { randomBytes } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, afterEach, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { chromium } from "playwright-core";
 
 const TIMEOUT_MS = 120_000;
+const DESKTOP = { width: 1200, height: 700 };
+const PHONE = { width: 360, height: 700 };
 const BROWSER_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
 
 const directory = mkdtempSync(join(tmpdir(), "twinstore-dashboard-"));
 const labDirectory = join(directory, "lab");
+const configPath = join(labDirectory, "client.json");
 /** @type {import("playwright-core").Browser} */
 let browser;
 /** @type {import("playwright-core").Page} */
@@ -26,6 +31,10 @@ const pageErrors = [];
 
 /** @param {...string} commandArguments */
 const runLab = (...commandArguments) => execFileSync("twinstore-lab", [...commandArguments, "--dir", labDirectory]);
+
+/** @param {...string} commandArguments */
+const runCommand = (...commandArguments) =>
+  execFileSync("twinstore", commandArguments, { encoding: "utf8", env: { ...process.env, TWINSTORE_CONFIG: configPath } });
 
 /**
  * @param {string} selector
@@ -45,17 +54,48 @@ async function signIn(token) {
   await page.getByRole("button", { name: "Sign in" }).click();
 }
 
+/** @param {string} selector */
+const getText = (selector) => page.locator(selector).innerText();
+
+/** @param {string} label */
+const getCounterCell = (label) => page.locator("#requests tr", { hasText: label }).locator("td").nth(1);
+
+/** @param {string} label */
+const waitForPositiveRate = (label) => getCounterCell(label).filter({ hasText: /[1-9]/ }).waitFor();
+
+/** Returns once the page has shown two more polls. */
+async function waitForRefreshes() {
+  for (let count = 0; count < 2; ++count) await page.locator("#connection", { hasNotText: await getText("#connection") }).waitFor();
+}
+
+/**
+ * Sends counter requests to the page's node while `action` runs.
+ * @param {string} method Of RecordService.
+ * @param {object} data
+ * @param {() => Promise<unknown>} action
+ */
+async function runWithRequests(method, data, action) {
+  const headers = { Authorization: `Bearer ${config.token}`, "Connect-Timeout-Ms": "1000" };
+  let isDone = false;
+  const sendRequests = async () => {
+    for (; !isDone; await sleep(20)) await page.request.post(`${config.sites.south[0]}/twinstore.v1.RecordService/${method}`, { headers, data });
+  };
+  await Promise.all([sendRequests(), action().finally(() => (isDone = true))]);
+}
+
 before(async () => {
   runLab("up", "--nodes-per-site", "3", "--disk-mode", "modelled", "--volumes", "8");
-  config = JSON.parse(readFileSync(join(labDirectory, "client.json"), "utf8"));
+  config = JSON.parse(readFileSync(configPath, "utf8"));
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   browser = await chromium.launch({ executablePath, args: BROWSER_ARGUMENTS });
-  // The browser does not know the lab's CA.
-  page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1200, height: 700 } });
+  // The browser does not know the lab's CA. Its time zone differs from UTC.
+  page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: DESKTOP, hasTouch: true, timezoneId: "America/Chicago" });
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => pageErrors.push(error.message));
   await page.goto(config.sites.south[0]);
 });
+
+afterEach(() => assert.deepEqual(pageErrors.splice(0), []));
 
 after(async () => {
   await browser?.close();
@@ -65,62 +105,206 @@ after(async () => {
 
 test("a wrong token shows the cause and no data", async () => {
   await signIn("wrong");
-  await waitForText("#connection", /token/i);
+  await waitForText("#connection", /Sign-in failed.*token/i);
   assert.equal(await page.locator("main").isVisible(), false);
 });
 
-test("a healthy cluster shows every disk and copy", async () => {
+test("a token in curly quotes is refused, and the form stays", async () => {
+  await signIn(`“${config.token}”`);
+  await waitForText("#connection", 'The token contains "“"');
+  assert.equal(await page.locator("#sign-in").isVisible(), true);
+  await page.reload();
+  await page.locator("#sign-in").waitFor();
+});
+
+test("signing out removes the token and the data", async () => {
   await signIn(config.token);
   await waitForText("#health", "ok");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  assert.doesNotMatch((await page.locator("body").textContent()) ?? "", /north/);
+  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+  await page.reload();
+  await page.locator("#sign-in").waitFor();
+});
+
+test("a healthy cluster shows its service, disks, copies, latency and versions", async () => {
+  await signIn(config.token);
+  await waitForText("#health", "ok");
+  await waitForText("#service", "Counters are being served");
   await waitForText("#rebuild", "96 of 96 copies are healthy");
+  await waitForText("#readiness", "north could carry everything");
   assert.equal(await page.locator(".disk.up").count(), 12);
   assert.equal(await page.locator("#sign-in").isVisible(), false);
+  const version = runCommand("--version").trim().split(" ")[1];
+  assert.equal(await page.locator("#nodes td", { hasText: version }).count(), 6);
+  assert.equal(await page.locator("#link td", { hasText: version }).count(), 5);
+  await runWithRequests("Get", { keys: ["south/a"] }, () => waitForPositiveRate("p99 when healthy"));
   await saveScreenshot("healthy");
 });
 
-test("a failed disk is marked and named", async () => {
+test("invalid requests are errors, not traffic", async () => {
+  await runWithRequests("Get", { keys: [] }, async () => {
+    await waitForPositiveRate("Invalid/s");
+    await getCounterCell("Error rate").filter({ hasText: "100%" }).waitFor();
+    assert.equal(await getCounterCell("Succeeded/s").innerText(), "0");
+  });
+});
+
+test("times are in UTC, and say so", async () => {
+  await page.locator("#events summary").click();
+  const time = await page.locator("#events time").last().innerText();
+  assert.match(time, /^\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC$/);
+  assert.ok(runCommand("events").includes(time.replace(" UTC", "")));
+  assert.match(await getText("#connection"), / UTC$/);
+});
+
+test("a selection and an opened list survive refreshes and new events", async () => {
+  await page.locator("#events li div").last().selectText();
   runLab("fault", "fail", "disk:north-01-d01");
-  await waitForText("#findings li", /DISKS_FAILED.*north-01-d01/);
-  assert.match((await page.locator(".disk.failed").getAttribute("title")) ?? "", /^north-01-d01: failed/);
-  runLab("fault", "heal", "disk:north-01-d01");
-  await page.locator(".disk.failed").waitFor({ state: "detached" });
+  await waitForText("#events", "DISKS_FAILED");
+  await waitForRefreshes();
+  assert.equal(await page.evaluate(() => getSelection()?.toString()), "Created a cluster of 6 nodes");
+  assert.equal(await page.locator("#events li").first().isVisible(), true);
+  await page.locator("#events summary").click();
+});
+
+test("a failed disk shows its reason and next step without a pointer", async () => {
+  await waitForText("#findings li", /DISKS_FAILED.*north-01-d01.*Next: .*twinstore disk replace/);
+  await waitForText(".disk-details", "No volume depends on it. Run twinstore disk replace north-01-d01");
+  const { reason } = JSON.parse(runCommand("disk", "list", "--json")).disks[0];
+  assert.notEqual(reason, "");
+  await page.getByRole("button", { name: "north-02-d01: up" }).tap();
+  await waitForText(".disk-details", "north-02-d01 is up");
+  await page.getByRole("button", { name: "north-01-d01: failed" }).focus();
+  await waitForRefreshes();
+  await page.keyboard.press("Enter");
+  assert.ok((await getText(".disk-details")).includes(`north-01-d01 is failed: ${reason}`));
+  await saveScreenshot("failed-disk");
+});
+
+test("a site with failed disks cannot take over, and every affected volume is listed", async () => {
+  runLab("fault", "fail", "site:north");
+  await waitForText("#readiness", "north cannot take over: it has no confirmed in-sync copy of 24 of 24 volumes");
+  await waitForText("#rebuild", "None is running");
+  const finding = page.locator("#findings li", { hasText: "VOLUMES_DEGRADED" });
+  await finding.getByText("All 24").click();
+  assert.equal((await finding.locator("details p").innerText()).split(", ").length, 24);
+  /** @type {{name: string, volumes: number[]}[]} */
+  const disks = JSON.parse(runCommand("disk", "list", "--json")).disks;
+  const disk = disks.reduce((left, right) => (left.volumes.length > right.volumes.length ? left : right));
+  assert.ok(disk.volumes.length > 8);
+  await page.getByRole("button", { name: `${disk.name}: failed` }).click();
+  await waitForText(".disk-details", `: ${disk.volumes.join(", ")}Next: Keep its data`);
+  runLab("fault", "heal", "site:north");
   await waitForText("#health", "ok");
 });
 
-test("a lost site shows the reduced redundancy, and its rebuild restores it", async () => {
+test("a cut link is named", async () => {
+  runLab("fault", "cut", "link");
+  await waitForText("#findings li", /LINK_DOWN.*Restore the link/);
+  await waitForText("#link", "The sites cannot reach each other");
+  await waitForText("#incidents", "LINK_DOWN");
+  await saveScreenshot("cut-link");
+  runLab("fault", "heal", "link");
+  await waitForText("#health", "ok");
+});
+
+test("a lost site shows the reduced redundancy", async () => {
+  const rows = Array.from({ length: 1000 }, (_, index) => `state/${index},${randomBytes(10_000).toString("hex")}\n`);
+  writeFileSync(join(directory, "records.csv"), `key,value\n${rows.join("")}`);
+  runCommand("import", join(directory, "records.csv"));
   runLab("fault", "kill", "site:north");
   await waitForText("#findings li", "SITE_DOWN");
-  await waitForText("#sites", "south serves for both");
+  await waitForText("#link", "south serves for both");
   await waitForText("#rebuild", "48 of 96 copies are healthy");
-  await waitForText("#events", "WINNER_SET");
-  await saveScreenshot("failed");
+  await waitForText("#site-loss", /Site north is down.*not caught up/);
+  await waitForText("#service", "Counters are being served");
+  assert.equal(await page.locator("#findings li", { hasText: "LINK_DOWN" }).count(), 0);
+  await saveScreenshot("lost-site");
+});
+
+test("a phone shows service and readiness on the first screen, and whole event texts", async () => {
+  await page.setViewportSize(PHONE);
+  await page.locator("#events summary").click();
+  await page.locator("#nodes summary").click();
+  await page.evaluate(() => scrollTo(0, 0));
+  for (const selector of ["#service", "#readiness", "#rebuild"]) {
+    const box = await page.locator(selector).boundingBox();
+    assert.ok(box && box.y + box.height <= PHONE.height, selector);
+  }
+  const overflowing = await page.evaluate(() =>
+    [...document.querySelectorAll("body *")].filter((element) => element.getBoundingClientRect().right > innerWidth).map((element) => element.outerHTML),
+  );
+  assert.deepEqual(overflowing, []);
+  await saveScreenshot("phone");
+  await page.setViewportSize(DESKTOP);
+});
+
+test("a rebuild shows its bytes and time left, and the earlier latency to a new visitor", async () => {
   runLab("fault", "wipe", "site:north");
+  runLab("fault", "slow", "link", "--link-mbit", "2");
   runLab("fault", "start", "site:north");
+  await page.reload();
+  await waitForText("#rebuild", /[\d.]+ [kM]B left, about \d+ (s|min)/);
+  assert.match(await getCounterCell("p99 when healthy").innerText(), /\d/);
+  assert.match(await getText("#readiness"), /north cannot take over/);
+  await saveScreenshot("rebuild");
+  runLab("fault", "heal", "link");
   await waitForText("#health", "ok");
   await waitForText("#rebuild", "96 of 96 copies are healthy");
 });
 
-test("markup in a message stays text", async () => {
-  const message = "<img src=x><b>text</b>";
-  await page.route("**/GetStatus", (route) =>
-    route.fulfill({ json: { findings: [{ code: "DISKS_FAILED", message }] } }),
-  );
-  await waitForText("#findings li", message);
-  assert.equal(await page.locator("#findings img").count(), 0);
-  await page.unroute("**/GetStatus");
+test("a visitor after the incident sees the site's loss", async () => {
+  for (let index = 0; index < 10; ++index) runCommand("token", "create", `reader-${index}`, "--role", "reader");
+  await page.reload();
+  await waitForText("#site-loss", /UTC: Site north is down.*It caught up \d+ (s|min) later/);
+  await waitForText("#incidents li", "Site north is down");
 });
 
-test("a narrow screen needs no horizontal scrolling", async () => {
+test("a controller outage leaves events, and unknown copies are not zero", async () => {
+  runLab("fault", "kill", "controller:witness");
+  await waitForText("#incidents li", /CONTROLLERS_DOWN.*witness/);
+  for (const name of ["north-c1", "north-c2"]) runLab("fault", "kill", `controller:${name}`);
+  await waitForText("#findings li", /NO_CONTROLLER_QUORUM.*twinstore controller recover/);
+  await waitForText("#rebuild", "unknown without a quorum");
+  await waitForText("#service", "Counters are being served");
+  assert.deepEqual(await page.locator("#copies td").allInnerTexts(), ["unknown", "", "24"]);
+  await waitForText("#link", /south-c1no vote.*south-c2no vote/);
+  assert.equal(await page.locator("#link .down").count(), 0);
+  await saveScreenshot("no-quorum");
+});
+
+test("an outage shows that counters are not served, and their failures", async () => {
+  runLab("fault", "kill", "site:north");
+  await waitForText("#service", "Counters are not being served");
+  await runWithRequests("Get", { keys: ["south/a"] }, () => waitForPositiveRate("Failed/s"));
+  assert.equal(await getCounterCell("Error rate").innerText(), "100%");
+  await saveScreenshot("outage");
+  runLab("fault", "start", "all");
   await waitForText("#health", "ok");
-  await page.setViewportSize({ width: 360, height: 700 });
-  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
-  await saveScreenshot("narrow");
+  await waitForText("#incidents li", "CONTROLLER_QUORUM_RESTORED");
 });
 
-test("old data is never shown as healthy after the node stops", async () => {
+test("markup in a message stays text, and a node's link is only HTTPS", async () => {
+  const markup = "<img src=x><b>text</b>";
+  const status = JSON.parse(runCommand("status", "--json"));
+  status.findings = [{ code: "DISKS_FAILED", message: markup, action: `\`${markup}\``, names: [] }];
+  status.nodes[0].clientUrl = "javascript:void(0)";
+  await page.route("**/GetStatus", (route) => route.fulfill({ json: status }));
+  await waitForText("#findings li", `${markup}Next: ${markup}`);
+  assert.equal(await page.locator("img, a:not([href^='https://'])").count(), 0);
+  await page.unroute("**/GetStatus");
+  await page.locator("#findings li", { hasText: markup }).waitFor({ state: "detached" });
+});
+
+test("the page of a lost node drops its figures, and links to the other nodes", async () => {
   runLab("fault", "kill", "node:south-01");
   await waitForText("#connection", "No current data");
   await waitForText("#health", "unknown");
-  assert.equal(await page.locator("main").getAttribute("class"), "stale");
-  assert.deepEqual(pageErrors, []);
+  assert.doesNotMatch(await getText("body"), /healthy|being served/);
+  assert.equal(await page.locator("#other-nodes a").count(), 5);
+  await saveScreenshot("lost-node");
+  await page.getByRole("link", { name: "south-02" }).click();
+  await signIn(config.token);
+  await waitForText("#findings li", /NODES_DOWN.*south-01/);
 });

@@ -1,0 +1,109 @@
+// Service, readiness, repair and next steps, from GetStatus.
+
+import { createDetails, createElement, createHeading, createParagraph, createTable } from "./dom.js";
+import { createAction, createBadge, formatBytes, formatDuration, formatNumber, getStateName } from "./format.js";
+
+/** @import { Message } from "./format.js" */
+/** @import { LoadWindow } from "./load.js" */
+
+// A finding's message lists this many of its names.
+const LISTED_NAME_COUNT = 8;
+
+/** @param {Message} counters */
+export const renderService = (counters) => [createElement("p", { class: `headline ${getStateName(counters.state)}` }, counters.message)];
+
+/**
+ * @param {Message} site
+ * @param {Message | undefined} projection Its SiteReadiness.
+ */
+function describeTakeover(site, projection) {
+  const obstacles = site.takeoverObstacles.length > 0 ? site.takeoverObstacles : (projection?.obstacles ?? []);
+  if (obstacles.length > 0) return { state: "CRITICAL", text: `cannot take over: ${obstacles.join("; ")}.` };
+  if (!projection) return { state: "UNKNOWN", text: "has the copies and disks. The load is unknown while a node or site is silent." };
+  const cpu = `${formatNumber(100 * projection.projectedCpuUtilization)}% CPU`;
+  if (projection.wouldShedDeferrableWork) return { state: "DEGRADED", text: `would carry the counters, and shed batch work and reports (${cpu}).` };
+  return { state: "OK", text: `could carry everything alone (${cpu}).` };
+}
+
+/**
+ * @param {Message} status
+ * @param {LoadWindow} load
+ */
+export function renderReadiness(status, load) {
+  const verdict = status.isFailoverReady === undefined ? "unknown" : status.isFailoverReady ? "ready" : "not ready";
+  const lines = status.sites.map((/** @type {Message} */ site) => {
+    const projection = load.latest.readiness.find((/** @type {Message} */ other) => other.site === site.name);
+    const { state, text } = describeTakeover(site, projection);
+    return createParagraph(createBadge(state, site.name), ` ${text}`);
+  });
+  return [createHeading(`Failover: ${verdict}`), ...lines];
+}
+
+/** @param {Message} summary */
+function describeRepair(summary) {
+  if (summary.repair) {
+    const seconds = Number(summary.repair.remainingSeconds);
+    return `${formatBytes(summary.repair.remainingBytes)} left, ${seconds > 0 ? `about ${formatDuration(seconds)}` : "time not yet known"}`;
+  }
+  if (summary.syncingReplicaCount > 0) return "No estimate: the copies are starting, or wait for a disk to return";
+  if (summary.degradedCount + summary.criticalCount > 0) return "None is running: it needs the missing disks or their replacements";
+  return summary.unknownCount > 0 ? "Unknown" : "None is needed";
+}
+
+/**
+ * @param {Message} status
+ * @param {LoadWindow} load
+ */
+export function renderRebuild({ summary, isMapUnconfirmed }, load) {
+  if (isMapUnconfirmed) return [createHeading("Repair"), createParagraph("Copies and repair are unknown without a quorum of controllers.")];
+  /** @type {number[]} */
+  const counts = summary.countByHealthyCopies;
+  const max = (summary.volumeCount - summary.unknownCount) * summary.targetCopies;
+  const value = counts.reduce((sum, count, copies) => sum + count * Math.min(copies, summary.targetCopies), 0);
+  const limits = new Set(load.latest.nodes.flatMap((/** @type {Message} */ node) => node.resyncLimit || []));
+  const facts = [
+    max > 0 && `${formatNumber(value)} of ${formatNumber(max)} copies are healthy`,
+    summary.unknownCount > 0 && `those of ${formatNumber(summary.unknownCount)} volumes are unknown`,
+    summary.syncingReplicaCount > 0 &&
+      `${formatNumber(summary.syncingReplicaCount)} syncing at ${formatBytes(load.computeRate((node) => node.resyncFetchedBytes))}/s`,
+    summary.syncingReplicaCount > 0 && limits.size > 0 && `limited by ${[...limits].join(", ")}`,
+  ];
+  return [
+    createHeading("Repair"),
+    createElement("p", { class: "headline" }, describeRepair(summary)),
+    max > 0 && createElement("progress", { class: value < max ? "degraded" : "ok", max, value }),
+    createParagraph(facts.filter(Boolean).join(" · ")),
+  ];
+}
+
+/** @param {Message[]} findings */
+export function renderFindings(findings) {
+  const items = findings.map(({ code, health, message, action, names }) =>
+    createElement(
+      "li",
+      { class: getStateName(health), "data-key": code },
+      createParagraph(createElement("b", {}, code), ` ${message}`),
+      names.length > LISTED_NAME_COUNT && createDetails(`All ${names.length}`, createParagraph(names.join(", "))),
+      createAction(action),
+    ),
+  );
+  return [createHeading("What to do"), items.length > 0 ? createElement("ul", {}, ...items) : createParagraph("Nothing needs attention.")];
+}
+
+/** @param {Message} status */
+export function renderCopies({ summary, isMapUnconfirmed }) {
+  const createRow = (/** @type {string} */ label, /** @type {string} */ tone, /** @type {number} */ count) => [
+    label,
+    createElement("progress", { class: tone, max: summary.volumeCount, value: count }),
+    formatNumber(count),
+  ];
+  /** @type {number[]} */
+  const counts = summary.unknownCount < summary.volumeCount ? summary.countByHealthyCopies : [];
+  const rows = counts.map((count, copies) => createRow(`${copies}`, copies >= summary.targetCopies ? "ok" : copies > 1 ? "degraded" : "critical", count));
+  if (summary.unknownCount > 0) rows.unshift(createRow("unknown", "unknown", summary.unknownCount));
+  return [
+    createHeading("Volumes by healthy copies"),
+    createTable(["Copies", "", "Volumes"], rows.reverse()),
+    !isMapUnconfirmed && createParagraph(`${formatNumber(summary.awayOwnerCount)} owned away from home`),
+  ];
+}
