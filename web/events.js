@@ -5,8 +5,8 @@ import { formatDuration, formatTime } from "./format.js";
 
 /** @import { Message } from "./format.js" */
 
-// The steps of a failover or a return, which would bury its cause.
-const ROUTINE_CODES = new Set(["CLUSTER_CREATED", "VOLUMES_CREATED", "DISKS_UP", "OWNERS_FAILED_OVER", "RECOVERY_STARTED"]);
+// Everyday administration and the steps of a failover or a return, which would bury an incident's cause.
+const ROUTINE_CODES = new Set(["CLUSTER_CREATED", "VOLUMES_CREATED", "TOKEN_CREATED", "DISKS_UP", "OWNERS_FAILED_OVER", "RECOVERY_STARTED"]);
 
 /** @param {Message} event */
 const getMilliseconds = (event) => Number(event.timeMicros) / 1000;
@@ -33,7 +33,7 @@ function renderSiteLoss(events) {
   const end = events.slice(index).find((event) => event.code === "WINNER_CLEARED");
   return createElement(
     "div",
-    { id: "site-loss", class: end ? "ok" : "critical" },
+    { id: "site-loss", class: end ? "" : "critical" },
     createParagraph(createElement("b", {}, "Latest site loss"), ` at ${formatTime(start)}: ${events[index].message}.`),
     createParagraph(end ? `It caught up ${formatDuration((getMilliseconds(end) - start) / 1000)} later.` : "It has not caught up yet."),
   );
@@ -45,7 +45,7 @@ export function renderIncidents({ events, isCurrent }) {
   return [
     createHeading("What happened"),
     !isCurrent && createElement("p", { class: "note" }, "No quorum of controllers answers, so the latest events may be missing."),
-    renderSiteLoss(events),
+    isCurrent && renderSiteLoss(events),
     incidents.length > 0 ? createEventList(incidents) : isCurrent && createParagraph("No incident is recorded."),
   ];
 }

@@ -80,7 +80,9 @@ void add_controller_findings(const StatusEvidence& evidence, v1::GetStatusRespon
                                [](const auto& row) { return row.state() != v1::COMPONENT_STATE_UNKNOWN; }),
                     " or "));
     }
-    add_finding(status, "NO_CONTROLLER_QUORUM", v1::HEALTH_DEGRADED, std::move(message), std::move(action));
+    add_finding(status, "NO_CONTROLLER_QUORUM",
+                status.summary().unavailable_count() > 0 ? v1::HEALTH_CRITICAL : v1::HEALTH_DEGRADED,
+                std::move(message), std::move(action));
   } else {
     add_name_finding(
         status, "CONTROLLERS_DOWN", v1::HEALTH_DEGRADED, "Controllers unreachable or not voting",
@@ -193,6 +195,11 @@ void add_component_findings(v1::GetStatusResponse& status) {
   add_name_finding(status, "NODES_DOWN", v1::HEALTH_OK, "Nodes down or cut off",
                    "Start them, or restore their network.",
                    list_names_in_state(status.nodes(), v1::COMPONENT_STATE_DOWN));
+  if (status.is_map_unconfirmed()) {
+    add_name_finding(status, "NODES_UNKNOWN", v1::HEALTH_UNKNOWN, "Nodes that do not report",
+                     "Check their power and network.",
+                     list_names_in_state(status.nodes(), v1::COMPONENT_STATE_UNKNOWN));
+  }
   add_name_finding(
       status, "DISKS_DOWN", v1::HEALTH_OK, "Disks out of service",
       "`twinstore disk list` gives each one's reason. A disk that recovers is used again by itself.",

@@ -24,11 +24,12 @@ struct IncidentKind {
 };
 
 constexpr std::array kIncidentKinds{
-    IncidentKind{"CONTROLLERS_DOWN", "CONTROLLERS_UP", "Every controller votes again", true},
-    IncidentKind{"LINK_DOWN", "LINK_DOWN_ENDED", "The link between the sites is no longer reported down"},
-    IncidentKind{"COUNTERS_NOT_SERVED", "COUNTERS_SERVED", "No volume is stopped or refuses writes any more"},
+    IncidentKind{"CONTROLLERS_DOWN", "CONTROLLERS_UP", "Every controller has voted", true},
+    IncidentKind{"LINK_DOWN", "LINK_DOWN_ENDED", "The link between the sites has not been reported down"},
+    IncidentKind{"COUNTERS_NOT_SERVED", "COUNTERS_SERVED",
+                 "No volume has been stopped or has refused writes"},
     IncidentKind{"COUNTERS_REFUSED", "COUNTERS_ACCEPTED",
-                 "Counter requests are no longer refused or failing"},
+                 "Counter requests have not been refused or failing"},
 };
 
 // Null unless the latest event of `kind` in `map` is a start.
@@ -83,7 +84,7 @@ void IncidentRecorder::add_events(const ClusterMap& map, const v1::GetStatusResp
     const Duration duration = now - change_times_.try_emplace(kind.code, now).first->second;
     if (duration < (is_present ? kMinIncidentDuration : kMinRecoveryDuration)) continue;
     add_event(update, is_present ? kind.code : kind.end_code,
-              is_present ? finding->message() : kind.end_message);
+              is_present ? finding->message() : fmt::format("{} for {} s", kind.end_message, duration / 1s));
     change_times_.erase(kind.code);
   }
 }

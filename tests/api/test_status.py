@@ -131,6 +131,7 @@ class QuorumLossTest(StatusTestCase):
         self.assertNotEqual(self.run_program("bash", "-c", "twinstore get state/served --timeout 1 || :"), "yes\n")
         self.assertIn("not being served by the 2 of 4 nodes that report", status["counters"]["message"])
         self.assertEqual(len(get_finding(status, "COUNTERS_NOT_SERVED")["names"]), 6)
+        self.assertEqual(get_finding(status, "NODES_UNKNOWN")["names"], ["north-01", "north-02"])
 
         self.inject_faults("start", "all")
         self.wait_until_healthy()
