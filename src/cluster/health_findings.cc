@@ -279,8 +279,9 @@ std::string get_disk_action(const StatusEvidence& evidence, const wire::DiskInfo
         disk.node(), disk.name());
   }
   return fmt::format("{} `twinstore disk replace {}`, and mount an empty file system at its directory.",
-                     disk.volumes().empty() ? "No volume depends on it. Run"
-                                            : "Keep its data until its volumes are rebuilt. Then run",
+                     disk.volumes().empty() && !status.is_map_unconfirmed()
+                         ? "No volume depends on it. Run"
+                         : "Keep its data until its volumes are rebuilt. Then run",
                      disk.name());
 }
 

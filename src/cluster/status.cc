@@ -75,6 +75,7 @@ class StatusBuilder {
     if (settings.has_winner_site()) status_.set_winner_site(get_site_name(map_, settings.winner_site()));
     for (const auto& [id, volume] : map_.get_volumes()) add_volume(volume);
     for (const auto& [id, disk] : map_.get_disks()) add_disk(disk);
+    add_disk_volumes();
     for (const auto& [id, node] : map_.get_nodes()) add_node(node);
     if (map_.get_revision() > 0) {
       add_site(0);
@@ -124,9 +125,7 @@ class StatusBuilder {
     return report->stall_us() >= kMaxHealthyStallMicros ? "hung" : "not registered";
   }
 
-  v1::ReplicaStatus& add_replica(v1::VolumeStatus& volume, DiskId disk, v1::ReplicaState state) {
-    if (state != v1::REPLICA_STATE_IN_SYNC || map_.get_disk(disk).state() != wire::DISK_STATE_UP)
-      disk_volumes_[disk].push_back(volume.id());
+  v1::ReplicaStatus& add_replica(v1::VolumeStatus& volume, DiskId disk, v1::ReplicaState state) const {
     v1::ReplicaStatus& replica = *volume.add_replicas();
     replica.set_disk(map_.get_disk(disk).name());
     replica.set_site(get_site_name(map_, map_.get_disk_site(disk)));
@@ -270,7 +269,7 @@ class StatusBuilder {
       up_disks_.insert(disk.id());
     } else {
       status.set_reason(get_disk_reason(disk, status.state()));
-      status.mutable_volumes()->Add(disk_volumes_[disk.id()].begin(), disk_volumes_[disk.id()].end());
+      missing_disks_[disk.id()] = &status;
     }
     status.set_replica_count(slot.replica_count + slot.leaving_count);
     status.set_owned_volume_count(slot.owned_count);
@@ -286,6 +285,16 @@ class StatusBuilder {
     node_totals_[disk.node()].owned_count += slot.owned_count;
     node_totals_[disk.node()].has_up_disk |= disk.state() == wire::DISK_STATE_UP;
     node_totals_[disk.node()].has_unfailed_disk |= status.state() != v1::COMPONENT_STATE_FAILED;
+  }
+
+  void add_disk_volumes() {
+    if (missing_disks_.empty()) return;
+    for (const auto& [id, volume] : map_.get_volumes()) {
+      for (const DiskId disk : get_copy_disks(volume)) {
+        if (const auto missing = missing_disks_.find(disk); missing != missing_disks_.end())
+          missing->second->add_volumes(id);
+      }
+    }
   }
 
   void add_node(const wire::NodeInfo& node) {
@@ -390,8 +399,8 @@ class StatusBuilder {
   const RepairEstimates repairs_;
   std::map<NodeId, NodeTotals> node_totals_;
   std::set<DiskId> up_disks_;
-  // Complete only for the disks that are not up.
-  std::map<DiskId, std::vector<VolumeId>> disk_volumes_;
+  // The others.
+  std::map<DiskId, v1::DiskStatus*> missing_disks_;
   v1::GetStatusResponse status_;
 };
 

@@ -360,7 +360,7 @@ class CapacityTest(RunbookTestCase):
     lab_options = f"{RunbookTestCase.lab_options} --nodes-per-site 3 --disk-groups 3 --log-retention-mib 16"
 
     def test_capacity_is_added(self) -> None:
-        used_mib = max(int(disk["usedBytes"]) for disk in self.get_status()["disks"]) >> 20
+        used_mib = max(int(disk.get("usedBytes", 0)) for disk in self.get_status()["disks"]) >> 20
         self.set_disk_capacity(used_mib, "north-01")
         self.wait_for_codes("DISKS_FILLING", "NO_REBUILD_ROOM")
         self.assertIn("USED MiB", self.run_command("disk list"))
