@@ -239,6 +239,7 @@ void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence
     }
   }
   std::vector<std::string> refusals;
+  refusals.reserve(disks_by_cause.size());
   for (const auto& [cause, names] : disks_by_cause)
     refusals.push_back(fmt::format("{} ({})", summarize_names(names), cause));
   if (!refusals.empty())

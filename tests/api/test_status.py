@@ -7,10 +7,11 @@ import time
 import unittest
 import urllib.request
 from collections.abc import Callable
-from typing import Any
+from typing import TypeVar
 
 from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, Status, has_finding
 
+Value = TypeVar("Value")
 
 
 def get_finding(status: Status, code: str) -> Status:
@@ -34,7 +35,7 @@ class StatusTestCase(MaintenanceTestCase):
         with urllib.request.urlopen(request, context=context, timeout=WAIT_TIMEOUT_SECONDS) as response:
             return str(response.read().decode())
 
-    def wait_for_value(self, get_value: Callable[[], Any]) -> Any:
+    def wait_for_value(self, get_value: Callable[[], Value]) -> Value:
         deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
         while not (value := get_value()):
             self.assertLess(time.monotonic(), deadline)
