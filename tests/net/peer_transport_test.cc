@@ -264,5 +264,25 @@ TEST(FrameDecoder, RefusesAnOversizedFrameFromItsHeader) {
   EXPECT_FALSE(FrameDecoder().decode(header, [](std::string_view) { return true; }));
 }
 
+TEST_F(PeerTransportTest, SecondProcessIsHeardOnlyOnceTheFirstIsSilent) {
+  StallingProxy proxy(loop, second.transport->get_port());
+  first.transport->set_peer_address(2, proxy.get_address());
+  ASSERT_TRUE(send_until_received(1));
+  Endpoint duplicate;
+  start_endpoint(duplicate, "north-01", {.id = 1});
+  duplicate.transport->set_peer_address(2, second.get_address());
+  const auto send_until = [&](const std::function<bool()>& condition) {
+    for (const Time deadline = loop.now() + 60s; !condition() && loop.now() < deadline; run_for(20ms)) {
+      first.send_number(2, 1);
+      duplicate.send_number(2, 2, Lane::kControl);
+    }
+    return condition();
+  };
+  ASSERT_TRUE(send_until([&] { return second.transport->list_duplicate_peers().contains(1); }));
+  EXPECT_EQ(std::ranges::count(second.numbers, 2), 0);
+  proxy.is_cut = true;
+  EXPECT_TRUE(send_until([&] { return second.numbers.back() == 2; }));
+}
+
 }  // namespace
 }  // namespace twinstore
