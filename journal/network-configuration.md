@@ -24,5 +24,7 @@ Each dial resolved its host within the dial's timeout of 1 s, on one thread per 
 
 - *A longer timeout.* Not built: failover would wait for DNS, and would stop without it.
 - *Chosen: a cache that never expires,* refreshed in the background and stored for the next start. After a peer's address changes, one dial goes to the old one; the certificate check makes that harmless.
-- *etcd* resolves its peers itself. `RES_OPTIONS=timeout:1` fits one dead server into its dial timeout. Peer URLs with cached IP addresses would fail its certificate check, and a proxy in the
+- *etcd* resolves its peers itself. We guessed that a dead first server would stop its dials too; it only delays them. A restarted member reached its quorum in 5.1, 5.1 and 5.2 s,
+  and with `RES_OPTIONS=timeout:1` in 0.1, 1.1 and 1.1 s (six clusters at once on one machine).
+  Peer URLs with cached IP addresses would fail its certificate check, and a proxy in the
   supervisor would tie the member's liveness to that process; neither was built. Its established streams need no lookup.

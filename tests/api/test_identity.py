@@ -2,10 +2,10 @@
 
 import shutil
 import subprocess
+import tomllib
 import unittest
 from pathlib import Path
 
-import tomllib
 from maintenance_test_case import MaintenanceTestCase, Status, find_free_addresses, has_finding
 
 NODES = ("north-01", "north-02", "south-01", "south-02")

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import socket
 import struct
 import subprocess
@@ -50,15 +51,16 @@ class NameResolutionTest(unittest.TestCase):
         subprocess.run(["mount", "--bind", self.directory / "resolv.conf", "/etc/resolv.conf"], check=True)
         self.servers = [NameServer("127.0.0.2", is_answering=False), NameServer("127.0.0.3", is_answering=True)]
         topology = (REPOSITORY / "deploy/single-machine.toml").read_text()
-        (self.directory / "topology.toml").write_text(
-            topology.replace('peer_address = "127.0.0.1', 'peer_address = "machine.twinstore.test')
-        )
-        self.wait_for_command("init", str(self.directory / "topology.toml"), "--output", str(self.directory / "cluster"))
+        topology = re.sub(r'peer_address = "127.0.0.1:(\d+)', r'peer_address = "host-\1.twinstore.test:\1', topology)
+        topology_path = self.directory / "topology.toml"
+        topology_path.write_text(topology)
+        self.wait_for_command("init", str(topology_path), "--output", str(self.directory / "cluster"))
 
     def start_processes(self, *names: str) -> None:
         for name in names:
             directory = self.directory / "cluster" / name
-            command = ["twinstore", "node" if name in NODES else "controller", "run", "--config", directory / "config.toml"]
+            kind = "node" if name in NODES else "controller"
+            command = ["twinstore", kind, "run", "--config", directory / "config.toml"]
             with (directory / "log").open("a") as log:
                 self.processes[name] = self.enterContext(subprocess.Popen(command, stderr=log))
             self.addCleanup(self.processes[name].kill)
@@ -72,8 +74,9 @@ class NameResolutionTest(unittest.TestCase):
         """Repeats the command until it succeeds, and returns its output."""
         environment = {**os.environ, "TWINSTORE_CONFIG": str(self.directory / "cluster/client.json")}
         deadline = time.monotonic() + TIMEOUT_SECONDS
+        command = ["twinstore", *arguments]
         while True:
-            result = subprocess.run(["twinstore", *arguments], capture_output=True, text=True, env=environment, check=False)
+            result = subprocess.run(command, capture_output=True, text=True, env=environment, check=False)
             if result.returncode == 0:
                 return result.stdout
             self.assertLess(time.monotonic(), deadline, result.stdout + result.stderr)

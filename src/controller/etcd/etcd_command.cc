@@ -83,8 +83,8 @@ ChildProcessOptions make_etcd_command(const ProcessConfig& config,
   }
   // etcd reads this file for each connection that it accepts.
   arguments.push_back("--peer-crl-file=" + tls.crl_file.string());
-  // etcd would obey inherited ETCD_* and proxy variables. It abandons a dial after 1.5 s, so the resolver
-  // must leave a dead name server sooner than its default of 5 s.
+  // etcd would obey inherited ETCD_* and proxy variables. By default each of its dials would wait 5 s for a
+  // dead name server.
   return {.arguments = std::move(arguments),
           .log_path = get_etcd_log_path(config),
           .environment = std::vector<std::string>{"GOMAXPROCS=4", "RES_OPTIONS=timeout:1"}};
