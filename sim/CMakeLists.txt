@@ -1,4 +1,4 @@
-add_twinstore_library(sim twinstore_node twinstore_controller twinstore_client twinstore_check)
+add_twinstore_library(sim twinstore_node twinstore_controller twinstore_client twinstore_check twinstore_storage)
 
 foreach(directory cluster replication transaction admission node controller client)
   file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)

@@ -20,11 +20,10 @@ void CellTable::apply(const CellWrite& write) {
     return;
   }
   const auto& batch = std::get<StoreBatch>(write);
-  std::shared_ptr<VolumeCells>& volume = volumes_[batch.space.volume];
-  if (volume.use_count() != 1) volume = std::make_shared<VolumeCells>(volume ? *volume : VolumeCells{});
-  if (batch.dropped_generation) volume->generations.erase(*batch.dropped_generation);
+  VolumeCells& volume = edit_volume(batch.space.volume);
+  if (batch.dropped_generation) volume.generations.erase(*batch.dropped_generation);
   if (batch.cells) {
-    Cells& cells = volume->generations[batch.space.generation];
+    Cells& cells = volume.generations[batch.space.generation];
     for (const auto& [key, value] : *batch.cells) {
       if (value) {
         cells.insert_or_assign(key, *value);
@@ -33,8 +32,20 @@ void CellTable::apply(const CellWrite& write) {
       }
     }
   }
-  volume->header = batch.header;
-  volume->applied_index = batch.applied_index;
+  volume.header = batch.header;
+  volume.applied_index = batch.applied_index;
+}
+
+void CellTable::replace_cells(CellSpace space, const std::string& start_key, const Cells& cells) {
+  Cells& stored = edit_volume(space.volume).generations[space.generation];
+  stored.erase(stored.lower_bound(start_key), stored.end());
+  stored.insert(cells.begin(), cells.end());
+}
+
+VolumeCells& CellTable::edit_volume(VolumeId id) {
+  std::shared_ptr<VolumeCells>& volume = volumes_[id];
+  if (volume.use_count() != 1) volume = std::make_shared<VolumeCells>(volume ? *volume : VolumeCells{});
+  return *volume;
 }
 
 const VolumeCells* CellTable::find_volume(VolumeId volume) const {

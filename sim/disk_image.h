@@ -33,6 +33,8 @@ using CellWrite = std::variant<StoreBatch, VolumeRemoval>;
 class CellTable : public StoreSnapshot {
  public:
   void apply(const CellWrite& write);
+  // Replaces the cells from `start_key` on.
+  void replace_cells(CellSpace space, const std::string& start_key, const Cells& cells);
 
   [[nodiscard]] const std::map<VolumeId, std::shared_ptr<VolumeCells>>& get_volumes() const {
     return volumes_;
@@ -44,6 +46,8 @@ class CellTable : public StoreSnapshot {
   [[nodiscard]] CellPage scan(const CellScan& scan) const;
 
  private:
+  VolumeCells& edit_volume(VolumeId id);
+
   std::map<VolumeId, std::shared_ptr<VolumeCells>> volumes_;
 };
 

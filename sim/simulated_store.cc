@@ -91,15 +91,6 @@ void SimulatedStore::resume_blocked_io() {
   for (Task& task : std::exchange(blocked_io_, {})) run_io(options_.read_latency, std::move(task));
 }
 
-template <typename Evaluate, typename Done>
-void SimulatedStore::run_read(Evaluate evaluate, Done done) {
-  Task read = [this, evaluate = std::move(evaluate), done = std::move(done)] {
-    run_io(options_.read_latency, [result = evaluate(), done]() mutable { done(std::move(result)); });
-  };
-  if (random_.draw_chance(0.5)) return read();
-  run_io(options_.read_latency, std::move(read));
-}
-
 void SimulatedStore::append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) {
   for (LogEntry& entry : entries) add_log_write({volume, std::move(entry)});
   add_log_write({volume, std::move(on_synced)});
@@ -183,6 +174,7 @@ void SimulatedStore::read_log(VolumeId volume, LogRun run, size_t max_bytes, Wor
 
 void SimulatedStore::write(StoreBatch batch, Task on_visible) {
   if (!error_) disk_.observer_.observe_batch(disk_.id_, batch);
+  if (batch.dropped_generation) cancel_ingestions(batch.space.volume, batch.dropped_generation);
   add_cell_operation({.write = std::move(batch), .done = std::move(on_visible)});
 }
 
@@ -196,6 +188,7 @@ void SimulatedStore::create_snapshot(std::function<void(std::shared_ptr<const St
 }
 
 void SimulatedStore::remove_volume(VolumeId volume) {
+  cancel_ingestions(volume, std::nullopt);
   ++log_removal_counts_[volume];
   ++cell_removal_counts_[volume];
   world_.trace("disk {} removes volume {}", disk_.id_, volume);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sim/disk.h"
+#include "storage/ingest_progress.h"
 
 namespace twinstore::sim {
 
@@ -36,6 +37,10 @@ class SimulatedStore final : public DiskStore {
   void read_head(CellSpace space, std::string key, WorkClass work_class,
                  std::function<void(std::optional<CellHead>)> done) override;
   void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) override;
+  void export_cells(CellExport request, WorkClass work_class,
+                    std::function<void(ExportedCells)> done) override;
+  void ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,
+                    std::function<void(IngestResult)> done) override;
   void remove_volume(VolumeId volume) override;
 
  private:
@@ -51,6 +56,13 @@ class SimulatedStore final : public DiskStore {
     std::optional<CellWrite> write;
     bool is_flush = false;
     Task done;
+  };
+
+  struct Ingestion {
+    IngestProgress progress;
+    Cells cells;
+    std::deque<std::function<void(IngestResult)>> callbacks;
+    Lifetime lifetime;
   };
 
   // Runs `task` after about `latency`, unless the store has failed or closed; a hang postpones it.
@@ -73,6 +85,9 @@ class SimulatedStore final : public DiskStore {
   void trim_logs();
   void schedule_background_flush();
 
+  IngestResult add_chunk(CellSpace space, Ingestion& ingestion, std::string_view chunk);
+  void cancel_ingestions(VolumeId volume, std::optional<uint32_t> generation);
+
   Disk& disk_;
   World& world_;
   Random& random_;
@@ -92,7 +107,17 @@ class SimulatedStore final : public DiskStore {
   std::deque<CellOperation> cell_operations_;
   // Visible and not durable, oldest first.
   std::deque<CellWrite> unflushed_writes_;
+  std::map<CellSpace, Ingestion> ingestions_;
   Lifetime lifetime_;
 };
+
+template <typename Evaluate, typename Done>
+void SimulatedStore::run_read(Evaluate evaluate, Done done) {
+  Task read = [this, evaluate = std::move(evaluate), done = std::move(done)] {
+    run_io(options_.read_latency, [result = evaluate(), done]() mutable { done(std::move(result)); });
+  };
+  if (random_.draw_chance(0.5)) return read();
+  run_io(options_.read_latency, std::move(read));
+}
 
 }  // namespace twinstore::sim

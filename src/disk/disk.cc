@@ -317,8 +317,11 @@ Result<> Disk::rename_file(const std::string& source, const std::string& target)
 }
 
 Result<> Disk::link_file(const std::string& source, const std::string& target) {
-  return access_metadata("link", source,
-                         [&](std::error_code& error) { fs::create_hard_link(source, target, error); });
+  return access_metadata("link", source, [&](std::error_code& error) {
+    fs::create_hard_link(source, target, error);
+    // Each name counts, since removing either subtracts the size.
+    if (!error) used_bytes_ += get_size_or_zero(target);
+  });
 }
 
 Result<> Disk::punch_holes(const std::string& path, std::span<const ByteRange> ranges) {

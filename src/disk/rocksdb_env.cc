@@ -132,6 +132,15 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus DeleteFile(const std::string& path, const IOOptions&, IODebugContext*) override {
     return convert_result(disk_.remove_file(path));
   }
+  IOStatus LinkFile(const std::string& source, const std::string& target, const IOOptions&,
+                    IODebugContext*) override {
+    return convert_result(disk_.link_file(source, target));
+  }
+  // RocksDB uses it only to sync an ingested table, which its writer has synced.
+  IOStatus ReopenWritableFile(const std::string&, const FileOptions&,
+                              std::unique_ptr<rocksdb::FSWritableFile>*, IODebugContext*) override {
+    return IOStatus::NotSupported();
+  }
   IOStatus RenameFile(const std::string& source, const std::string& target, const IOOptions&,
                       IODebugContext*) override {
     return convert_result(disk_.rename_file(source, target));

@@ -1,6 +1,7 @@
 #include "disk/thread_pool.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <thread>
 #include <utility>
@@ -11,6 +12,10 @@ namespace {
 constexpr Duration kIdleTimeout = 10s;
 
 }  // namespace
+
+// On Linux, nice() applies to the calling thread only.
+ThreadPool::ThreadPool(int niceness_increment)
+    : niceness_(nice(0) + niceness_increment), is_background_(niceness_increment != 0) {}
 
 void ThreadPool::submit(Task task) {
   std::unique_lock lock(mutex_);
@@ -35,15 +40,21 @@ bool ThreadPool::shut_down(Duration timeout) {
 }
 
 void ThreadPool::run_worker(Task task) {
-  pthread_setname_np(pthread_self(), "disk");
+  pthread_setname_np(pthread_self(), is_background_ ? "disk-bulk" : "disk");
+  // A thread inherits the niceness of the one that submits its first task, and cannot regain its priority.
+  const int inherited_niceness = nice(0);
+  const bool is_reusable = inherited_niceness <= niceness_;
+  if (is_reusable) std::ignore = nice(niceness_ - inherited_niceness);
   // It fails only if all of these CPUs were taken away, and the inherited ones then remain.
   std::ignore = set_cpu_affinity(cpus_);
   const auto worker = std::make_shared<Worker>();
   while (task) {
     std::exchange(task, nullptr)();
     std::unique_lock lock(mutex_);
-    idle_workers_.push_back(worker);
-    worker->wakeup.wait_for(lock, kIdleTimeout, [&] { return worker->task || is_shutting_down_; });
+    if (is_reusable) {
+      idle_workers_.push_back(worker);
+      worker->wakeup.wait_for(lock, kIdleTimeout, [&] { return worker->task || is_shutting_down_; });
+    }
     task = std::exchange(worker->task, nullptr);
     if (!task) {
       std::erase(idle_workers_, worker);

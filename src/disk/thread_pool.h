@@ -16,6 +16,9 @@ namespace twinstore {
 // Thread-safe; create it with make_shared.
 class ThreadPool : public std::enable_shared_from_this<ThreadPool> {
  public:
+  // Its threads are nicer than the calling one by `niceness_increment`.
+  explicit ThreadPool(int niceness_increment = 0);
+
   void submit(Task task);
   // Waits for all threads to finish their tasks and exit. Returns false on timeout.
   bool shut_down(Duration timeout);
@@ -30,6 +33,8 @@ class ThreadPool : public std::enable_shared_from_this<ThreadPool> {
 
   // A thread would otherwise inherit the CPU of a pinned event loop that submits its first task.
   const std::vector<int> cpus_ = get_cpu_affinity();
+  const int niceness_;
+  const bool is_background_;
   std::mutex mutex_;
   std::condition_variable thread_exited_;
   // Used last in, first out, so that surplus threads reach their idle timeout.

@@ -1,1 +1,1 @@
-add_twinstore_library(storage twinstore_disk)
+add_twinstore_library(storage twinstore_disk PkgConfig::zstd)

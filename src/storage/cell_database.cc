@@ -17,7 +17,8 @@ namespace twinstore {
 namespace {
 
 constexpr int kReadOnlyOpenFileCount = 256;
-// Large values fill no memtable. A flush after this many bytes of them bounds the log's replay after a crash.
+// Large values and ingested cells fill no memtable. A flush after this many bytes of them bounds what a
+// crash loses: the log's replay, and the header that records the progress of a copy.
 constexpr uint64_t kMaxBypassedBytes = uint64_t{128} << 20;
 
 std::optional<CellHead> find_stored_head(std::string_view key, const CellValue& stored) {
@@ -92,6 +93,7 @@ Result<> CellDatabase::open(CellOpenMode mode) {
     // Otherwise VerifyChecksum() fails an assertion in RocksDB 7.8.
     options.avoid_unnecessary_blocking_io = false;
   }
+  table_options_ = std::make_unique<const rocksdb::Options>(options);
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status = mode == CellOpenMode::kReadOnly
                                      ? rocksdb::DB::OpenForReadOnly(options, directory_, &database)
@@ -107,6 +109,7 @@ Result<> CellDatabase::load_state(CellOpenMode mode) {
   if (mode == CellOpenMode::kReadOnly) return values_.load(indexed_spaces.value_or(std::vector<CellSpace>()));
   TWINSTORE_TRY_IO(indexed_spaces);
   TWINSTORE_TRY_IO(disk_.create_directory(values_.get_directory().path));
+  TWINSTORE_TRY_IO(values_.remove_temporary_files());
   TWINSTORE_TRY_IO(values_.load(*indexed_spaces));
 
   deletion_counts_.clear();
@@ -354,6 +357,46 @@ Result<> CellDatabase::verify_blocks() {
   iterator->SeekToFirst();
   while (iterator->Valid()) iterator->Next();
   return convert_status(iterator->status());
+}
+
+Result<> CellDatabase::truncate_space(CellSpace space, const std::string& start_key) {
+  constexpr size_t kBatchCellCount = 10'000;
+  const EncodedKeyRange range = get_space_range(kCellKeyTag, space, start_key);
+  bool needs_flush = tombstones_->overlaps(range);
+  CellIterator iterator = create_iterator(range);
+  while (iterator.is_valid()) {
+    CellMap deletions;
+    for (; iterator.is_valid() && deletions.size() < kBatchCellCount; iterator.advance())
+      deletions.emplace(iterator.get_key().substr(kCellKeyPrefixBytes), std::nullopt);
+    const std::lock_guard lock(write_mutex_);
+    CellBatch batch(values_, deletion_counts_);
+    TWINSTORE_TRY_IO(batch.add_cells(space, deletions));
+    TWINSTORE_TRY_IO(write_batch(batch));
+    needs_flush = true;
+  }
+  TWINSTORE_TRY_IO(check_status(iterator.get_status()));
+  if (needs_flush) TWINSTORE_TRY_IO(flush());
+  return {};
+}
+
+Result<> CellDatabase::ingest_files(CellSpace space, const IngestedFiles& files) {
+  rocksdb::IngestExternalFileArg argument;
+  argument.column_family = database_->DefaultColumnFamily();
+  argument.options.move_files = true;
+  argument.options.failed_move_fall_back_to_copy = false;
+  // The checksums were computed as the tables were written, and the tables stay unchanged.
+  argument.options.write_global_seqno = false;
+  argument.options.verify_file_checksum = false;
+  for (const CellFile& table : files.tables) {
+    argument.external_files.push_back(table.path);
+    argument.files_checksums.push_back(table.checksum);
+    argument.files_checksum_func_names.emplace_back(kFileChecksumName);
+  }
+  const std::lock_guard lock(write_mutex_);
+  if (files.values) values_.add_values(space, *files.values, files.values->get_size(), files.key_hashes);
+  if (!files.tables.empty()) TWINSTORE_TRY_IO(check_status(database_->IngestExternalFiles({argument})));
+  cell_cache_->apply_batch({.space = space, .dropped_generation = space.generation});
+  return add_bypassed_bytes(files.byte_count);
 }
 
 DeletionCounts CellDatabase::list_deletion_counts() {

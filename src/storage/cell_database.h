@@ -18,6 +18,7 @@ class Cache;
 class CompactionFilter;
 class DB;
 class Env;
+struct Options;
 class Snapshot;
 class Status;
 }  // namespace rocksdb
@@ -53,6 +54,17 @@ struct RangeSize {
   uint64_t bytes = 0;
   // In tables only.
   uint64_t cell_count = 0;
+};
+
+// Synced files that hold a key range of one generation.
+struct IngestedFiles {
+  // Of the cells, and of the value index.
+  std::vector<CellFile> tables;
+  std::optional<ValueWriter> values;
+  // Of the keys of `values`.
+  std::vector<uint64_t> key_hashes;
+  // Before compression.
+  uint64_t byte_count = 0;
 };
 
 enum class CellOpenMode : uint8_t { kCreate, kExisting, kReadOnly };
@@ -107,7 +119,7 @@ class CellDatabase {
   uint64_t estimate_space_bytes(CellSpace space, std::string_view start_key);
   uint64_t estimate_volume_bytes(VolumeId volume);
 
-  // The rest serves verification, repair, reclamation and migration.
+  // The rest serves transfers, verification, repair, reclamation and migration.
 
   [[nodiscard]] const std::string& get_directory() const { return directory_; }
   [[nodiscard]] ValueCatalog& get_values() { return values_; }
@@ -120,6 +132,12 @@ class CellDatabase {
   std::vector<CellFile> list_tables();
   // Reads all tables and blob files, checking the checksum of each block.
   Result<> verify_blocks();
+
+  [[nodiscard]] const rocksdb::Options& get_table_options() const { return *table_options_; }
+  // Deletes the cells of `space` from `start_key` on. Then all deletions of such cells are durable.
+  Result<> truncate_space(CellSpace space, const std::string& start_key);
+  // Moves the tables into the database, durably. `space` has no cell in their range.
+  Result<> ingest_files(CellSpace space, const IngestedFiles& files);
 
   template <typename Work>
   auto run_between_writes(const Work& work) {
@@ -174,6 +192,7 @@ class CellDatabase {
   std::shared_ptr<MutexMonitor> mutex_monitor_;
   std::unique_ptr<MemtableTombstones> tombstones_;
   std::unique_ptr<CellCache> cell_cache_;
+  std::unique_ptr<const rocksdb::Options> table_options_;
   std::unique_ptr<rocksdb::DB> database_;
   ValueCatalog values_;
   ReadPins read_pins_;

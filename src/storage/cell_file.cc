@@ -14,7 +14,7 @@ class FileHasher final : public rocksdb::FileChecksumGenerator {
  public:
   FileHasher() { TWINSTORE_CHECK(XXH3_64bits_reset(state_.get()) == XXH_OK); }
 
-  [[nodiscard]] const char* Name() const override { return "XXH3"; }
+  [[nodiscard]] const char* Name() const override { return kFileChecksumName; }
   void Update(const char* data, size_t size) override { XXH3_64bits_update(state_.get(), data, size); }
   void Finalize() override {}
   [[nodiscard]] std::string GetChecksum() const override {

@@ -23,6 +23,8 @@ struct CellFile {
   std::optional<CellSpace> value_space;
 };
 
+inline constexpr const char* kFileChecksumName = "XXH3";
+
 std::shared_ptr<rocksdb::FileChecksumGenFactory> create_file_checksum_factory();
 
 // Reads `file` from the device, bypassing all caches. Fails with kDataLoss on a mismatch. Blocks.

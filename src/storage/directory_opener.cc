@@ -8,6 +8,7 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kCloseTimeout = 5s;
+constexpr int kBulkNiceness = 16;
 
 class DirectoryOpenerImpl final : public DirectoryOpener {
  public:
@@ -29,7 +30,8 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
       // The result may hold an open database, and closing it blocks.
       slots_.at(request.disk).queue.submit(WorkClass::kCounter, [result = std::move(request.result)] {});
     }
-    if (!pool_->shut_down(kCloseTimeout)) spdlog::warn("abandoning a disk that did not close in time");
+    if (!pool_->shut_down(kCloseTimeout) || !bulk_pool_->shut_down(kCloseTimeout))
+      spdlog::warn("abandoning a disk that did not close in time");
   }
 
   void open_disk(DiskClaim claim, Completion<OpenedDisk> done) override {
@@ -105,6 +107,7 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
     const Slot& slot = slots_.at(request.disk);
     request.done(create_directory_store(runtime_,
                                         {.pool = pool_,
+                                         .bulk_pool = bulk_pool_,
                                          .disk = slot.disk,
                                          .session = request.session,
                                          .capacity_bytes = options_.capacity_bytes,
@@ -118,6 +121,7 @@ class DirectoryOpenerImpl final : public DirectoryOpener {
   Runtime& runtime_;
   const StorageOptions options_;
   const std::shared_ptr<ThreadPool> pool_ = std::make_shared<ThreadPool>();
+  const std::shared_ptr<ThreadPool> bulk_pool_ = std::make_shared<ThreadPool>(kBulkNiceness);
   const std::shared_ptr<LoopChannel> channel_;
   const std::shared_ptr<rocksdb::Cache> block_cache_;
   std::map<DiskId, Slot> slots_;

@@ -4,6 +4,7 @@
 
 #include "storage/cell_maintenance.h"
 #include "storage/cell_store.h"
+#include "storage/cell_transfers.h"
 #include "storage/disk_log.h"
 #include "storage/space_reserve.h"
 
@@ -29,6 +30,7 @@ class DirectoryStore final : public DiskStore {
         space_(executor_, options_.pool, *options_.disk),
         maintenance_(executor_, options_.pool, cells_, recovered.database, options_.reclaim_interval,
                      [this] { return get_space(); }),
+        transfers_(executor_, options_.pool, options_.bulk_pool, cells_, recovered.database),
         quarantined_bytes_(recovered.quarantined_bytes) {
     if (options_.capacity_bytes == 0) options_.capacity_bytes = recovered.file_system_bytes;
     run_maintenance();
@@ -36,18 +38,13 @@ class DirectoryStore final : public DiskStore {
 
   ~DirectoryStore() override {
     options_.session->close();
-    options_.close_queue.submit(
-        WorkClass::kCounter,
-        [disk = options_.disk, lock = std::move(directory_lock_),
-         close_verifier = verifier_.create_close_task(), close_space = space_.create_close_task(),
-         close_maintenance = maintenance_.create_close_task(), close_log = log_.create_close_task(),
-         close_cells = cells_.create_close_task()] {
-          close_log();
-          close_verifier();
-          close_space();
-          close_maintenance();
-          close_cells();
-        });
+    std::vector<Task> close_tasks{log_.create_close_task(),       verifier_.create_close_task(),
+                                  space_.create_close_task(),     maintenance_.create_close_task(),
+                                  transfers_.create_close_task(), cells_.create_close_task()};
+    options_.close_queue.submit(WorkClass::kCounter, [disk = options_.disk, lock = std::move(directory_lock_),
+                                                      close_tasks = std::move(close_tasks)] {
+      for (const Task& close : close_tasks) close();
+    });
   }
 
   [[nodiscard]] DiskHealth get_health() const override {
@@ -76,7 +73,9 @@ class DirectoryStore final : public DiskStore {
   }
 
   void write(StoreBatch batch, Task on_visible) override {
-    if (is_running()) cells_.write(std::move(batch), std::move(on_visible));
+    if (!is_running()) return;
+    if (batch.dropped_generation) transfers_.cancel_ingestions(batch.space.volume, batch.dropped_generation);
+    cells_.write(std::move(batch), std::move(on_visible));
   }
   void set_expiry_timestamp(Timestamp timestamp) override {
     cells_.get_database().set_expiry_timestamp(timestamp);
@@ -106,8 +105,18 @@ class DirectoryStore final : public DiskStore {
     if (is_running()) cells_.scan(std::move(scan), work_class, std::move(done));
   }
 
+  void export_cells(CellExport request, WorkClass work_class,
+                    std::function<void(ExportedCells)> done) override {
+    if (is_running()) transfers_.export_cells(std::move(request), work_class, std::move(done));
+  }
+  void ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,
+                    std::function<void(IngestResult)> done) override {
+    if (is_running()) transfers_.ingest_cells(space, std::move(chunk), work_class, std::move(done));
+  }
+
   void remove_volume(VolumeId volume) override {
     if (!is_running()) return;
+    transfers_.cancel_ingestions(volume, std::nullopt);
     cells_.remove_volume(volume);
     log_.remove_volume(volume);
   }
@@ -143,6 +152,7 @@ class DirectoryStore final : public DiskStore {
   DiskVerifier verifier_;
   SpaceMonitor space_;
   CellMaintenance maintenance_;
+  CellTransfers transfers_;
   const uint64_t quarantined_bytes_;
 };
 

@@ -7,6 +7,8 @@ namespace twinstore {
 
 struct DirectoryStoreOptions {
   std::shared_ptr<ThreadPool> pool;
+  // Its threads have a low priority.
+  std::shared_ptr<ThreadPool> bulk_pool;
   std::shared_ptr<Disk> disk;
   std::shared_ptr<DiskSession> session;
   // As in StorageOptions.

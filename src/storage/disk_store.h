@@ -14,6 +14,7 @@
 #include "common/runtime.h"
 #include "storage/cell_head.h"
 #include "storage/disk_claim.h"
+#include "storage/encoding.h"
 
 namespace twinstore {
 
@@ -91,6 +92,42 @@ struct CellPage {
   uint64_t range_bytes = 0;
 };
 
+struct CellExport {
+  // `cell` may be only the head.
+  [[nodiscard]] bool omits_cell(std::string_view cell) const {
+    return max_version != 0 && ByteReader(cell).read_integer<uint64_t>() > max_version;
+  }
+
+  CellSpace space;
+  std::string start_key;
+  // The export stops after the cell with which it has read this many bytes. With 0 it only estimates.
+  size_t max_bytes = 0;
+  // Omits the cells whose first 8 bytes, as a big-endian number, are higher. 0 omits none.
+  uint64_t max_version = 0;
+  bool compresses = true;
+};
+
+struct ExportedCells {
+  // A checksummed chunk for DiskStore::ingest_cells(). It names no disk and no generation.
+  std::string bytes;
+  // Where the next chunk starts, unless no cell follows.
+  std::string next_key;
+  bool is_last = false;
+  // The size of the chunk's keys and values before compression.
+  uint64_t cell_bytes = 0;
+  // The approximate stored bytes from `next_key` on.
+  uint64_t remaining_bytes = 0;
+};
+
+struct IngestResult {
+  // If false, the chunks since the last `durable_key` are discarded.
+  bool is_valid = false;
+  // Set if all cells below this key have now become visible and durable.
+  std::optional<std::string> durable_key;
+  // The last chunk is visible and durable, with all before it.
+  bool is_complete = false;
+};
+
 inline constexpr double kMinReportedVolumeFraction = 0.2;
 
 struct DiskHealth {
@@ -163,6 +200,20 @@ class DiskStore {
   virtual void read_head(CellSpace space, std::string key, WorkClass work_class,
                          std::function<void(std::optional<CellHead>)> done) = 0;
   virtual void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) = 0;
+
+  // Reads the latest cells into a chunk. Unless `work_class` is kCounter, this method and the next one do
+  // their work on threads of low priority.
+  virtual void export_cells(CellExport request, WorkClass work_class,
+                            std::function<void(ExportedCells)> done) = 0;
+  // Stores an exported chunk in `space`, which write() must not change meanwhile. The callbacks of one space
+  // run in call order. Every few MiB the chunks become durable together, perhaps before earlier writes do;
+  // deletions of `space` are durable first.
+  //
+  // A chunk that does not continue the previous one must start at "" or at an earlier `durable_key`, and
+  // replaces every cell from there on. A damaged chunk is invalid, with all that wait behind it. So are those
+  // that wait when `space` is deleted.
+  virtual void ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,
+                            std::function<void(IngestResult)> done) = 0;
 
   // Deletes the volume's cells, header, metadata and log entries, in order with other calls. After a
   // crash the cells and header, or the metadata and entries, may be back.

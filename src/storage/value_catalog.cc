@@ -8,6 +8,7 @@ namespace twinstore {
 namespace {
 
 constexpr uint64_t kMaxFileBytes = uint64_t{256} << 20;
+constexpr std::string_view kTemporarySuffix = ".tmp";
 constexpr size_t kMaxSampleCount = 128;
 
 }  // namespace
@@ -49,6 +50,20 @@ Result<> ValueCatalog::load(const std::vector<CellSpace>& indexed_spaces) {
   spaces_ = std::move(spaces);
   last_number_ = last_number;
   return {};
+}
+
+Result<> ValueCatalog::remove_temporary_files() {
+  const auto names = directory_.disk.list_directory(directory_.path);
+  TWINSTORE_TRY_IO(names);
+  for (const std::string& name : *names) {
+    if (name.ends_with(kTemporarySuffix))
+      TWINSTORE_TRY_IO(directory_.disk.remove_file(directory_.path + '/' + name));
+  }
+  return {};
+}
+
+std::string ValueCatalog::reserve_temporary_path() {
+  return fmt::format("{}/{:06}{}", directory_.path, reserve_number(), kTemporarySuffix);
 }
 
 ValueFileNumber ValueCatalog::reserve_number() {

@@ -31,7 +31,10 @@ class ValueCatalog {
 
   // Lists the directory. `indexed_spaces` have entries in the value index. Blocks.
   Result<> load(const std::vector<CellSpace>& indexed_spaces);
+  // Deletes the files at the paths that an earlier process reserved. Blocks.
+  Result<> remove_temporary_files();
   ValueFileNumber reserve_number();
+  std::string reserve_temporary_path();
   // Opens the file to which `space` appends. That is never a file of an earlier process. Blocks.
   Result<ValueWriter> open_writer(CellSpace space);
   // Records that `writer` has stored `value_bytes` more bytes, for the keys with `key_hashes`.

@@ -1,0 +1,143 @@
+#include "storage/cell_chunk.h"
+
+#include <zstd.h>
+
+#include <array>
+#include <memory>
+
+#include "common/check.h"
+#include "disk/disk.h"
+#include "storage/encoding.h"
+#include "storage/log_format.h"
+
+namespace twinstore {
+namespace {
+
+constexpr int kCompressionLevel = 1;
+constexpr size_t kSampleBytes = 1024;
+// A value is compressed if its sample shrinks to this size.
+constexpr size_t kMaxCompressedSampleBytes = kSampleBytes / 8 * 7;
+// Set in a record's size field if the record holds the value's checksum instead of the value.
+constexpr uint32_t kBypassFlag = uint32_t{1} << 31;
+// The size of the bypassed values, of the stored records and of the records, and the checksum.
+constexpr size_t kFooterBytes = 20;
+
+// Returns the compressed size, which is an error code if it exceeds `output`.
+size_t compress_bytes(std::string_view input, std::span<char> output) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> kContext(ZSTD_createCCtx(),
+                                                                                   &ZSTD_freeCCtx);
+  return ZSTD_compressCCtx(kContext.get(), output.data(), output.size(), input.data(), input.size(),
+                           kCompressionLevel);
+}
+
+// Takes the sample from the middle, because a compressed image has a compressible header.
+bool is_compressible(std::string_view value) {
+  std::array<char, kMaxCompressedSampleBytes> output;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  return ZSTD_isError(compress_bytes(value.substr(value.size() / 2, kSampleBytes), output)) == 0;
+}
+
+tl::unexpected<Error> make_damage_error(std::string_view part) {
+  return make_error(ErrorCode::kDataLoss, "a chunk of cells has {}", part);
+}
+
+}  // namespace
+
+void ChunkWriter::add_cell(std::string_view key, std::string_view value) {
+  std::array<char, 2 * sizeof(uint32_t)> sizes{};
+  store_integer<uint32_t>(store_integer<uint32_t>(sizes.data(), key.size()), value.size());
+  if (records_.empty()) records_.reserve(expected_bytes_ + (expected_bytes_ / 8));
+  records_.append(sizes.data(), sizes.size()).append(key).append(value);
+}
+
+Result<> ChunkWriter::add_large_cell(std::string_view key, uint32_t size, uint64_t checksum,
+                                     absl::FunctionRef<Result<>(char*)> read_value) {
+  if (chunk_.empty()) chunk_.reserve(expected_bytes_ + (expected_bytes_ / 8) + (2 * size_t{size}));
+  const size_t offset = chunk_.size();
+  chunk_.resize(offset + size);
+  TWINSTORE_TRY_IO(read_value(&chunk_[offset]));
+  const std::string_view value = std::string_view(chunk_).substr(offset);
+  if (compresses_ && is_compressible(value)) {
+    add_cell(key, value);
+    chunk_.resize(offset);
+    return {};
+  }
+  append_integer<uint32_t>(records_, key.size());
+  append_integer(records_, size | kBypassFlag);
+  records_ += key;
+  append_integer(records_, checksum);
+  return {};
+}
+
+std::string ChunkWriter::finish(const ChunkRange& range) {
+  const size_t value_bytes = chunk_.size();
+  const size_t record_bytes = compresses_ ? records_.size() : 0;
+  if (record_bytes != 0) {
+    const size_t max_size = ZSTD_compressBound(record_bytes);
+    const auto output = std::make_unique_for_overwrite<char[]>(max_size);  // NOLINT(modernize-avoid-c-arrays)
+    const size_t size = compress_bytes(records_, {output.get(), max_size});
+    TWINSTORE_CHECK(ZSTD_isError(size) == 0);
+    chunk_.reserve(value_bytes + size + range.start_key.size() + range.next_key.size() + (2 * kFooterBytes));
+    chunk_.append(output.get(), size);
+  } else if (chunk_.empty()) {
+    chunk_ = std::move(records_);
+  } else {
+    chunk_ += records_;
+  }
+  const size_t stored_bytes = chunk_.size() - value_bytes;
+  append_sized_bytes(chunk_, range.start_key);
+  append_sized_bytes(chunk_, range.next_key);
+  append_integer<uint8_t>(chunk_, range.is_last ? 1 : 0);
+  for (const size_t size : {value_bytes, stored_bytes, record_bytes}) append_integer<uint32_t>(chunk_, size);
+  append_integer(chunk_, compute_checksum(std::string_view(chunk_).substr(value_bytes)));
+  return std::move(chunk_);
+}
+
+Result<ChunkReader> ChunkReader::open(std::string_view chunk) {
+  if (chunk.size() < kFooterBytes) return make_damage_error("no footer");
+  ByteReader footer(chunk.substr(chunk.size() - kFooterBytes));
+  ByteReader body(chunk.substr(0, chunk.size() - sizeof(uint64_t)));
+  ChunkReader reader;
+  reader.bypassed_values_ = body.read_bytes(footer.read_integer<uint32_t>());
+  const uint64_t checksum = compute_checksum(body.get_remainder());
+  reader.stored_records_ = body.read_bytes(footer.read_integer<uint32_t>());
+  reader.record_bytes_ = footer.read_integer<uint32_t>();
+  if (footer.read_integer<uint64_t>() != checksum) return make_damage_error("a wrong checksum");
+  reader.range_ = {std::string(body.read_sized_bytes()), std::string(body.read_sized_bytes()),
+                   body.read_integer<uint8_t>() != 0};
+  if (!body.is_valid()) return make_damage_error("no key range");
+  return reader;
+}
+
+Result<> ChunkReader::read_cells(absl::FunctionRef<Result<>(const ChunkCell&)> visit) const {
+  const auto buffer =
+      std::make_unique_for_overwrite<char[]>(record_bytes_);  // NOLINT(modernize-avoid-c-arrays)
+  if (record_bytes_ != 0 && ZSTD_decompress(buffer.get(), record_bytes_, stored_records_.data(),
+                                            stored_records_.size()) != record_bytes_) {
+    return make_damage_error("records that cannot be decompressed");
+  }
+  ByteReader records(record_bytes_ == 0 ? stored_records_ : std::string_view(buffer.get(), record_bytes_));
+  ByteReader values(bypassed_values_);
+  std::optional<std::string_view> previous_key;
+  while (!records.get_remainder().empty()) {
+    const auto key_size = records.read_integer<uint32_t>();
+    const auto value_size = records.read_integer<uint32_t>();
+    ChunkCell cell{.key = records.read_bytes(key_size)};
+    if ((value_size & kBypassFlag) == 0) {
+      cell.value = records.read_bytes(value_size);
+    } else {
+      cell.value = values.read_bytes(value_size & ~kBypassFlag);
+      cell.checksum = records.read_integer<uint64_t>();
+      if (compute_checksum(cell.value) != cell.checksum) return make_damage_error("a damaged value");
+    }
+    if (!records.is_valid()) return make_damage_error("a truncated record");
+    if ((previous_key ? cell.key <= *previous_key : cell.key < range_.start_key) ||
+        (!range_.is_last && cell.key >= range_.next_key)) {
+      return make_damage_error("a key out of order");
+    }
+    previous_key = cell.key;
+    TWINSTORE_TRY_IO(visit(cell));
+  }
+  return {};
+}
+
+}  // namespace twinstore

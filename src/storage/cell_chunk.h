@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+// A chunk carries consecutive cells of a volume from one disk to another. docs/formats.md describes it.
+
+namespace twinstore {
+
+// The keys in [start_key, next_key), or all from `start_key` on if `is_last`.
+struct ChunkRange {
+  std::string start_key;
+  std::string next_key;
+  bool is_last = false;
+};
+
+// Add the cells in ascending order.
+class ChunkWriter {
+ public:
+  // `expected_bytes` is about the size of all cells.
+  ChunkWriter(bool compresses, size_t expected_bytes)
+      : compresses_(compresses), expected_bytes_(expected_bytes) {}
+
+  void add_cell(std::string_view key, std::string_view value);
+  // `read_value` fills `size` bytes that have `checksum`. Unless a sample of them is compressible, they are
+  // not copied or read again.
+  Result<> add_large_cell(std::string_view key, uint32_t size, uint64_t checksum,
+                          absl::FunctionRef<Result<>(char*)> read_value);
+  std::string finish(const ChunkRange& range);
+
+ private:
+  const bool compresses_;
+  const size_t expected_bytes_;
+  // Starts with the values that bypass compression.
+  std::string chunk_;
+  std::string records_;
+};
+
+struct ChunkCell {
+  std::string_view key;
+  std::string_view value;
+  // Of the value; 0 if it was not computed.
+  uint64_t checksum = 0;
+};
+
+// Damage is kDataLoss. The chunk's bytes must outlive the reader.
+class ChunkReader {
+ public:
+  static Result<ChunkReader> open(std::string_view chunk);
+
+  [[nodiscard]] const ChunkRange& get_range() const { return range_; }
+  // Visits the cells in ascending order, until an error. Each cell is checked before it is visited.
+  Result<> read_cells(absl::FunctionRef<Result<>(const ChunkCell&)> visit) const;
+
+ private:
+  ChunkRange range_;
+  std::string_view bypassed_values_;
+  std::string_view stored_records_;
+  // Before compression; 0 if they are not compressed.
+  uint32_t record_bytes_ = 0;
+};
+
+}  // namespace twinstore

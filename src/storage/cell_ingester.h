@@ -1,0 +1,38 @@
+#pragma once
+
+#include "storage/cell_database.h"
+#include "storage/ingest_progress.h"
+
+namespace twinstore {
+
+// Writes the chunks of one generation into tables and value files, and adds those to the database. Its
+// methods and its destructor block, and must not overlap. An error is the disk's, never the chunk's.
+class CellIngester {
+ public:
+  enum class Outcome : uint8_t { kInvalid, kBuffered, kFilesReady };
+
+  CellIngester(CellDatabase& database, CellSpace space);
+  // Deletes the files that were not ingested.
+  ~CellIngester();
+
+  // See DiskStore::ingest_cells(). After kFilesReady, call ingest_files() before the next chunk.
+  Result<Outcome> add_chunk(std::string_view chunk);
+  // Call it in order with the database's writes.
+  Result<IngestResult> ingest_files();
+
+ private:
+  class Table;
+  struct Files;
+
+  Result<> add_cell(const ChunkCell& cell);
+  Result<> finish_files();
+  void discard_files();
+
+  CellDatabase& database_;
+  const CellSpace space_;
+  IngestProgress progress_;
+  std::unique_ptr<Files> files_;
+  uint64_t ingested_bytes_ = 0;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,221 @@
+// Copies of a generation by export_cells() and ingest_cells(). Source and target are volumes of one disk.
+
+#include <gmock/gmock.h>
+
+#include <span>
+
+#include "storage/encoding.h"
+#include "tests/storage/store_fixture.h"
+
+namespace twinstore {
+namespace {
+
+constexpr CellSpace kSource{1, 0};
+constexpr CellSpace kTarget{2, 1};
+constexpr size_t kChunkBytes = 1 << 20;
+
+class TransferTest : public StoreFixture {
+ protected:
+  void SetUp() override {
+    options_.scrub_interval = 1s;
+    options_.reclaim_interval = 50ms;
+    restart_process();
+    uuid_ = disk_.uuid;
+  }
+
+  // About 12 MB of records, photos and large documents.
+  void write_mixed_cells() {
+    for (int index = 0; index < 10'000; ++index) {
+      std::string& value = cells_[fmt::format("{:05}", index)].emplace(encode_integer<uint64_t>(index + 1));
+      value += index % 1000 == 1 ? std::string(50'000, 'x')
+                                 : generate_bytes(index, index % 100 == 0 ? 80'000 : 300);
+    }
+    write_cells(kSource.volume, cells_);
+  }
+
+  ExportedCells export_chunk(CellExport request) {
+    return wait_for_value<ExportedCells>(
+        [&](auto done) { get_store().export_cells(request, WorkClass::kResync, done); });
+  }
+
+  std::vector<ExportedCells> export_chunks(CellExport request = {.space = kSource,
+                                                                 .max_bytes = kChunkBytes}) {
+    std::vector<ExportedCells> chunks;
+    do {
+      request.start_key = chunks.emplace_back(export_chunk(request)).next_key;
+    } while (!chunks.back().is_last);
+    return chunks;
+  }
+
+  // Queues all chunks at once, calls `on_queued`, and waits for their results.
+  std::vector<IngestResult> ingest_chunks(
+      std::span<const ExportedCells> chunks, const Task& on_queued = [] {}) {
+    std::vector<IngestResult> results;
+    for (const ExportedCells& chunk : chunks) {
+      get_store().ingest_cells(kTarget, chunk.bytes, WorkClass::kResync,
+                               [&](IngestResult result) { results.push_back(std::move(result)); });
+    }
+    on_queued();
+    wait_until([&] { return results.size() == chunks.size(); });
+    return results;
+  }
+
+  static std::string find_durable_key(const std::vector<IngestResult>& results) {
+    std::string key;
+    for (const IngestResult& result : results) key = result.durable_key.value_or(key);
+    return key;
+  }
+
+  void lose_power() {
+    opener_->discard_unsynced_writes();
+    restart_process();
+    ASSERT_EQ(disk_.uuid, uuid_);
+  }
+
+  std::string uuid_;
+  CellMap cells_;
+};
+
+TEST_F(TransferTest, CopyIsCompleteDurableAndVerifiable) {
+  write_mixed_cells();
+  EXPECT_EQ(read_cell(kTarget, "00002"), std::nullopt);
+  for (const bool compresses : {true, false}) {
+    const auto results =
+        ingest_chunks(export_chunks({.space = kSource, .max_bytes = kChunkBytes, .compresses = compresses}));
+    EXPECT_TRUE(results.back().is_complete);
+    EXPECT_EQ(read_cell(kTarget, "00002"), cells_["00002"]);
+    lose_power();
+    EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+    EXPECT_EQ(read_head(kTarget, "00100"), find_cell_head(cells_["00100"]));
+  }
+  for (int count = 0; count < 2; ++count)
+    wait_until([&, now = loop_.get_wall_micros()] {
+      return get_store().get_health().last_verification_micros > now;
+    });
+}
+
+TEST_F(TransferTest, IngestedTablesAreNotRewrittenAndUsageIsExact) {
+  write_mixed_cells();
+  const auto source_tables = find_files(get_disk_path("cells"), ".sst");
+  ingest_chunks(export_chunks());
+  const auto tables = find_files(get_disk_path("cells"), ".sst");
+  EXPECT_TRUE(std::ranges::includes(tables, source_tables));
+  run_loop_for(300ms);
+  EXPECT_EQ(find_files(get_disk_path("cells"), ".sst"), tables);
+  const uint64_t used_bytes = get_store().get_health().used_bytes;
+  restart_process();
+  EXPECT_NEAR(get_store().get_health().used_bytes, used_bytes, 100'000);
+}
+
+TEST_F(TransferTest, EmptyGenerationIsOneChunk) {
+  const auto chunks = export_chunks();
+  ASSERT_EQ(chunks.size(), 1);
+  EXPECT_TRUE(ingest_chunks(chunks).at(0).is_complete);
+}
+
+TEST_F(TransferTest, DocumentsShrinkAndPhotosKeepTheirSize) {
+  write_cells(1, {{"document", std::string(100'000, 'x')}, {"photo", generate_bytes(1, 100'000)}});
+  const ExportedCells chunk = export_chunks().at(0);
+  EXPECT_NEAR(chunk.cell_bytes, 200'000, 100);
+  EXPECT_NEAR(chunk.bytes.size(), 100'000, 300);
+}
+
+TEST_F(TransferTest, EstimatesTheRemainingBytes) {
+  write_mixed_cells();
+  EXPECT_NEAR(export_chunk({.space = kSource}).remaining_bytes, 11'700'000, 1'000'000);
+  wait_until(
+      [this] { return export_chunk({.space = kSource, .start_key = "07500"}).remaining_bytes < 3'500'000; });
+  EXPECT_GT(export_chunk({.space = kSource, .start_key = "07500"}).remaining_bytes, 2'400'000);
+}
+
+TEST_F(TransferTest, OmitsCellsAboveMaxVersion) {
+  write_mixed_cells();
+  ingest_chunks(export_chunks({.space = kSource, .max_bytes = kChunkBytes, .max_version = 5000}));
+  absl::erase_if(cells_, [](const auto& cell) { return cell.first >= "05000"; });
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+}
+
+TEST_F(TransferTest, ResumesAfterPowerLossAndReplacesWhatFollows) {
+  write_mixed_cells();
+  const auto chunks = export_chunks();
+  const std::string resume_key = find_durable_key(ingest_chunks(std::span(chunks).first(5)));
+  ASSERT_FALSE(resume_key.empty());
+  // These become durable without the caller's knowledge.
+  ASSERT_GT(find_durable_key(ingest_chunks(std::span(chunks).subspan(5, 5))), resume_key);
+  lose_power();
+  EXPECT_THAT(find_files(get_disk_path("cells"), ".tmp"), testing::IsEmpty());
+  CellMap deletions;
+  for (const auto& [key, value] : cells_) {
+    if (key >= resume_key && key.back() == '0') deletions[key] = std::nullopt;
+  }
+  absl::erase_if(cells_, [&](const auto& cell) { return deletions.contains(cell.first); });
+  write_cells(kSource.volume, deletions);
+  EXPECT_TRUE(
+      ingest_chunks(export_chunks({.space = kSource, .start_key = resume_key, .max_bytes = kChunkBytes}))
+          .back()
+          .is_complete);
+  lose_power();
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+}
+
+TEST_F(TransferTest, DamagedChunkAndItsSuccessorsAreInvalid) {
+  write_mixed_cells();
+  const auto chunks = export_chunks();
+  const size_t size = chunks.at(6).bytes.size();
+  std::string resume_key;
+  for (const size_t offset : {size_t{0}, size - 100, size - 30, size - 18, size - 10, size - 1}) {
+    auto damaged = chunks;
+    damaged.at(6).bytes.at(offset) ^= 1;
+    const auto results = ingest_chunks(damaged);
+    for (size_t index = 0; index < results.size(); ++index)
+      EXPECT_EQ(results[index].is_valid, index < 6) << offset;
+    resume_key = find_durable_key(results);
+  }
+  EXPECT_FALSE(ingest_chunks(std::span(chunks).subspan(7)).at(0).is_valid) << "a gap was accepted";
+  ingest_chunks(export_chunks({.space = kSource, .start_key = resume_key, .max_bytes = kChunkBytes}));
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+  EXPECT_EQ(get_store().get_health().error, std::nullopt);
+}
+
+TEST_F(TransferTest, DeletionCancelsIngestionAndFreesItsSpace) {
+  write_mixed_cells();
+  const uint64_t used_bytes = get_store().get_health().used_bytes;
+  const auto chunks = export_chunks();
+  ingest_chunks(std::span(chunks).first(6));
+  const auto results = ingest_chunks(std::span(chunks).subspan(6), [this] {
+    get_store().write(
+        {.space = {kTarget.volume, 0}, .dropped_generation = kTarget.generation, .header = "new"}, [] {});
+  });
+  EXPECT_TRUE(std::ranges::none_of(results, &IngestResult::is_valid));
+  wait_until([&] { return get_store().get_health().used_bytes < used_bytes + 200'000; });
+  EXPECT_TRUE(scan_cells({.space = kTarget}).empty());
+}
+
+TEST_F(TransferTest, EarlierDeletionIsDurableBeforeTheCopy) {
+  options_.reclaim_interval = 24h;
+  restart_process();
+  get_store().write(
+      {.space = kTarget, .cells = std::make_shared<CellMap>(CellMap{{"old", "value"}}), .header = "old"},
+      [] {});
+  write_cells(kSource.volume, {{"new", "value"}});
+  const auto chunks = export_chunks();
+  get_store().write({.space = {kTarget.volume, 0}, .dropped_generation = kTarget.generation, .header = "new"},
+                    [] {});
+  ingest_chunks(chunks);
+  lose_power();
+  EXPECT_EQ(disk_.volumes.at(1).header, "new");
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == CellMap({{"new", "value"}}));
+}
+
+TEST_F(TransferTest, IngestedPhotoIsFreedWhenOverwritten) {
+  write_cells(kSource.volume, {{"photo", generate_bytes(1, 2'000'000)}});
+  ingest_chunks(export_chunks());
+  get_store().write(
+      {.space = kTarget, .cells = std::make_shared<CellMap>(CellMap{{"photo", "none"}}), .header = "new"},
+      [] {});
+  wait_until([this] { return find_files(get_disk_path("cells"), ".values").size() == 1; });
+  EXPECT_EQ(read_cell(kTarget, "photo"), "none");
+}
+
+}  // namespace
+}  // namespace twinstore
