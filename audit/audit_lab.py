@@ -15,6 +15,7 @@ from audit_load import KEYSPACES, make_put, make_transaction_id
 
 # Longer than STATUS_GRACE_S, so that status is checked during each fault.
 FAULT_DURATION_S = 6
+OPERATOR_DELAY_S = 10
 HEALTH_TIMEOUT_S = 120
 SITES = ("north", "south")
 RESTORING_ACTIONS = {"kill": "start", "power-loss": "start", "pause": "resume"}
@@ -139,6 +140,20 @@ class Lab:
                 return status
             if get_time() > deadline:
                 raise TimeoutError(f"not healthy after {HEALTH_TIMEOUT_S} s: {status.get('findings')}")
+
+    def declare_destroyed_data_lost(self, group: str) -> None:
+        """The operator's step for volumes that have one reopened copy left, because `group` was destroyed."""
+        destroyed_disks = {disk["name"] for disk in self.disks if disk["diskGroup"] == group}
+        deadline = get_time() + HEALTH_TIMEOUT_S
+        waiting_seconds = 0
+        while (status := self.get_status()).get("health") != "HEALTH_OK" and get_time() < deadline:
+            awaited_disks = {disk for volume in status.get("volumes", []) for disk in volume.get("awaitedDisks", [])}
+            is_up = all(disk.get("state") == "COMPONENT_STATE_UP" for disk in status.get("disks", []))
+            is_waiting = is_up and awaited_disks and awaited_disks <= destroyed_disks
+            waiting_seconds = waiting_seconds + 1 if is_waiting else 0
+            if waiting_seconds == OPERATOR_DELAY_S:
+                self.run_confirmed_command("disk", "declare-lost", *sorted(awaited_disks))
+            time.sleep(1)
 
     def wait_for_commits(self) -> None:
         """Keeps the load running until a write to every volume commits, so that the last gap is measured in full."""

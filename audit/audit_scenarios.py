@@ -501,6 +501,7 @@ def overlap_random_faults(lab: Lab) -> None:
     for action in ("heal", "resume", "start"):
         lab.run_fault_command(action, "all")
     lab.close_window(window)
+    lab.declare_destroyed_data_lost(group.removeprefix("group:"))
     lab.destroy_site(choose(SITES))
 
 

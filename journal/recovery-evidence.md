@@ -43,4 +43,13 @@ acknowledged as two-site.
 A first design pruned the lineage so that no other copy could join real entries to the salvaged history. That needs the log's metadata and the
 cells' header to change atomically. Ending the salvage at a position that no log holds has the same effect without it.
 
-Not recovered: the partial snapshot of a copy other than the assembling one, and a transaction whose prepare lies in the gap.
+The first version passed on real clusters, but `SalvageTest`, which also cuts North's power during the salvage, found four defects in 400 seeds:
+
+| Defect | Fix |
+|---|---|
+| The lost period was known only to the assembling disk, and was not reported if another member became the owner first. | The lineage carries it. |
+| The controller guessed which copy held the unfinished snapshot, and was wrong when members had joined in another order. | The salvage reads every copy's. |
+| An ordinary recovery that could never finish replaced that snapshot with a sibling's base, which was one entry ahead. | A copy with an unfinished snapshot fetches only if the copies add up. The salvage merges such a base instead of installing it. |
+| The set of attempts prepared before a gap was in memory, so after a restart their adds counted twice. | They are marked in the checkpoint. |
+
+Not recovered: a transaction whose prepare lies in the gap, since the decision holds no keys.

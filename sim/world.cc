@@ -104,7 +104,7 @@ bool World::run_until(const std::function<bool()>& condition, Duration timeout) 
 }
 
 void World::record_violation(std::string message) {
-  if (violation_) return;
+  if (violation_ || ignores_violations_) return;
   trace("VIOLATION {}", message);
   violation_ = fmt::format("at {:.6f} s: {}", std::chrono::duration<double>(now_).count(), message);
 }

@@ -56,6 +56,8 @@ class World {
   void report_violation(fmt::format_string<Args...> format, Args&&... args) {
     record_violation(fmt::format(format, std::forward<Args>(args)...));
   }
+  // For a test that goes on after it has accepted the loss of committed entries.
+  void ignore_violations() { ignores_violations_ = true; }
   [[nodiscard]] const std::optional<std::string>& get_violation() const { return violation_; }
 
   [[nodiscard]] bool is_tracing(TraceLevel level = TraceLevel::kEvents) const {
@@ -104,6 +106,7 @@ class World {
   uint64_t digest_ = 0;
   const Machine* current_machine_ = nullptr;
   std::optional<std::string> violation_;
+  bool ignores_violations_ = false;
 };
 
 }  // namespace twinstore::sim

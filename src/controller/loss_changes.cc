@@ -121,26 +121,22 @@ Result<AdminChange> check_confirmation(AdminChange change, const auto& request) 
                     quote_text(request.confirmation_code()));
 }
 
-// The working disk that was in sync last; else one with part of the volume; else any. Among equal members it
-// is the one that copied across the link, which alone may hold part of a snapshot.
+// The working disk that was in sync last; else one with part of the volume; else any.
 DiskId choose_salvage_disk(const ClusterMap& map, const ClusterView& view, const wire::VolumeInfo& volume,
                            const CopyEvidence& evidence, const std::string& required_name) {
   const std::set<DiskId> copies = get_copy_disks(volume);
-  std::tuple<Epoch, bool, std::tuple<bool, Epoch, DiskId>, uint32_t, DiskId> best{};
+  std::tuple<Epoch, bool, uint32_t, DiskId> best{};
   for (const auto& [id, disk] : map.get_disks()) {
     const DiskView& state = view.disks[id];
     if (state.condition != DiskCondition::kUp || state.incarnation != disk.incarnation() ||
         (!required_name.empty() && disk.name() != required_name)) {
       continue;
     }
-    std::tuple<bool, Epoch, DiskId> link_rank{};
-    if (const wire::Member* member = find_member(volume.config(), id); member && !member->is_log_only())
-      link_rank = {true, ~member->copy_start_epoch(), volume.id() % 2 == 0 ? ~id : id};
     // The hash spreads empty volumes over the disks.
-    best = std::max(best, {evidence.get_last_full_epoch(id), copies.contains(id), link_rank,
+    best = std::max(best, {evidence.get_last_full_epoch(id), copies.contains(id),
                            XXH32(&id, sizeof(id), volume.id()), id});
   }
-  return std::get<4>(best);
+  return std::get<3>(best);
 }
 
 // A configuration in one disk group commits nothing. The planner adds members to it.

@@ -18,13 +18,15 @@ constexpr Duration kLiveDiskWait = 1s;
 Recovery::Recovery(const NodeContext& context, Replica& replica, GapFetcher& fetcher)
     : context_(context), replica_(replica), fetcher_(fetcher), start_time_(context.runtime.now()) {}
 
+bool Recovery::is_sealed(DiskId disk) const {
+  const auto reply = replies_.find(disk);
+  return reply != replies_.end() && reply->second.incarnation() == context_.map.get_disk(disk).incarnation();
+}
+
 std::vector<DiskId> Recovery::get_unsealed_disks() const {
   std::vector<DiskId> disks;
   for (const DiskId disk : get_copy_disks(context_.map.get_volume(replica_.get_volume()))) {
-    const auto reply = replies_.find(disk);
-    if (reply == replies_.end() || reply->second.incarnation() != context_.map.get_disk(disk).incarnation()) {
-      disks.push_back(disk);
-    }
+    if (!is_sealed(disk)) disks.push_back(disk);
   }
   return disks;
 }
@@ -33,9 +35,13 @@ void Recovery::tick() {
   if (salvage_) salvage_->tick();
   const Time now = context_.runtime.now();
   if (now < next_seal_time_) return;
-  next_seal_time_ = now + kSealInterval;
-  const wire::VolumeConfig& config = context_.map.get_volume(replica_.get_volume()).config();
-  for (const DiskId disk : get_unsealed_disks()) {
+  // Entries that a copy was still syncing when it replied may complete the history.
+  const bool needs_fresh_replies = would_waste_snapshot();
+  next_seal_time_ = now + (needs_fresh_replies ? kLiveDiskWait : kSealInterval);
+  const wire::VolumeInfo& volume = context_.map.get_volume(replica_.get_volume());
+  const wire::VolumeConfig& config = volume.config();
+  for (const DiskId disk : get_copy_disks(volume)) {
+    if (is_sealed(disk) && !needs_fresh_replies) continue;
     if (context_.leases.get_unreachable_duration(context_.map.get_disk(disk).node()) > 0ns) continue;
     wire::PeerMessage message;
     message.set_required_revision(config.revision());
@@ -48,6 +54,10 @@ void Recovery::tick() {
 }
 
 void Recovery::handle_reply(const wire::SealReply& reply) {
+  if (reply.has_staged_cells()) {
+    if (salvage_) salvage_->handle_staged_cells(reply.disk(), reply.staged_cells());
+    return;
+  }
   replies_[reply.disk()] = reply;
   choose_history();
   if (last_index_) update_sources();
@@ -89,7 +99,22 @@ void Recovery::start_salvage(const wire::VolumeInfo& volume, const wire::SealRep
   }
 }
 
+bool Recovery::would_waste_snapshot() const {
+  if (!last_index_ || replica_.find_staging() == nullptr) return false;
+  const wire::Lineage& lineage = replica_.get_lineage();
+  LogIndex missing_index = replica_.is_base_usable() ? replica_.get_contiguous_index() + 1 : 1;
+  for (LogIndex previous_index = 0; std::exchange(previous_index, missing_index) != missing_index;) {
+    for (const auto& [disk, reply] : replies_) {
+      if (has_base_at(reply, lineage, missing_index)) missing_index = reply.applied_index() + 1;
+      const std::optional<LogRun> run = find_logged_run(reply, lineage, missing_index);
+      if (run && run->first == missing_index) missing_index = run->last + 1;
+    }
+  }
+  return missing_index <= *last_index_;
+}
+
 void Recovery::update_sources() {
+  if (would_waste_snapshot()) return TWINSTORE_PROBE("recovery.keep_unfinished_snapshot");
   const DiskId self = replica_.get_disk().id;
   std::vector<DiskId> sources;
   for (const auto& [disk, reply] : replies_) {
@@ -108,7 +133,7 @@ bool Recovery::is_finished() const {
 
 // An epoch has one start, so only a new epoch can switch to another history.
 bool Recovery::is_choice_outdated() const {
-  if (!chosen_position_ || !fetcher_.is_stalled()) return false;
+  if (!chosen_position_ || !is_stalled()) return false;
   const wire::SealReply* winner =
       judge_recovery_evidence(context_.map, context_.map.get_volume(replica_.get_volume()), replies_).winner;
   return winner != nullptr && get_last_position(*winner) < *chosen_position_;
@@ -121,14 +146,15 @@ void Recovery::fill_report(wire::VolumeReport& report) const {
     return report.set_needs_new_epoch(true);
   }
   if (salvage_) {
-    if (!fetcher_.is_stalled()) return;
-    return report.mutable_awaited_disks()->Add(salvage_->get_sources().begin(),
-                                               salvage_->get_sources().end());
+    for (const DiskId disk : salvage_->get_sources()) {
+      if (context_.map.get_disk(disk).state() != wire::DISK_STATE_UP) report.add_awaited_disks(disk);
+    }
+    return;
   }
   const bool has_source = std::ranges::any_of(replies_, [&](const auto& entry) {
     return entry.first != replica_.get_disk().id && entry.second.last_index() != 0;
   });
-  if (last_index_ && has_source && !fetcher_.is_stalled()) return;
+  if (last_index_ && has_source && !is_stalled()) return;
   for (const DiskId disk : get_unsealed_disks()) report.add_awaited_disks(disk);
 }
 

@@ -23,9 +23,14 @@ class Recovery {
   void fill_report(wire::VolumeReport& report) const;
 
  private:
+  [[nodiscard]] bool is_sealed(DiskId disk) const;
   [[nodiscard]] std::vector<DiskId> get_unsealed_disks() const;
   void choose_history();
   void start_salvage(const wire::VolumeInfo& volume, const wire::SealReply& winner);
+  // Whether fetching could only trade this copy's unfinished snapshot for an older base, since the copies do
+  // not add up to the chosen history. A salvage may still need that snapshot.
+  [[nodiscard]] bool would_waste_snapshot() const;
+  [[nodiscard]] bool is_stalled() const { return fetcher_.is_stalled() || would_waste_snapshot(); }
   void update_sources();
   [[nodiscard]] bool is_choice_outdated() const;
 

@@ -80,6 +80,21 @@ LogPosition get_last_position(const wire::SealReply& reply) {
   return {reply.last_epoch(), reply.last_index()};
 }
 
+bool has_base_at(const wire::SealReply& reply, const wire::Lineage& lineage, LogIndex index) {
+  return reply.applied_index() >= index &&
+         get_epoch_at(lineage, reply.applied_index()) == reply.applied_epoch();
+}
+
+std::optional<LogRun> find_logged_run(const wire::SealReply& reply, const wire::Lineage& lineage,
+                                      LogIndex index) {
+  // The runs are ordered by epoch, so their parts in one lineage are ordered by index.
+  for (const wire::EntryRun& stored : reply.runs()) {
+    if (const auto run = clip_run(lineage, {stored.epoch(), std::max(stored.first(), index), stored.last()}))
+      return run;
+  }
+  return std::nullopt;
+}
+
 RecoveryVerdict judge_recovery_evidence(const ClusterMap& map, const wire::VolumeInfo& volume,
                                         const std::map<DiskId, wire::SealReply>& replies) {
   // A damaged log may end in uncommitted entries behind a hole that no other copy can fill.

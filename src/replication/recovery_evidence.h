@@ -17,6 +17,12 @@ struct RecoveryVerdict {
 
 LogPosition get_last_position(const wire::SealReply& reply);
 
+// Whether the copy's base is at or after `index` in the history.
+bool has_base_at(const wire::SealReply& reply, const wire::Lineage& lineage, LogIndex index);
+// The first entries of the history from `index` on that are in the copy's log.
+std::optional<LogRun> find_logged_run(const wire::SealReply& reply, const wire::Lineage& lineage,
+                                      LogIndex index);
+
 // Every committed entry is on all members of the configuration that committed it. So the highest last
 // entry covers them all if, for each configuration from that entry's epoch on, some member's reply can be
 // trusted (C1): one that was never reopened, or two in different disk groups, since either one may have

@@ -333,7 +333,10 @@ void Replica::skip_lost_entries(LogIndex last_index) {
 void Replica::finish_salvage(bool is_tail_lost, Task on_durable) {
   if (is_tail_lost || !is_base_usable()) open_lost_period();
   const LogPosition position{header_.salvage().epoch(), applied_.index + 1};
-  adopt_lineage(extend_lineage(lineage_, position.index - 1, position.epoch));
+  wire::Lineage lineage = extend_lineage(lineage_, position.index - 1, position.epoch);
+  lineage.clear_lost_period();
+  if (header_.salvage().has_lost_period()) *lineage.mutable_lost_period() = header_.salvage().lost_period();
+  adopt_lineage(std::move(lineage));
   // The lineage is durable before the header that depends on it, and the header before any later entry.
   ++volatile_repair_count_;
   disk_.store.append(volume_, {}, lifetime_.bind([this, position, on_durable = std::move(on_durable)] {

@@ -76,8 +76,6 @@ class Replica {
   // Moves the base to a position in the salvage's epoch that no log holds. Every other copy therefore needs a
   // snapshot of the result.
   void finish_salvage(bool is_tail_lost, Task on_durable);
-  // Of the last salvage that ran on this copy.
-  [[nodiscard]] const wire::ReplicaHeader::Salvage& get_salvage() const { return header_.salvage(); }
 
   void tick();
 

@@ -1,6 +1,7 @@
 #include "replication/replicated_volume.h"
 
 #include "common/check.h"
+#include "replication/staged_cells.h"
 
 namespace twinstore {
 
@@ -83,6 +84,18 @@ void ReplicatedVolume::handle_seal(NodeId sender, const wire::Seal& seal) {
   reply.set_epoch(epoch_);
   reply.set_disk(replica_.get_disk().id);
   reply.set_incarnation(replica_.get_disk().incarnation);
+  if (seal.has_staged_cells()) {
+    return read_staged_cells(
+        replica_, seal.staged_cells(),
+        [&transport = context_.transport, sender, message](wire::StagedCells page) mutable {
+          *message.mutable_seal_reply()->mutable_staged_cells() = std::move(page);
+          transport.send(sender, Lane::kBulk, std::move(message));
+        });
+  }
+  if (const wire::ReplicaHeader::Staging* staging = replica_.find_staging()) {
+    reply.set_staged_epoch(staging->checkpoint().epoch());
+    reply.set_staged_index(staging->checkpoint().index());
+  }
   *reply.mutable_lineage() = replica_.get_lineage();
   reply.set_last_epoch(replica_.get_last().epoch);
   reply.set_last_index(replica_.get_last().index);
@@ -128,10 +141,8 @@ std::optional<wire::VolumeReport> ReplicatedVolume::make_report() const {
     return std::nullopt;
   report.set_id(replica_.get_volume());
   report.set_epoch(epoch_);
-  if (const auto& salvage = replica_.get_salvage();
-      salvage.has_lost_period() && salvage.epoch() == get_info().salvage_epoch()) {
-    *report.mutable_lost_period() = salvage.lost_period();
-  }
+  if (replica_.get_lineage().has_lost_period())
+    *report.mutable_lost_period() = replica_.get_lineage().lost_period();
   report.set_used_single_survivor(used_single_survivor_ &&
                                   !find_member(get_info().config(), replica_.get_disk().id)->is_in_sync());
   return report;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "replication/gap_fetcher.h"
 #include "replication/replica.h"
@@ -16,26 +17,37 @@ class Salvage {
   Salvage(const NodeContext& context, Replica& replica, GapFetcher& fetcher,
           const std::map<DiskId, wire::SealReply>& replies, const wire::Lineage& lineage);
 
+  void handle_staged_cells(DiskId disk, const wire::StagedCells& page);
   void tick();
 
   // The replica's last position is then durably in the volume's `salvage_epoch`.
   [[nodiscard]] bool is_finished() const { return is_finished_; }
-  // The copies that hold the next missing entry.
+  // The copies that it reads from now.
   [[nodiscard]] const std::vector<DiskId>& get_sources() const { return sources_; }
 
  private:
-  // The first index from `index` on that the copy holds in its base or its log.
-  [[nodiscard]] std::optional<LogIndex> find_stored_index(const wire::SealReply& reply, LogIndex index) const;
-  // Copies the cells of an unfinished snapshot over the base. They are newer than the entries in the gap.
-  void merge_staged_cells(std::string start_key, Task on_merged);
-  void cross_gap(std::optional<LogIndex> next_index);
+  // Entries that no copy holds. Unfinished snapshots from after its start have some of their writes.
+  struct Gap {
+    // Of the first entry after it, if there is one.
+    std::optional<LogIndex> next_index;
+    // The snapshots that remain to be copied over the base, by index.
+    std::set<std::pair<LogIndex, DiskId>> snapshots;
+    std::string next_key;
+    Time resend_time{};
+  };
+
+  [[nodiscard]] bool is_lost(DiskId disk) const;
+  void close_next_gap();
+  void request_staged_cells();
+  void cross_gap();
 
   const NodeContext& context_;
   Replica& replica_;
   GapFetcher& fetcher_;
   const std::map<DiskId, wire::SealReply>& replies_;
   std::vector<DiskId> sources_;
-  bool is_busy_ = false;
+  std::optional<Gap> gap_;
+  bool is_finishing_ = false;
   bool is_finished_ = false;
   Lifetime lifetime_;
 };

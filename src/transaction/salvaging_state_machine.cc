@@ -9,6 +9,9 @@
 namespace twinstore {
 namespace {
 
+// Replaces the owner's epoch, which no logged prepare needs, so that the mark survives a restart.
+constexpr Epoch kBeforeGap = UINT64_MAX;
+
 std::string remove_superseded(std::string_view mutations, const RecordOperationList& writes) {
   std::string remaining;
   for (const RecordOperation& operation : decode_operations(mutations)) {
@@ -32,7 +35,9 @@ std::string remove_superseded(std::string_view mutations, const RecordOperationL
 }  // namespace
 
 void SalvagingStateMachine::skip_lost_commands() {
-  for (const auto& [id, prepare] : state_.get_prepared()) attempts_before_gap_.insert(id);
+  auto checkpoint = parse_stored<wire::VolumeCheckpoint>(state_.save());
+  for (wire::Prepare& prepare : *checkpoint.mutable_prepared()) prepare.set_owner_since_epoch(kBeforeGap);
+  state_.restore(checkpoint.SerializeAsString());
 }
 
 void SalvagingStateMachine::apply_salvaged(std::string_view command, CellBuffer& cells) {
@@ -64,20 +69,18 @@ bool SalvagingStateMachine::accept_decision(const wire::Decision& decision) {
     const std::shared_ptr<const wire::Prepare> prepare = prepared->second;
     drop_superseded_mutations(decision.attempt_id(), decode_operations(prepare->mutations()));
   }
-  attempts_before_gap_.erase(decision.attempt_id());
   return true;
 }
 
 void SalvagingStateMachine::drop_superseded_mutations(AttemptId writer, const RecordOperationList& writes) {
   std::map<AttemptId, std::string> changed;
-  for (const AttemptId id : attempts_before_gap_) {
-    const auto prepared = state_.get_prepared().find(id);
-    if (prepared == state_.get_prepared().end() ||
-        prepared->second->timestamp() >= state_.get_prepared().at(writer)->timestamp()) {
+  for (const auto& [id, prepare] : state_.get_prepared()) {
+    if (prepare->owner_since_epoch() != kBeforeGap ||
+        prepare->timestamp() >= state_.get_prepared().at(writer)->timestamp()) {
       continue;
     }
-    std::string mutations = remove_superseded(prepared->second->mutations(), writes);
-    if (mutations != prepared->second->mutations()) changed[id] = std::move(mutations);
+    std::string mutations = remove_superseded(prepare->mutations(), writes);
+    if (mutations != prepare->mutations()) changed[id] = std::move(mutations);
   }
   if (changed.empty()) return;
   auto checkpoint = parse_stored<wire::VolumeCheckpoint>(state_.save());

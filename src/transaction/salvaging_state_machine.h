@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "transaction/record_operation.h"
 #include "transaction/volume_state.h"
 
@@ -31,7 +29,6 @@ class SalvagingStateMachine final : public StateMachine {
   void drop_superseded_mutations(AttemptId writer, const RecordOperationList& writes);
 
   VolumeState& state_;
-  std::set<AttemptId> attempts_before_gap_;
 };
 
 }  // namespace twinstore

@@ -1,0 +1,184 @@
+// South is lost for good while North holds an old copy, a gap, and the writes since its return.
+#include <gtest/gtest.h>
+
+#include "sim/requests.h"
+#include "sim/scenario.h"
+
+namespace twinstore::sim {
+namespace {
+
+constexpr int kKeyCount = 40;
+constexpr std::array kKeyspaces = {"north", "south", "state"};
+
+// The parameter is the seed. It also selects the copies per site, and whether North needs snapshots.
+class SalvageTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  SalvageTest()
+      : scenario({.seed = GetParam(),
+                  .copies_per_site = 1 + static_cast<uint32_t>(GetParam() % 2),
+                  .disk = {.flush_interval = 100ms,
+                           .trim_probability = needs_snapshots() ? 1.0 : 0.0,
+                           .short_read_probability = 0.8,
+                           .max_page_bytes = 100}}) {}
+
+  static bool needs_snapshots() { return GetParam() / 2 % 2 == 1; }
+
+  void wait_until(const std::function<bool()>& condition) {
+    ASSERT_TRUE(world.run_until(condition, kRecoveryTimeout)) << world.get_violation().value_or("") << "\n"
+                                                              << cluster.describe_volume(1);
+  }
+
+  template <typename Response>
+  Response retry_call(const std::function<void(Completion<Response>)>& start_call) {
+    Result<Response> response = make_error(ErrorCode::kAborted, "no call was made");
+    for (const Time deadline = world.now() + kFailoverTimeout; !response && world.now() < deadline;) {
+      world.run_for(1ms);
+      response = scenario.wait_for_call<Response>(start_call);
+      if (world.get_violation()) break;
+    }
+    EXPECT_TRUE(response) << response.error().message;
+    return response.value_or(Response());
+  }
+
+  v1::Value read_value(const std::string& key) {
+    v1::GetRequest request;
+    request.add_keys(key);
+    const auto response =
+        retry_call<v1::GetResponse>([&](auto done) { client.get(request, {.timeout = 3s}, done); });
+    return response.records().empty() ? v1::Value() : response.records(0).value();
+  }
+
+  // Writes the keys from `first_index` on.
+  void write_keys(const std::string& text, int first_index) {
+    for (int index = first_index; index < kKeyCount; ++index) {
+      v1::CommitRequest request;
+      request.set_transaction_id(fmt::format("{}-{}", text, index));
+      for (const char* keyspace : kKeyspaces)
+        add_put(request, fmt::format("{}/{:02}", keyspace, index), text);
+      retry_call<v1::CommitResponse>([&](auto done) { client.commit(request, {.timeout = 3s}, done); });
+    }
+  }
+
+  // Adds 1 to a total in each volume and overwrites one key, until `is_depositing` is cleared.
+  void run_deposits(int id) {
+    v1::CommitRequest request;
+    request.set_transaction_id(fmt::format("deposit-{}", id));
+    for (const char* keyspace : kKeyspaces) add_increment(request, fmt::format("{}/total", keyspace), 1);
+    if (id % 2 == 0) add_put(request, "state/latest", request.transaction_id());
+    client.commit(request, {.timeout = 1s}, [this, id](const Result<v1::CommitResponse>& response) {
+      if (response) ++finished_count;
+      if (response && !is_depositing) return;
+      world.schedule(5ms, [this, next_id = response ? started_count++ : id] { run_deposits(next_id); });
+    });
+  }
+
+  void accept_loss() {
+    v1::AcceptLossRequest request;
+    for (const VolumeId volume : {1, 2, 3}) request.add_volumes(volume);
+    const auto call = [&](auto done) {
+      client.call_admin<v1::ChangeResponse>("AcceptLoss", request, {}, done);
+    };
+    request.set_is_dry_run(true);
+    request.set_confirmation_code(retry_call<v1::ChangeResponse>(call).confirmation_code());
+    request.set_is_dry_run(false);
+    retry_call<v1::ChangeResponse>(call);
+  }
+
+  // No volume closes its gap. A snapshot stops within the keys that only the gap writes.
+  FaultId limit_resynchronization() {
+    const auto is_dropped = [this](const wire::PeerMessage& message) {
+      const std::string& key = message.fetch().snapshot().start_key();
+      const size_t separator = key.find('/');
+      const bool is_beyond_limit = separator != std::string::npos && key.substr(separator + 1) > "15";
+      if (!message.has_fetch() || (needs_snapshots() && !is_beyond_limit)) return false;
+      stopped_volumes.insert(message.fetch().volume());
+      return true;
+    };
+    return cluster.get_network().add_fault({.sources = cluster.list_nodes(kNorth),
+                                            .targets = cluster.list_nodes(kSouth),
+                                            .is_symmetric = false,
+                                            .selector = is_dropped,
+                                            .loss_probability = 1});
+  }
+
+  void restart_north_at_random() {
+    Random& random = world.get_random();
+    const std::vector<NodeId> nodes = cluster.list_nodes(kNorth);
+    for (int64_t count = random.draw_integer(0, 4); count > 0; --count) {
+      world.run_for(random.draw_logarithmic_duration(5ms, 1500ms));
+      const NodeId node = random.choose(nodes);
+      cluster.cut_power(node);
+      cluster.start(node);
+    }
+  }
+
+  Scenario scenario;
+  Cluster& cluster = scenario.get_cluster();
+  World& world = scenario.get_world();
+  Client& client = cluster.add_client(kSouth);
+  std::set<VolumeId> stopped_volumes;
+  bool is_depositing = true;
+  int started_count = 0;
+  int finished_count = 0;
+};
+
+TEST_P(SalvageTest, KeepsEveryWriteThatAWorkingDiskHolds) {
+  write_keys("before", 0);
+  while (started_count < 4) run_deposits(started_count++);
+  world.run_for(300ms);
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.cut_power(node);
+  const uint64_t gap_start_micros = client.get_runtime().get_wall_micros();
+  write_keys("gap", kKeyCount / 4);
+  world.run_for(3s);
+
+  const FaultId resynchronization = limit_resynchronization();
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.start(node);
+  scenario.require_progress(kFailoverTimeout, v1::DURABILITY_TWO_SITES);
+  const uint64_t gap_end_micros = client.get_runtime().get_wall_micros();
+  write_keys("after", kKeyCount / 2);
+  is_depositing = false;
+  wait_until([&] { return finished_count == started_count && stopped_volumes.size() == 3; });
+  const std::string latest = read_value("state/latest").text();
+
+  for (const NodeId node : cluster.list_nodes(kSouth)) cluster.cut_power(node);
+  cluster.get_network().remove_fault(resynchronization);
+  world.run_for(3s);
+  retry_call<v1::ChangeResponse>([&](auto done) { declare_lost(client, {"south"}, done); });
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  // The invariants assume that no committed entry is lost.
+  world.ignore_violations();
+  accept_loss();
+  restart_north_at_random();
+
+  for (const char* keyspace : kKeyspaces) {
+    EXPECT_EQ(read_value(fmt::format("{}/total", keyspace)).integer(), finished_count) << keyspace;
+    for (int index = 0; index < kKeyCount; ++index) {
+      const std::string text = read_value(fmt::format("{}/{:02}", keyspace, index)).text();
+      if (index >= kKeyCount / 2) {
+        EXPECT_EQ(text, "after") << keyspace << index;
+      } else if (index < kKeyCount / 4 || !needs_snapshots()) {
+        EXPECT_EQ(text, "before") << keyspace << index;
+      } else if (index < 15) {
+        EXPECT_EQ(text, "gap") << keyspace << index;
+      }
+    }
+  }
+  EXPECT_EQ(read_value("state/latest").text(), latest);
+
+  for (const NodeId node : cluster.list_nodes(kSouth)) cluster.get_disk(node).wipe();
+  cluster.heal();
+  wait_until([&] { return cluster.is_fully_redundant(); });
+  world.run_for(5s);
+  EXPECT_EQ(cluster.find_unsettled_replica(), std::nullopt);
+  for (const auto& [id, volume] : cluster.get_map().get_volumes()) {
+    EXPECT_LE(volume.lost_period().start_micros(), gap_start_micros + 100'000);
+    EXPECT_GE(volume.lost_period().start_micros(), gap_start_micros - 1'000'000);
+    EXPECT_GE(volume.lost_period().end_micros(), gap_start_micros + 3'000'000);
+    EXPECT_LE(volume.lost_period().end_micros(), gap_end_micros);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SalvageTest, testing::Range<uint64_t>(0, 64));
+
+}  // namespace
+}  // namespace twinstore::sim
