@@ -196,8 +196,8 @@ class CopyWithGapTest(RecoveryTestCase):
         self.assertEqual(self.read_records("gap"), expected_gap)
 
 
-class CopyWithPartialSnapshotTest(CopyWithGapTest):
-    """North has four copies to choose from, and was fetching snapshots because South's log is trimmed."""
+class TwoCopiesWithGapsTest(CopyWithGapTest):
+    """The default of two copies per site, with little retained log."""
 
     lab_options = "--nodes-per-site 2 --disk-groups 2 --volumes 2 --log-retention-mib 1 --write-buffer-mib 8"
 

@@ -1,7 +1,7 @@
 """Usage: PATH=RELEASED_BUILD/bin:$PATH python3 generate_archive.py format-2.tar.xz
 
 Runs a cluster of a build that writes disk format 2, cuts its power under load, and archives its configuration, disks,
-etcd data and a backup, with every request and reply. The archive's keys and token belong to this loopback cluster alone.
+etcd data and a backup, with every request and reply. Its keys and token belong to this loopback cluster alone.
 """
 
 import base64
