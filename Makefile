@@ -15,6 +15,7 @@ clients: packages
 	scripts/install-packages scripts/test-packages.txt
 	command -v npm >/dev/null || echo npm | scripts/install-packages -
 	$(MAKE) scripts/ruff/node_modules clients/typescript/node_modules web/node_modules
+	npm --prefix clients/typescript run --silent generate
 	npm --prefix clients/typescript run --silent build
 
 %/node_modules: %/package-lock.json

@@ -4,6 +4,7 @@
 #include <boost/json.hpp>
 
 #include "common/files.h"
+#include "common/json_codec.h"
 #include "common/text.h"
 
 namespace twinstore {
@@ -30,13 +31,8 @@ Result<> parse_sites(const json::value& sites, ClientConfig& config) {
 
 Result<ClientConfig> parse_client_config(std::string_view text) {
   json::error_code error;
-  json::parser parser;
-  const size_t parsed_bytes = parser.write(text.data(), text.size(), error);
-  if (error) {
-    return make_error(ErrorCode::kInvalidArgument, "line {}: invalid JSON: {}",
-                      std::ranges::count(text.substr(0, parsed_bytes), '\n') + 1, error.message());
-  }
-  const json::value document = parser.release();
+  const json::value document = json::parse(text, error);
+  if (error) return make_error(ErrorCode::kInvalidArgument, "{}", describe_json_error(text));
   if (!document.is_object()) return make_error(ErrorCode::kInvalidArgument, "expected a JSON object");
   ClientConfig config;
   const std::map<std::string_view, std::string*> text_fields = {{"ca_file", &config.ca_file},

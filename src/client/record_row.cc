@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/json.hpp>
 
+#include "common/json_codec.h"
 #include "common/keys.h"
 #include "common/text.h"
 
@@ -58,8 +59,8 @@ Result<v1::Record> parse_json_row(std::string_view line) {
   json::error_code error;
   const json::value document = json::parse(line, error);
   if (error) {
-    return make_error(ErrorCode::kInvalidArgument, "invalid JSON ({}); expected one UTF-8 object per line",
-                      error.message());
+    return make_error(ErrorCode::kInvalidArgument, "{}; expected one UTF-8 object per line",
+                      describe_json_error(line));
   }
   const auto wrong_shape = [] {
     return make_error(

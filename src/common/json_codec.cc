@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/json.hpp>
 #include <cmath>
@@ -287,6 +288,18 @@ std::string encode_json(const Message& message) {
   return output;
 }
 
+std::string describe_json_error(std::string_view text) {
+  json::error_code error;
+  json::parser parser;
+  const std::string_view parsed = text.substr(0, parser.write(text.data(), text.size(), error));
+  const auto is_character_start = [](char byte) { return (byte & 0xc0) != 0x80; };
+  const auto column = std::ranges::count_if(parsed.substr(parsed.rfind('\n') + 1), is_character_start) + 1;
+  const std::string line = text.find('\n') == std::string_view::npos
+                               ? ""
+                               : fmt::format("line {}, ", std::ranges::count(parsed, '\n') + 1);
+  return fmt::format("invalid JSON at {}column {}: {}", line, column, error.message());
+}
+
 Result<> decode_json(std::string_view text, Message& message) {
   const PunctuationCounts counts = count_punctuation(text);
   if (auto valid = check_element_count(counts.element_count); !valid) return valid;
@@ -295,7 +308,7 @@ Result<> decode_json(std::string_view text, Message& message) {
   json::error_code error;
   json::monotonic_resource arena;
   const json::value document = json::parse(text, error, &arena);
-  if (error) return make_error(ErrorCode::kInvalidArgument, "invalid JSON: {}", error.message());
+  if (error) return make_error(ErrorCode::kInvalidArgument, "{}", describe_json_error(text));
   // The parser keeps the last of two members with one name, which would drop conditions or mutations.
   if (count_members(document) != counts.colon_count) {
     return make_error(ErrorCode::kInvalidArgument, "a JSON object has two fields with the same name");

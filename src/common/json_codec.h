@@ -21,6 +21,10 @@ Result<> check_element_count(size_t count);
 // Includes the scalar and repeated fields that have their default value, such as "version": "0".
 std::string encode_json(const google::protobuf::Message& message);
 
+// For `text` that the JSON parser has refused: "invalid JSON at line 3, column 7: syntax error". A text of
+// one line gets only the column.
+std::string describe_json_error(std::string_view text);
+
 // Fails with kInvalidArgument and the path of the field, also for an unknown field.
 Result<> decode_json(std::string_view text, google::protobuf::Message& message);
 

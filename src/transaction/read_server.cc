@@ -64,7 +64,7 @@ void ReadServer::read_key(KeyRead& key) {
                         // now.
                         if (record.value().has_integer() && !std::exchange(key.keeps_lock, true))
                           return lock_key(key);
-                        read.bytes += record.ByteSizeLong();
+                        read.bytes += record.value().text().size() + record.value().data().size();
                         read.is_refused = read.is_refused || !read.memory.try_resize(read.bytes);
                         if (!read.is_refused)
                           *read.message.mutable_read_reply()->mutable_records(key.index) = std::move(record);

@@ -135,7 +135,7 @@ TEST_F(RecordFileTest, ClientConfigErrorNamesTheField) {
   EXPECT_EQ(read_config("")->sites.at("north").at(0), "https://host:1");
   EXPECT_THAT(read_config(R"(, "home": "north")").error().message, HasSubstr("\"home\""));
   EXPECT_THAT(read_config(R"(, "home_site": "west")").error().message, HasSubstr("\"west\""));
-  EXPECT_THAT(read_config(",\n\n").error().message, HasSubstr("line 3: invalid JSON"));
+  EXPECT_THAT(read_config(",\n\n").error().message, HasSubstr("invalid JSON at line 3, column 1"));
 }
 
 }  // namespace

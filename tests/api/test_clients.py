@@ -1,9 +1,13 @@
 """The Python and TypeScript clients and the example application, on a lab cluster."""
 
 import dataclasses
+import shutil
+import subprocess
 import sys
+import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from lab_test_case import REPOSITORY, LabTestCase
 from twinstore import Add, Client, ClientConfig, Delete, Put, Record, TwinstoreError, Value
@@ -82,6 +86,12 @@ class PythonClientTest(LabTestCase):
         with self.assertRaisesRegex(TwinstoreError, "invalid_argument.*16777216"):
             self.client.get(["north/large"] * 17)
 
+    def test_get_returns_two_values_of_the_largest_size(self) -> None:
+        for keys in (["north/{photo}/a", "north/{photo}/b"], ["north/{photo}/a", "south/photo"]):
+            for key in keys:
+                self.client.commit([Put(key, bytes(8 << 20))])
+            self.assertEqual([record.value == bytes(8 << 20) for record in self.client.get(keys)], [True, True])
+
     def test_wrong_token_applies_nothing(self) -> None:
         with (
             Client(dataclasses.replace(self.config, token="wrong")) as client,
@@ -119,6 +129,16 @@ class FailoverTest(LabTestCase):
 class TypeScriptClientTest(LabTestCase):
     def test_node_suite(self) -> None:
         self.run_program("node", REPOSITORY / "clients/typescript/dist/test/client.test.js")
+
+
+class TypeScriptBuildTest(unittest.TestCase):
+    def test_builds_outside_the_checkout(self) -> None:
+        source = REPOSITORY / "clients/typescript"
+        copy = Path(self.enterContext(tempfile.TemporaryDirectory())) / "client"
+        shutil.copytree(source, copy, ignore=shutil.ignore_patterns("node_modules", "dist"))
+        (copy / "node_modules").symlink_to(source / "node_modules")
+        subprocess.run(["npm", "run", "--silent", "build"], cwd=copy, check=True)
+        subprocess.run(["node", "dist/src/index.js"], cwd=copy, check=True)
 
 
 if __name__ == "__main__":
