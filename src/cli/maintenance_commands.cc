@@ -1,7 +1,9 @@
 // The commands that change the cluster map: drain, undrain, token and keyspace.
 
 #include "cli/change_command.h"
+#include "common/text.h"
 #include "common/token.h"
+#include "common/utc_time.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -20,7 +22,15 @@ void add_drain_commands(CLI::App& group, std::string* (v1::SetDrainingRequest::*
   }
 }
 
-Result<int> create_token(const ClientArguments& arguments, v1::CreateTokenRequest request) {
+Result<int> create_token(const ClientArguments& arguments, v1::CreateTokenRequest request,
+                         const std::optional<std::string>& expiry) {
+  if (expiry) {
+    const Result<int64_t> seconds = parse_utc_time(*expiry);
+    if (!seconds) return make_error(ErrorCode::kInvalidArgument, "--expires: {}", seconds.error().message);
+    if (*seconds <= std::time(nullptr))
+      return make_error(ErrorCode::kInvalidArgument, "--expires: {} is in the past", quote_text(*expiry));
+    request.mutable_token()->set_expiry_seconds(*seconds);
+  }
   const std::string secret = request.is_dry_run() ? "" : generate_random_hex(32);
   request.set_hash(hash_token(secret));
   ClientArguments text_arguments = arguments;
@@ -35,9 +45,18 @@ Result<int> create_token(const ClientArguments& arguments, v1::CreateTokenReques
 }
 
 void print_tokens(const v1::ListTokensResponse& response) {
-  std::vector<std::vector<std::string>> rows = {{"NAME", "ROLE", "HIGHEST PRIORITY", "OFFICE"}};
-  for (const v1::Token& token : response.tokens())
-    rows.push_back({token.name(), token.role(), token.highest_priority(), token.office()});
+  std::vector<std::vector<std::string>> rows = {
+      {"NAME", "ROLE", "HIGHEST PRIORITY", "OFFICE", "EXPIRES (UTC)", "PREFIXES"}};
+  for (const v1::Token& token : response.tokens()) {
+    std::vector<std::string> prefixes;
+    for (const std::string& prefix : token.prefixes()) prefixes.push_back(fmt::format("{:?}", prefix));
+    for (const std::string& prefix : token.read_prefixes())
+      prefixes.push_back(fmt::format("{:?} (read)", prefix));
+    const auto expiry_seconds = token.expiry_seconds();
+    rows.push_back({token.name(), token.role(), token.highest_priority(), token.office(),
+                    expiry_seconds == 0 ? "" : format_utc_time(expiry_seconds),
+                    fmt::to_string(fmt::join(prefixes, " "))});
+  }
   print_table(rows);
 }
 
@@ -51,10 +70,21 @@ void add_token_commands(CLI::App& group) {
   create->add_option("--office", *token.mutable_office(), "The office, for fair shares under overload");
   create->add_option("--highest-priority", *token.mutable_highest_priority(), "counter, batch or report")
       ->default_val("counter");
+  const auto add_prefix_option = [&](const char* name, auto* prefixes, const char* description) {
+    const auto assign = [prefixes](const std::vector<std::string>& values) {
+      prefixes->Assign(values.begin(), values.end());
+    };
+    create->add_option_function<std::vector<std::string>>(name, assign, description)->allow_extra_args(false);
+  };
+  add_prefix_option("--prefix", token.mutable_prefixes(),
+                    "Limit the token to keys with this prefix; repeatable");
+  add_prefix_option("--read-prefix", token.mutable_read_prefixes(), "Like --prefix, for reading only");
+  const auto expiry = std::make_shared<std::optional<std::string>>();
+  create->add_option("--expires", *expiry, "A date or time, such as 2027-06-30 or 2027-06-30T18:00:00Z");
   create->add_flag_callback(
       "--dry-run", [creation] { creation->set_is_dry_run(true); }, "Check without creating");
-  set_action(*create, [creation, arguments = add_client_options(*create)] {
-    return create_token(*arguments, *creation);
+  set_action(*create, [creation, expiry, arguments = add_client_options(*create)] {
+    return create_token(*arguments, *creation, *expiry);
   });
 
   CLI::App* revoke = group.add_subcommand("revoke", "Revoke a token");

@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "common/cpu_affinity.h"
+#include "common/files.h"
 #include "net/http_server.h"
 #include "net/process_host.h"
 #include "node/node.h"
@@ -99,6 +100,13 @@ Result<int> run_node(const NodeArguments& arguments) {
   if (!tls) return tl::unexpected(tls.error());
   NodeOptions node_options = make_node_options(config->topology, *spec);
   node_options.get_certificate_expiry = [tls = *tls] { return tls->get_expiry_seconds(); };
+  if (!config->topology.read_log_path.empty()) {
+    // Each append opens the file again, so a rotation needs no signal.
+    node_options.append_read_log =
+        std::bind_front(append_to_file, config->directory / config->topology.read_log_path);
+    if (const Result<> result = node_options.append_read_log(""); !result)
+      return make_error(ErrorCode::kInvalidArgument, "audit.read_log: {}", result.error().message);
+  }
   Node node(std::move(node_options), loop, (*host)->get_transport(), *opener, (*host)->get_state_file());
   const auto server = HttpServer::start(loop, *tls,
                                         {.listen_address = config->get_listen_address(spec->client_address),

@@ -21,6 +21,15 @@ tl::unexpected<Error> make_file_error(std::string_view operation, const std::fil
   return make_error(code, "cannot {} {}: {}", operation, path.string(), reason);
 }
 
+Result<> write_contents(int descriptor, const std::filesystem::path& path, std::string_view contents) {
+  while (!contents.empty()) {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(write(descriptor, contents.data(), contents.size()));
+    if (byte_count < 0) return make_file_error("write", path);
+    contents.remove_prefix(byte_count);
+  }
+  return {};
+}
+
 Result<> sync_parent_directory(const std::filesystem::path& path) {
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
   const int descriptor = open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -57,14 +66,17 @@ Result<> write_file_atomically(const std::filesystem::path& path, std::string_vi
   const int descriptor = open(temporary.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600);
   if (descriptor < 0) return make_file_error("create", temporary);
   const absl::Cleanup close_file = [&] { close(descriptor); };
-  while (!contents.empty()) {
-    const ssize_t byte_count = TEMP_FAILURE_RETRY(write(descriptor, contents.data(), contents.size()));
-    if (byte_count < 0) return make_file_error("write", temporary);
-    contents.remove_prefix(byte_count);
-  }
+  if (auto written = write_contents(descriptor, temporary, contents); !written) return written;
   if (fsync(descriptor) != 0) return make_file_error("sync", temporary);
   if (rename(temporary.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
   return sync_parent_directory(path);
+}
+
+Result<> append_to_file(const std::filesystem::path& path, std::string_view contents) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+  if (descriptor < 0) return make_file_error("open", path);
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  return write_contents(descriptor, path, contents);
 }
 
 Result<std::shared_ptr<void>> lock_directory(const std::filesystem::path& path) {

@@ -15,6 +15,8 @@ namespace twinstore {
 Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes = size_t{64} << 20);
 // Replaces `path` durably with a file of mode 0600. A crash leaves the old or the new contents.
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents);
+// Creates `path` with mode 0600 if it does not exist. It does not sync.
+Result<> append_to_file(const std::filesystem::path& path, std::string_view contents);
 // Creates a directory of mode 0700 whose parent exists. Fails with kAlreadyExists if `path` exists.
 Result<> create_private_directory(const std::filesystem::path& path);
 

@@ -42,6 +42,7 @@ class TopologyParser {
     read_timing(root.get_table("timing"));
     read_control(root.get_table("control"));
     read_storage(root.get_table("storage"));
+    read_audit(root.get_table("audit"));
   }
 
  private:
@@ -282,6 +283,11 @@ class TopologyParser {
         table.get_integer("scrub_interval_s", 1, std::chrono::days(365) / 1s, storage.scrub_interval / 1s));
     const std::vector<std::string> modes = {"real", "modelled", "modelled-ssd", "modelled-hdd"};
     storage.disk_mode = modes[table.get_choice("disk_mode", modes, 0)];
+    table.reject_unknown_keys();
+  }
+
+  void read_audit(TomlReader table) {
+    topology_.read_log_path = table.get_string("read_log", "");
     table.reject_unknown_keys();
   }
 

@@ -1,27 +1,22 @@
 #include "controller/admin_changes.h"
 
 #include <algorithm>
-#include <array>
 #include <set>
 
 #include "cluster/health_findings.h"
 #include "cluster/placement.h"
 #include "cluster/status.h"
-#include "common/connect_protocol.h"
 #include "common/text.h"
 #include "controller/admin_checks.h"
 #include "controller/hardware_changes.h"
 #include "controller/loss_changes.h"
 #include "controller/restore_changes.h"
+#include "controller/token_changes.h"
 
 namespace twinstore {
 namespace {
 
-constexpr int kMaxTokenCount = 2048;
 constexpr int kMaxKeyspaceCount = 256;
-constexpr size_t kTokenHashBytes = 32;
-// Indexed by wire::Role.
-constexpr std::array<std::string_view, 4> kRoleNames = {"", "reader", "writer", "admin"};
 
 Result<AdminChange> plan_site_drain(const ClusterMap& map, const ClusterView& view,
                                     const v1::SetDrainingRequest& request) {
@@ -115,57 +110,6 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
 }
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
-                                const v1::CreateTokenRequest& request) {
-  const v1::Token& token = request.token();
-  if (auto valid = validate_name("token.name", token.name()); !valid) return tl::unexpected(valid.error());
-  if (auto valid = validate_name("token.office", token.office()); !valid && !token.office().empty()) {
-    return tl::unexpected(valid.error());
-  }
-  const auto role = std::find(kRoleNames.begin() + 1, kRoleNames.end(), token.role());
-  if (role == kRoleNames.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "token.role is {}; expected reader, writer or admin",
-                      quote_text(token.role()));
-  }
-  const Result<WorkClass> priority = parse_priority(token.highest_priority());
-  if (!priority) return tl::unexpected(priority.error());
-  if (request.hash().size() != kTokenHashBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "hash has {} bytes; expected {}", request.hash().size(),
-                      kTokenHashBytes);
-  }
-  for (const wire::TokenInfo& other : map.get_settings().tokens()) {
-    if (other.name() != token.name() && other.hash() != request.hash()) continue;
-    return make_error(ErrorCode::kAlreadyExists, "token {} has the same name or secret", other.name());
-  }
-  if (map.get_settings().tokens_size() >= kMaxTokenCount) {
-    return make_error(ErrorCode::kFailedPrecondition, "the cluster has {} tokens, its limit", kMaxTokenCount);
-  }
-  AdminChange change{.event_code = "TOKEN_CREATED",
-                     .description = fmt::format("Create {} token {}", token.role(), token.name())};
-  wire::TokenInfo& row = *(*change.update.mutable_settings() = map.get_settings()).add_tokens();
-  row.set_name(token.name());
-  row.set_hash(request.hash());
-  row.set_role(static_cast<wire::Role>(role - kRoleNames.begin()));
-  row.set_office(token.office());
-  row.set_highest_priority(static_cast<uint32_t>(*priority));
-  return change;
-}
-
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
-                                const v1::RevokeTokenRequest& request) {
-  AdminChange change{.event_code = "TOKEN_REVOKED", .description = "Revoke token " + request.name()};
-  auto& tokens = *(*change.update.mutable_settings() = map.get_settings()).mutable_tokens();
-  const auto token = std::ranges::find(tokens, request.name(), &wire::TokenInfo::name);
-  if (token == tokens.end())
-    return make_error(ErrorCode::kNotFound, "there is no token named {}", quote_text(request.name()));
-  if (token->role() == wire::ROLE_ADMIN &&
-      std::ranges::count(tokens, wire::ROLE_ADMIN, &wire::TokenInfo::role) == 1) {
-    return make_error(ErrorCode::kFailedPrecondition, "refused: {} is the last admin token", request.name());
-  }
-  tokens.erase(token);
-  return change;
-}
-
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                                 const v1::AddKeyspaceRequest& request) {
   if (auto valid = validate_name("name", request.name()); !valid) return tl::unexpected(valid.error());
   if (map.find_keyspace(request.name()) != nullptr) {
@@ -226,19 +170,6 @@ Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& 
   if (call.method() == "DeclareLost") return plan_call<v1::DeclareLostRequest>(map, view, call);
   if (call.method() == "AcceptLoss") return plan_call<v1::AcceptLossRequest>(map, view, call);
   return make_error(ErrorCode::kUnimplemented, "AdminService has no method {}", quote_text(call.method()));
-}
-
-v1::ListTokensResponse list_tokens(const ClusterMap& map) {
-  v1::ListTokensResponse response;
-  for (const wire::TokenInfo& row : map.get_settings().tokens()) {
-    v1::Token& token = *response.add_tokens();
-    token.set_name(row.name());
-    token.set_role(std::string(kRoleNames.at(row.role())));
-    token.set_office(row.office());
-    token.set_highest_priority(
-        std::string(get_priority_name(static_cast<WorkClass>(row.highest_priority()))));
-  }
-  return response;
 }
 
 }  // namespace twinstore

@@ -23,8 +23,6 @@ struct AdminChange {
 Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& view,
                                       const wire::AdminCall& call);
 
-v1::ListTokensResponse list_tokens(const ClusterMap& map);
-
 template <typename Request>
 Result<Request> parse_admin_request(const wire::AdminCall& call) {
   Request request;

@@ -6,6 +6,7 @@
 
 #include "controller/admin_changes.h"
 #include "controller/restore_changes.h"
+#include "controller/token_changes.h"
 
 namespace twinstore {
 namespace {

@@ -7,6 +7,7 @@
 #include "node/dashboard.h"
 #include "node/metrics.h"
 #include "node/request_validation.h"
+#include "node/token_scope.h"
 #include "transaction/scan_request.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -92,13 +93,14 @@ v1::GetRoutesResponse list_owners(const ClusterMap& map) {
 
 ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
                        AdmissionController& admission, const MemoryBudget& memory,
-                       StatisticsSource& statistics)
+                       StatisticsSource& statistics, ReadLog::Appender append_read_log)
     : runtime_(runtime),
       backend_(backend),
       admin_forwarder_(admin_forwarder),
       admission_(admission),
       memory_(memory),
-      statistics_(statistics) {
+      statistics_(statistics),
+      read_log_(runtime, std::move(append_read_log)) {
   const auto add_route = [this](const protobuf::MethodDescriptor* method, Handler handler, wire::Role role,
                                 bool needs_admission) {
     routes_[fmt::format("/{}/{}", method->service()->full_name(), method->name())] = {method, handler, role,
@@ -126,6 +128,11 @@ ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder&
     const bool is_read_only = is_read_only_admin_method(admin->method(index)->name());
     add_route(admin->method(index), &ApiService::handle_admin_call,
               is_read_only ? wire::ROLE_READER : wire::ROLE_ADMIN, false);
+  }
+  for (const char* method :
+       {"RecordService/Get", "RecordService/Commit", "RecordService/Scan", "RecordService/GetTransaction",
+        "RecordService/GetRoutes", "MonitorService/GetStatistics", "AdminService/GetStatus"}) {
+    routes_.at(fmt::format("/twinstore.v1.{}", method)).allows_prefixes = true;
   }
 }
 
@@ -176,7 +183,8 @@ void ApiService::start_call(Handler handler, const CallPointer& call, std::strin
 tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_request(
     const HttpRequest& head) {
   if (head.method != "GET") return tl::unexpected(make_method_refusal(head, "GET"));
-  const auto credential = authenticator_.authenticate(head.headers, backend_.get_map());
+  const auto credential =
+      authenticator_.authenticate(head.headers, backend_.get_map(), runtime_.get_wall_micros());
   if (!credential) return tl::unexpected(make_error_response(credential.error()));
   return [this](const std::string&, HttpResponder respond) {
     wire::AdminCall call;
@@ -217,10 +225,15 @@ HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view pa
 // Every decision that is made from the headers, before the body is buffered.
 Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, const Route& route,
                                                        Codec codec) {
-  auto credential = authenticator_.authenticate(head.headers, backend_.get_map());
+  auto credential = authenticator_.authenticate(head.headers, backend_.get_map(), runtime_.get_wall_micros());
   if (!credential) return tl::unexpected(std::move(credential.error()));
   if (auto allowed = check_role(**credential, route.required_role, route.method->name()); !allowed) {
     return tl::unexpected(std::move(allowed.error()));
+  }
+  if (has_prefixes(**credential) && !route.allows_prefixes) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "{} needs a token without prefixes, and token {} has some", route.method->name(),
+                      quote_text((*credential)->name()));
   }
   if (auto valid = check_protocol_headers(head.headers); !valid)
     return tl::unexpected(std::move(valid.error()));
@@ -254,11 +267,42 @@ Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, 
   });
 }
 
+template <typename Response>
+Completion<Response> ApiService::make_logged_completion(RpcCall& call) {
+  if (!read_log_.is_enabled()) return call.make_completion<Response>();
+  return [this, call = call.shared_from_this()](Result<Response> result) {
+    DisclosedKeys disclosed = result ? list_disclosed_keys(*result) : DisclosedKeys();
+    if (disclosed.keys.empty()) return call->make_completion<Response>()(std::move(result));
+    read_log_.add_entry(call->credential->name(), call->method.name(), std::move(disclosed),
+                        [call, result = std::move(result)](Result<> logged) mutable {
+                          if (logged) return call->make_completion<Response>()(std::move(result));
+                          if (call->has_effects) logged.error().code = ErrorCode::kUnknown;
+                          call->send_error(logged.error());
+                        });
+  };
+}
+
+Completion<v1::CommitResponse> ApiService::make_outcome_completion(RpcCall& call) {
+  Completion<v1::CommitResponse> done = make_logged_completion<v1::CommitResponse>(call);
+  if (!has_prefixes(*call.credential)) return done;
+  return [credential = call.credential, is_lookup = !call.has_effects,
+          done = std::move(done)](Result<v1::CommitResponse> result) {
+    if (result) {
+      remove_unreadable_records(*credential, *result);
+    } else if (is_lookup && result.error().code == ErrorCode::kInvalidArgument) {
+      // The stored message names a key of the transaction.
+      result.error().message = "an add of this transaction failed; resend the Commit to see which";
+    }
+    done(std::move(result));
+  };
+}
+
 Result<> ApiService::handle_get(RpcCall& call, RpcCall::Message& message) {
   auto& request = static_cast<v1::GetRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
+  if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
   if (auto charged = call.charge_operations(request.keys_size()); !charged) return charged;
-  backend_.get(call.context, std::move(request), call.make_completion<v1::GetResponse>());
+  backend_.get(call.context, std::move(request), make_logged_completion<v1::GetResponse>(call));
   return {};
 }
 
@@ -270,10 +314,11 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
       return allowed;
     }
   }
+  if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
   call.has_effects = true;
   if (auto charged = call.charge_operations(request.conditions_size() + request.mutations_size()); !charged)
     return charged;
-  backend_.commit(call.context, std::move(request), call.make_completion<v1::CommitResponse>());
+  backend_.commit(call.context, std::move(request), make_outcome_completion(call));
   return {};
 }
 
@@ -281,17 +326,20 @@ Result<> ApiService::handle_scan(RpcCall& call, RpcCall::Message& message) {
   auto& request = static_cast<v1::ScanRequest&>(message);
   const Result<ScanPlan> plan = plan_scan(backend_.get_map(), request);
   if (!plan) return tl::unexpected(plan.error());
+  if (auto allowed = check_range_scope(*call.credential, plan->range_start_key, plan->end_key); !allowed)
+    return allowed;
   // Each volume beyond the first costs about as much as another key.
   if (plan->volumes.size() > 1 && !request.release_snapshot())
     call.ticket->charge(plan->volumes.size() - 1, 0);
-  backend_.scan(call.context, std::move(request), call.make_completion<v1::ScanResponse>());
+  backend_.scan(call.context, std::move(request), make_logged_completion<v1::ScanResponse>(call));
   return {};
 }
 
 Result<> ApiService::handle_get_transaction(RpcCall& call, RpcCall::Message& message) {
   auto& request = static_cast<v1::GetTransactionRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
-  backend_.get_transaction(call.context, std::move(request), call.make_completion<v1::CommitResponse>());
+  if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
+  backend_.get_transaction(call.context, std::move(request), make_outcome_completion(call));
   return {};
 }
 

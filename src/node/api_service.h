@@ -12,6 +12,7 @@
 #include "common/runtime.h"
 #include "node/admin_forwarder.h"
 #include "node/authenticator.h"
+#include "node/read_log.h"
 #include "node/record_backend.h"
 #include "node/rpc_call.h"
 #include "node/statistics_source.h"
@@ -23,7 +24,8 @@ namespace twinstore {
 class ApiService : public HttpHandler {
  public:
   ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder& admin_forwarder,
-             AdmissionController& admission, const MemoryBudget& memory, StatisticsSource& statistics);
+             AdmissionController& admission, const MemoryBudget& memory, StatisticsSource& statistics,
+             ReadLog::Appender append_read_log = nullptr);
 
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override;
   [[nodiscard]] HandlerLoad get_load() const override;
@@ -38,6 +40,8 @@ class ApiService : public HttpHandler {
     wire::Role required_role = wire::ROLE_ADMIN;
     // Administration, monitoring and routing calls are never shed.
     bool needs_admission = false;
+    // The handler enforces a token's prefixes, or the method discloses no key.
+    bool allows_prefixes = false;
   };
 
   [[nodiscard]] HttpResponse serve_page(const HttpRequest& head, std::string_view path) const;
@@ -45,6 +49,10 @@ class ApiService : public HttpHandler {
   Result<CallPointer> parse_call(const HttpRequest& head, const Route& route, Codec codec);
   Result<CallPointer> admit_call(const HttpRequest& head, const Route& route, CallPointer call);
   void start_call(Handler handler, const CallPointer& call, std::string body);
+  // Answers `call` once the read log has the keys that the reply discloses.
+  template <typename Response>
+  Completion<Response> make_logged_completion(RpcCall& call);
+  Completion<v1::CommitResponse> make_outcome_completion(RpcCall& call);
 
   Result<> handle_get(RpcCall& call, RpcCall::Message& message);
   Result<> handle_commit(RpcCall& call, RpcCall::Message& message);
@@ -62,6 +70,7 @@ class ApiService : public HttpHandler {
   const MemoryBudget& memory_;
   StatisticsSource& statistics_;
   Authenticator authenticator_;
+  ReadLog read_log_;
   // By request path.
   absl::flat_hash_map<std::string, Route> routes_;
   // The owners at the map revision that it names.

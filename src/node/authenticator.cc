@@ -8,6 +8,7 @@
 #include "common/connect_protocol.h"
 #include "common/text.h"
 #include "common/token.h"
+#include "common/utc_time.h"
 
 namespace twinstore {
 namespace {
@@ -19,7 +20,8 @@ std::string get_role_name(wire::Role role) {
 }  // namespace
 
 Result<std::shared_ptr<const Credential>> Authenticator::authenticate(const HttpHeaders& headers,
-                                                                      const ClusterMap& map) {
+                                                                      const ClusterMap& map,
+                                                                      uint64_t wall_micros) {
   constexpr absl::string_view kScheme = "Bearer ";
   const std::string_view header = find_header(headers, "authorization").value_or("");
   if (!absl::StartsWithIgnoreCase({header.data(), header.size()}, kScheme)) {
@@ -42,6 +44,11 @@ Result<std::shared_ptr<const Credential>> Authenticator::authenticate(const Http
   if (found == credentials_.end()) {
     return make_error(ErrorCode::kUnauthenticated,
                       "the token in the Authorization header is unknown or revoked");
+  }
+  const uint64_t expiry_seconds = found->second->expiry_seconds();
+  if (expiry_seconds != 0 && wall_micros / 1'000'000 >= expiry_seconds) {
+    return make_error(ErrorCode::kUnauthenticated, "token {} expired at {} UTC",
+                      quote_text(found->second->name()), format_utc_time(expiry_seconds));
   }
   return found->second;
 }

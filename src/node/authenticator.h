@@ -17,7 +17,8 @@ using Credential = wire::TokenInfo;
 class Authenticator {
  public:
   // Fails with kUnauthenticated, or with kUnavailable while `map` is empty.
-  Result<std::shared_ptr<const Credential>> authenticate(const HttpHeaders& headers, const ClusterMap& map);
+  Result<std::shared_ptr<const Credential>> authenticate(const HttpHeaders& headers, const ClusterMap& map,
+                                                         uint64_t wall_micros);
 
  private:
   Revision revision_ = 0;

@@ -37,7 +37,8 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
           options_.get_certificate_expiry),
       admin_forwarder_(runtime, transport, context_.map, options_.controllers,
                        [this](auto done) { statistics_.collect_reports(std::move(done)); }),
-      api_service_(runtime, *this, admin_forwarder_, admission_, context_.memory, statistics_) {
+      api_service_(runtime, *this, admin_forwarder_, admission_, context_.memory, statistics_,
+                   options_.append_read_log) {
   repeat(kTickInterval, &Node::tick);
   repeat(options_.timing.heartbeat_interval, &Node::adjust_to_load);
   repeat(options_.timing.heartbeat_interval, &Node::send_heartbeats);

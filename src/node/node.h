@@ -29,6 +29,7 @@ struct NodeOptions {
   Duration scrub_interval = std::chrono::days(7);
   // Returns NodeStatistics.certificate_expiry_seconds.
   std::function<int64_t()> get_certificate_expiry = [] { return 0; };
+  ReadLog::Appender append_read_log;
 };
 
 // A storage node: holds replicas, serves clients and coordinates transactions. It does no I/O of its

@@ -1,0 +1,127 @@
+#include "controller/token_changes.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/connect_protocol.h"
+#include "common/keys.h"
+#include "common/text.h"
+#include "controller/admin_checks.h"
+
+namespace twinstore {
+namespace {
+
+constexpr int kMaxTokenCount = 2048;
+constexpr size_t kTokenHashBytes = 32;
+// Of one token's prefixes together. All tokens are in one row of the cluster map.
+constexpr size_t kMaxPrefixBytes = 256;
+// The start of the year 9999.
+constexpr uint64_t kMaxExpirySeconds = 253'370'764'800;
+// Indexed by wire::Role.
+constexpr std::array<std::string_view, 4> kRoleNames = {"", "reader", "writer", "admin"};
+
+Result<> validate_limits(const ClusterMap& map, const v1::Token& token) {
+  size_t total_bytes = 0;
+  for (const auto* prefixes : {&token.prefixes(), &token.read_prefixes()}) {
+    for (const std::string& prefix : *prefixes) {
+      total_bytes += prefix.size();
+      if (map.find_keyspace(get_keyspace_name(prefix)) != nullptr) continue;
+      return make_error(ErrorCode::kInvalidArgument, "prefix {} does not start with a keyspace and \"/\"",
+                        quote_text(prefix));
+    }
+  }
+  if (total_bytes > kMaxPrefixBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the token's prefixes have {} bytes in all; the limit is {}", total_bytes,
+                      kMaxPrefixBytes);
+  }
+  if (total_bytes != 0 && token.role() == kRoleNames[wire::ROLE_ADMIN]) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an admin token cannot have prefixes, because it could create a token without them");
+  }
+  if (token.expiry_seconds() <= kMaxExpirySeconds) return {};
+  return make_error(ErrorCode::kInvalidArgument, "token.expirySeconds is {}; the maximum is {}",
+                    token.expiry_seconds(), kMaxExpirySeconds);
+}
+
+bool is_permanent_admin(const wire::TokenInfo& token) {
+  return token.role() == wire::ROLE_ADMIN && token.expiry_seconds() == 0;
+}
+
+template <typename Source, typename Target>
+void copy_limits(const Source& source, Target& target) {
+  *target.mutable_prefixes() = source.prefixes();
+  *target.mutable_read_prefixes() = source.read_prefixes();
+  target.set_expiry_seconds(source.expiry_seconds());
+}
+
+}  // namespace
+
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
+                                const v1::CreateTokenRequest& request) {
+  const v1::Token& token = request.token();
+  if (auto valid = validate_name("token.name", token.name()); !valid) return tl::unexpected(valid.error());
+  if (auto valid = validate_name("token.office", token.office()); !valid && !token.office().empty()) {
+    return tl::unexpected(valid.error());
+  }
+  const auto role = std::find(kRoleNames.begin() + 1, kRoleNames.end(), token.role());
+  if (role == kRoleNames.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "token.role is {}; expected reader, writer or admin",
+                      quote_text(token.role()));
+  }
+  const Result<WorkClass> priority = parse_priority(token.highest_priority());
+  if (!priority) return tl::unexpected(priority.error());
+  if (auto valid = validate_limits(map, token); !valid) return tl::unexpected(valid.error());
+  if (request.hash().size() != kTokenHashBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "hash has {} bytes; expected {}", request.hash().size(),
+                      kTokenHashBytes);
+  }
+  for (const wire::TokenInfo& other : map.get_settings().tokens()) {
+    if (other.name() != token.name() && other.hash() != request.hash()) continue;
+    return make_error(ErrorCode::kAlreadyExists, "token {} has the same name or secret", other.name());
+  }
+  if (map.get_settings().tokens_size() >= kMaxTokenCount) {
+    return make_error(ErrorCode::kFailedPrecondition, "the cluster has {} tokens, its limit", kMaxTokenCount);
+  }
+  AdminChange change{.event_code = "TOKEN_CREATED",
+                     .description = fmt::format("Create {} token {}", token.role(), token.name())};
+  wire::TokenInfo& row = *(*change.update.mutable_settings() = map.get_settings()).add_tokens();
+  row.set_name(token.name());
+  row.set_hash(request.hash());
+  row.set_role(static_cast<wire::Role>(role - kRoleNames.begin()));
+  row.set_office(token.office());
+  copy_limits(token, row);
+  row.set_highest_priority(static_cast<uint32_t>(*priority));
+  return change;
+}
+
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
+                                const v1::RevokeTokenRequest& request) {
+  AdminChange change{.event_code = "TOKEN_REVOKED", .description = "Revoke token " + request.name()};
+  auto& tokens = *(*change.update.mutable_settings() = map.get_settings()).mutable_tokens();
+  const auto token = std::ranges::find(tokens, request.name(), &wire::TokenInfo::name);
+  if (token == tokens.end())
+    return make_error(ErrorCode::kNotFound, "there is no token named {}", quote_text(request.name()));
+  if (is_permanent_admin(*token) && std::ranges::count_if(tokens, is_permanent_admin) == 1) {
+    return make_error(ErrorCode::kFailedPrecondition, "refused: {} is the last admin token without an expiry",
+                      request.name());
+  }
+  tokens.erase(token);
+  return change;
+}
+
+v1::ListTokensResponse list_tokens(const ClusterMap& map) {
+  v1::ListTokensResponse response;
+  for (const wire::TokenInfo& row : map.get_settings().tokens()) {
+    v1::Token& token = *response.add_tokens();
+    token.set_name(row.name());
+    token.set_role(std::string(kRoleNames.at(row.role())));
+    token.set_office(row.office());
+    copy_limits(row, token);
+    token.set_highest_priority(
+        std::string(get_priority_name(static_cast<WorkClass>(row.highest_priority()))));
+  }
+  return response;
+}
+
+}  // namespace twinstore

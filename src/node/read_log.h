@@ -1,0 +1,57 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "common/runtime.h"
+#include "twinstore/v1/record.pb.h"
+
+namespace twinstore {
+
+// The keys that one reply discloses.
+struct DisclosedKeys {
+  std::vector<std::string> keys;
+  // If not 0, `keys` holds only the first and the last of this many.
+  size_t range_count = 0;
+};
+
+DisclosedKeys list_disclosed_keys(const v1::GetResponse& response);
+DisclosedKeys list_disclosed_keys(const v1::ScanResponse& response);
+DisclosedKeys list_disclosed_keys(const v1::CommitResponse& response);
+
+// Records which token read which keys, as JSON lines (docs/deployment.md).
+class ReadLog {
+ public:
+  // It may block, and runs on a worker thread, one call at a time.
+  using Appender = std::function<Result<>(std::string_view lines)>;
+
+  // Without an appender the log is off.
+  ReadLog(Runtime& runtime, Appender append_lines)
+      : runtime_(runtime), append_lines_(std::move(append_lines)) {}
+
+  [[nodiscard]] bool is_enabled() const { return append_lines_ != nullptr; }
+  // `done` runs once the line is appended, or fails with kUnavailable.
+  void add_entry(std::string token_name, std::string method, DisclosedKeys keys, Completion<> done);
+
+ private:
+  struct Entry {
+    uint64_t wall_micros = 0;
+    std::string token_name;
+    std::string method;
+    DisclosedKeys keys;
+  };
+
+  static std::string format_entry(const Entry& entry);
+  void start_append();
+
+  Runtime& runtime_;
+  const Appender append_lines_;
+  // These wait for the next append.
+  std::vector<Entry> entries_;
+  std::vector<Completion<>> completions_;
+  bool is_appending_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

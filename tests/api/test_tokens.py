@@ -1,0 +1,161 @@
+"""Tokens with prefixes and an expiry, and the read log, on a lab cluster."""
+
+import dataclasses
+import datetime
+import json
+import time
+import unittest
+from collections.abc import Callable
+
+from lab_test_case import LabTestCase
+from twinstore import Add, Client, ClientConfig, Delete, Put, TwinstoreError
+from twinstore.records import JsonObject
+
+
+class TokenTestCase(LabTestCase):
+    def setUp(self) -> None:
+        self.config = ClientConfig.read_file(self.config_path)
+        self.admin = self.enterContext(Client(self.config, timeout=30))
+
+    def create_client(self, name: str, options: str) -> Client:
+        """Writes NAME.json, and returns once every node knows the token."""
+        token = self.run_command(f"token create {name} {options}").strip()
+        config = dataclasses.replace(self.config, token=token)
+        (self.directory / f"{name}.json").write_text(json.dumps(dataclasses.asdict(config) | {"crl_file": ""}))
+        deadline = time.monotonic() + 30
+        for url in (url for urls in config.sites.values() for url in urls):
+            with Client(dataclasses.replace(config, sites={"any": [url]}, home_site=""), timeout=30) as client:
+                while self.get_error_code(lambda: client.call_admin("GetStatus")) and time.monotonic() < deadline:
+                    time.sleep(0.05)
+        return self.enterContext(Client(config, timeout=30))
+
+    @staticmethod
+    def get_error_code(call: Callable[[], object]) -> str | None:
+        try:
+            call()
+        except TwinstoreError as error:
+            return error.code
+        return None
+
+
+class TokenTest(TokenTestCase):
+    def test_prefixes_limit_every_request(self) -> None:
+        self.admin.commit([Put(key, 1) for key in ("north/own/a", "north/own/b", "north/owner", "north/x", "state/y")])
+        office = self.create_client("office", "--role writer --prefix north/own/ --read-prefix state/")
+
+        def scan(request: JsonObject) -> JsonObject:
+            return office._call_record_method("Scan", request)
+
+        self.assertTrue(office.commit([Put("north/own/c", 1)], {"state/absent": 0}).is_committed)
+        self.assertEqual([record.value for record in office.get(["north/own/a", "state/y"])], [1, 1])
+        self.assertEqual(len(list(office.scan("north/own/", page_size=1))), 3)
+        self.assertEqual(len(office.search(start_key="north/own/b", end_key="north/own/c").records), 1)
+        page_token = self.admin._call_record_method("Scan", {"prefix": "north/", "limit": 1})["nextPageToken"]
+        denied_calls: dict[str, Callable[[], object]] = {
+            "get": lambda: office.get(["north/own/a", "north/owner"]),
+            "put": lambda: office.commit([Put("north/own/a", 2), Put("north/x", 2)]),
+            "write to a read prefix": lambda: office.commit([Delete("state/y")]),
+            "condition": lambda: office.commit([Put("north/own/a", 2)], {"north/x": 0}),
+            "conditions only": lambda: office.commit([], {"north/x": 0}),
+            "outcome": lambda: office.get_transaction("id", "north/x"),
+            "shorter prefix": lambda: office.search("north/own"),
+            "open range": lambda: office.search(start_key="north/own/"),
+            "page token": lambda: scan({"prefix": "north/", "pageToken": page_token}),
+            "partitions": lambda: scan({"partitionCount": 2}),
+            "stored outcomes": lambda: scan({"outcomeKeyspace": "state"}),
+            "token list": lambda: office.call_admin("ListTokens"),
+        }
+        for name, call in denied_calls.items():
+            self.assertEqual(self.get_error_code(call), "permission_denied", name)
+        foreign_page = {"prefix": "north/own/", "pageToken": page_token}
+        self.assertEqual(self.get_error_code(lambda: scan(foreign_page)), "invalid_argument")
+        self.assertEqual([record.value for record in self.admin.get(["north/own/a", "north/x", "state/y"])], [1] * 3)
+        self.assertIn('"north/own/" "state/" (read)', self.run_command("token list"))
+
+    def test_outcome_of_another_token_shows_no_key_outside_the_prefixes(self) -> None:
+        self.admin.commit([Put("south/secret", "text")])
+        self.admin.commit([Put("south/own/a", 1)], {"south/secret": 0}, transaction_id="conflict")
+        self.admin.commit([Add("south/own/n", 1, True), Add("south/sum", 7, True)], transaction_id="sums")
+        self.get_error_code(lambda: self.admin.commit([Add("south/secret", 1)], transaction_id="type-error"))
+        office = self.create_client("outcomes", "--role reader --prefix south/own/")
+        conflict, sums = (office.get_transaction(name, "south/own/a") for name in ("conflict", "sums"))
+        assert conflict and sums
+        self.assertEqual((conflict.is_committed, conflict.conflicts, sums.results), (False, [], {"south/own/n": 1}))
+        with self.assertRaisesRegex(TwinstoreError, "invalid_argument") as raised:
+            office.get_transaction("type-error", "south/own/a")
+        self.assertNotIn("secret", raised.exception.message)
+
+    def test_writer_cannot_restore(self) -> None:
+        self.admin.commit([Put("state/restored", "old")])
+        self.run_command("backup create backup")
+        self.admin.commit([Put("state/restored", "new")])
+        self.create_client("writer", "--role writer")
+        self.assertIn(
+            "admin", self.run_command("backup restore backup --existing replace --config writer.json", exit_code=1)
+        )
+        self.assertEqual(self.admin.get(["state/restored"])[0].value, "new")
+
+    def test_token_expires(self) -> None:
+        lasting = self.create_client("lasting", "--role admin --expires 2099-01-01")
+        self.assertIsNone(self.get_error_code(lambda: lasting.get(["north/a"])))
+        self.assertIn("last admin token", self.run_command("token revoke admin", exit_code=1))
+        expiry = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=10)
+        token = self.run_command(f"token create brief --role reader --expires {expiry:%Y-%m-%dT%H:%M:%SZ}").strip()
+        time.sleep(max(0, expiry.timestamp() - time.time()))
+        with (
+            Client(dataclasses.replace(self.config, token=token), timeout=30) as brief,
+            self.assertRaisesRegex(TwinstoreError, f"unauthenticated.*expired at {expiry:%F %T} UTC"),
+        ):
+            brief.get(["north/a"])
+
+    def test_invalid_limits_are_refused(self) -> None:
+        for options, message in {
+            "--role admin --prefix north/": "admin token cannot have prefixes",
+            "--role reader --prefix north": "does not start with a keyspace",
+            "--role reader --prefix north/" + "x" * 251: "257 bytes",
+            "--role reader --expires 2001-01-01": "in the past",
+            "--role reader --expires tomorrow": "not a time",
+        }.items():
+            self.assertIn(message, self.run_command(f"token create invalid {options}", exit_code=1))
+
+
+class ReadLogTest(TokenTestCase):
+    lab_options = '--extra-topology audit.read_log="reads.log"'
+
+    def test_replies_with_records_are_logged_first(self) -> None:
+        self.admin.commit([Put(f"north/page/{index:03}", 1) for index in range(101)])
+        clerk = self.create_client("clerk", "--role writer")
+        clerk.get(['north/"quoted"\n'])
+        clerk.search("north/page/", limit=2)
+        clerk.search("north/page/", limit=101)
+        clerk.commit([Put("north/a", 1)], {"north/page/007": 0})
+        clerk.commit([Put("north/unread", 1)])
+        paths = list(self.lab_directory.glob("**/reads.log"))
+        entries = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+        # A hedged request is logged by each node that answers it.
+        self.assertEqual(
+            {json.dumps(entry | {"time": None}) for entry in entries},
+            {
+                json.dumps({"time": None, "token": "clerk", **fields})
+                for fields in (
+                    {"method": "Get", "keys": ['north/"quoted"\n']},
+                    {"method": "Scan", "keys": ["north/page/000", "north/page/001"]},
+                    {"method": "Scan", "first_key": "north/page/000", "last_key": "north/page/100", "count": 101},
+                    {"method": "Commit", "keys": ["north/page/007"]},
+                )
+            },
+        )
+
+        for path in paths:
+            path.rename(path.with_suffix(".1"))
+            path.mkdir()
+        with self.assertRaisesRegex(TwinstoreError, "cannot write its read log"):
+            clerk.get(["north/page/000"], timeout=5)
+        for path in paths:
+            path.rmdir()
+        clerk.get(["north/page/001"])
+        self.assertIn("north/page/001", "".join(path.read_text() for path in paths if path.exists()))
+
+
+if __name__ == "__main__":
+    unittest.main()
