@@ -7,9 +7,9 @@ namespace {
 
 using Request = wire::OwnerScanRequest;
 
-constexpr int kSlicePartCount = 64;
-// With this many rounds queued, new scans are refused and those in progress finish.
-constexpr size_t kMaxQueuedRoundCount = 32;
+constexpr int kSlicePartCount = 16;
+// Coordinators limit their scans, so only repeated requests can queue this many. New scans are then refused.
+constexpr size_t kMaxQueuedRoundCount = 256;
 
 }  // namespace
 

@@ -17,11 +17,12 @@ OwnerSnapshotOpener::OwnerSnapshotOpener(const NodeContext& context, SnapshotId 
 
 void OwnerSnapshotOpener::start_round() {
   unanswered_volumes_.insert(volumes_.begin(), volumes_.end());
+  timeout_ = kOwnerScanTimeout;
   send_requests();
 }
 
 void OwnerSnapshotOpener::send_requests() {
-  resend_time_ = context_.runtime.now() + kOwnerScanTimeout;
+  resend_time_ = context_.runtime.now() + std::exchange(timeout_, 1s);
   OwnerScanRound round(context_, header_);
   for (const VolumeId volume : unanswered_volumes_) {
     if (status_) status_ = check_volume_available(context_, volume, false);

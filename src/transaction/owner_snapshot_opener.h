@@ -30,6 +30,7 @@ class OwnerSnapshotOpener {
   wire::OwnerScanRequest header_;
   std::set<VolumeId> unanswered_volumes_;
   Timestamp max_timestamp_ = 0;
+  Duration timeout_{};
   Time resend_time_{};
   Result<> status_;
 };

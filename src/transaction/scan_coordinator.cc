@@ -1,6 +1,7 @@
 #include "transaction/scan_coordinator.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/check.h"
 #include "transaction/owner_scan_round.h"
@@ -10,6 +11,10 @@ namespace {
 
 constexpr size_t kMaxCursorCount = 32;
 constexpr size_t kMaxScanCount = 1024;
+// First pages of several volumes that this node reads at once. More would only share the owners' time, until
+// none finishes by its deadline. One that is older than kOwnerScanTimeout may be waiting for a lock, and does
+// not count.
+constexpr int kMaxActiveFirstPageCount = 2;
 constexpr Duration kIdleCursorTimeout = 10s;
 // Reports that start within this time of each other share a snapshot.
 constexpr Duration kSnapshotSharingPeriod = 1s;
@@ -49,9 +54,32 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
     start_cursor(id, scan);
   } else {
     scan.position.set_range_hash(scan.plan.range_hash);
-    if (!share_recent_snapshot(id, scan)) open_snapshot(id, scan, !scan.plan.needs_replicas);
+    if (share_recent_snapshot(id, scan)) return;
+    if (scan.plan.volumes.size() > 1 && !scan.plan.needs_replicas) {
+      scan.queue_timeout_time = (context_.runtime.now() + request.deadline) / 2;
+      return start_queued_scans();
+    }
+    open_snapshot(id, scan, !scan.plan.needs_replicas);
   }
   advance(entry);
+}
+
+void ScanCoordinator::start_queued_scans() {
+  const Time now = context_.runtime.now();
+  int active_count = 0;
+  std::set<std::pair<WorkClass, uint32_t>> queued_ids;
+  for (const auto& [id, scan] : scans_) {
+    if (scan.queue_timeout_time) queued_ids.emplace(scan.request.priority, id);
+    active_count +=
+        static_cast<int>(scan.is_on_owners && scan.is_snapshot_new && scan.plan.volumes.size() > 1 &&
+                         now < scan.snapshot_start_time + kOwnerScanTimeout);
+  }
+  for (const auto& [priority, id] : queued_ids) {
+    if (active_count++ >= kMaxActiveFirstPageCount) return;
+    Scan& scan = scans_.at(id);
+    scan.queue_timeout_time.reset();
+    open_snapshot(id, scan, true);
+  }
 }
 
 ScanCoordinator::ScanMap::iterator ScanCoordinator::find_idle_scan(const wire::ScanPosition& position) {
@@ -158,7 +186,9 @@ void ScanCoordinator::handle_owner_reply(wire::OwnerScanReply& reply) {
   Scan& scan = entry->second;
   if (scan.owner_opener) scan.owner_opener->handle_reply(reply);
   if (scan.cursor) scan.cursor->handle_owner_reply(reply);
+  const bool is_wide = scan.plan.volumes.size() > 1;
   advance(entry);
+  if (is_wide) start_queued_scans();
 }
 
 void ScanCoordinator::advance(ScanMap::iterator entry) {
@@ -357,11 +387,17 @@ void ScanCoordinator::tick() {
       finish_scan(entry, make_scan_busy_error("the page was not ready before the deadline"));
       continue;
     }
+    if (scan.queue_timeout_time) {
+      if (now >= *scan.queue_timeout_time)
+        finish_scan(entry, make_scan_busy_error("this node has too many scans of several volumes waiting"));
+      continue;
+    }
     if (scan.opener) scan.opener->tick();
     if (scan.owner_opener) scan.owner_opener->tick();
     if (scan.cursor) scan.cursor->tick();
     advance(entry);
   }
+  start_queued_scans();
 }
 
 }  // namespace twinstore

@@ -27,7 +27,7 @@ class ScanCoordinator {
   void tick();
 
  private:
-  // It has one of the openers, or a cursor.
+  // It has one of the openers or a cursor, unless it is queued.
   struct Scan {
     ScanPlan plan;
     wire::ScanPosition position;
@@ -37,6 +37,8 @@ class ScanCoordinator {
     std::unique_ptr<SnapshotOpener> opener;
     std::unique_ptr<OwnerSnapshotOpener> owner_opener;
     std::unique_ptr<ScanCursor> cursor;
+    // Set while the first page of several volumes waits for its turn: when it gives up.
+    std::optional<Time> queue_timeout_time;
     bool is_on_owners = false;
     // No token refers to the snapshot yet.
     bool is_snapshot_new = false;
@@ -67,6 +69,7 @@ class ScanCoordinator {
   static bool is_long(const Scan& scan);
   [[nodiscard]] bool can_restart(const Scan& scan) const;
   bool share_recent_snapshot(uint32_t id, Scan& scan);
+  void start_queued_scans();
   void open_snapshot(uint32_t id, Scan& scan, bool is_on_owners);
   void start_cursor(uint32_t id, Scan& scan);
   void handle_open_snapshot(uint32_t id, Scan& scan);

@@ -65,6 +65,22 @@ TEST_P(OwnerScanTest, AbandonedFirstPagesRefuseNothing) {
   EXPECT_TRUE(send_request(backup, WorkClass::kReport));
 }
 
+TEST_P(OwnerScanTest, BurstOfScansGetsResultsOrBusyReplies) {
+  Client& pinned_client =
+      get_cluster().add_client(kNorth, {1}, {.route_to_owners = false, .max_retry_tokens = 0});
+  int page_count = 0;
+  int busy_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    pinned_client.scan(make_request(), {}, [&](const Result<v1::ScanResponse>& page) {
+      page_count += static_cast<int>(page && page->records_size() == 2);
+      busy_count += static_cast<int>(!page && page.error().code == ErrorCode::kResourceExhausted);
+    });
+  }
+  run_for(4s);
+  EXPECT_GE(page_count, 32);
+  EXPECT_EQ(page_count + busy_count, 100);
+}
+
 TEST_P(OwnerScanTest, LaterPageShowsTheSnapshotOfTheFirst) {
   const std::string page_token = read_first_page();
   for (const char* name : {"a", "c"}) ASSERT_TRUE(put_text("new", GetParam() + name));
