@@ -27,23 +27,31 @@ OwnerSnapshotSet::Snapshot& OwnerSnapshotSet::add_snapshot(SnapshotId id, const 
                                                            const std::string& end_key) {
   if (const auto found = snapshots_.find(id); found != snapshots_.end()) return found->second;
   if (snapshots_.size() >= kMaxSnapshotCount) evict_snapshot();
-  opening_ids_.push_back(id);
-  return snapshots_[id] = {.start_key = start_key,
-                           .end_key = end_key,
-                           .writers = locks_.watch_writers(start_key, end_key),
-                           .expiry = runtime_.now() + kOpeningTimeout};
+  Snapshot& snapshot = snapshots_[id] = {.id = id,
+                                         .start_key = start_key,
+                                         .end_key = end_key,
+                                         .writers = locks_.watch_writers(start_key, end_key)};
+  set_expiry(snapshot, Group::kOpening, kOpeningTimeout);
+  return snapshot;
 }
 
 // First pages and continued scans each keep half of the snapshots, so neither kind can push out the other.
 void OwnerSnapshotSet::evict_snapshot() {
-  const auto continued_count =
-      std::ranges::count_if(snapshots_, [](const auto& entry) { return entry.second.is_continued; });
-  const bool evicts_continued = std::cmp_greater(continued_count, kMaxSnapshotCount / 2);
-  snapshots_.erase(std::ranges::min_element(snapshots_, {}, [&](const auto& entry) {
-    const Snapshot& snapshot = entry.second;
-    return std::tuple(snapshot.is_continued != evicts_continued, snapshot.stage != Stage::kOpen,
-                      snapshot.expiry);
-  }));
+  Group group = get_index(Group::kFirstPage).empty() ? Group::kOpening : Group::kFirstPage;
+  if (get_index(Group::kContinued).size() > kMaxSnapshotCount / 2) group = Group::kContinued;
+  remove_snapshot(get_index(group).begin()->second);
+}
+
+void OwnerSnapshotSet::remove_snapshot(SnapshotId id) {
+  const auto removed = snapshots_.extract(id);
+  get_index(removed.mapped().group).erase({removed.mapped().expiry, id});
+}
+
+void OwnerSnapshotSet::set_expiry(Snapshot& snapshot, Group group, Duration duration) {
+  get_index(snapshot.group).erase({snapshot.expiry, snapshot.id});
+  snapshot.group = group;
+  snapshot.expiry = runtime_.now() + duration;
+  get_index(group).emplace(snapshot.expiry, snapshot.id);
 }
 
 void OwnerSnapshotSet::pin(SnapshotId id, const std::string& start_key, const std::string& end_key,
@@ -97,7 +105,7 @@ void OwnerSnapshotSet::advance_snapshot(Snapshot& snapshot) {
   if (snapshot.stage == Stage::kClosing && snapshot.writers.are_all_released()) {
     snapshot.stage = Stage::kOpen;
     snapshot.writers = {};
-    snapshot.expiry = runtime_.now() + kSnapshotLease;
+    set_expiry(snapshot, Group::kFirstPage, kSnapshotLease);
     std::exchange(snapshot.done, nullptr)(snapshot.instance);
   }
 }
@@ -105,9 +113,9 @@ void OwnerSnapshotSet::advance_snapshot(Snapshot& snapshot) {
 void OwnerSnapshotSet::set_lease(SnapshotId id, Duration duration) {
   const auto found = snapshots_.find(id);
   if (found == snapshots_.end()) return;
-  found->second.expiry = runtime_.now() + duration;
-  found->second.is_continued = duration == kSnapshotLease;
-  if (duration == Duration::zero()) snapshots_.erase(found);
+  if (duration == Duration::zero()) return remove_snapshot(id);
+  if (found->second.stage == Stage::kOpen)
+    set_expiry(found->second, duration == kSnapshotLease ? Group::kContinued : Group::kFirstPage, duration);
 }
 
 RecordSnapshot* OwnerSnapshotSet::find_records(SnapshotId id, uint64_t instance) {
@@ -118,10 +126,11 @@ RecordSnapshot* OwnerSnapshotSet::find_records(SnapshotId id, uint64_t instance)
 }
 
 void OwnerSnapshotSet::record_commit(std::string_view mutations, Timestamp commit_timestamp) {
-  if (opening_ids_.empty()) return;
+  if (get_index(Group::kOpening).empty()) return;
   const RecordOperationList decoded = decode_operations(mutations);
   std::shared_ptr<const std::string> copy;
-  for (auto& [id, snapshot] : snapshots_) {
+  for (const auto& [expiry, id] : get_index(Group::kOpening)) {
+    Snapshot& snapshot = snapshots_.at(id);
     if (snapshot.stage == Stage::kClosing) snapshot.apply_commit(decoded, commit_timestamp);
     if (snapshot.stage != Stage::kPinned ||
         std::ranges::none_of(decoded, std::bind_front(&Snapshot::is_in_range, &snapshot))) {
@@ -133,17 +142,17 @@ void OwnerSnapshotSet::record_commit(std::string_view mutations, Timestamp commi
 }
 
 void OwnerSnapshotSet::advance() {
-  std::erase_if(opening_ids_, [&](SnapshotId id) {
-    const auto found = snapshots_.find(id);
-    if (found == snapshots_.end()) return true;
-    advance_snapshot(found->second);
-    return found->second.stage == Stage::kOpen;
-  });
+  const ExpiryIndex& opening = get_index(Group::kOpening);
+  // A snapshot that opens leaves the index.
+  for (auto next = opening.begin(); next != opening.end();) advance_snapshot(snapshots_.at((next++)->second));
 }
 
 void OwnerSnapshotSet::tick() {
   if (snapshots_.empty()) return;
-  std::erase_if(snapshots_, [now = runtime_.now()](const auto& entry) { return entry.second.expiry <= now; });
+  const Time now = runtime_.now();
+  for (const ExpiryIndex& index : expiry_indexes_) {
+    while (!index.empty() && index.begin()->first <= now) remove_snapshot(index.begin()->second);
+  }
   advance();
 }
 

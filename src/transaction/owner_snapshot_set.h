@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <set>
 
 #include "transaction/hybrid_clock.h"
 #include "transaction/lock_table.h"
@@ -40,8 +42,12 @@ class OwnerSnapshotSet {
 
  private:
   enum class Stage : uint8_t { kPinning, kPinned, kClosing, kOpen };
+  // An open snapshot is continued once a second page has been read.
+  enum class Group : uint8_t { kOpening, kFirstPage, kContinued };
+  using ExpiryIndex = std::set<std::pair<Time, SnapshotId>>;
 
   struct Snapshot {
+    SnapshotId id = 0;
     std::string start_key;
     std::string end_key;
     bool closes_itself = false;
@@ -55,8 +61,7 @@ class OwnerSnapshotSet {
     // The mutations that became visible between the pin and the close, if any of them is in the range.
     std::vector<std::pair<std::shared_ptr<const std::string>, Timestamp>> commits;
     Time expiry{};
-    // A second page has been read.
-    bool is_continued = false;
+    Group group = Group::kOpening;
 
     [[nodiscard]] bool is_in_range(const RecordOperation& mutation) const {
       return start_key <= mutation.key && mutation.key < end_key;
@@ -66,6 +71,9 @@ class OwnerSnapshotSet {
 
   Snapshot& add_snapshot(SnapshotId id, const std::string& start_key, const std::string& end_key);
   void evict_snapshot();
+  void remove_snapshot(SnapshotId id);
+  void set_expiry(Snapshot& snapshot, Group group, Duration duration);
+  ExpiryIndex& get_index(Group group) { return expiry_indexes_.at(static_cast<size_t>(group)); }
   void start_close(Snapshot& snapshot, Timestamp timestamp);
   void advance_snapshot(Snapshot& snapshot);
 
@@ -74,8 +82,8 @@ class OwnerSnapshotSet {
   const LockTable& locks_;
   const RecordView& records_;
   std::map<SnapshotId, Snapshot> snapshots_;
-  // Includes every snapshot that is not open yet.
-  std::vector<SnapshotId> opening_ids_;
+  // By group.
+  std::array<ExpiryIndex, 3> expiry_indexes_;
 };
 
 }  // namespace twinstore
