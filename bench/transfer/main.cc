@@ -242,6 +242,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--uncompressed", options.is_uncompressed);
   app.add_flag("--by-record", options.copies_records,
                "The control: scans the source, and writes through the memtables");
+  spdlog::set_level(spdlog::level::warn);
   CLI11_PARSE(app, argc, argv);
   twinstore::TransferBenchmark(options).run_phases();
   std::filesystem::remove_all(options.directory);

@@ -194,6 +194,14 @@ void DiskFile::evict_pages(uint64_t offset, uint64_t size) const {
   ::posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
 }
 
+Result<> DiskFile::truncate(uint64_t size) {
+  return disk_.scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
+    if (::ftruncate(descriptor_, static_cast<off_t>(size)) != 0) return make_io_error("truncate", path_);
+    disk_.used_bytes_ -= static_cast<int64_t>(std::exchange(size_, size) - size);
+    return {};
+  });
+}
+
 Result<> DiskFile::punch_hole(ByteRange range) {
   return disk_.scheduler_.perform(IoKind::kMetadata, 0, [&]() -> Result<> {
     struct stat before{};

@@ -76,6 +76,7 @@ class DiskFile {
   // Excludes other processes until the file is closed; fails if one holds the lock.
   Result<> lock_exclusively();
 
+  Result<> truncate(uint64_t size);
   // Frees the blocks of `range`, which then reads as zeros. Does nothing if the file system cannot.
   Result<> punch_hole(ByteRange range);
 

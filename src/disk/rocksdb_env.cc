@@ -7,6 +7,8 @@
 
 #include <thread>
 
+#include "disk/direct_appender.h"
+
 // RocksDB is not instrumented, so ThreadSanitizer sees its memcpy() calls but not the atomics that order
 // them. NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" const char* __tsan_default_options() { return "ignore_interceptors_accesses=1"; }
@@ -94,6 +96,27 @@ class WritableFile final : public rocksdb::FSWritableFile {
   std::unique_ptr<DiskFile> file_;
 };
 
+// It is synced once, at its end.
+class DirectWritableFile final : public rocksdb::FSWritableFile {
+ public:
+  explicit DirectWritableFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
+
+  using FSWritableFile::Append;
+  IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
+    return convert_result(appender_.append(data.ToStringView()));
+  }
+  IOStatus Sync(const IOOptions&, IODebugContext*) override {
+    return convert_result(appender_.finish().and_then([this] { return file_->sync(); }));
+  }
+  IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  IOStatus Close(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+  uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return appender_.get_size(); }
+
+ private:
+  std::unique_ptr<DiskFile> file_;
+  DirectAppender appender_{*file_};
+};
+
 class Directory final : public rocksdb::FSDirectory {
  public:
   explicit Directory(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
@@ -121,8 +144,10 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file, IODebugContext*) override {
     return open_file<RandomAccessFile>(path, FileAccess::kRead, *file);
   }
-  IOStatus NewWritableFile(const std::string& path, const FileOptions&,
+  IOStatus NewWritableFile(const std::string& path, const FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext*) override {
+    if (options.use_direct_writes)
+      return open_file<DirectWritableFile>(path, FileAccess::kCreateDirect, *file);
     return open_file<WritableFile>(path, FileAccess::kCreate, *file);
   }
   IOStatus NewDirectory(const std::string& path, const IOOptions&,

@@ -49,23 +49,14 @@ void ChunkWriter::add_cell(std::string_view key, std::string_view value) {
   records_.append(sizes.data(), sizes.size()).append(key).append(value);
 }
 
-Result<> ChunkWriter::add_large_cell(std::string_view key, uint32_t size, uint64_t checksum,
-                                     absl::FunctionRef<Result<>(char*)> read_value) {
-  if (chunk_.empty()) chunk_.reserve(expected_bytes_ + (expected_bytes_ / 8) + (2 * size_t{size}));
-  const size_t offset = chunk_.size();
-  chunk_.resize(offset + size);
-  TWINSTORE_TRY_IO(read_value(&chunk_[offset]));
-  const std::string_view value = std::string_view(chunk_).substr(offset);
-  if (compresses_ && is_compressible(value)) {
-    add_cell(key, value);
-    chunk_.resize(offset);
-    return {};
-  }
+void ChunkWriter::add_large_cell(std::string_view key, std::string_view value, uint64_t checksum) {
+  if (compresses_ && is_compressible(value)) return add_cell(key, value);
+  if (chunk_.empty()) chunk_.reserve(expected_bytes_ + (expected_bytes_ / 8) + (2 * value.size()));
+  chunk_ += value;
   append_integer<uint32_t>(records_, key.size());
-  append_integer(records_, size | kBypassFlag);
+  append_integer<uint32_t>(records_, value.size() | kBypassFlag);
   records_ += key;
   append_integer(records_, checksum);
-  return {};
 }
 
 std::string ChunkWriter::finish(const ChunkRange& range) {

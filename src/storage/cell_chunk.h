@@ -26,10 +26,8 @@ class ChunkWriter {
       : compresses_(compresses), expected_bytes_(expected_bytes) {}
 
   void add_cell(std::string_view key, std::string_view value);
-  // `read_value` fills `size` bytes that have `checksum`. Unless a sample of them is compressible, they are
-  // not copied or read again.
-  Result<> add_large_cell(std::string_view key, uint32_t size, uint64_t checksum,
-                          absl::FunctionRef<Result<>(char*)> read_value);
+  // `checksum` is that of `value`, which bypasses compression unless a sample of it is compressible.
+  void add_large_cell(std::string_view key, std::string_view value, uint64_t checksum);
   std::string finish(const ChunkRange& range);
 
  private:

@@ -379,6 +379,23 @@ Result<> CellDatabase::truncate_space(CellSpace space, const std::string& start_
   return {};
 }
 
+Result<> CellDatabase::open_upper_level() {
+  const int last_level = table_options_->num_levels - 1;
+  if (std::cmp_less(read_property(*database_, rocksdb::DB::Properties::kBaseLevel), last_level)) return {};
+  rocksdb::ColumnFamilyMetaData metadata;
+  mutex_monitor_->run_as_holder([&] { database_->GetColumnFamilyMetaData(&metadata); });
+  const std::vector<rocksdb::SstFileMetaData>& tables = metadata.levels.at(0).files;
+  if (tables.empty() || tables.back().being_compacted) return {};
+  rocksdb::CompactionOptions options;
+  options.compression = table_options_->compression_per_level.back();
+  options.output_file_size_limit = table_options_->target_file_size_base;
+  rocksdb::Status status;
+  mutex_monitor_->run_as_holder(
+      [&] { status = database_->CompactFiles(options, {tables.back().name}, last_level - 1); });
+  // Another compaction has taken the table meanwhile.
+  return status.IsAborted() || status.IsInvalidArgument() ? Result<>() : check_status(status);
+}
+
 Result<> CellDatabase::ingest_files(CellSpace space, const IngestedFiles& files) {
   rocksdb::IngestExternalFileArg argument;
   argument.column_family = database_->DefaultColumnFamily();

@@ -28,9 +28,9 @@ Result<ExportedCells> export_cells(CellDatabase& database, const CellExport& req
       writer.add_cell(key, stored);
       continue;
     }
-    const ValueExtent& extent = reference->extent;
-    TWINSTORE_TRY_IO(database.check_result(writer.add_large_cell(
-        key, extent.size, extent.checksum, [&](char* output) { return reader.read_value(extent, output); })));
+    const Result<std::string_view> value = reader.read_uncached(reference->extent);
+    TWINSTORE_TRY_IO(database.check_result(value));
+    writer.add_large_cell(key, *value, reference->extent.checksum);
   }
   TWINSTORE_TRY_IO(database.check_status(iterator.get_status()));
   result.is_last = !iterator.is_valid();

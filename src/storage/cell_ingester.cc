@@ -16,6 +16,8 @@ namespace {
 // then loses at most half of a copy, and a large copy has large files.
 constexpr uint64_t kMinIngestionBytes = uint64_t{4} << 20;
 constexpr uint64_t kMaxIngestionBytes = uint64_t{64} << 20;
+// The file has a buffer of its own.
+constexpr size_t kTableBufferBytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -28,7 +30,10 @@ class CellIngester::Table {
   Result<> add_entry(std::string_view key, std::string_view value) {
     if (!writer_) {
       const rocksdb::Options& options = database_.get_table_options();
-      writer_.emplace(rocksdb::EnvOptions(options), options, nullptr, false);
+      rocksdb::EnvOptions file_options;
+      file_options.use_direct_writes = true;
+      file_options.writable_file_max_buffer_size = kTableBufferBytes;
+      writer_.emplace(file_options, options, nullptr, false);
       path_ = database_.get_values().reserve_temporary_path();
       TWINSTORE_TRY_IO(convert_status(writer_->Open(path_)));
     }
@@ -104,6 +109,7 @@ Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
       files_->contents.byte_count < std::clamp(ingested_bytes_, kMinIngestionBytes, kMaxIngestionBytes)) {
     return Outcome::kBuffered;
   }
+  TWINSTORE_TRY_IO(database_.open_upper_level());
   return finish_files().map([] { return Outcome::kFilesReady; });
 }
 
@@ -113,8 +119,8 @@ Result<> CellIngester::add_cell(const ChunkCell& cell) {
   if (!is_large_value(cell.key, cell.value)) return files_->cells.add_entry(cell.key, cell.value);
   if (!contents.values) {
     ValueCatalog& catalog = database_.get_values();
-    Result<ValueWriter> writer =
-        ValueWriter::open(catalog.get_directory(), space_, catalog.reserve_number(), true);
+    Result<ValueWriter> writer = ValueWriter::open(catalog.get_directory(), space_, catalog.reserve_number(),
+                                                   FileAccess::kCreateDirect);
     TWINSTORE_TRY_IO(writer);
     contents.values = std::move(*writer);
   }

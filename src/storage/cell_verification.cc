@@ -16,7 +16,7 @@ Result<> verify_values(CellDatabase& database, CellSpace space, std::optional<Va
   std::ranges::sort(summary->extents);
   ValueReader reader(database.get_values().get_directory(), space);
   for (const ValueExtent& extent : summary->extents) {
-    if (extent.file == number.value_or(extent.file)) TWINSTORE_TRY_IO(reader.verify_value(extent));
+    if (extent.file == number.value_or(extent.file)) TWINSTORE_TRY_IO(reader.read_uncached(extent));
   }
   return {};
 }

@@ -82,7 +82,7 @@ Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {
     const auto file = file_sizes.find(extent->file);
     const bool is_last = extent + 1 == extents.end() || (extent + 1)->file != extent->file;
     if (is_last && (file == file_sizes.end() || file->second < extent->offset + extent->size))
-      TWINSTORE_TRY_IO(database_.check_result(reader.verify_value(*extent)));
+      TWINSTORE_TRY_IO(database_.check_result(reader.read_uncached(*extent)));
   }
 
   std::vector<FileGarbage>& files = garbage_.values[space] = {};

@@ -78,7 +78,7 @@ Result<ValueWriter> ValueCatalog::open_writer(CellSpace space) {
   if (is_new) state.active_file = ++last_number_;
   const ValueFileNumber number = state.active_file;
   lock.unlock();
-  return ValueWriter::open(directory_, space, number, is_new);
+  return ValueWriter::open(directory_, space, number, is_new ? FileAccess::kCreate : FileAccess::kUpdate);
 }
 
 void ValueCatalog::add_values(CellSpace space, const ValueWriter& writer, uint64_t value_bytes,

@@ -11,6 +11,7 @@ namespace {
 
 // A log sync waits behind at most about this many bytes of a writer.
 constexpr uint64_t kWriteBackBytes = uint64_t{1} << 20;
+constexpr uint64_t kReadaheadBytes = uint64_t{256} << 10;
 
 std::string format_file_name(CellSpace space, ValueFileNumber number) {
   return fmt::format("{}-{}-{:06}{}", space.volume, space.generation, number, kSparseFileExtension);
@@ -35,21 +36,22 @@ std::optional<std::pair<CellSpace, ValueFileNumber>> parse_value_file_name(const
 }
 
 Result<ValueWriter> ValueWriter::open(const ValueDirectory& directory, CellSpace space,
-                                      ValueFileNumber number, bool is_new) {
-  auto file = directory.disk.open_file(directory.get_file_path(space, number),
-                                       is_new ? FileAccess::kCreate : FileAccess::kUpdate);
+                                      ValueFileNumber number, FileAccess access) {
+  auto file = directory.disk.open_file(directory.get_file_path(space, number), access);
   TWINSTORE_TRY_IO(file);
   ValueWriter writer;
   writer.directory_ = &directory;
   writer.number_ = number;
   writer.file_ = std::move(*file);
-  writer.is_new_ = is_new;
+  if (access == FileAccess::kCreateDirect) writer.appender_.emplace(*writer.file_);
+  writer.is_new_ = access != FileAccess::kUpdate;
   writer.written_offset_ = align_down(writer.get_size());
   return writer;
 }
 
 Result<ValueExtent> ValueWriter::append(std::string_view value, uint64_t checksum) {
   const ValueExtent extent{number_, get_size(), static_cast<uint32_t>(value.size()), checksum};
+  if (appender_) return appender_->append(value).map([&] { return extent; });
   while (!value.empty()) {
     const std::string_view part = value.substr(0, written_offset_ + kWriteBackBytes - get_size());
     TWINSTORE_TRY_IO(file_->append(part));
@@ -64,6 +66,7 @@ Result<ValueExtent> ValueWriter::append(std::string_view value, uint64_t checksu
 }
 
 Result<> ValueWriter::sync() {
+  if (appender_) TWINSTORE_TRY_IO(appender_->finish());
   TWINSTORE_TRY_IO(file_->sync());
   return std::exchange(is_new_, false) ? directory_->disk.sync_directory(directory_->path) : Result<>();
 }
@@ -87,26 +90,36 @@ Result<> ValueReader::check_value(const ValueExtent& extent, std::string_view va
                     extent.size, extent.offset, directory_.get_file_path(space_, extent.file));
 }
 
-Result<> ValueReader::read_value(const ValueExtent& extent, char* output) {
-  return read_range(extent.file, FileAccess::kRead, extent.offset, {output, extent.size})
-      .and_then([&](size_t size) { return check_value(extent, {output, size}); });
-}
-
 Result<> ValueReader::resolve_reference(std::string_view key, std::string& stored) {
   const std::optional<ValueReference> reference = find_reference(key, stored);
   if (!reference) return {};
-  stored.resize(reference->extent.size);
-  return read_value(reference->extent, stored.data());
+  const ValueExtent& extent = reference->extent;
+  stored.resize(extent.size);
+  return read_range(extent.file, FileAccess::kRead, extent.offset, stored).and_then([&](size_t size) {
+    return check_value(extent, {stored.data(), size});
+  });
 }
 
-Result<> ValueReader::verify_value(const ValueExtent& extent) {
-  const uint64_t padding = extent.offset % kBlockBytes;
-  const AlignedBuffer buffer(padding + extent.size);
-  return read_range(extent.file, FileAccess::kReadDirect, extent.offset - padding, buffer.get_span())
-      .and_then([&](size_t size) {
-        return check_value(
-            extent, std::string_view(buffer.data(), std::max(size, padding)).substr(padding, extent.size));
-      });
+Result<std::string_view> ValueReader::read_uncached(const ValueExtent& extent) {
+  const uint64_t end = extent.offset + extent.size;
+  const bool is_same_file = file_ && extent.file == number_;
+  if (!is_same_file || extent.offset < buffered_range_.offset ||
+      end > buffered_range_.offset + buffered_range_.size) {
+    const uint64_t offset = align_down(extent.offset);
+    const bool is_sequential = is_same_file && extent.offset == previous_end_;
+    const uint64_t size = std::max(align_up(end) - offset,
+                                   is_sequential && extent.size < kReadaheadBytes / 4 ? kReadaheadBytes : 0);
+    if (!buffer_ || buffer_->size() < size) buffer_.emplace(size);
+    const Result<size_t> count =
+        read_range(extent.file, FileAccess::kReadDirect, offset, buffer_->get_span().first(size));
+    buffered_range_ = {offset, count.value_or(0)};
+    TWINSTORE_TRY_IO(count);
+  }
+  previous_end_ = end;
+  const std::string_view buffered(buffer_.value().data(), buffered_range_.size);
+  const std::string_view value =
+      buffered.substr(std::min(buffered.size(), extent.offset - buffered_range_.offset), extent.size);
+  return check_value(extent, value).map([&] { return value; });
 }
 
 }  // namespace twinstore

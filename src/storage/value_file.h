@@ -3,7 +3,7 @@
 #include <memory>
 #include <span>
 
-#include "disk/disk.h"
+#include "disk/direct_appender.h"
 #include "storage/disk_store.h"
 #include "storage/value_reference.h"
 
@@ -24,9 +24,9 @@ std::optional<std::pair<CellSpace, ValueFileNumber>> parse_value_file_name(const
 
 class ValueWriter {
  public:
-  // Creates the file if `is_new`, and otherwise continues it.
+  // `access` is kCreate, kUpdate to continue the file, or kCreateDirect for a file that is synced only once.
   static Result<ValueWriter> open(const ValueDirectory& directory, CellSpace space, ValueFileNumber number,
-                                  bool is_new);
+                                  FileAccess access);
 
   // `checksum` is that of `value`.
   Result<ValueExtent> append(std::string_view value, uint64_t checksum);
@@ -34,12 +34,13 @@ class ValueWriter {
   Result<> sync();
 
   [[nodiscard]] ValueFileNumber get_number() const { return number_; }
-  [[nodiscard]] uint64_t get_size() const { return file_->get_size(); }
+  [[nodiscard]] uint64_t get_size() const { return appender_ ? appender_->get_size() : file_->get_size(); }
 
  private:
   const ValueDirectory* directory_ = nullptr;
   ValueFileNumber number_ = 0;
   std::unique_ptr<DiskFile> file_;
+  std::optional<DirectAppender> appender_;
   bool is_new_ = false;
   // The device has the bytes before this offset.
   uint64_t written_offset_ = 0;
@@ -50,12 +51,11 @@ class ValueReader {
  public:
   ValueReader(const ValueDirectory& directory, CellSpace space) : directory_(directory), space_(space) {}
 
-  // Fills `extent.size` bytes at `output`.
-  Result<> read_value(const ValueExtent& extent, char* output);
   // Replaces `stored`, which a table holds for the cell `key`, by the cell's value.
   Result<> resolve_reference(std::string_view key, std::string& stored);
-  // Reads the value from the device, bypassing all caches. Do not mix it with read_value().
-  Result<> verify_value(const ValueExtent& extent);
+  // Reads the value from the device, bypassing all caches, and reads ahead if it follows the previous one.
+  // The result is valid until the next call. Do not mix it with resolve_reference().
+  Result<std::string_view> read_uncached(const ValueExtent& extent);
 
  private:
   Result<size_t> read_range(ValueFileNumber number, FileAccess access, uint64_t offset,
@@ -66,6 +66,10 @@ class ValueReader {
   const CellSpace space_;
   ValueFileNumber number_ = 0;
   std::unique_ptr<DiskFile> file_;
+  // Holds `buffered_range_` of the open file.
+  std::optional<AlignedBuffer> buffer_;
+  ByteRange buffered_range_;
+  uint64_t previous_end_ = 0;
 };
 
 }  // namespace twinstore

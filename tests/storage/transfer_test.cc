@@ -94,17 +94,38 @@ TEST_F(TransferTest, CopyIsCompleteDurableAndVerifiable) {
     });
 }
 
-TEST_F(TransferTest, IngestedTablesAreNotRewrittenAndUsageIsExact) {
+TEST_F(TransferTest, LaterFlushesDoNotRewriteIngestedTables) {
   write_mixed_cells();
-  const auto source_tables = find_files(get_disk_path("cells"), ".sst");
-  ingest_chunks(export_chunks());
-  const auto tables = find_files(get_disk_path("cells"), ".sst");
-  EXPECT_TRUE(std::ranges::includes(tables, source_tables));
-  run_loop_for(300ms);
-  EXPECT_EQ(find_files(get_disk_path("cells"), ".sst"), tables);
-  const uint64_t used_bytes = get_store().get_health().used_bytes;
+  const auto chunks = export_chunks();
+  std::swap(options_.directories.at(1), options_.directories.at(2));
   restart_process();
-  EXPECT_NEAR(get_store().get_health().used_bytes, used_bytes, 100'000);
+  write_cells(kTarget.volume, {});
+  ingest_chunks(chunks);
+  auto tables = find_files(get_disk_path("cells"), ".sst");
+  std::erase_if(tables, [](const auto& path) {
+    std::error_code error;
+    return std::filesystem::file_size(path, error) < 100'000 || error;
+  });
+  ASSERT_GE(tables.size(), 2);
+  // Flushes that span the target's keys, until a compaction has deleted the first one's table.
+  const auto write_around_target = [this] {
+    get_store().write({.space = kTarget, .cells = std::make_shared<CellMap>(CellMap{{"00000", "new"}})},
+                      [] {});
+    write_cells(kTarget.volume + 1, {{"key", "value"}});
+  };
+  write_around_target();
+  for (const auto flushed = find_files(get_disk_path("cells"), ".sst").back();
+       std::filesystem::exists(flushed);)
+    write_around_target();
+  for (const auto& path : tables) EXPECT_TRUE(std::filesystem::exists(path)) << path;
+}
+
+TEST_F(TransferTest, UsageIncludesIngestedFilesOnce) {
+  write_mixed_cells();
+  const uint64_t source_bytes = get_store().get_health().used_bytes;
+  ingest_chunks(export_chunks());
+  wait_until([&] { return get_store().get_health().used_bytes < source_bytes + 12'000'000; });
+  EXPECT_GT(get_store().get_health().used_bytes, source_bytes + 11'000'000);
 }
 
 TEST_F(TransferTest, EmptyGenerationIsOneChunk) {
