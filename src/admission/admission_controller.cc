@@ -2,110 +2,84 @@
 
 #include <algorithm>
 
+#include "admission/moving_average.h"
+
 namespace twinstore {
 namespace {
 
-// Queueing delays at which each class yields.
-constexpr Duration kReportTarget = 3ms;
-constexpr Duration kBatchTarget = 4ms;
-constexpr Duration kCounterTarget = 20ms;
-
-// One cost unit is a record operation or this many bytes.
+// One cost unit is a record operation, a volume that a scan reads, or this many bytes.
 constexpr double kBytesPerUnit = 2048;
-constexpr double kCostDecay = 0.98;
-
-// The limit starts so high that the requests which wait out a failover all fit.
-constexpr double kMaxCounterLimit = 4096;
-// A node always takes this many, so that a wrong delay signal cannot stop the counters.
-constexpr double kMinCounterLimit = 32;
-// Under congestion the limit lies between the work that the node finishes in these times. A counter is
-// therefore refused only if it would take longer than the first.
-constexpr Duration kMinCounterLatency = 100ms;
-constexpr Duration kMaxCounterLatency = 300ms;
-// A backlog has this long to drain before the limit falls below it. Meanwhile it may grow by kBacklogGrowth,
-// or by any amount if it began as a stall, as in a failover, or if shedding batch work may yet drain it.
-constexpr Duration kCongestionPeriod = 1s;
-constexpr double kBacklogGrowth = 1.25;
-// Longer than the standing delay takes to show a surge.
-constexpr Duration kMinStallDuration = 250ms;
-constexpr Duration kStallRecoveryPeriod = 3s;
-// A resource is full when it has a standing delay, and counters exceed both this count and this latency.
-constexpr Duration kSaturationDelay = 1ms;
-constexpr double kMinSaturationCount = 16;
-constexpr Duration kSaturationLatency = 25ms;
-// A refused commit wastes the reads that came before it, so commits get more room.
-constexpr double kCommitHeadroom = 2;
-// Room above the limit for offices that use less than their share.
-constexpr double kFairShareHeadroom = 2;
-
-constexpr Duration kCounterRetryDelay = 100ms;
-// A budget's rate can double in this time, so a longer estimate would be wrong.
-constexpr Duration kMaxRetryDelay = 1s;
-
-using Seconds = std::chrono::duration<double>;
+// The compaction debt at which the pressure on writes is 1. Counters would show it only once writes stall.
+constexpr double kMaxCompactionDebt = 0.6;
+constexpr uint32_t kCounterRetryDelayMs = 100;
+constexpr uint32_t kBackgroundRetryDelayMs = 500;
+constexpr Duration kRecentCostLifetime = 2s;
+constexpr std::array kPriorities = {WorkClass::kCounter, WorkClass::kBatch, WorkClass::kReport};
 
 }  // namespace
 
 AdmissionController::Ticket::Ticket(AdmissionController& controller, const AdmissionRequest& request)
     : controller_(controller.self_),
-      queue_(controller.find_queue(request.priority)),
       priority_(request.priority),
       is_commit_(request.is_commit),
       office_(request.office),
       arrival_time_(controller.runtime_.now()),
-      deadline_(request.deadline) {
-  ++controller.counts_.at(static_cast<size_t>(priority_)).active_count;
-  if (!is_paced()) ++controller.counts_.at(static_cast<size_t>(priority_)).admitted_count;
-  if (priority_ == WorkClass::kCounter) ++controller.active_by_office_[office_];
-  charge(1, request.body_bytes);
+      deadline_(request.deadline),
+      is_within_counter_limit_(controller.is_enabled_ && priority_ == WorkClass::kCounter) {
+  ++controller.get_class(priority_).counts.active_count;
 }
 
 AdmissionController::Ticket::~Ticket() {
   const auto self = controller_.lock();
   if (!self) return;
   AdmissionController& controller = **self;
-  ClassCounts& counts = controller.counts_[static_cast<size_t>(priority_)];
-  --counts.active_count;
-  if (is_paced() && !start_time_) return;
-  const Time now = controller.runtime_.now();
-  counts.latencies.add_sample(now - arrival_time_);
-  counts.recent_cost += cost_;
-  if (start_time_) {
-    queue_->finish_request(charged_cost_, cost_, now - *start_time_);
-    controller.runtime_.post([weak_self = controller_] {
-      if (const auto later_self = weak_self.lock()) (*later_self)->start_deferrable_requests();
-    });
-  }
-  if (priority_ != WorkClass::kCounter) return;
-  ++controller.finished_count_;
-  const auto office = controller.active_by_office_.find(office_);
-  if (--office->second == 0) controller.active_by_office_.erase(office);
+  ClassState& state = controller.get_class(priority_);
+  --state.counts.active_count;
+  if (is_within_counter_limit_) controller.counter_limit_.remove_request(office_);
+  if (is_running_counter_) controller.add_running_counters(-1);
+  if (controller.is_enabled_ && !is_running_counter_ && !grant_) return;
+  state.counts.latencies.add_sample(controller.runtime_.now() - arrival_time_);
+  state.counts.recent_cost += cost_;
+  if (!grant_) return;
+  state.get_window(is_commit_).finish_request(*grant_, cost_);
+  controller.runtime_.post([weak_self = controller_, priority = priority_] {
+    if (const auto later_self = weak_self.lock()) (*later_self)->start_waiting_requests(priority);
+  });
+}
+
+void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
+  cost_ += static_cast<double>(operation_count) + static_cast<double>(bytes) / kBytesPerUnit;
 }
 
 void AdmissionController::Ticket::wait_for_start(Completion<> done) {
   const auto self = controller_.lock();
   if (!self) return;
   AdmissionController& controller = **self;
-  queue_->push_request(is_commit_, deadline_, [this, &controller, done = std::move(done)](bool is_expired) {
-    if (is_expired) return done(controller.refuse_request(priority_, DeferrableQueue::kMaxWait));
-    ++controller.counts_.at(static_cast<size_t>(priority_)).admitted_count;
-    start_time_ = controller.runtime_.now();
-    charge_queue(std::max(cost_, queue_->get_mean_cost()));
-    done({});
-  });
-  controller.start_deferrable_requests();
-}
-
-void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
-  cost_ += static_cast<double>(operation_count) + static_cast<double>(bytes) / kBytesPerUnit;
-  if (start_time_ && !controller_.expired()) charge_queue(cost_);
+  ClassState& state = controller.get_class(priority_);
+  is_running_counter_ = is_within_counter_limit_ && cost_ < WorkWindow::kLargeCost;
+  if (is_running_counter_) controller.add_running_counters(1);
+  if (is_running_counter_ || !controller.is_enabled_) {
+    ++state.counts.admitted_count;
+    return done({});
+  }
+  if (std::exchange(is_within_counter_limit_, false)) controller.counter_limit_.remove_request(office_);
+  WorkWindow& window = state.get_window(is_commit_);
+  // A read's bytes are known only from its reply.
+  window.push_request(
+      is_commit_ ? cost_ : std::max(cost_, window.get_mean_cost()), deadline_,
+      [this, &controller, &state, done = std::move(done)](std::optional<WorkWindow::Grant> grant) {
+        if (!grant) return done(tl::unexpected(controller.make_refusal(priority_)));
+        ++state.counts.admitted_count;
+        grant_ = grant;
+        done({});
+      });
+  controller.start_waiting_requests(priority_);
 }
 
 void AdmissionController::Ticket::record_reply(const Error* error) {
   const auto self = controller_.lock();
-  // A request that expired in its queue is already counted as refused.
-  if (!self || (is_paced() && !start_time_)) return;
-  ClassCounts& counts = (*self)->counts_.at(static_cast<size_t>(priority_));
+  if (!self) return;
+  ClassCounts& counts = (*self)->get_class(priority_).counts;
   if (error == nullptr) return static_cast<void>(++counts.succeeded_count);
   switch (error->code) {
     case ErrorCode::kResourceExhausted:
@@ -123,115 +97,78 @@ void AdmissionController::Ticket::record_reply(const Error* error) {
   }
 }
 
-void AdmissionController::Ticket::charge_queue(double total_cost) {
-  if (total_cost > charged_cost_) queue_->charge(total_cost - std::exchange(charged_cost_, total_cost));
-}
-
 AdmissionController::AdmissionController(AdmissionLaw law, Runtime& runtime, LoadMonitor& load)
-    : law_(law),
+    : is_enabled_(law != AdmissionLaw::kOff),
       runtime_(runtime),
       load_(load),
-      batch_queue_(law, kBatchTarget, runtime, load),
-      report_queue_(law, kReportTarget, runtime, load),
-      counter_limit_(kMaxCounterLimit) {}
-
-DeferrableQueue* AdmissionController::find_queue(WorkClass priority) {
-  if (law_ == AdmissionLaw::kOff || priority == WorkClass::kCounter) return nullptr;
-  return priority == WorkClass::kBatch ? &batch_queue_ : &report_queue_;
-}
+      counter_limit_(runtime, load),
+      turn_(runtime, load),
+      classes_{{{runtime, nullptr}, {runtime, &turn_}, {runtime, &turn_}}} {}
 
 Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
     const AdmissionRequest& request) {
-  if (request.priority == WorkClass::kCounter) load_.record_counter_request();
-  Duration wait{};
-  if (DeferrableQueue* queue = find_queue(request.priority)) {
-    wait = queue->get_retry_delay(request.is_commit, request.deadline);
-  } else if (law_ != AdmissionLaw::kOff) {
-    wait = get_counter_wait(request);
+  ClassState& state = get_class(request.priority);
+  if (is_enabled_ &&
+      (request.priority == WorkClass::kCounter
+           ? !counter_limit_.try_add_request(std::string(request.office), request.is_commit)
+           : load_.are_counters_refused() || state.get_window(request.is_commit).is_queue_full())) {
+    ++state.counts.refused_count;
+    return tl::unexpected(make_refusal(request.priority));
   }
-  if (wait > 0ns) return refuse_request(request.priority, wait);
   return std::make_shared<Ticket>(*this, request);
 }
 
-tl::unexpected<Error> AdmissionController::refuse_request(WorkClass priority, Duration wait) {
-  ++counts_.at(static_cast<size_t>(priority)).refused_count;
-  if (priority == WorkClass::kBatch && load_.has_counter_load()) load_.record_batch_refusal();
-  // Between one and two times the wait, so that refused clients do not return together.
-  const auto wait_ms = static_cast<uint32_t>(std::min(wait, kMaxRetryDelay) / 1ms + 1);
-  return tl::unexpected(Error{ErrorCode::kResourceExhausted,
-                              priority == WorkClass::kCounter
-                                  ? "the cluster is overloaded"
-                                  : "the cluster is busy with higher-priority work",
-                              wait_ms + static_cast<uint32_t>(runtime_.generate_random() % wait_ms)});
+Error AdmissionController::make_refusal(WorkClass priority) {
+  const bool is_counter = priority == WorkClass::kCounter;
+  const uint32_t delay_ms = is_counter ? kCounterRetryDelayMs : kBackgroundRetryDelayMs;
+  // Between one and two times the delay, so that refused clients do not return together.
+  return {ErrorCode::kResourceExhausted,
+          is_counter ? "the cluster is overloaded" : "the cluster is busy with higher-priority work",
+          delay_ms + static_cast<uint32_t>(runtime_.generate_random() % delay_ms)};
 }
 
-void AdmissionController::start_deferrable_requests() {
-  batch_queue_.start_requests(is_congested());
-  report_queue_.start_requests(is_congested());
+void AdmissionController::start_waiting_requests(WorkClass priority) {
+  ClassState& state = get_class(priority);
+  const bool is_paused = load_.are_counters_refused();
+  state.writes.start_requests(is_paused);
+  state.reads.start_requests(is_paused);
 }
 
-Duration AdmissionController::get_counter_wait(const AdmissionRequest& request) {
-  const auto active_count = static_cast<double>(get_counts(WorkClass::kCounter).active_count);
-  const double limit = request.is_commit ? kCommitHeadroom * counter_limit_ : counter_limit_;
-  if (active_count < limit) return 0ns;
-  // An office at or above the mean is refused first.
-  const auto office = active_by_office_.find(absl::string_view(request.office.data(), request.office.size()));
-  const double office_count = office == active_by_office_.end() ? 0 : static_cast<double>(office->second);
-  if (active_count < kFairShareHeadroom * limit &&
-      office_count + 1 <= limit / static_cast<double>(active_by_office_.size() + 1)) {
-    return 0ns;
+void AdmissionController::add_running_counters(int count) {
+  const Time now = runtime_.now();
+  counter_time_ += running_counter_count_ * (now - std::exchange(counter_change_time_, now));
+  running_counter_count_ += count;
+  started_counter_count_ += std::max(count, 0);
+}
+
+void AdmissionController::adjust(Duration elapsed) {
+  if (elapsed <= 0ns) return;
+  counter_limit_.adjust(elapsed);
+  turn_.adjust();
+  bool exceeds_minimum_share = false;
+  for (const WorkClass priority : kPriorities) {
+    ClassState& state = get_class(priority);
+    const double pressure = load_.get_pressure(priority);
+    state.reads.adjust(pressure, elapsed);
+    state.writes.adjust(std::max(pressure, load_.get_compaction_debt() / kMaxCompactionDebt), elapsed);
+    for (WorkWindow* window : {&state.reads, &state.writes})
+      exceeds_minimum_share |= window->take_excess_flag();
+    update_average(state.counts.recent_cost, 0, elapsed, kRecentCostLifetime);
+    start_waiting_requests(priority);
   }
-  load_.record_counter_refusal();
-  return kCounterRetryDelay;
-}
-
-void AdmissionController::adjust() {
-  batch_queue_.adjust();
-  report_queue_.adjust();
-  adjust_counter_limit();
-  for (ClassCounts& counts : counts_) counts.recent_cost *= kCostDecay;
-  start_deferrable_requests();
-}
-
-bool AdmissionController::is_congested() const {
-  return law_ != AdmissionLaw::kOff && load_.get_cluster_delay() > kSaturationDelay &&
-         static_cast<double>(get_counts(WorkClass::kCounter).active_count) >
-             std::max(kMinSaturationCount, finish_rate_ * Seconds(kSaturationLatency).count());
+  add_running_counters(0);
+  wire::NodeLoad& own_load = load_.get_own_load();
+  own_load.set_exceeds_minimum_share(exceeds_minimum_share);
+  own_load.set_active_counter_count(
+      static_cast<float>(divide_durations(std::exchange(counter_time_, {}), elapsed)));
+  own_load.set_counters_per_second(
+      static_cast<float>(std::exchange(started_counter_count_, 0) * divide_durations(1s, elapsed)));
 }
 
 double AdmissionController::get_counter_share() const {
   double total = 0;
-  for (const ClassCounts& counts : counts_) total += counts.recent_cost;
+  for (const ClassState& state : classes_) total += state.counts.recent_cost;
   return total < 1 ? 1 : get_counts(WorkClass::kCounter).recent_cost / total;
-}
-
-void AdmissionController::adjust_counter_limit() {
-  const Time now = runtime_.now();
-  const Duration elapsed = std::max<Duration>(now - std::exchange(adjustment_time_, now), 1ms);
-  finish_rate_ +=
-      (static_cast<double>(std::exchange(finished_count_, 0)) * (Seconds(1) / elapsed) - finish_rate_) / 4;
-
-  const auto count_finished = [&](Duration period) { return finish_rate_ * Seconds(period).count(); };
-  const auto active_count = static_cast<double>(get_counts(WorkClass::kCounter).active_count);
-  const bool has_delay = load_.get_cluster_delay() > kCounterTarget;
-  if (!has_delay || active_count <= count_finished(kMaxCounterLatency)) uncongested_time_ = now;
-  if (has_delay || active_count <= std::max(kMinCounterLimit, count_finished(kMaxCounterLatency)))
-    unstalled_time_ = now;
-  if (now - unstalled_time_ >= kMinStallDuration) stall_time_ = now;
-  const bool can_shed = load_.is_batch_work_refused() || get_counts(WorkClass::kBatch).active_count > 0;
-  if (!has_delay) {
-    counter_limit_ *= 1.05;
-  } else if (active_count >= kMinCounterLimit &&
-             (load_.are_counters_refused() || now - uncongested_time_ >= kCongestionPeriod)) {
-    // A node that holds fewer requests is not the cause, and keeps room for those of a failover.
-    counter_limit_ =
-        std::min(0.9 * std::min(counter_limit_, active_count), count_finished(kMaxCounterLatency));
-  } else if (uncongested_time_ != now && active_count >= kMinCounterLimit &&
-             now - stall_time_ > kStallRecoveryPeriod && !can_shed) {
-    counter_limit_ = std::min(counter_limit_, kBacklogGrowth * active_count);
-  }
-  counter_limit_ = std::clamp(std::max(counter_limit_, count_finished(kMinCounterLatency)), kMinCounterLimit,
-                              kMaxCounterLimit);
 }
 
 }  // namespace twinstore

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 #include <memory>
 
-#include "admission/deferrable_queue.h"
+#include "admission/counter_limit.h"
 #include "admission/latency_counts.h"
+#include "admission/work_window.h"
+#include "common/control_options.h"
 #include "common/result.h"
 
 namespace twinstore {
@@ -16,12 +16,11 @@ struct AdmissionRequest {
   WorkClass priority = WorkClass::kCounter;
   std::string_view office;
   bool is_commit = false;
-  size_t body_bytes = 0;
   Time deadline = Time::max();
 };
 
-// Decides whether and when this node starts a client request. Reports are shed first, then batch
-// work. Counters are limited only when they alone keep the queues long, and then fairly by office.
+// Decides whether and when this node starts a client request (docs/admission.md). Small counter requests
+// start at once, within a CounterLimit. Every other request waits for the WorkWindow of its class.
 class AdmissionController {
  public:
   // Held until the request is answered. It may outlive the controller.
@@ -30,31 +29,25 @@ class AdmissionController {
     Ticket(AdmissionController& controller, const AdmissionRequest& request);
     Ticket(const Ticket&) = delete;
     ~Ticket();
-    // Whether the request must call wait_for_start() before it does any work.
-    [[nodiscard]] bool is_paced() const { return queue_ != nullptr; }
+    // Adds to the request's cost: before the start what the request shows, and later what it turns out to
+    // need.
+    void charge(size_t operation_count, size_t bytes);
     // `done` holds the ticket. It may run inline, and fails as admit() does.
     void wait_for_start(Completion<> done);
-    // Charges work that the headers did not show.
-    void charge(size_t operation_count, size_t bytes);
     // Counts the reply in ClassCounts. `error` is null for a success.
     void record_reply(const Error* error);
 
    private:
-    void charge_queue(double total_cost);
-
     const std::weak_ptr<AdmissionController*> controller_;
-    // Null for counters, and without admission control.
-    DeferrableQueue* const queue_;
     const WorkClass priority_;
     const bool is_commit_;
     const std::string office_;
     const Time arrival_time_;
     const Time deadline_;
-    // When the request left the queue to start.
-    std::optional<Time> start_time_;
     double cost_ = 0;
-    // Charged to the queue so far: an estimate, until the real cost exceeds it or is known.
-    double charged_cost_ = 0;
+    bool is_within_counter_limit_;
+    bool is_running_counter_ = false;
+    std::optional<WorkWindow::Grant> grant_;
   };
 
   struct ClassCounts {
@@ -74,45 +67,45 @@ class AdmissionController {
 
   // Fails with kResourceExhausted and a retry delay.
   Result<std::shared_ptr<Ticket>> admit(const AdmissionRequest& request);
-  // Call after each sample of the load monitor.
-  void adjust();
+  // Call after each sample of the load monitor, with its result.
+  void adjust(Duration elapsed);
 
   [[nodiscard]] const ClassCounts& get_counts(WorkClass priority) const {
-    return counts_.at(static_cast<size_t>(priority));
+    return classes_.at(static_cast<size_t>(priority)).counts;
   }
-  // Whether the counters in progress already fill a resource. This comes well before any is refused.
-  [[nodiscard]] bool is_congested() const;
-  [[nodiscard]] bool is_refusing_counters() const { return load_.is_refusing_counters(); }
+  [[nodiscard]] const CounterLimit& get_counter_limit() const { return counter_limit_; }
   // The counters' fraction of recently admitted work; 1 if there was none.
   [[nodiscard]] double get_counter_share() const;
 
  private:
-  // Returns how long the client should wait; zero admits.
-  Duration get_counter_wait(const AdmissionRequest& request);
-  DeferrableQueue* find_queue(WorkClass priority);
-  void start_deferrable_requests();
-  tl::unexpected<Error> refuse_request(WorkClass priority, Duration wait);
-  void adjust_counter_limit();
+  struct ClassState {
+    ClassState(const Runtime& runtime, WriteTurn* turn) : reads(runtime, nullptr), writes(runtime, turn) {}
+    WorkWindow& get_window(bool is_commit) { return is_commit ? writes : reads; }
 
-  const AdmissionLaw law_;
+    WorkWindow reads;
+    WorkWindow writes;
+    ClassCounts counts;
+  };
+
+  ClassState& get_class(WorkClass priority) { return classes_[static_cast<size_t>(priority)]; }
+  Error make_refusal(WorkClass priority);
+  void start_waiting_requests(WorkClass priority);
+  void add_running_counters(int count);
+
+  const bool is_enabled_;
   Runtime& runtime_;
   LoadMonitor& load_;
-  DeferrableQueue batch_queue_;
-  DeferrableQueue report_queue_;
-  std::array<ClassCounts, 3> counts_;
+  CounterLimit counter_limit_;
+  WriteTurn turn_;
+  // By WorkClass.
+  std::array<ClassState, 3> classes_;
 
-  // On counter requests in progress.
-  double counter_limit_;
-  absl::flat_hash_map<std::string, size_t> active_by_office_;
-  // Counter requests answered since the last adjustment, and their average per second.
-  size_t finished_count_ = 0;
-  double finish_rate_ = 0;
-  Time adjustment_time_{};
-  // When the standing delay or the counters' latency was last within its bound.
-  Time uncongested_time_{};
-  // In a stall, counters wait without a queueing delay to explain it.
-  Time unstalled_time_{};
-  Time stall_time_{};
+  // Of small counter requests: those in progress, and the starts and the time in progress since the last
+  // adjustment.
+  int running_counter_count_ = 0;
+  int started_counter_count_ = 0;
+  Duration counter_time_{};
+  Time counter_change_time_{};
   const std::shared_ptr<AdmissionController*> self_ = std::make_shared<AdmissionController*>(this);
 };
 

@@ -75,7 +75,7 @@ class DelayPacer::Permit final : public ResyncPermit {
         is_disk_charged_(disk_.budget.begin_fetch(start_time_)),
         is_cpu_charged_(pacer.cpu_budget_.begin_fetch(start_time_)) {}
   ~Permit() override {
-    const bool is_yielding = demand_->full_copy_count > 1 && pacer_.load_.is_batch_work_refused();
+    const bool is_yielding = demand_->full_copy_count > 1 && pacer_.load_.are_counters_refused();
     const bool skips_cpu_pause = (demand_->crosses_link || is_replay(*demand_)) && !is_yielding;
     const Time now = pacer_.runtime_.now();
     const int pause_factor = is_yielding && demand_->crosses_link ? kOverloadPauseFactor : kMaxPauseFactor;
@@ -101,7 +101,7 @@ class DelayPacer::Permit final : public ResyncPermit {
         static_cast<double>(bytes) * (demand_->full_copy_count <= 1 ? kLastCopyCostFactor : 1);
     if (is_disk_charged_) disk_.budget.charge(cost);
     if (is_cpu_charged_) pacer_.cpu_budget_.charge(cost);
-    disk_.budget.add_source_delay(pacer_.load_.get_node_delay(pacer_.map_.get_disk(demand_->source).node()));
+    disk_.budget.add_source_delay(pacer_.load_.get_cluster_delay());
     pacer_.cpu_budget_.add_source_delay(source_cpu_delay);
   }
 
@@ -164,8 +164,8 @@ void DelayPacer::grant_permits() {
     const ResyncDemand demand = entry->second.first;
     TargetDisk& disk = disks_[demand.target];
     if (is_paced_) {
-      const bool is_deferred = (has_last_copy_repair_ || load_.should_defer_resync(demand.target)) &&
-                               demand.full_copy_count > 1 && !is_state_fetch(demand) && !is_replay(demand);
+      const bool is_deferred = has_last_copy_repair_ && demand.full_copy_count > 1 &&
+                               !is_state_fetch(demand) && !is_replay(demand);
       if (is_deferred && now < disk.deferred_fetch_time) continue;
       if (!has_free_slot(disk.active, demand)) continue;
       if (const Duration wait = std::max(disk.budget.get_wait(now), cpu_budget_.get_wait(now)); wait > 0ns) {
@@ -222,14 +222,15 @@ wire::RepairReport DelayPacer::make_report() const {
 
 void DelayPacer::adjust() {
   link_sender_.tick();
+  const int idle_factor = load_.get_pressure(WorkClass::kBatch) == 0 ? 10 : 1;
   for (auto& [id, disk] : disks_) {
     const double node_rate = disk.budget.get_rate() * static_cast<double>(disks_.size());
     const auto target = std::chrono::ceil<Duration>(
         kDiskDelayTarget *
-        std::clamp(kLightNodeRate / node_rate, 1.0, load_.is_batch_work_refused() ? 1 : kMaxTargetFactor));
-    disk.budget.adjust(load_.get_node_delay(node_), std::max(target, load_.relax_target(kDiskDelayTarget)));
+        std::clamp(kLightNodeRate / node_rate, 1.0, load_.are_counters_refused() ? 1 : kMaxTargetFactor));
+    disk.budget.adjust(load_.get_local_delays().disk, std::max(target, idle_factor * kDiskDelayTarget));
   }
-  cpu_budget_.adjust(load_.get_local_delays().cpu, load_.relax_target(kCpuDelayTarget));
+  cpu_budget_.adjust(load_.get_local_delays().cpu, idle_factor * kCpuDelayTarget);
   grant_soon(0ns);
 }
 

@@ -5,11 +5,8 @@
 namespace twinstore {
 
 enum class AdmissionLaw : uint8_t {
-  // Batch and report work each get a rate that follows the queueing delay.
-  kRate,
-  // Refuses them only while the delay is above their target. It needs no ramp-up, but admits in bursts, so
-  // it is off; it exists for comparison (journal/admission-control.md).
-  kThreshold,
+  // See docs/admission.md.
+  kWindow,
   // Admits everything. Only for showing the collapse that admission control prevents.
   kOff,
 };
@@ -26,7 +23,7 @@ enum class ResyncPacing : uint8_t {
 
 // How a node sheds load and paces repair.
 struct ControlOptions {
-  AdmissionLaw admission = AdmissionLaw::kRate;
+  AdmissionLaw admission = AdmissionLaw::kWindow;
   ResyncPacing resync_pacing = ResyncPacing::kDelay;
   // With ResyncPacing::kFixedRate.
   uint64_t resync_bytes_per_second = 0;

@@ -15,6 +15,9 @@ class MemoryBudget {
   // A reservation up to this size always succeeds. Admission control bounds the number of such requests.
   static constexpr size_t kSmallBytes = size_t{64} << 10;
 
+  // A larger reservation may fill only half of the budget, which leaves the rest to photos.
+  static constexpr size_t kLargeBytes = size_t{8} << 20;
+
   // One request's part of the budget, returned on destruction. It may outlive the budget.
   class Reservation {
    public:
@@ -23,6 +26,7 @@ class MemoryBudget {
     Reservation& operator=(Reservation other) noexcept {
       std::swap(used_bytes_, other.used_bytes_);
       std::swap(limit_bytes_, other.limit_bytes_);
+      std::swap(is_background_, other.is_background_);
       std::swap(bytes_, other.bytes_);
       return *this;
     }
@@ -30,7 +34,8 @@ class MemoryBudget {
 
     // Fails with kResourceExhausted, and keeps its size, if growing to `bytes` would exceed the limit.
     Result<> try_resize(size_t bytes) {
-      if (bytes > std::max(bytes_, kSmallBytes) && *used_bytes_ - bytes_ + bytes > limit_bytes_)
+      const size_t limit = bytes > kLargeBytes || is_background_ ? limit_bytes_ / 2 : limit_bytes_;
+      if (bytes > std::max(bytes_, kSmallBytes) && *used_bytes_ - bytes_ + bytes > limit)
         return tl::unexpected(make_refusal());
       resize(bytes);
       return {};
@@ -46,6 +51,7 @@ class MemoryBudget {
 
     std::shared_ptr<size_t> used_bytes_;
     size_t limit_bytes_ = 0;
+    bool is_background_ = false;
     size_t bytes_ = 0;
   };
 
@@ -61,10 +67,10 @@ class MemoryBudget {
   [[nodiscard]] Reservation make_reservation(WorkClass work_class) const {
     Reservation reservation;
     reservation.used_bytes_ = used_bytes_;
-    reservation.limit_bytes_ = work_class == WorkClass::kCounter ? limit_bytes_ : limit_bytes_ / 2;
+    reservation.limit_bytes_ = limit_bytes_;
+    reservation.is_background_ = work_class != WorkClass::kCounter;
     return reservation;
   }
-  [[nodiscard]] size_t get_used_bytes() const { return *used_bytes_; }
 
  private:
   const size_t limit_bytes_;

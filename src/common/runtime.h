@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <functional>
@@ -19,11 +20,19 @@ using Task = std::function<void()>;
 
 // Recent load of an event loop, averaged over about 100 ms.
 struct LoopLoad {
-  // How long a ready event waits before its handler runs.
+  // How long a counter's ready event waits before its handler runs.
   Duration queueing_delay{};
   // CPU time of the loop's thread divided by elapsed time, from 0 to 1.
   double busy_fraction = 0;
 };
+
+// Queues serve the earliest deadline first, which is a task's arrival plus this. A higher class therefore
+// overtakes a lower one, but cannot starve it, and work never overtakes earlier work of its own or a higher
+// class.
+inline Duration get_scheduling_delay(WorkClass work_class) {
+  constexpr std::array<Duration, kWorkClassCount> kDelays = {0ms, 25ms, 100ms, 200ms, 500ms};
+  return kDelays[static_cast<size_t>(work_class)];
+}
 
 // The clock, timers and randomness of one single-threaded event loop. Protocol logic uses no other
 // source of time or randomness, and never iterates over a hash table, so that a simulation replays.
@@ -40,6 +49,9 @@ class Runtime {
   // Runs `task` on the loop after the events that are ready now, which lets callers batch their work.
   // This is the only method that other threads may call.
   virtual void post(Task task) = 0;
+  // Runs `task` when no counter's work is ready, or within the minimum share of the other classes. It should
+  // take well under a millisecond, and hold nothing that a counter may wait for. One class keeps its order.
+  virtual void post_background(WorkClass /*work_class*/, Task task) { post(std::move(task)); }
   virtual void schedule(Duration delay, Task task) = 0;
   // Runs and destroys `work`, which shares no state with the loop, on another thread. Then posts `done`.
   virtual void run_in_worker(WorkClass /*work_class*/, Task work, Task done) {

@@ -260,8 +260,10 @@ class TopologyParser {
 
   void read_control(TomlReader table) {
     ControlOptions& control = topology_.control;
-    control.admission =
-        static_cast<AdmissionLaw>(table.get_choice("admission", {"rate", "threshold", "off"}, 0));
+    // Stored topologies may name "rate" or "threshold", which now select the default.
+    const bool is_admission_off =
+        table.get_choice("admission", {"off", "window", "rate", "threshold"}, 1) == 0;
+    control.admission = is_admission_off ? AdmissionLaw::kOff : AdmissionLaw::kWindow;
     control.resync_pacing =
         static_cast<ResyncPacing>(table.get_choice("resync_pacing", {"delay", "fixed-rate", "off"}, 0));
     if (control.resync_pacing == ResyncPacing::kFixedRate) {

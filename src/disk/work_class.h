@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <chrono>
 #include <utility>
 
@@ -11,11 +10,8 @@ namespace twinstore {
 
 using SteadyClock = std::chrono::steady_clock;
 
-// Disk queues serve the earliest deadline first. A higher class therefore overtakes a lower one, but
-// cannot starve it, and work never overtakes earlier work of its own or a higher class.
 inline SteadyClock::time_point get_scheduling_deadline(WorkClass work_class) {
-  constexpr std::array<Duration, kWorkClassCount> kDelays = {0ms, 25ms, 100ms, 200ms, 500ms};
-  return SteadyClock::now() + kDelays[static_cast<size_t>(work_class)];
+  return SteadyClock::now() + get_scheduling_delay(work_class);
 }
 
 // The class of this thread's I/O. WorkQueue sets it, which carries the class through RocksDB.

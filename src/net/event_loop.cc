@@ -8,6 +8,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <deque>
 #include <list>
 #include <mutex>
 #include <optional>
@@ -24,6 +25,12 @@ namespace asio = boost::asio;
 
 constexpr Duration kLoadSampleInterval = 10ms;
 constexpr Duration kLoadWindow = 100ms;
+// After this long a turn pauses for timers and heartbeats.
+constexpr Duration kMaxForegroundSlice = 2ms;
+// A counter transaction waits in about ten event loops, and so for up to ten of these.
+constexpr Duration kBackgroundSlice = 200us;
+// Background tasks get at least the time of the other tasks divided by this.
+constexpr int kForegroundWeight = 8;
 
 Duration read_clock(clockid_t clock) {
   timespec value{};
@@ -41,6 +48,11 @@ struct Timer {
   }
 };
 
+struct BackgroundTask {
+  Time deadline;
+  Task task;
+};
+
 std::mt19937_64 make_generator() {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
@@ -52,29 +64,76 @@ std::mt19937_64 make_generator() {
 struct EventLoop::State {
   // Asio queues the turn behind the handlers of the events that are ready now.
   void request_turn() {
-    if (!std::exchange(is_turn_requested, true)) asio::post(io, [this] { finish_turn(); });
+    if (!std::exchange(is_turn_requested, true)) asio::post(io, [this] { run_turn(); });
   }
 
-  void finish_turn() {
-    run_tasks(tasks);
-    run_tasks(end_of_turn_tasks);
+  void run_turn() {
+    const bool is_idle = phase == 0 && std::ranges::all_of(queues, &std::vector<Task>::empty);
+    if (!is_idle && !run_foreground_slice()) return asio::post(io, [this] { run_turn(); });
+    const bool has_background = find_background_queue() != nullptr;
+    if (has_background && (is_idle || background_credit > 0ns)) run_background_slice();
+    if (!has_background) background_credit = {};
     is_turn_requested = false;
-    if (!tasks.empty() || !end_of_turn_tasks.empty()) request_turn();
+    if (!std::ranges::all_of(queues, &std::vector<Task>::empty)) return request_turn();
+    // Asio runs this before the handlers of the events that it finds next, and the turn after them.
+    if (has_background) asio::post(io, [this] { request_turn(); });
   }
 
-  // Tasks that are added to `queue` meanwhile stay in it.
-  void run_tasks(std::vector<Task>& queue) {
-    running_tasks.swap(queue);
-    for (Task& task : running_tasks) std::exchange(task, nullptr)();
-    running_tasks.clear();
-  }
-
-  void run_foreign_tasks() {
-    {
-      const std::lock_guard lock(foreign_mutex);
-      received_tasks.swap(foreign_tasks);
+  // Returns whether the turn's last phase has ended. Tasks that are added to a queue during its phase stay in
+  // it.
+  bool run_foreground_slice() {
+    const Time start = read_clock(CLOCK_BOOTTIME);
+    Duration elapsed{};
+    while (elapsed < kMaxForegroundSlice) {
+      if (running_index < running_tasks.size()) {
+        std::exchange(running_tasks[running_index++], nullptr)();
+        elapsed = read_clock(CLOCK_BOOTTIME) - start;
+        continue;
+      }
+      running_tasks.clear();
+      running_index = 0;
+      phase = (phase + 1) % (queues.size() + 1);
+      if (phase == 0) break;
+      running_tasks.swap(queues[phase - 1]);
     }
-    run_tasks(received_tasks);
+    background_credit += elapsed / kForegroundWeight;
+    return phase == 0;
+  }
+
+  // Returns the queue with the earliest deadline, or null if all are empty.
+  std::deque<BackgroundTask>* find_background_queue() {
+    std::deque<BackgroundTask>* first = nullptr;
+    for (auto& queue : background_queues) {
+      if (!queue.empty() && (first == nullptr || queue.front().deadline < first->front().deadline))
+        first = &queue;
+    }
+    return first;
+  }
+
+  void run_background_slice() {
+    const Time start = read_clock(CLOCK_BOOTTIME);
+    const Duration limit = std::clamp(background_credit, kBackgroundSlice, kMaxForegroundSlice);
+    Duration elapsed{};
+    for (auto* queue = find_background_queue(); queue != nullptr && elapsed < limit;
+         queue = find_background_queue()) {
+      Task task = std::move(queue->front().task);
+      queue->pop_front();
+      std::exchange(task, nullptr)();
+      elapsed = read_clock(CLOCK_BOOTTIME) - start;
+    }
+    // Idle time is free.
+    if (background_credit > 0ns) background_credit -= elapsed;
+  }
+
+  void add_task(size_t queue_index, Task task) {
+    queues[queue_index].push_back(std::move(task));
+    request_turn();
+  }
+
+  void receive_foreign_tasks() {
+    const std::lock_guard lock(foreign_mutex);
+    for (Task& task : foreign_tasks) add_task(kInputQueue, std::move(task));
+    foreign_tasks.clear();
   }
 
   void add_timer(Duration delay, Task task) {
@@ -107,11 +166,11 @@ struct EventLoop::State {
     arm_timer();
   }
 
-  // A timer waits in the same queue as other events, so its lateness is their queueing delay.
+  // The lateness of a timer's input task is the queueing delay of other events.
   void sample_load() {
     const Time start = read_clock(CLOCK_BOOTTIME);
     const Duration start_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
-    add_timer(kLoadSampleInterval, [=, this] {
+    const auto finish_sample = [=, this] {
       const Duration elapsed = read_clock(CLOCK_BOOTTIME) - start;
       const double busy =
           std::clamp((read_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time) * 1.0 / elapsed, 0.0, 1.0);
@@ -121,7 +180,8 @@ struct EventLoop::State {
       const Duration delay = std::min<Duration>(elapsed - kLoadSampleInterval, 2 * kLoadWindow);
       load.queueing_delay += std::chrono::duration_cast<Duration>(weight * (delay - load.queueing_delay));
       sample_load();
-    });
+    };
+    add_timer(kLoadSampleInterval, [=, this] { add_task(kInputQueue, finish_sample); });
   }
 
   void wait_for_signal(asio::signal_set& signals, Task handler) {
@@ -137,14 +197,21 @@ struct EventLoop::State {
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{io.get_executor()};
   std::atomic<bool> is_stop_requested = false;
 
-  std::vector<Task> tasks;
-  std::vector<Task> end_of_turn_tasks;
+  static constexpr size_t kInputQueue = 0;
+  static constexpr size_t kPostedQueue = 1;
+  static constexpr size_t kEndOfTurnQueue = 2;
+  std::array<std::vector<Task>, 3> queues;
+  // 0 between turns; otherwise one more than the index of the queue that `running_tasks` came from.
+  size_t phase = 0;
   std::vector<Task> running_tasks;
+  size_t running_index = 0;
+  // By WorkClass.
+  std::array<std::deque<BackgroundTask>, kWorkClassCount> background_queues;
+  Duration background_credit{};
   bool is_turn_requested = false;
 
   std::mutex foreign_mutex;
   std::vector<Task> foreign_tasks;
-  std::vector<Task> received_tasks;
 
   asio::steady_timer timer{io};
   std::vector<Timer> timers;
@@ -170,10 +237,11 @@ EventLoop::~EventLoop() {
   State& state = *state_;
   state.counter_worker.reset();
   state.background_worker.reset();
-  while (!state.tasks.empty() || !state.end_of_turn_tasks.empty() || !state.foreign_tasks.empty() ||
-         !state.timers.empty()) {
-    std::exchange(state.tasks, {});
-    std::exchange(state.end_of_turn_tasks, {});
+  while (!std::ranges::all_of(state.queues, &std::vector<Task>::empty) || !state.running_tasks.empty() ||
+         state.find_background_queue() != nullptr || !state.foreign_tasks.empty() || !state.timers.empty()) {
+    std::exchange(state.queues, {});
+    std::exchange(state.running_tasks, {});
+    std::exchange(state.background_queues, {});
     std::exchange(state.foreign_tasks, {});
     std::exchange(state.timers, {});
   }
@@ -216,18 +284,21 @@ uint64_t EventLoop::generate_random() { return state_->generator(); }
 void EventLoop::post(Task task) {
   State& state = *state_;
   if (state.io.get_executor().running_in_this_thread()) {
-    state.tasks.push_back(std::move(task));
-    state.request_turn();
-    return;
+    return state.add_task(State::kPostedQueue, std::move(task));
   }
   // The lock is held until the wake-up is sent, so the loop cannot run `task` and be destroyed before.
   const std::lock_guard lock(state.foreign_mutex);
   state.foreign_tasks.push_back(std::move(task));
-  if (state.foreign_tasks.size() == 1) asio::post(state.io, [&state] { state.run_foreign_tasks(); });
+  if (state.foreign_tasks.size() == 1) asio::post(state.io, [&state] { state.receive_foreign_tasks(); });
 }
 
-void EventLoop::post_at_end_of_turn(Task task) {
-  state_->end_of_turn_tasks.push_back(std::move(task));
+void EventLoop::post_input(Task task) { state_->add_task(State::kInputQueue, std::move(task)); }
+
+void EventLoop::post_at_end_of_turn(Task task) { state_->add_task(State::kEndOfTurnQueue, std::move(task)); }
+
+void EventLoop::post_background(WorkClass work_class, Task task) {
+  state_->background_queues[static_cast<size_t>(work_class)].push_back(
+      {now() + get_scheduling_delay(work_class), std::move(task)});
   state_->request_turn();
 }
 

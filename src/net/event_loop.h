@@ -10,9 +10,10 @@ class io_context;  // NOLINT(readability-identifier-naming)
 
 namespace twinstore {
 
-// The production Runtime. One turn handles the ready I/O events, then the posted tasks, then the
-// end-of-turn tasks. Objects that use the loop are created and destroyed on its thread, or while it is
-// not running, and are destroyed before it.
+// The production Runtime. One turn runs the input tasks, then the posted tasks, then the end-of-turn tasks,
+// and then perhaps a slice of background tasks. Timers and Asio's handlers, which carry the heartbeats, rank
+// above them all: a long turn pauses for them. Objects that use the loop are created and destroyed on its
+// thread, or while it is not running, and are destroyed before it.
 class EventLoop final : public Runtime {
  public:
   EventLoop();
@@ -28,6 +29,8 @@ class EventLoop final : public Runtime {
 
   // Runs `handler` on the loop whenever the process receives `signal_number`.
   void handle_signal(int signal_number, Task handler);
+  // For the handling of a ready event: runs `task` at the start of a turn.
+  void post_input(Task task);
   // Runs `task` after this turn's posted tasks, so that one write carries all that they produced.
   void post_at_end_of_turn(Task task);
   boost::asio::io_context& get_io_context();
@@ -38,6 +41,7 @@ class EventLoop final : public Runtime {
   uint64_t generate_random() override;
   // Safe from any thread for as long as this object exists, also after run() has returned.
   void post(Task task) override;
+  void post_background(WorkClass work_class, Task task) override;
   void schedule(Duration delay, Task task) override;
   void run_in_worker(WorkClass work_class, Task work, Task done) override;
   [[nodiscard]] LoopLoad get_load() const override;

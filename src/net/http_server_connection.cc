@@ -14,8 +14,14 @@ namespace http = boost::beast::http;
 // Skipping this much input costs less than the handshake of a new connection.
 constexpr size_t kMaxSkippedBodyBytes = size_t{256} << 10;
 constexpr size_t kProgressBytes = size_t{64} << 10;
-// Large bodies may use three quarters of the buffer space, so that they cannot lock out small requests.
+// Bodies above the first size may use three quarters of the buffer space, so that they cannot lock out
+// smaller ones. Those above the second may use half, and are transferred in the background.
 constexpr size_t kSmallBodyBytes = size_t{64} << 10;
+constexpr size_t kLargeBodyBytes = size_t{1} << 20;
+
+TlsStream::Priority get_transfer_priority(size_t body_size) {
+  return body_size > kLargeBodyBytes ? TlsStream::Priority::kBackground : TlsStream::Priority::kCounter;
+}
 
 HttpResponse make_invalid_response(int status, std::string message) {
   HttpResponse response = make_error_response({ErrorCode::kInvalidArgument, std::move(message)});
@@ -66,24 +72,25 @@ bool HttpServerConnection::has_timed_out(Time now) {
   const uint64_t progress =
       stream_->get_received_bytes() + stream_->get_sent_bytes() - transferred_bytes_at_deadline_;
   const bool is_transferring = phase_ == Phase::kBody || stream_->get_unsent_bytes() > 0;
+  if (is_transferring && progress >= kProgressBytes) enter_phase(phase_, server_.options.progress_timeout);
   // A handshake that waits for this process is not the client's fault.
-  if ((is_transferring && progress >= kProgressBytes) || stream_->is_handshake_queued()) {
-    enter_phase(phase_, server_.options.progress_timeout);
-  }
+  if (stream_->is_input_queued() && !stream_->is_established())
+    deadline_ = now + server_.options.progress_timeout;
   return now > deadline_;
 }
 
 bool HttpServerConnection::is_idle(Time now) const {
-  const bool is_in_handshake =
-      !stream_->is_established() && (stream_->is_handshake_queued() || stream_->get_received_bytes() > 0);
+  const bool is_in_handshake = !stream_->is_established() && stream_->get_received_bytes() > 0;
   return (phase_ == Phase::kHead || phase_ == Phase::kClosing) && stream_->get_unsent_bytes() == 0 &&
-         !is_in_handshake && now - phase_start_time_ >= server_.options.min_idle_time;
+         !is_in_handshake && !stream_->is_input_queued() &&
+         now - phase_start_time_ >= server_.options.min_idle_time;
 }
 
 bool HttpServerConnection::has_buffer_space(size_t byte_count) const {
   const size_t limit = server_.options.max_buffered_bytes;
-  return byte_count == 0 || server_.buffered_bytes - buffered_bytes_ + byte_count <=
-                                (byte_count <= kSmallBodyBytes ? limit : limit - limit / 4);
+  const size_t quarter_count = byte_count <= kSmallBodyBytes ? 4 : byte_count <= kLargeBodyBytes ? 3 : 2;
+  return byte_count == 0 ||
+         server_.buffered_bytes - buffered_bytes_ + byte_count <= limit / 4 * quarter_count;
 }
 
 // Other methods need no body, and some of them no token.
@@ -147,6 +154,7 @@ void HttpServerConnection::handle_head() {
 
   body_handler_ = std::move(*decision);
   set_buffered_bytes(body_size);
+  stream_->set_priority(get_transfer_priority(body_size));
   parser_->message.body.reserve(body_size);
   enter_phase(Phase::kBody, options.progress_timeout);
   if (!parser_->is_done() && expects_continue(*parser_)) stream_->write("HTTP/1.1 100 Continue\r\n\r\n");
@@ -199,6 +207,7 @@ void HttpServerConnection::write_response(HttpResponse response, bool is_keep_al
   if (!is_keep_alive) head += "connection: close\r\n";
   if (is_keep_alive && parser_->version < 11) head += "connection: keep-alive\r\n";
   append_http_fields(response.headers, response.body.size(), head);
+  stream_->set_priority(get_transfer_priority(response.body.size()));
   stream_->write(std::move(head));
   if (has_body) stream_->write(std::move(response.body));
 
@@ -216,6 +225,7 @@ void HttpServerConnection::handle_drain() {
   if (phase_ < Phase::kResponding) return;
   set_buffered_bytes(0);
   response_memory_.reset();
+  stream_->set_priority(TlsStream::Priority::kCounter);
   if (phase_ == Phase::kClosing) return;
   enter_phase(Phase::kHead, server_.options.idle_timeout);
   if (!unparsed_.empty()) parse_input(std::exchange(unparsed_, {}));

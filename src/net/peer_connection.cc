@@ -121,12 +121,14 @@ Result<> PeerConnection::handle_hello_frame(std::string_view payload) {
     lane_ = static_cast<Lane>(hello.lane());
     send_hello();
   }
+  if (lane_ == Lane::kControl) stream_->set_priority(TlsStream::Priority::kControl);
+  if (lane_ == Lane::kBulk) stream_->set_priority(TlsStream::Priority::kBackground);
   owner_.handle_hello(*this);
   return {};
 }
 
 void PeerConnection::handle_tick() {
-  if (is_closed_ || stream_->is_handshake_queued()) return;
+  if (is_closed_ || stream_->is_input_queued()) return;
   if (is_ready_ && unanswered_tick_count_ && ++*unanswered_tick_count_ >= kAcknowledgementTickCount) {
     unanswered_tick_count_.reset();
     if (stream_->get_unsent_bytes() == 0) encode_frame_header(0, stream_->append_output(kFrameHeaderBytes));

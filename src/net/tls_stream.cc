@@ -6,6 +6,7 @@
 
 #include <array>
 #include <boost/asio/connect.hpp>
+#include <boost/asio/post.hpp>
 
 #include "common/check.h"
 #include "common/files.h"
@@ -189,14 +190,25 @@ void TlsStream::wait_readable() {
     if (!self->observer_) return;
     if (error) return self->fail_stream(error.message());
     if (!self->is_established_) return self->queue_handshake();
-    self->read_budget_ = kTurnBytes;
-    self->read_input();
+    self->queue_input();
   });
+}
+
+void TlsStream::queue_input() {
+  is_input_queued_ = true;
+  auto task = [self = shared_from_this()] {
+    self->is_input_queued_ = false;
+    self->read_budget_ = kTurnBytes;
+    if (self->observer_) self->read_input();
+  };
+  if (priority_ == Priority::kControl) return task();
+  if (priority_ == Priority::kCounter) return loop_.post_input(std::move(task));
+  loop_.post_background(WorkClass::kBatch, std::move(task));
 }
 
 void TlsStream::queue_handshake() {
   is_reading_ = true;
-  is_handshake_queued_ = true;
+  is_input_queued_ = true;
   handshake_queue_.push_task([weak_self = weak_from_this()] {
     const auto self = weak_self.lock();
     if (self && self->observer_) self->continue_handshake();
@@ -204,7 +216,7 @@ void TlsStream::queue_handshake() {
 }
 
 void TlsStream::continue_handshake() {
-  is_handshake_queued_ = false;
+  is_input_queued_ = false;
   read_budget_ = kTurnBytes;
   clear_openssl_errors();
   const int status = SSL_do_handshake(ssl_.get());
@@ -287,7 +299,14 @@ void TlsStream::finish_output() {
 
 void TlsStream::request_flush() {
   if (!observer_ || std::exchange(is_flush_pending_, true)) return;
-  loop_.post_at_end_of_turn([self = shared_from_this()] { self->flush_output(); });
+  queue_flush();
+}
+
+void TlsStream::queue_flush() {
+  auto task = [self = shared_from_this()] { self->flush_output(); };
+  if (priority_ == Priority::kControl) return boost::asio::post(loop_.get_io_context(), std::move(task));
+  if (priority_ == Priority::kCounter) return loop_.post_at_end_of_turn(std::move(task));
+  loop_.post_background(WorkClass::kBatch, std::move(task));
 }
 
 void TlsStream::flush_output() {
@@ -296,7 +315,7 @@ void TlsStream::flush_output() {
   if (is_flush_pending_) {
     socket_.async_wait(TcpSocket::wait_write, [self = shared_from_this()](const error_code& error) {
       if (error) return self->fail_stream(error.message());
-      self->flush_output();
+      self->queue_flush();
     });
   } else if (is_established_) {
     observer_->handle_drain();

@@ -37,6 +37,14 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
     virtual void handle_close(const std::string& reason) = 0;
   };
 
+  // The rank of the stream's reads and writes in the event loop.
+  enum class Priority : uint8_t {
+    // For heartbeats and leases. It ranks with timers, above counters.
+    kControl,
+    kCounter,
+    kBackground,
+  };
+
   struct DialOptions {
     Address address;
     // Requires the server's certificate to name `address.host`.
@@ -59,6 +67,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   // Probes the other end every second while the connection is idle, and closes it after a reset or three
   // unanswered probes. Requires a completed handshake.
   void enable_keepalive();
+  void set_priority(Priority priority) { priority_ = priority; }
   // Stops or resumes handle_data().
   void set_reading_paused(bool is_paused);
   // Sends close_notify after the queued output. Reading continues.
@@ -73,8 +82,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   [[nodiscard]] uint64_t get_received_bytes() const { return received_bytes_; }
   [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
   [[nodiscard]] bool is_established() const { return is_established_; }
-  // Whether the next handshake step waits for this process, not for the other end.
-  [[nodiscard]] bool is_handshake_queued() const { return is_handshake_queued_; }
+  // Whether the next read or handshake step waits for this process, not for the other end.
+  [[nodiscard]] bool is_input_queued() const { return is_input_queued_; }
   // Whether a read has found the socket closed or reset.
   [[nodiscard]] bool has_input_ended() const { return read_error_.has_value(); }
   [[nodiscard]] std::optional<PeerId> get_peer_id() const;
@@ -95,8 +104,10 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void wait_readable();
   void queue_handshake();
   void continue_handshake();
+  void queue_input();
   void read_input();
   void request_flush();
+  void queue_flush();
   void flush_output();
   bool encrypt_output();
   bool send_ciphertext();
@@ -126,7 +137,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   // The errno of a failed recv(), or 0 at end of stream.
   std::optional<int> read_error_;
   bool is_established_ = false;
-  bool is_handshake_queued_ = false;
+  Priority priority_ = Priority::kCounter;
+  bool is_input_queued_ = false;
   bool is_reading_paused_ = false;
   // A readiness wait or a read is pending or running.
   bool is_reading_ = false;

@@ -22,7 +22,7 @@ constexpr Duration kMaxTimeout = 60s;
 constexpr size_t kMaxReadOnlyAdminBytes = size_t{64} << 10;
 
 // The part of `timeout` that is left for the reply to reach the client. Batch work and reports get more,
-// because without counters they may keep the event loop 100 ms behind.
+// because the event loop serves them last.
 Duration get_reply_margin(WorkClass priority, Duration timeout) {
   return priority == WorkClass::kCounter ? std::min<Duration>(timeout / 20, 50ms)
                                          : std::min<Duration>(timeout / 4, 250ms);
@@ -162,11 +162,7 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
   return [this, handler = route->second.handler, call = std::move(*call)](std::string body,
                                                                           HttpResponder respond) {
     call->respond = std::move(respond);
-    if (!call->ticket || !call->ticket->is_paced()) return start_call(handler, call, std::move(body));
-    call->ticket->wait_for_start(
-        [this, handler, call, body = std::move(body)](const Result<>& started) mutable {
-          started ? start_call(handler, call, std::move(body)) : call->send_error(started.error());
-        });
+    start_call(handler, call, std::move(body));
   };
 }
 
@@ -202,8 +198,9 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_
 }
 
 HandlerLoad ApiService::get_load() const {
-  if (admission_.is_refusing_counters()) return HandlerLoad::kOverloaded;
-  return admission_.is_congested() ? HandlerLoad::kCongested : HandlerLoad::kNormal;
+  const CounterLimit& limit = admission_.get_counter_limit();
+  if (limit.is_refusing()) return HandlerLoad::kOverloaded;
+  return limit.is_congested() ? HandlerLoad::kCongested : HandlerLoad::kNormal;
 }
 
 // Answers the paths that need no token.
@@ -253,14 +250,12 @@ Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, 
   if (backend_.is_suspended()) return make_error(ErrorCode::kUnavailable, "this node is suspended");
   AdmissionRequest request{.priority = call->context.priority,
                            .office = call->credential->office(),
-                           .is_commit = route.handler == &ApiService::handle_commit,
+                           .is_commit = route.handler == &ApiService::handle_commit ||
+                                        route.handler == &ApiService::handle_put_outcomes,
                            .deadline = call->context.deadline};
   if (request.office.empty()) {
     request.office = find_header(head.headers, "twinstore-office").value_or(call->credential->name());
   }
-  // A chunked body has no length here, and is charged only by its operations.
-  const std::string_view length = find_header(head.headers, "content-length").value_or("");
-  std::from_chars(length.begin(), length.end(), request.body_bytes);
   return admission_.admit(request).map([&](auto ticket) {
     call->ticket = std::move(ticket);
     return std::move(call);
@@ -301,8 +296,9 @@ Result<> ApiService::handle_get(RpcCall& call, RpcCall::Message& message) {
   auto& request = static_cast<v1::GetRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
-  if (auto charged = call.charge_operations(request.keys_size()); !charged) return charged;
-  backend_.get(call.context, std::move(request), make_logged_completion<v1::GetResponse>(call));
+  call.start_work(request.keys_size(), lifetime_.bind([this, &call, &request] {
+    backend_.get(call.context, std::move(request), make_logged_completion<v1::GetResponse>(call));
+  }));
   return {};
 }
 
@@ -316,9 +312,10 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
   }
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
   call.has_effects = true;
-  if (auto charged = call.charge_operations(request.conditions_size() + request.mutations_size()); !charged)
-    return charged;
-  backend_.commit(call.context, std::move(request), make_outcome_completion(call));
+  call.start_work(request.conditions_size() + request.mutations_size(),
+                  lifetime_.bind([this, &call, &request] {
+                    backend_.commit(call.context, std::move(request), make_outcome_completion(call));
+                  }));
   return {};
 }
 
@@ -328,10 +325,10 @@ Result<> ApiService::handle_scan(RpcCall& call, RpcCall::Message& message) {
   if (!plan) return tl::unexpected(plan.error());
   if (auto allowed = check_range_scope(*call.credential, plan->range_start_key, plan->end_key); !allowed)
     return allowed;
-  // Each volume beyond the first costs about as much as another key.
-  if (plan->volumes.size() > 1 && !request.release_snapshot())
-    call.ticket->charge(plan->volumes.size() - 1, 0);
-  backend_.scan(call.context, std::move(request), make_logged_completion<v1::ScanResponse>(call));
+  call.start_work(
+      request.release_snapshot() ? 1 : plan->volumes.size(), lifetime_.bind([this, &call, &request] {
+        backend_.scan(call.context, std::move(request), make_logged_completion<v1::ScanResponse>(call));
+      }));
   return {};
 }
 
@@ -339,7 +336,9 @@ Result<> ApiService::handle_get_transaction(RpcCall& call, RpcCall::Message& mes
   auto& request = static_cast<v1::GetTransactionRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
-  backend_.get_transaction(call.context, std::move(request), make_outcome_completion(call));
+  call.start_work(1, lifetime_.bind([this, &call, &request] {
+    backend_.get_transaction(call.context, std::move(request), make_outcome_completion(call));
+  }));
   return {};
 }
 
@@ -347,8 +346,9 @@ Result<> ApiService::handle_put_outcomes(RpcCall& call, RpcCall::Message& messag
   auto& request = static_cast<v1::PutOutcomesRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
   call.has_effects = true;
-  if (auto charged = call.charge_operations(request.outcomes_size()); !charged) return charged;
-  backend_.put_outcomes(call.context, request, call.make_completion<v1::PutOutcomesResponse>());
+  call.start_work(request.outcomes_size(), lifetime_.bind([this, &call, &request] {
+    backend_.put_outcomes(call.context, request, call.make_completion<v1::PutOutcomesResponse>());
+  }));
   return {};
 }
 

@@ -21,7 +21,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
                     [this](const wire::MapUpdate& update) { handle_map_update(update); }),
       clock_(runtime),
       leases_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
-      load_(options_.id, runtime, map_follower_.get_map(), leases_),
+      load_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
       admission_(options_.control.admission, runtime, load_),
       pacer_(options_.id, options_.control, runtime, transport, map_follower_.get_map(), load_),
       announcer_(options_.id, runtime, transport, map_follower_.get_map()),
@@ -40,7 +40,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       api_service_(runtime, *this, admin_forwarder_, admission_, context_.memory, statistics_,
                    options_.append_read_log) {
   repeat(kTickInterval, &Node::tick);
-  repeat(options_.timing.heartbeat_interval, &Node::adjust_to_load);
+  repeat(kLoadSampleInterval, &Node::adjust_to_load);
   repeat(options_.timing.heartbeat_interval, &Node::send_heartbeats);
   repeat(options_.timing.heartbeat_interval, &Node::send_report);
 }
@@ -90,6 +90,13 @@ void Node::put_outcomes(RequestContext context, const v1::PutOutcomesRequest& re
 }
 
 void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
+  if (const uint32_t work_class = message.work_class(); work_class != 0 && work_class < kWorkClassCount) {
+    message.clear_work_class();
+    return runtime_.post_background(static_cast<WorkClass>(work_class),
+                                    lifetime_.bind([this, sender, message = std::move(message)]() mutable {
+                                      handle_message(sender, message);
+                                    }));
+  }
   if (message.required_revision() > get_map().get_revision()) {
     TWINSTORE_PROBE("node.defer_message");
     const Revision revision = message.required_revision();
@@ -184,15 +191,14 @@ void Node::schedule_deadline_tick(const RequestContext& request) {
 }
 
 void Node::adjust_to_load() {
-  load_.sample(disks_.get_healths());
-  admission_.adjust();
+  admission_.adjust(load_.sample(disks_.get_healths()));
   pacer_.adjust();
 }
 
 void Node::send_heartbeats() {
   wire::Heartbeat heartbeat;
   heartbeat.set_timestamp(clock_.generate_timestamp());
-  load_.fill_heartbeat(heartbeat);
+  *heartbeat.mutable_load() = load_.get_own_load();
   heartbeat.set_link_window_bytes(pacer_.get_link_sender().get_active_window());
   announcer_.set_window(options_.id, heartbeat.link_window_bytes());
   if (heartbeat.link_window_bytes() != 0)

@@ -25,10 +25,10 @@ std::shared_ptr<protobuf::Message> create_message(const protobuf::Descriptor* ty
 }  // namespace
 
 void RpcCall::decode_request(std::string body, std::function<void(Message&)> done) {
-  request_bytes_ = kRequestCopyCount * body.size();
-  if (const Result<> reserved = memory_.try_resize(request_bytes_); !reserved)
+  body_bytes_ = body.size();
+  if (const Result<> reserved = memory_.try_resize(kRequestCopyCount * body_bytes_); !reserved)
     return send_error(reserved.error());
-  const std::shared_ptr<Message> request = create_message(method.input_type());
+  const std::shared_ptr<Message> request = request_ = create_message(method.input_type());
   if (body.size() <= kMaxInlineBytes) {
     const Result<> decoded = decode_message(body, codec_, *request);
     return decoded ? done(*request) : send_error(decoded.error());
@@ -44,9 +44,23 @@ void RpcCall::decode_request(std::string body, std::function<void(Message&)> don
       });
 }
 
-Result<> RpcCall::charge_operations(size_t operation_count) {
-  if (has_effects) ticket->charge(operation_count, 0);
-  return memory_.try_resize(request_bytes_ + kBytesPerOperation * operation_count);
+void RpcCall::start_work(size_t operation_count, Task work) {
+  const size_t bytes = kRequestCopyCount * body_bytes_ + kBytesPerOperation * operation_count;
+  if (const Result<> reserved = memory_.try_resize(bytes); !reserved) return send_error(reserved.error());
+  ticket->charge(operation_count, body_bytes_);
+  ticket->wait_for_start(
+      [self = shared_from_this(), work = std::move(work)](const Result<>& started) mutable {
+        if (!started) return self->send_error(started.error());
+        if (self->context.priority == WorkClass::kCounter) return self->run_work(work);
+        self->runtime_.post_background(self->context.priority,
+                                       [self, work = std::move(work)] { self->run_work(work); });
+      });
+}
+
+void RpcCall::run_work(const Task& work) {
+  const std::shared_ptr<Message> request = std::move(request_);
+  if (runtime_.now() < context.deadline) return work();
+  send_error({ErrorCode::kUnavailable, "Connect-Timeout-Ms elapsed before the request could start"});
 }
 
 void RpcCall::send_error(const Error& error) {
@@ -87,6 +101,7 @@ void RpcCall::send_body(std::string body) {
 }
 
 void RpcCall::send_response(HttpResponse response) {
+  request_.reset();
   const auto finished_ticket = std::move(ticket);
   std::exchange(respond, nullptr)(std::move(response));
 }

@@ -28,8 +28,9 @@ class RpcCall : public std::enable_shared_from_this<RpcCall> {
 
   // Calls `done`, possibly inline, with a message of the method's input type, or answers with an error.
   void decode_request(std::string body, std::function<void(Message&)> done);
-  // Charges the records that the request names. Call it before the work starts.
-  Result<> charge_operations(size_t operation_count);
+  // Charges the records or volumes that the request names, and runs `work` once admission control lets it
+  // start. Otherwise it answers with a refusal. The request message lives until `work` returns.
+  void start_work(size_t operation_count, Task work);
 
   // Exactly one of these answers the call.
   void send_error(const Error& error);
@@ -40,9 +41,8 @@ class RpcCall : public std::enable_shared_from_this<RpcCall> {
   Completion<Response> make_completion() {
     return [self = shared_from_this()](Result<Response> result) {
       if (!result) return self->send_error(result.error());
-      if constexpr (requires { result->records(); }) {
-        if (self->ticket) self->ticket->charge(result->records_size(), 0);
-      }
+      // Only a scan's request does not show how many records it reads.
+      if constexpr (requires { result->next_page_token(); }) self->ticket->charge(result->records_size(), 0);
       self->send_message(std::make_shared<Response>(std::move(*result)));
     };
   }
@@ -58,13 +58,15 @@ class RpcCall : public std::enable_shared_from_this<RpcCall> {
   bool has_effects = false;
 
  private:
+  void run_work(const Task& work);
   void send_body(std::string body);
   void send_response(HttpResponse response);
 
   Runtime& runtime_;
   const Codec codec_;
   MemoryBudget::Reservation memory_;
-  size_t request_bytes_ = 0;
+  std::shared_ptr<Message> request_;
+  size_t body_bytes_ = 0;
 };
 
 }  // namespace twinstore

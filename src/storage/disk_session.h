@@ -68,15 +68,18 @@ class AsyncExecutor {
         done(std::move(**result));
       }
     };
-    queue.submit(work_class, [this, id, session = session_, result, work = std::move(work)]() mutable {
-      if (session->is_stopped()) return;
-      *result = work();
-      if (!*result) return session->fail(result->error().message);
-      result.reset();
-      session->get_channel().post([this, id, session] {
-        if (!session->is_stopped()) callbacks_.extract(id).mapped()();
-      });
-    });
+    queue.submit(
+        work_class, [this, id, work_class, session = session_, result, work = std::move(work)]() mutable {
+          if (session->is_stopped()) return;
+          *result = work();
+          if (!*result) return session->fail(result->error().message);
+          result.reset();
+          session->get_channel().post([this, id, work_class, session] {
+            if (session->is_stopped()) return;
+            if (work_class == WorkClass::kCounter) return callbacks_.extract(id).mapped()();
+            runtime_.post_background(work_class, guard_task(std::move(callbacks_.extract(id).mapped())));
+          });
+        });
   }
 
   // These run `task` on the loop, unless the session has stopped by then.

@@ -29,7 +29,7 @@ void OwnerScanServer::handle_request(NodeId sender, wire::OwnerScanRequest reque
 }
 
 void OwnerScanServer::schedule_slice() {
-  context_.runtime.post(lifetime_.bind([this] { run_slice(); }));
+  context_.runtime.post_background(WorkClass::kBatch, lifetime_.bind([this] { run_slice(); }));
 }
 
 void OwnerScanServer::run_slice() {

@@ -102,6 +102,7 @@ void ReadCoordinator::send_part(uint64_t id, const PendingRead& read, VolumeId v
   request.set_volume(volume);
   request.set_read_id(id);
   request.set_priority(static_cast<uint32_t>(read.request.priority));
+  message.set_work_class(request.priority());
   request.set_timeout_ms(std::max<int64_t>(0, (read.request.deadline - context_.runtime.now()) / 1ms));
   for (const int index : part.indexes) request.add_keys(read.response.records(index).key());
   part.call.send(context_, volume, std::move(message));

@@ -9,7 +9,8 @@ namespace {
 constexpr size_t kMaxPendingReadCount = 16384;
 // Per request, so that an oversized one is noticed before much of it is in memory.
 constexpr int kMaxActiveKeyCount = 4;
-// A large reply that would make the data lane's queue longer takes the bulk lane, or is refused.
+// A counter's large reply that would make the data lane's queue longer takes the bulk lane, as other classes'
+// do.
 constexpr size_t kMaxQueuedDataBytes = size_t{1} << 20;
 constexpr size_t kMaxQueuedBulkBytes = size_t{32} << 20;
 
@@ -88,9 +89,11 @@ bool ReadServer::try_reply(PendingRead& read) {
       owner_.get_settled_durability(reply.records().empty() ? 0 : reply.records(0).version()));
   Transport& transport = owner_.node.transport;
   const NodeId coordinator = read.id.first;
+  read.message.set_work_class(read.request.priority());
   Lane lane = Lane::kData;
   if (read.bytes > MemoryBudget::kSmallBytes &&
-      read.bytes + transport.get_queued_bytes(coordinator, lane) > kMaxQueuedDataBytes) {
+      (static_cast<WorkClass>(read.request.priority()) != WorkClass::kCounter ||
+       read.bytes + transport.get_queued_bytes(coordinator, lane) > kMaxQueuedDataBytes)) {
     lane = Lane::kBulk;
     read.is_refused = read.is_refused || transport.get_queued_bytes(coordinator, lane) > kMaxQueuedBulkBytes;
   }

@@ -4,288 +4,256 @@
 
 #include <deque>
 
+#include "admission/moving_average.h"
 #include "tests/cluster/cluster_fakes.h"
 
 namespace twinstore {
 namespace {
 
-using testing::ElementsAre;
+using TicketPointer = std::shared_ptr<AdmissionController::Ticket>;
 
-constexpr Duration kInterval = 50ms;
+constexpr size_t kOperationCount = 400;
+constexpr Duration kServiceTime = 20ms;
 
-enum class Outcome : uint8_t { kWaiting, kStarted, kRefused };
-using enum Outcome;
+// A node whose load reaches `peer` in heartbeats.
+struct TestNode {
+  TestNode(NodeId id, Timing timing, LoadedRuntime& runtime, const Transport& transport,
+           const ClusterMap& map)
+      : id(id), load(id, timing, runtime, transport, map), admission(AdmissionLaw::kWindow, runtime, load) {}
 
-// One node that finishes 1,000 counter requests a second, in order.
-class AdmissionTest : public testing::TestWithParam<AdmissionLaw> {
+  const NodeId id;
+  LoadMonitor load;
+  AdmissionController admission;
+  std::map<DiskId, DiskHealth> disks;
+};
+
+// Clients that each send the next request when the previous one has been answered.
+struct ClientGroup {
+  WorkClass priority = WorkClass::kBatch;
+  bool is_commit = false;
+  size_t operation_count = kOperationCount;
+  Duration service_time = kServiceTime;
+  int finished_count = 0;
+  int refused_count = 0;
+  int running_count = 0;
+  int max_running_count = 0;
+};
+
+// Counters arrive at the second node, so that the first learns of them only from heartbeats.
+class AdmissionTest : public testing::TestWithParam<Duration> {
  protected:
-  static constexpr size_t kCapacity = 50;
-
-  // Offers `request_count` counter requests per interval, and returns how many were refused.
-  size_t run_counters(Duration duration, size_t request_count, Duration delay, size_t capacity = kCapacity) {
-    size_t refused_count = 0;
-    runtime.load.queueing_delay = delay;
-    for (const Time end = runtime.now() + duration; runtime.now() < end;) {
-      for (size_t index = 0; index < capacity && !tickets.empty(); ++index) tickets.pop_front();
-      for (size_t index = 0; index < request_count; ++index) {
-        if (auto ticket = admission.admit({.office = "large"})) {
-          tickets.push_back(*ticket);
-        } else {
-          EXPECT_GT(ticket.error().retry_after_ms, 0);
-          ++refused_count;
-        }
-      }
-      runtime.run_for(kInterval);
-      load.sample(disks);
-      admission.adjust();
-    }
-    return refused_count;
-  }
-
-  // Returns the index of the request's outcome. A request that starts keeps its ticket in `started_tickets`.
-  size_t offer_request(const AdmissionRequest& request, size_t operation_count = 1000) {
-    const size_t index = outcomes.size();
-    const auto ticket = admission.admit(request);
-    outcomes.push_back(ticket ? Outcome::kWaiting : Outcome::kRefused);
-    if (!ticket) return index;
-    (*ticket)->wait_for_start([this, index, operation_count, ticket = *ticket](const Result<>& started) {
-      outcomes[index] = started ? Outcome::kStarted : Outcome::kRefused;
-      if (!started) return;
-      ticket->charge(operation_count, 0);
-      started_tickets.push_back(ticket);
-    });
-    return index;
-  }
-
-  // Offers a request of 1,000 operations per interval beside light counter load. Returns how many ran.
-  size_t run_deferrable(WorkClass priority, Duration duration, Duration delay) {
-    size_t started_count = 0;
-    for (const Time end = runtime.now() + duration; runtime.now() < end; run_counters(kInterval, 1, delay)) {
-      offer_request({.priority = priority});
-      started_count += std::exchange(started_tickets, {}).size();
-    }
-    return started_count;
-  }
-
-  // Volume 1 has an in-sync member on the map's last disk, and a member on disk 1, which is in the other
-  // site.
-  void set_volume(bool is_disk_in_sync) {
-    wire::MapUpdate update = map.get_revision() == 0 ? make_test_map({}) : map.make_complete_update();
+  AdmissionTest() {
+    wire::MapUpdate update = make_test_map({});
     update.mutable_disks(0)->set_state(wire::DISK_STATE_UP);
-    update.clear_volumes();
-    wire::VolumeInfo& volume = *update.add_volumes();
-    volume.set_id(1);
-    volume.set_degraded_since_seconds(is_disk_in_sync ? 0 : 1);
-    for (const DiskId disk : {DiskId{1}, update.disks().rbegin()->id()}) {
-      wire::Member& member = *volume.mutable_config()->add_members();
-      member.set_disk(disk);
-      member.set_is_in_sync(disk != 1 || is_disk_in_sync);
-    }
-    update.set_is_complete(map.get_revision() == 0);
-    map.stamp_update(update);
-    ASSERT_TRUE(map.apply(update));
+    ClusterMap().stamp_update(update);
+    EXPECT_TRUE(map.apply(update));
+    repeat_task(kLoadSampleInterval, [this] {
+      for (TestNode* node : {&first, &second}) node->admission.adjust(node->load.sample(node->disks));
+    });
+    repeat_task(timing.heartbeat_interval, [this] {
+      for (auto [sender, receiver] : {std::pair(&first, &second), {&second, &first}}) {
+        wire::Heartbeat heartbeat;
+        *heartbeat.mutable_load() = sender->load.get_own_load();
+        receiver->load.handle_heartbeat(sender->id, heartbeat);
+      }
+    });
+    repeat_task(1ms, [this] {
+      for (counter_credit += counters_per_second / 1000; counter_credit >= 1; --counter_credit)
+        send_counter();
+      for (service_credit += capacity_per_second / 1000; service_credit >= 1; --service_credit) {
+        if (!queued_counters.empty()) queued_counters.pop_front();
+      }
+    });
+  }
+
+  void repeat_task(Duration interval, const Task& task) {
+    runtime.schedule(interval, [=, this] {
+      task();
+      repeat_task(interval, task);
+    });
+  }
+
+  void send_counter() {
+    const Result<TicketPointer> ticket = second.admission.admit({.office = "large"});
+    if (!ticket) return static_cast<void>(++refused_counter_count);
+    (*ticket)->wait_for_start([](const Result<>& started) { EXPECT_TRUE(started); });
+    if (uses_queue) return queued_counters.push_back(*ticket);
+    const Duration latency = get_counter_latency();
+    update_average(mean_counter_ms, divide_durations(latency, 1ms), 1ms, 5s);
+    runtime.schedule(latency, [ticket] {});
+  }
+
+  void run_client(TestNode& node, ClientGroup& group) {
+    const auto retry = [this, &node, &group](const Error& error) {
+      EXPECT_EQ(error.code, ErrorCode::kResourceExhausted);
+      ++group.refused_count;
+      runtime.schedule(error.retry_after_ms * 1ms, [this, &node, &group] { run_client(node, group); });
+    };
+    const Result<TicketPointer> ticket = node.admission.admit(
+        {.priority = group.priority, .is_commit = group.is_commit, .deadline = runtime.now() + 10s});
+    if (!ticket) return retry(ticket.error());
+    (*ticket)->charge(group.operation_count, 0);
+    (*ticket)->wait_for_start([=, this, &node, &group](const Result<>& started) {
+      if (!started) return retry(started.error());
+      group.max_running_count = std::max(group.max_running_count, ++group.running_count);
+      runtime.schedule(group.service_time, [ticket, this, &node, &group] {
+        --group.running_count;
+        ++group.finished_count;
+        runtime.post([this, &node, &group] { run_client(node, group); });
+      });
+    });
+  }
+
+  void start_clients(ClientGroup& group, int client_count) {
+    for (int index = 0; index < client_count; ++index) run_client(first, group);
+  }
+
+  // Returns the mean number of the group's requests in progress.
+  double measure_concurrency(ClientGroup& group, Duration duration) {
+    group.finished_count = 0;
+    runtime.run_for(duration);
+    return group.finished_count * divide_durations(group.service_time, duration);
+  }
+
+  // The counters then take turns at one server, as the CPU makes them.
+  void set_queueing(double arrivals_per_second, double capacity, Duration delay) {
+    uses_queue = true;
+    counters_per_second = arrivals_per_second;
+    capacity_per_second = capacity;
+    runtime.load.queueing_delay = delay;
   }
 
   LoadedRuntime runtime;
   CallbackTransport transport;
   ClusterMap map;
-  std::map<DiskId, DiskHealth> disks;
-  LeaseTable leases{1, {}, runtime, transport, map};
-  LoadMonitor load{1, runtime, map, leases};
-  AdmissionController admission{GetParam(), runtime, load};
-  std::deque<std::shared_ptr<AdmissionController::Ticket>> tickets;
-  std::vector<std::shared_ptr<AdmissionController::Ticket>> started_tickets;
-  std::vector<Outcome> outcomes;
+  const Timing timing{.heartbeat_interval = GetParam(), .suspicion_timeout = 8 * GetParam()};
+  TestNode first{1, timing, runtime, transport, map};
+  TestNode second{2, timing, runtime, transport, map};
+  ClientGroup batch;
+  ClientGroup reports{.priority = WorkClass::kReport};
+
+  double counters_per_second = 0;
+  std::function<Duration()> get_counter_latency = [] { return 20ms; };
+  double mean_counter_ms = 0;
+  int refused_counter_count = 0;
+  double counter_credit = 0;
+  bool uses_queue = false;
+  double capacity_per_second = 0;
+  double service_credit = 0;
+  std::deque<TicketPointer> queued_counters;
 };
 
+TEST_P(AdmissionTest, JitterAndSchedulingDelayAreNotLoad) {
+  counters_per_second = 4000;
+  runtime.load.queueing_delay = 15ms;
+  get_counter_latency = [this] { return runtime.generate_random() % 20 == 0 ? 200ms : 15ms; };
+  start_clients(reports, 8);
+  runtime.run_for(20s);
+  EXPECT_GT(measure_concurrency(reports, 30s), 0.8 * 8);
+  EXPECT_EQ(refused_counter_count, 0);
+}
+
+TEST_P(AdmissionTest, LongerRouteBecomesTheBaseline) {
+  counters_per_second = 4000;
+  start_clients(batch, 8);
+  runtime.run_for(20s);
+  get_counter_latency = [] { return 400ms; };
+  runtime.run_for(20s);
+  EXPECT_GT(measure_concurrency(batch, 10s), 0.95 * 8);
+  EXPECT_EQ(refused_counter_count, 0);
+  EXPECT_FALSE(second.admission.get_counter_limit().is_congested());
+}
+
+TEST_P(AdmissionTest, BoundsTheDelayThatBackgroundWorkCausesAndShedsReportsFirst) {
+  counters_per_second = 4000;
+  get_counter_latency = [this] { return 20ms + 2ms * (batch.running_count + reports.running_count); };
+  runtime.run_for(10s);
+  start_clients(batch, 50);
+  start_clients(reports, 50);
+  runtime.run_for(120s);
+  EXPECT_LT(mean_counter_ms, 1.6 * 20);
+  EXPECT_GT(measure_concurrency(batch, 10s), 4);
+  EXPECT_LT(measure_concurrency(reports, 10s), 0.2);
+}
+
+TEST_P(AdmissionTest, LightCounterTrafficLeavesMoreRoom) {
+  counters_per_second = 100;
+  get_counter_latency = [this] { return 5ms + 2ms * batch.running_count; };
+  start_clients(batch, 16);
+  runtime.run_for(10s);
+  EXPECT_GT(measure_concurrency(batch, 10s), 0.95 * 16);
+}
+
+TEST_P(AdmissionTest, CompactionDebtOfAnyNodeLeavesWritesTheirMinimumShareAndSparesReads) {
+  second.disks[1] = {.sync_latency = 1ms, .compaction_debt = 1};
+  batch.is_commit = true;
+  start_clients(batch, 8);
+  start_clients(reports, 8);
+  runtime.run_for(10s);
+  EXPECT_NEAR(measure_concurrency(batch, 20s), 0.05, 0.01);
+  EXPECT_GT(measure_concurrency(reports, 1s), 0.95 * 8);
+  second.disks.clear();
+  runtime.run_for(3s);
+  EXPECT_GT(measure_concurrency(batch, 1s), 0.95 * 8);
+}
+
+TEST_P(AdmissionTest, SlowLargeWritesTakeTurnsAcrossNodes) {
+  ClientGroup uploads{.is_commit = true, .operation_count = 4096, .service_time = 1400ms};
+  for (TestNode* node : {&first, &second, &first, &second}) run_client(*node, uploads);
+  EXPECT_GT(measure_concurrency(uploads, 60s), 0.35);
+  EXPECT_EQ(uploads.max_running_count, 1);
+  uploads.service_time = 50ms;
+  runtime.run_for(20s);
+  EXPECT_GT(measure_concurrency(uploads, 10s), 0.95 * 4);
+}
+
+TEST_P(AdmissionTest, LargeCounterRequestsWaitAndSmallOnesDoNot) {
+  ClientGroup large{.priority = WorkClass::kCounter, .operation_count = 10000, .service_time = 400ms};
+  counters_per_second = 100;
+  for (int index = 0; index < 100; ++index) run_client(second, large);
+  EXPECT_GT(measure_concurrency(large, 20s), 0.9);
+  EXPECT_LE(large.max_running_count, 4);
+  EXPECT_GT(large.refused_count, 0);
+  EXPECT_EQ(refused_counter_count, 0);
+}
+
 TEST_P(AdmissionTest, AdmitsCountersThroughLongDelayBelowCapacity) {
-  EXPECT_EQ(run_counters(30s, kCapacity - 5, 200ms), 0);
+  set_queueing(900, 1000, 200ms);
+  runtime.run_for(30s);
+  EXPECT_EQ(refused_counter_count, 0);
 }
 
 TEST_P(AdmissionTest, AdmitsCountersThatWaitForFailover) {
-  EXPECT_EQ(run_counters(2s, 30, 0ms, 0), 0);
-  EXPECT_EQ(run_counters(500ms, 30, 100ms), 0);
-  EXPECT_EQ(run_counters(5s, 30, 0ms), 0);
+  set_queueing(600, 1000, 0ms);
+  runtime.run_for(5s);
+  set_queueing(600, 0, 0ms);
+  runtime.run_for(1s);
+  set_queueing(600, 1000, 100ms);
+  runtime.run_for(5s);
+  EXPECT_EQ(refused_counter_count, 0);
 }
 
-TEST_P(AdmissionTest, StopsBacklogFromGrowingSoonAfterSurgeBegins) {
-  run_counters(5s, 25, 0ms);
-  EXPECT_FALSE(admission.is_congested());
-  EXPECT_GT(run_counters(700ms, 3 * kCapacity, 100ms), 0);
-  EXPECT_TRUE(admission.is_congested());
-  EXPECT_LE(tickets.size(), 10 * kCapacity);
+TEST_P(AdmissionTest, OverloadShedsLowerClassesThenTheLargestOfficesReads) {
+  start_clients(batch, 4);
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(5s);
+  refused_counter_count = 0;
+  EXPECT_EQ(measure_concurrency(batch, 5s), 0);
+  EXPECT_GT(batch.refused_count, 0);
+  EXPECT_NEAR(refused_counter_count, 5 * 2000, 200);
+  EXPECT_LE(queued_counters.size(), 350);
+  while (auto ticket = second.admission.admit({.office = "large"})) queued_counters.push_back(*ticket);
+  EXPECT_TRUE(second.admission.admit({.office = "small"}));
+  EXPECT_TRUE(second.admission.admit({.office = "large", .is_commit = true}));
+
+  set_queueing(400, 1000, 0ms);
+  runtime.run_for(5s);
+  refused_counter_count = 0;
+  EXPECT_GT(measure_concurrency(batch, 5s), 0.95 * 4);
+  EXPECT_EQ(refused_counter_count, 0);
 }
 
-TEST_P(AdmissionTest, StartsOneLargeRequestAtATimeBesideCountersAndCommitsFirst) {
-  run_counters(kInterval, 1, 0ms);
-  for (const bool is_commit : {false, false, true})
-    offer_request({.priority = WorkClass::kBatch, .is_commit = is_commit});
-  run_counters(200ms, 1, 0ms);
-  EXPECT_THAT(outcomes, ElementsAre(kStarted, kWaiting, kWaiting));
-  started_tickets.clear();
-  runtime.run_for(1ms);
-  EXPECT_THAT(outcomes, ElementsAre(kStarted, kWaiting, kStarted));
-  run_counters(DeferrableQueue::kMaxWait, 1, 0ms);
-  EXPECT_THAT(outcomes, ElementsAre(kStarted, kRefused, kStarted));
-}
-
-TEST_P(AdmissionTest, ServesConsecutivePagesBesideLightLoadWithoutRefusal) {
-  run_counters(kInterval, 1, 0ms);
-  for (int page = 0; page < 4; ++page) {
-    const size_t index = offer_request({.priority = WorkClass::kReport});
-    while (outcomes[index] == kWaiting) run_counters(kInterval, 1, 0ms);
-    started_tickets.clear();
-  }
-  EXPECT_THAT(outcomes, testing::Each(kStarted));
-}
-
-TEST_P(AdmissionTest, RefusesWaitingRequestWellBeforeItsDeadline) {
-  run_counters(kInterval, 1, 0ms);
-  offer_request({.priority = WorkClass::kBatch});
-  offer_request({.priority = WorkClass::kBatch, .deadline = runtime.now() + 600ms});
-  run_counters(400ms, 1, 0ms);
-  EXPECT_THAT(outcomes, ElementsAre(kStarted, kRefused));
-}
-
-TEST_P(AdmissionTest, StartsNoDeferrableWorkWhileCountersQueue) {
-  run_counters(200ms, 30, 1200us, 0);
-  offer_request({.priority = WorkClass::kBatch});
-  EXPECT_THAT(outcomes, ElementsAre(kWaiting));
-  run_counters(300ms, 1, 1200us);
-  EXPECT_THAT(outcomes, ElementsAre(kStarted));
-}
-
-TEST_P(AdmissionTest, DefersBatchWorkBesideCountersWhileCompactionsAreBehindOnAnyNode) {
-  wire::MapUpdate update = make_test_map({});
-  update.mutable_disks(0)->set_state(wire::DISK_STATE_UP);
-  ClusterMap().stamp_update(update);
-  ASSERT_TRUE(map.apply(update));
-  disks[1] = {.sync_latency = 1ms, .compaction_debt = 0.5};
-  run_counters(kInterval, 1, 0ms);
-  offer_request({.priority = WorkClass::kBatch});
-  wire::Heartbeat heartbeat;
-  load.fill_heartbeat(heartbeat);
-  load.handle_heartbeat(2, heartbeat);
-  EXPECT_THAT(outcomes, ElementsAre(kWaiting));
-  disks.clear();
-  run_counters(200ms, 1, 0ms);
-  EXPECT_THAT(outcomes, ElementsAre(kWaiting));
-  run_counters(400ms, 1, 0ms);
-  EXPECT_THAT(outcomes, ElementsAre(kStarted));
-}
-
-TEST_P(AdmissionTest, StartsBatchWorkDespiteCompactionDebtOfResyncTarget) {
-  set_volume(false);
-  disks[1] = {.sync_latency = 1ms, .compaction_debt = 1};
-  EXPECT_GT(run_deferrable(WorkClass::kBatch, 1s, 0ms), 0);
-  set_volume(true);
-  run_counters(50s, 1, 0ms);
-  EXPECT_GT(run_deferrable(WorkClass::kBatch, 1s, 0ms), 0);
-  run_counters(20s, 1, 0ms);
-  started_tickets.clear();
-  EXPECT_EQ(run_deferrable(WorkClass::kBatch, 1s, 0ms), 0);
-}
-
-TEST_P(AdmissionTest, DefersBatchWorkAtShorterCpuDelayWhileBusyWithoutOtherSite) {
-  set_volume(false);
-  EXPECT_GE(run_deferrable(WorkClass::kBatch, 20s, 1ms), 280);
-  runtime.load.busy_fraction = 0.6;
-  EXPECT_LE(run_deferrable(WorkClass::kBatch, 20s, 1ms), 40);
-  set_volume(true);
-  EXPECT_GE(run_deferrable(WorkClass::kBatch, 20s, 1ms), 280);
-}
-
-TEST_P(AdmissionTest, WeighsCpuDelayOfPeerAboveItsDiskDelay) {
-  ASSERT_TRUE(map.apply(make_test_map({})));
-  wire::Heartbeat heartbeat;
-  heartbeat.set_queueing_delay_us(3000);
-  for (const auto& [cpu_delay_us, expected] : {std::pair(0, 3ms), {3000, 6ms}}) {
-    heartbeat.set_cpu_delay_us(cpu_delay_us);
-    load.handle_heartbeat(2, heartbeat);
-    run_counters(200ms, 1, 0ms);
-    EXPECT_EQ(load.get_weighted_delay(), expected);
-  }
-  run_counters(1s, 1, 0ms);
-  EXPECT_EQ(load.get_weighted_delay(), 0ms);
-}
-
-TEST_P(AdmissionTest, BoundsQueueAndKeepsGoodputAtThreeTimesCapacity) {
-  run_counters(5s, 3 * kCapacity, 100ms);
-  EXPECT_NEAR(run_counters(5s, 3 * kCapacity, 100ms), 100 * 2 * kCapacity, 200);
-  EXPECT_LE(tickets.size(), 6 * kCapacity);
-  run_counters(1s, 20, 0ms);
-  EXPECT_EQ(run_counters(5s, 20, 0ms), 0);
-}
-
-TEST_P(AdmissionTest, PrefersSmallOfficesAndCommitsAndShedsLowerClassesUnderOverload) {
-  run_counters(5s, 3 * kCapacity, 100ms);
-  while (auto ticket = admission.admit({.office = "large"})) tickets.push_back(*ticket);
-  EXPECT_TRUE(admission.admit({.office = "small"}));
-  EXPECT_TRUE(admission.admit({.office = "large", .is_commit = true}));
-  EXPECT_FALSE(admission.admit({.priority = WorkClass::kBatch, .is_commit = true}));
-  EXPECT_FALSE(admission.admit({.priority = WorkClass::kReport}));
-  wire::Heartbeat heartbeat;
-  load.fill_heartbeat(heartbeat);
-  EXPECT_TRUE(heartbeat.is_refusing_counters());
-}
-
-TEST_P(AdmissionTest, DefersBatchWorkUnderDelayAndResumesIt) {
-  run_deferrable(WorkClass::kBatch, 2s, 15ms);
-  EXPECT_LE(run_deferrable(WorkClass::kBatch, 10s, 15ms), 3);
-  run_deferrable(WorkClass::kBatch, 10s, 0ms);
-  EXPECT_GE(run_deferrable(WorkClass::kBatch, 10s, 0ms), 180);
-}
-
-TEST_P(AdmissionTest, RestoresBudgetSoonAfterStall) {
-  run_deferrable(WorkClass::kReport, 500ms, 100ms);
-  run_deferrable(WorkClass::kReport, 2s, 200us);
-  EXPECT_GE(run_deferrable(WorkClass::kReport, 1s, 200us), 10);
-}
-
-TEST_P(AdmissionTest, RaisesWorkInProgressGraduallyAfterCountersStop) {
-  run_counters(kInterval, 1, 0ms);
-  run_counters(3s, 0, 0ms);
-  for (int index = 0; index < 30; ++index) offer_request({.priority = WorkClass::kBatch});
-  for (const size_t expected_count : {1, 2, 4, 8}) {
-    EXPECT_EQ(std::exchange(started_tickets, {}).size(), expected_count);
-    runtime.run_for(1ms);
-  }
-}
-
-TEST_P(AdmissionTest, DoesNotGrowBudgetBetweenRareRequests) {
-  run_deferrable(WorkClass::kBatch, kInterval, 0ms);
-  run_counters(10s, 1, 0ms);
-  offer_request({.priority = WorkClass::kBatch}, 20'000);
-  started_tickets.clear();
-  // The threshold law has no budget.
-  EXPECT_EQ(admission.admit({.priority = WorkClass::kBatch}).has_value(),
-            GetParam() == AdmissionLaw::kThreshold);
-}
-
-TEST_P(AdmissionTest, ShedsReportsBeforeBatchWork) {
-  EXPECT_LE(run_deferrable(WorkClass::kReport, 20s, 1750us), 40);
-  EXPECT_GE(run_deferrable(WorkClass::kBatch, 20s, 1750us), 360);
-}
-
-TEST_P(AdmissionTest, StartsDeferrableWorkOfAnySizeAtOnceWithoutCounters) {
-  run_counters(1s, 0, 50ms);
-  for (int index = 0; index < 100; ++index) {
-    offer_request({.priority = WorkClass::kReport}, 100'000);
-    started_tickets.clear();
-  }
-  EXPECT_THAT(outcomes, testing::Each(kStarted));
-}
-
-TEST_P(AdmissionTest, RefusesDeferrableWorkThatWouldMissItsDeadline) {
-  offer_request({.priority = WorkClass::kBatch});
-  runtime.run_for(200ms);
-  started_tickets.clear();
-  for (const Duration timeout : {100ms, 1000ms})
-    offer_request({.priority = WorkClass::kBatch, .deadline = runtime.now() + timeout});
-  EXPECT_THAT(outcomes, ElementsAre(kStarted, kRefused, kStarted));
-}
-
-INSTANTIATE_TEST_SUITE_P(Laws, AdmissionTest, testing::Values(AdmissionLaw::kRate, AdmissionLaw::kThreshold));
+INSTANTIATE_TEST_SUITE_P(HeartbeatIntervals, AdmissionTest, testing::Values(10ms, 50ms, 200ms));
 
 }  // namespace
 }  // namespace twinstore

@@ -70,6 +70,7 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
     if (!handler) return handler.error();
     HttpResponse response{.status = 0};
     (*handler)(std::move(body), [&](HttpResponse reply) { response = std::move(reply); });
+    runtime.advance_time(0s);
     if (response.status == 0) runtime.advance_time(3s);
     return response;
   }
@@ -89,8 +90,7 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
 
   ManualRuntime runtime;
   ClusterMap map;
-  LeaseTable leases{1, {}, runtime, *this, map};
-  LoadMonitor load{1, runtime, map, leases};
+  LoadMonitor load{1, {}, runtime, *this, map};
   AdmissionController admission{AdmissionLaw::kOff, runtime, load};
   AdminForwarder forwarder{
       runtime, *this, map, {kFirstControllerId, kFirstControllerId + 1}, [](auto done) { done({}); }};

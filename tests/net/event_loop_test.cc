@@ -23,6 +23,62 @@ TEST(EventLoop, RunsPostedTasksThenEndOfTurnTasksThenNextTurn) {
   EXPECT_EQ(order, "aben");
 }
 
+TEST(EventLoop, RunsBackgroundTasksAfterCountersAndByClass) {
+  EventLoop loop;
+  std::string order;
+  loop.schedule(0s, [&] {
+    loop.post_background(WorkClass::kScrub, [&] { order += 's'; });
+    loop.post_background(WorkClass::kBatch, [&] { order += 'b'; });
+    loop.post([&] { order += 'p'; });
+    loop.post_input([&] { order += 'i'; });
+  });
+  ASSERT_TRUE(loop.run_until([&] { return order.size() == 4; }, 60s));
+  EXPECT_EQ(order, "ipbs");
+}
+
+TEST(EventLoop, TimersOvertakeALongTurn) {
+  constexpr int kTaskCount = 100;
+  EventLoop loop;
+  int finished_count = 0;
+  std::optional<int> count_at_timer;
+  loop.schedule(0s, [&] {
+    loop.post([&] { loop.schedule(0s, [&] { count_at_timer = finished_count; }); });
+    for (int index = 0; index < kTaskCount; ++index) {
+      loop.post([&] {
+        std::this_thread::sleep_for(1ms);
+        ++finished_count;
+      });
+    }
+  });
+  ASSERT_TRUE(loop.run_until([&] { return finished_count == kTaskCount; }, 60s));
+  EXPECT_LE(count_at_timer.value_or(kTaskCount), 10);
+}
+
+TEST(EventLoop, BackgroundTasksKeepAShareOfABusyLoop) {
+  EventLoop loop;
+  // The time that each kind of task has taken.
+  Duration foreground_time{};
+  Duration background_time{};
+  const auto add_sleep = [&](Duration& total) {
+    const Time start = loop.now();
+    std::this_thread::sleep_for(500us);
+    total += loop.now() - start;
+  };
+  const Task foreground = [&] {
+    add_sleep(foreground_time);
+    loop.post(foreground);
+  };
+  const Task background = [&] {
+    add_sleep(background_time);
+    loop.post_background(WorkClass::kReport, background);
+  };
+  loop.post(foreground);
+  loop.schedule(0s, background);
+  ASSERT_TRUE(loop.run_until([&] { return foreground_time > 2s; }, 60s));
+  EXPECT_GT(background_time, foreground_time / 16);
+  EXPECT_LT(background_time, foreground_time / 2);
+}
+
 TEST(EventLoop, TimersNeverFireEarlyEvenWhileATaskRepostsItself) {
   EventLoop loop;
   const Task repost = [&] { loop.post(repost); };

@@ -1,0 +1,86 @@
+#include "admission/counter_limit.h"
+
+#include <algorithm>
+
+#include "admission/moving_average.h"
+
+namespace twinstore {
+namespace {
+
+// The cluster is saturated once some queue's delay has exceeded the first for the second.
+constexpr Duration kSaturationDelay = 20ms;
+constexpr Duration kSaturationPeriod = 500ms;
+// The limit then falls to the work that the node finishes in this time.
+constexpr Duration kTargetLatency = 300ms;
+// It first stops the backlog at this multiple of its size, and falls slower than that of a failover drains.
+constexpr double kBacklogGrowth = 1.25;
+constexpr Duration kLimitTimeConstant = 1s;
+// The requests that wait out a failover all fit in the highest limit.
+constexpr double kMaxLimit = 4096;
+constexpr double kMinLimit = 32;
+// Commits get this multiple of the limit, since refusing one wastes its reads. So do offices below the mean.
+constexpr double kHeadroom = 2;
+// Congestion is a queue with the first delay, while counters take longer than the second.
+constexpr Duration kCongestionDelay = 1ms;
+constexpr Duration kCongestionLatency = 25ms;
+
+}  // namespace
+
+CounterLimit::CounterLimit(const Runtime& runtime, LoadMonitor& load)
+    : runtime_(runtime), load_(load), limit_(kMaxLimit) {}
+
+bool CounterLimit::try_add_request(const std::string& office, bool is_commit) {
+  const double limit = is_commit ? kHeadroom * limit_ : limit_;
+  if (active_count_ >= limit) {
+    const auto entry = active_by_office_.find(office);
+    const double office_count = entry == active_by_office_.end() ? 0 : static_cast<double>(entry->second);
+    const bool is_below_mean = office_count + 1 <= limit / static_cast<double>(active_by_office_.size() + 1);
+    if (!is_below_mean || active_count_ >= kHeadroom * limit) {
+      refusal_time_ = runtime_.now();
+      return false;
+    }
+  }
+  ++active_count_;
+  ++active_by_office_[office];
+  return true;
+}
+
+void CounterLimit::remove_request(const std::string& office) {
+  --active_count_;
+  ++finished_count_;
+  const auto entry = active_by_office_.find(office);
+  if (--entry->second == 0) active_by_office_.erase(entry);
+}
+
+double CounterLimit::count_finished(Duration period) const {
+  return finished_per_second_ * divide_durations(period, 1s);
+}
+
+void CounterLimit::adjust(Duration elapsed) {
+  const Time now = runtime_.now();
+  const double rate = std::exchange(finished_count_, 0) * divide_durations(1s, elapsed);
+  update_average(finished_per_second_, rate, elapsed, kSaturationPeriod);
+  load_.get_own_load().set_is_refusing_counters(is_refusing());
+
+  // A large write's backlog ends by itself.
+  if (load_.get_cluster_delay() <= kSaturationDelay || load_.is_turn_claimed()) unsaturated_time_ = now;
+  const double target = std::max(kMinLimit, count_finished(kTargetLatency));
+  const double factor = std::exp(divide_durations(elapsed, kLimitTimeConstant));
+  if (now - unsaturated_time_ >= kSaturationPeriod && active_count_ > target) {
+    limit_ = std::min(limit_ / factor, kBacklogGrowth * active_count_);
+  } else if (unsaturated_time_ == now) {
+    limit_ *= factor;
+  }
+  limit_ = std::min(std::max(limit_, target), kMaxLimit);
+}
+
+bool CounterLimit::is_congested() const {
+  return load_.get_cluster_delay() > kCongestionDelay &&
+         active_count_ > std::max(kMinLimit / 2, count_finished(kCongestionLatency));
+}
+
+bool CounterLimit::is_refusing() const {
+  return refusal_time_ && runtime_.now() - *refusal_time_ < kLimitTimeConstant;
+}
+
+}  // namespace twinstore

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "admission/load_monitor.h"
+
+namespace twinstore {
+
+// Limits one node's counter requests in progress while they alone keep a queue of the cluster long. It shares
+// the limit fairly among offices.
+class CounterLimit {
+ public:
+  CounterLimit(const Runtime& runtime, LoadMonitor& load);
+
+  // Counts the request as in progress, unless it must be refused.
+  bool try_add_request(const std::string& office, bool is_commit);
+  void remove_request(const std::string& office);
+  // Call after each sample of the load monitor.
+  void adjust(Duration elapsed);
+
+  // Whether the counters in progress already fill a resource. This comes well before any is refused.
+  [[nodiscard]] bool is_congested() const;
+  // Whether this node has refused a counter lately.
+  [[nodiscard]] bool is_refusing() const;
+
+ private:
+  // The requests that this node finishes in `period`.
+  [[nodiscard]] double count_finished(Duration period) const;
+
+  const Runtime& runtime_;
+  LoadMonitor& load_;
+  double limit_;
+  double active_count_ = 0;
+  absl::flat_hash_map<std::string, size_t> active_by_office_;
+  // Since the last adjustment.
+  double finished_count_ = 0;
+  double finished_per_second_ = 0;
+  Time unsaturated_time_ = runtime_.now();
+  std::optional<Time> refusal_time_;
+};
+
+}  // namespace twinstore

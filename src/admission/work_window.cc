@@ -1,0 +1,108 @@
+#include "admission/work_window.h"
+
+#include <algorithm>
+
+#include "admission/moving_average.h"
+
+namespace twinstore {
+namespace {
+
+// At the lowest limit, a request is in progress for this fraction of the time.
+constexpr double kMinimumShare = 0.05;
+// The limit doubles in this time at pressure 0, and halves in it at pressure 2 or more.
+constexpr Duration kDoublingTime = 100ms;
+constexpr Duration kTargetLatency = 500ms;
+// The latency limit fades, because the cluster may have become slower since the latest request.
+constexpr Duration kLatencyLimitLifetime = 60s;
+// The weight of the latest request in the means.
+constexpr double kSampleWeight = 0.125;
+constexpr size_t kMaxWaitingCount = 256;
+// A request waits for at most its timeout divided by this, which leaves time for the requests that follow it.
+constexpr int kTimeoutDivisor = 4;
+
+}  // namespace
+
+bool WorkWindow::is_queue_full() const { return entries_.size() >= kMaxWaitingCount; }
+
+bool WorkWindow::is_near_minimum() const { return pressure_limit_ <= 2 * kMinimumShare * mean_cost_; }
+
+void WorkWindow::push_request(double cost, Time deadline, StartTask task) {
+  const Time now = runtime_.now();
+  const Duration max_wait = (deadline - now) / kTimeoutDivisor;
+  // A refusal is better than an unknown outcome. A request that would run alone refreshes the estimate.
+  const bool is_too_late = divide_durations(max_wait, 1s) < mean_latency_ && active_count_ > 0;
+  if (is_too_late || is_queue_full()) return task(std::nullopt);
+  entries_.push_back({cost, now + max_wait, std::move(task)});
+}
+
+void WorkWindow::start_requests(bool is_paused) {
+  // A task may answer its request inline, and the next request may arrive before it returns.
+  while (!is_paused && !entries_.empty()) {
+    // When few can start, the newest have the most time left for the requests that follow them.
+    const auto entry = is_near_minimum() ? std::prev(entries_.end()) : entries_.begin();
+    const std::optional<Grant> grant = try_grant(entry->cost);
+    if (!grant) break;
+    const StartTask task = std::move(entry->task);
+    entries_.erase(entry);
+    task(grant);
+  }
+  std::vector<StartTask> expired_tasks;
+  for (Entry& entry : entries_) {
+    if (runtime_.now() > entry.expiry) expired_tasks.push_back(std::exchange(entry.task, nullptr));
+  }
+  std::erase_if(entries_, [](const Entry& entry) { return !entry.task; });
+  for (const StartTask& task : expired_tasks) task(std::nullopt);
+}
+
+std::optional<WorkWindow::Grant> WorkWindow::try_grant(double cost) {
+  update_debt();
+  const bool is_beyond_latency_limit = active_cost_ + cost > latency_limit_;
+  if (active_count_ > 0 && is_beyond_latency_limit) return std::nullopt;
+  if (debt_ > 0 || (active_count_ > 0 && active_cost_ + cost > pressure_limit_)) {
+    has_reached_limit_ = true;
+    return std::nullopt;
+  }
+  const bool needs_turn = turn_ != nullptr && is_beyond_latency_limit && cost >= kLargeCost;
+  if (needs_turn && !turn_->try_acquire()) return std::nullopt;
+  ++active_count_;
+  active_cost_ += cost;
+  return Grant{runtime_.now(), cost, active_cost_, needs_turn};
+}
+
+void WorkWindow::finish_request(const Grant& grant, double real_cost) {
+  update_debt();
+  active_cost_ = --active_count_ == 0 ? 0 : active_cost_ - grant.cost;
+  const Duration latency = std::max<Duration>(runtime_.now() - grant.start_time, 1us);
+  latency_limit_ =
+      (grant.concurrent_cost - grant.cost + real_cost) * divide_durations(kTargetLatency, latency);
+  mean_cost_ = std::lerp(mean_cost_, real_cost, kSampleWeight);
+  mean_latency_ = std::lerp(mean_latency_, divide_durations(latency, 1s), kSampleWeight);
+  has_finished_request_ = true;
+  // A write's volumes receive it after the reply, which takes a slow link about as long again.
+  if (grant.holds_turn) turn_->release_after(latency > kTargetLatency ? latency : 0ns);
+}
+
+void WorkWindow::update_debt() {
+  const Time now = runtime_.now();
+  const double seconds = divide_durations(now - std::exchange(debt_time_, now), 1s);
+  debt_ = std::max(0.0, debt_ + (active_cost_ - pressure_limit_) * seconds);
+}
+
+void WorkWindow::adjust(double pressure, Duration elapsed) {
+  update_debt();
+  update_average(latency_limit_, 0, elapsed, kLatencyLimitLifetime);
+  // A limit that is not reached has not been tested, and grows only to its initial value.
+  const bool is_reached = std::exchange(has_reached_limit_, false) || debt_ > 0;
+  const double doubling_count = std::max(1 - pressure, -1.0) * divide_durations(elapsed, kDoublingTime);
+  // One late sample, as after a pause of the process, at most doubles it.
+  double limit = pressure_limit_ * std::exp2(std::min(doubling_count, 1.0));
+  if (!is_reached) limit = std::min(limit, std::max(pressure_limit_, kLargeCost));
+  pressure_limit_ = std::max(limit, kMinimumShare * mean_cost_);
+}
+
+bool WorkWindow::take_excess_flag() {
+  const bool was_active = std::exchange(has_finished_request_, false) || active_count_ > 0;
+  return was_active && !is_near_minimum();
+}
+
+}  // namespace twinstore

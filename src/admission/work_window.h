@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+
+#include "admission/write_turn.h"
+
+namespace twinstore {
+
+// Limits the cost in progress of one node's reads, or writes, of one class.
+//
+// The window is the lower of two limits. One follows the pressure, and bounds the mean cost in progress: a
+// larger request runs alone, and a pause follows it. The other is the cost that, judging by the latest
+// request, would finish within a target latency.
+class WorkWindow {
+ public:
+  // From this cost on a request is large: 512 operations, or 1 MiB.
+  static constexpr double kLargeCost = 512;
+
+  // What finish_request() needs to know about a request.
+  struct Grant {
+    Time start_time{};
+    double cost = 0;
+    // The cost in progress at its start, its own included.
+    double concurrent_cost = 0;
+    bool holds_turn = false;
+  };
+  // The grant is absent if the request is refused.
+  using StartTask = std::function<void(std::optional<Grant>)>;
+
+  // If `turn` is not null, a large request beyond the latency limit needs it.
+  WorkWindow(const Runtime& runtime, WriteTurn* turn) : runtime_(runtime), turn_(turn) {}
+
+  [[nodiscard]] bool is_queue_full() const;
+  [[nodiscard]] bool has_waiting_request() const { return !entries_.empty(); }
+  // Of recent requests.
+  [[nodiscard]] double get_mean_cost() const { return mean_cost_; }
+  void push_request(double cost, Time deadline, StartTask task);
+  // Refuses the requests that have waited too long. Unless `is_paused`, starts those that fit.
+  void start_requests(bool is_paused);
+  void finish_request(const Grant& grant, double real_cost);
+
+  // The limit shrinks while `pressure` exceeds 1, down to the minimum share, and grows while it is lower.
+  void adjust(double pressure, Duration elapsed);
+  // Whether it has run more than its minimum share since the previous call.
+  bool take_excess_flag();
+
+ private:
+  struct Entry {
+    double cost;
+    Time expiry;
+    StartTask task;
+  };
+
+  [[nodiscard]] bool is_near_minimum() const;
+  std::optional<Grant> try_grant(double cost);
+  void update_debt();
+
+  const Runtime& runtime_;
+  WriteTurn* const turn_;
+  std::deque<Entry> entries_;
+  size_t active_count_ = 0;
+  double active_cost_ = 0;
+  double mean_cost_ = 1;
+  double pressure_limit_ = kLargeCost;
+  double latency_limit_ = 0;
+  // The integral of the cost in progress above `pressure_limit_`, in cost units times seconds.
+  double debt_ = 0;
+  Time debt_time_ = runtime_.now();
+  // In seconds.
+  double mean_latency_ = 0;
+  bool has_reached_limit_ = false;
+  bool has_finished_request_ = false;
+};
+
+}  // namespace twinstore
