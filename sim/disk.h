@@ -68,6 +68,8 @@ class Disk {
   void fill() { is_full_ = true; }
   // Changes only the reported usage.
   void set_used_percent(uint32_t percent) { used_percent_ = percent; }
+  // Changes only the reported size of `volume`.
+  void set_volume_percent(VolumeId volume, uint32_t percent) { volume_percents_[volume] = percent; }
   // Ends the four faults above.
   void heal();
 
@@ -102,6 +104,7 @@ class Disk {
   bool is_failed_ = false;
   bool is_full_ = false;
   uint32_t used_percent_ = 0;
+  std::map<VolumeId, uint32_t> volume_percents_;
   bool has_altered_cell_ = false;
   std::optional<Time> hang_start_time_;
   Duration extra_latency_{};

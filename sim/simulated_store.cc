@@ -60,6 +60,8 @@ DiskHealth SimulatedStore::get_health() const {
       .queue_delay = disk_.extra_latency_,
       .used_bytes = disk_.is_full_ ? kCapacityBytes : kCapacityBytes / 100 * disk_.used_percent_,
       .capacity_bytes = kCapacityBytes};
+  for (const auto& [volume, percent] : disk_.volume_percents_)
+    health.large_volumes[volume] = kCapacityBytes / 100 * percent;
   if (sync_start_time_) health.stall = world_.now() - *sync_start_time_;
   if (probe_start_time_) health.stall = std::max(health.stall, world_.now() - *probe_start_time_);
   health.evidence_age = world_.now() - evidence_time_;

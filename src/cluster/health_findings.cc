@@ -112,6 +112,18 @@ void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
   add_name_finding(status, "DISKS_FULL", v1::HEALTH_CRITICAL,
                    "Full disks, whose volumes take only reads and deletions",
                    "Delete records, or add disks to their site.", {full_disks.begin(), full_disks.end()});
+  const auto list_volumes_of_size = [&](wire::VolumeSize size) {
+    return list_names(status.volumes(),
+                      [&](const auto& volume) { return map.get_volume(volume.id()).size() == size; });
+  };
+  constexpr const char* kLargeVolumeAction =
+      "Spread their records over more tags, delete some, or use larger disks.";
+  add_name_finding(status, "VOLUMES_FULL", v1::HEALTH_CRITICAL,
+                   "Volumes that are too large, and take only reads and deletions", kLargeVolumeAction,
+                   list_volumes_of_size(wire::VOLUME_SIZE_FULL));
+  add_name_finding(status, "VOLUMES_LARGE", v1::HEALTH_OK,
+                   "Volumes that take over a quarter of a disk, and will refuse data at half",
+                   kLargeVolumeAction, list_volumes_of_size(wire::VOLUME_SIZE_LARGE));
 
   const v1::CounterService& counters = status.counters();
   if (counters.refused_count() == 0 && !are_counters_failing(counters)) return;

@@ -10,6 +10,10 @@
 
 namespace twinstore {
 
+// Fractions of a disk's capacity; see DiskView.
+inline constexpr double kRoomFraction = 0.75;
+inline constexpr double kFullFraction = 0.95;
+
 enum class DiskCondition : uint8_t {
   // Unreachable, hung or not open.
   kDown,

@@ -6,6 +6,7 @@
 #include "cluster/status.h"
 #include "common/check.h"
 #include "controller/reachability_graph.h"
+#include "controller/volume_size.h"
 
 namespace twinstore {
 namespace {
@@ -15,8 +16,6 @@ constexpr int kMaxFlapCount = 7;
 // Each such period in service forgives one eviction.
 constexpr Duration kFlapDecayPeriod = 20s;
 constexpr Duration kStablePeriod = 2s;
-constexpr double kRoomFraction = 0.75;
-constexpr double kFullFraction = 0.95;
 constexpr double kStillFullFraction = 0.9;
 
 bool is_witness(const ClusterMap& map, PeerId controller) {
@@ -25,7 +24,8 @@ bool is_witness(const ClusterMap& map, PeerId controller) {
   });
 }
 
-// Without room in the site, evicting a full disk would only fill the others.
+// Without room in the site, evicting a full disk would only fill the others. So would evicting a large
+// volume.
 void suspect_full_disks(const ClusterMap& map, ClusterView& view) {
   std::array<bool, 2> has_room{};
   for (const auto& [id, disk] : map.get_disks()) {
@@ -38,6 +38,7 @@ void suspect_full_disks(const ClusterMap& map, ClusterView& view) {
     DiskView& candidate = view.disks[id];
     if (!candidate.is_full || candidate.condition != DiskCondition::kUp || !has_room[map.get_disk_site(id)])
       continue;
+    if (candidate.report != nullptr && has_large_volume(map, *candidate.report)) continue;
     candidate.condition = DiskCondition::kSuspect;
     candidate.reason = "full";
   }

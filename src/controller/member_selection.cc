@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <tuple>
 
+#include "cluster/status.h"
+#include "controller/volume_size.h"
+
 namespace twinstore {
 namespace {
 
@@ -74,10 +77,12 @@ class MemberSelector {
       const DiskView& view = get_view(disk);
       if (!is_in_service(disk) || (is_paced_ && !view.is_stable) ||
           !context_.placement.is_independent(disk, others) || is_draining(disk) ||
-          contains_disk(copies_, disk)) {
+          contains_disk(copies_, disk) || !has_room_for(view, large_bytes_, kFullFraction)) {
         return -1;
       }
-      return (view.is_filling ? 2 : 0) + (view.has_room ? 0 : 1);
+      const bool would_fill = view.is_filling || !has_room_for(view, large_bytes_, kFillingFraction);
+      return (would_fill ? 2 : 0) +
+             (view.has_room && has_room_for(view, large_bytes_, kRoomFraction) ? 0 : 1);
     });
   }
 
@@ -197,6 +202,8 @@ class MemberSelector {
       const bool is_unbalanced = is_overloaded(slot, get_slot(target));
       const bool has_room = must_leave ? !get_view(target).is_filling : get_view(target).has_room;
       if (!has_room || !(must_leave || is_filling || is_unbalanced)) continue;
+      if (!has_room_for(get_view(target), large_bytes_, must_leave ? kFillingFraction : kRoomFraction))
+        continue;
       TWINSTORE_PROBE("controller.move_copy");
       --context_.copy_move_budget;
       member.is_leaving = true;
@@ -236,6 +243,7 @@ class MemberSelector {
   CopyList copies_;
   DiskCondition service_;
   size_t copies_per_site_;
+  const uint64_t large_bytes_ = get_large_volume_bytes(context_.view, volume_);
   // The write set works as it is, so nothing forces a disk to join it now.
   bool is_paced_ = false;
   bool is_join_deferred_ = false;

@@ -222,6 +222,8 @@ void add_volume_events(const ClusterView& view, const wire::VolumeInfo& before, 
                        const wire::VolumeReport* report, EventBatch& events) {
   const std::string name = std::to_string(after.id());
   const wire::VolumeConfig& config = after.config();
+  if (after.size() == wire::VOLUME_SIZE_FULL && before.size() != after.size())
+    events.add_name("VOLUMES_FULL", "Volumes that are too large to take more data", name);
   if (config.epoch() != before.config().epoch() && config.owner_since_epoch() == config.epoch()) {
     if (!find_member(config, config.owner())->is_in_sync()) {
       events.add_name("RECOVERY_STARTED", "Volumes that recover without an in-sync member", name);

@@ -6,6 +6,7 @@
 #include "cluster/disk_history.h"
 #include "controller/member_evidence.h"
 #include "controller/member_selection.h"
+#include "controller/volume_size.h"
 
 namespace twinstore {
 namespace {
@@ -263,6 +264,8 @@ std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::Vo
                                             const wire::VolumeReport* report) {
   RowEditor row(volume);
   record_progress(context, row, report);
+  if (const wire::VolumeSize size = assess_volume_size(context.view, volume); size != volume.size())
+    row.edit().set_size(size);
   reconfigure(context, row,
               report != nullptr && report->epoch() == volume.config().epoch() ? report : nullptr);
   const bool is_degraded = !has_target_copies(context, row.get().config());

@@ -136,6 +136,11 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     disk.set_sync_latency_us(to_saturated_micros(health.sync_latency));
     disk.set_used_bytes(health.used_bytes);
     disk.set_capacity_bytes(health.capacity_bytes);
+    for (const auto& [volume, bytes] : health.large_volumes) {
+      wire::VolumeBytes& large = *disk.add_large_volumes();
+      large.set_volume(volume);
+      large.set_bytes(bytes);
+    }
     disk.set_quarantined_bytes(health.quarantined_bytes);
     disk.set_last_verification_micros(health.last_verification_micros);
   }

@@ -6,7 +6,7 @@
 
 namespace twinstore {
 
-// Refuses the commits that would add data to a full disk, while deletions can still be logged.
+// Refuses the commits that would add data to a full disk or volume, while deletions can still be logged.
 class SpaceGuard {
  public:
   explicit SpaceGuard(const ClusterMap& map) : map_(map) {}
@@ -17,7 +17,7 @@ class SpaceGuard {
 
  private:
   const ClusterMap& map_;
-  bool has_full_disk_ = false;
+  bool is_any_full_ = false;
 };
 
 }  // namespace twinstore

@@ -12,6 +12,17 @@ class FullDiskTest : public ScenarioTest {
     for (const DiskId disk : {1, 2, 3}) get_cluster().get_disk(disk).set_used_percent(percent);
     run_for(1s);
   }
+
+  // Volume 1 takes `volume_percent` of its members' disks, which are `used_percent` full.
+  void set_volume_size(uint32_t volume_percent, uint32_t used_percent) {
+    for (const wire::Member& member : get_volume().config().members()) {
+      get_cluster().get_disk(member.disk()).set_volume_percent(1, volume_percent);
+      get_cluster().get_disk(member.disk()).set_used_percent(used_percent);
+    }
+    run_for(1s);
+  }
+
+  DiskId get_north_spare() { return is_member(1) ? (is_member(2) ? 3 : 2) : 1; }
 };
 
 TEST_F(FullDiskTest, DiskIsReplacedAtOnceIfItsSiteHasRoom) {
@@ -47,6 +58,50 @@ TEST_F(FullDiskTest, SiteWithoutRoomRefusesPutsAndServesReadsAndDeletions) {
   set_north_used_percent(89);
   EXPECT_TRUE(is_committed(get_scenario().put(kKey, "new")));
   EXPECT_EQ(list_epochs(), epochs);
+}
+
+TEST_F(FullDiskTest, VolumeOfHalfADiskRefusesOnlyItsOwnPuts) {
+  start_cluster(2);
+  const std::vector<Epoch> epochs = list_epochs();
+  set_volume_size(30, 40);
+  EXPECT_EQ(get_volume().size(), wire::VOLUME_SIZE_LARGE);
+  EXPECT_TRUE(is_committed(get_scenario().put(kKey, "old")));
+
+  set_volume_size(51, 61);
+  const Result<v1::CommitResponse> refused = get_scenario().put(kKey, "new");
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("too large"));
+  EXPECT_EQ(read_value().text(), "old");
+  for (const char* key : {"south/x", "state/x"}) EXPECT_TRUE(is_committed(get_scenario().put(key, "new")));
+
+  set_volume_size(40, 50);
+  EXPECT_TRUE(is_committed(get_scenario().put(kKey, "new")));
+  EXPECT_EQ(list_epochs(), epochs);
+}
+
+TEST_F(FullDiskTest, LargeVolumeStaysOnItsFullDisks) {
+  start_cluster(2);
+  for (DiskId disk = 1; disk <= 6; ++disk) get_cluster().get_disk(disk).set_used_percent(50);
+  const Epoch epoch = get_volume().config().epoch();
+  for (const uint32_t used_percent : {86, 96}) {
+    set_volume_size(40, used_percent);
+    run_for(10s);
+    EXPECT_EQ(get_volume().size(), wire::VOLUME_SIZE_FULL);
+    EXPECT_EQ(get_volume().config().epoch(), epoch);
+  }
+  set_volume_size(0, 0);
+}
+
+TEST_F(FullDiskTest, LargeVolumeIsRebuiltOnlyOnADiskThatItFits) {
+  start_cluster(2);
+  const DiskId spare = get_north_spare();
+  get_cluster().get_disk(spare).set_used_percent(60);
+  set_volume_size(40, 50);
+  get_cluster().get_disk(get_owner()).fail();
+  run_for(10s);
+  EXPECT_FALSE(is_member(spare));
+  get_cluster().get_disk(spare).set_used_percent(50);
+  EXPECT_TRUE(wait_until([&] { return is_in_sync(spare); }));
 }
 
 }  // namespace
