@@ -144,13 +144,22 @@ TEST_P(OwnerScanTest, SinglePageNamesTheNextKeyAndLogsNothingAtAnyPriority) {
   EXPECT_EQ(*step_count, 0);
 }
 
+// The write's version comes from a clock that the scanned volume's owner has not heard of.
 TEST_P(OwnerScanTest, PageHoldsAnAcknowledgedWriteWhoseDecisionIsDelayed) {
-  const FaultId hold = hold_messages(Message::kDecision);
-  v1::CommitRequest request = make_put("delayed", GetParam() + "a", "new");
+  const std::string key = GetParam() + "a";
+  const NodeId coordinator = get_owner(get_cluster().get_map().find_key_volume(key)) % 3 + 1;
+  const std::array holds = {hold_messages(Message::kDecision), hold_messages(Message::kHeartbeat)};
+  for (const NodeId node : get_cluster().list_nodes(kSouth))
+    get_cluster().get_machine(node).set_wall_clock_skew(600s);
+  v1::CommitRequest request = make_put("delayed", key, "new");
   add_put(request, "south/x", "new");
-  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(request, 4))));
-  EXPECT_THAT(read_texts(""), ElementsAre("new", "old"));
-  get_network().remove_fault(hold);
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(request, coordinator))));
+  std::optional<Result<v1::ScanResponse>> page;
+  client->scan(make_request(), {}, [&](Result<v1::ScanResponse> response) { page = std::move(response); });
+  run_for(100ms);
+  for (const FaultId hold : holds) get_network().remove_fault(hold);
+  ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
+  EXPECT_EQ(page.value().value().records(0).value().text(), "new");
 }
 
 INSTANTIATE_TEST_SUITE_P(Prefixes, OwnerScanTest, testing::Values("north/{tag}/", "north/name/"),
