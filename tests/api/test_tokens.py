@@ -132,18 +132,16 @@ class ReadLogTest(TokenTestCase):
         clerk.commit([Put("north/unread", 1)])
         paths = list(self.lab_directory.glob("**/reads.log"))
         entries = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+        expected_entries: list[JsonObject] = [
+            {"method": "Get", "keys": ['north/"quoted"\n']},
+            {"method": "Scan", "keys": ["north/page/000", "north/page/001"]},
+            {"method": "Scan", "first_key": "north/page/000", "last_key": "north/page/100", "count": 101},
+            {"method": "Commit", "keys": ["north/page/007"]},
+        ]
         # A hedged request is logged by each node that answers it.
         self.assertEqual(
             {json.dumps(entry | {"time": None}) for entry in entries},
-            {
-                json.dumps({"time": None, "token": "clerk", **fields})
-                for fields in (
-                    {"method": "Get", "keys": ['north/"quoted"\n']},
-                    {"method": "Scan", "keys": ["north/page/000", "north/page/001"]},
-                    {"method": "Scan", "first_key": "north/page/000", "last_key": "north/page/100", "count": 101},
-                    {"method": "Commit", "keys": ["north/page/007"]},
-                )
-            },
+            {json.dumps({"time": None, "token": "clerk"} | entry) for entry in expected_entries},
         )
 
         for path in paths:
