@@ -149,7 +149,8 @@ void AdmissionController::adjust(Duration elapsed) {
   for (const WorkClass priority : kPriorities) {
     ClassState& state = get_class(priority);
     const double pressure = load_.get_pressure(priority);
-    state.reads.adjust(pressure, elapsed);
+    // Reads whose commits cannot start are wasted.
+    state.reads.adjust(std::max(pressure, state.writes.get_queue_pressure()), elapsed);
     state.writes.adjust(std::max(pressure, load_.get_compaction_debt() / kMaxCompactionDebt), elapsed);
     for (WorkWindow* window : {&state.reads, &state.writes})
       exceeds_minimum_share |= window->take_excess_flag();

@@ -13,7 +13,7 @@ namespace {
 constexpr std::array kToleratedIncreases = {1.0, 0.5, 0.25};
 // Light counter traffic would stop all other work to save a few clients a few milliseconds. So the fractions
 // apply to at least this many requests in progress, or to this latency if that is less.
-constexpr double kLightCount = 32;
+constexpr double kLightCount = 16;
 constexpr double kLightLatencySeconds = 0.1;
 constexpr Duration kRateTimeConstant = 250ms;
 constexpr Duration kLatencyTimeConstant = 2s;

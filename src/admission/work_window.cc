@@ -24,6 +24,10 @@ constexpr int kTimeoutDivisor = 4;
 
 bool WorkWindow::is_queue_full() const { return entries_.size() >= kMaxWaitingCount; }
 
+double WorkWindow::get_queue_pressure() const {
+  return entries_.empty() ? 0 : divide_durations(runtime_.now() - entries_.front().arrival_time, kTargetLatency);
+}
+
 bool WorkWindow::is_near_minimum() const { return pressure_limit_ <= 2 * kMinimumShare * mean_cost_; }
 
 void WorkWindow::push_request(double cost, Time deadline, StartTask task) {
@@ -32,7 +36,7 @@ void WorkWindow::push_request(double cost, Time deadline, StartTask task) {
   // A refusal is better than an unknown outcome. A request that would run alone refreshes the estimate.
   const bool is_too_late = divide_durations(max_wait, 1s) < mean_latency_ && active_count_ > 0;
   if (is_too_late || is_queue_full()) return task(std::nullopt);
-  entries_.push_back({cost, now + max_wait, std::move(task)});
+  entries_.push_back({cost, now, now + max_wait, std::move(task)});
 }
 
 void WorkWindow::start_requests(bool is_paused) {

@@ -31,7 +31,8 @@ class WorkWindow {
   WorkWindow(const Runtime& runtime, WriteTurn* turn) : runtime_(runtime), turn_(turn) {}
 
   [[nodiscard]] bool is_queue_full() const;
-  [[nodiscard]] bool has_waiting_request() const { return !entries_.empty(); }
+  // The longest wait of a queued request, divided by the target latency.
+  [[nodiscard]] double get_queue_pressure() const;
   // Of recent requests.
   [[nodiscard]] double get_mean_cost() const { return mean_cost_; }
   void push_request(double cost, Time deadline, StartTask task);
@@ -47,6 +48,7 @@ class WorkWindow {
  private:
   struct Entry {
     double cost;
+    Time arrival_time;
     Time expiry;
     StartTask task;
   };

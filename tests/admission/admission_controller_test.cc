@@ -178,7 +178,7 @@ TEST_P(AdmissionTest, BoundsTheDelayThatBackgroundWorkCausesAndShedsReportsFirst
 
 TEST_P(AdmissionTest, LightCounterTrafficLeavesMoreRoom) {
   counters_per_second = 100;
-  get_counter_latency = [this] { return 5ms + 2ms * batch.running_count; };
+  get_counter_latency = [this] { return 5ms + 1ms * batch.running_count; };
   start_clients(batch, 16);
   runtime.run_for(10s);
   EXPECT_GT(measure_concurrency(batch, 10s), 0.95 * 16);
@@ -195,6 +195,15 @@ TEST_P(AdmissionTest, CompactionDebtOfAnyNodeLeavesWritesTheirMinimumShareAndSpa
   second.disks.clear();
   runtime.run_for(3s);
   EXPECT_GT(measure_concurrency(batch, 1s), 0.95 * 8);
+}
+
+TEST_P(AdmissionTest, ReadsYieldWhileCommitsOfTheirClassWait) {
+  second.disks[1] = {.sync_latency = 1ms, .compaction_debt = 1};
+  ClientGroup commits{.is_commit = true};
+  start_clients(commits, 50);
+  start_clients(batch, 8);
+  runtime.run_for(10s);
+  EXPECT_NEAR(measure_concurrency(batch, 20s), 0.05, 0.02);
 }
 
 TEST_P(AdmissionTest, SlowLargeWritesTakeTurnsAcrossNodes) {
