@@ -72,6 +72,18 @@ void report_excess_load(Drill& drill) {
       fmt::format("{} of {} refused in the outage", outage.refused_count, outage.scheduled_count));
 }
 
+// On a machine of any speed, the fraction of requests that get a busy reply falls with their priority.
+void report_shedding_order(Drill& drill) {
+  const ClassResults counters = sum_phase_results(drill.get_workload(), "outage", TrafficClass::kCounter);
+  const ClassResults deferrable = sum_deferrable_results(drill, {"outage"});
+  drill.report_promise("batch work and reports are refused before counters",
+                       counters.busy_reply_count * deferrable.attempt_count <=
+                           deferrable.busy_reply_count * counters.attempt_count,
+                       fmt::format("busy replies in the outage: {} of {}, and {} of {} counter requests",
+                                   deferrable.busy_reply_count, deferrable.attempt_count,
+                                   counters.busy_reply_count, counters.attempt_count));
+}
+
 void report_counter_promises(Drill& drill, const std::string& phase_name) {
   const double healthy_ms = sum_phase_results(drill.get_workload(), "normal", TrafficClass::kCounter)
                                 .latency.get_percentile_ms(0.99);
@@ -102,6 +114,7 @@ void run_overload_scenario(Drill& drill) {
   drill.get_workload().stop();
 
   report_excess_load(drill);
+  report_shedding_order(drill);
   for (const char* phase_name : {"outage", "rebuild"}) report_counter_promises(drill, phase_name);
   const ClassResults deferrable =
       sum_deferrable_results(drill, {"healthy", "normal", "failover", "outage", "rebuild"});

@@ -10,26 +10,27 @@ namespace {
 
 // By WorkClass: how much large counter requests, batch work and reports may add to the counters' mean
 // latency, as a fraction of the baseline.
-constexpr std::array kToleratedIncreases = {1.0, 0.5, 0.25};
+constexpr std::array kToleratedIncreases = {1.0, 0.5, 0.375};
 // Light counter traffic would stop all other work to save a few clients a few milliseconds. So the fractions
 // apply to at least this many requests in progress, or to this latency if that is less.
 constexpr double kLightCount = 16;
 constexpr double kLightLatencySeconds = 0.1;
-constexpr Duration kRateTimeConstant = 250ms;
-constexpr Duration kLatencyTimeConstant = 2s;
+// The baseline must settle before the windows leave their minimum, which ends the undisturbed samples.
+constexpr Duration kFastTimeConstant = 400ms;
+constexpr Duration kSlowTimeConstant = 2s;
 
 }  // namespace
 
 void CounterBaseline::add_sample(const Sample& sample, Duration elapsed) {
   active_count_ = sample.mean_active_count;
-  update_average(requests_per_second_, sample.requests_per_second, elapsed, kRateTimeConstant);
+  update_average(requests_per_second_, sample.requests_per_second, elapsed, kFastTimeConstant);
   if (requests_per_second_ < 1) return;
   // A stall, as in a failover, must not pass for a slower cluster.
-  const double max_count = 2 * baseline_latency_ * requests_per_second_ + kLightCount;
+  const double max_count = 1.5 * baseline_latency_ * requests_per_second_ + kLightCount;
   const double latency = std::min(active_count_, max_count) / requests_per_second_;
-  update_average(recent_latency_, latency, elapsed, kLatencyTimeConstant);
-  if (sample.is_undisturbed) update_average(baseline_latency_, latency, elapsed, kLatencyTimeConstant);
-  baseline_latency_ = std::min(baseline_latency_, recent_latency_);
+  update_average(recent_latency_, latency, elapsed,
+                 sample.is_undisturbed ? kFastTimeConstant : kSlowTimeConstant);
+  baseline_latency_ = sample.is_undisturbed ? recent_latency_ : std::min(baseline_latency_, recent_latency_);
 }
 
 double CounterBaseline::get_pressure(WorkClass work_class) const {

@@ -7,7 +7,7 @@
 namespace twinstore {
 namespace {
 
-// The cluster is saturated once some queue's delay has exceeded the first for the second.
+// The cluster is saturated while some queue's delay has exceeded the first for most of the second.
 constexpr Duration kSaturationDelay = 20ms;
 constexpr Duration kSaturationPeriod = 500ms;
 // The limit then falls to the work that the node finishes in this time.
@@ -57,19 +57,19 @@ double CounterLimit::count_finished(Duration period) const {
 }
 
 void CounterLimit::adjust(Duration elapsed) {
-  const Time now = runtime_.now();
   const double rate = std::exchange(finished_count_, 0) * divide_durations(1s, elapsed);
   update_average(finished_per_second_, rate, elapsed, kSaturationPeriod);
   load_.get_own_load().set_is_refusing_counters(is_refusing());
 
   // A large write's backlog ends by itself.
-  if (load_.get_cluster_delay() <= kSaturationDelay || load_.is_turn_claimed()) unsaturated_time_ = now;
+  const bool has_long_queue = load_.get_cluster_delay() > kSaturationDelay && !load_.is_turn_claimed();
+  update_average(saturation_, has_long_queue ? 1 : 0, elapsed, kSaturationPeriod);
   const double target = std::max(kMinLimit, count_finished(kTargetLatency));
   const double factor = std::exp(divide_durations(elapsed, kLimitTimeConstant));
-  if (now - unsaturated_time_ >= kSaturationPeriod && active_count_ > target) {
-    limit_ = std::min(limit_ / factor, kBacklogGrowth * active_count_);
-  } else if (unsaturated_time_ == now) {
+  if (saturation_ < 0.5) {
     limit_ *= factor;
+  } else if (active_count_ > target) {
+    limit_ = std::min(limit_ / factor, kBacklogGrowth * active_count_);
   }
   limit_ = std::min(std::max(limit_, target), kMaxLimit);
 }

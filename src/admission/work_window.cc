@@ -25,10 +25,11 @@ constexpr int kTimeoutDivisor = 4;
 bool WorkWindow::is_queue_full() const { return entries_.size() >= kMaxWaitingCount; }
 
 double WorkWindow::get_queue_pressure() const {
-  return entries_.empty() ? 0 : divide_durations(runtime_.now() - entries_.front().arrival_time, kTargetLatency);
+  return entries_.empty() ? 0
+                          : divide_durations(runtime_.now() - entries_.front().arrival_time, kTargetLatency);
 }
 
-bool WorkWindow::is_near_minimum() const { return pressure_limit_ <= 2 * kMinimumShare * mean_cost_; }
+bool WorkWindow::is_near_minimum() const { return pressure_limit_ <= 4 * kMinimumShare * mean_cost_; }
 
 void WorkWindow::push_request(double cost, Time deadline, StartTask task) {
   const Time now = runtime_.now();

@@ -46,9 +46,21 @@ void AcceptBacklog::drop_abandoned_tasks() {
   for (Entries* entries : {&light_entries_, &ranked_entries_}) {
     for (auto next = entries->begin(); next != entries->end();) {
       if (const auto entry = next++; entry->second.is_abandoned())
-        record_close(take_entry(*entries, entry).source_hash);
+        record_abandonment(take_entry(*entries, entry).source_hash);
     }
   }
+}
+
+void AcceptBacklog::drop_ranked_task() {
+  if (ranked_entries_.empty()) return;
+  const auto source = sources_.find(ranked_entries_.begin()->second.source_hash);
+  if (source != sources_.end() && source->second.abandoned_count >= kMinEventCount)
+    record_abandonment(take_entry(ranked_entries_, ranked_entries_.begin()).source_hash);
+}
+
+void AcceptBacklog::record_abandonment(uint32_t source_hash) {
+  record_close(source_hash);
+  ++sources_[source_hash].abandoned_count;
 }
 
 void AcceptBacklog::record_close(uint32_t source_hash) {
@@ -61,7 +73,8 @@ void AcceptBacklog::decay_counts(Time now) {
   const double factor = std::exp2(-1.0 * (now - std::exchange(decay_time_, now)) / kCountHalfLife);
   handshake_count_ *= factor;
   for (auto& [source_hash, source] : sources_)
-    source = {factor * source.arrival_count, factor * source.handshake_count, factor * source.close_count};
+    source = {factor * source.arrival_count, factor * source.handshake_count, factor * source.close_count,
+              factor * source.abandoned_count};
   absl::erase_if(sources_, [](const auto& entry) {
     return entry.second.arrival_count + entry.second.close_count < kMinEventCount;
   });
@@ -79,7 +92,7 @@ void AcceptBacklog::run_next_task() {
   const Entry entry = has_light_task() ? take_entry(light_entries_, light_entries_.begin())
                                        : take_entry(ranked_entries_, select_ranked_entry(now));
   ++sources_[entry.source_hash].handshake_count;
-  entry.is_abandoned() ? record_close(entry.source_hash) : entry.task();
+  entry.is_abandoned() ? record_abandonment(entry.source_hash) : entry.task();
 }
 
 AcceptBacklog::Entries::iterator AcceptBacklog::select_ranked_entry(Time now) {

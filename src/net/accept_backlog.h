@@ -25,10 +25,12 @@ class AcceptBacklog {
 
   explicit AcceptBacklog(const Runtime& runtime) : runtime_(runtime) {}
 
-  // `source_hash` is a uniform hash of the source address. A task is dropped only if `is_abandoned` says that
+  // `source_hash` is a uniform hash of the source address. `is_abandoned` says that
   // its client has closed the connection.
   void push_task(uint32_t source_hash, Task task, std::function<bool()> is_abandoned);
   void drop_abandoned_tasks();
+  // Drops the oldest ranked task, if its source has lately abandoned others. Such a source retries anyway.
+  void drop_ranked_task();
   // Call when an accepted connection ends.
   void record_close(uint32_t source_hash);
   // Runs the first task, if any, unless it is abandoned.
@@ -48,6 +50,7 @@ class AcceptBacklog {
     double arrival_count = 0;
     double handshake_count = 0;
     double close_count = 0;
+    double abandoned_count = 0;
   };
   // By a number that grows in order of arrival.
   using Entries = std::map<uint64_t, Entry>;
@@ -55,6 +58,7 @@ class AcceptBacklog {
   [[nodiscard]] bool is_light(uint32_t source_hash) const;
   void add_ranked_entry(uint64_t number, Entry entry);
   Entry take_entry(Entries& entries, Entries::iterator position);
+  void record_abandonment(uint32_t source_hash);
   void decay_counts(Time now);
   Entries::iterator select_ranked_entry(Time now);
 

@@ -46,7 +46,10 @@ class TlsHttpServer final : public HttpServer {
   // The count may exceed the limit by one, which shows that a client is waiting.
   void enforce_connection_limit() {
     const size_t limit = state_.options.max_connections;
-    const size_t waiting_count = handshake_queue_.get_accept_backlog().get_size();
+    AcceptBacklog& backlog = handshake_queue_.get_accept_backlog();
+    // A pause would put every source behind the storm's connections, in the kernel's queue.
+    if (2 * backlog.get_size() > limit) backlog.drop_ranked_task();
+    const size_t waiting_count = backlog.get_size();
     const auto is_full = [&] { return state_.connections.size() + waiting_count > limit; };
     if (is_full()) {
       const auto idle = std::ranges::find_if(

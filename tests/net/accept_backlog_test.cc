@@ -128,5 +128,16 @@ TEST_F(AcceptBacklogTest, ServesOldConnectionsLastAndDropsOnlyAbandonedOnes) {
   EXPECT_TRUE(backlog.is_empty());
 }
 
+TEST_F(AcceptBacklogTest, MakesRoomOnlyAtTheExpenseOfASourceThatAbandonsConnections) {
+  backlog.record_close(0);
+  for (const uint32_t label : {1, 2, 3}) push_connection(0, label);
+  backlog.drop_ranked_task();
+  EXPECT_EQ(backlog.get_size(), 3);
+  abandoned_label = 2;
+  backlog.drop_abandoned_tasks();
+  backlog.drop_ranked_task();
+  EXPECT_THAT(expired_labels, ElementsAre(2, 1));
+}
+
 }  // namespace
 }  // namespace twinstore
