@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/process_config.h"
+#include "common/stored_message.h"
 #include "common/token.h"
 #include "controller/controller.h"
 #include "node/node.h"
@@ -219,7 +220,8 @@ void Cluster::heal() {
 
 bool Cluster::is_fully_redundant() const {
   return !get_map().get_volumes().empty() &&
-         std::ranges::all_of(get_map().get_volumes(), [&](const auto& entry) {
+         get_map().get_commit_logs().size() >= get_map().get_nodes().size() &&
+         std::ranges::all_of(get_map().get_all_volumes(), [&](const auto& entry) {
            const wire::VolumeInfo& volume = entry.second;
            std::array<uint32_t, 2> counts{};
            for (const wire::Member& member : volume.config().members()) {
@@ -232,19 +234,20 @@ bool Cluster::is_fully_redundant() const {
 }
 
 std::optional<std::string> Cluster::find_unsettled_replica() const {
-  for (const auto& [id, volume] : get_map().get_volumes()) {
+  for (const auto& [id, volume] : get_map().get_all_volumes()) {
     const Cells* first_cells = nullptr;
     for (const wire::Member& member : volume.config().members()) {
       const Disk& disk = disks_.at(member.disk() - 1);
       const VolumeCells* stored = disk.is_open() ? disk.get_visible_cells().find_volume(id) : nullptr;
       wire::ReplicaHeader header;
-      wire::VolumeCheckpoint state;
-      if (stored == nullptr || !header.ParseFromString(stored->header) ||
-          !state.ParseFromString(header.checkpoint().state())) {
+      if (stored == nullptr || !header.ParseFromString(stored->header))
         return fmt::format("disk {} has no checkpoint of volume {}", member.disk(), id);
-      }
-      if (!state.prepared().empty()) {
-        return fmt::format("attempt {} is undecided in volume {}", state.prepared(0).attempt_id(), id);
+      if (is_commit_log(id)) {
+        const auto state = parse_stored<wire::CommitLogCheckpoint>(header.checkpoint().state());
+        if (!state.unreleased().empty()) {
+          return fmt::format("commit log {} has not released transaction {}", id,
+                             state.unreleased(0).transaction_id());
+        }
       }
       if (stored->generations.size() > 1) {
         return fmt::format("disk {} keeps {} generations of volume {}", member.disk(),

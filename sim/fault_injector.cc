@@ -112,7 +112,8 @@ std::vector<PeerId> FaultInjector::draw_peers() {
 
 std::vector<DiskId> FaultInjector::draw_disks() {
   const ClusterMap& map = cluster_.get_map();
-  const wire::VolumeConfig& config = random_.choose(map.get_volumes()).second.config();
+  const wire::VolumeConfig& config =
+      random_.choose(random_.draw_chance(0.3) ? map.get_commit_logs() : map.get_volumes()).second.config();
   const DiskId first = random_.choose<DiskId>(
       {config.owner(), random_.choose(config.members()).disk(), random_.choose(map.get_disks()).first});
   const int64_t scope = random_.draw_integer(0, 9);
@@ -219,10 +220,11 @@ void FaultInjector::degrade_network() {
 
 void FaultInjector::delay_message_kind() {
   using Message = wire::PeerMessage;
-  const Message::KindCase kind =
-      random_.choose({Message::kAppend, Message::kAppendAck, Message::kHeartbeat, Message::kPrepare,
-                      Message::kVote, Message::kDecision, Message::kMapUpdate, Message::kMapUpdate,
-                      Message::kNodeReport, Message::kSealReply, Message::kFetchReply, Message::kWatermarks});
+  const Message::KindCase kind = random_.choose(
+      {Message::kAppend, Message::kAppendAck, Message::kHeartbeat, Message::kLock, Message::kVote,
+       Message::kDecision, Message::kMapUpdate, Message::kMapUpdate, Message::kNodeReport,
+       Message::kSealReply, Message::kFetchReply, Message::kApplied, Message::kHolderNotice,
+       Message::kBarrierRequest, Message::kBarrierReply, Message::kForwardedCommit, Message::kCommitResult});
   NetworkFault fault = draw_network_scope();
   fault.selector = [kind](const Message& message) { return message.kind_case() == kind; };
   fault.is_buffering = random_.draw_chance(0.7);

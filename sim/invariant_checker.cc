@@ -42,13 +42,37 @@ void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
   const EntryBody body = decode_entry_body(*entry.payload);
   add_committed(volume, volumes_[volume].history.get_ancestor(position, body.commit_index));
   visit_commands(body.command, [&](CommandKind kind, std::string_view message) {
-    if (kind != CommandKind::kPrepare) return;
-    const auto prepare = parse_stored<wire::Prepare>(message);
-    LoggedAttempt& attempt = attempts_[prepare.attempt_id()];
-    for (const VolumeId participant : prepare.participants()) attempt.try_emplace(participant);
-    attempt[volume].push_back({position, prepare.timestamp(), !prepare.mutations().empty()});
-    transaction_attempts_[prepare.transaction_id()].insert(prepare.attempt_id());
+    if (kind == CommandKind::kRecord) {
+      const auto record = parse_stored<wire::CommitRecord>(message);
+      records_[{volume, record.timestamp()}] = {position, record};
+      transaction_records_[record.transaction_id()].emplace(volume, record.timestamp());
+    } else if (kind == CommandKind::kCommit) {
+      const auto commit = parse_stored<wire::Commit>(message);
+      part_positions_[{{commit.log(), commit.timestamp()}, volume}].insert(position);
+    } else if (kind == CommandKind::kRelease) {
+      const auto release = parse_stored<wire::Release>(message);
+      for (const Timestamp timestamp : release.timestamps()) check_release({volume, timestamp});
+    }
   });
+}
+
+void InvariantChecker::check_release(RecordId id) {
+  const wire::CommitRecord& record = records_.at(id).record;
+  const auto acknowledged = acknowledged_durabilities_.find(id);
+  for (const wire::CommitRecord::Part& part : record.parts()) {
+    v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
+    for (const LogPosition position : part_positions_[{id, part.volume()}]) {
+      if (volumes_[part.volume()].history.can_commit(position))
+        durability = std::max(durability, measure_durability(part.volume(), position));
+    }
+    if (durability >= (acknowledged == acknowledged_durabilities_.end() ? v1::DURABILITY_TWO_DISK_GROUPS
+                                                                        : acknowledged->second)) {
+      continue;
+    }
+    world_.report_violation(
+        "durability: commit log {} released transaction {}, which volume {} holds with {}", id.first,
+        record.transaction_id(), part.volume(), v1::Durability_Name(durability));
+  }
 }
 
 void InvariantChecker::observe_batch(DiskId disk, const StoreBatch& batch) {
@@ -104,28 +128,20 @@ v1::Durability InvariantChecker::measure_durability(VolumeId volume, LogPosition
 
 void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
                                              const v1::CommitResponse& response) {
-  for (const uint64_t id : transaction_attempts_[transaction_id]) {
-    const LoggedAttempt& attempt = attempts_.at(id);
-    bool has_version = false;
-    const bool is_durable = std::ranges::all_of(attempt, [&](const auto& participant) {
-      return std::ranges::count_if(participant.second, [&](const LoggedPrepare& prepare) {
-               has_version |= prepare.timestamp == response.version();
-               return measure_durability(participant.first, prepare.position) >=
-                      (prepare.has_mutations ? response.durability() : v1::DURABILITY_TWO_DISK_GROUPS);
-             }) > 0;
-    });
-    if (!is_durable || !has_version || response.durability() == v1::DURABILITY_UNSPECIFIED) continue;
+  for (const RecordId& id : transaction_records_[transaction_id]) {
+    const auto [log, timestamp] = id;
+    const LogPosition position = records_.at(id).position;
     // A fenced owner may have logged another attempt with the same timestamp.
-    if (std::ranges::any_of(attempt, [&](const auto& participant) {
-          const auto& [volume, prepares] = participant;
-          return prepares.size() == 1 && !volumes_[volume].history.can_commit(prepares[0].position);
-        })) {
+    if (timestamp != response.version() || response.durability() == v1::DURABILITY_UNSPECIFIED ||
+        !volumes_[log].history.can_commit(position) ||
+        measure_durability(log, position) < response.durability()) {
       continue;
     }
-    for (const auto& [volume, prepares] : attempt) {
-      if (prepares.size() == 1) add_committed(volume, prepares[0].position);
-      check_in_sync_members(volume);
-    }
+    acknowledged_durabilities_[id] = response.durability();
+    add_committed(log, position);
+    check_in_sync_members(log);
+    for (const wire::CommitRecord::Part& part : records_.at(id).record.parts())
+      check_in_sync_members(part.volume());
     return;
   }
   world_.report_violation(

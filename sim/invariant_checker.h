@@ -55,15 +55,16 @@ class InvariantChecker : public DiskObserver {
     std::map<std::pair<DiskId, Incarnation>, Time> in_sync_times;
     Epoch epoch = 0;
   };
-  struct LoggedPrepare {
+  // A commit log and a timestamp.
+  using RecordId = std::pair<VolumeId, Timestamp>;
+  struct LoggedRecord {
     LogPosition position;
-    Timestamp timestamp = 0;
-    bool has_mutations = false;
+    wire::CommitRecord record;
   };
-  // By participant. An uncommitted prepare may be logged again by the next owner.
-  using LoggedAttempt = std::map<VolumeId, std::vector<LoggedPrepare>>;
 
   void index_entry(VolumeId volume, const LogEntry& entry);
+  // Every volume of a released record holds it as durably as its client was told.
+  void check_release(RecordId id);
   void add_committed(VolumeId volume, LogPosition position);
   [[nodiscard]] v1::Durability measure_durability(VolumeId volume, LogPosition position) const;
   void check_in_sync_members(VolumeId volume);
@@ -73,8 +74,11 @@ class InvariantChecker : public DiskObserver {
   const ClusterMap& map_;
   const std::deque<Disk>& disks_;
   std::map<VolumeId, Volume> volumes_;
-  std::map<uint64_t, LoggedAttempt> attempts_;
-  std::map<std::string, std::set<uint64_t>> transaction_attempts_;
+  std::map<RecordId, LoggedRecord> records_;
+  std::map<std::string, std::set<RecordId>> transaction_records_;
+  std::map<RecordId, v1::Durability> acknowledged_durabilities_;
+  // Where a volume logged its part of a record. The next owner logs an uncommitted one again.
+  std::map<std::pair<RecordId, VolumeId>, std::set<LogPosition>> part_positions_;
   // Each disk's reported incarnation, and its open count at the time.
   std::map<DiskId, std::pair<Incarnation, uint64_t>> incarnations_;
   // When each incarnation was last reported while it really worked.

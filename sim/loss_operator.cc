@@ -58,7 +58,7 @@ void LossOperator::declare_destroyed_data() {
       if (locate_data(disk, config) == DataLocation::kAbsent) names.push_back(disk.name());
     }
   };
-  for (const auto& [id, volume] : map.get_volumes()) {
+  for (const auto& [id, volume] : map.get_all_volumes()) {
     add_destroyed_members(volume.config());
     std::ranges::for_each(volume.history(), add_destroyed_members);
   }

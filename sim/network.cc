@@ -172,7 +172,7 @@ void Network::schedule_delivery(Packet packet, Duration delay) {
 
 void Network::trace_packet(const char* action, const Packet& packet) const {
   if (!world_.is_tracing(TraceLevel::kMessages)) return;
-  const bool is_periodic = packet.lane == Lane::kControl || packet.message.has_watermarks();
+  const bool is_periodic = packet.lane == Lane::kControl;
   if (is_periodic && !world_.is_tracing(TraceLevel::kAll)) return;
   world_.trace("{} {} > {}: {}", action, endpoints_.at(packet.sender)->machine.get_name(),
                endpoints_.at(packet.receiver)->machine.get_name(),

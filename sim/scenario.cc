@@ -57,7 +57,7 @@ Result<v1::GetStatusResponse> Scenario::get_status() {
 bool Scenario::require(std::string_view failure, const std::function<bool()>& condition, Duration timeout) {
   if (get_world().run_until(condition, timeout)) return true;
   std::string volumes;
-  for (const auto& [id, volume] : cluster_.get_map().get_volumes())
+  for (const auto& [id, volume] : cluster_.get_map().get_all_volumes())
     volumes += "\n  " + cluster_.describe_volume(id);
   get_world().report_violation("liveness: {}{}", failure, volumes);
   return false;

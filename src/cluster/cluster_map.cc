@@ -24,10 +24,10 @@ Result<> validate_rows(const wire::MapUpdate& update, const ClusterMap& base) {
     if (node.id() == 0 || is_controller(node.id()) || node.site() > 1) return refuse("node", node.id());
     nodes.insert(node.id());
   }
+  const auto has_node = [&](NodeId node) { return base.find_node(node) != nullptr || nodes.contains(node); };
   std::set<DiskId> disks;
   for (const auto& disk : update.disks()) {
-    const bool has_node = base.find_node(disk.node()) != nullptr || nodes.contains(disk.node());
-    if (disk.id() == 0 || disk.id() > kMaxDiskId || !has_node) return refuse("disk", disk.id());
+    if (disk.id() == 0 || disk.id() > kMaxDiskId || !has_node(disk.node())) return refuse("disk", disk.id());
     disks.insert(disk.id());
   }
   const auto has_disk = [&](const auto& copy) {
@@ -38,7 +38,12 @@ Result<> validate_rows(const wire::MapUpdate& update, const ClusterMap& base) {
            (config.owner() == 0 || find_member(config, config.owner()) != nullptr);
   };
   for (const auto& volume : update.volumes()) {
-    if (volume.id() == 0 || volume.id() > kMaxVolumeId || !is_valid_config(volume.config()) ||
+    const bool is_valid_id =
+        is_commit_log(volume.id())
+            ? volume.id() < kFirstCommitLogId + kFirstControllerId &&
+                  (has_node(volume.home_node()) || base.get_removed_nodes().contains(volume.home_node()))
+            : volume.id() != 0 && volume.id() <= kMaxVolumeId;
+    if (!is_valid_id || !is_valid_config(volume.config()) ||
         !std::ranges::all_of(volume.history(), is_valid_config) ||
         !std::ranges::all_of(volume.stale(), has_disk)) {
       return refuse("volume", volume.id());
@@ -87,7 +92,8 @@ void ClusterMap::put_rows(const wire::MapUpdate& update) {
   if (update.has_settings()) settings_ = update.settings();
   for (const auto& node : update.nodes()) nodes_.put(node);
   for (const auto& disk : update.disks()) disks_.put(disk);
-  for (const auto& volume : update.volumes()) volumes_.put(volume);
+  for (const auto& volume : update.volumes())
+    is_commit_log(volume.id()) ? commit_logs_.put(volume) : volumes_.put(volume);
   if (update.events().empty()) return;
   events_.insert(events_.end(), update.events().begin(), update.events().end());
   trim_events(events_, false);
@@ -106,7 +112,7 @@ wire::MapUpdate ClusterMap::make_complete_update() const {
   for (const auto& [id, disk] : get_disks()) *update.add_disks() = disk;
   for (const auto& [id, node] : get_removed_nodes()) *update.add_nodes() = node;
   for (const auto& [id, disk] : get_removed_disks()) *update.add_disks() = disk;
-  for (const auto& [id, volume] : get_volumes()) *update.add_volumes() = volume;
+  for (const auto& [id, volume] : get_all_volumes()) *update.add_volumes() = volume;
   for (const auto& event : events_) *update.add_events() = event;
   return update;
 }
@@ -154,6 +160,7 @@ bool ClusterMap::are_in_different_sites(NodeId left, NodeId right) const {
 }
 
 SiteId ClusterMap::get_home_site(VolumeId volume) const {
+  if (is_commit_log(volume)) return get_node(get_volume(volume).home_node()).site();
   const auto* keyspace = find_volume_keyspace(volume);
   return keyspace != nullptr && keyspace->has_home_site() ? keyspace->home_site() : volume % 2;
 }

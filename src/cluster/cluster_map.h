@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <string_view>
 
@@ -32,8 +34,16 @@ class ClusterMap {
   [[nodiscard]] const wire::ClusterSettings& get_settings() const { return settings_; }
   [[nodiscard]] const std::map<NodeId, wire::NodeInfo>& get_nodes() const { return nodes_.get_rows(); }
   [[nodiscard]] const std::map<DiskId, wire::DiskInfo>& get_disks() const { return disks_.get_rows(); }
+  // The volumes of the keyspaces.
   [[nodiscard]] const std::map<VolumeId, wire::VolumeInfo>& get_volumes() const {
     return volumes_.get_rows();
+  }
+  [[nodiscard]] const std::map<VolumeId, wire::VolumeInfo>& get_commit_logs() const {
+    return commit_logs_.get_rows();
+  }
+  // The commit logs, and then the volumes of the keyspaces.
+  [[nodiscard]] auto get_all_volumes() const {
+    return std::views::join(std::array{std::views::all(get_commit_logs()), std::views::all(get_volumes())});
   }
   // Only get_node() and get_disk() also return these.
   [[nodiscard]] const std::map<NodeId, wire::NodeInfo>& get_removed_nodes() const {
@@ -48,13 +58,17 @@ class ClusterMap {
   // Rows are never erased, so an id taken from this map is always valid.
   [[nodiscard]] const wire::NodeInfo& get_node(NodeId id) const { return nodes_.get(id); }
   [[nodiscard]] const wire::DiskInfo& get_disk(DiskId id) const { return disks_.get(id); }
-  [[nodiscard]] const wire::VolumeInfo& get_volume(VolumeId id) const { return volumes_.get(id); }
+  [[nodiscard]] const wire::VolumeInfo& get_volume(VolumeId id) const {
+    return is_commit_log(id) ? commit_logs_.get(id) : volumes_.get(id);
+  }
   [[nodiscard]] SiteId get_disk_site(DiskId id) const { return get_node(get_disk(id).node()).site(); }
 
   // These return null or 0 if there is none.
   [[nodiscard]] const wire::NodeInfo* find_node(NodeId id) const { return nodes_.find(id); }
   [[nodiscard]] const wire::DiskInfo* find_disk(DiskId id) const { return disks_.find(id); }
-  [[nodiscard]] const wire::VolumeInfo* find_volume(VolumeId id) const { return volumes_.find(id); }
+  [[nodiscard]] const wire::VolumeInfo* find_volume(VolumeId id) const {
+    return is_commit_log(id) ? commit_logs_.find(id) : volumes_.find(id);
+  }
   [[nodiscard]] const wire::KeyspaceInfo* find_keyspace(std::string_view name) const;
   [[nodiscard]] const wire::KeyspaceInfo* find_volume_keyspace(VolumeId volume) const;
   // Also 0 while the keyspace's volumes are not created yet.
@@ -76,6 +90,7 @@ class ClusterMap {
   RowTable<wire::NodeInfo> nodes_;
   RowTable<wire::DiskInfo> disks_;
   RowTable<wire::VolumeInfo> volumes_;
+  RowTable<wire::VolumeInfo, kFirstCommitLogId> commit_logs_;
   std::deque<wire::Event> events_;
 };
 

@@ -28,14 +28,19 @@ Placement::Placement(const ClusterMap& map) {
     site_disks_[slots_[id].site].push_back(id);
     if (disk.node() >= node_loads_.size()) node_loads_.resize(disk.node() + 1);
   }
-  for (const auto& [id, volume] : map.get_volumes()) count_config(volume.config(), 1);
+  for (const auto& [id, volume] : map.get_all_volumes()) count_config(id, volume.config(), 1);
 }
 
-void Placement::count_config(const wire::VolumeConfig& config, int sign) {
+void Placement::count_config(VolumeId volume, const wire::VolumeConfig& config, int sign) {
   for (const wire::Member& member : config.members()) {
     DiskSlot& slot = slots_[member.disk()];
-    (member.is_leaving() ? slot.leaving_count : slot.replica_count) += sign;
     NodeLoad& node = node_loads_[slot.node];
+    if (is_commit_log(volume)) {
+      slot.log_count += sign;
+      node.log_count += sign;
+      continue;
+    }
+    (member.is_leaving() ? slot.leaving_count : slot.replica_count) += sign;
     if (!member.is_leaving()) node.replica_count += sign;
     if (member.disk() != config.owner()) continue;
     slot.owned_count += sign;
@@ -69,8 +74,11 @@ DiskId Placement::choose_disk(SiteId site, VolumeId volume, const CostFunction& 
     if (cost < 0) continue;
     const DiskSlot& slot = slots_[disk];
     const NodeLoad& node = node_loads_[slot.node];
-    const std::tuple rank(cost, slot.replica_count, node.replica_count, owned_sign * node.owned_count,
-                          owned_sign * slot.owned_count, hash_pair(volume, disk));
+    const std::tuple rank =
+        is_commit_log(volume)
+            ? std::tuple(cost, node.log_count, slot.log_count, 0, 0, hash_pair(volume, disk))
+            : std::tuple(cost, slot.replica_count, node.replica_count, owned_sign * node.owned_count,
+                         owned_sign * slot.owned_count, hash_pair(volume, disk));
     if (best != 0 && rank >= best_rank) continue;
     best = disk;
     best_rank = rank;
@@ -131,9 +139,26 @@ std::vector<wire::VolumeConfig> Placement::place_volumes(const ClusterMap& map,
       return std::tuple(slot.site != home, slot.owned_count, node_loads_[slot.node].owned_count);
     });
     if (owner != set.end()) config.set_owner(*owner);
-    count_config(config, 1);
+    count_config(volume, config, 1);
   }
   return configs;
+}
+
+wire::VolumeConfig Placement::place_commit_log(VolumeId log, NodeId home_node, const CostFunction& get_cost) {
+  const auto prefer_home_node = [&](DiskId disk) {
+    const int cost = get_cost(disk);
+    return cost < 0 || slots_[disk].node == home_node ? std::min(cost, 0) : cost + 1;
+  };
+  wire::VolumeConfig config;
+  for (const SiteId site : {0, 1}) {
+    for (const DiskId disk :
+         choose_site_copies(site, log, kCommitLogCopiesPerSite, prefer_home_node, false)) {
+      config.add_members()->set_disk(disk);
+      if (slots_[disk].node == home_node) config.set_owner(disk);
+    }
+  }
+  if (config.owner() != 0) count_config(log, config, 1);
+  return config;
 }
 
 }  // namespace twinstore

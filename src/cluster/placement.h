@@ -13,6 +13,10 @@ namespace twinstore {
 
 using DiskList = absl::InlinedVector<DiskId, 6>;
 
+// Every takeover waits for every commit log, so they have this many copies in each site that can hold them,
+// whatever `copies_per_site` is.
+inline constexpr size_t kCommitLogCopiesPerSite = 2;
+
 // Where a disk is, and how much the map has put on it.
 struct DiskSlot {
   SiteId site = 0;
@@ -22,6 +26,8 @@ struct DiskSlot {
   int32_t replica_count = 0;
   int32_t owned_count = 0;
   int32_t leaving_count = 0;
+  // Copies of commit logs, which the other counts omit.
+  int32_t log_count = 0;
 };
 
 // Whether moving a copy from `source` to `target` is worth its cost for balance alone.
@@ -41,7 +47,7 @@ class Placement {
   [[nodiscard]] const std::vector<DiskId>& get_site_disks(SiteId site) const { return site_disks_[site]; }
 
   // Adds (`sign` 1) or removes (-1) the load of `config`.
-  void count_config(const wire::VolumeConfig& config, int sign);
+  void count_config(VolumeId volume, const wire::VolumeConfig& config, int sign);
 
   // Whether `disk` shares neither a disk group nor a node with any of `others`.
   [[nodiscard]] bool is_independent(DiskId disk, std::span<const DiskId> others) const;
@@ -58,11 +64,14 @@ class Placement {
   // copies_per_site copies in a site that has too few eligible disks.
   std::vector<wire::VolumeConfig> place_volumes(const ClusterMap& map, std::span<const VolumeId> volumes,
                                                 const CostFunction& get_cost);
+  // The same for a commit log. The owner is on `home_node`, or is 0 if no disk there is eligible.
+  wire::VolumeConfig place_commit_log(VolumeId log, NodeId home_node, const CostFunction& get_cost);
 
  private:
   struct NodeLoad {
     int32_t replica_count = 0;
     int32_t owned_count = 0;
+    int32_t log_count = 0;
   };
 
   [[nodiscard]] DiskList choose_site_copies(SiteId site, VolumeId volume, size_t copy_count,

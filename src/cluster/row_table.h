@@ -8,9 +8,9 @@
 
 namespace twinstore {
 
-// Rows with small ids: ordered iteration, and constant-time lookup. A row's address is stable.
-// A row with `is_removed` is a tombstone: only get() and get_removed_rows() return it.
-template <typename Row>
+// Rows with ids a little above `kBaseId`: ordered iteration, and constant-time lookup. A row's address is
+// stable. A row with `is_removed` is a tombstone: only get() and get_removed_rows() return it.
+template <typename Row, uint32_t kBaseId = 0>
 class RowTable {
  public:
   RowTable() = default;
@@ -28,7 +28,9 @@ class RowTable {
 
   [[nodiscard]] const std::map<uint32_t, Row>& get_rows() const { return rows_; }
   [[nodiscard]] const std::map<uint32_t, Row>& get_removed_rows() const { return removed_rows_; }
-  [[nodiscard]] const Row* find(uint32_t id) const { return id < index_.size() ? index_[id] : nullptr; }
+  [[nodiscard]] const Row* find(uint32_t id) const {
+    return id - kBaseId < index_.size() ? index_[id - kBaseId] : nullptr;
+  }
   [[nodiscard]] const Row& get(uint32_t id) const {
     if (const Row* row = find(id)) return *row;
     TWINSTORE_CHECK(removed_rows_.contains(id));
@@ -36,17 +38,18 @@ class RowTable {
   }
 
   void put(const Row& row) {
-    if (row.id() >= index_.size()) index_.resize(row.id() + 1);
+    const uint32_t offset = row.id() - kBaseId;
+    if (offset >= index_.size()) index_.resize(offset + 1);
     if constexpr (requires { row.is_removed(); }) {
       if (row.is_removed()) {
         removed_rows_[row.id()] = row;
-        index_[row.id()] = nullptr;
+        index_[offset] = nullptr;
         rows_.erase(row.id());
         return;
       }
     }
-    if (index_[row.id()] == nullptr) index_[row.id()] = &rows_[row.id()];
-    *index_[row.id()] = row;
+    if (index_[offset] == nullptr) index_[offset] = &rows_[row.id()];
+    *index_[offset] = row;
   }
 
  private:

@@ -22,6 +22,10 @@ using Timestamp = uint64_t;
 inline constexpr SiteId kWitnessSite = 2;
 inline constexpr PeerId kFirstControllerId = 60000;
 
+// Commit logs are mirrored like the volumes of keyspaces, and are numbered from here.
+inline constexpr VolumeId kFirstCommitLogId = 100001;
+
+constexpr bool is_commit_log(VolumeId volume) { return volume >= kFirstCommitLogId; }
 constexpr bool is_controller(PeerId peer) { return peer >= kFirstControllerId; }
 
 // Scheduling class, highest priority first. Clients may claim the first three.

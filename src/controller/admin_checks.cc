@@ -25,7 +25,7 @@ Result<SiteId> find_site(const ClusterMap& map, const std::string& name) {
 
 Result<> check_volumes(const ClusterMap& map, std::string_view problem, const VolumePredicate& is_at_risk) {
   std::vector<std::string> names;
-  for (const auto& [id, volume] : map.get_volumes()) {
+  for (const auto& [id, volume] : map.get_all_volumes()) {
     if (is_at_risk(volume)) names.push_back(std::to_string(id));
   }
   if (names.empty()) return {};

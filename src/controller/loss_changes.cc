@@ -79,9 +79,10 @@ class CopyEvidence {
   // Adds a line with `outcome`, and one for each copy.
   void describe_volume(std::string_view outcome, v1::ChangeResponse& response) const {
     constexpr std::array kStateNames = {"working", "out of service", "lost"};
-    response.add_evidence(fmt::format("volume {} ({}), last served in epoch {}: {}", volume_.id(),
-                                      map_.find_volume_keyspace(volume_.id())->name(),
-                                      volume_.activated_epoch(), outcome));
+    response.add_evidence(fmt::format(
+        "volume {} ({}), last served in epoch {}: {}", volume_.id(),
+        is_commit_log(volume_.id()) ? "commit log" : map_.find_volume_keyspace(volume_.id())->name(),
+        volume_.activated_epoch(), outcome));
     for (const DiskId disk : get_copy_disks(volume_)) {
       const Epoch epoch = get_last_full_epoch(disk);
       response.add_evidence(
@@ -210,7 +211,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   if (const Result<> applied = next_map.apply(rows); !applied) return tl::unexpected(applied.error());
   const Placement placement(map);
   std::vector<std::string> losing_volumes;
-  for (const auto& [id, volume] : map.get_volumes()) {
+  for (const auto& [id, volume] : map.get_all_volumes()) {
     const CopyEvidence evidence(next_map, view, placement, volume);
     if (!has_copy_on(volume, disks) || evidence.has_in_sync_member()) continue;
     if (evidence.is_covered(CopyState::kWorking) && evidence.has_evidence()) {

@@ -47,20 +47,21 @@ class MemberSelector {
 
   CopyList select() {
     select_sites();
-    if (is_paced_ && !reserve_joins()) {
+    if (is_paced_ && !is_log() && !reserve_joins()) {
       TWINSTORE_PROBE("controller.defer_join");
       is_join_deferred_ = true;
       select_sites();
     }
-    const bool has_target =
-        members_.size() == 2 * copies_per_site_ && std::ranges::all_of(members_, &Copy::is_in_sync);
+    const bool has_target = count_site_members(0) >= copies_per_site_ &&
+                            count_site_members(1) >= copies_per_site_ &&
+                            std::ranges::all_of(members_, &Copy::is_in_sync);
     const bool is_settled = has_target && volume_.activated_epoch() == volume_.config().epoch();
     const bool has_surplus = std::ranges::any_of(
         copies_, [&](const Copy& copy) { return copy.is_member && !contains_disk(members_, copy.disk); });
-    if (is_settled && !has_surplus && !is_join_deferred_) start_move();
+    if (is_settled && !has_surplus && !is_join_deferred_ && !is_log()) start_move();
     if (!is_settled) keep_full_copies();
     if (count_domains() < 2) add_second_domain();
-    set_log_only_flags();
+    if (!is_log()) set_log_only_flags();
     return std::move(members_);
   }
 
@@ -71,10 +72,16 @@ class MemberSelector {
   [[nodiscard]] bool is_draining(DiskId disk) const { return context_.map.get_disk(disk).is_draining(); }
   [[nodiscard]] size_t count_domains() const { return context_.placement.count_groups(get_disks(members_)); }
 
-  // A disk with no copy of the volume that is independent of `others`, or 0.
-  [[nodiscard]] DiskId choose_new_disk(SiteId site, const DiskList& others) const {
+  [[nodiscard]] bool is_log() const { return is_commit_log(volume_.id()); }
+  [[nodiscard]] size_t count_site_members(SiteId site) const {
+    return std::ranges::count(members_, site, [&](const Copy& copy) { return get_slot(copy.disk).site; });
+  }
+
+  // A disk with no copy of the volume that is independent of `others`, or 0. `node` restricts it unless 0.
+  [[nodiscard]] DiskId choose_new_disk(SiteId site, const DiskList& others, NodeId node = 0) const {
     return context_.placement.choose_disk(site, volume_.id(), [&](DiskId disk) {
       const DiskView& view = get_view(disk);
+      if (node != 0 && get_slot(disk).node != node) return -1;
       if (!is_in_service(disk) || (is_paced_ && !view.is_stable) ||
           !context_.placement.is_independent(disk, others) || is_draining(disk) ||
           contains_disk(copies_, disk) || !has_room_for(view, large_bytes_, kFullFraction)) {
@@ -112,14 +119,15 @@ class MemberSelector {
 
   void select_sites() {
     members_.clear();
-    for (const SiteId site : {0U, 1U}) select_site(site, copies_per_site_);
+    for (const SiteId site : {0U, 1U})
+      select_site(site, is_log() ? kCommitLogCopiesPerSite : copies_per_site_);
   }
 
   void select_site(SiteId site, size_t target_count) {
     DiskList chosen;
     const auto add_copies = [&](const auto& is_eligible) {
       for (Copy copy : copies_) {
-        if (chosen.size() == target_count || get_slot(copy.disk).site != site || !is_in_service(copy.disk) ||
+        if (chosen.size() >= target_count || get_slot(copy.disk).site != site || !is_in_service(copy.disk) ||
             (is_join_deferred_ && !copy.is_member) || !is_eligible(copy) ||
             !context_.placement.is_independent(copy.disk, chosen)) {
           continue;
@@ -129,15 +137,26 @@ class MemberSelector {
         chosen.push_back(copy.disk);
       }
     };
-    add_copies([&](const Copy& copy) {
-      return !copy.is_leaving && (copy.is_in_sync || copy.last_full_epoch != 0 || !is_draining(copy.disk));
-    });
-    while (chosen.size() < target_count && may_add_new_disk(site)) {
-      const DiskId disk = choose_new_disk(site, chosen);
-      if (disk == 0) break;
+    const auto add_new_disk = [&](NodeId node) {
+      const DiskId disk = may_add_new_disk(site) ? choose_new_disk(site, chosen, node) : 0;
+      if (disk == 0) return false;
       members_.push_back({.disk = disk});
       chosen.push_back(disk);
+      return true;
+    };
+    if (is_log()) {
+      // A commit log is small, so it moves at once: to its home node, and off draining disks.
+      add_copies([&](const Copy& copy) {
+        return get_slot(copy.disk).node == volume_.home_node() && !is_draining(copy.disk);
+      });
+      if (chosen.empty()) add_new_disk(volume_.home_node());
     }
+    add_copies([&](const Copy& copy) {
+      const bool stays_until_moved = !is_log() && (copy.is_in_sync || copy.last_full_epoch != 0);
+      return !copy.is_leaving && (stays_until_moved || !is_draining(copy.disk));
+    });
+    while (chosen.size() < target_count && add_new_disk(0)) continue;
+    target_count = copies_per_site_;
     add_copies([](const Copy&) { return true; });
   }
 

@@ -23,12 +23,15 @@ SiteId choose_favoured_site(const ClusterMap& map) {
   const wire::ClusterSettings& settings = map.get_settings();
   if (settings.has_winner_site()) return settings.winner_site();
   std::array<size_t, 2> volume_counts{};
-  for (const auto& [id, volume] : map.get_volumes()) {
+  // No volume can change its owner without every commit log (L15).
+  std::array<size_t, 2> log_counts{};
+  for (const auto& [id, volume] : map.get_all_volumes()) {
     std::array<bool, 2> has_copy{};
     for (const wire::Member& member : volume.config().members()) {
       if (member.is_in_sync()) has_copy[map.get_disk_site(member.disk())] = true;
     }
-    for (const SiteId site : {0U, 1U}) volume_counts[site] += has_copy[site] ? 1 : 0;
+    for (const SiteId site : {0U, 1U})
+      (is_commit_log(id) ? log_counts : volume_counts)[site] += has_copy[site] ? 1 : 0;
   }
   std::array<size_t, 2> disk_counts{};
   for (const auto& [id, disk] : map.get_disks()) {
@@ -36,7 +39,8 @@ SiteId choose_favoured_site(const ClusterMap& map) {
   }
   const auto rank = [&](SiteId site) {
     const bool is_drained = settings.has_drained_site() && settings.drained_site() == site;
-    return std::tuple(volume_counts[site], !is_drained, disk_counts[site], settings.preferred_site() == site);
+    return std::tuple(log_counts[site], volume_counts[site], !is_drained, disk_counts[site],
+                      settings.preferred_site() == site);
   };
   return rank(1) > rank(0) ? 1 : 0;
 }

@@ -6,6 +6,7 @@
 #include "cluster/health_findings.h"
 #include "cluster/status.h"
 #include "common/utc_time.h"
+#include "controller/volume_creation.h"
 #include "controller/volume_planner.h"
 
 namespace twinstore {
@@ -91,7 +92,7 @@ void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView
 
 // The number of volumes with an in-sync copy on a disk of `site` that is up.
 size_t count_current_volumes(const ClusterMap& map, const ClusterView& view, SiteId site) {
-  return std::ranges::count_if(map.get_volumes(), [&](const auto& entry) {
+  return std::ranges::count_if(map.get_all_volumes(), [&](const auto& entry) {
     return std::ranges::any_of(entry.second.config().members(), [&](const wire::Member& member) {
       const DiskView& disk = view.disks[member.disk()];
       return member.is_in_sync() && disk.condition == DiskCondition::kUp &&
@@ -103,7 +104,7 @@ size_t count_current_volumes(const ClusterMap& map, const ClusterView& view, Sit
 // Records the winner in the revision that evicts the other site, until that site has caught up (C5).
 void plan_winner(const ClusterMap& map, const ClusterView& view, wire::MapUpdate& update) {
   const wire::ClusterSettings& settings = map.get_settings();
-  const size_t volume_count = map.get_volumes().size();
+  const size_t volume_count = map.get_volumes().size() + map.get_commit_logs().size();
   if (volume_count == 0) return;
   if (view.is_site_lost[0] != view.is_site_lost[1]) {
     const SiteId survivor = view.is_site_lost[0] ? 1 : 0;
@@ -169,40 +170,10 @@ std::vector<VolumeId> list_deferred_failbacks(const ClusterMap& map, const Clust
   return volumes;
 }
 
-void create_volumes(PlanContext& context, const PlanOptions& options, wire::MapUpdate& update) {
-  const ClusterMap& map = context.map;
-  std::vector<VolumeId> missing;
-  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
-    if (map.find_volume(keyspace.first_volume()) != nullptr) continue;
-    for (uint32_t index = 0; index < keyspace.volume_count(); ++index)
-      missing.push_back(keyspace.first_volume() + index);
-  }
-  const auto is_up = [&](const auto& entry) {
-    return context.view.disks[entry.first].condition == DiskCondition::kUp;
-  };
-  if (missing.empty() ||
-      !(options.may_create_without_all_disks || std::ranges::all_of(map.get_disks(), is_up)))
-    return;
-
-  std::vector<wire::VolumeConfig> configs = context.placement.place_volumes(map, missing, [&](DiskId disk) {
-    const DiskView& view = context.view.disks[disk];
-    if (view.condition != DiskCondition::kUp || map.get_disk(disk).is_draining()) return -1;
-    return view.is_filling ? 1 : 0;
-  });
-  if (std::ranges::any_of(configs, [](const auto& config) { return config.members_size() < 2; })) return;
-  for (size_t index = 0; index < missing.size(); ++index) {
-    wire::VolumeInfo& volume = *update.add_volumes();
-    volume.set_id(missing[index]);
-    wire::VolumeConfig& config = *volume.mutable_config() = std::move(configs[index]);
-    config.set_epoch(1);
-    config.set_owner_since_epoch(1);
-    config.set_revision(map.get_revision() + 1);
-    for (wire::Member& member : *config.mutable_members()) {
-      member.set_incarnation(context.view.disks[member.disk()].incarnation);
-      member.set_is_in_sync(true);
-    }
-  }
-  add_event(update, "VOLUMES_CREATED", fmt::format("Created {} volumes", missing.size()));
+bool is_serving(const ClusterView& view, const wire::VolumeInfo& volume) {
+  const wire::VolumeConfig& config = volume.config();
+  return config.owner() != 0 && volume.activated_epoch() >= config.owner_since_epoch() &&
+         view.disks[config.owner()].condition >= DiskCondition::kSuspect;
 }
 
 void record_scrub(const wire::VolumeInfo& volume, const wire::VolumeReport* report,
@@ -264,20 +235,24 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
     context.node_join_budget = kNodeJoinBatchCount;
     context.deferred_failbacks = list_deferred_failbacks(map, view);
   }
+  bool are_logs_serving = true;
   bool was_degraded = false;
   bool is_degraded = false;
-  for (const auto& [id, volume] : map.get_volumes()) {
+  for (const auto& [id, volume] : map.get_all_volumes()) {
+    // A new owner waits for every commit log, and the logs come first.
+    if (!is_commit_log(id) && !are_logs_serving) context.owner_move_budget = 0;
     const auto entry = reports.find(id);
     const wire::VolumeReport* report = entry == reports.end() ? nullptr : entry->second;
     std::optional<wire::VolumeInfo> row = plan_volume(context, volume, report);
     record_scrub(volume, report, row, events);
     was_degraded |= volume.degraded_since_seconds() != 0;
     is_degraded |= (row ? *row : volume).degraded_since_seconds() != 0;
+    if (is_commit_log(id)) are_logs_serving &= is_serving(view, row ? *row : volume);
     if (!row) continue;
     add_volume_events(view, volume, *row, report, events);
     *update.add_volumes() = std::move(*row);
   }
-  create_volumes(context, options, update);
+  create_volumes(context, options.may_create_without_all_disks, update);
   events.add_events(update);
   if (was_degraded && !is_degraded)
     add_event(update, "REDUNDANCY_RESTORED", "Every volume has its target of copies");

@@ -92,6 +92,7 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
     const bool is_suspect = context.view.disks[copy.disk].condition == DiskCondition::kSuspect;
     const Epoch staleness = copy.is_in_sync ? 0 : ~copy.last_full_epoch;
     return std::tuple(!copy.is_in_sync, staleness, is_suspect, get_slot(copy).site != site,
+                      get_slot(copy).node != volume.home_node(),
                       copy.is_leaving || context.map.get_disk(copy.disk).is_draining(),
                       get_slot(copy).owned_count);
   });
@@ -110,10 +111,12 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
   }
   if (is_toward_site && std::ranges::binary_search(context.deferred_failbacks, volume.id()))
     return current->disk;
-  const bool is_unbalanced = 2 * get_slot(*current).owned_count > 3 * get_slot(best).owned_count + 4;
+  const bool is_misplaced = is_commit_log(volume.id())
+                                ? get_slot(best).node == volume.home_node()
+                                : 2 * get_slot(*current).owned_count > 3 * get_slot(best).owned_count + 4;
   const bool is_settled =
       volume.activated_epoch() == volume.config().epoch() && context.view.disks[best.disk].is_stable;
-  if (context.owner_move_budget == 0 || !is_settled || !(is_toward_site || is_unbalanced))
+  if (context.owner_move_budget == 0 || !is_settled || !(is_toward_site || is_misplaced))
     return current->disk;
   --context.owner_move_budget;
   return best.disk;
@@ -186,8 +189,8 @@ void start_epoch(PlanContext& context, wire::VolumeInfo& row, const CopyList& co
     stale.set_last_full_epoch(copy.last_full_epoch);
     stale.set_copy_start_epoch(copy.copy_start_epoch);
   }
-  context.placement.count_config(previous, -1);
-  context.placement.count_config(config, 1);
+  context.placement.count_config(row.id(), previous, -1);
+  context.placement.count_config(row.id(), config, 1);
 }
 
 // Holds a copy of the row only once it changes.

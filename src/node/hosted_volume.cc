@@ -2,45 +2,53 @@
 
 namespace twinstore {
 
-HostedVolume::HostedVolume(const NodeContext& context, HybridClock& clock, const WatermarkTable& watermarks,
-                           LocalDisk disk, const StoredVolume& stored)
+HostedVolume::HostedVolume(const NodeContext& context, LocalDisk disk, const StoredVolume& stored,
+                           std::unique_ptr<StateMachine> state)
     : context_(context),
-      clock_(clock),
-      watermarks_(watermarks),
       disk_(disk.id),
-      replication_(context, disk, stored, state_machine_,
-                   [this](Mirror* mirror) { handle_ownership(mirror); }) {}
-
-void HostedVolume::handle_ownership(Mirror* mirror) {
-  owner_.reset();
-  if (mirror == nullptr) return;
-  owner_ = std::make_unique<VolumeOwner>(context_, clock_, watermarks_, replication_.get_replica(), *mirror,
-                                         state_);
-  for (MessageQueue::Entry& entry : waiting_messages_.take_all())
-    owner_->handle_message(entry.sender, entry.message);
-}
+      state_(std::move(state)),
+      replication_(context, disk, stored, *state_, [this](Mirror* mirror) { handle_ownership(mirror); }) {}
 
 void HostedVolume::handle_owner_message(NodeId sender, wire::PeerMessage& message) {
-  if (owner_) {
-    owner_->handle_message(sender, message);
-  } else {
-    waiting_messages_.push(sender, message, context_.runtime.now());
+  if (!try_handle_message(sender, message)) waiting_messages_.push(sender, message, context_.runtime.now());
+}
+
+void HostedVolume::retry_waiting_messages() {
+  for (MessageQueue::Entry& entry : waiting_messages_.take_all()) {
+    if (!try_handle_message(entry.sender, entry.message))
+      waiting_messages_.push(entry.sender, entry.message, entry.arrival_time);
   }
 }
 
-void HostedVolume::handle_ack(const wire::AppendAck& ack) {
-  replication_.handle_ack(ack);
-  if (owner_) owner_->handle_commit();
-}
-
-void HostedVolume::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
-  serve_snapshot_read(context_, state_, sender, read);
-}
-
-void HostedVolume::tick(SnapshotLeases& snapshot_leases) {
-  state_.get_snapshots().release_expired(snapshot_leases, !is_serving() && !replication_.is_in_sync());
-  replication_.tick();
-  if (owner_) owner_->tick();
+VolumeId get_addressed_volume(const wire::PeerMessage& message) {
+  switch (message.kind_case()) {
+    case wire::PeerMessage::kLock:
+      return message.lock().volume();
+    case wire::PeerMessage::kLockProbe:
+      return message.lock_probe().volume();
+    case wire::PeerMessage::kDecision:
+      return message.decision().volume();
+    case wire::PeerMessage::kRead:
+      return message.read().volume();
+    case wire::PeerMessage::kSnapshotStep:
+      return message.snapshot_step().volume();
+    case wire::PeerMessage::kFormat2Query:
+      return message.format2_query().volume();
+    case wire::PeerMessage::kFormat2Answer:
+      return message.format2_answer().asking_volume();
+    case wire::PeerMessage::kVote:
+      return message.vote().log();
+    case wire::PeerMessage::kHolderNotice:
+      return message.holder_notice().log();
+    case wire::PeerMessage::kApplied:
+      return message.applied().log();
+    case wire::PeerMessage::kBarrierRequest:
+      return message.barrier_request().log();
+    case wire::PeerMessage::kForwardedCommit:
+      return message.forwarded_commit().log();
+    default:
+      return 0;
+  }
 }
 
 }  // namespace twinstore

@@ -2,45 +2,48 @@
 
 #include "node/message_queue.h"
 #include "replication/replicated_volume.h"
-#include "transaction/salvaging_state_machine.h"
-#include "transaction/volume_owner.h"
 
 namespace twinstore {
 
-// One copy of a volume on this node: its replication role, its transaction state and, while it is the
-// serving owner, its reads and transactions.
+// One copy of a volume or commit log on this node: its replication role, its state machine and, while it is
+// the owner, the service that it gives.
 class HostedVolume {
  public:
-  HostedVolume(const NodeContext& context, HybridClock& clock, const WatermarkTable& watermarks,
-               LocalDisk disk, const StoredVolume& stored);
+  virtual ~HostedVolume() = default;
 
   [[nodiscard]] ReplicatedVolume& get_replication() { return replication_; }
   [[nodiscard]] DiskId get_disk() const { return disk_; }
-  [[nodiscard]] bool is_serving() const { return owner_ != nullptr; }
-  [[nodiscard]] const VolumeState& get_state() const { return state_; }
-  [[nodiscard]] uint32_t get_blocked_count() const { return owner_ ? owner_->get_blocked_count() : 0; }
-  // Null unless it serves.
-  [[nodiscard]] OwnerContext* find_owner_context() { return owner_ ? &owner_->get_context() : nullptr; }
+  [[nodiscard]] virtual bool is_serving() const = 0;
 
-  // Holds the message until this owner serves.
+  // Call whenever the volume's row in the map changes, before handling any further event.
+  virtual void apply_map() { replication_.apply_map(); }
+  // Holds the message until this owner can handle it.
   void handle_owner_message(NodeId sender, wire::PeerMessage& message);
-  void handle_ack(const wire::AppendAck& ack);
-  // Reads a snapshot; any copy that has it may answer.
-  void handle_scan_read(NodeId sender, const wire::ScanRead& read);
-  void tick(SnapshotLeases& snapshot_leases);
+  virtual void handle_ack(const wire::AppendAck& ack) { replication_.handle_ack(ack); }
+  virtual void tick() { replication_.tick(); }
+
+ protected:
+  HostedVolume(const NodeContext& context, LocalDisk disk, const StoredVolume& stored,
+               std::unique_ptr<StateMachine> state);
+
+  // See ReplicatedVolume::OwnershipListener.
+  virtual void handle_ownership(Mirror* mirror) = 0;
+  // Returns false, and leaves `message` unchanged, if it must wait.
+  virtual bool try_handle_message(NodeId sender, wire::PeerMessage& message) = 0;
+  void retry_waiting_messages();
+
+  [[nodiscard]] const NodeContext& get_node() const { return context_; }
+  [[nodiscard]] StateMachine& get_state_machine() const { return *state_; }
 
  private:
-  void handle_ownership(Mirror* mirror);
-
   const NodeContext& context_;
-  HybridClock& clock_;
-  const WatermarkTable& watermarks_;
   const DiskId disk_;
-  VolumeState state_;
-  SalvagingStateMachine state_machine_{state_};
+  const std::unique_ptr<StateMachine> state_;
   ReplicatedVolume replication_;
-  std::unique_ptr<VolumeOwner> owner_;
   MessageQueue waiting_messages_;
 };
+
+// The volume or commit log whose owner handles `message`; 0 if the message is not for an owner.
+VolumeId get_addressed_volume(const wire::PeerMessage& message);
 
 }  // namespace twinstore

@@ -29,7 +29,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       disks_(options_.disks, options_.timing, runtime, context_.map, disk_opener),
       volumes_(context_, clock_),
       reads_(context_),
-      commits_(context_, clock_, reads_),
+      commits_(context_, clock_, reads_, std::bind_front(&VolumeHost::find_coordinator, &volumes_)),
       scans_(context_),
       scrubber_(context_, options_.scrub_interval),
       statistics_(
@@ -130,15 +130,8 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return statistics_.handle_request(sender, message.statistics_request());
     case wire::PeerMessage::kStatisticsReply:
       return statistics_.handle_reply(sender, message.statistics_reply());
-    case wire::PeerMessage::kContention:
-      return commits_.handle_contention(message.contention());
-    case wire::PeerMessage::kPrepareRequest:
-      return commits_.handle_prepare_request(message.prepare_request());
-    case wire::PeerMessage::kWound:
-      return commits_.handle_wound(message.wound());
-    case wire::PeerMessage::kVote:
-      if (message.vote().asking_volume() == 0) return commits_.handle_vote(*message.mutable_vote());
-      [[fallthrough]];
+    case wire::PeerMessage::kCommitResult:
+      return commits_.handle_result(*message.mutable_commit_result());
     default:
       return volumes_.handle_message(sender, message);
   }
@@ -164,6 +157,7 @@ void Node::handle_map_update(const wire::MapUpdate& update) {
       handle_message(entry.sender, entry.message);
     }
   }
+  volumes_.resume_transactions();
   reads_.tick();
   commits_.tick();
   // The new revision in a heartbeat releases this node's leases, which the new owners wait for.
@@ -186,6 +180,7 @@ void Node::schedule_deadline_tick(const RequestContext& request) {
   runtime_.schedule(request.deadline - now, lifetime_.bind([this] {
     scans_.tick();
     reads_.tick();
+    volumes_.resume_transactions();
     commits_.tick();
   }));
 }

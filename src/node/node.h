@@ -13,7 +13,7 @@
 #include "node/space_guard.h"
 #include "node/statistics_collector.h"
 #include "node/volume_host.h"
-#include "transaction/commit_coordinator.h"
+#include "transaction/commit_router.h"
 #include "transaction/replica_scrubber.h"
 #include "transaction/scan_coordinator.h"
 
@@ -84,8 +84,8 @@ class Node final : public PeerHandler, private RecordBackend {
   SpaceGuard space_guard_{context_.map};
   VolumeHost volumes_;
   ReadCoordinator reads_;
-  CommitCoordinator commits_;
-  RestoreGuard restore_guard_{context_.map, clock_, std::bind_front(&CommitCoordinator::commit, &commits_),
+  CommitRouter commits_;
+  RestoreGuard restore_guard_{context_.map, clock_, std::bind_front(&CommitRouter::commit, &commits_),
                               std::bind_front(&ReadCoordinator::get_transaction, &reads_)};
   ScanCoordinator scans_;
   ReplicaScrubber scrubber_;

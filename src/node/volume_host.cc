@@ -7,9 +7,9 @@
 namespace twinstore {
 namespace {
 
-constexpr Duration kWatermarkInterval = 700ms;
-// Unchanged watermarks are repeated this rarely, for nodes that restarted or lost a message.
-constexpr uint64_t kFullBroadcastPeriod = 8;
+HostedRecordVolume* as_record_volume(VolumeId volume, HostedVolume* copy) {
+  return is_commit_log(volume) ? nullptr : static_cast<HostedRecordVolume*>(copy);
+}
 
 }  // namespace
 
@@ -18,22 +18,34 @@ void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) 
   disks_.emplace(disk.id, disk);
   for (const StoredVolume& stored : volumes) {
     // Data of a volume that the map does not know is left alone.
-    if (context_.map.get_volumes().contains(stored.id)) add_copy(disk, stored);
+    if (context_.map.find_volume(stored.id) != nullptr) add_copy(disk, stored);
   }
-  for (const auto& [id, info] : context_.map.get_volumes()) apply_volume(id);
+  for (const auto& [id, info] : context_.map.get_all_volumes()) apply_volume(id);
 }
 
 void VolumeHost::detach_disk(DiskId disk) {
   disks_.erase(disk);
-  std::erase_if(all_copies_, [&](const auto& entry) { return entry.first.second == disk; });
-  for (auto& copies : copies_)
-    std::erase_if(copies, [&](const auto& copy) { return copy->get_disk() == disk; });
+  for (auto entry = all_copies_.begin(); entry != all_copies_.end();) {
+    const auto [volume, copy_disk] = (entry++)->first;
+    if (copy_disk == disk) remove_copy(volume, disk);
+  }
 }
 
 void VolumeHost::add_copy(const LocalDisk& disk, const StoredVolume& stored) {
-  if (stored.id >= copies_.size()) copies_.resize(stored.id + 1);
-  copies_[stored.id].push_back(std::make_unique<HostedVolume>(context_, clock_, watermarks_, disk, stored));
-  all_copies_[{stored.id, disk.id}] = copies_[stored.id].back().get();
+  std::unique_ptr<HostedVolume>& copy = all_copies_[{stored.id, disk.id}];
+  if (is_commit_log(stored.id)) {
+    copy = std::make_unique<HostedCommitLog>(context_, services_.clock, disk, stored);
+  } else {
+    copy = std::make_unique<HostedRecordVolume>(context_, services_, disk, stored);
+  }
+  copies_[stored.id].push_back(copy.get());
+}
+
+void VolumeHost::remove_copy(VolumeId volume, DiskId disk) {
+  auto& copies = copies_.at(volume);
+  copies.erase(std::ranges::find(copies, disk, &HostedVolume::get_disk));
+  if (copies.empty()) copies_.erase(volume);
+  all_copies_.erase({volume, disk});
 }
 
 bool VolumeHost::apply_map(const wire::MapUpdate& update) {
@@ -55,35 +67,42 @@ void VolumeHost::apply_volume(VolumeId volume) {
     const auto disk = disks_.find(id);
     if (disk != disks_.end() && find_copy(volume, id) == nullptr) add_copy(disk->second, {.id = volume});
   }
-  if (volume >= copies_.size()) return;
-  std::erase_if(copies_[volume], [&](const std::unique_ptr<HostedVolume>& copy) {
-    if (copy_disks.contains(copy->get_disk())) return false;
-    TWINSTORE_PROBE("node.remove_copy");
-    disks_.at(copy->get_disk()).store.remove_volume(volume);
-    all_copies_.erase({volume, copy->get_disk()});
-    return true;
-  });
-  for (const auto& copy : copies_[volume]) {
-    copy->get_replication().apply_map();
-    if (copy->get_replication().is_owner() && !copy->is_serving()) new_owners_.insert(volume);
+  for (auto entry = all_copies_.lower_bound({volume, 0});
+       entry != all_copies_.end() && entry->first.first == volume;) {
+    HostedVolume& copy = *(entry++)->second;
+    if (!copy_disks.contains(copy.get_disk())) {
+      TWINSTORE_PROBE("node.remove_copy");
+      disks_.at(copy.get_disk()).store.remove_volume(volume);
+      remove_copy(volume, copy.get_disk());
+      continue;
+    }
+    copy.apply_map();
+    if (copy.get_replication().is_owner() && !copy.is_serving()) new_owners_.insert(volume);
   }
 }
 
 HostedVolume* VolumeHost::find_copy(VolumeId volume, DiskId disk) {
-  if (volume >= copies_.size()) return nullptr;
-  const auto found = std::ranges::find(copies_[volume], disk, &HostedVolume::get_disk);
-  return found == copies_[volume].end() ? nullptr : found->get();
+  const auto copies = copies_.find(volume);
+  if (copies == copies_.end()) return nullptr;
+  const auto* found = std::ranges::find(copies->second, disk, &HostedVolume::get_disk);
+  return found == copies->second.end() ? nullptr : *found;
 }
 
 HostedVolume* VolumeHost::find_owner(VolumeId volume) {
-  if (volume >= copies_.size()) return nullptr;
-  const auto found = std::ranges::find_if(
-      copies_[volume], [](const auto& copy) { return copy->get_replication().is_owner(); });
-  return found == copies_[volume].end() ? nullptr : found->get();
+  const auto copies = copies_.find(volume);
+  if (copies == copies_.end()) return nullptr;
+  const auto* found = std::ranges::find_if(
+      copies->second, [](HostedVolume* copy) { return copy->get_replication().is_owner(); });
+  return found == copies->second.end() ? nullptr : *found;
+}
+
+CommitCoordinator* VolumeHost::find_coordinator(VolumeId log) {
+  HostedVolume* owner = find_owner(log);
+  return owner == nullptr ? nullptr : static_cast<HostedCommitLog*>(owner)->find_coordinator();
 }
 
 OwnerContext* VolumeHost::find_owner_context(VolumeId volume) {
-  HostedVolume* owner = find_owner(volume);
+  HostedRecordVolume* owner = as_record_volume(volume, find_owner(volume));
   return owner == nullptr ? nullptr : owner->find_owner_context();
 }
 
@@ -130,10 +149,10 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
         copy->get_replication().handle_fetch_reply(*message.mutable_fetch_reply());
       }
       return;
-    case wire::PeerMessage::kWatermarks:
-      return watermarks_.add_watermarks(message.watermarks());
+    case wire::PeerMessage::kBarrierReply:
+      return services_.barrier.handle_reply(*message.mutable_barrier_reply());
     case wire::PeerMessage::kSnapshotLease:
-      return snapshot_leases_.set_lease(message.snapshot_lease());
+      return services_.snapshot_leases.set_lease(message.snapshot_lease());
     case wire::PeerMessage::kScanRead:
       return handle_scan_read(sender, message.scan_read());
     case wire::PeerMessage::kOwnerScanRequest:
@@ -145,7 +164,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
 }
 
 void VolumeHost::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
-  if (HostedVolume* copy = find_copy(read.volume(), read.disk())) {
+  if (HostedRecordVolume* copy = as_record_volume(read.volume(), find_copy(read.volume(), read.disk()))) {
     copy->handle_scan_read(sender, read);
   } else {
     send_scan_status(context_, sender, read, wire::ScanReadReply::STATUS_MISSING);
@@ -160,36 +179,29 @@ void VolumeHost::advance_new_owners() {
   });
 }
 
-void VolumeHost::tick() {
-  for (const auto& [key, copy] : all_copies_) copy->tick(snapshot_leases_);
-  snapshot_leases_.remove_expired();
-  if (const Time now = context_.runtime.now(); now >= next_broadcast_time_) {
-    next_broadcast_time_ = now + kWatermarkInterval;
-    broadcast_watermarks();
+void VolumeHost::resume_transactions() {
+  services_.barrier.tick();
+  for (auto entry = all_copies_.lower_bound({kFirstCommitLogId, 0}); entry != all_copies_.end(); ++entry) {
+    if (CommitCoordinator* coordinator = static_cast<HostedCommitLog&>(*entry->second).find_coordinator())
+      coordinator->tick();
   }
 }
 
-void VolumeHost::broadcast_watermarks() {
-  if (++broadcast_count_ % kFullBroadcastPeriod == 0) sent_watermarks_.clear();
-  wire::PeerMessage message;
-  for (const auto& [key, copy] : all_copies_) {
-    if (!copy->is_serving()) continue;
-    wire::Watermark watermark = copy->get_state().make_watermark();
-    const std::pair summary(watermark.timestamp(), watermark.undecided_attempts_size());
-    if (std::exchange(sent_watermarks_[key.first], summary) == summary) continue;
-    watermark.set_volume(key.first);
-    *message.mutable_watermarks()->add_watermarks() = std::move(watermark);
-  }
-  if (message.has_watermarks()) context_.broadcast(message);
+void VolumeHost::tick() {
+  for (const auto& [key, copy] : all_copies_) copy->tick();
+  services_.snapshot_leases.remove_expired();
+  services_.barrier.tick();
+  services_.outbox.flush();
 }
 
 void VolumeHost::fill_report(wire::NodeReport& report) {
   for (const auto& [key, copy] : all_copies_) {
     if (auto volume = copy->get_replication().make_report()) *report.add_volumes() = std::move(*volume);
-    if (copy->get_blocked_count() == 0) continue;
+    const HostedRecordVolume* records = as_record_volume(key.first, copy.get());
+    if (records == nullptr || records->get_blocked_count() == 0) continue;
     wire::BlockedVolume& blocked = *report.add_blocked_volumes();
     blocked.set_id(key.first);
-    blocked.set_transaction_count(copy->get_blocked_count());
+    blocked.set_transaction_count(records->get_blocked_count());
   }
 }
 

@@ -38,7 +38,7 @@ struct NodeContext {
     const wire::VolumeConfig& config = map.get_volume(volume).config();
     if (config.owner() == 0) return 0;
     const NodeId owner = map.get_disk(config.owner()).node();
-    message.set_required_revision(config.revision());
+    message.set_required_revision(std::max(message.required_revision(), config.revision()));
     transport.send(owner, Lane::kData, std::move(message));
     return owner;
   }

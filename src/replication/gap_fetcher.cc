@@ -86,7 +86,7 @@ void GapFetcher::request_next() {
   if (is_busy_ || (replica_.is_base_usable() && !replica_.find_gap(last_index_))) return;
   if (cursor_.step == 0) {
     cursor_.prefers_snapshot = replica_.find_staging() != nullptr || replica_.get_contiguous_index() == 0 ||
-                               !replica_.is_base_usable();
+                               !replica_.is_base_usable() || is_commit_log(replica_.get_volume());
   }
   is_busy_ = true;
   if (is_urgent_) {

@@ -114,6 +114,8 @@ bool LeaseTable::has_leases(const wire::VolumeConfig& config) {
 }
 
 bool LeaseTable::are_former_leases_released(const wire::VolumeInfo& volume) const {
+  // A commit log serves no reads.
+  if (is_commit_log(volume.id())) return true;
   const Time now = runtime_.now();
   const Revision revision = volume.config().revision();
   return std::ranges::all_of(volume.history(), [&](const wire::VolumeConfig& former) {

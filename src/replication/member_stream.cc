@@ -34,13 +34,14 @@ void MemberStream::handle_append(wire::Append& append) {
     entries.push_back({get_epoch_at(replica_.get_lineage(), next_index_), next_index_,
                        std::make_shared<const std::string>(std::move(payload))});
   }
+  commit_index_ = std::max(commit_index_, append.commit_index());
   if (!append.entries().empty()) {
     replica_.append(std::move(entries), lifetime_.bind([this, index = next_index_ - 1] {
       synced_index_ = index;
       send_ack(false);
     }));
-  } else if (synced_index_ > append.commit_index()) {
-    // The owner may be probing the stream because an acknowledgement was lost.
+  } else {
+    // The owner repeats an empty Append until it knows this member's indexes.
     send_ack(false);
   }
   replica_.advance_commit(append.commit_index());
@@ -54,6 +55,7 @@ void MemberStream::send_ack(bool needs_restart) {
   ack.set_disk(replica_.get_disk().id);
   ack.set_incarnation(replica_.get_disk().incarnation);
   ack.set_synced_index(synced_index_);
+  ack.set_commit_index(commit_index_);
   ack.set_is_complete(!is_in_sync_ && has_started() && replica_.is_complete());
   ack.set_needs_restart(needs_restart);
   context_.transport.send(owner_node_, Lane::kData, std::move(message));

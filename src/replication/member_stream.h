@@ -28,6 +28,7 @@ class MemberStream {
   // 0 until the owner's lineage arrives.
   LogIndex next_index_ = 0;
   LogIndex synced_index_ = 0;
+  LogIndex commit_index_ = 0;
   Time next_completion_ack_time_{};
   Lifetime lifetime_;
 };

@@ -111,7 +111,6 @@ void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex las
   const Time now = context_.runtime.now();
   const std::span<Follower> recipients = follower != nullptr ? std::span(follower, 1) : std::span(followers_);
   for (Follower& recipient : recipients) {
-    recipient.sent_commit_index = get_commit_index();
     recipient.last_send_time = now;
     if (with_lineage || recipient.synced_index + 1 == first_index) recipient.last_progress_time = now;
   }
@@ -144,6 +143,7 @@ void Mirror::handle_ack(const wire::AppendAck& ack) {
     return;
   }
   follower->is_complete |= ack.is_complete();
+  follower->commit_index = std::max(follower->commit_index, ack.commit_index());
   if (ack.synced_index() <= follower->synced_index) return;
   follower->synced_index = ack.synced_index();
   follower->last_progress_time = now;
@@ -169,8 +169,7 @@ void Mirror::tick() {
   const LogIndex last_index = replica_.get_contiguous_index();
   for (Follower& follower : followers_) {
     if (follower.synced_index >= last_index) {
-      if (follower.sent_commit_index < get_commit_index() &&
-          now - follower.last_send_time >= kIdleCommitDelay) {
+      if (follower.commit_index < get_commit_index() && now - follower.last_send_time >= kIdleCommitDelay) {
         send_entries(&follower, last_index + 1, last_index, false);
       }
       continue;

@@ -44,7 +44,7 @@ class Mirror {
     // The node that forwards this follower's messages; 0 if they go directly.
     NodeId relay_node = 0;
     LogIndex synced_index = 0;
-    LogIndex sent_commit_index = 0;
+    LogIndex commit_index = 0;
     bool is_complete = false;
     Time last_send_time{};
     // When the follower last had nothing outstanding, made progress, or was sent the stream again.

@@ -224,8 +224,10 @@ std::string Replica::make_header() {
 
 void Replica::write_checkpoint(Task on_visible) {
   checkpoint_index_ = applied_.index;
-  next_checkpoint_time_ = runtime_.now() + draw_interval(runtime_, kCheckpointInterval);
   cells_.write_to_store(make_header(), applied_.index, std::move(on_visible));
+  // A commit log's header holds its unreleased records, and can be large.
+  next_checkpoint_time_ =
+      runtime_.now() + draw_interval(runtime_, kCheckpointInterval * (1 + header_bytes_ / kCheckpointBytes));
 }
 
 const wire::ReplicaHeader::Staging* Replica::find_staging() const {

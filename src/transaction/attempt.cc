@@ -1,211 +1,176 @@
 #include "transaction/attempt.h"
 
-#include <algorithm>
-
+#include "cluster/timestamp_samples.h"
 #include "common/check.h"
 
 namespace twinstore {
 namespace {
 
-// How long a prepared attempt waits for a reachable coordinator's decision.
-constexpr Duration kOrphanTimeout = 1s;
+constexpr Duration kQueryInterval = 300ms;
+constexpr Duration kOverdueDuration = 1s;
+constexpr Duration kBlockedDuration = 3s;
 
 }  // namespace
 
-Attempt::Attempt(OwnerContext& owner, AttemptId id, Timestamp start_timestamp)
-    : owner_(owner), id_(id), start_timestamp_(start_timestamp) {}
-
-void Attempt::prepare(std::unique_ptr<wire::Prepare> prepare) {
-  prepare_ = std::move(prepare);
-  describe_locks();
-  if (owner_.locks.acquire(*this)) {
-    handle_grant();
-  } else if (prepare_->lock_timeout_ms() == 0) {
-    refuse();
-  } else {
-    timeout_time_ = owner_.node.runtime.now() + prepare_->lock_timeout_ms() * 1ms;
-  }
+Attempt::Attempt(OwnerContext& owner, CommitWriter& writer, Listener& listener, NodeId coordinator,
+                 wire::Lock lock)
+    : owner_(owner),
+      writer_(writer),
+      listener_(listener),
+      coordinator_(coordinator),
+      lock_(std::move(lock)),
+      records_(owner.records, lock_),
+      start_time_(owner.node.runtime.now()),
+      queried_tenure_{lock_.log_tenure()} {
+  rank = {lock_.priority(), lock_.age(), lock_.attempt_id()};
 }
 
-void Attempt::inherit(const wire::Prepare& prepare) {
-  TWINSTORE_PROBE("attempt.inherit");
-  prepare_ = std::make_shared<wire::Prepare>(prepare);
-  is_inherited_ = true;
-  describe_locks();
-  owner_.locks.acquire_by_force(*this);
-  handle_grant();
-}
-
-void Attempt::describe_locks() {
-  rank = {prepare_->priority(), prepare_->age(), id_};
-  records_.emplace(owner_.records, *prepare_, is_inherited_).add_locks(*this);
+void Attempt::start() {
+  if (!lock_.mutations().empty() && !writer_.has_credit(static_cast<WorkClass>(lock_.priority())))
+    return TWINSTORE_PROBE("attempt.wait_for_credit");
+  stage_ = Stage::kLocking;
+  records_.add_locks(*this);
+  if (owner_.locks.acquire(*this)) handle_grant();
 }
 
 void Attempt::handle_grant() {
-  stage_ = Stage::kLoading;
-  records_.value().load([this] { finish_load(); });
+  stage_ = Stage::kChecking;
+  const bool may_have_format2_outcome =
+      lock_.is_first_mutated() && owner_.state.get_format2_attempts().get_timestamp() >
+                                      get_expiry_timestamp(owner_.node.map.get_settings());
+  records_.check(lock_.stores_outcome() || may_have_format2_outcome, [this] { finish_check(); });
 }
 
-void Attempt::finish_load() {
-  if (is_inherited_) {
-    stage_ = Stage::kPrepared;
-    log_deferred_decision();
-  } else if (find_refusal_reason() != nullptr) {
-    refuse();
-  } else {
-    log_prepare();
+void Attempt::finish_check() {
+  if (std::optional<wire::Vote> refusal = records_.take_refusal()) {
+    if (refusal->has_earlier_outcome())
+      settle_durability(*refusal->mutable_earlier_outcome(), owner_.durability);
+    return refuse(std::move(*refusal));
   }
+  stage_ = Stage::kVoted;
+  timestamp_ = owner_.clock.generate_timestamp();
+  start_time_ = owner_.node.runtime.now();
+  query_time_ = start_time_ + kQueryInterval;
+  send_approval();
 }
 
-void Attempt::log_prepare() {
-  stage_ = Stage::kLogging;
-  prepare_->set_timestamp(owner_.clock.generate_timestamp());
-  owner_.logged_prepares.push_back(prepare_);
-  owner_.log.add_command(CommandKind::kPrepare, *prepare_);
-  owner_.log.flush_soon();
-  if (needs_tentative_vote_) send_tentative_vote();
-  if (!is_single_volume()) return;
-  VoteTally tally(*prepare_);
-  tally.add_vote(make_prepared_vote(*prepare_, v1::DURABILITY_UNSPECIFIED));
-  if (LockTable::has_predecessor(*this)) {
-    deferred_decision_ = std::make_unique<wire::Decision>(tally.get_decision());
-  } else {
-    // Possibly in the next entry: an inherited single-volume prepare resolves to this same decision.
-    log_decision(tally.get_decision());
+void Attempt::send_approval() const {
+  wire::Vote vote;
+  vote.set_timestamp(timestamp_);
+  if (!lock_.mutations().empty() || lock_.stores_outcome())
+    vote.set_durability(owner_.mirror.get_durability());
+  *vote.mutable_results() = records_.get_results();
+  send_vote(std::move(vote));
+}
+
+void Attempt::send_vote(wire::Vote vote) const {
+  twinstore::send_vote(owner_, coordinator_, lock_.log(), AttemptId{lock_.attempt_id()}, std::move(vote));
+}
+
+void Attempt::refuse(wire::Vote vote) {
+  send_vote(std::move(vote));
+  finish();
+}
+
+void Attempt::handle_probe(bool stops_waiting) {
+  if (stage_ == Stage::kVoted) return send_approval();
+  if (stops_waiting && stage_ <= Stage::kLocking) refuse({});
+}
+
+void Attempt::handle_decision(wire::Decision& decision) {
+  if (stage_ >= Stage::kCommitted) return;
+  if (decision.timestamp() == 0) return finish();
+  if (stage_ != Stage::kVoted || decision.timestamp() <= timestamp_) {
+    // The record rests on an earlier vote, so this attempt came from a repeated Lock.
+    if (decision.is_tentative()) return;
+    TWINSTORE_PROBE("attempt.drop_duplicate");
+    return finish();
   }
+  owner_.clock.observe(decision.timestamp());
+  if (decision.is_tentative()) return owner_.locks.mark_ordered(*this);
+  stage_ = Stage::kCommitted;
+  commit_.set_log(decision.log());
+  commit_.set_timestamp(decision.timestamp());
+  commit_.set_floor(decision.floor());
+  commit_.set_outcome(std::move(*decision.mutable_outcome()));
+  if (!LockTable::has_predecessor(*this)) return write_if_ordered();
+  TWINSTORE_PROBE("attempt.defer_commit");
   owner_.locks.mark_ordered(*this);
 }
 
-void Attempt::handle_contention() {
-  if (stage_ == Stage::kDecided || is_single_volume() || std::exchange(is_contended_, true)) return;
-  wire::PeerMessage message;
-  message.mutable_contention()->set_attempt_id(id_);
-  owner_.node.transport.send(prepare_->coordinator(), Lane::kData, std::move(message));
+void Attempt::write_if_ordered() {
+  if (stage_ != Stage::kCommitted || LockTable::has_predecessor(*this)) return;
+  records_.hand_over_adds();
+  commit_.set_transaction_id(std::move(*lock_.mutable_transaction_id()));
+  commit_.set_mutations(std::move(*lock_.mutable_mutations()));
+  writer_.write_commit(std::move(commit_));
+  finish();
 }
 
-void Attempt::request_tentative_vote() {
-  is_contended_ = true;
-  needs_tentative_vote_ = true;
-  if (has_timestamp()) send_tentative_vote();
-}
-
-void Attempt::send_tentative_vote() {
-  wire::PeerMessage message;
-  wire::Vote& vote = *message.mutable_vote();
-  vote.set_attempt_id(id_);
-  vote.set_volume(owner_.volume);
-  vote.set_timestamp(prepare_->timestamp());
-  vote.set_is_tentative(true);
-  owner_.node.transport.send(prepare_->coordinator(), Lane::kData, std::move(message));
-}
-
-void Attempt::handle_tentative_decision(Timestamp commit_timestamp) {
-  if (!has_timestamp()) return;
-  owner_.clock.observe(commit_timestamp);
-  owner_.locks.mark_ordered(*this);
-}
-
-void Attempt::refuse() {
-  wire::Decision decision;
-  decision.set_attempt_id(id_);
-  decision.set_start_timestamp(start_timestamp_);
-  log_decision(std::move(decision));
-  owner_.log.flush_soon();
-}
-
-void Attempt::stop_waiting() {
-  if (stage_ == Stage::kLocking) refuse();
-}
-
-void Attempt::refuse_if_unprepared() {
-  if (stage_ <= Stage::kLoading && !is_inherited_) refuse();
-}
-
-void Attempt::decide(const wire::Decision& decision) {
-  if (stage_ == Stage::kDecided) return;
-  const bool is_loading_inherited = is_inherited_ && stage_ == Stage::kLoading;
-  if (decision.commit_timestamp() == 0 && !is_loading_inherited) return log_decision(decision);
-  if (stage_ == Stage::kPrepared && !LockTable::has_predecessor(*this)) return log_decision(decision);
-  if (stage_ != Stage::kPrepared && !is_loading_inherited) return;
-  TWINSTORE_PROBE("attempt.defer_decision");
-  deferred_decision_ = std::make_unique<wire::Decision>(decision);
-  handle_tentative_decision(decision.commit_timestamp());
-}
-
-void Attempt::log_deferred_decision() {
-  if (deferred_decision_ && stage_ == Stage::kPrepared && !LockTable::has_predecessor(*this))
-    log_decision(*deferred_decision_);
-}
-
-void Attempt::log_decision(wire::Decision decision) {
-  // A prepare that is not committed yet may still be lost, so its writes stay locked until it is applied.
-  const bool is_final = decision.commit_timestamp() == 0 || stage_ == Stage::kPrepared;
-  stage_ = Stage::kDecided;
-  decision.clear_volume();
-  owner_.clock.observe(std::max(decision.start_timestamp(), decision.commit_timestamp()));
-  if (records_) records_->apply_decision(decision);
-  if (decision.commit_timestamp() != 0)
-    owner_.snapshots.record_commit(prepare_->mutations(), decision.commit_timestamp());
-  owner_.log.add_command(CommandKind::kDecision, decision);
-  if (is_final) owner_.locks.release(*this);
-}
-
-void Attempt::handle_applied_prepare() {
-  if (stage_ != Stage::kLogging) return;
-  stage_ = Stage::kPrepared;
-  timeout_time_ = owner_.node.runtime.now() + kOrphanTimeout;
-  log_deferred_decision();
-}
-
-void Attempt::handle_applied_decision() {
-  if (records_) records_->remove_writes();
+void Attempt::finish() {
+  stage_ = Stage::kFinished;
+  timestamp_ = 0;
+  records_.cancel();
   owner_.locks.release(*this);
+  listener_.handle_finished_attempt(AttemptId{lock_.attempt_id()});
+}
+
+void Attempt::send_notice(wire::HolderNotice::Kind kind) const {
+  wire::PeerMessage message;
+  wire::HolderNotice& notice = *message.mutable_holder_notice();
+  notice.set_log(lock_.log());
+  notice.set_attempt_id(lock_.attempt_id());
+  notice.set_volume(owner_.volume);
+  notice.set_kind(kind);
+  owner_.node.send_to_owner(lock_.log(), std::move(message));
 }
 
 void Attempt::handle_wound() {
-  if (stage_ == Stage::kDecided || is_single_volume() || std::exchange(is_wounded_, true)) return;
+  if (stage_ >= Stage::kCommitted || std::exchange(is_wounded_, true)) return;
   TWINSTORE_PROBE("attempt.wound");
-  wire::PeerMessage message;
-  message.mutable_wound()->set_attempt_id(id_);
-  owner_.node.transport.send(prepare_->coordinator(), Lane::kData, std::move(message));
+  send_notice(wire::HolderNotice::KIND_WOUND);
 }
 
-void Attempt::resolve_soon() {
-  refuse_if_unprepared();
-  timeout_time_ = {};
+void Attempt::handle_contention() {
+  if (stage_ < Stage::kCommitted && !std::exchange(is_contended_, true))
+    send_notice(wire::HolderNotice::KIND_CONTENTION);
 }
 
 void Attempt::tick(Time now) {
-  if (stage_ == Stage::kLocking && now >= timeout_time_) {
+  if (stage_ == Stage::kWaitingForCredit) start();
+  const Tenure log_tenure = get_tenure(owner_.node.map, lock_.log());
+  if (stage_ <= Stage::kLocking &&
+      (now >= start_time_ + lock_.lock_timeout_ms() * 1ms || log_tenure != queried_tenure_)) {
     TWINSTORE_PROBE("attempt.lock_timeout");
-    refuse();
-  } else if (stage_ == Stage::kPrepared && !deferred_decision_ &&
-             (now >= timeout_time_ ||
-              (!resolver_ && owner_.node.leases.get_unreachable_duration(prepare_->coordinator()) > 0ns))) {
-    query_participants(now);
+    wire::Vote vote;
+    vote.set_is_overloaded(stage_ == Stage::kWaitingForCredit);
+    refuse(std::move(vote));
+  } else if (stage_ == Stage::kVoted && (now >= query_time_ || log_tenure != queried_tenure_)) {
+    query_time_ = now + kQueryInterval;
+    queried_tenure_ = log_tenure;
+    send_notice(wire::HolderNotice::KIND_QUERY);
   }
 }
 
-void Attempt::query_participants(Time now) {
-  timeout_time_ = now + OrphanResolver::kQueryInterval;
-  if (!resolver_) resolver_ = std::make_unique<OrphanResolver>(owner_, *prepare_);
-  resolver_->send_queries();
-  if (const wire::Decision* decision = resolver_->find_decision()) decide(*decision);
+bool Attempt::is_blocked(Time now) const {
+  return stage_ == Stage::kVoted && now >= start_time_ + kBlockedDuration;
 }
 
-bool Attempt::is_blocked() const {
-  return stage_ == Stage::kPrepared && resolver_ && resolver_->is_blocked();
+bool Attempt::has_overdue_predecessor(Time now) const {
+  return stage_ == Stage::kCommitted && now >= start_time_ + kOverdueDuration;
 }
 
-void Attempt::handle_vote(const wire::Vote& vote) {
-  if (!resolver_) return;
-  resolver_->add_vote(vote);
-  if (const wire::Decision* decision = resolver_->find_decision()) decide(*decision);
-}
-
-void Attempt::add_recipient(VoteRecipient recipient) {
-  if (std::ranges::find(recipients_, recipient) == recipients_.end()) recipients_.push_back(recipient);
-  if (stage_ == Stage::kDecided) owner_.log.flush_soon();
+void send_vote(const OwnerContext& owner, NodeId coordinator, VolumeId log, AttemptId attempt,
+               wire::Vote vote) {
+  vote.set_log(log);
+  vote.set_attempt_id(static_cast<uint64_t>(attempt));
+  vote.set_volume(owner.volume);
+  vote.set_tenure(owner.mirror.get_config().owner_since_epoch());
+  wire::PeerMessage message;
+  // The coordinator compares the tenure with its own map.
+  message.set_required_revision(owner.mirror.get_config().revision());
+  *message.mutable_vote() = std::move(vote);
+  owner.node.transport.send(coordinator, Lane::kData, std::move(message));
 }
 
 }  // namespace twinstore

@@ -6,45 +6,44 @@
 
 namespace twinstore {
 
-// The records that one prepare names: their locks, the checks before the vote, and the writes after the
-// decision. An inherited prepare was checked by an earlier owner, so only the targets of its adds are loaded.
+// The records that one Lock names: their locks, and the checks before the vote. The checks read no large
+// value, so their cost does not depend on the records.
 class AttemptRecords {
  public:
-  // `prepare` outlives this object.
-  AttemptRecords(RecordView& view, wire::Prepare& prepare, bool is_inherited)
-      : view_(view), prepare_(prepare), is_inherited_(is_inherited) {}
+  // `lock` outlives this object.
+  AttemptRecords(RecordView& view, const wire::Lock& lock) : view_(view), lock_(lock) {}
 
   // Before any other method.
   void add_locks(LockRequest& request);
-  // Once the locks are held. Adds the results of adds to the prepare, or finds a reason to refuse it.
-  void load(Task done);
-  // Cancels the load. A commit gets its sums, and its writes become visible.
-  void apply_decision(wire::Decision& decision);
-  // Once the volume's cells hold the writes.
-  void remove_writes();
+  // Once the locks are held. `done` may run inline.
+  void check(bool reads_outcome, Task done);
+  // Leaves it to the caller to end the adds that check() began.
+  void hand_over_adds() { has_begun_adds_ = false; }
+  // Stops the checks, and ends the adds.
+  void cancel();
 
-  // In the fields of a vote; null if every check has passed.
-  [[nodiscard]] const wire::Vote* find_refusal_reason() const { return refusal_reason_.get(); }
+  // In the fields of a vote; empty if every check has passed.
+  std::optional<wire::Vote> take_refusal();
+  [[nodiscard]] const auto& get_results() const { return results_; }
 
  private:
-  void load_checked_records();
+  void check_condition(const RecordOperation& condition, const RecordHead& head);
   void finish_load();
-  void check_condition(const RecordOperation& condition, v1::Record record);
+  void load_conflicts();
   void check_adds();
-  wire::Vote& get_refusal_reason();
+  wire::Vote& get_refusal();
 
   RecordView& view_;
-  wire::Prepare& prepare_;
-  const bool is_inherited_;
-  std::vector<RecordOperation> adds_;
+  const wire::Lock& lock_;
+  absl::InlinedVector<RecordOperation, 1> adds_;
   std::string outcome_key_;
   bool has_begun_adds_ = false;
+  bool has_loaded_conflicts_ = false;
   int pending_load_count_ = 0;
-  Task on_loaded_;
-  std::unique_ptr<wire::Vote> refusal_reason_;
+  Task on_checked_;
+  google::protobuf::RepeatedPtrField<v1::AddResult> results_;
+  std::unique_ptr<wire::Vote> refusal_;
   size_t conflict_bytes_ = 0;
-  // Set once it is decided to commit.
-  std::optional<WriteList> writes_;
   Lifetime lifetime_;
 };
 

@@ -8,8 +8,16 @@
 // The input of a volume's state machine is a sequence of commands: each a kind, a size and a message.
 namespace twinstore {
 
-// Each names the message type in `wire`.
-enum class CommandKind : uint8_t { kPrepare = 1, kDecision, kForget, kSnapshotStep };
+// Each names a message type in `wire`. The last two, CommitRecord and Release, are those of commit logs.
+enum class CommandKind : uint8_t {
+  kFormat2Prepare = 1,
+  kFormat2Decision,
+  kFormat2Forget,
+  kSnapshotStep,
+  kCommit,
+  kRecord,
+  kRelease
+};
 
 inline void append_command(std::string& commands, CommandKind kind,
                            const google::protobuf::MessageLite& message) {

@@ -5,15 +5,16 @@
 namespace twinstore {
 namespace {
 
-constexpr Duration kMaxCommandDelay = 100ms;
+// A node's logs propose together at multiples of this, so that they share packets and syncs.
+constexpr Duration kLazyFlushInterval = 60ms;
 constexpr size_t kInitialBatchBytes = 1000;
-constexpr size_t kMaxBatchBytes = 1 << 20;
+constexpr size_t kMaxBatchBytes = 256 << 10;
 
 }  // namespace
 
 void CommandLog::add_command(CommandKind kind, const google::protobuf::MessageLite& message) {
   if (batch_.empty()) {
-    flush_time_ = runtime_.now() + kMaxCommandDelay;
+    flush_time_ = (runtime_.now() / kLazyFlushInterval + 1) * kLazyFlushInterval;
     batch_.reserve(kInitialBatchBytes);
   }
   append_command(batch_, kind, message);

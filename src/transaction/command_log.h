@@ -5,8 +5,8 @@
 
 namespace twinstore {
 
-// Collects an owner's commands into log entries, in order. Commands that nobody waits for ride on a later
-// entry, which halves the syncs of a lightly loaded volume.
+// Collects an owner's commands into log entries, in order. Commands that nobody waits for are proposed
+// lazily, tens of milliseconds at a time.
 class CommandLog {
  public:
   CommandLog(Runtime& runtime, Mirror& mirror) : runtime_(runtime), mirror_(mirror) {}

@@ -2,79 +2,88 @@
 
 #include <map>
 
-#include "transaction/hybrid_clock.h"
+#include "transaction/commit_log.h"
 #include "transaction/owner_call.h"
-#include "transaction/read_coordinator.h"
-#include "transaction/volume_state.h"
-#include "transaction/vote_tally.h"
 
 namespace twinstore {
 
-// Runs client commits: sends an attempt's prepares in parallel, and replies once all are committed. It
-// keeps no durable state; participants resolve what it leaves unfinished.
+using SharedPlan = std::shared_ptr<const wire::TransactionPlan>;
+
+// Runs transactions on one commit log, for as long as this node serves it. An attempt locks its keys at their
+// owners, and commits by appending one record. Only this coordinator, or its successor, ends an attempt (L4).
 class CommitCoordinator {
  public:
-  CommitCoordinator(const NodeContext& context, HybridClock& clock, ReadCoordinator& reads)
-      : context_(context), clock_(clock), reads_(reads), next_id_(context.runtime.generate_random()) {}
+  using ResultCallback = std::function<void(wire::CommitResult)>;
 
-  // `done` runs by the deadline, possibly inline.
-  void commit(RequestContext request, v1::CommitRequest body, Completion<v1::CommitResponse> done);
+  CommitCoordinator(const NodeContext& context, HybridClock& clock, VolumeId log, Mirror& mirror,
+                    CommitLogState& state);
 
+  // `done` runs by the deadline, possibly inline, unless the coordinator is destroyed first.
+  void commit(RequestContext request, SharedPlan plan, ResultCallback done);
   void handle_vote(wire::Vote& vote);
-  void handle_prepare_request(const wire::PrepareRequest& request);
-  void handle_wound(const wire::Wound& wound);
-  // Collects the prepares' timestamps before they are mirrored, and sends the participants their maximum.
-  void handle_contention(const wire::Contention& contention);
+  void handle_notice(const wire::HolderNotice& notice);
   // Also call after a map change.
   void tick();
 
+  [[nodiscard]] CommitLog& get_log() { return log_; }
+
  private:
+  enum class Stage : uint8_t { kWaitingForSpace, kLocking, kAppended };
+
   struct Part {
-    wire::Prepare prepare;
+    const wire::Lock* lock = nullptr;
     OwnerCall call;
+    // Of the owner that voted.
+    std::optional<Tenure> tenure;
+    bool is_contended = false;
   };
 
   struct Transaction {
     RequestContext request;
-    Completion<v1::CommitResponse> done;
-    // The first is the first mutation's volume.
+    SharedPlan plan;
+    ResultCallback done;
+    // The vote of a failed check. A second attempt takes only the id's locks, and commits it as the outcome.
+    std::unique_ptr<wire::Vote> failure;
+
+    // The rest is about the current attempt.
+    AttemptId attempt{};
+    Stage stage = Stage::kWaitingForSpace;
+    // Sorted by volume.
     std::vector<Part> parts;
-    // The request hash of an outcome that disk format 2 stored.
-    uint64_t format2_hash = 0;
-    std::optional<VoteTally> tally;
-    // While it exists no prepare goes to a new owner, which would choose another timestamp.
-    std::unique_ptr<VoteTally> tentative_tally;
-    // Two owners of one volume may have prepared the attempt.
-    bool has_changed_owner = false;
+    size_t missing_vote_count = 0;
+    size_t reserved_bytes = 0;
     bool is_wounded = false;
-    // An earlier attempt ended without a known decision, so "nothing applied" cannot be promised (C6).
-    bool has_unknown_attempt = false;
-    // The reply to send once the current attempt has stored it as the outcome.
-    std::optional<Result<v1::CommitResponse>> failure;
+    v1::CommitResponse response;
+    Timestamp timestamp = 0;
+
+    [[nodiscard]] Part* find_part(VolumeId volume);
   };
   using TransactionPointer = std::unique_ptr<Transaction>;
 
-  static void list_participants(std::vector<Part>& parts);
   void start_attempt(TransactionPointer transaction);
-  void send_prepare(Transaction& transaction, Part& part);
-  // Sends the prepare to a new owner, and otherwise only a probe: a large prepare may still be crossing the
-  // link, where a duplicate would lengthen the queue.
-  void request_vote(Transaction& transaction, Part& part);
-  void add_tentative_vote(Transaction& transaction, const wire::Vote& vote);
-  // Calls `visit` with each part whose volume has not voted.
-  template <typename Visitor>
-  static void visit_unanswered_parts(Transaction& transaction, Visitor visit);
-  void send_decision(const Transaction& transaction, const wire::Decision& decision);
-  void abandon_attempt(Transaction& transaction);
+  void try_locking(Transaction& transaction);
+  void send_probe(const Transaction& transaction, Part& part);
+  void send_decision(AttemptId attempt, VolumeId volume, Timestamp tentative_timestamp) const;
+  [[nodiscard]] bool has_current_owners(const Transaction& transaction) const;
+  void append_record(Transaction& transaction);
+  void handle_commit(AttemptId attempt, wire::StoredOutcome outcome);
+  // Ends the current attempt, which is aborted unless it was appended.
+  TransactionPointer end_attempt(Transaction& transaction);
+  void retry_attempt(TransactionPointer transaction, const Error& error);
   void handle_refusal(TransactionPointer transaction, wire::Vote& vote);
-  void store_failure(TransactionPointer transaction, wire::Vote& vote);
-  static void fail(const Transaction& transaction, Error error);
+  [[nodiscard]] Result<> check_progress(const Transaction& transaction, Time now) const;
+  void tick_transaction(Transaction& transaction, Time now);
 
   const NodeContext& context_;
   HybridClock& clock_;
-  ReadCoordinator& reads_;
-  AttemptId next_id_;
+  const Mirror& mirror_;
+  CommitLog log_;
+  uint64_t next_attempt_;
   std::map<AttemptId, TransactionPointer> attempts_;
+  // The log space of the attempts that are locking.
+  size_t reserved_bytes_ = 0;
 };
+
+wire::CommitResult make_failed_result(const Error& error);
 
 }  // namespace twinstore

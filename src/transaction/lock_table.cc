@@ -84,11 +84,6 @@ bool LockTable::acquire(LockRequest& request) {
   return false;
 }
 
-void LockTable::acquire_by_force(LockRequest& request) {
-  find_queues(request);
-  add_holder(request);
-}
-
 void LockTable::release(LockRequest& request) {
   const LockRequest::State state = std::exchange(request.state_, LockRequest::State::kIdle);
   if (state == LockRequest::State::kIdle) return;

@@ -97,8 +97,6 @@ class LockTable {
  public:
   // Returns true if the locks are held now. Otherwise handle_grant() runs when they are.
   bool acquire(LockRequest& request);
-  // Takes the locks whatever else is held; for attempts that an earlier owner prepared.
-  void acquire_by_force(LockRequest& request);
   // Releases the locks or withdraws the request, and grants what can be granted. It may be repeated.
   void release(LockRequest& request);
   // Declares that the holder `request` needs no further lock in any volume, and that every later request gets

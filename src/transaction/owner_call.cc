@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kFailoverWait = 1s;
 constexpr size_t kMaxQueuedBytesForResend = 1 << 20;
 
+std::string name_volume(VolumeId volume) {
+  return fmt::format("{} {}", is_commit_log(volume) ? "commit log" : "volume", volume);
+}
+
 }  // namespace
 
 void OwnerCall::send(const NodeContext& context, VolumeId volume, wire::PeerMessage message) {
@@ -34,10 +38,10 @@ Result<> check_volume_available(const NodeContext& context, VolumeId volume, boo
   if (info == nullptr)
     return make_error(ErrorCode::kUnavailable, "the keyspace's volumes have not been created yet");
   const wire::VolumeConfig& config = info->config();
-  if (config.owner() == 0) return make_error(ErrorCode::kUnavailable, "volume {} has no owner", volume);
+  if (config.owner() == 0) return make_error(ErrorCode::kUnavailable, "{} has no owner", name_volume(volume));
   if (needs_log && get_write_durability(map, config) == v1::DURABILITY_UNSPECIFIED) {
-    return make_error(ErrorCode::kUnavailable, "volume {} has one failure domain left, and a write needs two",
-                      volume);
+    return make_error(ErrorCode::kUnavailable, "{} has one failure domain left, and a write needs two",
+                      name_volume(volume));
   }
   const NodeId owner = map.get_disk(config.owner()).node();
   const Duration unreachable = context.leases.get_unreachable_duration(owner);
@@ -46,8 +50,8 @@ Result<> check_volume_available(const NodeContext& context, VolumeId volume, boo
   const bool is_cut_off =
       settings.has_winner_site() && settings.winner_site() != map.get_node(context.node).site();
   if (!is_cut_off && unreachable < kFailoverWait) return {};
-  return make_error(ErrorCode::kUnavailable, "node {} cannot reach {}, the owner of volume {}",
-                    map.get_node(context.node).name(), map.get_node(owner).name(), volume);
+  return make_error(ErrorCode::kUnavailable, "node {} cannot reach {}, the owner of {}",
+                    map.get_node(context.node).name(), map.get_node(owner).name(), name_volume(volume));
 }
 
 }  // namespace twinstore

@@ -19,9 +19,7 @@ void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completio
     read.parts[context_.map.find_key_volume(key)].indexes.push_back(read.response.records_size());
     read.response.add_records()->set_key(std::move(key));
   }
-  read.done = [done = std::move(done)](Result<v1::GetResponse> response, v1::Durability) {
-    done(std::move(response));
-  };
+  read.done = std::move(done);
   start(std::move(read));
 }
 
@@ -34,12 +32,10 @@ void ReadCoordinator::get_transaction(RequestContext request, const v1::GetTrans
     read.parts[volume].indexes.push_back(read.response.records_size());
     read.response.add_records()->set_key(make_outcome_key(query.transaction_id()));
   }
-  read.done = [this, request, done = std::move(done)](Result<v1::GetResponse> response,
-                                                      v1::Durability durability) {
+  read.done = [this, request, done = std::move(done)](Result<v1::GetResponse> response) {
     if (!response) return done(tl::unexpected(response.error()));
     for (const v1::Record& record : response->records()) {
-      if (auto outcome = decode_outcome(record))
-        return report_outcome(request, std::move(*outcome), durability, done);
+      if (auto outcome = decode_outcome(record)) return report_outcome(request, std::move(*outcome), done);
     }
     v1::CommitResponse not_found;
     not_found.set_outcome(v1::OUTCOME_NOT_FOUND);
@@ -49,13 +45,10 @@ void ReadCoordinator::get_transaction(RequestContext request, const v1::GetTrans
 }
 
 void ReadCoordinator::report_outcome(RequestContext request, wire::StoredOutcome outcome,
-                                     v1::Durability settled_durability, Completion<v1::CommitResponse> done) {
+                                     Completion<v1::CommitResponse> done) {
   if (!outcome.error().empty()) return done(make_error(ErrorCode::kInvalidArgument, "{}", outcome.error()));
   v1::CommitResponse& response = *outcome.mutable_response();
-  if (response.outcome() == v1::OUTCOME_COMMITTED) {
-    if (response.durability() == v1::DURABILITY_UNSPECIFIED) response.set_durability(settled_durability);
-    return done(std::move(response));
-  }
+  if (response.outcome() == v1::OUTCOME_COMMITTED) return done(std::move(response));
   v1::GetRequest keys;
   for (const v1::Record& conflict : response.conflicts()) keys.add_keys(conflict.key());
   auto report_conflicts = [this, request, outcome,
@@ -68,7 +61,7 @@ void ReadCoordinator::report_outcome(RequestContext request, wire::StoredOutcome
     if (current.error().code == ErrorCode::kInvalidArgument && conflicts.size() > 1) {
       // The records have grown beyond one reply. A single record always fits.
       conflicts.DeleteSubrange(1, conflicts.size() - 1);
-      return report_outcome(request, std::move(outcome), v1::DURABILITY_UNSPECIFIED, std::move(done));
+      return report_outcome(request, std::move(outcome), std::move(done));
     }
     done(make_error(ErrorCode::kUnavailable, "reading conflicts: {}", current.error().message));
   };
@@ -78,7 +71,7 @@ void ReadCoordinator::report_outcome(RequestContext request, wire::StoredOutcome
 void ReadCoordinator::start(PendingRead read) {
   for (const auto& [volume, part] : read.parts) {
     if (const Result<> available = check_volume_available(context_, volume, false); !available) {
-      return read.done(tl::unexpected(available.error()), {});
+      return read.done(tl::unexpected(available.error()));
     }
   }
   read.memory = context_.memory.make_reservation(read.request.priority);
@@ -114,7 +107,6 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
   PendingRead& read = entry->second;
   const auto part = read.parts.extract(reply.volume());
   if (part.empty()) return;
-  if (!reply.records().empty() && reply.records(0).version() != 0) read.durability = reply.durability();
   for (int position = 0; position < reply.records_size(); ++position) {
     v1::Record& source = *reply.mutable_records(position);
     v1::Record& record = *read.response.mutable_records(part.mapped().indexes.at(position));
@@ -123,17 +115,15 @@ void ReadCoordinator::handle_reply(wire::ReadReply& reply) {
     if (source.has_value()) record.mutable_value()->Swap(source.mutable_value());
   }
   if (reply.is_too_large() || read.bytes > kMaxRequestBytes) {
-    reads_.extract(entry).mapped().done(
-        make_error(ErrorCode::kInvalidArgument,
-                   "keys: the records exceed the limit of {} bytes per reply; read fewer keys",
-                   kMaxRequestBytes),
-        {});
+    reads_.extract(entry).mapped().done(make_error(
+        ErrorCode::kInvalidArgument,
+        "keys: the records exceed the limit of {} bytes per reply; read fewer keys", kMaxRequestBytes));
   } else if (reply.is_busy() || !read.memory.try_resize(read.bytes)) {
-    reads_.extract(entry).mapped().done(tl::unexpected(MemoryBudget::make_refusal()), {});
+    reads_.extract(entry).mapped().done(tl::unexpected(MemoryBudget::make_refusal()));
   } else if (read.parts.empty()) {
     const auto finished = reads_.extract(entry);
     finished.mapped().memory.resize(0);
-    finished.mapped().done(std::move(finished.mapped().response), finished.mapped().durability);
+    finished.mapped().done(std::move(finished.mapped().response));
   } else {
     if (read.parts.size() >= kMaxActivePartCount) send_parts(entry->first, read, context_.runtime.now());
   }
@@ -153,7 +143,7 @@ void ReadCoordinator::tick() {
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     auto& [id, read] = *entry;
     if (const Result<> progress = check_progress(read, now); !progress) {
-      reads_.extract(entry++).mapped().done(tl::unexpected(progress.error()), {});
+      reads_.extract(entry++).mapped().done(tl::unexpected(progress.error()));
       continue;
     }
     send_parts(id, read, now);

@@ -18,7 +18,7 @@ class ReadCoordinator {
   void get_transaction(RequestContext request, const v1::GetTransactionRequest& query,
                        Completion<v1::CommitResponse> done);
   // Turns a stored outcome into its reply, reading the current records of its conflicts.
-  void report_outcome(RequestContext request, wire::StoredOutcome outcome, v1::Durability settled_durability,
+  void report_outcome(RequestContext request, wire::StoredOutcome outcome,
                       Completion<v1::CommitResponse> done);
 
   void handle_reply(wire::ReadReply& reply);
@@ -39,9 +39,7 @@ class ReadCoordinator {
     std::map<VolumeId, Part> parts;
     size_t bytes = 0;
     MemoryBudget::Reservation memory;
-    // The settled durability of the last record that was found.
-    v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
-    std::function<void(Result<v1::GetResponse>, v1::Durability)> done;
+    Completion<v1::GetResponse> done;
   };
 
   void start(PendingRead read);

@@ -84,9 +84,13 @@ bool ReadServer::try_reply(PendingRead& read) {
   wire::ReadReply& reply = *read.message.mutable_read_reply();
   reply.set_volume(owner_.volume);
   reply.set_read_id(read.request.read_id());
-  // Used only for a stored outcome, whose version is the commit timestamp.
-  reply.set_durability(
-      owner_.get_settled_durability(reply.records().empty() ? 0 : reply.records(0).version()));
+  for (int index = 0; index < reply.records_size(); ++index) {
+    if (read.request.keys(index).front() != kExpiringKeyPrefix) continue;
+    if (std::optional<wire::StoredOutcome> outcome = decode_outcome(reply.records(index))) {
+      settle_durability(*outcome, owner_.durability);
+      reply.mutable_records(index)->mutable_value()->set_data(outcome->SerializeAsString());
+    }
+  }
   Transport& transport = owner_.node.transport;
   const NodeId coordinator = read.id.first;
   read.message.set_work_class(read.request.priority());

@@ -9,7 +9,7 @@
 namespace twinstore {
 
 // An owner's side of linearizable reads. Each key is read under a brief shared lock, which makes it wait
-// for earlier prepared writes, and the reply leaves only under leases that are checked after the read.
+// for earlier undecided writes, and the reply leaves only under leases that are checked after the read.
 class ReadServer {
  public:
   explicit ReadServer(OwnerContext& owner) : owner_(owner) {}

@@ -11,9 +11,9 @@ constexpr char kTextKind = 't';
 constexpr char kDataKind = 'd';
 constexpr char kIntegerKind = 'i';
 
-uint64_t load_integer(const std::string& bytes, size_t offset) {
+uint64_t load_integer(std::string_view bytes, size_t offset) {
   TWINSTORE_CHECK(bytes.size() >= offset + kIntegerBytes);
-  return ByteReader(std::string_view(bytes).substr(offset)).read_integer<uint64_t>();
+  return ByteReader(bytes.substr(offset)).read_integer<uint64_t>();
 }
 
 }  // namespace
@@ -39,6 +39,26 @@ CellValue make_cell(Timestamp version, std::string_view encoded_value) {
   append_integer(cell, version);
   cell += encoded_value;
   return cell;
+}
+
+RecordHead make_record_head(Timestamp version, std::string_view encoded_value) {
+  if (encoded_value.empty()) return {};
+  RecordHead head{.version = version, .cell_bytes = kIntegerBytes + encoded_value.size()};
+  if (encoded_value.front() == kIntegerKind) {
+    head.kind = v1::Value::kInteger;
+    head.integer = static_cast<int64_t>(load_integer(encoded_value, 1));
+  } else {
+    head.kind = encoded_value.front() == kTextKind ? v1::Value::kText : v1::Value::kData;
+  }
+  return head;
+}
+
+RecordHead decode_record_head(const std::optional<CellHead>& head) {
+  if (!head) return {};
+  RecordHead record =
+      make_record_head(load_integer(head->get_bytes(), 0), head->get_bytes().substr(kIntegerBytes));
+  record.cell_bytes = head->cell_size;
+  return record;
 }
 
 std::string encode_record(Timestamp version, const v1::Value& value) {

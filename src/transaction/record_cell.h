@@ -9,10 +9,23 @@
 // and the value. A transaction's outcome is a record too, under a reserved key.
 namespace twinstore {
 
+// What the start of a record's cell says.
+struct RecordHead {
+  // 0 if the record is absent.
+  Timestamp version = 0;
+  v1::Value::KindCase kind = v1::Value::KIND_NOT_SET;
+  // 0 unless that is its kind.
+  int64_t integer = 0;
+  size_t cell_bytes = 0;
+};
+
 size_t get_encoded_size(const v1::Value& value);
 void append_value(std::string& bytes, const v1::Value& value);
 // An empty `encoded_value` gives an absent cell.
 CellValue make_cell(Timestamp version, std::string_view encoded_value);
+
+RecordHead make_record_head(Timestamp version, std::string_view encoded_value);
+RecordHead decode_record_head(const std::optional<CellHead>& head);
 
 std::string encode_record(Timestamp version, const v1::Value& value);
 // The record has no key.

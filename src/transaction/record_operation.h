@@ -7,7 +7,7 @@
 
 #include "twinstore/v1/record.pb.h"
 
-// A prepare carries its conditions and mutations as one byte string (docs/formats.md). Every node that it
+// A transaction carries its conditions and mutations as one byte string (docs/formats.md). Every node that it
 // passes then copies one block, instead of allocating and freeing several objects per record.
 namespace twinstore {
 

@@ -6,7 +6,7 @@
 
 namespace twinstore {
 
-void RecordView::begin_add(std::string_view key, int64_t delta, WorkClass work_class, Task done) {
+void RecordView::begin_add(std::string_view key, int64_t delta, Task done) {
   const auto entry = add_targets_.try_emplace(std::string(key)).first;
   AddTarget& target = entry->second;
   ++target.pin_count;
@@ -14,33 +14,40 @@ void RecordView::begin_add(std::string_view key, int64_t delta, WorkClass work_c
   if (target.record) return done();
   // The load holds a pin of its own: a concurrent add may commit meanwhile, and must not be overwritten.
   ++target.pin_count;
-  read(key, work_class, lifetime_.bind([this, entry, done = std::move(done)](v1::Record record) {
-    if (!entry->second.record) entry->second.record = std::move(record);
+  read_head(key, lifetime_.bind([this, entry, done = std::move(done)](const RecordHead& record) {
+    if (!entry->second.record) entry->second.record = record;
     unpin(entry);
     done();
   }));
 }
 
-Result<wire::Sum> RecordView::compute_sum(std::string_view key, int64_t delta, bool check_range) const {
+const RecordView::AddTarget& RecordView::get_loaded_target(std::string_view key) const {
   const auto entry = add_targets_.find(key);
-  TWINSTORE_CHECK(entry != add_targets_.end());
-  const AddTarget& target = entry->second;
-  TWINSTORE_CHECK(target.record.has_value());
-  const v1::Value& stored = target.record->value();
-  if (target.record->has_value() && !stored.has_integer()) {
+  TWINSTORE_CHECK(entry != add_targets_.end() && entry->second.record);
+  return entry->second;
+}
+
+Result<> RecordView::check_add(std::string_view key, int64_t delta) const {
+  const AddTarget& target = get_loaded_target(key);
+  const RecordHead& record = *target.record;
+  if (record.kind == v1::Value::kText || record.kind == v1::Value::kData) {
     return make_error(ErrorCode::kInvalidArgument, "add to key \"{}\": the record holds {}, not an integer",
-                      key, stored.has_text() ? "text" : "data");
+                      key, record.kind == v1::Value::kText ? "text" : "data");
   }
-  const int64_t value = stored.integer();
-  if (check_range && (delta < 0 ? value + target.decrease < std::numeric_limits<int64_t>::min()
-                                : value + target.increase > std::numeric_limits<int64_t>::max())) {
+  if (delta < 0 ? record.integer + target.decrease < std::numeric_limits<int64_t>::min()
+                : record.integer + target.increase > std::numeric_limits<int64_t>::max()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "add to key \"{}\": delta {} and the adds in progress exceed the 64-bit integer range",
                       key, delta);
   }
+  return {};
+}
+
+wire::Sum RecordView::compute_sum(std::string_view key, int64_t delta) const {
+  const RecordHead& record = *get_loaded_target(key).record;
   wire::Sum sum;
-  sum.set_value(value + delta);
-  sum.set_version(target.record->version());
+  sum.set_value(static_cast<int64_t>(static_cast<uint64_t>(record.integer) + static_cast<uint64_t>(delta)));
+  sum.set_version(record.version);
   return sum;
 }
 
@@ -63,14 +70,14 @@ void RecordView::add_writes(const WriteList& writes) {
       unapplied_.emplace(write.key, &write);
     }
     if (const auto target = add_targets_.find(write.key); target != add_targets_.end())
-      target->second.record = decode_record(make_cell(write.version, write.value));
+      target->second.record = make_record_head(write.version, write.value);
   }
 }
 
 void RecordView::remove_writes(const WriteList& writes) {
   for (const RecordWrite& write : writes) {
     const auto entry = unapplied_.find(write.key);
-    // Decisions are applied in the order in which their writes were added.
+    // Commits are applied in the order in which their writes were added.
     TWINSTORE_CHECK(entry != unapplied_.end());
     if (entry->second == &write) unapplied_.erase(entry);
   }

@@ -11,8 +11,8 @@
 
 namespace twinstore {
 
-// The owner's view of its records: the applied cells, under the writes of decisions that are logged and
-// not yet applied. A decision is final before it is logged, so its locks need not wait for the log.
+// The owner's view of its records: the applied cells, under the writes that a commit log holds and the
+// volume's log has not yet committed.
 // Callers hold a lock on each key that they read.
 class RecordView {
  public:
@@ -29,11 +29,26 @@ class RecordView {
     }
   }
 
+  // Like read() at a counter's priority, with a RecordHead. It reads no large value.
+  template <typename Callback>
+  void read_head(std::string_view key, Callback done) {
+    if (const auto found = unapplied_.find(key); found != unapplied_.end()) {
+      done(make_record_head(found->second->version, found->second->value));
+    } else {
+      cells_.read_head(key, WorkClass::kCounter,
+                       [done = std::move(done)](const std::optional<CellHead>& head) mutable {
+                         done(decode_record_head(head));
+                       });
+    }
+  }
+
   // Keeps `key`'s record in memory until end_add(), and calls `done`, possibly inline, once it is there.
-  void begin_add(std::string_view key, int64_t delta, WorkClass work_class, Task done);
-  // The record after an add of `delta`. Fails if it is no integer, or if the adds in progress could
-  // overflow it.
-  [[nodiscard]] Result<wire::Sum> compute_sum(std::string_view key, int64_t delta, bool check_range) const;
+  void begin_add(std::string_view key, int64_t delta, Task done);
+  // Fails if the record is no integer, or if the adds in progress could overflow it.
+  [[nodiscard]] Result<> check_add(std::string_view key, int64_t delta) const;
+  // The record after an add of `delta`, with its version before it. After a salvage the record may have
+  // failed check_add(); it then counts as 0, or wraps around.
+  [[nodiscard]] wire::Sum compute_sum(std::string_view key, int64_t delta) const;
   void end_add(std::string_view key, int64_t delta);
 
   // `writes` override the applied records, and must stay alive, until remove_writes().
@@ -48,13 +63,14 @@ class RecordView {
   struct AddTarget {
     int pin_count = 0;
     // Absent until it is loaded.
-    std::optional<v1::Record> record;
+    std::optional<RecordHead> record;
     // Totals of the positive and the negative deltas in progress.
     __int128 increase = 0;
     __int128 decrease = 0;
   };
   using AddTargets = std::map<std::string, AddTarget, std::less<>>;
 
+  [[nodiscard]] const AddTarget& get_loaded_target(std::string_view key) const;
   void unpin(AddTargets::iterator target);
 
   CellBuffer& cells_;

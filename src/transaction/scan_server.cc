@@ -29,7 +29,7 @@ void serve_snapshot_read(const NodeContext& context, VolumeState& state, NodeId 
   const SnapshotSet::Snapshot* snapshot = state.get_snapshots().find_snapshot(read.snapshot_id());
   if (snapshot == nullptr)
     return send_scan_status(context, sender, read, wire::ScanReadReply::STATUS_MISSING);
-  if (snapshot->timestamp == 0 || state.has_undecided(snapshot->timestamp)) {
+  if (snapshot->timestamp == 0) {
     return send_scan_status(context, sender, read, wire::ScanReadReply::STATUS_NOT_READY);
   }
   snapshot->records->read(read, [&context, sender, read](wire::ScanReadReply reply) {
@@ -49,15 +49,18 @@ void ScanServer::handle_step(NodeId sender, wire::SnapshotStep step) {
   }
   owner_.clock.observe(step.timestamp());
   step.set_log_timestamp(owner_.clock.generate_timestamp());
-  owner_.log.add_command(CommandKind::kSnapshotStep, step);
-  owner_.log.flush_soon();
   steps_.push_back({sender, std::move(step)});
 }
 
-void ScanServer::answer_steps() {
-  // Every earlier command has a lower timestamp, so only the step or a later command raises it this far.
-  while (!steps_.empty() && owner_.state.get_max_timestamp() >= steps_.front().step.log_timestamp() &&
-         !owner_.state.has_undecided(steps_.front().step.log_timestamp())) {
+void ScanServer::advance_steps() {
+  // Attempts that vote from now on commit above the step's timestamp (L12).
+  for (; logged_count_ < steps_.size(); ++logged_count_) {
+    const wire::SnapshotStep& step = steps_[logged_count_].step;
+    if (participant_.has_undecided(step.log_timestamp())) break;
+    owner_.log.add_command(CommandKind::kSnapshotStep, step);
+    owner_.log.flush_soon();
+  }
+  for (; answered_count_ < owner_.state.get_applied_step_count(); ++answered_count_, --logged_count_) {
     if (steps_.front().step.timestamp() != 0) owner_.mirror.announce_commit();
     send_step_reply(steps_.front().sender, steps_.front().step, false);
     steps_.pop_front();

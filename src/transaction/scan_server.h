@@ -2,19 +2,19 @@
 
 #include <deque>
 
-#include "transaction/owner_context.h"
+#include "transaction/participant.h"
 
 namespace twinstore {
 
 // An owner's side of replicated snapshots: logs the steps that open one.
 class ScanServer {
  public:
-  explicit ScanServer(OwnerContext& owner) : owner_(owner) {}
+  ScanServer(OwnerContext& owner, const Participant& participant)
+      : owner_(owner), participant_(participant), answered_count_(owner.state.get_applied_step_count()) {}
 
   void handle_step(NodeId sender, wire::SnapshotStep step);
-  // Replies to the steps that are applied and have no undecided prepare before them.
-  void answer_steps();
-  [[nodiscard]] bool has_waiting_steps() const { return !steps_.empty(); }
+  // Logs the steps whose earlier votes are decided, and replies to those that are applied.
+  void advance_steps();
 
  private:
   struct WaitingStep {
@@ -25,8 +25,12 @@ class ScanServer {
   void send_step_reply(NodeId sender, const wire::SnapshotStep& step, bool is_refused);
 
   OwnerContext& owner_;
-  // In log order.
+  const Participant& participant_;
+  // In log order. The first `logged_count_` are in the log.
   std::deque<WaitingStep> steps_;
+  size_t logged_count_ = 0;
+  // In the terms of VolumeState::get_applied_step_count().
+  uint64_t answered_count_;
 };
 
 // Answers a read of a snapshot from any copy.

@@ -15,9 +15,9 @@ constexpr size_t kCounterReserveCount = 32;
 // Above this many, the snapshots of scans that stopped after their first page are dropped, oldest first.
 constexpr size_t kEvictionThreshold = 64;
 
-void apply_commit(RecordSnapshot& records, const wire::Prepare& prepare, Timestamp commit_timestamp) {
+void apply_commit(RecordSnapshot& records, std::string_view mutations, Timestamp commit_timestamp) {
   TWINSTORE_PROBE("snapshot.apply_late_commit");
-  for (const RecordOperation& mutation : decode_operations(prepare.mutations()))
+  for (const RecordOperation& mutation : decode_operations(mutations))
     records.apply_mutation(mutation, commit_timestamp);
 }
 
@@ -68,26 +68,24 @@ void SnapshotSet::close(SnapshotId id, Timestamp timestamp) {
     return;
   }
   snapshot.timestamp = timestamp;
-  for (const auto& [prepare, commit_timestamp] : std::exchange(snapshot.commits, {})) {
-    if (commit_timestamp <= timestamp) apply_commit(*snapshot.records, *prepare, commit_timestamp);
+  for (const auto& [mutations, commit_timestamp] : std::exchange(snapshot.commits, {})) {
+    if (commit_timestamp <= timestamp) apply_commit(*snapshot.records, *mutations, commit_timestamp);
   }
 }
 
-void SnapshotSet::record_commit(const std::shared_ptr<const wire::Prepare>& prepare,
-                                Timestamp commit_timestamp) {
+void SnapshotSet::record_commit(std::string_view mutations, Timestamp commit_timestamp) {
+  std::shared_ptr<const std::string> retained;
   for (auto& [id, snapshot] : snapshots_) {
-    if (snapshot.timestamp == 0) {
-      snapshot.commits.emplace_back(prepare, commit_timestamp);
-    } else if (commit_timestamp <= snapshot.timestamp) {
-      apply_commit(*snapshot.records, *prepare, commit_timestamp);
-    }
+    // A close follows every commit up to its timestamp in the log (L12).
+    if (snapshot.timestamp != 0 || mutations.empty()) continue;
+    if (!retained) retained = std::make_shared<const std::string>(mutations);
+    snapshot.commits.emplace_back(retained, commit_timestamp);
   }
 }
 
 void SnapshotSet::record_outcome(std::string_view key, Timestamp commit_timestamp, std::string_view value) {
   for (auto& [id, snapshot] : snapshots_) {
-    if (snapshot.timestamp == 0 || commit_timestamp <= snapshot.timestamp)
-      snapshot.records->write(key, make_cell(commit_timestamp, value));
+    if (snapshot.timestamp == 0) snapshot.records->write(key, make_cell(commit_timestamp, value));
   }
 }
 

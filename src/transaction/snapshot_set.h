@@ -49,7 +49,7 @@ class SnapshotSet {
  public:
   void pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells);
   void close(SnapshotId id, Timestamp timestamp);
-  void record_commit(const std::shared_ptr<const wire::Prepare>& prepare, Timestamp commit_timestamp);
+  void record_commit(std::string_view mutations, Timestamp commit_timestamp);
   // A snapshot has every outcome up to its timestamp, and may have later ones.
   void record_outcome(std::string_view key, Timestamp commit_timestamp, std::string_view value);
   // A copy that is catching up replays the pins of scans that ended long ago, so they get no initial lease.
@@ -60,8 +60,8 @@ class SnapshotSet {
     Timestamp pin_timestamp = 0;
     // 0 until it is closed.
     Timestamp timestamp = 0;
-    // The commits applied between the pin and the close.
-    std::vector<std::pair<std::shared_ptr<const wire::Prepare>, Timestamp>> commits;
+    // The mutations applied between the pin and the close.
+    std::vector<std::pair<std::shared_ptr<const std::string>, Timestamp>> commits;
     bool has_initial_lease = false;
   };
   // Null if this copy does not have it.

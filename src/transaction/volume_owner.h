@@ -1,20 +1,26 @@
 #pragma once
 
-#include "transaction/decision_cleaner.h"
+#include "transaction/format2_settler.h"
 #include "transaction/participant.h"
 #include "transaction/read_server.h"
 #include "transaction/scan_server.h"
 
 namespace twinstore {
 
-// Serves a volume's reads and transactions, for as long as its mirror serves.
+// Serves a volume's reads and transactions, for as long as its mirror serves. It opens once it has applied
+// the transactions that earlier owners locked for and did not log.
 class VolumeOwner {
  public:
-  VolumeOwner(const NodeContext& node, HybridClock& clock, const WatermarkTable& watermarks, Replica& replica,
-              Mirror& mirror, VolumeState& state);
+  // `on_open` runs once, and never within the constructor.
+  VolumeOwner(const NodeContext& node, HybridClock& clock, AppliedOutbox& outbox, Replica& replica,
+              Mirror& mirror, VolumeState& state, Task on_open);
 
-  // `message` is one for which get_addressed_volume() names this volume.
-  void handle_message(NodeId sender, wire::PeerMessage& message);
+  // Call once, with the result of the takeover barrier.
+  void take_over(std::vector<wire::Commit> unreleased_commits);
+  [[nodiscard]] bool is_open() const { return is_open_; }
+
+  // Returns false, and leaves `message` unchanged, if it must wait until the owner is open.
+  bool handle_message(NodeId sender, wire::PeerMessage& message);
   // Call after the mirror may have committed entries.
   void handle_commit();
   void tick();
@@ -23,15 +29,18 @@ class VolumeOwner {
 
  private:
   void dispatch_message(NodeId sender, wire::PeerMessage& message);
+  void replay_if_ready();
 
   OwnerContext context_;
-  Participant participant_;
-  ReadServer read_server_;
-  ScanServer scan_server_;
-  DecisionCleaner cleaner_;
+  CommitWriter writer_{context_};
+  Participant participant_{context_, writer_};
+  ReadServer read_server_{context_};
+  ScanServer scan_server_{context_, participant_};
+  Format2Settler settler_{context_};
+  // From take_over() until their replay starts.
+  std::optional<std::vector<wire::Commit>> unreleased_commits_;
+  const Task on_open_;
+  bool is_open_ = false;
 };
-
-// The volume whose owner handles `message`; 0 if the message is not for an owner.
-VolumeId get_addressed_volume(const wire::PeerMessage& message);
 
 }  // namespace twinstore

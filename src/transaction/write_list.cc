@@ -4,40 +4,23 @@
 #include "transaction/record_operation.h"
 
 namespace twinstore {
-namespace {
 
-v1::Value make_outcome_value(const wire::Prepare& prepare, const wire::Decision& decision) {
-  wire::StoredOutcome outcome = prepare.failure();
-  outcome.set_request_hash(prepare.request_hash());
-  if (!prepare.has_failure()) {
-    v1::CommitResponse& response = *outcome.mutable_response();
-    response.set_outcome(v1::OUTCOME_COMMITTED);
-    response.set_version(decision.commit_timestamp());
-    response.set_durability(decision.durability());
-    *response.mutable_results() = decision.results();
-  }
-  v1::Value value;
-  value.set_data(outcome.SerializeAsString());
-  return value;
-}
-
-}  // namespace
-
-WriteList::WriteList(const wire::Prepare& prepare, const wire::Decision& decision) {
+WriteList::WriteList(const wire::Commit& commit) {
   int sum_index = 0;
-  for (const RecordOperation& mutation : decode_operations(prepare.mutations())) {
+  v1::Value value;
+  for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
     if (!mutation.is_add()) {
-      writes_.push_back({mutation.key, decision.commit_timestamp(), mutation.value});
+      writes_.push_back({mutation.key, commit.timestamp(), mutation.value});
       continue;
     }
-    const wire::Sum& sum = decision.sums().at(sum_index++);
-    v1::Value value;
+    const wire::Sum& sum = commit.sums().at(sum_index++);
     value.set_integer(sum.value());
     writes_.push_back({mutation.key, sum.version(), store_value(value)});
   }
-  if (prepare.transaction_id().empty() || prepare.omits_outcome()) return;
-  writes_.push_back({generated_bytes_.emplace_front(make_outcome_key(prepare.transaction_id())),
-                     decision.commit_timestamp(), store_value(make_outcome_value(prepare, decision))});
+  if (commit.outcome().empty()) return;
+  value.set_data(commit.outcome());
+  writes_.push_back({generated_bytes_.emplace_front(make_outcome_key(commit.transaction_id())),
+                     commit.timestamp(), store_value(value)});
 }
 
 std::string_view WriteList::store_value(const v1::Value& value) {

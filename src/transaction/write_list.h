@@ -16,11 +16,10 @@ struct RecordWrite {
   std::string_view value;
 };
 
-// The records that a committed attempt writes in one volume, its stored outcome included. They refer to the
-// list and to the prepare.
+// The records that a commit writes, its stored outcome included. They refer to the list and to the commit.
 class WriteList {
  public:
-  WriteList(const wire::Prepare& prepare, const wire::Decision& decision);
+  explicit WriteList(const wire::Commit& commit);
   WriteList(const WriteList&) = delete;
   WriteList& operator=(const WriteList&) = delete;
 
@@ -31,7 +30,7 @@ class WriteList {
   std::string_view store_value(const v1::Value& value);
 
   absl::InlinedVector<RecordWrite, 3> writes_;
-  // The keys and values that the prepare does not hold.
+  // The keys and values that the commit does not hold.
   std::forward_list<std::string> generated_bytes_;
 };
 

@@ -48,7 +48,7 @@ TEST_F(DurabilityTest, QueryThatWaitsForAnOverwriteInOneSiteSaysTwoDiskGroups) {
   const FaultId hold = hold_messages(Message::kAppendAck);
   start_commit(make_put("second", kKey, "second"), get_owner());
   run_for(20ms);
-  // It prepares behind the second, so it is decided when its prepare is applied.
+  // It locks behind the second.
   const v1::CommitRequest request = make_put("third", kKey, "third");
   const PendingCommit pending = start_commit(request, get_owner());
   run_for(20ms);
@@ -75,7 +75,8 @@ TEST_F(DurabilityTest, ResendsTellWritesOfAnOutageFromLaterOnesWhileTheSiteCatch
   EXPECT_EQ(commit_put("outage"), v1::DURABILITY_TWO_DISK_GROUPS);
   get_network().remove_fault(drop);
   ASSERT_TRUE(wait_for_full_redundancy());
-  EXPECT_EQ(commit_put("outage"), v1::DURABILITY_TWO_SITES);
+  // The outcome keeps the durability with which it was acknowledged.
+  EXPECT_EQ(commit_put("outage"), v1::DURABILITY_TWO_DISK_GROUPS);
 }
 
 }  // namespace

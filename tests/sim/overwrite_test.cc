@@ -1,4 +1,4 @@
-// Overwrites that are prepared while an earlier write of their key is undecided.
+// Overwrites that lock while an earlier write of their key is undecided.
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {
@@ -8,26 +8,8 @@ class OverwriteTest : public ScenarioTest {
  protected:
   void SetUp() override { start_cluster(1); }
 
-  FaultId hold_selected_messages(std::function<bool(const Message&)> selector) {
-    const std::vector<PeerId> peers = get_cluster().list_peers();
-    return get_network().add_fault(
-        {.sources = peers, .targets = peers, .selector = std::move(selector), .is_buffering = true});
-  }
-
-  // Keeps attempts in several volumes undecided at their participants.
-  FaultId hold_decisions() {
-    return hold_selected_messages([](const Message& message) {
-      return (message.has_decision() && !message.decision().is_tentative()) ||
-             message.vote().asking_volume() != 0;
-    });
-  }
-
-  // Keeps the commit timestamp of an attempt in volume 2 unknown, except tentatively.
-  FaultId hold_final_votes() {
-    return hold_selected_messages([](const Message& message) {
-      return message.vote().volume() == 2 && !message.vote().is_tentative();
-    });
-  }
+  // Keeps the outcome of the first commit unknown, and its timestamp tentative.
+  FaultId hold_first_commit() { return hold_commits(get_coordinator()); }
 
   // A node in the north that does not own volume 1.
   NodeId get_coordinator() {
@@ -56,19 +38,19 @@ class OverwriteTest : public ScenarioTest {
   }
 
   void expect_overwrite_to_follow_at_new_owner(const v1::CommitRequest& request) {
-    const FaultId votes = hold_final_votes();
+    const FaultId hold = hold_first_commit();
     const PendingCommit first = start_first_commit(request);
     run_for(30ms);
     const Timestamp second_version = wait_for_version(start_overwrite("second"));
     replace_owner();
-    get_network().remove_fault(votes);
+    get_network().remove_fault(hold);
     EXPECT_LT(wait_for_version(first), second_version);
     EXPECT_EQ(read_value().text(), "second");
   }
 };
 
 TEST_F(OverwriteTest, IsAcknowledgedBehindAnUndecidedWriteAndTakesEffectAfterIt) {
-  const FaultId votes = hold_final_votes();
+  const FaultId hold = hold_first_commit();
   const FaultId heartbeats = hold_messages(Message::kHeartbeat);
   get_cluster().get_machine(get_owner(2)).set_wall_clock_skew(10min);
   const PendingCommit first = start_first_commit();
@@ -77,38 +59,40 @@ TEST_F(OverwriteTest, IsAcknowledgedBehindAnUndecidedWriteAndTakesEffectAfterIt)
   get_network().remove_fault(heartbeats);
   EXPECT_FALSE(first->has_value());
   EXPECT_FALSE(get_scenario().get(kKey, 200ms));
-  get_network().remove_fault(votes);
+  get_network().remove_fault(hold);
   EXPECT_LT(wait_for_version(first), second_version);
   EXPECT_EQ(read_value().text(), "second");
 }
 
 TEST_F(OverwriteTest, KeepsItsOrderAtANewOwner) {
-  const FaultId decisions = hold_decisions();
-  const FaultId votes = hold_final_votes();
+  const FaultId hold = hold_first_commit();
   start_first_commit();
   run_for(30ms);
-  for (const NodeId node : get_cluster().list_nodes()) {
+  // Descending, so that the order of the commit logs is not that of the writes.
+  std::vector<NodeId> nodes = list_other_nodes(get_coordinator());
+  std::ranges::reverse(nodes);
+  for (const NodeId node : nodes) {
     const std::string text = fmt::format("through {}", node);
     ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put(text, kKey, text), node))));
   }
   replace_owner();
-  get_network().remove_fault(votes);
-  get_network().remove_fault(decisions);
-  EXPECT_EQ(read_value().text(), "through 6");
+  get_network().remove_fault(hold);
+  EXPECT_EQ(read_value().text(), fmt::format("through {}", nodes.back()));
 }
 
-TEST_F(OverwriteTest, PredecessorIsNotPreparedAgainAtALaterTimestamp) {
+TEST_F(OverwriteTest, PredecessorThatIsLostCommitsAgainAfterItsFollower) {
+  const NodeId coordinator = get_coordinator();
+  const VolumeId log = get_commit_log(coordinator);
   const FaultId appends =
-      hold_selected_messages([](const Message& message) { return message.append().volume() == 2; });
+      hold_selected_messages([log](const Message& message) { return message.append().volume() == log; });
   const PendingCommit first = start_first_commit();
   run_for(30ms);
   const Timestamp second_version = wait_for_version(start_overwrite("second"));
-  const DiskId former_owner = get_owner(2);
-  cut_power({former_owner});
-  ASSERT_TRUE(wait_until([&] { return get_owner(2) != former_owner; }));
+  get_cluster().get_disk(coordinator).fail();
+  ASSERT_TRUE(wait_until([&] { return get_owner(log) != coordinator; }));
   run_for(50ms);
   get_network().remove_fault(appends);
-  // The first attempt lost a prepare, so the transaction commits with a new one, after the overwrite.
+  // The first attempt lost its record, so the transaction commits with a new one, after the overwrite.
   EXPECT_GT(wait_for_version(first), second_version);
   EXPECT_EQ(read_value().text(), "first");
 }
@@ -126,20 +110,20 @@ TEST_F(OverwriteTest, FollowsAnUndecidedAddAtANewOwner) {
 }
 
 TEST_F(OverwriteTest, ResendOfAnAcknowledgedOverwriteReturnsItsVersion) {
-  const FaultId votes = hold_final_votes();
+  const FaultId hold = hold_first_commit();
   start_first_commit();
   run_for(30ms);
   const Timestamp second_version = wait_for_version(start_overwrite("second"));
   wait_for_version(start_overwrite("third"));
   const PendingCommit resend = start_overwrite("second");
   run_for(200ms);
-  get_network().remove_fault(votes);
+  get_network().remove_fault(hold);
   EXPECT_EQ(wait_for_version(resend), second_version);
   EXPECT_EQ(read_value().text(), "third");
 }
 
-TEST_F(OverwriteTest, LocksDoNotKeepSpreadingBehindAnUnavailableVolume) {
-  const FaultId votes = hold_final_votes();
+TEST_F(OverwriteTest, LocksDoNotKeepSpreadingBehindAnUnavailableCommitLog) {
+  const FaultId hold = hold_first_commit();
   start_first_commit();
   run_for(30ms);
   v1::CommitRequest second = make_put("second", kKey, "second");
@@ -150,10 +134,10 @@ TEST_F(OverwriteTest, LocksDoNotKeepSpreadingBehindAnUnavailableVolume) {
   add_put(third, "north/b", "third");
   wait_for_commit(start_commit(third, get_owner(), 500ms));
   EXPECT_TRUE(get_scenario().get("north/b", 500ms));
-  get_network().remove_fault(votes);
+  get_network().remove_fault(hold);
 }
 
-// Most transactions have over 12 participants, and follow one another.
+// Most transactions have many participants, and follow one another.
 class WideOverwriteTest : public ScenarioTest, public testing::WithParamInterface<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, WideOverwriteTest, testing::Range<uint64_t>(1, 9));
 

@@ -206,6 +206,7 @@ TEST_F(PublicFailure, LastInSyncCopyThatLostDataDoesNotLead) {
   const DiskId member = get_south_member();
   const DiskImage image = get_cluster().get_disk(owner).get_image();
   ASSERT_TRUE(put_text("x"));
+  wait_for_volume_logs();
   cut_power({owner, member});
   get_cluster().get_disk(owner).restore_image(image);
   get_cluster().start(owner);

@@ -82,6 +82,9 @@ TEST(DestroyedSiteTest, OlderCopiesDoNotServeInItsPlace) {
   scenario.get_world().run_for(1s);
   for (const NodeId node : cluster.list_nodes(kNorth)) cluster.get_disk(node).wipe();
   cluster.heal();
+  // An owner that has not yet noticed its disk's failure still has the latest value in memory.
+  if (const Result<v1::Record> early = scenario.get("north/x")) EXPECT_EQ(early->value().text(), "new");
+  scenario.get_world().run_for(100ms);
   const Result<v1::Record> record = scenario.get("north/x", kFailoverTimeout);
   ASSERT_FALSE(record) << record->value().text();
   EXPECT_EQ(record.error().code, ErrorCode::kUnavailable);

@@ -84,7 +84,7 @@ class StaleReadCounterexample : public ScenarioTest {
   }
 
   void expect_no_stale_read() {
-    // The others receive the map first. A prepare that reached the former owner would block its read.
+    // The others receive the map first. A Lock that reached the former owner would block its read.
     run_for(20ms);
     ASSERT_TRUE(put_text("new", kKey, &get_scenario().add_client(list_other_nodes(former_owner))));
     const Result<v1::Record> record =
@@ -126,6 +126,8 @@ TEST_F(StaleReadCounterexample, C3cMemberWithoutTheNewMapAcceptsNoNewEpoch) {
   const FaultId old_map = drop_messages(Message::kMapUpdate, {member});
   depose_owner();
   ASSERT_TRUE(is_member(member));
+  // Until the coordinator has the map, it may still commit with the former owner's vote.
+  run_for(20ms);
   EXPECT_FALSE(wait_for_commit(start_commit(make_put("blocked", "north/y", "y"), get_owner(), 2s)));
   get_network().remove_fault(old_map);
   expect_no_stale_read();

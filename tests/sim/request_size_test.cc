@@ -75,14 +75,13 @@ TEST_F(RequestSizeTest, FailedConditionIsReportedAgainAfterItsRecordsOutgrowOneR
 TEST_F(RequestSizeTest, OrphanInManyVolumesIsResolvedWithoutQuadraticTraffic) {
   constexpr int kVolumeCount = 400;
   const std::vector<std::string> keys = start_wide_cluster(kVolumeCount);
-  const auto long_list_count =
-      count_messages([](const Message& message) { return message.prepare().participants_size() > 2; });
-  drop_messages(Message::kDecision);
-  const auto query_count = count_messages([](const Message& message) { return message.has_vote_query(); });
+  const FaultId decisions = drop_messages(Message::kDecision);
+  const auto query_count = count_messages([](const Message& message) { return message.has_holder_notice(); });
   ASSERT_TRUE(is_committed(get_scenario().commit(make_increments("wide", keys))));
-  EXPECT_EQ(*long_list_count, 1);
+  get_network().remove_fault(decisions);
   run_for(1500ms);
-  EXPECT_LT(*query_count, kVolumeCount * kVolumeCount / 8);
+  EXPECT_GT(*query_count, 0);
+  EXPECT_LE(*query_count, kVolumeCount);
   const int resolved_query_count = *query_count;
   const Result<v1::GetResponse> response = get_records(keys);
   ASSERT_TRUE(response) << response.error().message;
@@ -90,13 +89,13 @@ TEST_F(RequestSizeTest, OrphanInManyVolumesIsResolvedWithoutQuadraticTraffic) {
   EXPECT_EQ(*query_count, resolved_query_count);
 }
 
-TEST_F(RequestSizeTest, WideOrphanThatOneVolumeNeverPreparedIsAborted) {
+TEST_F(RequestSizeTest, WideOrphanThatOneVolumeNeverLockedIsAborted) {
   const std::vector<std::string> keys = start_wide_cluster(20);
   const NodeId coordinator = get_south_member();
   const NodeId first_owner = get_owner(1);
   VolumeId missing_volume = 2;
   while (get_owner(missing_volume) == first_owner) ++missing_volume;
-  const FaultId fault = drop_messages(Message::kPrepare, {get_owner(missing_volume)});
+  const FaultId fault = drop_messages(Message::kLock, {get_owner(missing_volume)});
   start_commit(make_increments("wide", keys), coordinator, 300ms);
   run_for(100ms);
   cut_power({coordinator});

@@ -9,8 +9,13 @@ class ResendTest : public ScenarioTest {
   // Commits one put, with a fault in place for 1.5 s. Returns how many messages of `kind` carried its value.
   int count_sends(Message::KindCase kind, const std::function<FaultId()>& add_fault) {
     start_cluster(1);
-    const auto send_count = count_messages([kind](const Message& message) {
+    // An entry is counted on its way to one member of the coordinator's commit log.
+    const wire::VolumeConfig& log = get_volume(get_commit_log(get_south_member())).config();
+    const DiskId member = log.members(log.members(0).disk() == log.owner() ? 1 : 0).disk();
+    const auto send_count = count_messages([kind, member](const Message& message) {
+      const wire::Append& append = message.append();
       return message.kind_case() == kind &&
+             (!message.has_append() || (is_commit_log(append.volume()) && append.disk() == member)) &&
              message.SerializeAsString().find("the value") != std::string::npos;
     });
     const FaultId fault = add_fault();
@@ -34,16 +39,16 @@ TEST_F(ResendTest, LostEntryIsResentOnce) {
   EXPECT_EQ(count_sends(Message::kAppend, [&] { return drop_messages(Message::kAppend); }), 2);
 }
 
-TEST_F(ResendTest, PrepareIsNotResentWhileItIsMirrored) {
-  EXPECT_EQ(count_sends(Message::kPrepare, [&] { return hold_messages(Message::kAppend); }), 1);
+TEST_F(ResendTest, LockIsNotResentWhileItIsMirrored) {
+  EXPECT_EQ(count_sends(Message::kLock, [&] { return hold_messages(Message::kAppend); }), 1);
 }
 
 TEST_F(ResendTest, LostVoteIsRepeatedWithoutResend) {
-  EXPECT_EQ(count_sends(Message::kPrepare, [&] { return drop_messages(Message::kVote); }), 1);
+  EXPECT_EQ(count_sends(Message::kLock, [&] { return drop_messages(Message::kVote); }), 1);
 }
 
-TEST_F(ResendTest, LostPrepareIsResent) {
-  EXPECT_GT(count_sends(Message::kPrepare, [&] { return drop_messages(Message::kPrepare); }), 1);
+TEST_F(ResendTest, LostLockIsResent) {
+  EXPECT_GT(count_sends(Message::kLock, [&] { return drop_messages(Message::kLock); }), 1);
 }
 
 }  // namespace

@@ -31,6 +31,25 @@ void ScenarioTest::TearDown() {
   EXPECT_EQ(scenario_->get_world().get_violation().value_or(""), "");
 }
 
+VolumeId ScenarioTest::get_commit_log(NodeId node) {
+  for (const auto& [id, log] : get_cluster().get_map().get_commit_logs()) {
+    if (log.home_node() == node) return id;
+  }
+  throw std::logic_error("the node has no commit log");
+}
+
+FaultId ScenarioTest::hold_selected_messages(std::function<bool(const Message&)> selector) {
+  const std::vector<PeerId> peers = get_cluster().list_peers();
+  return get_network().add_fault(
+      {.sources = peers, .targets = peers, .selector = std::move(selector), .is_buffering = true});
+}
+
+FaultId ScenarioTest::hold_commits(NodeId coordinator) {
+  return hold_selected_messages([log = get_commit_log(coordinator)](const Message& message) {
+    return message.append_ack().volume() == log;
+  });
+}
+
 DiskId ScenarioTest::get_south_member() {
   for (const wire::Member& member : get_volume().config().members()) {
     if (get_cluster().get_map().get_disk_site(member.disk()) == kSouth) return member.disk();

@@ -33,6 +33,8 @@ class ScenarioTest : public testing::Test {
   [[nodiscard]] bool wait_until(const std::function<bool()>& condition) {
     return scenario_->get_world().run_until(condition, kFailoverTimeout);
   }
+  // Volumes log their acknowledged writes lazily.
+  void wait_for_volume_logs() { run_for(100ms); }
   [[nodiscard]] bool wait_for_full_redundancy() {
     return wait_until([&] { return get_cluster().is_fully_redundant(); });
   }
@@ -41,6 +43,8 @@ class ScenarioTest : public testing::Test {
     return get_cluster().get_map().get_volume(volume);
   }
   DiskId get_owner(VolumeId volume = 1) { return get_volume(volume).config().owner(); }
+  // The commit log whose home is `node`.
+  VolumeId get_commit_log(NodeId node);
   // These are about volume 1.
   bool is_member(DiskId disk) { return find_member(get_volume().config(), disk) != nullptr; }
   bool is_in_sync(DiskId disk) {
@@ -56,6 +60,10 @@ class ScenarioTest : public testing::Test {
   // Empty `receivers` means all.
   FaultId drop_messages(Message::KindCase kind, std::vector<PeerId> receivers = {});
   FaultId hold_messages(Message::KindCase kind, std::vector<PeerId> receivers = {});
+  // Between all processes.
+  FaultId hold_selected_messages(std::function<bool(const Message&)> selector);
+  // Keeps the records that `coordinator` appends from committing, although its log's members sync them.
+  FaultId hold_commits(NodeId coordinator);
   void cut_power(const std::vector<PeerId>& peers);
   void restart(const std::vector<PeerId>& peers);
   // For a disk that is up, this concerns the data that it lost when it was emptied, damaged or rolled back.

@@ -60,8 +60,10 @@ TEST_F(SnapshotInstallTest, ReplayAfterSnapshotIsPacedAndEndsUnderLoad) {
   });
   ASSERT_TRUE(put_text("old"));
   const FaultId hold = hold_chunks_of_wiped_member();
-  for (int index = 0; index < 100; ++index)
+  for (int index = 0; index < 100; ++index) {
     ASSERT_TRUE(put_text(std::string(32 << 10, 'x'), fmt::format("north/{}", index)));
+    wait_for_volume_logs();
+  }
   start_workload();
   get_network().remove_fault(hold);
   ASSERT_TRUE(wait_for_full_redundancy());

@@ -24,15 +24,16 @@ class TransactionCounterexample : public ScenarioTest {
   const std::vector<std::string> counters = {"north/c", "south/c", "state/c"};
 };
 
-TEST_F(TransactionCounterexample, C6ResendFindsAPreparedAttempt) {
+TEST_F(TransactionCounterexample, C6ResendWaitsForAnAppendedAttempt) {
   const v1::CommitRequest request = make_increments("once", counters);
   const NodeId coordinator = find_node_without_ownership();
-  const FaultId votes = hold_messages(Message::kVote, {coordinator});
-  const FaultId decisions = hold_messages(Message::kDecision);
+  const FaultId commits = hold_commits(coordinator);
   EXPECT_FALSE(wait_for_commit(start_commit(request, coordinator, 200ms)));
-  EXPECT_TRUE(is_committed(wait_for_commit(start_commit(request, get_owner()))));
-  get_network().remove_fault(votes);
-  get_network().remove_fault(decisions);
+  const PendingCommit resend = start_commit(request, get_owner());
+  run_for(1s);
+  EXPECT_FALSE(resend->has_value());
+  get_network().remove_fault(commits);
+  EXPECT_TRUE(is_committed(wait_for_commit(resend)));
   expect_single_increments();
 }
 
@@ -41,56 +42,58 @@ TEST_F(TransactionCounterexample, C6ResendOfAConditionalTransactionIsNotReported
   add_condition(request, "south/y", 0);
   add_put(request, "south/y", "y");
   const NodeId coordinator = find_node_without_ownership();
-  drop_messages(Message::kVote, {coordinator});
+  const FaultId commits = hold_commits(coordinator);
   EXPECT_FALSE(wait_for_commit(start_commit(request, coordinator, 200ms)));
+  get_network().remove_fault(commits);
   run_for(2s);
+  ASSERT_EQ(read_value("south/y").text(), "y");
   EXPECT_TRUE(is_committed(wait_for_commit(start_commit(request, get_owner()))));
 }
 
-// A repeated prepare of a committed single-volume attempt has to wait for a lock, until its lock timeout.
-TEST_F(TransactionCounterexample, C6RepeatedPrepareOfACommittedAttemptIsNotRefused) {
+// The vote is lost, and another transaction queues for the key before the coordinator asks again.
+TEST_F(TransactionCounterexample, C6RepeatedVoteOfAHolderIsNotARefusal) {
   const NodeId coordinator = find_node_without_ownership();
   const FaultId votes = drop_messages(Message::kVote, {coordinator});
   const PendingCommit first = start_commit(make_put("first", kKey, "first"), coordinator, 600ms);
   run_for(50ms);
   v1::CommitRequest blocker = make_put("blocker", kKey, "blocker");
   add_put(blocker, "south/y", "y");
-  drop_messages(Message::kPrepare, {get_owner(2)});
+  drop_messages(Message::kLock, {get_owner(2)});
   start_commit(blocker, get_owner());
   run_for(50ms);
   get_network().remove_fault(votes);
   EXPECT_TRUE(is_committed(wait_for_commit(first)));
 }
 
-TEST_F(TransactionCounterexample, C7DecisionIsKeptUntilEveryParticipantHasLoggedIt) {
+TEST_F(TransactionCounterexample, C7RecordIsKeptUntilEveryParticipantHasLoggedIt) {
   const DiskId lagging_owner = get_owner(2);
   const FaultId decisions = drop_messages(Message::kDecision, {lagging_owner});
-  const FaultId votes = drop_messages(Message::kVote, {lagging_owner});
   EXPECT_TRUE(is_committed(
       wait_for_commit(start_commit(make_increments("kept", counters), find_node_without_ownership()))));
-  // Long enough for several cleanups.
+  // Long enough for many releases and checkpoints.
   run_for(10s);
   cut_power({lagging_owner});
   get_network().remove_fault(decisions);
-  get_network().remove_fault(votes);
   expect_single_increments();
 }
 
-TEST_F(TransactionCounterexample, C7PrepareThatArrivesAfterCleanupIsRejected) {
-  const auto prepares = std::make_shared<std::vector<Message>>();
-  get_network().add_observer([prepares](PeerId, PeerId, const Message& message) {
-    if (message.has_prepare() && prepares->size() < 3) prepares->push_back(message);
+TEST_F(TransactionCounterexample, C7LockAndDecisionThatArriveAfterTheReleaseApplyNothing) {
+  const auto messages = std::make_shared<std::vector<std::pair<PeerId, Message>>>();
+  get_network().add_observer([messages](PeerId, PeerId receiver, const Message& message) {
+    if ((message.has_lock() || message.has_decision()) && messages->size() < 6)
+      messages->emplace_back(receiver, message);
   });
   const NodeId coordinator = find_node_without_ownership();
   EXPECT_TRUE(is_committed(wait_for_commit(start_commit(make_increments("old", counters), coordinator))));
   run_for(10s);
-  const auto expired_count = count_messages(
-      [](const Message& message) { return message.vote().kind() == wire::Vote::KIND_EXPIRED; });
-  for (Message& message : *prepares) {
-    get_cluster().get_node(get_owner(message.prepare().volume())).handle_message(coordinator, message);
+  ASSERT_EQ(messages->size(), 6U);
+  for (auto& [receiver, message] : *messages) {
+    // As in a volume that stores no outcome, only the record's timestamp shows that it was applied.
+    if (message.lock().volume() == 2) message.mutable_lock()->set_stores_outcome(false);
+    get_cluster().get_node(receiver).handle_message(coordinator, message);
+    run_for(10ms);
   }
   run_for(3s);
-  EXPECT_EQ(*expired_count, 3);
   expect_single_increments();
 }
 
@@ -100,7 +103,7 @@ TEST_F(TransactionCounterexample, C8aConditionsPreventWriteSkew) {
   v1::CommitRequest second = make_put("second", kKey, "second");
   add_condition(second, "south/y", 0);
   // Each checks its condition before the other's write arrives.
-  const FaultId delay = hold_messages(Message::kPrepare);
+  const FaultId delay = hold_messages(Message::kLock);
   const PendingCommit first_result = start_commit(first, get_owner(1));
   const PendingCommit second_result = start_commit(second, get_owner(2));
   run_for(50ms);
@@ -109,10 +112,14 @@ TEST_F(TransactionCounterexample, C8aConditionsPreventWriteSkew) {
 }
 
 TEST_F(TransactionCounterexample, C8bReadWaitsForAnEarlierAdd) {
-  const FaultId decisions = hold_messages(Message::kDecision);
+  const NodeId coordinator = find_node_without_ownership();
+  const FaultId decisions =
+      hold_selected_messages([log = get_commit_log(coordinator)](const Message& message) {
+        return message.decision().log() == log;
+      });
+  EXPECT_TRUE(is_committed(wait_for_commit(start_commit(make_increments("earlier", counters), coordinator))));
   EXPECT_TRUE(is_committed(
-      wait_for_commit(start_commit(make_increments("earlier", counters), find_node_without_ownership()))));
-  EXPECT_TRUE(is_committed(get_scenario().commit(make_increments("later", {counters[0]}), 200ms)));
+      wait_for_commit(start_commit(make_increments("later", {counters[0]}), get_owner(), 200ms))));
   EXPECT_FALSE(get_scenario().get(counters[0], 200ms));
   get_network().remove_fault(decisions);
   EXPECT_EQ(read_value(counters[0]).integer(), 10);

@@ -69,13 +69,10 @@ TEST_F(RecordVersionTest, SlowBatchReadDoesNotSeeAnAddAboveAnUndecidedOne) {
            [&](auto response) { read = std::move(response); });
   run_for(100ms);
   // The first add stays undecided at its owner, below the timestamp of the second.
-  const auto names_first_add = [](const Message& message) {
-    return message.has_decision() || message.has_vote_query();
-  };
-  const FaultId decisions = get_network().add_fault({.sources = get_cluster().list_peers(),
-                                                     .targets = get_cluster().list_peers(),
-                                                     .selector = names_first_add,
-                                                     .is_buffering = true});
+  const FaultId decisions =
+      hold_selected_messages([log = get_commit_log(get_owner(2))](const Message& message) {
+        return message.decision().log() == log;
+      });
   EXPECT_TRUE(is_committed(
       wait_for_commit(start_commit(make_increments("first", {"north/c", "south/c"}), get_owner(2)))));
   EXPECT_TRUE(

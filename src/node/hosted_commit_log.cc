@@ -1,0 +1,38 @@
+#include "node/hosted_commit_log.h"
+
+namespace twinstore {
+
+void HostedCommitLog::handle_ownership(Mirror* mirror) {
+  forwarded_commits_.reset();
+  coordinator_.reset();
+  if (mirror == nullptr) return;
+  coordinator_.emplace(get_node(), clock_, get_replication().get_replica().get_volume(), *mirror,
+                       static_cast<CommitLogState&>(get_state_machine()));
+  forwarded_commits_.emplace(get_node(), *coordinator_);
+  retry_waiting_messages();
+}
+
+bool HostedCommitLog::try_handle_message(NodeId sender, wire::PeerMessage& message) {
+  if (!coordinator_) return false;
+  if (message.has_vote()) {
+    coordinator_->handle_vote(*message.mutable_vote());
+  } else if (message.has_applied()) {
+    coordinator_->get_log().handle_applied(message.applied());
+  } else if (message.has_holder_notice()) {
+    coordinator_->handle_notice(message.holder_notice());
+  } else if (message.has_barrier_request()) {
+    coordinator_->get_log().handle_barrier(sender, std::move(*message.mutable_barrier_request()));
+  } else if (message.has_forwarded_commit()) {
+    forwarded_commits_->handle_commit(sender, *message.mutable_forwarded_commit());
+  }
+  return true;
+}
+
+void HostedCommitLog::tick() {
+  HostedVolume::tick();
+  if (!coordinator_) return;
+  coordinator_->tick();
+  forwarded_commits_->tick();
+}
+
+}  // namespace twinstore

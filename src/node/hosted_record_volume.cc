@@ -1,0 +1,52 @@
+#include "node/hosted_record_volume.h"
+
+namespace twinstore {
+
+void HostedRecordVolume::apply_map() {
+  const VolumeId volume = get_replication().get_replica().get_volume();
+  const Tenure tenure = get_tenure(get_node().map, volume);
+  if (tenure != tenure_) unreleased_commits_.reset();
+  HostedVolume::apply_map();
+  if (!get_replication().is_owner() || std::exchange(tenure_, tenure) == tenure) return;
+  // The barrier runs while the former owner's leases expire (L13).
+  services_.barrier.add_volume(volume, lifetime_.bind([this](std::vector<wire::Commit> commits) {
+    unreleased_commits_ = std::move(commits);
+    take_over_if_ready();
+  }));
+}
+
+void HostedRecordVolume::handle_ownership(Mirror* mirror) {
+  owner_.reset();
+  if (mirror == nullptr) return;
+  owner_ = std::make_unique<VolumeOwner>(get_node(), services_.clock, services_.outbox,
+                                         get_replication().get_replica(), *mirror, get_state(),
+                                         [this] { retry_waiting_messages(); });
+  take_over_if_ready();
+  if (!owner_->is_open()) retry_waiting_messages();
+}
+
+void HostedRecordVolume::take_over_if_ready() {
+  if (owner_ && unreleased_commits_) owner_->take_over(*std::exchange(unreleased_commits_, std::nullopt));
+}
+
+bool HostedRecordVolume::try_handle_message(NodeId sender, wire::PeerMessage& message) {
+  return owner_ && owner_->handle_message(sender, message);
+}
+
+void HostedRecordVolume::handle_ack(const wire::AppendAck& ack) {
+  HostedVolume::handle_ack(ack);
+  if (owner_) owner_->handle_commit();
+}
+
+void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
+  serve_snapshot_read(get_node(), get_state(), sender, read);
+}
+
+void HostedRecordVolume::tick() {
+  get_state().get_snapshots().release_expired(services_.snapshot_leases,
+                                              !owner_ && !get_replication().is_in_sync());
+  HostedVolume::tick();
+  if (owner_) owner_->tick();
+}
+
+}  // namespace twinstore

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "node/hosted_volume.h"
+#include "transaction/takeover_barrier.h"
+#include "transaction/volume_owner.h"
+
+namespace twinstore {
+
+// What the record volumes of one node share.
+struct RecordVolumeServices {
+  RecordVolumeServices(const NodeContext& node, HybridClock& clock)
+      : clock(clock), outbox(node), barrier(node), snapshot_leases(node.runtime) {}
+
+  HybridClock& clock;
+  AppliedOutbox outbox;
+  TakeoverBarrier barrier;
+  SnapshotLeases snapshot_leases;
+};
+
+// A copy of a keyspace's volume. Its owner serves reads and locks records.
+class HostedRecordVolume final : public HostedVolume {
+ public:
+  HostedRecordVolume(const NodeContext& context, RecordVolumeServices& services, LocalDisk disk,
+                     const StoredVolume& stored)
+      : HostedVolume(context, disk, stored, std::make_unique<VolumeState>()), services_(services) {}
+
+  [[nodiscard]] bool is_serving() const override { return owner_ && owner_->is_open(); }
+  void apply_map() override;
+  void handle_ack(const wire::AppendAck& ack) override;
+  void tick() override;
+
+  [[nodiscard]] uint32_t get_blocked_count() const { return owner_ ? owner_->get_blocked_count() : 0; }
+  // Null unless it serves.
+  [[nodiscard]] OwnerContext* find_owner_context() { return is_serving() ? &owner_->get_context() : nullptr; }
+  // Reads a snapshot; any copy that has it may answer.
+  void handle_scan_read(NodeId sender, const wire::ScanRead& read);
+
+ private:
+  void handle_ownership(Mirror* mirror) override;
+  bool try_handle_message(NodeId sender, wire::PeerMessage& message) override;
+  void take_over_if_ready();
+  [[nodiscard]] VolumeState& get_state() const { return static_cast<VolumeState&>(get_state_machine()); }
+
+  RecordVolumeServices& services_;
+  // The latest in which this copy was named the owner.
+  Tenure tenure_{};
+  // That tenure's barrier has passed, and its mirror does not serve yet.
+  std::optional<std::vector<wire::Commit>> unreleased_commits_;
+  std::unique_ptr<VolumeOwner> owner_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,177 @@
+#include "transaction/commit_log.h"
+
+#include "transaction/transaction_plan.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Duration kResendInterval = 1s;
+// While the log itself is in one site, it keeps this much for volumes that hold it in one site only.
+constexpr size_t kMaxRetainedBytes = 4 << 20;
+
+}  // namespace
+
+CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, Mirror& mirror,
+                     CommitLogState& state, CommitCallback on_commit)
+    : node_(node),
+      id_(id),
+      mirror_(mirror),
+      state_(state),
+      on_commit_(std::move(on_commit)),
+      commands_(node.runtime, mirror),
+      durability_(mirror, state.get_max_version()) {
+  state_.set_observer(this);
+  clock.observe(state_.get_max_version());
+  for (const auto& [timestamp, record] : state_.get_records()) {
+    TWINSTORE_PROBE("commit_log.inherit_record");
+    bytes_ += estimate_record_bytes(*record);
+    start_delivery(record);
+  }
+}
+
+CommitLog::~CommitLog() { state_.set_observer(nullptr); }
+
+void CommitLog::append(CommitLogState::Record record) {
+  bytes_ += estimate_record_bytes(*record);
+  commands_.add_command(CommandKind::kRecord, *record);
+  commands_.flush_soon();
+  uncommitted_.push_back(std::move(record));
+}
+
+CommitLogState::Record CommitLog::commit_next_record() {
+  TWINSTORE_CHECK(!uncommitted_.empty());
+  CommitLogState::Record record = std::move(uncommitted_.front());
+  uncommitted_.pop_front();
+  durability_.record_commit(record->timestamp());
+  wire::StoredOutcome outcome = make_outcome(start_delivery(record));
+  for (; !barriers_.empty() && barriers_.front().timestamp <= record->timestamp(); barriers_.pop_front())
+    answer_barrier(barriers_.front().sender, barriers_.front().request);
+  on_commit_(AttemptId{record->attempt_id()}, std::move(outcome));
+  return record;
+}
+
+const CommitLog::Delivery& CommitLog::start_delivery(CommitLogState::Record record) {
+  const Timestamp timestamp = record->timestamp();
+  Delivery& delivery = deliveries_.emplace_hint(deliveries_.end(), timestamp, Delivery{})->second;
+  delivery.record = std::move(record);
+  delivery.resend_time = node_.runtime.now() + kResendInterval;
+  const v1::Durability voted = delivery.record->outcome().response().durability();
+  if (voted != v1::DURABILITY_UNSPECIFIED)
+    delivery.durability = combine_durabilities(voted, durability_.get_durability(timestamp));
+  for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
+    delivery.waiting_volumes.push_back(part.volume());
+    unapplied_.emplace(part.volume(), timestamp);
+    send_decision(delivery, part);
+  }
+  return delivery;
+}
+
+wire::StoredOutcome CommitLog::make_outcome(const Delivery& delivery) {
+  wire::StoredOutcome outcome = delivery.record->outcome();
+  if (outcome.has_response()) outcome.mutable_response()->set_durability(delivery.durability);
+  return outcome;
+}
+
+void CommitLog::send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const {
+  // The previous owner's map may have had a keyspace that a rolled-back map lacks.
+  if (node_.map.find_volume(part.volume()) == nullptr) return;
+  const Timestamp timestamp = delivery.record->timestamp();
+  wire::PeerMessage message;
+  wire::Decision& decision = *message.mutable_decision();
+  decision.set_volume(part.volume());
+  decision.set_attempt_id(delivery.record->attempt_id());
+  decision.set_log(id_);
+  decision.set_timestamp(timestamp);
+  if (const auto first = unapplied_.lower_bound({part.volume(), 0});
+      first != unapplied_.end() && first->first == part.volume()) {
+    decision.set_floor(first->second);
+  }
+  if (part.stores_outcome()) decision.set_outcome(make_outcome(delivery).SerializeAsString());
+  message.set_required_revision(mirror_.get_config().revision());
+  node_.send_to_owner(part.volume(), std::move(message));
+}
+
+bool CommitLog::repeat_decision(AttemptId attempt, VolumeId volume) {
+  for (const auto& [timestamp, delivery] : deliveries_) {
+    if (AttemptId{delivery.record->attempt_id()} != attempt) continue;
+    const auto part = std::ranges::find(delivery.record->parts(), volume, &wire::CommitRecord::Part::volume);
+    if (part != delivery.record->parts().end()) send_decision(delivery, *part);
+    return true;
+  }
+  return std::ranges::any_of(uncommitted_,
+                             [&](const auto& record) { return AttemptId{record->attempt_id()} == attempt; });
+}
+
+// A record that was acknowledged in two sites stays until its volumes hold it in both (L10).
+bool CommitLog::needs_both_sites(const Delivery& delivery) const {
+  return delivery.record->outcome().response().durability() == v1::DURABILITY_TWO_SITES &&
+         (mirror_.get_durability() == v1::DURABILITY_TWO_SITES || bytes_ <= kMaxRetainedBytes);
+}
+
+void CommitLog::handle_applied(const wire::Applied& applied) {
+  for (int index = 0; index < applied.volumes_size(); ++index) {
+    const auto entry = deliveries_.find(applied.timestamps(index));
+    if (entry == deliveries_.end()) continue;
+    Delivery& delivery = entry->second;
+    unapplied_.erase({applied.volumes(index), entry->first});
+    if (!applied.is_in_both_sites(index) && needs_both_sites(delivery)) {
+      TWINSTORE_PROBE("commit_log.retain_for_both_sites");
+      continue;
+    }
+    auto& waiting = delivery.waiting_volumes;
+    waiting.erase(std::ranges::remove(waiting, applied.volumes(index)).begin(), waiting.end());
+  }
+}
+
+// This node's map already has the new owners, so it appends no further record with their predecessors' votes
+// (L2). The reply waits for the records that it has appended (L1).
+void CommitLog::handle_barrier(NodeId sender, wire::BarrierRequest request) {
+  if (uncommitted_.empty()) return answer_barrier(sender, request);
+  const bool is_repeated = std::ranges::any_of(barriers_, [&](const WaitingBarrier& waiting) {
+    return waiting.sender == sender && waiting.request.call_id() == request.call_id();
+  });
+  if (is_repeated) return;
+  TWINSTORE_PROBE("commit_log.barrier_waits");
+  barriers_.push_back({sender, std::move(request), uncommitted_.back()->timestamp()});
+}
+
+void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& request) const {
+  wire::PeerMessage message;
+  wire::BarrierReply& reply = *message.mutable_barrier_reply();
+  reply.set_log(id_);
+  reply.set_call_id(request.call_id());
+  for (const auto& [timestamp, delivery] : deliveries_) {
+    for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
+      if (!std::ranges::binary_search(request.volumes(), part.volume())) continue;
+      reply.add_volumes(part.volume());
+      wire::Commit& commit = *reply.add_commits();
+      commit.set_log(id_);
+      commit.set_timestamp(timestamp);
+      commit.set_transaction_id(delivery.record->transaction_id());
+      commit.set_mutations(part.mutations());
+      if (part.stores_outcome()) commit.set_outcome(make_outcome(delivery).SerializeAsString());
+    }
+  }
+  node_.transport.send(sender, Lane::kData, std::move(message));
+}
+
+void CommitLog::tick() {
+  const Time now = node_.runtime.now();
+  wire::Release release;
+  for (auto& [timestamp, delivery] : deliveries_) {
+    if (delivery.waiting_volumes.empty()) {
+      release.add_timestamps(timestamp);
+      bytes_ -= estimate_record_bytes(*delivery.record);
+    }
+    if (now < delivery.resend_time) continue;
+    delivery.resend_time = now + kResendInterval;
+    for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
+      if (std::ranges::count(delivery.waiting_volumes, part.volume()) > 0) send_decision(delivery, part);
+    }
+  }
+  for (const Timestamp timestamp : release.timestamps()) deliveries_.erase(timestamp);
+  if (!release.timestamps().empty()) commands_.add_command(CommandKind::kRelease, release);
+  commands_.tick();
+}
+
+}  // namespace twinstore

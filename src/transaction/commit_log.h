@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+
+#include "transaction/attempt_id.h"
+#include "transaction/command_log.h"
+#include "transaction/commit_log_state.h"
+#include "transaction/durability_tracker.h"
+#include "transaction/hybrid_clock.h"
+
+namespace twinstore {
+
+// The serving owner of a commit log. It appends records, delivers each to its volumes until they have
+// committed it, and then releases it. It exists only once the owner's epoch start has committed (L3).
+class CommitLog final : private CommitLogState::Observer {
+ public:
+  // Receives the outcome of a committed record, with its final durability.
+  using CommitCallback = std::function<void(AttemptId, wire::StoredOutcome)>;
+
+  CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, Mirror& mirror, CommitLogState& state,
+            CommitCallback on_commit);
+  ~CommitLog() override;
+
+  // The record's timestamp exceeds that of every earlier record.
+  void append(CommitLogState::Record record);
+  // Sends `volume` the attempt's decision again if it is committed. Returns false if it has no record.
+  bool repeat_decision(AttemptId attempt, VolumeId volume);
+  void handle_applied(const wire::Applied& applied);
+  void handle_barrier(NodeId sender, wire::BarrierRequest request);
+  void tick();
+
+  [[nodiscard]] VolumeId get_id() const { return id_; }
+  // Of the records that are appended and not released, by estimate_record_bytes().
+  [[nodiscard]] size_t get_bytes() const { return bytes_; }
+
+ private:
+  // A committed record that is not released.
+  struct Delivery {
+    CommitLogState::Record record;
+    v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
+    // The volumes that do not yet hold it as durably as the reply said.
+    absl::InlinedVector<VolumeId, 8> waiting_volumes;
+    Time resend_time{};
+  };
+
+  struct WaitingBarrier {
+    NodeId sender = 0;
+    wire::BarrierRequest request;
+    // Of the last record that was appended when the request arrived.
+    Timestamp timestamp = 0;
+  };
+
+  CommitLogState::Record commit_next_record() override;
+  const Delivery& start_delivery(CommitLogState::Record record);
+  void send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
+  [[nodiscard]] static wire::StoredOutcome make_outcome(const Delivery& delivery);
+  [[nodiscard]] bool needs_both_sites(const Delivery& delivery) const;
+  void answer_barrier(NodeId sender, const wire::BarrierRequest& request) const;
+
+  const NodeContext& node_;
+  const VolumeId id_;
+  const Mirror& mirror_;
+  CommitLogState& state_;
+  const CommitCallback on_commit_;
+  CommandLog commands_;
+  DurabilityTracker durability_;
+  // In log order.
+  std::deque<CommitLogState::Record> uncommitted_;
+  std::deque<WaitingBarrier> barriers_;
+  absl::btree_map<Timestamp, Delivery> deliveries_;
+  // The parts that their volumes have not reported as committed. A volume's first is its floor.
+  absl::btree_set<std::pair<VolumeId, Timestamp>> unapplied_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "common/ids.h"
+#include "replication/state_machine.h"
+#include "twinstore/wire/transaction.pb.h"
+
+namespace twinstore {
+
+// A commit log's unreleased records: the same on every copy at the same log index, so any in-sync member can
+// take over with all of them (L9). It writes no cells.
+class CommitLogState final : public StateMachine {
+ public:
+  using Record = std::shared_ptr<const wire::CommitRecord>;
+
+  // The serving owner, which logs every command that is applied meanwhile.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // Called as its next record is applied. Returns that record, which saves parsing it.
+    virtual Record commit_next_record() = 0;
+  };
+
+  void apply(std::string_view command, CellBuffer& cells) override;
+  [[nodiscard]] std::string save() const override;
+  void restore(const std::string& state) override;
+  [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
+  [[nodiscard]] uint64_t get_cell_version(const std::string& /*cell*/) const override { return 0; }
+
+  void set_observer(Observer* observer) { observer_ = observer; }
+  [[nodiscard]] const auto& get_records() const { return records_; }
+
+ private:
+  absl::btree_map<Timestamp, Record> records_;
+  Timestamp max_timestamp_ = 0;
+  Observer* observer_ = nullptr;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,134 @@
+#include "transaction/commit_router.h"
+
+#include <tuple>
+
+#include "transaction/transaction_plan.h"
+
+namespace twinstore {
+
+void CommitRouter::commit(RequestContext request, v1::CommitRequest body,
+                          Completion<v1::CommitResponse> done) {
+  if (body.mutations().empty() && body.conditions().empty())
+    return done(make_error(ErrorCode::kInvalidArgument, "conditions and mutations are both empty"));
+  start_call({.request = request,
+              .plan = std::make_shared<const wire::TransactionPlan>(
+                  make_transaction_plan(context_.map, body, clock_.generate_timestamp())),
+              .done = std::move(done)});
+}
+
+Result<VolumeId> CommitRouter::choose_log() {
+  const ClusterMap& map = context_.map;
+  if (local_log_ != 0 && find_coordinator_(local_log_) != nullptr &&
+      map.get_volume(local_log_).home_node() == context_.node &&
+      check_volume_available(context_, local_log_, true)) {
+    return local_log_;
+  }
+  Result<VolumeId> best = make_error(ErrorCode::kUnavailable, "no commit log has been created yet");
+  std::tuple<bool, bool, bool, bool, bool, bool> best_rank;
+  for (const auto& [id, log] : map.get_commit_logs()) {
+    if (Result<> available = check_volume_available(context_, id, true); !available) {
+      if (!best) best = tl::unexpected(std::move(available.error()));
+      continue;
+    }
+    const NodeId owner = map.find_owner_node(id);
+    // The last two spread the nodes that forward over the other nodes.
+    const std::tuple rank(find_coordinator_(id) != nullptr,
+                          context_.leases.get_unreachable_duration(owner) == 0ns,
+                          log.activated_epoch() >= log.config().owner_since_epoch(),
+                          !map.are_in_different_sites(owner, context_.node), log.home_node() == context_.node,
+                          (id - kFirstCommitLogId) >= next_call_id_ % map.get_commit_logs().size());
+    if (best && rank <= best_rank) continue;
+    best = id;
+    best_rank = rank;
+  }
+  if (best && std::get<0>(best_rank)) local_log_ = *best;
+  return best;
+}
+
+void CommitRouter::start_call(PendingCommit commit) {
+  const Result<VolumeId> log = choose_log();
+  if (!log) return fail_commit(commit, log.error());
+  commit.log = *log;
+  commit.tenure = get_tenure(context_.map, *log);
+  commit.forwarded.reset();
+  const uint64_t call_id = ++next_call_id_;
+  PendingCommit& pending = calls_.emplace(call_id, std::move(commit)).first->second;
+  CommitCoordinator* coordinator = find_coordinator_(*log);
+  if (coordinator == nullptr) {
+    TWINSTORE_PROBE("router.forward_commit");
+    pending.forwarded.emplace();
+    return forward_commit(call_id, pending);
+  }
+  coordinator->commit(pending.request, pending.plan, [this, call_id](wire::CommitResult result) {
+    result.set_call_id(call_id);
+    handle_result(result);
+  });
+}
+
+void CommitRouter::forward_commit(uint64_t call_id, PendingCommit& commit) {
+  wire::PeerMessage message;
+  // The coordinator must know the plan's volumes.
+  message.set_required_revision(context_.map.get_revision());
+  wire::ForwardedCommit& forwarded = *message.mutable_forwarded_commit();
+  forwarded.set_log(commit.log);
+  forwarded.set_log_tenure(static_cast<uint64_t>(commit.tenure));
+  forwarded.set_call_id(call_id);
+  forwarded.set_priority(static_cast<uint32_t>(commit.request.priority));
+  // The margin lets a refusal arrive before this node's own deadline.
+  const Duration remaining = commit.request.deadline - context_.runtime.now();
+  forwarded.set_timeout_ms(std::max<int64_t>(0, remaining / 1ms * 9 / 10));
+  *forwarded.mutable_plan() = *commit.plan;
+  commit.forwarded->send(context_, commit.log, std::move(message));
+}
+
+void CommitRouter::handle_result(wire::CommitResult& result) {
+  const auto entry = calls_.extract(result.call_id());
+  if (entry.empty()) return;
+  PendingCommit& commit = entry.mapped();
+  if (result.has_response()) return commit.done(std::move(*result.mutable_response()));
+  if (result.has_outcome()) {
+    return reads_.report_outcome(commit.request, std::move(*result.mutable_outcome()),
+                                 std::move(commit.done));
+  }
+  fail_commit(commit, {static_cast<ErrorCode>(result.failure().code()), result.failure().message(),
+                       result.failure().retry_after_ms()});
+}
+
+void CommitRouter::fail_commit(const PendingCommit& commit, Error error) {
+  const bool is_refusal =
+      error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kResourceExhausted;
+  if (commit.has_unknown_call && is_refusal)
+    error = {ErrorCode::kUnknown, error.message + "; resend the same request"};
+  commit.done(tl::unexpected(std::move(error)));
+}
+
+void CommitRouter::tick() {
+  const Time now = context_.runtime.now();
+  std::vector<PendingCommit> unanswered;
+  for (auto entry = calls_.begin(); entry != calls_.end();) {
+    auto& [call_id, commit] = *entry;
+    const bool is_log_lost = commit.tenure != get_tenure(context_.map, commit.log) ||
+                             (commit.forwarded ? !check_volume_available(context_, commit.log, true)
+                                               : find_coordinator_(commit.log) == nullptr);
+    if (is_log_lost || is_due(commit.request, now)) {
+      unanswered.push_back(std::move(calls_.extract(entry++).mapped()));
+      continue;
+    }
+    if (commit.forwarded && commit.forwarded->needs_resend(context_, commit.log, now))
+      forward_commit(call_id, commit);
+    ++entry;
+  }
+  for (PendingCommit& commit : unanswered) {
+    if (is_due(commit.request, now)) {
+      commit.done(make_error(ErrorCode::kDeadlineExceeded,
+                             "commit log {} did not answer before the deadline; resend the same request",
+                             commit.log));
+      continue;
+    }
+    TWINSTORE_PROBE("router.resend_commit");
+    commit.has_unknown_call = true;
+    start_call(std::move(commit));
+  }
+}
+
+}  // namespace twinstore

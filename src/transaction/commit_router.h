@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "transaction/commit_coordinator.h"
+#include "transaction/read_coordinator.h"
+
+namespace twinstore {
+
+// Takes a node's client commits to a commit log: its own, or another node's while it has none (L14). When
+// that log changes owner it resends them, which their transaction ids make safe.
+class CommitRouter {
+ public:
+  // Returns null unless this node serves the log.
+  using CoordinatorFinder = std::function<CommitCoordinator*(VolumeId log)>;
+
+  CommitRouter(const NodeContext& context, HybridClock& clock, ReadCoordinator& reads,
+               CoordinatorFinder find_coordinator)
+      : context_(context),
+        clock_(clock),
+        reads_(reads),
+        find_coordinator_(std::move(find_coordinator)),
+        next_call_id_(context.runtime.generate_random()) {}
+
+  // `done` runs by the deadline, possibly inline.
+  void commit(RequestContext request, v1::CommitRequest body, Completion<v1::CommitResponse> done);
+  void handle_result(wire::CommitResult& result);
+  // Also call after a map change.
+  void tick();
+
+ private:
+  struct PendingCommit {
+    RequestContext request;
+    SharedPlan plan;
+    Completion<v1::CommitResponse> done;
+    // An earlier call ended without a result, so "nothing applied" cannot be promised (L5).
+    bool has_unknown_call = false;
+    VolumeId log = 0;
+    Tenure tenure{};
+    // Empty if this node coordinates.
+    std::optional<OwnerCall> forwarded;
+  };
+
+  [[nodiscard]] Result<VolumeId> choose_log();
+  void start_call(PendingCommit commit);
+  void forward_commit(uint64_t call_id, PendingCommit& commit);
+  static void fail_commit(const PendingCommit& commit, Error error);
+
+  const NodeContext& context_;
+  HybridClock& clock_;
+  ReadCoordinator& reads_;
+  const CoordinatorFinder find_coordinator_;
+  // The last log that this node served and used; 0 if none.
+  VolumeId local_log_ = 0;
+  uint64_t next_call_id_;
+  std::map<uint64_t, PendingCommit> calls_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,89 @@
+#include "transaction/commit_writer.h"
+
+#include <algorithm>
+
+#include "transaction/record_operation.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kCounterCreditBytes = 12 << 20;
+constexpr size_t kDeferrableCreditBytes = 4 << 20;
+
+size_t estimate_bytes(const wire::Commit& commit) {
+  constexpr size_t kOverheadBytes = 256;
+  return kOverheadBytes + commit.mutations().size();
+}
+
+}  // namespace
+
+CommitWriter::CommitWriter(OwnerContext& owner) : owner_(owner) { owner_.state.set_observer(this); }
+
+CommitWriter::~CommitWriter() { owner_.state.set_observer(nullptr); }
+
+void CommitWriter::write_commit(wire::Commit commit) {
+  owner_.clock.observe(commit.timestamp());
+  for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
+    if (!mutation.is_add()) continue;
+    wire::Sum& sum = *commit.add_sums() = owner_.records.compute_sum(mutation.key, mutation.delta);
+    sum.set_version(std::max(sum.version(), commit.timestamp()));
+  }
+  logged_bytes_ += estimate_bytes(commit);
+  const LoggedCommit& logged = logged_.emplace_back(std::move(commit));
+  owner_.records.add_writes(logged.writes);
+  owner_.snapshots.record_commit(logged.commit.mutations(), logged.commit.timestamp());
+  owner_.log.add_command(CommandKind::kCommit, logged.commit);
+  if (logged.commit.sums().empty()) return;
+  for (const RecordOperation& mutation : decode_operations(logged.commit.mutations())) {
+    if (mutation.is_add()) owner_.records.end_add(mutation.key, mutation.delta);
+  }
+}
+
+void CommitWriter::handle_applied_commit() {
+  const wire::Commit& commit = logged_.front().commit;
+  owner_.durability.record_commit(commit.timestamp());
+  report_if_applied(commit.log(), commit.timestamp());
+  owner_.records.remove_writes(logged_.front().writes);
+  logged_bytes_ -= estimate_bytes(commit);
+  logged_.pop_front();
+}
+
+void CommitWriter::report_if_applied(VolumeId log, Timestamp timestamp) {
+  if (!owner_.state.get_applied_records().contains(log, timestamp)) return;
+  owner_.outbox.add_record(log, owner_.volume, timestamp,
+                           owner_.durability.get_durability(timestamp) == v1::DURABILITY_TWO_SITES);
+}
+
+void CommitWriter::replay_commits(std::vector<wire::Commit> commits, Task done) {
+  std::erase_if(commits, [&](const wire::Commit& commit) {
+    report_if_applied(commit.log(), commit.timestamp());
+    return owner_.state.get_applied_records().contains(commit.log(), commit.timestamp());
+  });
+  // Of two writes that do not commute, the later one has the higher timestamp.
+  std::ranges::stable_sort(commits, {}, &wire::Commit::timestamp);
+  replayed_commits_ = std::move(commits);
+  on_replayed_ = std::move(done);
+  replay_load_count_ = 1;
+  for (const wire::Commit& commit : replayed_commits_) {
+    TWINSTORE_PROBE("takeover.replay_commit");
+    for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
+      if (!mutation.is_add()) continue;
+      ++replay_load_count_;
+      owner_.records.begin_add(mutation.key, mutation.delta, [this] { finish_replay_load(); });
+    }
+  }
+  finish_replay_load();
+}
+
+void CommitWriter::finish_replay_load() {
+  if (--replay_load_count_ > 0) return;
+  for (wire::Commit& commit : std::exchange(replayed_commits_, {})) write_commit(std::move(commit));
+  std::exchange(on_replayed_, nullptr)();
+}
+
+bool CommitWriter::has_credit(WorkClass work_class) const {
+  return logged_bytes_ < (work_class == WorkClass::kCounter ? kCounterCreditBytes : kDeferrableCreditBytes) &&
+         !owner_.mirror.is_backlogged();
+}
+
+}  // namespace twinstore

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "transaction/owner_context.h"
+
+namespace twinstore {
+
+// An owner's path from a decided transaction to the volume's log. The writes are visible at once, because a
+// commit log holds them. That log is told when the volume has committed them too.
+class CommitWriter final : private VolumeState::Observer {
+ public:
+  explicit CommitWriter(OwnerContext& owner);
+  ~CommitWriter() override;
+
+  // The caller has begun the commit's adds in the record view, and calls this in each key's version order
+  // (L8).
+  void write_commit(wire::Commit commit);
+  // Logs those of `commits` that the volume lacks, before the owner serves. `done` may run inline.
+  void replay_commits(std::vector<wire::Commit> commits, Task done);
+  // Tells the log again, if the volume has committed the record.
+  void report_if_applied(VolumeId log, Timestamp timestamp);
+
+  // Whether new writes of `work_class` may lock, or must wait for the volume's log to catch up (L11).
+  [[nodiscard]] bool has_credit(WorkClass work_class) const;
+
+ private:
+  struct LoggedCommit {
+    explicit LoggedCommit(wire::Commit logged) : commit(std::move(logged)), writes(commit) {}
+
+    const wire::Commit commit;
+    const WriteList writes;
+  };
+
+  [[nodiscard]] const wire::Commit& get_next_commit() const override { return logged_.front().commit; }
+  void handle_applied_commit() override;
+  void finish_replay_load();
+
+  OwnerContext& owner_;
+  // Not yet committed, in log order.
+  std::deque<LoggedCommit> logged_;
+  size_t logged_bytes_ = 0;
+
+  std::vector<wire::Commit> replayed_commits_;
+  int replay_load_count_ = 0;
+  Task on_replayed_;
+};
+
+}  // namespace twinstore

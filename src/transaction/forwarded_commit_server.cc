@@ -1,0 +1,45 @@
+#include "transaction/forwarded_commit_server.h"
+
+namespace twinstore {
+namespace {
+
+// Longer than any connection holds a message.
+constexpr Duration kResultRetention = 60s;
+
+}  // namespace
+
+void ForwardedCommitServer::handle_commit(NodeId sender, wire::ForwardedCommit& forwarded) {
+  if (Tenure{forwarded.log_tenure()} != get_tenure(context_.map, forwarded.log())) return;
+  const CallId call{sender, forwarded.call_id()};
+  if (const auto [entry, is_new] = results_.try_emplace(call); !is_new) {
+    if (entry->second) send_result(call, *entry->second);
+    return;
+  }
+  const RequestContext request{static_cast<WorkClass>(forwarded.priority()),
+                               context_.runtime.now() + forwarded.timeout_ms() * 1ms};
+  coordinator_.commit(request, SharedPlan(forwarded.release_plan()), [this, call](wire::CommitResult result) {
+    // A repeated call could be refused after this one has committed, so it is remembered as unknown.
+    results_[call] =
+        result.has_failure()
+            ? result
+            : make_failed_result({ErrorCode::kUnknown, "the reply was lost; resend the same request"});
+    expiries_.emplace_back(context_.runtime.now() + kResultRetention, call);
+    send_result(call, std::move(result));
+  });
+}
+
+void ForwardedCommitServer::send_result(CallId call, wire::CommitResult result) const {
+  wire::PeerMessage message;
+  result.set_call_id(call.second);
+  *message.mutable_commit_result() = std::move(result);
+  context_.transport.send(call.first, Lane::kData, std::move(message));
+}
+
+void ForwardedCommitServer::tick() {
+  for (const Time now = context_.runtime.now(); !expiries_.empty() && expiries_.front().first <= now;
+       expiries_.pop_front()) {
+    results_.erase(expiries_.front().second);
+  }
+}
+
+}  // namespace twinstore

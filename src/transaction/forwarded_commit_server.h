@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "transaction/commit_coordinator.h"
+
+namespace twinstore {
+
+// Runs the commits that other nodes forward to a commit log. A call that was refused is never run again, so
+// the refusal stays true however often the message is repeated. Any other call may be, like a client's
+// resend.
+class ForwardedCommitServer {
+ public:
+  ForwardedCommitServer(const NodeContext& context, CommitCoordinator& coordinator)
+      : context_(context), coordinator_(coordinator) {}
+
+  void handle_commit(NodeId sender, wire::ForwardedCommit& forwarded);
+  void tick();
+
+ private:
+  using CallId = std::pair<NodeId, uint64_t>;
+
+  void send_result(CallId call, wire::CommitResult result) const;
+
+  const NodeContext& context_;
+  CommitCoordinator& coordinator_;
+  // Empty while the call runs.
+  std::map<CallId, std::optional<wire::CommitResult>> results_;
+  // The finished calls, by the time at which they are forgotten.
+  std::deque<std::pair<Time, CallId>> expiries_;
+};
+
+}  // namespace twinstore

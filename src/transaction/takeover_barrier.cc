@@ -1,0 +1,61 @@
+#include "transaction/takeover_barrier.h"
+
+namespace twinstore {
+
+void TakeoverBarrier::add_volume(VolumeId volume, Callback done) {
+  next_round_.volumes[volume] = {get_tenure(context_.map, volume), std::move(done), {}};
+}
+
+void TakeoverBarrier::send_request(uint64_t call_id, const Round& round, VolumeId log,
+                                   OwnerCall& call) const {
+  wire::PeerMessage message;
+  message.set_required_revision(context_.map.get_revision());
+  wire::BarrierRequest& request = *message.mutable_barrier_request();
+  request.set_log(log);
+  request.set_call_id(call_id);
+  for (const auto& [volume, takeover] : round.volumes) request.add_volumes(volume);
+  call.send(context_, log, std::move(message));
+}
+
+void TakeoverBarrier::handle_reply(wire::BarrierReply& reply) {
+  const auto entry = rounds_.find(reply.call_id());
+  if (entry == rounds_.end() || entry->second.logs.erase(reply.log()) == 0) return;
+  Round& round = entry->second;
+  for (int index = 0; index < reply.commits_size(); ++index) {
+    if (const auto takeover = round.volumes.find(reply.volumes(index)); takeover != round.volumes.end())
+      takeover->second.commits.push_back(std::move(*reply.mutable_commits(index)));
+  }
+  if (round.logs.empty()) finish_round(std::move(rounds_.extract(entry).mapped()));
+}
+
+void TakeoverBarrier::remove_ended_tenures(Round& round) const {
+  std::erase_if(round.volumes, [&](const auto& entry) {
+    return entry.second.tenure != get_tenure(context_.map, entry.first);
+  });
+}
+
+void TakeoverBarrier::finish_round(Round round) const {
+  remove_ended_tenures(round);
+  for (auto& [volume, takeover] : round.volumes) takeover.done(std::move(takeover.commits));
+}
+
+void TakeoverBarrier::tick() {
+  const Time now = context_.runtime.now();
+  for (auto& [call_id, round] : rounds_) remove_ended_tenures(round);
+  std::erase_if(rounds_, [](const auto& entry) { return entry.second.volumes.empty(); });
+  for (auto& [call_id, round] : rounds_) {
+    for (auto& [log, call] : round.logs) {
+      if (call.needs_resend(context_, log, now)) send_request(call_id, round, log, call);
+    }
+  }
+  if (next_round_.volumes.empty()) return;
+  // A log that is created later starts with a map that has these owners.
+  Round round = std::exchange(next_round_, {});
+  const uint64_t call_id = ++next_call_id_;
+  for (const auto& [log, info] : context_.map.get_commit_logs())
+    send_request(call_id, round, log, round.logs[log]);
+  if (round.logs.empty()) return finish_round(std::move(round));
+  rounds_.emplace(call_id, std::move(round));
+}
+
+}  // namespace twinstore

@@ -1,0 +1,82 @@
+#include "transaction/transaction_plan.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <xxhash.h>
+
+#include "transaction/outcome_location.h"
+#include "transaction/record_cell.h"
+#include "transaction/record_operation.h"
+
+namespace twinstore {
+namespace {
+
+// Covers a transaction id and the fixed-size fields.
+constexpr size_t kPartOverheadBytes = 256;
+
+uint64_t hash_operations(std::string_view operations, uint64_t seed) {
+  return XXH3_64bits_withSeed(operations.data(), operations.size(), seed);
+}
+
+size_t estimate_part_bytes(const auto& parts) {
+  size_t bytes = 0;
+  for (const auto& part : parts) bytes += kPartOverheadBytes + part.mutations().size();
+  return bytes;
+}
+
+}  // namespace
+
+wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::CommitRequest& request,
+                                            Timestamp age) {
+  wire::TransactionPlan plan;
+  plan.set_age(age);
+  absl::flat_hash_map<VolumeId, wire::Lock*> parts;
+  parts.reserve(request.mutations_size() + request.conditions_size() + 1);
+  const auto get_part = [&](VolumeId volume) -> wire::Lock& {
+    wire::Lock*& part = parts[volume];
+    if (part == nullptr) (part = plan.add_parts())->set_volume(volume);
+    return *part;
+  };
+  // The hash does not depend on the volumes, so it survives a restore into another layout.
+  const auto add_operation = [&](std::string& operations, const auto& operation, bool is_hashed) {
+    const size_t offset = operations.size();
+    append_operation(operations, operation);
+    if (is_hashed)
+      plan.set_request_hash(
+          hash_operations(std::string_view(operations).substr(offset), plan.request_hash()));
+  };
+  for (const v1::Mutation& mutation : request.mutations()) {
+    if (const auto id = parse_outcome_mutation_key(mutation.key())) {
+      v1::Mutation cell = mutation;
+      cell.set_key(make_outcome_key(*id));
+      add_operation(*get_part(find_outcome_volume(map, mutation.key(), *id)).mutable_mutations(), cell, true);
+    } else {
+      add_operation(*get_part(map.find_key_volume(mutation.key())).mutable_mutations(), mutation, true);
+    }
+  }
+  for (const v1::Condition& condition : request.conditions()) {
+    add_operation(*get_part(map.find_key_volume(condition.key())).mutable_conditions(), condition,
+                  !request.resend_may_change_conditions());
+  }
+  if (request.mutations().empty() || request.transaction_id().empty()) return plan;
+
+  for (const wire::Lock& part : plan.parts()) {
+    plan.set_format2_hash(
+        hash_operations(part.conditions(), hash_operations(part.mutations(), plan.format2_hash())));
+  }
+  plan.mutable_parts(0)->set_is_first_mutated(true);
+  for (const v1::Mutation& mutation : request.mutations())
+    get_part(find_outcome_volume(map, mutation.key(), request.transaction_id())).set_stores_outcome(true);
+  for (wire::Lock& part : *plan.mutable_parts()) {
+    if (!part.mutations().empty() || part.stores_outcome()) part.set_transaction_id(request.transaction_id());
+  }
+  return plan;
+}
+
+size_t estimate_record_bytes(const wire::TransactionPlan& plan) { return estimate_part_bytes(plan.parts()); }
+
+size_t estimate_record_bytes(const wire::CommitRecord& record) {
+  return estimate_part_bytes(record.parts()) +
+         (record.outcome().response().results().empty() ? 0 : record.outcome().ByteSizeLong());
+}
+
+}  // namespace twinstore

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cluster/cluster_map.h"
+#include "twinstore/wire/transaction.pb.h"
+
+namespace twinstore {
+
+// Divides `request` among the volumes of its keys, and those that store its outcome. A key whose volume does
+// not exist yet gets a part for volume 0.
+wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::CommitRequest& request,
+                                            Timestamp age);
+
+// An upper bound on what the transaction adds to a commit log's state, or to its reply to a barrier.
+size_t estimate_record_bytes(const wire::TransactionPlan& plan);
+size_t estimate_record_bytes(const wire::CommitRecord& record);
+
+}  // namespace twinstore
