@@ -45,10 +45,10 @@ TEST(RecordOperation, KeepsItsStoredFormat) {
 }
 
 TEST(EntryBody, KeepsItsStoredFormat) {
-  wire::Decision decision;
+  wire::Format2Decision decision;
   decision.set_volume(7);
   std::string command;
-  append_command(command, CommandKind::kDecision, decision);
+  append_command(command, CommandKind::kFormat2Decision, decision);
   const std::string payload = encode_entry_body(command, 258);
   EXPECT_EQ(payload, "\2\0\0\0\2\x08\7\0\0\0\0\0\0\1\2"s);
   EXPECT_EQ(decode_entry_body(payload).command, command);
