@@ -45,7 +45,7 @@ TEST(RecordOperation, KeepsItsStoredFormat) {
 }
 
 TEST(EntryBody, KeepsItsStoredFormat) {
-  wire::Format2Decision decision;
+  wire::Decision decision;
   decision.set_volume(7);
   std::string command;
   append_command(command, CommandKind::kFormat2Decision, decision);
