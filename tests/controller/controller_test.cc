@@ -178,6 +178,7 @@ TEST_F(ControllerTest, ReturningSiteRejoinsInBatchesOnItsOwnCopies) {
   cluster->observe_update = [&](const wire::MapUpdate& update) {
     std::map<NodeId, size_t> join_counts;
     for (const wire::VolumeInfo& volume : update.volumes()) {
+      if (is_commit_log(volume.id())) continue;
       for (const wire::Member& member : volume.config().members()) {
         if (find_member(get_map().get_volume(volume.id()).config(), member.disk()) != nullptr) continue;
         ASSERT_LE(++join_counts[get_map().get_disk(member.disk()).node()], 32);
@@ -200,6 +201,7 @@ TEST_F(ControllerTest, ReplacementStaysLogOnlyWhileReturningCopyWaitsToJoin) {
   cluster->runtime.run_for(2s);
   cluster->observe_update = [&](const wire::MapUpdate& update) {
     for (const wire::VolumeInfo& volume : update.volumes()) {
+      if (is_commit_log(volume.id())) continue;
       for (const wire::Member& member : volume.config().members())
         ASSERT_TRUE(member.is_in_sync() || member.is_log_only() || member.last_full_epoch() != 0);
     }

@@ -139,15 +139,17 @@ void ModelCluster::send_report(NodeId node) {
 }
 
 void ModelCluster::add_volume_reports(const ClusterMap& map, wire::NodeReport& report) const {
-  for (const auto& [id, volume] : map.get_volumes()) {
+  for (const auto& [id, volume] : map.get_all_volumes()) {
     if (map.find_owner_node(id) != report.node()) continue;
+    // Commit logs are small, and are not paced.
+    const bool can_resync = is_resync_enabled || is_commit_log(id);
     wire::VolumeReport progress;
     progress.set_id(id);
     progress.set_epoch(volume.config().epoch());
-    progress.set_is_activated(is_resync_enabled ||
+    progress.set_is_activated(can_resync ||
                               find_member(volume.config(), volume.config().owner())->is_in_sync());
     for (const wire::Member& member : volume.config().members()) {
-      if (!member.is_in_sync() && !member.is_log_only() && is_resync_enabled)
+      if (!member.is_in_sync() && !member.is_log_only() && can_resync)
         progress.add_caught_up_disks(member.disk());
     }
     if (volume.activated_epoch() < progress.epoch() || !progress.caught_up_disks().empty())
