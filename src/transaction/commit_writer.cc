@@ -49,36 +49,9 @@ void CommitWriter::handle_applied_commit() {
 }
 
 void CommitWriter::report_if_applied(VolumeId log, Timestamp timestamp) {
-  if (!owner_.state.get_applied_records().contains(log, timestamp)) return;
+  if (!owner_.state.has_applied(log, timestamp)) return;
   owner_.outbox.add_record(log, owner_.volume, timestamp,
                            owner_.durability.get_durability(timestamp) == v1::DURABILITY_TWO_SITES);
-}
-
-void CommitWriter::replay_commits(std::vector<wire::Commit> commits, Task done) {
-  std::erase_if(commits, [&](const wire::Commit& commit) {
-    report_if_applied(commit.log(), commit.timestamp());
-    return owner_.state.get_applied_records().contains(commit.log(), commit.timestamp());
-  });
-  // Of two writes that do not commute, the later one has the higher timestamp.
-  std::ranges::stable_sort(commits, {}, &wire::Commit::timestamp);
-  replayed_commits_ = std::move(commits);
-  on_replayed_ = std::move(done);
-  replay_load_count_ = 1;
-  for (const wire::Commit& commit : replayed_commits_) {
-    TWINSTORE_PROBE("takeover.replay_commit");
-    for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
-      if (!mutation.is_add()) continue;
-      ++replay_load_count_;
-      owner_.records.begin_add(mutation.key, mutation.delta, [this] { finish_replay_load(); });
-    }
-  }
-  finish_replay_load();
-}
-
-void CommitWriter::finish_replay_load() {
-  if (--replay_load_count_ > 0) return;
-  for (wire::Commit& commit : std::exchange(replayed_commits_, {})) write_commit(std::move(commit));
-  std::exchange(on_replayed_, nullptr)();
 }
 
 bool CommitWriter::has_credit(WorkClass work_class) const {

@@ -16,8 +16,6 @@ class CommitWriter final : private VolumeState::Observer {
   // The caller has begun the commit's adds in the record view, and calls this in each key's version order
   // (L8).
   void write_commit(wire::Commit commit);
-  // Logs those of `commits` that the volume lacks, before the owner serves. `done` may run inline.
-  void replay_commits(std::vector<wire::Commit> commits, Task done);
   // Tells the log again, if the volume has committed the record.
   void report_if_applied(VolumeId log, Timestamp timestamp);
 
@@ -34,16 +32,11 @@ class CommitWriter final : private VolumeState::Observer {
 
   [[nodiscard]] const wire::Commit& get_next_commit() const override { return logged_.front().commit; }
   void handle_applied_commit() override;
-  void finish_replay_load();
 
   OwnerContext& owner_;
   // Not yet committed, in log order.
   std::deque<LoggedCommit> logged_;
   size_t logged_bytes_ = 0;
-
-  std::vector<wire::Commit> replayed_commits_;
-  int replay_load_count_ = 0;
-  Task on_replayed_;
 };
 
 }  // namespace twinstore

@@ -16,7 +16,7 @@ void VolumeOwner::replay_if_ready() {
   std::vector<wire::Commit> commits = settler_.log_decisions();
   std::ranges::move(*unreleased_commits_, std::back_inserter(commits));
   unreleased_commits_.reset();
-  writer_.replay_commits(std::move(commits), [this] {
+  replay_.start(std::move(commits), [this] {
     is_open_ = true;
     on_open_();
   });

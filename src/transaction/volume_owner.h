@@ -1,5 +1,6 @@
 #pragma once
 
+#include "transaction/commit_replay.h"
 #include "transaction/format2_settler.h"
 #include "transaction/participant.h"
 #include "transaction/read_server.h"
@@ -33,6 +34,7 @@ class VolumeOwner {
 
   OwnerContext context_;
   CommitWriter writer_{context_};
+  CommitReplay replay_{context_, writer_};
   Participant participant_{context_, writer_};
   ReadServer read_server_{context_};
   ScanServer scan_server_{context_, participant_};

@@ -37,7 +37,16 @@ void VolumeState::apply_commit(const wire::Commit& commit, CellBuffer& cells) {
   }
   snapshots_.record_commit(commit.mutations(), commit.timestamp());
   if (commit.log() != 0) applied_.add_commit(commit);
+  if (commit.is_from_gap()) {
+    applied_before_gap_.add_commit(commit);
+  } else if (gap_end_timestamp_ == UINT64_MAX) {
+    gap_end_timestamp_ = commit.timestamp();
+  }
   if (commit.has_format2_decision()) format2_.apply_decision(commit.format2_decision());
+}
+
+void VolumeState::skip_lost_commands() {
+  if (std::exchange(gap_end_timestamp_, UINT64_MAX) == 0) applied_before_gap_ = applied_;
 }
 
 void VolumeState::apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer& cells) {
@@ -56,7 +65,9 @@ std::string VolumeState::save() const {
   google::protobuf::Arena arena;
   auto& checkpoint = *google::protobuf::Arena::CreateMessage<wire::VolumeCheckpoint>(&arena);
   checkpoint.set_max_timestamp(max_timestamp_);
-  applied_.save(checkpoint);
+  applied_.save(*checkpoint.mutable_applied());
+  applied_before_gap_.save(*checkpoint.mutable_applied_before_gap());
+  checkpoint.set_gap_end_timestamp(gap_end_timestamp_);
   format2_.save(checkpoint);
   return checkpoint.SerializeAsString();
 }
@@ -65,7 +76,9 @@ void VolumeState::restore(const std::string& state) {
   const auto checkpoint = parse_stored<wire::VolumeCheckpoint>(state);
   snapshots_ = {};
   max_timestamp_ = checkpoint.max_timestamp();
-  applied_.restore(checkpoint);
+  applied_.restore(checkpoint.applied());
+  applied_before_gap_.restore(checkpoint.applied_before_gap());
+  gap_end_timestamp_ = checkpoint.gap_end_timestamp();
   format2_ = Format2Attempts(checkpoint);
 }
 

@@ -24,6 +24,7 @@ class VolumeState final : public StateMachine {
   void restore(const std::string& state) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
   [[nodiscard]] uint64_t get_cell_version(const std::string& cell) const override;
+  void skip_lost_commands() override;
 
   void set_observer(Observer* observer) { observer_ = observer; }
 
@@ -31,7 +32,14 @@ class VolumeState final : public StateMachine {
   [[nodiscard]] SnapshotSet& get_snapshots() { return snapshots_; }
   [[nodiscard]] uint64_t get_applied_step_count() const { return applied_step_count_; }
 
-  [[nodiscard]] const AppliedRecords& get_applied_records() const { return applied_; }
+  [[nodiscard]] bool has_applied(VolumeId log, Timestamp timestamp) const {
+    return applied_.contains(log, timestamp) && !may_be_in_gap(log, timestamp);
+  }
+  // Whether the record may have been among the entries that a salvage skipped, whatever the floors say.
+  [[nodiscard]] bool may_be_in_gap(VolumeId log, Timestamp timestamp) const {
+    return timestamp < gap_end_timestamp_ && !applied_before_gap_.contains(log, timestamp) &&
+           !applied_.lists(log, timestamp);
+  }
   [[nodiscard]] const Format2Attempts& get_format2_attempts() const { return format2_; }
   // Every later vote has a higher timestamp.
   [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
@@ -41,6 +49,9 @@ class VolumeState final : public StateMachine {
   void apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer& cells);
 
   AppliedRecords applied_;
+  AppliedRecords applied_before_gap_;
+  // 0 without a gap, and the maximum until a commit follows it.
+  Timestamp gap_end_timestamp_ = 0;
   Format2Attempts format2_;
   Timestamp max_timestamp_ = 0;
   SnapshotSet snapshots_;

@@ -47,12 +47,10 @@ TEST_P(PlannedMoveTest, NewOwnerWhoseOwnSyncFinishesLastWaitsForNoTick) {
   run_for(30ms);
   const PendingCommit commit = start_commit(make_put("waiting", kKey, "waiting"), get_owner());
   run_for(30ms);
-  const auto append_count = count_messages([](const Message& message) {
-    return message.append().volume() == 1 && !message.append().entries().empty();
-  });
+  const auto vote_count = count_messages([](const Message& message) { return message.vote().volume() == 1; });
   disk.heal();
   const Time start_time = get_scenario().get_world().now();
-  ASSERT_TRUE(wait_until([&] { return *append_count > 0; }));
+  ASSERT_TRUE(wait_until([&] { return *vote_count > 0; }));
   EXPECT_LT((get_scenario().get_world().now() - start_time) / 1us, 1000);
   EXPECT_TRUE(wait_for_commit(commit));
 }
