@@ -90,7 +90,9 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
       const std::string& key = message.fetch().snapshot().start_key();
       const size_t separator = key.find('/');
       const bool is_beyond_limit = separator != std::string::npos && key.substr(separator + 1) > "15";
-      if (!message.has_fetch() || (needs_snapshots() && !is_beyond_limit)) return false;
+      if (!message.has_fetch() || is_commit_log(message.fetch().volume()) ||
+          (needs_snapshots() && !is_beyond_limit))
+        return false;
       stopped_volumes.insert(message.fetch().volume());
       return true;
     };
@@ -174,7 +176,8 @@ TEST_P(SalvageTest, KeepsEveryWriteThatAWorkingDiskHolds) {
     EXPECT_LE(volume.lost_period().start_micros(), gap_start_micros + 100'000);
     EXPECT_GE(volume.lost_period().start_micros(), gap_start_micros - 1'000'000);
     EXPECT_GE(volume.lost_period().end_micros(), gap_start_micros + 3'000'000);
-    EXPECT_LE(volume.lost_period().end_micros(), gap_end_micros);
+    // The first entry after the gap holds the commits of one lazy flush.
+    EXPECT_LE(volume.lost_period().end_micros(), gap_end_micros + 100'000);
   }
 }
 
