@@ -46,28 +46,30 @@ class Sample:
     is_repaired: bool
     copy_counts: list[int]
     estimate_s: int
-    fetched_mb: float
-    link_mb: float
+    # By node, since its start.
+    fetched_bytes: dict[str, int]
+    link_bytes: dict[str, int]
     limits: Counter[str]
 
 
 def take_sample(cluster: Cluster, start_time: float) -> Sample:
     summary = cluster.get_status().get("summary", {})
+    copy_counts = summary.get("countByHealthyCopies", [])
     time_s = time.monotonic() - start_time
     nodes = cluster.call_method("MonitorService/GetStatistics", {})["nodes"]
     return Sample(
         time_s,
-        summary.get("healthyCount", 0) == summary.get("volumeCount"),
-        summary.get("countByHealthyCopies", []),
+        sum(copy_counts[summary.get("targetCopies", 0) :]) == summary.get("volumeCount"),
+        copy_counts,
         int(summary.get("repair", {}).get("remainingSeconds", 0)),
-        sum(int(node.get("resyncFetchedBytes", 0)) for node in nodes) / 1e6,
-        sum(int(node.get("resyncLinkSentBytes", 0)) for node in nodes) / 1e6,
+        {node["name"]: int(node.get("resyncFetchedBytes", 0)) for node in nodes},
+        {node["name"]: int(node.get("resyncLinkSentBytes", 0)) for node in nodes},
         Counter(node["resyncLimit"] for node in nodes if node.get("resyncLimit")),
     )
 
 
 def follow_repair(cluster: Cluster, workload: subprocess.Popen[str], timeout_s: float) -> list[Sample]:
-    """Sample until every volume is healthy, and begin a phase of `workload` every PHASE_S."""
+    """Sample until every volume has all its copies, and begin a phase of `workload` every PHASE_S."""
     start_time = time.monotonic()
     samples: list[Sample] = []
     phase_count = 0
@@ -83,18 +85,24 @@ def follow_repair(cluster: Cluster, workload: subprocess.Popen[str], timeout_s: 
     return samples
 
 
+def count_added_mb(before: dict[str, int], after: dict[str, int]) -> float:
+    return sum(max(0, after[name] - before[name]) for name in before.keys() & after.keys()) / 1e6
+
+
 def print_samples(samples: list[Sample], row_count: int) -> None:
     last = samples[-1]
     rows = [*samples[: -1 : max(1, len(samples) // row_count)], last]
     for previous, row in zip(rows, rows[1:], strict=False):  # noqa: RUF007
         interval_s = row.time_s - previous.time_s
         print(
-            f"{row.time_s:6.1f} s  link {(row.link_mb - previous.link_mb) / interval_s:5.0f} MB/s  "
-            f"fetched {(row.fetched_mb - previous.fetched_mb) / interval_s:5.0f} MB/s  "
+            f"{row.time_s:6.1f} s  link {count_added_mb(previous.link_bytes, row.link_bytes) / interval_s:5.0f} MB/s  "
+            f"fetched {count_added_mb(previous.fetched_bytes, row.fetched_bytes) / interval_s:5.0f} MB/s  "
             f"left {last.time_s - row.time_s:4.0f} s, estimate {row.estimate_s:4}  {row.copy_counts} {dict(row.limits)}"
         )
     state = "Full redundancy after" if last.is_repaired else "Unfinished after"
-    print(f"{state} {last.time_s:.1f} s; {last.link_mb - samples[0].link_mb:.0f} MB crossed the link")
+    link_mb = count_added_mb(samples[0].link_bytes, last.link_bytes)
+    fetched_mb = count_added_mb(samples[0].fetched_bytes, last.fetched_bytes)
+    print(f"{state} {last.time_s:.1f} s; {fetched_mb:.0f} MB fetched, {link_mb:.0f} MB across the link")
 
 
 def print_phases(results: dict[str, Any]) -> None:
