@@ -53,7 +53,7 @@ std::string make_origin(const NodeSpec& node) { return "https://" + node.client_
 }  // namespace
 
 // One machine's process.
-class Cluster::Host : public DiskOpener {
+class Cluster::Host : public DiskOpener, public PeerHandler {
  public:
   Host(Cluster& cluster, Machine& machine)
       : cluster_(cluster), machine_(machine), transport_(cluster.network_.add_machine(machine)) {}
@@ -82,8 +82,9 @@ class Cluster::Host : public DiskOpener {
                         .scrub_interval = cluster_.options_.scrub_interval};
     for (const DiskSpec& disk : spec.disks) options.disks.push_back(disk.id);
     for (const ControllerSpec& peer : topology.controllers) options.controllers.push_back(peer.id);
-    node = std::make_unique<Node>(std::move(options), machine_, transport_, *this, machine_);
-    cluster_.network_.set_handler(id, node.get());
+    node = std::make_unique<Node>(std::move(options), machine_, transport_,
+                                  BulkServices{machine_, transport_}, *this, machine_);
+    cluster_.network_.set_handler(id, this);
     cluster_.http_network_.set_handler(make_origin(spec), machine_, &node->get_http_handler());
   }
 
@@ -97,6 +98,11 @@ class Cluster::Host : public DiskOpener {
     }
     node.reset();
     controller.reset();
+  }
+
+  // One loop stands for both of a node's threads.
+  void handle_message(PeerId sender, wire::PeerMessage& message) override {
+    (message.fetch_reply().has_fragment() ? node->get_bulk_handler() : *node).handle_message(sender, message);
   }
 
   void open_disk(DiskClaim claim, Completion<OpenedDisk> done) override {

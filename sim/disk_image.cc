@@ -70,9 +70,6 @@ CellValue CellTable::read(CellSpace space, std::string_view key) const {
 CellPage CellTable::scan(const CellScan& scan) const {
   const Cells& cells = get_cells(scan.space);
   CellPage page;
-  if (scan.estimates_size) {
-    for (const auto& [key, value] : cells) page.range_bytes += key.size() + value.size();
-  }
   size_t bytes = 0;
   for (auto cell = cells.lower_bound(scan.start_key);
        cell != cells.end() && (scan.end_key.empty() || cell->first < scan.end_key); ++cell) {

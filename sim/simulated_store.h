@@ -85,6 +85,7 @@ class SimulatedStore final : public DiskStore {
   void trim_logs();
   void schedule_background_flush();
 
+  IngestResult persist_chunks(CellSpace space, Ingestion& ingestion);
   IngestResult add_chunk(CellSpace space, Ingestion& ingestion, std::string_view chunk);
   void cancel_ingestions(VolumeId volume, std::optional<uint32_t> generation);
 

@@ -62,6 +62,8 @@ void SimulatedStore::ingest_cells(CellSpace space, std::string chunk, WorkClass 
 }
 
 IngestResult SimulatedStore::add_chunk(CellSpace space, Ingestion& ingestion, std::string_view chunk) {
+  if (chunk.empty())
+    return ingestion.cells.empty() ? IngestResult{.is_valid = true} : persist_chunks(space, ingestion);
   const Result<ChunkReader> reader = ChunkReader::open(chunk);
   if (!reader || !ingestion.progress.add_range(reader->get_range())) return {};
   if (reader->get_range().start_key == ingestion.progress.get_durable_key()) ingestion.cells.clear();
@@ -71,12 +73,16 @@ IngestResult SimulatedStore::add_chunk(CellSpace space, Ingestion& ingestion, st
   });
   if (!read) return {};
   if (!reader->get_range().is_last && !random_.draw_chance(kIngestionProbability)) return {.is_valid = true};
+  return persist_chunks(space, ingestion);
+}
 
+IngestResult SimulatedStore::persist_chunks(CellSpace space, Ingestion& ingestion) {
   if (std::ranges::any_of(unflushed_writes_,
                           [&](const CellWrite& write) { return deletes_space(write, space); }))
     persist_cell_writes(unflushed_writes_.size());
   for (CellTable* table : {&visible_cells_, &disk_.image_.cells})
     table->replace_cells(space, ingestion.progress.get_durable_key(), ingestion.cells);
+  ingestion.cells.clear();
   return ingestion.progress.mark_durable();
 }
 

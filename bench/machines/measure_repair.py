@@ -6,14 +6,15 @@ PATH. The exit code is 1 if the repair did not finish or the history has an anom
 """
 
 import argparse
+import itertools
 import json
 import signal
 import ssl
+import statistics
 import subprocess
 import sys
 import time
 import urllib.request
-from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -49,7 +50,9 @@ class Sample:
     # By node, since its start.
     fetched_bytes: dict[str, int]
     link_bytes: dict[str, int]
-    limits: Counter[str]
+    # The means over all nodes of the delays in the event loop and at the slowest disk.
+    cpu_delay_ms: float
+    disk_delay_ms: float
 
 
 def take_sample(cluster: Cluster, start_time: float) -> Sample:
@@ -64,7 +67,8 @@ def take_sample(cluster: Cluster, start_time: float) -> Sample:
         int(summary.get("repair", {}).get("remainingSeconds", 0)),
         {node["name"]: int(node.get("resyncFetchedBytes", 0)) for node in nodes},
         {node["name"]: int(node.get("resyncLinkSentBytes", 0)) for node in nodes},
-        Counter(node["resyncLimit"] for node in nodes if node.get("resyncLimit")),
+        statistics.fmean(node.get("cpuDelayMs", 0) for node in nodes),
+        statistics.fmean(node.get("diskDelayMs", 0) for node in nodes),
     )
 
 
@@ -92,12 +96,15 @@ def count_added_mb(before: dict[str, int], after: dict[str, int]) -> float:
 def print_samples(samples: list[Sample], row_count: int) -> None:
     last = samples[-1]
     rows = [*samples[: -1 : max(1, len(samples) // row_count)], last]
-    for previous, row in zip(rows, rows[1:], strict=False):  # noqa: RUF007
+    for previous, row in itertools.pairwise(rows):
+        interval = [sample for sample in samples if previous.time_s < sample.time_s <= row.time_s]
         interval_s = row.time_s - previous.time_s
         print(
             f"{row.time_s:6.1f} s  link {count_added_mb(previous.link_bytes, row.link_bytes) / interval_s:5.0f} MB/s  "
             f"fetched {count_added_mb(previous.fetched_bytes, row.fetched_bytes) / interval_s:5.0f} MB/s  "
-            f"left {last.time_s - row.time_s:4.0f} s, estimate {row.estimate_s:4}  {row.copy_counts} {dict(row.limits)}"
+            f"left {last.time_s - row.time_s:4.0f} s, estimate {row.estimate_s:4}  "
+            f"delay: CPU {statistics.fmean(sample.cpu_delay_ms for sample in interval):4.1f} ms, "
+            f"disk {statistics.fmean(sample.disk_delay_ms for sample in interval):4.1f} ms  {row.copy_counts}"
         )
     state = "Full redundancy after" if last.is_repaired else "Unfinished after"
     link_mb = count_added_mb(samples[0].link_bytes, last.link_bytes)

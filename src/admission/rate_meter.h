@@ -7,31 +7,36 @@
 
 namespace twinstore {
 
-// The recent throughput of transfers that may overlap. Long idle periods do not count.
+// The recent throughput of transfers that may overlap. It averages over the last eighth of the time since the
+// last idle period, so it forgets a slow start soon, and is steady in a long run.
 class RateMeter {
  public:
-  void add_bytes(size_t bytes, Time start, Time end) {
+  // `bytes` is negative when an estimate was corrected upwards.
+  void add_bytes(int64_t bytes, Time start, Time end) {
     constexpr Duration kMaxPause = 2s;
-    constexpr double kTimeConstantSeconds = 10;
-    const Time origin = seconds_ > 0 && start - last_end_ < kMaxPause ? last_end_ : start;
-    const double seconds = std::chrono::duration<double>(end - origin).count();
-    const double decay = std::exp(-seconds / kTimeConstantSeconds);
+    constexpr Duration kMinTimeConstant = 1s;
+    constexpr Duration kMaxTimeConstant = 60s;
+    if (start - kMaxPause > last_end_) first_start_ = last_end_ = start;
+    const Seconds elapsed = end - last_end_;
+    const double decay =
+        std::exp(-elapsed / std::clamp((end - first_start_) / 8, kMinTimeConstant, kMaxTimeConstant));
     bytes_ = bytes_ * decay + static_cast<double>(bytes);
-    seconds_ = seconds_ * decay + seconds;
+    duration_ = duration_ * decay + elapsed;
     last_end_ = end;
   }
 
-  // In bytes per second; 0 until enough has been measured. Call only while a transfer is due.
+  // In bytes per second; 0 until something has been measured. Call only while a transfer is due.
   [[nodiscard]] double get_rate(Time now) const {
-    constexpr double kMinBytes = 64 << 10;
-    const double seconds = seconds_ + std::chrono::duration<double>(now - last_end_).count();
-    return bytes_ >= kMinBytes && seconds > 0 ? bytes_ / seconds : 0;
+    return bytes_ > 0 && duration_ > 0s ? bytes_ / (duration_ + Seconds(now - last_end_)).count() : 0;
   }
 
  private:
+  using Seconds = std::chrono::duration<double>;
+
   double bytes_ = 0;
-  double seconds_ = 0;
-  Time last_end_{};
+  Seconds duration_{};
+  Time first_start_{};
+  Time last_end_ = Time::min();
 };
 
 }  // namespace twinstore

@@ -107,7 +107,8 @@ Result<int> run_node(const NodeArguments& arguments) {
     if (const Result<> result = node_options.append_read_log(""); !result)
       return make_error(ErrorCode::kInvalidArgument, "audit.read_log: {}", result.error().message);
   }
-  Node node(std::move(node_options), loop, (*host)->get_transport(), *opener, (*host)->get_state_file());
+  Node node(std::move(node_options), loop, (*host)->get_transport(),
+            (*host)->get_bulk_thread().get_services(), *opener, (*host)->get_state_file());
   const auto server = HttpServer::start(loop, *tls,
                                         {.listen_address = config->get_listen_address(spec->client_address),
                                          .max_connections = descriptors.client_connection_count},
@@ -118,6 +119,7 @@ Result<int> run_node(const NodeArguments& arguments) {
       return make_error(ErrorCode::kInvalidArgument, "--event-loop-cpu: {}", result.error().message);
   }
   spdlog::info("node {} serves https://{} with {} disks", spec->id, spec->client_address, spec->disks.size());
+  (*host)->get_bulk_thread().start(node.get_bulk_handler());
   (*host)->run(node);
   return 0;
 }

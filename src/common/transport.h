@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/ids.h"
+#include "common/runtime.h"
 #include "twinstore/wire/peer.pb.h"
 
 namespace twinstore {
@@ -30,6 +31,12 @@ class Transport {
 
   // The peers as which two processes are running. Only the one that connected first is heard.
   [[nodiscard]] virtual std::set<PeerId> list_duplicate_peers() const { return {}; }
+};
+
+// The event loop and the connections of a node's bulk thread. Other threads may only call `runtime.post()`.
+struct BulkServices {
+  Runtime& runtime;
+  Transport& transport;
 };
 
 class PeerHandler {

@@ -19,6 +19,14 @@ bool AcceptedSocket::is_closed_by_peer() const {
   return poll(&request, 1, 0) > 0;
 }
 
+bool AcceptedSocket::consume_preamble(std::string_view preamble) {
+  std::string start(preamble.size(), '\0');
+  const auto receive_start = [&](int flags) {
+    return recv(descriptor_, start.data(), start.size(), flags | MSG_DONTWAIT) == std::ssize(start);
+  };
+  return receive_start(MSG_PEEK) && start == preamble && receive_start(0);
+}
+
 boost::asio::ip::tcp::socket AcceptedSocket::release_socket(boost::asio::io_context& io) {
   boost::asio::ip::tcp::socket socket(io);
   boost::system::error_code error;

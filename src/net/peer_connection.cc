@@ -20,7 +20,8 @@ void PeerConnection::dial(HandshakeQueue& queue, const TlsContext& tls, const Ad
   lane_ = lane;
   is_dialled_ = true;
   // The peer id in the certificate is checked instead of the host.
-  stream_ = TlsStream::dial(queue, tls, {.address = address, .verify_host = false}, *this);
+  stream_ = TlsStream::dial(queue, tls,
+                            {.address = address, .verify_host = false, .preamble = options_.preamble}, *this);
 }
 
 void PeerConnection::accept(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket) {

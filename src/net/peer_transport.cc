@@ -13,6 +13,8 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kMeanRedialDelay = 100ms;
+// No TLS record starts with this byte.
+constexpr std::string_view kSecondaryPreamble = "B";
 constexpr Duration kLogInterval = 10s;
 // A refused process dials again well within this time.
 constexpr Duration kMaxRefusalGap = 3s;
@@ -50,12 +52,19 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
         tls_(std::move(tls)),
         options_(std::move(options)),
         handshake_queue_(loop),
-        listener_(loop, [this, &loop](AcceptedSocket socket) {
-          accept_connection(socket.release_socket(loop.get_io_context()));
-        }) {}
+        listener_(loop, [this](AcceptedSocket socket) { route_connection(std::move(socket)); }) {}
 
   Result<> start_listening() {
     return listener_.listen(options_.listen_address).map([this] { handle_tick(); });
+  }
+
+  std::unique_ptr<PeerTransport> create_secondary(EventLoop& loop, std::shared_ptr<TlsContext> tls) override {
+    PeerTransportOptions options = options_;
+    options.preamble = kSecondaryPreamble;
+    auto secondary = std::make_unique<TlsPeerTransport>(loop, std::move(tls), std::move(options));
+    secondary_ = secondary.get();
+    secondary->handle_tick();
+    return secondary;
   }
 
   void set_handler(PeerHandler* handler) override { handler_ = handler; }
@@ -139,9 +148,19 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     return *connections_.emplace_back(std::make_unique<PeerConnection>(owner, options_, process_id_));
   }
 
-  void accept_connection(TcpSocket socket) {
+  // The listener reports a connection only once its first bytes have arrived.
+  void route_connection(AcceptedSocket socket) {
+    if (secondary_ == nullptr || !socket.consume_preamble(kSecondaryPreamble))
+      return accept_connection(std::move(socket));
+    secondary_->loop_.post(
+        [secondary = secondary_, moved = std::make_shared<AcceptedSocket>(std::move(socket))] {
+          secondary->accept_connection(std::move(*moved));
+        });
+  }
+
+  void accept_connection(AcceptedSocket socket) {
     if (connections_.size() >= options_.max_connection_count) return log_warning(0, "too many connections");
-    create_connection().accept(handshake_queue_, *tls_, std::move(socket));
+    create_connection().accept(handshake_queue_, *tls_, socket.release_socket(loop_.get_io_context()));
   }
 
   // Finds a connection for the channel's waiting messages, and sends them if it is ready.
@@ -261,6 +280,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   PeerTransportOptions options_;
   const uint64_t process_id_ = loop_.generate_random();
   PeerHandler* handler_ = nullptr;
+  TlsPeerTransport* secondary_ = nullptr;
   HandshakeQueue handshake_queue_;
   TcpListener listener_;
   // A closed connection stays here until the next tick, so none is destroyed inside its own callback.

@@ -23,6 +23,8 @@ struct PeerTransportOptions {
   size_t max_queued_bytes = size_t{64} << 20;
   // Further connections that peers dial are closed.
   size_t max_connection_count = 12000;
+  // Starts each dialled connection, ahead of TLS. Set by create_secondary().
+  std::string preamble;
 };
 
 // The production Transport: length-prefixed protobuf over mutual TLS 1.3.
@@ -31,6 +33,11 @@ class PeerTransport : public Transport {
   // Starts listening. `tls` has role kPeer.
   static Result<std::unique_ptr<PeerTransport>> start(EventLoop& loop, std::shared_ptr<TlsContext> tls,
                                                       PeerTransportOptions options);
+
+  // Returns a transport for another thread's `loop`, which exchanges messages with the peers' secondary
+  // transports. It shares this one's port, and must exist whenever this one's loop runs.
+  virtual std::unique_ptr<PeerTransport> create_secondary(EventLoop& loop,
+                                                          std::shared_ptr<TlsContext> tls) = 0;
 
   // Messages that arrive while the handler is null are dropped.
   virtual void set_handler(PeerHandler* handler) = 0;

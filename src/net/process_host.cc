@@ -63,6 +63,11 @@ Result<std::unique_ptr<ProcessHost>> ProcessHost::start(const ProcessConfig& con
   for (const ProcessSpec* peer : config.topology.list_processes()) {
     host->transport_->set_peer_address(peer->id, peer->peer_address);
   }
+  if (node != nullptr) {
+    auto bulk_thread = BulkThread::create(*host->transport_, host->tls_files_);
+    if (!bulk_thread) return tl::unexpected(bulk_thread.error());
+    host->bulk_thread_ = std::move(*bulk_thread);
+  }
 
   auto state_file = open_state_file(config.directory / kStateFileName);
   if (!state_file) return tl::unexpected(state_file.error());
@@ -84,6 +89,7 @@ void ProcessHost::reload_certificates() {
     }
   }
   transport_->close_revoked_connections();
+  if (bulk_thread_) bulk_thread_->reload_certificates();
   spdlog::info("reloaded {} and {}", tls_files_.certificate_file.string(), tls_files_.crl_file.string());
 }
 
@@ -97,6 +103,7 @@ void ProcessHost::run(PeerHandler& handler, Duration shutdown_timeout) {
     std::this_thread::sleep_for(shutdown_timeout);
     std::_Exit(EXIT_SUCCESS);
   }).detach();
+  if (bulk_thread_) bulk_thread_->stop();
 }
 
 }  // namespace twinstore

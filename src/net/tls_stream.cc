@@ -113,6 +113,7 @@ std::shared_ptr<TlsStream> TlsStream::dial(HandshakeQueue& queue, const TlsConte
   stream->create_ssl();
   SSL* ssl = stream->ssl_.get();
   SSL_set_connect_state(ssl);
+  stream->ciphertext_ = std::move(options.preamble);
   // OpenSSL invalidates a session when it is used, so each connection gets a copy.
   if (options.session) SSL_set_session(ssl, copy_session(options.session.get()).get());
 

@@ -52,6 +52,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
     TlsSession session;
     // The IP address to dial from; empty: any.
     std::string local_address;
+    // Sent before the handshake.
+    std::string preamble;
   };
 
   static std::shared_ptr<TlsStream> accept(HandshakeQueue& queue, const TlsContext& tls, TcpSocket socket,

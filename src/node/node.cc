@@ -12,8 +12,8 @@ constexpr uint64_t kRepairReportPeriod = 20;
 
 }  // namespace
 
-Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpener& disk_opener,
-           StateFile& state_file)
+Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServices bulk,
+           DiskOpener& disk_opener, StateFile& state_file)
     : options_(std::move(options)),
       runtime_(runtime),
       transport_(transport),
@@ -23,9 +23,15 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
       leases_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
       load_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
       admission_(options_.control.admission, runtime, load_),
-      pacer_(options_.id, options_.control, runtime, transport, map_follower_.get_map(), load_),
-      announcer_(options_.id, runtime, transport, map_follower_.get_map()),
-      context_{options_.id, runtime, announcer_, map_follower_.get_map(), leases_, pacer_},
+      pacer_(options_.id, options_.control, options_.timing.heartbeat_interval, runtime, bulk,
+             map_follower_.get_map()),
+      fragment_receiver_(bulk.runtime,
+                         [this](NodeId sender, wire::PeerMessage reply) {
+                           runtime_.post([this, sender, reply = std::move(reply)]() mutable {
+                             handle_message(sender, reply);
+                           });
+                         }),
+      context_{options_.id, runtime, transport, map_follower_.get_map(), leases_, pacer_},
       disks_(options_.disks, options_.timing, runtime, context_.map, disk_opener),
       volumes_(context_, clock_),
       reads_(context_),
@@ -41,6 +47,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpen
                    options_.append_read_log) {
   repeat(kTickInterval, &Node::tick);
   repeat(kLoadSampleInterval, &Node::adjust_to_load);
+  repeat(options_.timing.heartbeat_interval, &Node::adjust_repair_rates);
   repeat(options_.timing.heartbeat_interval, &Node::send_heartbeats);
   repeat(options_.timing.heartbeat_interval, &Node::send_report);
 }
@@ -122,10 +129,6 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
     case wire::PeerMessage::kScanReadReply:
       scrubber_.handle_read_reply(message.scan_read_reply());
       return scans_.handle_read_reply(*message.mutable_scan_read_reply());
-    case wire::PeerMessage::kFragmentAck:
-      return pacer_.get_link_sender().handle_ack(sender, message.fragment_ack());
-    case wire::PeerMessage::kBurstNotice:
-      return pacer_.handle_notice(sender, message.burst_notice());
     case wire::PeerMessage::kStatisticsRequest:
       return statistics_.handle_request(sender, message.statistics_request());
     case wire::PeerMessage::kStatisticsReply:
@@ -140,8 +143,10 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
 void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   clock_.observe(heartbeat.timestamp());
   load_.handle_heartbeat(sender, heartbeat);
-  announcer_.set_window(sender, heartbeat.link_window_bytes());
   if (leases_.handle_heartbeat(sender, heartbeat)) volumes_.advance_new_owners();
+  const bool is_echo = heartbeat.echoed_process_id() == leases_.get_process_id();
+  pacer_.handle_heartbeat(sender, heartbeat,
+                          is_echo ? std::optional(leases_.get_round_trip_time(sender)) : std::nullopt);
   map_follower_.observe_revision(sender, heartbeat.map_revision());
 }
 
@@ -185,20 +190,15 @@ void Node::schedule_deadline_tick(const RequestContext& request) {
   }));
 }
 
-void Node::adjust_to_load() {
-  admission_.adjust(load_.sample(disks_.get_healths()));
-  pacer_.adjust();
-}
+void Node::adjust_to_load() { admission_.adjust(load_.sample(disks_.get_healths())); }
+
+void Node::adjust_repair_rates() { pacer_.adjust(load_.are_counters_refused()); }
 
 void Node::send_heartbeats() {
   wire::Heartbeat heartbeat;
   heartbeat.set_timestamp(clock_.generate_timestamp());
   *heartbeat.mutable_load() = load_.get_own_load();
-  heartbeat.set_link_window_bytes(pacer_.get_link_sender().get_active_window());
-  announcer_.set_window(options_.id, heartbeat.link_window_bytes());
-  if (heartbeat.link_window_bytes() != 0)
-    pacer_.get_link_sender().set_site_window(
-        announcer_.get_site_window(get_map().get_node(options_.id).site()));
+  pacer_.fill_heartbeat(heartbeat);
   leases_.send_heartbeats(heartbeat);
 }
 
@@ -228,7 +228,8 @@ void Node::send_report() {
   wire::PeerMessage message;
   wire::NodeReport& report = *message.mutable_node_report() = make_report();
   report.set_sequence(++report_sequence_);
-  if (report_sequence_ % kRepairReportPeriod == 1) *report.mutable_repairs() = pacer_.make_report();
+  if (report_sequence_ % kRepairReportPeriod == 1)
+    *report.mutable_repairs() = pacer_.get_scheduler().make_report();
   for (const PeerId controller : options_.controllers) transport_.send(controller, Lane::kControl, message);
 }
 

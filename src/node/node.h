@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "admission/admission_controller.h"
-#include "admission/burst_announcer.h"
-#include "admission/delay_pacer.h"
+#include "admission/fragment_receiver.h"
+#include "admission/repair_pacer.h"
 #include "cluster/map_follower.h"
 #include "common/timing.h"
 #include "node/api_service.h"
@@ -36,10 +36,12 @@ struct NodeOptions {
 // own, and starts when constructed.
 class Node final : public PeerHandler, private RecordBackend {
  public:
-  Node(NodeOptions options, Runtime& runtime, Transport& transport, DiskOpener& disk_opener,
-       StateFile& state_file);
+  Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServices bulk,
+       DiskOpener& disk_opener, StateFile& state_file);
 
   void handle_message(PeerId sender, wire::PeerMessage& message) override;
+  // For the messages of the bulk thread, which must stop before the node is destroyed.
+  PeerHandler& get_bulk_handler() { return fragment_receiver_; }
   HttpHandler& get_http_handler() { return api_service_; }
 
   [[nodiscard]] const ClusterMap& get_map() const override { return map_follower_.get_map(); }
@@ -62,6 +64,7 @@ class Node final : public PeerHandler, private RecordBackend {
   // Answers a request in time whose deadline may come before the next periodic tick.
   void schedule_deadline_tick(const RequestContext& request);
   void adjust_to_load();
+  void adjust_repair_rates();
   void send_heartbeats();
   // Without the sequence number and the repairs.
   wire::NodeReport make_report();
@@ -75,8 +78,8 @@ class Node final : public PeerHandler, private RecordBackend {
   LeaseTable leases_;
   LoadMonitor load_;
   AdmissionController admission_;
-  DelayPacer pacer_;
-  BurstAnnouncer announcer_;
+  RepairPacer pacer_;
+  FragmentReceiver fragment_receiver_;
   const NodeContext context_;
   PauseTracker pauses_{runtime_.now()};
   // Before volumes_, whose replicas use its stores.

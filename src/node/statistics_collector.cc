@@ -90,11 +90,11 @@ v1::NodeStatistics StatisticsCollector::describe_node() const {
   node.set_cpu_delay_ms(to_milliseconds(load_.get_local_delays().cpu));
   node.set_disk_delay_ms(to_milliseconds(load_.get_local_delays().disk));
   node.set_link_delay_ms(to_milliseconds(load_.get_local_delays().link));
-  node.set_resync_fetched_bytes(pacer_.get_fetched_bytes());
+  node.set_resync_fetched_bytes(pacer_.get_scheduler().get_fetched_bytes());
   node.set_resync_link_sent_bytes(pacer_.get_link_sender().get_sent_bytes());
-  if (pacer_.is_waiting_for_budget()) {
+  if (pacer_.is_limited_by_load()) {
     node.set_resync_limit("node-load");
-  } else if (pacer_.get_link_sender().is_limiting()) {
+  } else if (pacer_.get_link_sender().get_queued_bytes() > 0) {
     node.set_resync_limit("link");
   }
   return node;

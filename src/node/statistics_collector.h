@@ -3,7 +3,7 @@
 #include <map>
 
 #include "admission/admission_controller.h"
-#include "admission/delay_pacer.h"
+#include "admission/repair_pacer.h"
 #include "cluster/status.h"
 #include "node/service_monitor.h"
 #include "node/statistics_source.h"
@@ -16,7 +16,7 @@ namespace twinstore {
 class StatisticsCollector final : public StatisticsSource {
  public:
   StatisticsCollector(const NodeContext& context, const LoadMonitor& load,
-                      const AdmissionController& admission, const DelayPacer& pacer,
+                      const AdmissionController& admission, const RepairPacer& pacer,
                       const ServiceMonitor& service, std::function<wire::NodeReport()> make_report,
                       std::function<int64_t()> get_certificate_expiry)
       : context_(context),
@@ -46,7 +46,7 @@ class StatisticsCollector final : public StatisticsSource {
   const NodeContext& context_;
   const LoadMonitor& load_;
   const AdmissionController& admission_;
-  const DelayPacer& pacer_;
+  const RepairPacer& pacer_;
   const ServiceMonitor& service_;
   std::function<wire::NodeReport()> make_report_;
   std::function<int64_t()> get_certificate_expiry_;

@@ -133,18 +133,11 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
       if (auto* copy = find_copy(message.fetch().volume(), message.fetch().source_disk())) {
         copy->get_replication().handle_fetch(sender, message.fetch());
       } else {
-        context_.transport.send(sender, Lane::kBulk,
+        context_.transport.send(sender, Lane::kData,
                                 make_fetch_reply(message.fetch(), wire::FetchReply::STATUS_UNAVAILABLE));
       }
       return;
     case wire::PeerMessage::kFetchReply:
-      if (message.fetch_reply().has_fragment()) {
-        wire::PeerMessage ack;
-        ack.mutable_fragment_ack()->set_sequence(message.fetch_reply().fragment().sequence());
-        ack.mutable_fragment_ack()->set_loop_delay_us(context_.runtime.get_load().queueing_delay / 1us);
-        ack.mutable_fragment_ack()->set_receive_time(context_.runtime.now().count());
-        context_.transport.send(sender, Lane::kControl, std::move(ack));
-      }
       if (auto* copy = find_copy(message.fetch_reply().volume(), message.fetch_reply().target_disk())) {
         copy->get_replication().handle_fetch_reply(*message.mutable_fetch_reply());
       }

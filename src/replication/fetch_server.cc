@@ -16,13 +16,30 @@ wire::PeerMessage make_fetch_reply(const wire::Fetch& fetch, wire::FetchReply::S
   return message;
 }
 
+wire::FetchReply copy_reply_head(const wire::FetchReply& reply) {
+  wire::FetchReply head;
+  head.set_volume(reply.volume());
+  head.set_target_disk(reply.target_disk());
+  head.set_fetch_id(reply.fetch_id());
+  return head;
+}
+
+void FetchServer::send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply) const {
+  if (reply.fetch_reply().status() != wire::FetchReply::STATUS_OK) {
+    context_.transport.send(requester, Lane::kData, make_fetch_reply(fetch, reply.fetch_reply().status()));
+  } else if (fetch.is_urgent()) {
+    context_.transport.send(requester, Lane::kBulk, std::move(reply));
+  } else {
+    context_.pacer.send_reply(requester, fetch, std::move(reply));
+  }
+}
+
 void FetchServer::handle_fetch(NodeId requester, const wire::Fetch& fetch) {
   const WorkClass work_class = fetch.is_urgent() ? WorkClass::kCounter : WorkClass::kResync;
   if (fetch.has_entries()) {
     serve_entries(requester, fetch, work_class);
   } else if (replica_.get_applied().index < fetch.snapshot().minimum_index()) {
-    context_.transport.send(requester, Lane::kBulk,
-                            make_fetch_reply(fetch, wire::FetchReply::STATUS_UNAVAILABLE));
+    send_reply(requester, fetch, make_fetch_reply(fetch, wire::FetchReply::STATUS_UNAVAILABLE));
   } else {
     serve_chunk(requester, fetch, work_class);
   }
@@ -37,46 +54,36 @@ void FetchServer::serve_entries(NodeId requester, const wire::Fetch& fetch, Work
         wire::PeerMessage message = make_fetch_reply(
             fetch, entries.empty() ? wire::FetchReply::STATUS_TRIMMED : wire::FetchReply::STATUS_OK);
         for (const LogEntry& entry : entries) message.mutable_fetch_reply()->add_entries(*entry.payload);
-        context_.pacer.send_reply(requester, fetch, std::move(message));
+        send_reply(requester, fetch, std::move(message));
       }));
 }
 
-void FetchServer::add_cells(CellPage page, uint64_t max_version, wire::FetchReply& reply) const {
-  reply.set_is_last_chunk(page.is_last);
-  if (!page.cells.empty()) reply.set_next_key(page.cells.back().first + '\0');
-  for (auto& [key, value] : page.cells) {
-    if (max_version != 0 && replica_.get_state_machine().get_cell_version(value) > max_version) {
-      TWINSTORE_PROBE("resync.omit_logged_cell");
-      continue;
-    }
-    wire::Cell& cell = *reply.add_cells();
-    cell.set_key(std::move(key));
-    cell.set_value(std::move(value));
-  }
-}
-
 void FetchServer::serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkClass work_class) {
-  const CellScan scan{.space = replica_.get_cells().get_space(),
-                      .start_key = fetch.snapshot().start_key(),
-                      .max_bytes = fetch.snapshot().omits_cells() ? 1 : fetch.max_bytes(),
-                      .estimates_size = fetch.snapshot().needs_state()};
-  auto send_page =
-      lifetime_.bind([this, requester, fetch, generation = scan.space.generation,
-                      checkpoint = replica_.make_checkpoint(fetch.snapshot().needs_state())](CellPage page) {
+  const wire::Fetch::SnapshotChunk& chunk = fetch.snapshot();
+  const CellExport request{.space = replica_.get_cells().get_space(),
+                           .start_key = chunk.start_key(),
+                           .max_bytes = chunk.needs_state() ? 0 : fetch.max_bytes(),
+                           .max_version = chunk.max_version(),
+                           .compresses = context_.map.are_in_different_sites(context_.node, requester)};
+  auto send_chunk =
+      lifetime_.bind([this, requester, fetch, generation = request.space.generation,
+                      checkpoint = replica_.make_checkpoint(chunk.needs_state())](ExportedCells cells) {
         const bool is_replaced = generation != replica_.get_cells().get_space().generation;
         wire::PeerMessage message = make_fetch_reply(
             fetch, is_replaced ? wire::FetchReply::STATUS_UNAVAILABLE : wire::FetchReply::STATUS_OK);
         wire::FetchReply& reply = *message.mutable_fetch_reply();
         *reply.mutable_checkpoint() = checkpoint;
         reply.set_newest_index(std::max(replica_.get_applied().index, replica_.get_consistent_index()));
-        reply.set_volume_bytes(page.range_bytes);
-        if (!fetch.snapshot().omits_cells())
-          add_cells(std::move(page), fetch.snapshot().max_version(), reply);
-        context_.pacer.send_reply(requester, fetch, std::move(message));
+        reply.set_remaining_bytes(cells.remaining_bytes);
+        if (!fetch.snapshot().needs_state()) {
+          reply.set_chunk(std::move(cells.bytes));
+          reply.set_next_key(std::move(cells.next_key));
+        }
+        send_reply(requester, fetch, std::move(message));
       });
-  // The scan reads the store, which must first hold everything up to the checkpoint.
-  replica_.write_checkpoint(lifetime_.bind([this, scan, work_class, send_page = std::move(send_page)] {
-    replica_.get_disk().store.scan(scan, work_class, send_page);
+  // The export reads the store, which must first hold everything up to the checkpoint.
+  replica_.write_checkpoint(lifetime_.bind([this, request, work_class, send_chunk = std::move(send_chunk)] {
+    replica_.get_disk().store.export_cells(request, work_class, send_chunk);
   }));
 }
 

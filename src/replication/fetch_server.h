@@ -4,6 +4,9 @@
 
 namespace twinstore {
 
+// A fetch fails after this long without a reply or a sign of one.
+inline constexpr Duration kFetchTimeout = 5s;
+
 // Answers other copies' requests for a replica's log entries and snapshot chunks. It keeps no state
 // between requests. Any copy may answer, since the requester checks the reply against its lineage.
 class FetchServer {
@@ -15,7 +18,7 @@ class FetchServer {
  private:
   void serve_entries(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
   void serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
-  void add_cells(CellPage page, uint64_t max_version, wire::FetchReply& reply) const;
+  void send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply) const;
 
   const NodeContext& context_;
   Replica& replica_;
@@ -24,5 +27,7 @@ class FetchServer {
 
 // A reply to `fetch` that holds no data.
 wire::PeerMessage make_fetch_reply(const wire::Fetch& fetch, wire::FetchReply::Status status);
+// The fields of `reply` that name its fetch.
+wire::FetchReply copy_reply_head(const wire::FetchReply& reply);
 
 }  // namespace twinstore

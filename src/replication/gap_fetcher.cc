@@ -5,14 +5,14 @@
 #include <tuple>
 
 #include "common/check.h"
+#include "replication/fetch_server.h"
 
 namespace twinstore {
 namespace {
 
-constexpr size_t kUrgentFetchBytes = 1 << 20;
-// Each permit for a replay shortens the backlog by this much.
-constexpr LogIndex kReplayEntryCount = 256;
-constexpr Duration kFetchTimeout = 5s;
+// One event applies all entries of a reply. A chunk costs the event loop the same at any size.
+constexpr size_t kEntryFetchBytes = 256 << 10;
+constexpr size_t kChunkFetchBytes = 2 << 20;
 constexpr Duration kStallBackoff = 100ms;
 
 }  // namespace
@@ -48,14 +48,16 @@ std::vector<DiskId> choose_resync_sources(const ClusterMap& map, VolumeId volume
 
 void GapFetcher::set_goal(std::vector<DiskId> sources, LogIndex last_index, bool is_urgent) {
   last_index_ = last_index;
-  if (sources == sources_ && is_urgent == is_urgent_) return;
+  if (is_urgent == is_urgent_ && std::ranges::is_permutation(sources, sources_)) return;
   sources_ = std::move(sources);
   is_urgent_ = is_urgent;
+  if (sources_.empty() && replica_.find_staging() != nullptr) replica_.flush_chunks();
   replica_.set_replay_paced(!sources_.empty() && !is_urgent);
   lifetime_.reset();
   cursor_ = {};
   // A snapshot without cells is cheaper to replace than the log after it is to fetch.
-  if (const auto* staging = replica_.find_staging(); staging != nullptr && staging->next_key().empty())
+  if (const auto* staging = replica_.find_staging();
+      staging != nullptr && get_chunk_position(*staging).key.empty())
     cursor_.starts_new_snapshot = !replica_.has_entries_after(staging->checkpoint().index());
   is_busy_ = false;
   outstanding_.reset();
@@ -68,6 +70,7 @@ void GapFetcher::tick() {
   if (outstanding_ && (now >= timeout_time_ || context_.leases.get_unreachable_duration(
                                                    context_.map.get_disk(get_source()).node()) > 0ns)) {
     TWINSTORE_PROBE("resync.fetch_timeout");
+    cursor_.has_timed_out = true;
     handle_failure();
   }
   if (now >= resume_time_) request_next();
@@ -107,35 +110,34 @@ LogIndex GapFetcher::get_backlog() const {
 
 void GapFetcher::request_replay() {
   is_busy_ = true;
-  // A permit also covers the entries that arrive meanwhile, so the replay ends at any budget.
-  cursor_.backlog_goal =
-      std::max(std::min(cursor_.backlog_goal, get_backlog()), kReplayEntryCount) - kReplayEntryCount;
-  ResyncDemand demand = make_demand(replica_.get_disk().id);
+  ResyncDemand demand = make_demand(ResyncPath::kOwnLog);
   demand.missing_entry_count = get_backlog();
   demand.remaining_bytes = get_backlog() * mean_entry_bytes_;
   context_.pacer.request_permit(demand, lifetime_.bind([this](std::unique_ptr<ResyncPermit> permit) {
     permit_ = std::move(permit);
-    replay_entries(0);
+    replay_entries();
   }));
 }
 
-void GapFetcher::replay_entries(size_t replayed_bytes) {
-  if (get_backlog() <= cursor_.backlog_goal || !replica_.can_replay()) {
-    permit_->record_reply(std::min(replayed_bytes, permit_->get_max_bytes()), 0ns);
-    return handle_success();
-  }
+void GapFetcher::replay_entries() {
+  // A permit also covers the entries that arrive meanwhile, so replays end one after another.
+  if (!replica_.can_replay()) return handle_success();
   TWINSTORE_PROBE("resync.replay_entries");
-  replica_.replay_entries(
-      lifetime_.bind([this, replayed_bytes](size_t bytes) { replay_entries(replayed_bytes + bytes); }));
+  replica_.replay_entries(lifetime_.bind([this](size_t bytes) {
+    permit_->record_progress(0, static_cast<int64_t>(bytes));
+    replay_entries();
+  }));
 }
 
 ResyncDemand GapFetcher::make_fetch_demand() const {
-  ResyncDemand demand = make_demand(get_source());
+  const bool crosses_link =
+      context_.map.get_disk_site(get_source()) != context_.map.get_disk_site(replica_.get_disk().id);
+  ResyncDemand demand = make_demand(crosses_link ? ResyncPath::kLink : ResyncPath::kSite);
   if (const auto gap = replica_.find_gap(last_index_); gap && !is_snapshot_step()) {
     demand.missing_entry_count = gap->last - gap->first + 1;
     demand.remaining_bytes = *demand.missing_entry_count * mean_entry_bytes_;
   } else if (const auto* staging = find_continued_staging()) {
-    demand.remaining_bytes = staging->remaining_bytes();
+    demand.remaining_bytes = get_chunk_position(*staging).remaining_bytes;
   } else {
     // The earlier the state is taken, the more cells the snapshot omits.
     demand.missing_entry_count = 0;
@@ -143,15 +145,13 @@ ResyncDemand GapFetcher::make_fetch_demand() const {
   return demand;
 }
 
-ResyncDemand GapFetcher::make_demand(DiskId source) const {
+ResyncDemand GapFetcher::make_demand(ResyncPath path) const {
   const ClusterMap& map = context_.map;
-  ResyncDemand demand{.volume = replica_.get_volume(), .source = source, .target = replica_.get_disk().id};
-  demand.crosses_link = map.get_disk_site(demand.source) != map.get_disk_site(demand.target);
+  ResyncDemand demand{.volume = replica_.get_volume(), .target = replica_.get_disk().id, .path = path};
   const wire::VolumeConfig& config = map.get_volume(demand.volume).config();
   const SiteId home_site = map.get_home_site(demand.volume);
-  demand.is_home_copy = map.get_disk_site(demand.target) == home_site;
-  demand.awaits_failback =
-      demand.is_home_copy && config.owner() != 0 && map.get_disk_site(config.owner()) != home_site;
+  demand.awaits_failback = map.get_disk_site(demand.target) == home_site && config.owner() != 0 &&
+                           map.get_disk_site(config.owner()) != home_site;
   std::set<SiteId> sites;
   for (const wire::Member& member : config.members()) {
     if (!member.is_in_sync()) continue;
@@ -163,19 +163,20 @@ ResyncDemand GapFetcher::make_demand(DiskId source) const {
 }
 
 void GapFetcher::send_fetch() {
+  if (!is_urgent_ && cursor_.step % sources_.size() == 0) {
+    std::ranges::stable_sort(sources_, {}, [this](DiskId source) {
+      return context_.pacer.get_source_delay(context_.map.get_disk(source).node());
+    });
+  }
   wire::PeerMessage message;
   wire::Fetch& fetch = *message.mutable_fetch();
   fetch.set_volume(replica_.get_volume());
   fetch.set_source_disk(get_source());
   fetch.set_target_disk(replica_.get_disk().id);
   fetch.set_fetch_id(context_.runtime.generate_random());
-  fetch.set_max_bytes(permit_ ? permit_->get_max_bytes() : kUrgentFetchBytes);
+  fetch.set_max_bytes(is_snapshot_step() ? kChunkFetchBytes : kEntryFetchBytes);
   fetch.set_is_urgent(is_urgent_);
-  if (!is_urgent_) {
-    const ResyncDemand demand = make_fetch_demand();
-    fetch.set_is_last_copy(demand.full_copy_count <= 1);
-    fetch.set_awaits_failback(demand.awaits_failback);
-  }
+  fetch.set_is_last_copy(!is_urgent_ && make_fetch_demand().full_copy_count <= 1);
 
   const std::optional<LogRun> gap = replica_.is_base_usable() ? replica_.find_gap(last_index_) : std::nullopt;
   if (!is_snapshot_step()) {
@@ -186,45 +187,38 @@ void GapFetcher::send_fetch() {
   } else if (const auto* staging = find_continued_staging()) {
     fetch.mutable_snapshot()->set_max_version(staging->checkpoint().max_version());
     fetch.mutable_snapshot()->set_minimum_index(staging->checkpoint().index());
-    fetch.mutable_snapshot()->set_start_key(staging->next_key());
+    fetch.mutable_snapshot()->set_start_key(get_chunk_position(*staging).key);
   } else if (cursor_.prefers_snapshot || cursor_.is_log_trimmed) {
     fetch.mutable_snapshot()->set_minimum_index(gap ? gap->first : 1);
     fetch.mutable_snapshot()->set_needs_state(true);
-    fetch.mutable_snapshot()->set_omits_cells(!is_urgent_);
   } else {
     // A source that is merely slow or busy is no reason for a full copy.
     return handle_failure();
   }
   outstanding_ = fetch;
-  partial_reply_.clear();
   timeout_time_ = context_.runtime.now() + kFetchTimeout;
-  context_.send_to_disk(get_source(), Lane::kBulk, std::move(message));
+  context_.send_to_disk(get_source(), Lane::kData, std::move(message));
 }
 
 void GapFetcher::handle_reply(wire::FetchReply& reply) {
   if (!outstanding_ || reply.fetch_id() != outstanding_->fetch_id()) return;
-  if (reply.has_fragment()) return handle_fragment(reply.fragment());
-  if (permit_) permit_->record_reply(reply.ByteSizeLong(), reply.loop_delay_us() * 1us);
+  timeout_time_ = context_.runtime.now() + kFetchTimeout;
+  if (reply.status() == wire::FetchReply::STATUS_PENDING) return;
   cursor_.is_staging_refused |= reply.status() == wire::FetchReply::STATUS_UNAVAILABLE &&
                                 outstanding_->has_snapshot() && !outstanding_->snapshot().needs_state();
   cursor_.is_log_trimmed |= reply.status() == wire::FetchReply::STATUS_TRIMMED;
-  if (reply.status() == wire::FetchReply::STATUS_OK &&
-      (outstanding_->has_entries() ? store_entries(reply) : store_chunk(reply))) {
-    outstanding_.reset();
+  if (reply.status() != wire::FetchReply::STATUS_OK) return handle_failure();
+  if (outstanding_->has_entries()) {
+    if (!store_entries(reply)) return handle_failure();
   } else {
-    handle_failure();
+    // The source may already be in a later epoch than this replica has adopted.
+    const wire::Checkpoint& source = reply.checkpoint();
+    if (get_epoch_at(replica_.get_lineage(), source.index()) != source.epoch() ||
+        !(outstanding_->snapshot().needs_state() ? store_state(reply) : store_chunk(reply))) {
+      return handle_failure();
+    }
   }
-}
-
-void GapFetcher::handle_fragment(const wire::FetchReply::Fragment& fragment) {
-  if (fragment.offset() < partial_reply_.size()) return;
-  if (fragment.offset() > partial_reply_.size()) return handle_failure();
-  timeout_time_ = context_.runtime.now() + kFetchTimeout;
-  partial_reply_ += fragment.data();
-  if (partial_reply_.size() < fragment.total_bytes()) return;
-  wire::FetchReply reply;
-  if (!reply.ParseFromString(std::exchange(partial_reply_, {}))) return handle_failure();
-  handle_reply(reply);
+  outstanding_.reset();
 }
 
 bool GapFetcher::store_entries(wire::FetchReply& reply) {
@@ -238,29 +232,56 @@ bool GapFetcher::store_entries(wire::FetchReply& reply) {
   }
   if (entries.empty()) return false;
   TWINSTORE_PROBE("resync.store_entries");
+  if (permit_) permit_->record_progress(reply_bytes, static_cast<int64_t>(reply_bytes));
   mean_entry_bytes_ = reply_bytes / reply.entries_size();
   replica_.append_fetched(std::move(entries), lifetime_.bind([this] { handle_success(); }));
   return true;
 }
 
-bool GapFetcher::store_chunk(wire::FetchReply& reply) {
-  const wire::Checkpoint& source = reply.checkpoint();
-  const bool is_first = outstanding_->snapshot().needs_state();
-  // The source may already be in a later epoch than this replica has adopted.
-  if (get_epoch_at(replica_.get_lineage(), source.index()) != source.epoch()) return false;
-  if (is_first ? replica_.is_base_usable() && source.index() <= replica_.get_contiguous_index()
-               : replica_.find_staging() == nullptr ||
-                     replica_.find_staging()->next_key() != outstanding_->snapshot().start_key()) {
+bool GapFetcher::store_state(wire::FetchReply& reply) {
+  if (replica_.is_base_usable() && reply.checkpoint().index() <= replica_.get_contiguous_index())
     return false;
-  }
-  TWINSTORE_PROBE("resync.store_chunk");
   cursor_.starts_new_snapshot = false;
-  if (reply.is_last_chunk()) cursor_ = {};
-  replica_.install_chunk(reply, is_first, lifetime_.bind([this] { handle_success(); }));
+  chunk_position_.reset();
+  replica_.start_staging(reply);
+  context_.runtime.post(lifetime_.bind([this] { handle_success(); }));
   return true;
 }
 
+GapFetcher::ChunkPosition GapFetcher::get_chunk_position(const wire::ReplicaHeader::Staging& staging) const {
+  return chunk_position_.value_or(ChunkPosition{staging.next_key(), staging.remaining_bytes()});
+}
+
+bool GapFetcher::store_chunk(wire::FetchReply& reply) {
+  const wire::ReplicaHeader::Staging* staging = replica_.find_staging();
+  if (staging == nullptr) return false;
+  TWINSTORE_PROBE("resync.store_chunk");
+  const uint64_t progress_bytes = get_chunk_position(*staging).remaining_bytes - reply.remaining_bytes();
+  if (permit_) permit_->record_progress(reply.ByteSizeLong(), static_cast<int64_t>(progress_bytes));
+  // If the goal changes meanwhile, the result is never known.
+  chunk_position_.reset();
+  const ChunkPosition next_position{reply.next_key(), reply.remaining_bytes()};
+  replica_.ingest_chunk(reply, is_urgent_ ? WorkClass::kCounter : WorkClass::kResync,
+                        lifetime_.bind([this, next_position](const IngestResult& result) {
+                          finish_chunk(result, next_position);
+                        }));
+  return true;
+}
+
+void GapFetcher::finish_chunk(const IngestResult& result, ChunkPosition next_position) {
+  if (!result.is_valid || replica_.find_staging() == nullptr) return handle_failure();
+  if (result.is_complete) {
+    cursor_ = {};
+    replica_.finish_staging();
+  } else {
+    if (result.durable_key) replica_.advance_staging(*result.durable_key, next_position.remaining_bytes);
+    chunk_position_ = std::move(next_position);
+  }
+  handle_success();
+}
+
 void GapFetcher::handle_success() {
+  if (!is_urgent_ && !cursor_.has_timed_out) cursor_.step -= cursor_.step % sources_.size();
   permit_.reset();
   is_busy_ = false;
   is_stalled_ = false;
@@ -275,7 +296,7 @@ void GapFetcher::handle_failure() {
   // In a recovery the sources do not advance, so they may never reach the index of a snapshot that was
   // begun from a copy that is now lost.
   cursor_ = {.starts_new_snapshot = is_urgent_ && cursor_.is_staging_refused};
-  is_stalled_ = true;
+  if (!std::exchange(is_stalled_, true) && replica_.find_staging() != nullptr) replica_.flush_chunks();
   resume_time_ = context_.runtime.now() + kStallBackoff;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <limits>
+#include <algorithm>
 #include <vector>
 
 #include "replication/replica.h"
@@ -14,12 +14,16 @@ class GapFetcher {
  public:
   GapFetcher(const NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
 
-  // Fetches from `sources`, tried in order, until the replica is complete through `last_index` and its
+  // Fetches from `sources`, the least busy first, until the replica is complete through `last_index` and its
   // own last entry. An urgent fetcher is not paced. No sources pauses it.
   void set_goal(std::vector<DiskId> sources, LogIndex last_index, bool is_urgent);
   void handle_reply(wire::FetchReply& reply);
   void tick();
 
+  // Whether these are the sources of a goal that is not urgent, in any order.
+  [[nodiscard]] bool has_sources(const std::vector<DiskId>& sources) const {
+    return !is_urgent_ && std::ranges::is_permutation(sources, sources_);
+  }
   // Whether the latest pass over all sources made no progress.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
 
@@ -32,19 +36,27 @@ class GapFetcher {
     // A source could not continue the staged snapshot.
     bool is_staging_refused = false;
     bool starts_new_snapshot = false;
-    // The latest permit for a replay lasts until get_backlog() is this low.
-    LogIndex backlog_goal = std::numeric_limits<LogIndex>::max();
+    // A source that timed out is not tried first again.
+    bool has_timed_out = false;
+  };
+
+  // Where the next chunk of the staged snapshot starts.
+  struct ChunkPosition {
+    std::string key;
+    uint64_t remaining_bytes = 0;
   };
 
   void request_next();
   void request_replay();
-  void replay_entries(size_t replayed_bytes);
+  void replay_entries();
   void send_fetch();
-  void handle_fragment(const wire::FetchReply::Fragment& fragment);
   void handle_failure();
   void handle_success();
   bool store_entries(wire::FetchReply& reply);
+  bool store_state(wire::FetchReply& reply);
   bool store_chunk(wire::FetchReply& reply);
+  void finish_chunk(const IngestResult& result, ChunkPosition next_position);
+  [[nodiscard]] ChunkPosition get_chunk_position(const wire::ReplicaHeader::Staging& staging) const;
   // The entries between the contiguous ones and the last.
   [[nodiscard]] LogIndex get_backlog() const;
   [[nodiscard]] bool is_snapshot_step() const;
@@ -52,7 +64,7 @@ class GapFetcher {
   [[nodiscard]] DiskId get_source() const { return sources_[cursor_.step % sources_.size()]; }
   [[nodiscard]] ResyncDemand make_fetch_demand() const;
   // Without the size of the gap.
-  [[nodiscard]] ResyncDemand make_demand(DiskId source) const;
+  [[nodiscard]] ResyncDemand make_demand(ResyncPath path) const;
 
   const NodeContext& context_;
   Replica& replica_;
@@ -61,13 +73,13 @@ class GapFetcher {
   bool is_urgent_ = false;
 
   Cursor cursor_;
+  // After the chunks that the store has accepted. If empty, the snapshot continues after the durable ones.
+  std::optional<ChunkPosition> chunk_position_;
   // Set from the request for a permit until the reply is stored.
   bool is_busy_ = false;
   bool is_stalled_ = false;
   std::unique_ptr<ResyncPermit> permit_;
   std::optional<wire::Fetch> outstanding_;
-  // The fragments received of the outstanding fetch's reply.
-  std::string partial_reply_;
   // In the latest reply; a guess before the first.
   size_t mean_entry_bytes_ = 1024;
   Time timeout_time_{};

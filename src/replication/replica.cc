@@ -238,37 +238,31 @@ const wire::ReplicaHeader::Staging* Replica::find_staging() const {
   return is_useful ? &header_.staging() : nullptr;
 }
 
-void Replica::install_chunk(wire::FetchReply& chunk, bool is_first, Task on_stored) {
-  // The headers written below describe the current generation too.
-  if (checkpoint_index_ != applied_.index) write_checkpoint(nullptr);
-  if (is_first) {
-    discard_staging();
-    *header_.mutable_staging()->mutable_checkpoint() = std::move(*chunk.mutable_checkpoint());
-    header_.mutable_staging()->set_remaining_bytes(chunk.volume_bytes());
-  }
+void Replica::start_staging(wire::FetchReply& state) {
+  discard_staging();
   wire::ReplicaHeader::Staging& staging = *header_.mutable_staging();
-  staging.set_consistent_index(std::max(staging.consistent_index(), chunk.newest_index()));
-  if (!chunk.cells().empty()) staging.set_next_key(chunk.cells().rbegin()->key() + '\0');
-  if (!chunk.next_key().empty()) staging.set_next_key(chunk.next_key());
-  auto cells = std::make_shared<CellMap>();
-  for (wire::Cell& cell : *chunk.mutable_cells()) {
-    const uint64_t bytes = cell.key().size() + cell.value().size();
-    staging.set_remaining_bytes(staging.remaining_bytes() - std::min(bytes, staging.remaining_bytes()));
-    cells->emplace(std::move(*cell.mutable_key()), std::move(*cell.mutable_value()));
-  }
+  *staging.mutable_checkpoint() = std::move(*state.mutable_checkpoint());
+  staging.set_consistent_index(state.newest_index());
+  advance_staging("", state.remaining_bytes());
+}
 
-  StoreBatch batch{.space = {volume_, header_.generation() + 1}, .cells = std::move(cells)};
-  if (chunk.is_last_chunk()) {
-    batch.dropped_generation = header_.generation();
-    switch_to_staging();
-  }
-  batch.header = make_header();
-  batch.applied_index = applied_.index;
-  disk_.store.write(std::move(batch), lifetime_.bind(std::move(on_stored)));
-  if (chunk.is_last_chunk()) {
-    ++volatile_repair_count_;
-    disk_.store.flush(lifetime_.bind([this] { --volatile_repair_count_; }));
-  }
+void Replica::ingest_chunk(wire::FetchReply& reply, WorkClass work_class,
+                           std::function<void(IngestResult)> done) {
+  wire::ReplicaHeader::Staging& staging = *header_.mutable_staging();
+  staging.set_consistent_index(std::max(staging.consistent_index(), reply.newest_index()));
+  disk_.store.ingest_cells({volume_, header_.generation() + 1}, std::move(*reply.mutable_chunk()), work_class,
+                           std::move(done));
+}
+
+void Replica::flush_chunks() {
+  disk_.store.ingest_cells({volume_, header_.generation() + 1}, "", WorkClass::kResync,
+                           [](const IngestResult&) {});
+}
+
+void Replica::advance_staging(std::string durable_key, uint64_t remaining_bytes) {
+  header_.mutable_staging()->set_next_key(std::move(durable_key));
+  header_.mutable_staging()->set_remaining_bytes(remaining_bytes);
+  write_checkpoint(nullptr);
 }
 
 void Replica::discard_staging() {
@@ -285,7 +279,7 @@ void Replica::discard_staging() {
                     [] {});
 }
 
-void Replica::switch_to_staging() {
+void Replica::finish_staging() {
   const wire::Checkpoint& checkpoint = header_.staging().checkpoint();
   applied_ = {checkpoint.epoch(), checkpoint.index()};
   checkpoint_index_ = applied_.index;
@@ -297,6 +291,13 @@ void Replica::switch_to_staging() {
   header_.set_consistent_index(header_.staging().consistent_index());
   header_.clear_staging();
   cells_.reset(header_.generation());
+  disk_.store.write({.space = cells_.get_space(),
+                     .dropped_generation = header_.generation() - 1,
+                     .header = make_header(),
+                     .applied_index = applied_.index},
+                    [] {});
+  ++volatile_repair_count_;
+  disk_.store.flush(lifetime_.bind([this] { --volatile_repair_count_; }));
 }
 
 void Replica::start_salvage(wire::Lineage lineage, Epoch epoch) {

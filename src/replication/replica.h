@@ -65,9 +65,17 @@ class Replica {
 
   // The snapshot being installed, if it is still of use; it survives a restart.
   [[nodiscard]] const wire::ReplicaHeader::Staging* find_staging() const;
-  // Stores a chunk beside the current cells. With `is_first` it starts a new snapshot, and the last
-  // chunk replaces the base.
-  void install_chunk(wire::FetchReply& chunk, bool is_first, Task on_stored);
+  // Replaces any snapshot that is being installed with an empty one at the checkpoint of `state`.
+  void start_staging(wire::FetchReply& state);
+  // Stores the cells of `reply` beside the current ones. It and the next three methods require
+  // find_staging().
+  void ingest_chunk(wire::FetchReply& reply, WorkClass work_class, std::function<void(IngestResult)> done);
+  // Makes the chunks that the store has only buffered durable, for a salvage to find.
+  void flush_chunks();
+  // Records where the snapshot resumes after a restart.
+  void advance_staging(std::string durable_key, uint64_t remaining_bytes);
+  // Replaces the base with the snapshot, whose last chunk is durable.
+  void finish_staging();
 
   // Adopts `lineage` for a salvage that ends in `epoch`.
   void start_salvage(wire::Lineage lineage, Epoch epoch);
@@ -86,7 +94,6 @@ class Replica {
   void open_lost_period();
   void load_entries();
   void discard_staging();
-  void switch_to_staging();
   [[nodiscard]] std::vector<LogRun> get_valid_runs() const;
   // The stored entries that directly follow the contiguous ones.
   [[nodiscard]] std::optional<LogRun> find_next_run() const;

@@ -28,7 +28,10 @@ void ReplicatedVolume::apply_map() {
   stream_.reset();
   recovery_.reset();
   resync_sources_.clear();
-  fetcher_.set_goal({}, 0, false);
+  if (is_member && !is_owner_)
+    resync_sources_ = choose_resync_sources(context_.map, replica_.get_volume(), disk.id);
+  // A fetch outlasts an epoch that keeps its sources, since its reply is checked against the lineage.
+  if (!fetcher_.has_sources(resync_sources_)) fetcher_.set_goal({}, 0, false);
   if (mirror_ && is_owner_ && config.owner_since_epoch() <= mirror_->get_first_epoch()) {
     mirror_->start_epoch();
     return;
@@ -40,7 +43,6 @@ void ReplicatedVolume::apply_map() {
     advance_ownership();
   } else if (is_member) {
     stream_ = std::make_unique<MemberStream>(context_, replica_, config);
-    resync_sources_ = choose_resync_sources(context_.map, replica_.get_volume(), disk.id);
   }
 }
 

@@ -5,23 +5,24 @@
 #include <optional>
 
 #include "common/ids.h"
+#include "common/runtime.h"
 #include "twinstore/wire/peer.pb.h"
 
 namespace twinstore {
 
-// A replica's request to fetch one piece of its gap.
+// Where the data of a resynchronization comes from.
+enum class ResyncPath : uint8_t { kLink, kSite, kOwnLog };
+inline constexpr int kResyncPathCount = 3;
+
+// A replica's request to fetch one piece of its gap, or to replay its own log.
 struct ResyncDemand {
   VolumeId volume = 0;
-  // Equal to `target` for a replay of the replica's own log.
-  DiskId source = 0;
   DiskId target = 0;
-  bool crosses_link = false;
+  ResyncPath path = ResyncPath::kSite;
   // The volume's risk: fewer in-sync copies go first, then fewer sites that hold one.
   int full_copy_count = 0;
   int full_site_count = 0;
-  // The target is in the volume's home site.
-  bool is_home_copy = false;
-  // And the owner is not.
+  // The target is in the volume's home site, and the owner is not.
   bool awaits_failback = false;
   // The length of the gap. Empty if the replica needs the cells of a snapshot, and 0 for its state alone.
   std::optional<LogIndex> missing_entry_count;
@@ -29,13 +30,12 @@ struct ResyncDemand {
   uint64_t remaining_bytes = 0;
 };
 
-// Permission for one fetch. Destroying it ends the fetch, successful or not.
+// Permission for one fetch or replay. Destroying it ends that, successful or not.
 class ResyncPermit {
  public:
   virtual ~ResyncPermit() = default;
-  [[nodiscard]] virtual size_t get_max_bytes() const = 0;
-  // The reply arrived. One large entry or cell may exceed get_max_bytes().
-  virtual void record_reply(size_t bytes, Duration source_cpu_delay) = 0;
+  // A reply of `reply_bytes` has lowered ResyncDemand::remaining_bytes by `progress_bytes`.
+  virtual void record_progress(size_t reply_bytes, int64_t progress_bytes) = 0;
 };
 
 // Decides when this node's replicas may fetch, and paces its replies to others. It outlives its permits.
@@ -46,6 +46,8 @@ class ResyncPacer {
   virtual ~ResyncPacer() = default;
   // `grant` runs later on the event loop, never inline.
   virtual void request_permit(ResyncDemand demand, Grant grant) = 0;
+  // How long a reply to this node would now wait in the queue of `source`.
+  [[nodiscard]] virtual Duration get_source_delay(NodeId source) const = 0;
   // Sends `reply`, which answers `fetch`, as fast as the path to `target` allows.
   virtual void send_reply(NodeId target, const wire::Fetch& fetch, wire::PeerMessage reply) = 0;
 };

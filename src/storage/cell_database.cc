@@ -289,7 +289,6 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const rocksdb::Snapsho
   }
   TWINSTORE_TRY_IO(check_status(iterator.get_status()));
   page.is_last = !iterator.is_valid();
-  if (scan.estimates_size) page.range_bytes = estimate_space_bytes(scan.space, scan.start_key);
   return page;
 }
 

@@ -93,6 +93,7 @@ Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
     progress_.discard_buffered();
     return Outcome::kInvalid;
   };
+  if (chunk.empty()) return files_ ? finish_files() : Outcome::kBuffered;
   const Result<ChunkReader> reader = ChunkReader::open(chunk);
   if (!reader) return reject_chunk(reader.error().message);
   const ChunkRange& range = reader->get_range();
@@ -109,8 +110,7 @@ Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
       files_->contents.byte_count < std::clamp(ingested_bytes_, kMinIngestionBytes, kMaxIngestionBytes)) {
     return Outcome::kBuffered;
   }
-  TWINSTORE_TRY_IO(database_.open_upper_level());
-  return finish_files().map([] { return Outcome::kFilesReady; });
+  return finish_files();
 }
 
 Result<> CellIngester::add_cell(const ChunkCell& cell) {
@@ -132,11 +132,12 @@ Result<> CellIngester::add_cell(const ChunkCell& cell) {
   return files_->index.add_entry(cell.key, encode_extent(*extent));
 }
 
-Result<> CellIngester::finish_files() {
+Result<CellIngester::Outcome> CellIngester::finish_files() {
+  TWINSTORE_TRY_IO(database_.open_upper_level());
   IngestedFiles& contents = files_->contents;
   if (contents.values) TWINSTORE_TRY_IO(contents.values->sync());
   TWINSTORE_TRY_IO(files_->cells.finish(contents.tables));
-  return files_->index.finish(contents.tables);
+  return files_->index.finish(contents.tables).map([] { return Outcome::kFilesReady; });
 }
 
 Result<IngestResult> CellIngester::ingest_files() {

@@ -25,7 +25,7 @@ class CellIngester {
   struct Files;
 
   Result<> add_cell(const ChunkCell& cell);
-  Result<> finish_files();
+  Result<Outcome> finish_files();
   void discard_files();
 
   CellDatabase& database_;

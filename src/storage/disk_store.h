@@ -81,15 +81,12 @@ struct CellScan {
   size_t max_count = SIZE_MAX;
   // Null reads the latest state, and a cell may also show writes made during the scan.
   std::shared_ptr<const StoreSnapshot> snapshot;
-  bool estimates_size = false;
 };
 
 struct CellPage {
   std::vector<std::pair<std::string, std::string>> cells;
   // No cell of the range follows.
   bool is_last = false;
-  // With `estimates_size`: the approximate bytes of the whole range.
-  uint64_t range_bytes = 0;
 };
 
 struct CellExport {
@@ -211,7 +208,7 @@ class DiskStore {
   //
   // A chunk that does not continue the previous one must start at "" or at an earlier `durable_key`, and
   // replaces every cell from there on. A damaged chunk is invalid, with all that wait behind it. So are those
-  // that wait when `space` is deleted.
+  // that wait when `space` is deleted. An empty `chunk` makes the earlier ones durable now.
   virtual void ingest_cells(CellSpace space, std::string chunk, WorkClass work_class,
                             std::function<void(IngestResult)> done) = 0;
 

@@ -160,6 +160,23 @@ TEST_F(PeerTransportTest, RepliesOnTheAcceptedConnectionWithoutAnAddress) {
   EXPECT_TRUE(wait_until([&] { return first.numbers == std::vector<uint64_t>{7}; }));
 }
 
+TEST_F(PeerTransportTest, SecondaryTransportsShareThePortButNoMessages) {
+  Endpoint first_secondary;
+  Endpoint second_secondary;
+  for (auto [main, secondary, name] :
+       {std::tuple(&first, &first_secondary, "north-01"), {&second, &second_secondary, "north-02"}}) {
+    secondary->transport = main->transport->create_secondary(loop, load_tls(TlsRole::kPeer, name));
+    secondary->transport->set_handler(secondary);
+  }
+  first_secondary.transport->set_peer_address(2, second.get_address());
+  first_secondary.send_number(2, 1, Lane::kBulk);
+  first.send_number(2, 2, Lane::kBulk);
+  ASSERT_TRUE(wait_until([&] { return !second.numbers.empty() && !second_secondary.numbers.empty(); }));
+  EXPECT_THAT(second_secondary.numbers, testing::ElementsAre(1));
+  EXPECT_THAT(second.numbers, testing::ElementsAre(2));
+  EXPECT_EQ(second_secondary.last_sender, 1);
+}
+
 TEST_F(PeerTransportTest, SelfSendIsNotInline) {
   first.send_number(1, 5);
   EXPECT_THAT(first.numbers, testing::IsEmpty());

@@ -198,6 +198,16 @@ TEST_F(TransferTest, DamagedChunkAndItsSuccessorsAreInvalid) {
   EXPECT_EQ(get_store().get_health().error, std::nullopt);
 }
 
+TEST_F(TransferTest, EmptyChunkMakesTheBufferedOnesDurable) {
+  write_mixed_cells();
+  const auto chunks = export_chunks();
+  EXPECT_EQ(ingest_chunks(std::span(chunks).first(1)).at(0).durable_key, std::nullopt);
+  EXPECT_EQ(ingest_chunks(std::vector<ExportedCells>(1)).at(0).durable_key, chunks.at(0).next_key);
+  EXPECT_FALSE(scan_cells({.space = kTarget}).empty());
+  EXPECT_TRUE(ingest_chunks(std::span(chunks).subspan(1)).back().is_complete);
+  EXPECT_TRUE(scan_cells({.space = kTarget}) == cells_);
+}
+
 TEST_F(TransferTest, DeletionCancelsIngestionAndFreesItsSpace) {
   write_mixed_cells();
   const uint64_t used_bytes = get_store().get_health().used_bytes;

@@ -1,0 +1,105 @@
+#include "admission/fetch_scheduler.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace twinstore {
+
+class FetchScheduler::Permit final : public ResyncPermit {
+ public:
+  Permit(FetchScheduler& scheduler, const ResyncDemand& demand)
+      : scheduler_(scheduler),
+        path_(scheduler.paths_[static_cast<size_t>(demand.path)]),
+        demand_(path_.active.insert(path_.active.end(), demand)),
+        start_time_(scheduler.runtime_.now()) {}
+  ~Permit() override {
+    path_.active.erase(demand_);
+    scheduler_.schedule_grants();
+  }
+
+  void record_progress(size_t reply_bytes, int64_t progress_bytes) override {
+    scheduler_.fetched_bytes_ += reply_bytes;
+    path_.progress.add_bytes(progress_bytes, start_time_, scheduler_.runtime_.now());
+  }
+
+ private:
+  FetchScheduler& scheduler_;
+  Path& path_;
+  const std::list<ResyncDemand>::iterator demand_;
+  const Time start_time_;
+};
+
+FetchScheduler::Rank FetchScheduler::get_rank(const ResyncDemand& demand) {
+  return {demand.missing_entry_count != 0,
+          demand.full_copy_count,
+          demand.full_site_count,
+          demand.missing_entry_count.value_or(std::numeric_limits<LogIndex>::max()),
+          !demand.awaits_failback,
+          demand.volume};
+}
+
+void FetchScheduler::request_permit(const ResyncDemand& demand, ResyncPacer::Grant grant) {
+  waiting_.emplace(get_rank(demand), std::pair(demand, std::move(grant)));
+  schedule_grants();
+}
+
+void FetchScheduler::set_yielding(bool is_yielding) {
+  if (std::exchange(is_yielding_, is_yielding) != is_yielding) schedule_grants();
+}
+
+void FetchScheduler::schedule_grants() {
+  if (waiting_.empty() || std::exchange(are_grants_scheduled_, true)) return;
+  runtime_.post(lifetime_.bind([this] { grant_permits(); }));
+}
+
+bool FetchScheduler::has_free_slot(const ResyncDemand& demand) const {
+  const bool must_yield = is_yielding_ && demand.full_copy_count > 1 && demand.missing_entry_count != 0;
+  int node_count = 0;
+  int disk_count = 0;
+  for (const ResyncDemand& other : paths_[static_cast<size_t>(demand.path)].active) {
+    if (must_yield && other.full_copy_count > 1) return false;
+    // A source may keep the fetches of safer volumes waiting for long.
+    if (other.full_copy_count > demand.full_copy_count) continue;
+    ++node_count;
+    if (other.target == demand.target) ++disk_count;
+  }
+  return node_count < kMaxNodeFetchCount && disk_count < kMaxDiskFetchCount;
+}
+
+void FetchScheduler::grant_permits() {
+  are_grants_scheduled_ = false;
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto entry = next++;
+    if (!has_free_slot(entry->second.first)) continue;
+    const auto [demand, grant] = std::move(waiting_.extract(entry).mapped());
+    grant(std::make_unique<Permit>(*this, demand));
+  }
+}
+
+wire::RepairReport FetchScheduler::make_report() const {
+  std::vector<ResyncDemand> demands;
+  for (const Path& path : paths_) demands.insert(demands.end(), path.active.begin(), path.active.end());
+  for (const auto& [rank, entry] : waiting_) demands.push_back(entry.first);
+  std::ranges::sort(demands, {}, get_rank);
+  wire::RepairReport report;
+  std::array<uint64_t, kResyncPathCount> queued_bytes{};
+  uint32_t link_position = 0;
+  for (const ResyncDemand& demand : demands) {
+    wire::RepairReport::Copy& copy = *report.add_copies();
+    copy.set_volume(demand.volume);
+    copy.set_disk(demand.target);
+    copy.set_remaining_bytes(demand.remaining_bytes);
+    const auto index = static_cast<size_t>(demand.path);
+    const double rate = paths_[index].progress.get_rate(runtime_.now());
+    queued_bytes[index] += demand.remaining_bytes;
+    if (demand.path == ResyncPath::kLink) {
+      copy.set_link_priority(link_position++);
+      report.set_link_bytes_per_second(static_cast<uint64_t>(rate));
+    } else if (rate > 0) {
+      copy.set_remaining_seconds(1 + static_cast<uint64_t>(static_cast<double>(queued_bytes[index]) / rate));
+    }
+  }
+  return report;
+}
+
+}  // namespace twinstore

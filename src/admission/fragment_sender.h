@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "common/runtime.h"
+#include "common/transport.h"
+
+namespace twinstore {
+
+// Sends fetch replies over one path at a given rate, in fragments that each take a moment of it. Its methods
+// may be called from any thread; the work is done on the thread of `runtime`.
+class FragmentSender {
+ public:
+  static constexpr size_t kMinFragmentBytes = 2 << 10;
+  // A reply that waits sends an empty fragment this often, so that its fetch does not time out.
+  static constexpr Duration kProgressInterval = 1s;
+
+  FragmentSender(Runtime& runtime, Transport& transport) : runtime_(runtime), transport_(transport) {}
+
+  // Replies go in order of `priority`, lowest first, and then of arrival. `reply` replaces an unfinished one
+  // for the same copy.
+  void queue_reply(NodeId target, std::string address, int priority, wire::FetchReply reply);
+  void set_rate(double bytes_per_second) { rate_ = bytes_per_second; }
+
+  [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
+  [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
+
+ private:
+  struct Transfer {
+    NodeId target = 0;
+    // The reply's routing fields.
+    wire::FetchReply head;
+    std::string bytes;
+    size_t offset = 0;
+    // When it was queued, or its latest fragment was sent.
+    Time service_time{};
+  };
+
+  void send_fragments();
+  void send_fragment(Transfer& transfer, size_t max_bytes);
+  void remove_transfers(const std::function<bool(const Transfer&)>& predicate);
+
+  Runtime& runtime_;
+  Transport& transport_;
+  std::atomic<double> rate_ = 0;
+  std::atomic<uint64_t> sent_bytes_ = 0;
+  std::atomic<uint64_t> queued_bytes_ = 0;
+
+  std::multimap<int, Transfer> transfers_;
+  // The bytes that may be sent now; negative after a fragment that exceeded it.
+  double credit_bytes_ = 0;
+  Time credit_time_{};
+  bool is_timer_set_ = false;
+};
+
+}  // namespace twinstore
