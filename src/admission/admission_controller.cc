@@ -42,9 +42,7 @@ AdmissionController::Ticket::~Ticket() {
   state.counts.recent_cost += cost_;
   if (!grant_) return;
   state.get_window(is_commit_).finish_request(*grant_, cost_);
-  controller.runtime_.post([weak_self = controller_, priority = priority_] {
-    if (const auto later_self = weak_self.lock()) (*later_self)->start_waiting_requests(priority);
-  });
+  controller.runtime_.post(controller.make_start_task(priority_));
 }
 
 void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
@@ -65,7 +63,8 @@ void AdmissionController::Ticket::wait_for_start(Completion<> done) {
   if (std::exchange(is_within_counter_limit_, false)) controller.counter_limit_.remove_request(office_);
   WorkWindow& window = state.get_window(is_commit_);
   // A read's bytes are known only from its reply.
-  window.push_request(
+  const WorkClass priority = priority_;
+  const Duration max_wait = window.push_request(
       is_commit_ ? cost_ : std::max(cost_, window.get_mean_cost()), deadline_,
       [this, &controller, &state, done = std::move(done)](std::optional<WorkWindow::Grant> grant) {
         if (!grant) return done(tl::unexpected(controller.make_refusal(priority_)));
@@ -73,7 +72,10 @@ void AdmissionController::Ticket::wait_for_start(Completion<> done) {
         grant_ = grant;
         done({});
       });
-  controller.start_waiting_requests(priority_);
+  controller.start_waiting_requests(priority);
+  // Other requests are refused at the next adjustment, still well before their deadline.
+  if (max_wait < kLoadSampleInterval)
+    controller.runtime_.schedule(max_wait, controller.make_start_task(priority));
 }
 
 void AdmissionController::Ticket::record_reply(const Error* error) {
@@ -132,6 +134,12 @@ void AdmissionController::start_waiting_requests(WorkClass priority) {
   const bool is_paused = load_.are_counters_refused();
   state.writes.start_requests(is_paused);
   state.reads.start_requests(is_paused);
+}
+
+Task AdmissionController::make_start_task(WorkClass priority) const {
+  return [weak_self = std::weak_ptr(self_), priority] {
+    if (const auto self = weak_self.lock()) (*self)->start_waiting_requests(priority);
+  };
 }
 
 void AdmissionController::add_running_counters(int count) {

@@ -90,6 +90,7 @@ class AdmissionController {
   ClassState& get_class(WorkClass priority) { return classes_[static_cast<size_t>(priority)]; }
   Error make_refusal(WorkClass priority);
   void start_waiting_requests(WorkClass priority);
+  [[nodiscard]] Task make_start_task(WorkClass priority) const;
   void add_running_counters(int count);
 
   const bool is_enabled_;

@@ -31,13 +31,17 @@ double WorkWindow::get_queue_pressure() const {
 
 bool WorkWindow::is_near_minimum() const { return pressure_limit_ <= 4 * kMinimumShare * mean_cost_; }
 
-void WorkWindow::push_request(double cost, Time deadline, StartTask task) {
+Duration WorkWindow::push_request(double cost, Time deadline, StartTask task) {
   const Time now = runtime_.now();
   const Duration max_wait = (deadline - now) / kTimeoutDivisor;
   // A refusal is better than an unknown outcome. A request that would run alone refreshes the estimate.
   const bool is_too_late = divide_durations(max_wait, 1s) < mean_latency_ && active_count_ > 0;
-  if (is_too_late || is_queue_full()) return task(std::nullopt);
-  entries_.push_back({cost, now, now + max_wait, std::move(task)});
+  if (is_too_late || is_queue_full()) {
+    task(std::nullopt);
+  } else {
+    entries_.push_back({cost, now, now + max_wait, std::move(task)});
+  }
+  return max_wait;
 }
 
 void WorkWindow::start_requests(bool is_paused) {
@@ -53,7 +57,7 @@ void WorkWindow::start_requests(bool is_paused) {
   }
   std::vector<StartTask> expired_tasks;
   for (Entry& entry : entries_) {
-    if (runtime_.now() > entry.expiry) expired_tasks.push_back(std::exchange(entry.task, nullptr));
+    if (runtime_.now() >= entry.expiry) expired_tasks.push_back(std::exchange(entry.task, nullptr));
   }
   std::erase_if(entries_, [](const Entry& entry) { return !entry.task; });
   for (const StartTask& task : expired_tasks) task(std::nullopt);

@@ -35,7 +35,8 @@ class WorkWindow {
   [[nodiscard]] double get_queue_pressure() const;
   // Of recent requests.
   [[nodiscard]] double get_mean_cost() const { return mean_cost_; }
-  void push_request(double cost, Time deadline, StartTask task);
+  // Returns how long the request may wait. Only start_requests() starts it, or refuses it after that time.
+  Duration push_request(double cost, Time deadline, StartTask task);
   // Refuses the requests that have waited too long. Unless `is_paused`, starts those that fit.
   void start_requests(bool is_paused);
   void finish_request(const Grant& grant, double real_cost);

@@ -226,6 +226,17 @@ TEST_P(AdmissionTest, LargeCounterRequestsWaitAndSmallOnesDoNot) {
   EXPECT_EQ(refused_counter_count, 0);
 }
 
+TEST_P(AdmissionTest, WaitingRequestIsRefusedWellBeforeAShortDeadline) {
+  start_clients(batch, 1);
+  const TicketPointer ticket =
+      first.admission.admit({.priority = WorkClass::kBatch, .deadline = runtime.now() + 20ms}).value();
+  std::optional<Result<>> result;
+  ticket->wait_for_start([&](const Result<>& started) { result = started; });
+  runtime.run_for(10ms);
+  ASSERT_TRUE(result);
+  EXPECT_FALSE(*result);
+}
+
 TEST_P(AdmissionTest, AdmitsCountersThroughLongDelayBelowCapacity) {
   set_queueing(900, 1000, 200ms);
   runtime.run_for(30s);
