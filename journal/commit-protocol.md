@@ -1,5 +1,7 @@
 # The commit protocol
 
+Replaced by the [commit log](commit-log.md).
+
 ## Problem
 
 A counter transaction writes about six records in different volumes. Two-phase commit with a logged decision takes two
