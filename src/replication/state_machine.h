@@ -17,9 +17,8 @@ class StateMachine {
   // The state outside the cells. Empty is the initial state.
   [[nodiscard]] virtual std::string save() const = 0;
   virtual void restore(const std::string& state) = 0;
-  // No applied command wrote a cell with a higher get_cell_version().
+  // No applied command wrote a cell with a higher version, which is its first 8 bytes.
   [[nodiscard]] virtual uint64_t get_max_version() const = 0;
-  [[nodiscard]] virtual uint64_t get_cell_version(const std::string& cell) const = 0;
 
   // For a salvage, which applies a log with gaps. skip_lost_commands() marks each gap, and apply_salvaged()
   // replaces apply(). Override them if a command depends on an earlier one.

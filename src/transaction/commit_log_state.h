@@ -26,7 +26,6 @@ class CommitLogState final : public StateMachine {
   [[nodiscard]] std::string save() const override;
   void restore(const std::string& state) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
-  [[nodiscard]] uint64_t get_cell_version(const std::string& /*cell*/) const override { return 0; }
 
   void set_observer(Observer* observer) { observer_ = observer; }
   [[nodiscard]] const auto& get_records() const { return records_; }

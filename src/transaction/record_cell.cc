@@ -85,8 +85,6 @@ v1::Record decode_record(CellValue cell) {
   return record;
 }
 
-Timestamp get_commit_timestamp(const std::string& cell) { return load_integer(cell, 0); }
-
 std::string make_outcome_key(std::string_view transaction_id) {
   return std::string(1, kExpiringKeyPrefix).append(transaction_id);
 }

@@ -30,8 +30,6 @@ RecordHead decode_record_head(const std::optional<CellHead>& head);
 std::string encode_record(Timestamp version, const v1::Value& value);
 // The record has no key.
 v1::Record decode_record(CellValue cell);
-// Of the transaction that wrote `cell`, which may be an outcome.
-Timestamp get_commit_timestamp(const std::string& cell);
 
 std::string make_outcome_key(std::string_view transaction_id);
 // Empty if `record`, read under an outcome key, is absent.

@@ -59,8 +59,6 @@ void VolumeState::apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer
   }
 }
 
-uint64_t VolumeState::get_cell_version(const std::string& cell) const { return get_commit_timestamp(cell); }
-
 std::string VolumeState::save() const {
   google::protobuf::Arena arena;
   auto& checkpoint = *google::protobuf::Arena::CreateMessage<wire::VolumeCheckpoint>(&arena);

@@ -23,7 +23,6 @@ class VolumeState final : public StateMachine {
   [[nodiscard]] std::string save() const override;
   void restore(const std::string& state) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
-  [[nodiscard]] uint64_t get_cell_version(const std::string& cell) const override;
   void skip_lost_commands() override;
 
   void set_observer(Observer* observer) { observer_ = observer; }

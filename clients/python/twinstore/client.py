@@ -94,7 +94,7 @@ class Client:
         try:
             while True:
                 page = self._scan_page(request)
-                request["pageToken"] = page["nextPageToken"]
+                request = request | {"pageToken": page["nextPageToken"]}
                 yield from map(decode_record, page["records"])
                 if not request["pageToken"]:
                     return
