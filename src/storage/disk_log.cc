@@ -9,7 +9,10 @@
 namespace twinstore {
 namespace {
 
-constexpr size_t kMaxGroupBytes = size_t{4} << 20;
+constexpr size_t kMaxCommitGroupBytes = size_t{4} << 20;
+constexpr size_t kMaxVolumeGroupBytes = size_t{512} << 10;
+// The least time between two syncs for entries that no commit waits for (journal/storage-throughput.md).
+constexpr Duration kLazySyncInterval = 40ms;
 constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 constexpr uint64_t kMinRetainedSegmentCount = 8;
 constexpr int kMaxRecycledCount = 2;
@@ -21,6 +24,17 @@ struct FrameWrite {
 };
 
 }  // namespace
+
+void DiskLog::Group::add_group(Group other) {
+  if (records.empty() && callbacks.empty()) {
+    *this = std::move(other);
+    return;
+  }
+  byte_count += other.byte_count;
+  records.insert(records.end(), other.records.begin(), other.records.end());
+  std::ranges::move(other.payloads, std::back_inserter(payloads));
+  std::ranges::move(other.callbacks, std::back_inserter(callbacks));
+}
 
 DiskLog::DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, Disk& disk,
                  CellStore& cells, LogCatalog catalog, std::shared_ptr<SegmentWriter> writer)
@@ -39,11 +53,14 @@ DiskLog::DiskLog(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& poo
       checkpoint_segment_(writer_->get_id()) {}
 
 void DiskLog::append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) {
+  is_volume_group_urgent_ |= entries.empty() && !is_commit_log(volume);
   for (LogEntry& entry : entries) {
     add_record({RecordType::kEntry, volume, entry.epoch, entry.index, {}}, std::move(entry.payload));
   }
   if (executor_.get_session().is_stopped()) return;
-  (groups_.empty() ? get_open_group() : groups_.back()).callbacks.push_back(std::move(on_synced));
+  std::deque<Group>& groups = is_commit_log(volume) ? commit_groups_ : volume_groups_;
+  (groups.empty() ? get_open_group(volume) : groups.back()).callbacks.push_back(std::move(on_synced));
+  schedule_write();
 }
 
 void DiskLog::write_metadata(VolumeId volume, std::string metadata) {
@@ -56,13 +73,12 @@ void DiskLog::remove_volume(VolumeId volume) {
   add_record({.type = RecordType::kRemoval, .volume = volume}, nullptr);
 }
 
-DiskLog::Group& DiskLog::get_open_group() {
-  // Deferring the write lets the rest of this loop turn join the group.
-  if (groups_.empty()) executor_.post([this] { start_write(); });
-  if (groups_.size() == (write_start_ ? 1 : 0) || groups_.back().byte_count >= kMaxGroupBytes) {
-    groups_.push_back({.start_time = executor_.get_runtime().now()});
-  }
-  return groups_.back();
+DiskLog::Group& DiskLog::get_open_group(VolumeId volume) {
+  std::deque<Group>& groups = is_commit_log(volume) ? commit_groups_ : volume_groups_;
+  if (groups.empty() ||
+      groups.back().byte_count >= (is_commit_log(volume) ? kMaxCommitGroupBytes : kMaxVolumeGroupBytes))
+    groups.push_back({.start_time = executor_.get_runtime().now()});
+  return groups.back();
 }
 
 void DiskLog::add_record(LogRecord record, Payload payload) {
@@ -72,26 +88,53 @@ void DiskLog::add_record(LogRecord record, Payload payload) {
     return executor_.get_session().fail(fmt::format("log write backlog exceeds {} bytes", kMaxBacklogBytes));
   }
   backlog_bytes_ += byte_count;
-  Group& group = get_open_group();
+  Group& group = get_open_group(record.volume);
   group.byte_count += byte_count;
   group.records.push_back(record);
   group.payloads.push_back(std::move(payload));
+  if (record.type == RecordType::kEntry) return;
+  is_volume_group_urgent_ |= !is_commit_log(record.volume);
+  schedule_write();
+}
+
+Time DiskLog::get_write_time() const {
+  const bool is_lazy = commit_groups_.empty() && !is_volume_group_urgent_ && volume_groups_.size() == 1 &&
+                       volume_groups_.front().byte_count < kMaxVolumeGroupBytes / 2;
+  return last_write_start_ +
+         std::max(cells_.get_backpressure_delay(),
+                  is_lazy ? kLazySyncInterval : get_batching_interval(executor_.get_runtime()));
+}
+
+// Deferring even a write that is due lets the rest of this loop turn join it.
+void DiskLog::schedule_write() {
+  if (write_start_ || (commit_groups_.empty() && volume_groups_.empty())) return;
+  const Time now = executor_.get_runtime().now();
+  const Time time = std::max(now, get_write_time());
+  if (scheduled_write_time_ && *scheduled_write_time_ <= time) return;
+  scheduled_write_time_ = time;
+  write_timer_.reset();
+  Task task = write_timer_.bind([this] { start_write(); });
+  if (time == now) return executor_.post(std::move(task));
+  executor_.schedule(time - now, std::move(task));
 }
 
 void DiskLog::start_write() {
-  Group& group = groups_.front();
-  if (group.records.empty()) return finish_write();
-  const Time now = executor_.get_runtime().now();
-  const Duration elapsed = now - last_write_start_;
-  const Duration interval =
-      std::max(cells_.get_backpressure_delay(), get_batching_interval(executor_.get_runtime()));
-  if (elapsed < interval) return executor_.schedule(interval - elapsed, [this] { start_write(); });
-  rotate_segment();
-  write_start_ = last_write_start_ = now;
+  scheduled_write_time_.reset();
+  Group frame_group;
+  for (std::deque<Group>* groups : {&commit_groups_, &volume_groups_}) {
+    if (groups->empty()) continue;
+    frame_group.add_group(std::move(groups->front()));
+    groups->pop_front();
+  }
+  is_volume_group_urgent_ &= !volume_groups_.empty();
+  if (frame_group.records.empty()) return finish_write(std::move(frame_group.callbacks));
+  rotate_segment(frame_group.byte_count);
+  write_start_ = last_write_start_ = executor_.get_runtime().now();
+  writing_bytes_ = frame_group.byte_count;
   // Shared with the disk thread, which may outlive this object.
   const auto shared = std::make_shared<std::pair<LogFrame, std::vector<Payload>>>(
-      LogFrame{.sequence = catalog_.sequence + 1, .records = std::move(group.records)},
-      std::move(group.payloads));
+      LogFrame{.sequence = catalog_.sequence + 1, .records = std::move(frame_group.records)},
+      std::move(frame_group.payloads));
   executor_.execute(
       write_queue_, WorkClass::kCounter,
       [writer = writer_, shared] {
@@ -99,7 +142,7 @@ void DiskLog::start_write() {
         return writer->write_frame(shared->first.sequence, shared->first.records)
             .map([&](uint64_t end_offset) { return FrameWrite{end_offset, SteadyClock::now() - start}; });
       },
-      [this, shared](FrameWrite write) {
+      [this, shared, callbacks = std::move(frame_group.callbacks)](FrameWrite write) mutable {
         LogFrame& frame = shared->first;
         frame.end_offset = write.end_offset;
         catalog_.apply_frame(writer_->get_id(), frame);
@@ -108,23 +151,25 @@ void DiskLog::start_write() {
         }
         sync_latency_ += (write.latency - sync_latency_) / 8;
         evidence_time_ = last_write_start_;
-        finish_write();
+        finish_write(std::move(callbacks));
       });
 }
 
-void DiskLog::finish_write() {
-  Group finished = std::move(groups_.front());
-  groups_.pop_front();
+void DiskLog::finish_write(std::vector<Task> callbacks) {
   write_start_.reset();
-  backlog_bytes_ -= finished.byte_count;
-  // Only a group that was created while none existed can be empty, so this does not recurse.
-  if (!groups_.empty()) start_write();
-  executor_.get_session().run_callbacks(std::move(finished.callbacks));
+  backlog_bytes_ -= std::exchange(writing_bytes_, 0);
+  // Only the last group of a queue can lack records, so this starts a frame and does not recurse.
+  if (backlog_bytes_ != 0 && get_write_time() <= executor_.get_runtime().now()) {
+    start_write();
+  } else {
+    schedule_write();
+  }
+  executor_.get_session().run_callbacks(std::move(callbacks));
 }
 
 // A full segment keeps growing until its successor is ready, so no write waits for one.
-void DiskLog::rotate_segment() {
-  const uint64_t end_offset = catalog_.segment_ends.rbegin()->second + groups_.front().byte_count;
+void DiskLog::rotate_segment(size_t frame_bytes) {
+  const uint64_t end_offset = catalog_.segment_ends.rbegin()->second + frame_bytes;
   if (spare_writer_ && end_offset + kFrameHeaderBytes > writer_->get_initial_size()) {
     writer_ = std::exchange(spare_writer_, nullptr);
     catalog_.segment_ends[writer_->get_id()] = kFirstFrameOffset;
@@ -182,7 +227,7 @@ void DiskLog::run_maintenance(uint64_t retention_bytes) {
 
 // The first probe after a write stores the sync mark. Later ones only read, which costs no sync.
 void DiskLog::probe_device() {
-  if (probe_start_ || !groups_.empty()) return;
+  if (probe_start_ || write_start_ || scheduled_write_time_) return;
   probe_start_ = executor_.get_runtime().now();
   const bool is_marked = std::exchange(marked_sequence_, catalog_.sequence) == catalog_.sequence;
   executor_.execute(
@@ -270,15 +315,18 @@ uint64_t DiskLog::get_full_segment_bytes() const {
 
 DiskHealth DiskLog::get_health() const {
   const Time now = executor_.get_runtime().now();
-  const size_t first_waiting = write_start_ ? 1 : 0;
-  const Duration wait = groups_.size() > first_waiting ? now - groups_[first_waiting].start_time : Duration{};
+  // Neither the batching interval nor the wait for a shared sync is a sign of congestion.
+  Duration wait{};
+  if (!commit_groups_.empty())
+    wait = now - commit_groups_.front().start_time - get_batching_interval(executor_.get_runtime());
+  if (!volume_groups_.empty())
+    wait = std::max(wait, now - volume_groups_.front().start_time - kLazySyncInterval);
   return {.write_counter = catalog_.sequence,
           .stall = now - std::min(write_start_.value_or(now), probe_start_.value_or(now)),
-          .stalled_bytes = static_cast<uint32_t>(write_start_ ? groups_.front().byte_count : 0),
+          .stalled_bytes = static_cast<uint32_t>(writing_bytes_),
           .evidence_age = now - evidence_time_,
           .sync_latency = sync_latency_,
-          // A wait within the batching interval is no sign of congestion.
-          .queue_delay = std::max(wait - get_batching_interval(executor_.get_runtime()), Duration{})};
+          .queue_delay = std::max(wait, Duration{})};
 }
 
 Task DiskLog::create_close_task() const {

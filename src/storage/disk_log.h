@@ -36,6 +36,8 @@ class DiskLog {
 
  private:
   struct Group {
+    void add_group(Group other);
+
     Time start_time{};
     size_t byte_count = 0;
     std::vector<LogRecord> records;
@@ -44,11 +46,14 @@ class DiskLog {
     std::vector<Task> callbacks;
   };
 
-  Group& get_open_group();
+  Group& get_open_group(VolumeId volume);
   void add_record(LogRecord record, Payload payload);
+  // When the next write is due. Requires a waiting group.
+  [[nodiscard]] Time get_write_time() const;
+  void schedule_write();
   void start_write();
-  void finish_write();
-  void rotate_segment();
+  void finish_write(std::vector<Task> callbacks);
+  void rotate_segment(size_t frame_bytes);
   void probe_device();
   std::set<SegmentId> select_trimmed_segments();
   void write_checkpoint();
@@ -70,8 +75,16 @@ class DiskLog {
   // Includes those still being renamed.
   int recycled_count_ = 0;
 
-  // The first group is being written if `write_start_` is set.
-  std::deque<Group> groups_;
+  // Waiting to be written. A frame takes the first of each, so a commit log never waits for a backlog of
+  // other volumes.
+  std::deque<Group> commit_groups_;
+  std::deque<Group> volume_groups_;
+  // Something waits for the last of `volume_groups_`.
+  bool is_volume_group_urgent_ = false;
+  std::optional<Time> scheduled_write_time_;
+  Lifetime write_timer_;
+  // Of the running write.
+  size_t writing_bytes_ = 0;
   size_t backlog_bytes_ = 0;
   std::optional<Time> write_start_;
   Time last_write_start_{};

@@ -166,7 +166,9 @@ class DiskStore {
   [[nodiscard]] virtual DiskHealth get_health() const = 0;
 
   // Callbacks run in call order, each after its entries and all earlier appends and metadata are synced.
-  // With no entries, it only waits for those.
+  // With no entries, it only waits for those. Commit logs have one such order, and other volumes another.
+  // Few requests wait for the entries of other volumes, so those may wait a few tens of milliseconds to share
+  // a sync, unless metadata or an append without entries follows.
   virtual void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) = 0;
   // Replaces the volume's log metadata. It is durable before any later append is.
   virtual void write_metadata(VolumeId volume, std::string metadata) = 0;

@@ -257,6 +257,36 @@ TEST_F(StoreFaultTest, CellBacklogSpacesLogWrites) {
   EXPECT_GE(std::chrono::steady_clock::now() - start, 200ms);
 }
 
+TEST_F(StoreFaultTest, CommitLogOvertakesTheBacklogOfVolumes) {
+  const auto payload = std::make_shared<const std::string>(1 << 20, 'v');
+  LogIndex synced_count = 0;
+  for (LogIndex index = 1; index <= 20; ++index)
+    get_store().append(1, {{1, index, payload}}, [&, index] { EXPECT_EQ(++synced_count, index); });
+  const auto count_at_commit = wait_for_value<LogIndex>([&](auto done) {
+    get_store().append(kFirstCommitLogId, {{1, 1, create_payload(1)}}, [&, done] { done(synced_count); });
+  });
+  EXPECT_EQ(count_at_commit, 0);
+  wait_for_task([this](Task done) { get_store().append(1, {}, std::move(done)); });
+  EXPECT_EQ(synced_count, 20);
+  opener_->discard_unsynced_writes();
+  restart_process();
+  EXPECT_EQ(get_store().get_runs(1).at(0).last, 20);
+  EXPECT_EQ(read_run(kFirstCommitLogId, {1, 1, 1}).size(), 1);
+}
+
+TEST_F(StoreFaultTest, SmallAppendsOfVolumesShareSyncs) {
+  const uint64_t first_counter = get_store().get_health().write_counter;
+  const Time start_time = loop_.now();
+  int synced_count = 0;
+  for (LogIndex index = 1; index <= 200; ++index) {
+    get_store().append(1, {{1, index, std::make_shared<const std::string>("entry")}},
+                       [&] { ++synced_count; });
+    run_loop_for(2ms);
+  }
+  wait_until([&] { return synced_count == 200; });
+  EXPECT_LE(get_store().get_health().write_counter - first_counter, 2 + ((loop_.now() - start_time) / 30ms));
+}
+
 TEST_F(StoreFaultTest, RefusesDirectoryInUseAndUnknownDisk) {
   EXPECT_THAT(try_open_disk().error().message, HasSubstr("in use"));
   EXPECT_EQ(try_open_disk(3).error().code, ErrorCode::kNotFound);
