@@ -199,7 +199,7 @@ void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
 }
 
 void InvariantChecker::record_in_sync_members() {
-  for (const auto& [id, volume] : map_.get_volumes()) {
+  for (const auto& [id, volume] : map_.get_all_volumes()) {
     for (const wire::Member& member : volume.config().members()) {
       if (member.is_in_sync())
         volumes_[id].in_sync_times[{member.disk(), member.incarnation()}] = world_.now();
@@ -209,7 +209,8 @@ void InvariantChecker::record_in_sync_members() {
 
 void InvariantChecker::check_status(const v1::GetStatusResponse& status, Time evidence_time) {
   record_in_sync_members();
-  for (const v1::VolumeStatus& volume : status.volumes()) {
+  for (const v1::VolumeStatus& volume : std::views::join(
+           std::array{std::views::all(status.volumes()), std::views::all(status.commit_logs())})) {
     std::set<DiskId> healthy_disks;
     for (const auto& [member, time] : volumes_[volume.id()].in_sync_times) {
       if (std::min(time, usable_times_[member.second]) >= evidence_time) healthy_disks.insert(member.first);

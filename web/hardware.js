@@ -17,6 +17,7 @@ function renderDiskDetails(disk) {
     createParagraph(createElement("b", {}, disk.name), ` is ${state}${disk.reason ? `: ${disk.reason}` : ""}`),
     state === "up" && createParagraph(`${formatBytes(disk.usedBytes)} of ${formatBytes(disk.capacityBytes)} used · ${formatNumber(disk.replicaCount)} copies`),
     disk.volumes.length > 0 && createParagraph(`Volumes that list it (${disk.volumes.length}): ${disk.volumes.join(", ")}`),
+    disk.commitLogs.length > 0 && createParagraph(`Commit logs that list it (${disk.commitLogs.length}): ${disk.commitLogs.join(", ")}`),
     disk.action && createAction(disk.action),
   );
 }

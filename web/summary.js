@@ -39,22 +39,26 @@ export function renderReadiness(status, load) {
   return [createHeading(`Failover: ${verdict}`), ...lines];
 }
 
-/** @param {Message} summary */
-function describeRepair(summary) {
+/**
+ * @param {Message} summary
+ * @param {Message} commitLogSummary
+ */
+function describeRepair(summary, commitLogSummary) {
   if (summary.repair) {
     const seconds = Number(summary.repair.remainingSeconds);
     return `${formatBytes(summary.repair.remainingBytes)} left, ${seconds > 0 ? `about ${formatDuration(seconds)}` : "time not yet known"}`;
   }
   if (summary.syncingReplicaCount > 0) return "No estimate: the copies are starting, or wait for a disk to return";
   if (summary.degradedCount + summary.criticalCount > 0) return "None is running: it needs the missing disks or their replacements";
-  return summary.unknownCount > 0 ? "Unknown" : "None is needed";
+  if (commitLogSummary.degradedCount + commitLogSummary.criticalCount > 0) return "Only commit logs lack copies";
+  return summary.unknownCount + commitLogSummary.unknownCount > 0 ? "Unknown" : "None is needed";
 }
 
 /**
  * @param {Message} status
  * @param {LoadWindow} load
  */
-export function renderRebuild({ summary, isMapUnconfirmed }, load) {
+export function renderRebuild({ summary, commitLogSummary, isMapUnconfirmed }, load) {
   if (isMapUnconfirmed) return [createHeading("Repair"), createParagraph("Copies and repair are unknown without a quorum of controllers.")];
   /** @type {number[]} */
   const counts = summary.countByHealthyCopies;
@@ -70,7 +74,7 @@ export function renderRebuild({ summary, isMapUnconfirmed }, load) {
   ];
   return [
     createHeading("Repair"),
-    createElement("p", { class: "headline" }, describeRepair(summary)),
+    createElement("p", { class: "headline" }, describeRepair(summary, commitLogSummary)),
     max > 0 && createElement("progress", { class: value < max ? "degraded" : "ok", max, value }),
     createParagraph(facts.filter(Boolean).join(" · ")),
   ];
@@ -90,8 +94,20 @@ export function renderFindings(findings) {
   return [createHeading("What to do"), items.length > 0 ? createElement("ul", {}, ...items) : createParagraph("Nothing needs attention.")];
 }
 
+/** @param {Message} summary */
+function describeCommitLogs({ volumeCount, healthyCount, degradedCount, criticalCount, unknownCount, unavailableCount }) {
+  const facts = [
+    `${formatNumber(healthyCount)} of ${formatNumber(volumeCount)} healthy`,
+    degradedCount > 0 && `${formatNumber(degradedCount)} degraded`,
+    criticalCount > 0 && `${formatNumber(criticalCount)} critical`,
+    unknownCount > 0 && `${formatNumber(unknownCount)} unknown`,
+    unavailableCount > 0 && `${formatNumber(unavailableCount)} not serving`,
+  ];
+  return `Commit logs: ${facts.filter(Boolean).join(" · ")}`;
+}
+
 /** @param {Message} status */
-export function renderCopies({ summary, isMapUnconfirmed }) {
+export function renderCopies({ summary, commitLogSummary, isMapUnconfirmed }) {
   const createRow = (/** @type {string} */ label, /** @type {string} */ tone, /** @type {number} */ count) => [
     label,
     createElement("progress", { class: tone, max: summary.volumeCount, value: count }),
@@ -105,5 +121,6 @@ export function renderCopies({ summary, isMapUnconfirmed }) {
     createHeading("Volumes by healthy copies"),
     createTable(["Copies", "", "Volumes"], rows.reverse()),
     !isMapUnconfirmed && createParagraph(`${formatNumber(summary.awayOwnerCount)} owned away from home`),
+    createElement("p", { id: "commit-logs" }, describeCommitLogs(commitLogSummary)),
   ];
 }

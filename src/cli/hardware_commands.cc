@@ -109,7 +109,7 @@ void add_loss_commands(CLI::App& disk_group, CLI::App& volume_group) {
   accept
       ->add_option_function<std::vector<uint32_t>>(
           "ID", [acceptance](const auto& ids) { acceptance->mutable_volumes()->Add(ids.begin(), ids.end()); },
-          "Volume ids")
+          "Ids of volumes or commit logs")
       ->required();
   accept->add_option("--disk", *acceptance->mutable_disk(),
                      "Assemble the volumes on this disk, not on the one that was in sync last");

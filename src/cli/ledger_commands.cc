@@ -4,6 +4,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "common/ids.h"
 #include "common/utc_time.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -12,13 +13,14 @@ namespace {
 
 using Table = std::vector<std::vector<std::string>>;
 
-void print_volumes(const google::protobuf::RepeatedPtrField<v1::VolumeStatus>& volumes) {
-  Table rows = {{"ID", "KEYSPACE", "HEALTH", "COPIES", "WRITE GROUPS", "EPOCH", "OWNER", "DEGRADED", "REPAIR",
-                 "SERVICE", "AWAITS"}};
+void print_volumes(const google::protobuf::RepeatedPtrField<v1::VolumeStatus>& volumes, bool are_logs) {
+  Table rows = {{are_logs ? "COMMIT LOG" : "ID", are_logs ? "HOME NODE" : "KEYSPACE", "HEALTH", "COPIES",
+                 "WRITE GROUPS", "EPOCH", "OWNER", "DEGRADED", "REPAIR", "SERVICE", "AWAITS"}};
   for (const v1::VolumeStatus& volume : volumes) {
     const bool is_exact = volume.health() != v1::HEALTH_UNKNOWN;
     rows.push_back(
-        {std::to_string(volume.id()), volume.keyspace(), get_short_name(v1::Health_Name(volume.health())),
+        {std::to_string(volume.id()), are_logs ? volume.home_node() : volume.keyspace(),
+         get_short_name(v1::Health_Name(volume.health())),
          fmt::format("{}/{}", format_lower_bound(volume.healthy_copies(), is_exact), volume.target_copies()),
          format_lower_bound(volume.write_domain_count(), is_exact), std::to_string(volume.epoch()),
          volume.owner_disk(),
@@ -30,30 +32,57 @@ void print_volumes(const google::protobuf::RepeatedPtrField<v1::VolumeStatus>& v
   print_table(rows);
 }
 
+void print_all_volumes(const v1::GetStatusResponse& status) {
+  print_volumes(status.volumes(), false);
+  fmt::print("\n");
+  print_volumes(status.commit_logs(), true);
+}
+
+// How the commit logs affect `volume`, which may be one of them.
+void print_commit_log_effects(const v1::GetStatusResponse& status, const v1::VolumeStatus& volume) {
+  std::vector<uint32_t> unserved_logs;
+  for (const v1::VolumeStatus& log : status.commit_logs()) {
+    if (is_commit_log(volume.id()) && log.id() != volume.id()) continue;
+    if (log.service() == v1::SERVICE_STATE_STOPPED || log.service() == v1::SERVICE_STATE_PARTIAL)
+      unserved_logs.push_back(log.id());
+    if (log.lost_end_micros() == 0) continue;
+    fmt::print(
+        "\nSince the salvage of commit log {}, transactions {} may be missing or half applied in any "
+        "volume\n",
+        log.id(), format_period(log.lost_start_micros(), log.lost_end_micros()));
+  }
+  if (unserved_logs.empty()) return;
+  fmt::print("\nNo volume can fail over or restart until these commit logs serve: {}\n",
+             fmt::join(unserved_logs, ", "));
+}
+
 Result<int> show_volume(const ClientArguments& arguments, uint32_t id) {
   const auto client = arguments.create_client();
   if (!client) return tl::unexpected(client.error());
   const auto status = (*client)->call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(),
                                                                    arguments.get_call_options());
   if (!status) return tl::unexpected(status.error());
-  const auto volume = std::ranges::find(status->volumes(), id, &v1::VolumeStatus::id);
-  if (volume == status->volumes().end())
-    return make_error(ErrorCode::kNotFound, "the status lists no volume {}", id);
+  const auto& volumes = is_commit_log(id) ? status->commit_logs() : status->volumes();
+  const auto volume = std::ranges::find(volumes, id, &v1::VolumeStatus::id);
+  if (volume == volumes.end()) return make_error(ErrorCode::kNotFound, "the status lists no volume {}", id);
   if (arguments.is_json) {
     print_json(*volume);
     return 0;
   }
-  print_volumes({volume, volume + 1});
+  print_volumes({volume, volume + 1}, is_commit_log(id));
   if (volume->blocked_transaction_count() > 0)
-    fmt::print("\nTransactions that hold locks and wait for another volume: {}\n",
+    fmt::print("\nTransactions that hold locks and wait for their commit log: {}\n",
                volume->blocked_transaction_count());
-  if (volume->lost_end_micros() != 0) {
+  print_commit_log_effects(*status, *volume);
+  if (volume->lost_end_micros() != 0 && !is_commit_log(id)) {
     fmt::print("\nSince its salvage it may lack writes {}\n",
                format_period(volume->lost_start_micros(), volume->lost_end_micros()));
   }
-  fmt::print("\nLast scrub: {}\n\n", volume->last_scrub_seconds() == 0
-                                         ? "never"
-                                         : format_utc_time(volume->last_scrub_seconds()) + " UTC");
+  if (!is_commit_log(id)) {
+    const uint64_t seconds = volume->last_scrub_seconds();
+    fmt::print("\nLast scrub: {}\n", seconds == 0 ? "never" : format_utc_time(seconds) + " UTC");
+  }
+  fmt::print("\n");
   Table rows = {{"DISK", "SITE", "GROUP", "STATE", "REPAIR"}};
   for (const v1::ReplicaStatus& replica : volume->replicas()) {
     const std::string state = replica.state() == v1::REPLICA_STATE_IN_SYNC
@@ -106,11 +135,10 @@ void set_status_action(CLI::App& command, bool omit_volumes,
 
 void add_ledger_commands(CLI::App& app) {
   CLI::App& volume = get_command_group(app, "volume", "Show volumes and their copies");
-  set_status_action(*volume.add_subcommand("list", "List volumes"), false,
-                    [](const v1::GetStatusResponse& status) { print_volumes(status.volumes()); });
-  CLI::App* show = volume.add_subcommand("show", "Show one volume's copies");
+  set_status_action(*volume.add_subcommand("list", "List volumes and commit logs"), false, print_all_volumes);
+  CLI::App* show = volume.add_subcommand("show", "Show the copies of one volume or commit log");
   const auto id = std::make_shared<uint32_t>();
-  show->add_option("ID", *id, "The volume's id")->required();
+  show->add_option("ID", *id, "Its id")->required();
   set_action(*show, [id, arguments = add_client_options(*show)] { return show_volume(*arguments, *id); });
 
   set_status_action(

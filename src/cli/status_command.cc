@@ -71,6 +71,11 @@ void print_readiness(const v1::GetStatusResponse& status, const v1::GetStatistic
   fmt::print("{}", reasons);
 }
 
+std::string format_health_counts(const v1::VolumeSummary& summary) {
+  return fmt::format("{} healthy, {} degraded, {} critical, {} unknown", summary.healthy_count(),
+                     summary.degraded_count(), summary.critical_count(), summary.unknown_count());
+}
+
 std::string format_copies(const v1::VolumeSummary& summary) {
   std::vector<std::string> parts;
   for (int count = summary.count_by_healthy_copies_size() - 1; count >= 0; --count) {
@@ -121,9 +126,9 @@ void print_status(const v1::GetStatusResponse& status, const Result<v1::GetStati
       {"Health:", get_short_name(v1::Health_Name(status.health()))},
       {"Service:", status.counters().message()},
       {"Failover ready:", status.has_is_failover_ready() ? readiness : "unknown"},
-      {"Volumes:", fmt::format("{} healthy, {} degraded, {} critical, {} unknown", summary.healthy_count(),
-                               summary.degraded_count(), summary.critical_count(), summary.unknown_count())},
+      {"Volumes:", format_health_counts(summary)},
       {"Healthy copies:", format_copies(summary)},
+      {"Commit logs:", format_health_counts(status.commit_log_summary())},
       {"Repair:", status.is_map_unconfirmed() ? "unknown" : repair},
       {"Scrubbed:", scrubs},
       {"Link:", get_short_name(v1::ComponentState_Name(status.link_state()))},

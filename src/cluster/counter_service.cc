@@ -38,7 +38,7 @@ class VolumeServiceAssessor {
     if (map_.get_volume(volume.id()).size() == wire::VOLUME_SIZE_FULL) return true;
     return std::ranges::any_of(
         map_.get_volume(volume.id()).config().members(), [&](const wire::Member& member) {
-          if (map_.get_disk(member.disk()).is_full()) return true;
+          if (map_.get_disk(member.disk()).is_full() && !is_commit_log(volume.id())) return true;
           // A write waits for every member, and only an active controller evicts one.
           const auto report = disk_reports_.find(member.disk());
           if (evidence_.active_controller != 0 || report == disk_reports_.end()) return false;
@@ -54,6 +54,19 @@ class VolumeServiceAssessor {
   std::map<DiskId, const wire::DiskReport*> disk_reports_;
 };
 
+// The best state among the commit logs, because any one of them can commit a transaction.
+v1::ServiceState assess_commit_logs(const VolumeServiceAssessor& assessor, v1::GetStatusResponse& status) {
+  std::map<v1::ServiceState, uint32_t> counts;
+  for (v1::VolumeStatus& log : *status.mutable_commit_logs()) {
+    log.set_service(assessor.get_state(log));
+    ++counts[log.service()];
+  }
+  status.mutable_commit_log_summary()->set_unavailable_count(counts[v1::SERVICE_STATE_PARTIAL] +
+                                                             counts[v1::SERVICE_STATE_STOPPED]);
+  if (counts[v1::SERVICE_STATE_SERVED] > 0) return v1::SERVICE_STATE_SERVED;
+  return counts[v1::SERVICE_STATE_UNKNOWN] > 0 ? v1::SERVICE_STATE_UNKNOWN : v1::SERVICE_STATE_PARTIAL;
+}
+
 void set_state(const v1::GetStatusResponse& status, v1::CounterService& counters) {
   const int volume_count = status.volumes_size();
   std::vector<std::string> problems;
@@ -63,6 +76,11 @@ void set_state(const v1::GetStatusResponse& status, v1::CounterService& counters
   if (counters.read_only_volume_count() > 0)
     problems.push_back(
         fmt::format("{} of {} volumes take no writes", counters.read_only_volume_count(), volume_count));
+  const auto locked_count = std::ranges::count_if(status.volumes(), [](const v1::VolumeStatus& volume) {
+    return volume.blocked_transaction_count() > 0;
+  });
+  if (locked_count > 0)
+    problems.push_back(fmt::format("{} of {} volumes have locked records", locked_count, volume_count));
   if (counters.refused_count() > 0 || are_counters_failing(counters)) {
     problems.push_back(fmt::format("in the last {} s, {} requests succeeded, {} were refused and {} failed",
                                    kCounterWindow / 1s, counters.succeeded_count(), counters.refused_count(),
@@ -81,8 +99,10 @@ void set_state(const v1::GetStatusResponse& status, v1::CounterService& counters
     counters.set_state(v1::SERVICE_STATE_SERVED);
   }
   if (counters.unknown_volume_count() > 0)
-    problems.push_back(fmt::format("the owners of {} of {} volumes do not report",
+    problems.push_back(fmt::format("the owners of {} of {} volumes, or of every commit log, do not report",
                                    counters.unknown_volume_count(), volume_count));
+  if (const uint32_t count = status.commit_log_summary().unavailable_count(); count > 0)
+    problems.push_back(fmt::format("{} of {} commit logs do not serve", count, status.commit_logs_size()));
   std::string message = verdict;
   // The nodes beyond a partition may have a quorum and a later map.
   if (status.is_map_unconfirmed() && counters.reporting_node_count() > 0 &&
@@ -99,9 +119,11 @@ void add_counter_service(const ClusterMap& map, const StatusEvidence& evidence,
                          v1::GetStatusResponse& status) {
   v1::CounterService& counters = *status.mutable_counters();
   const VolumeServiceAssessor assessor(map, evidence);
+  const v1::ServiceState commit_state = assess_commit_logs(assessor, status);
   std::map<v1::ServiceState, uint32_t> volume_counts;
   for (v1::VolumeStatus& volume : *status.mutable_volumes()) {
-    volume.set_service(assessor.get_state(volume));
+    const v1::ServiceState state = assessor.get_state(volume);
+    volume.set_service(state == v1::SERVICE_STATE_SERVED ? commit_state : state);
     ++volume_counts[volume.service()];
   }
   counters.set_served_volume_count(volume_counts[v1::SERVICE_STATE_SERVED]);

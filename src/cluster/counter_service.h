@@ -7,8 +7,8 @@ namespace twinstore {
 // The period of the request counts in wire::ServiceReport.
 inline constexpr Duration kCounterWindow = 5s;
 
-// Sets `counters`, each volume's `service` and the summary's `unavailable_count`. The volumes and disks of
-// `status` are complete.
+// Sets `counters`, each volume's and commit log's `service`, and the summaries' `unavailable_count`. Their
+// other fields, and the disks of `status`, are complete.
 void add_counter_service(const ClusterMap& map, const StatusEvidence& evidence,
                          v1::GetStatusResponse& status);
 

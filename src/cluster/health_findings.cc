@@ -8,6 +8,10 @@ namespace twinstore {
 namespace {
 
 constexpr const char* kRefusedDiskAction = "Mount the right disk, or an empty one, at the directory.";
+constexpr const char* kLastCopyAction =
+    "Stop all maintenance until the rebuild ends. If no copy is syncing, bring back a missing disk or node.";
+constexpr const char* kDegradedAction =
+    "Repair is automatic. Bring back the disks, nodes or site that the other findings name.";
 
 int get_severity(v1::Health health) {
   switch (health) {
@@ -140,6 +144,43 @@ void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
       "sites and nodes to service, and look for a client that retries without backoff.");
 }
 
+const char* get_unknown_copies_action(const v1::GetStatusResponse& status) {
+  return status.is_map_unconfirmed()
+             ? "Restore the controllers' quorum, and stop all maintenance until then."
+             : "If this lasts, check the network between the nodes and the controllers.";
+}
+
+void add_commit_log_findings(const StatusEvidence& evidence, v1::GetStatusResponse& status) {
+  const auto is_unserved = [](const v1::VolumeStatus& log) {
+    return log.service() == v1::SERVICE_STATE_STOPPED || log.service() == v1::SERVICE_STATE_PARTIAL ||
+           (log.health() == v1::HEALTH_CRITICAL && log.write_domain_count() < 2);
+  };
+  const auto list_logs = [&](v1::Health health) {
+    return list_names(status.commit_logs(),
+                      [&](const auto& log) { return log.health() == health && !is_unserved(log); });
+  };
+  add_name_finding(
+      status, "COMMIT_LOGS_NOT_SERVED", v1::HEALTH_CRITICAL,
+      "Commit logs that do not serve, so their transactions keep their locks and no volume can fail over or "
+      "restart",
+      evidence.active_controller == 0
+          ? "Restore the controllers' quorum, or bring back the logs' nodes and disks. Restart no other node."
+          : "Restart no node that runs. Bring back the disks that `twinstore volume show ID` names, in two "
+            "disk "
+            "groups. If none can return, run `twinstore disk declare-lost`, then `twinstore volume "
+            "accept-loss "
+            "ID`.",
+      list_names(status.commit_logs(), is_unserved));
+  add_name_finding(status, "COMMIT_LOGS_ON_LAST_COPY", v1::HEALTH_CRITICAL, "Commit logs with one full copy",
+                   kLastCopyAction, list_logs(v1::HEALTH_CRITICAL));
+  add_name_finding(status, "COMMIT_LOGS_UNKNOWN", v1::HEALTH_UNKNOWN,
+                   "Commit logs whose copies cannot be confirmed", get_unknown_copies_action(status),
+                   list_logs(v1::HEALTH_UNKNOWN));
+  add_name_finding(status, "COMMIT_LOGS_DEGRADED", v1::HEALTH_DEGRADED,
+                   "Commit logs below their target of copies or changing configuration", kDegradedAction,
+                   list_logs(v1::HEALTH_DEGRADED));
+}
+
 void add_volume_findings(v1::GetStatusResponse& status) {
   const auto& volumes = status.volumes();
   const auto list_critical = [&](const auto& is_selected) {
@@ -152,30 +193,29 @@ void add_volume_findings(v1::GetStatusResponse& status) {
       "Bring back the disks that `twinstore volume show ID` names, with their data. Wipe nothing.",
       list_critical([](const auto& volume) { return volume.healthy_copies() == 0; }));
   add_name_finding(status, "VOLUMES_ON_LAST_COPY", v1::HEALTH_CRITICAL, "Volumes with one full copy",
-                   "Stop all maintenance until the rebuild ends. If no copy is syncing, bring back a missing "
-                   "disk or node.",
+                   kLastCopyAction,
                    list_critical([](const auto& volume) { return volume.healthy_copies() == 1; }));
   add_name_finding(status, "VOLUMES_REFUSE_WRITES", v1::HEALTH_CRITICAL,
                    "Volumes with fewer than two disk groups for writes",
                    "Bring back any disk in another disk group. An empty one is enough.",
                    list_critical([](const auto& volume) { return volume.write_domain_count() < 2; }));
-  add_name_finding(
-      status, "VOLUMES_UNKNOWN", v1::HEALTH_UNKNOWN, "Volumes whose copies cannot be confirmed",
-      status.is_map_unconfirmed() ? "Restore the controllers' quorum, and stop all maintenance until then."
-                                  : "If this lasts, check the network between the nodes and the controllers.",
-      list_names(volumes, [](const auto& volume) { return volume.health() == v1::HEALTH_UNKNOWN; }));
+  add_name_finding(status, "VOLUMES_UNKNOWN", v1::HEALTH_UNKNOWN, "Volumes whose copies cannot be confirmed",
+                   get_unknown_copies_action(status), list_names(volumes, [](const auto& volume) {
+                     return volume.health() == v1::HEALTH_UNKNOWN;
+                   }));
   add_name_finding(
       status, "VOLUMES_DEGRADED", v1::HEALTH_DEGRADED,
-      "Volumes below their target of copies or changing configuration",
-      "Repair is automatic. Bring back the disks, nodes or site that the other findings name.",
+      "Volumes below their target of copies or changing configuration", kDegradedAction,
       list_names(volumes, [](const auto& volume) { return volume.health() == v1::HEALTH_DEGRADED; }));
-  add_name_finding(status, "RECORDS_LOCKED", v1::HEALTH_DEGRADED,
-                   "Serving volumes with records locked by transactions that wait for another volume",
-                   "Restore the volumes that are stopped.", list_names(volumes, [](const auto& volume) {
-                     return volume.blocked_transaction_count() > 0;
-                   }));
+  add_name_finding(
+      status, "RECORDS_LOCKED", v1::HEALTH_DEGRADED,
+      "Serving volumes with records locked by transactions that wait for their commit log",
+      "Restore the commit logs that do not serve, or the network to their owners.",
+      list_names(volumes, [](const auto& volume) { return volume.blocked_transaction_count() > 0; }));
   std::vector<std::string> mismatches;
   std::set<std::string> awaited;
+  for (const auto& log : status.commit_logs())
+    awaited.insert(log.awaited_disks().begin(), log.awaited_disks().end());
   for (const auto& volume : volumes) {
     awaited.insert(volume.awaited_disks().begin(), volume.awaited_disks().end());
     if (volume.mismatched_disks().empty()) continue;
@@ -292,9 +332,9 @@ std::string get_disk_action(const StatusEvidence& evidence, const wire::DiskInfo
         disk.node(), disk.name());
   }
   return fmt::format("{} `twinstore disk replace {}`, and mount an empty file system at its directory.",
-                     disk.volumes().empty() && !status.is_map_unconfirmed()
+                     disk.volumes().empty() && disk.commit_logs().empty() && !status.is_map_unconfirmed()
                          ? "No volume depends on it. Run"
-                         : "Keep its data until its volumes are rebuilt. Then run",
+                         : "Keep its data until its copies are rebuilt. Then run",
                      disk.name());
 }
 
@@ -306,6 +346,20 @@ std::string summarize_names(const std::vector<std::string>& names) {
   std::string text = fmt::format("{}", fmt::join(names.begin(), names.begin() + count, ", "));
   if (count < names.size()) text += fmt::format(" and {} more", names.size() - count);
   return text;
+}
+
+std::string format_volume_count(const std::set<VolumeId>& ids) {
+  const size_t log_count = std::ranges::count_if(ids, is_commit_log);
+  if (log_count == 0) return fmt::format("{} volumes", ids.size());
+  if (log_count == ids.size()) return fmt::format("{} commit logs", log_count);
+  return fmt::format("{} volumes and {} commit logs", ids.size() - log_count, log_count);
+}
+
+std::string summarize_volumes(const std::set<VolumeId>& ids) {
+  std::array<std::vector<std::string>, 2> names;
+  for (const VolumeId id : ids) names[is_commit_log(id) ? 1 : 0].push_back(std::to_string(id));
+  return summarize_names(names[0]) + (names[0].empty() || names[1].empty() ? "" : "; ") +
+         summarize_names(names[1]);
 }
 
 void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
@@ -321,12 +375,14 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   size_t expected_volume_count = 0;
   for (const auto& keyspace : map.get_settings().keyspaces())
     expected_volume_count += keyspace.volume_count();
-  if (map.get_revision() == 0 || map.get_volumes().size() < expected_volume_count) {
-    add_finding(status, "STARTING", v1::HEALTH_UNKNOWN, "The cluster map or some volumes do not exist yet",
+  if (map.get_commit_logs().empty() || map.get_volumes().size() < expected_volume_count) {
+    add_finding(status, "STARTING", v1::HEALTH_UNKNOWN,
+                "The cluster map, the commit logs or some volumes do not exist yet",
                 "Start every controller and node.");
   }
   add_service_findings(map, evidence, status);
   add_controller_findings(evidence, status);
+  add_commit_log_findings(evidence, status);
   add_volume_findings(status);
   add_component_findings(status);
   add_identity_findings(map, evidence, status);

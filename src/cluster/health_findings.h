@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,5 +14,9 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
 
 // The first few of `names` and the number of others, such as "a, b, c and 7 more".
 std::string summarize_names(const std::vector<std::string>& names);
+// Such as "3 volumes and 2 commit logs".
+std::string format_volume_count(const std::set<VolumeId>& ids);
+// summarize_names() of the volumes, and of the commit logs.
+std::string summarize_volumes(const std::set<VolumeId>& ids);
 
 }  // namespace twinstore

@@ -11,8 +11,9 @@ std::vector<std::string> list_storage_obstacles(const ClusterMap& map, SiteId si
     if (map.get_disk_site(disk) == site) groups.insert(map.get_disk(disk).group());
   }
   size_t missing_count = 0;
+  size_t missing_log_count = 0;
   size_t full_count = 0;
-  for (const auto& [id, volume] : map.get_volumes()) {
+  for (const auto& [id, volume] : map.get_all_volumes()) {
     bool has_copy = false;
     bool has_full_disk = false;
     for (const wire::Member& member : volume.config().members()) {
@@ -22,8 +23,8 @@ std::vector<std::string> list_storage_obstacles(const ClusterMap& map, SiteId si
           member.is_in_sync() && member.incarnation() == disk.incarnation() && up_disks.contains(disk.id());
       has_full_disk |= disk.is_full();
     }
-    missing_count += has_copy ? 0 : 1;
-    full_count += has_full_disk ? 1 : 0;
+    (is_commit_log(id) ? missing_log_count : missing_count) += has_copy ? 0 : 1;
+    full_count += has_full_disk && !is_commit_log(id) ? 1 : 0;
   }
   std::vector<std::string> obstacles;
   const size_t volume_count = map.get_volumes().size();
@@ -31,6 +32,10 @@ std::vector<std::string> list_storage_obstacles(const ClusterMap& map, SiteId si
   if (missing_count > 0)
     obstacles.push_back(
         fmt::format("it has no confirmed in-sync copy of {} of {} volumes", missing_count, volume_count));
+  if (volume_count > 0 && map.get_commit_logs().empty()) obstacles.emplace_back("no commit log exists yet");
+  if (missing_log_count > 0)
+    obstacles.push_back(fmt::format("it has no confirmed in-sync copy of {} of {} commit logs",
+                                    missing_log_count, map.get_commit_logs().size()));
   if (groups.size() < 2)
     obstacles.push_back(
         fmt::format("writes need 2 working disk groups, and it has {} confirmed", groups.size()));

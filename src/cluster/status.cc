@@ -73,7 +73,9 @@ class StatusBuilder {
     const wire::ClusterSettings& settings = map_.get_settings();
     status_.set_cluster_id(settings.cluster_id());
     if (settings.has_winner_site()) status_.set_winner_site(get_site_name(map_, settings.winner_site()));
-    for (const auto& [id, volume] : map_.get_volumes()) add_volume(volume);
+    for (const auto& [id, log] : map_.get_commit_logs()) add_commit_log(log);
+    for (const auto& [id, volume] : map_.get_volumes())
+      fill_volume(volume, *status_.add_volumes(), *status_.mutable_summary());
     for (const auto& [id, disk] : map_.get_disks()) add_disk(disk);
     add_disk_volumes();
     for (const auto& [id, node] : map_.get_nodes()) add_node(node);
@@ -150,30 +152,48 @@ class StatusBuilder {
     }
   }
 
-  void add_scrub(const wire::ScrubResult& scrub, v1::VolumeStatus& status) {
+  void add_scrub(const wire::ScrubResult& scrub, v1::VolumeStatus& status, v1::VolumeSummary& summary) const {
     if (scrub.time_seconds() == 0) return;
     status.set_last_scrub_seconds(scrub.time_seconds());
     for (const DiskId id : scrub.mismatched_disks()) {
       if (const auto* disk = map_.find_disk(id)) status.add_mismatched_disks(disk->name());
     }
-    v1::VolumeSummary& summary = *status_.mutable_summary();
     if (summary.scrubbed_count() == 0 || scrub.time_seconds() < summary.oldest_scrub_seconds())
       summary.set_oldest_scrub_seconds(scrub.time_seconds());
     summary.set_scrubbed_count(summary.scrubbed_count() + 1);
   }
 
-  void add_replica_repair(DiskId disk, v1::ReplicaStatus& replica, v1::VolumeStatus& volume) {
+  void add_replica_repair(DiskId disk, v1::ReplicaStatus& replica, v1::VolumeStatus& volume,
+                          v1::VolumeSummary& summary) const {
     const auto copy = repairs_.find({volume.id(), disk});
     if (copy == repairs_.end()) return;
     const v1::RepairEstimate& repair = *replica.mutable_repair() = copy->second;
     add_repair(repair, volume);
-    add_repair(repair, *status_.mutable_summary());
+    add_repair(repair, summary);
   }
 
-  void add_volume(const wire::VolumeInfo& volume) {
+  void add_commit_log(const wire::VolumeInfo& log) {
+    v1::VolumeStatus& status = *status_.add_commit_logs();
+    fill_volume(log, status, *status_.mutable_commit_log_summary());
+    if (const wire::NodeInfo* node = map_.find_node(log.home_node())) status.set_home_node(node->name());
+    if (status.has_survivable_failure_count()) {
+      log_survivable_count_ = std::min(log_survivable_count_, status.survivable_failure_count());
+    } else {
+      has_unknown_log_ = true;
+    }
+  }
+
+  // A volume's latest writes may be in any commit log.
+  void limit_survivable_failures(v1::VolumeStatus& volume) const {
+    if (log_survivable_count_ <= volume.survivable_failure_count()) {
+      volume.set_survivable_failure_count(log_survivable_count_);
+    }
+    if (has_unknown_log_ && volume.survivable_failure_count() > 0) volume.clear_survivable_failure_count();
+  }
+
+  void fill_volume(const wire::VolumeInfo& volume, v1::VolumeStatus& status,
+                   v1::VolumeSummary& summary) const {
     const wire::VolumeConfig& config = volume.config();
-    v1::VolumeStatus& status = *status_.add_volumes();
-    v1::VolumeSummary& summary = *status_.mutable_summary();
     status.set_id(volume.id());
     if (const auto* keyspace = map_.find_volume_keyspace(volume.id())) status.set_keyspace(keyspace->name());
     status.set_epoch(config.epoch());
@@ -185,7 +205,7 @@ class StatusBuilder {
       status.set_is_owner_home(map_.get_disk_site(config.owner()) == map_.get_home_site(volume.id()));
     }
 
-    add_scrub(volume.last_scrub(), status);
+    add_scrub(volume.last_scrub(), status, summary);
     if (const auto blocked = blocked_counts_.find(volume.id()); blocked != blocked_counts_.end())
       status.set_blocked_transaction_count(blocked->second);
 
@@ -210,7 +230,7 @@ class StatusBuilder {
       summary.set_syncing_replica_count(summary.syncing_replica_count() + (member.is_in_sync() ? 0 : 1));
       v1::ReplicaStatus& replica = add_replica(status, member.disk(), state);
       replica.set_is_log_only(member.is_log_only());
-      if (state == v1::REPLICA_STATE_SYNCING) add_replica_repair(member.disk(), replica, status);
+      if (state == v1::REPLICA_STATE_SYNCING) add_replica_repair(member.disk(), replica, status, summary);
     }
     for (const wire::StaleCopy& copy : volume.stale())
       add_replica(status, copy.disk(), v1::REPLICA_STATE_STALE);
@@ -224,6 +244,7 @@ class StatusBuilder {
               std::ranges::count_if(site_copy_counts, [](uint32_t count) { return count > 0; }));
     set_count(&v1::VolumeStatus::set_write_domain_count, placement_.count_groups(writable));
     set_count(&v1::VolumeStatus::set_survivable_failure_count, std::max(1U, status.domain_count()) - 1);
+    if (!is_commit_log(volume.id())) limit_survivable_failures(status);
     const auto degraded = evidence_.degraded_durations.find(volume.id());
     set_count(&v1::VolumeStatus::set_degraded_seconds,
               degraded == evidence_.degraded_durations.end() ? 0 : degraded->second / 1s);
@@ -271,7 +292,8 @@ class StatusBuilder {
       status.set_reason(get_disk_reason(disk, status.state()));
       missing_disks_[disk.id()] = &status;
     }
-    status.set_replica_count(slot.replica_count + slot.leaving_count);
+    status.set_replica_count(slot.replica_count + slot.leaving_count + slot.log_count);
+    status.set_commit_log_replica_count(slot.log_count);
     status.set_owned_volume_count(slot.owned_count);
     status.set_is_draining(disk.is_draining());
     if (const wire::DiskReport* report = find_disk_report(disk.id());
@@ -289,10 +311,10 @@ class StatusBuilder {
 
   void add_disk_volumes() {
     if (missing_disks_.empty()) return;
-    for (const auto& [id, volume] : map_.get_volumes()) {
+    for (const auto& [id, volume] : map_.get_all_volumes()) {
       for (const DiskId disk : get_copy_disks(volume)) {
         if (const auto missing = missing_disks_.find(disk); missing != missing_disks_.end())
-          missing->second->add_volumes(id);
+          is_commit_log(id) ? missing->second->add_commit_logs(id) : missing->second->add_volumes(id);
       }
     }
   }
@@ -398,6 +420,9 @@ class StatusBuilder {
   std::map<VolumeId, uint32_t> blocked_counts_;
   const RepairEstimates repairs_;
   std::map<NodeId, NodeTotals> node_totals_;
+  // The lowest among the commit logs that have one.
+  uint32_t log_survivable_count_ = UINT32_MAX;
+  bool has_unknown_log_ = false;
   std::set<DiskId> up_disks_;
   // The others.
   std::map<DiskId, v1::DiskStatus*> missing_disks_;
@@ -414,7 +439,10 @@ bool is_filled_above(const wire::DiskReport& report, double fraction) {
 v1::GetStatusResponse build_status(const ClusterMap& map, const StatusEvidence& evidence,
                                    const v1::GetStatusRequest& request) {
   v1::GetStatusResponse status = StatusBuilder(map, evidence).build();
-  if (request.omit_volumes()) status.clear_volumes();
+  if (request.omit_volumes()) {
+    status.clear_volumes();
+    status.clear_commit_logs();
+  }
   return status;
 }
 

@@ -103,8 +103,10 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   if (auto checked = check_drain_targets(map, view, disks); !checked) return tl::unexpected(checked.error());
   const Placement placement(map);
   int copy_count = 0;
-  for (const DiskId disk : disks)
-    copy_count += placement.get_slot(disk).replica_count + placement.get_slot(disk).leaving_count;
+  for (const DiskId disk : disks) {
+    const DiskSlot& slot = placement.get_slot(disk);
+    copy_count += slot.replica_count + slot.leaving_count + slot.log_count;
+  }
   change.description = fmt::format("Drain {} {}: {} copies move", kind, name, copy_count);
   return change;
 }

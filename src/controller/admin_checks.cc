@@ -24,13 +24,13 @@ Result<SiteId> find_site(const ClusterMap& map, const std::string& name) {
 }
 
 Result<> check_volumes(const ClusterMap& map, std::string_view problem, const VolumePredicate& is_at_risk) {
-  std::vector<std::string> names;
+  std::set<VolumeId> ids;
   for (const auto& [id, volume] : map.get_all_volumes()) {
-    if (is_at_risk(volume)) names.push_back(std::to_string(id));
+    if (is_at_risk(volume)) ids.insert(id);
   }
-  if (names.empty()) return {};
-  return make_error(ErrorCode::kFailedPrecondition, "refused: {} volumes {}: {}", names.size(), problem,
-                    summarize_names(names));
+  if (ids.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "refused: {} {}: {}", format_volume_count(ids), problem,
+                    summarize_volumes(ids));
 }
 
 Result<std::set<DiskId>> select_disks(const ClusterMap& map, std::string_view kind, const std::string& name) {

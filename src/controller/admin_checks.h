@@ -17,7 +17,7 @@ Result<SiteId> find_site(const ClusterMap& map, const std::string& name);
 // The disks of the "disk", "node" or "site" `name`; at least one.
 Result<std::set<DiskId>> select_disks(const ClusterMap& map, std::string_view kind, const std::string& name);
 
-// Fails, naming the volumes, if `is_at_risk` selects any.
+// Fails, naming the volumes and commit logs, if `is_at_risk` selects any.
 Result<> check_volumes(const ClusterMap& map, std::string_view problem, const VolumePredicate& is_at_risk);
 bool has_copy_on(const wire::VolumeInfo& volume, const std::set<DiskId>& disks);
 

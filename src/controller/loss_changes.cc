@@ -76,13 +76,23 @@ class CopyEvidence {
     });
   }
 
+  // A disk that may return with data of the volume, or 0.
+  [[nodiscard]] DiskId find_returning_disk() const {
+    for (const DiskId disk : get_copy_disks(volume_)) {
+      if (get_disk_state(disk) == CopyState::kMayReturn || absent_disks_.contains(disk)) return disk;
+    }
+    return 0;
+  }
+
   // Adds a line with `outcome`, and one for each copy.
   void describe_volume(std::string_view outcome, v1::ChangeResponse& response) const {
     constexpr std::array kStateNames = {"working", "out of service", "lost"};
-    response.add_evidence(fmt::format(
-        "volume {} ({}), last served in epoch {}: {}", volume_.id(),
-        is_commit_log(volume_.id()) ? "commit log" : map_.find_volume_keyspace(volume_.id())->name(),
-        volume_.activated_epoch(), outcome));
+    const std::string name =
+        is_commit_log(volume_.id())
+            ? fmt::format("commit log {} ({})", volume_.id(), map_.get_node(volume_.home_node()).name())
+            : fmt::format("volume {} ({})", volume_.id(), map_.find_volume_keyspace(volume_.id())->name());
+    response.add_evidence(
+        fmt::format("{}, last served in epoch {}: {}", name, volume_.activated_epoch(), outcome));
     for (const DiskId disk : get_copy_disks(volume_)) {
       const Epoch epoch = get_last_full_epoch(disk);
       response.add_evidence(
@@ -171,6 +181,30 @@ wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, 
   return row;
 }
 
+// `disk_name` is empty, or names the disk that assembles the volume.
+Result<> add_salvage(const ClusterMap& map, const ClusterView& view, const wire::VolumeInfo& volume,
+                     const CopyEvidence& evidence, const std::string& disk_name, AdminChange& change) {
+  const DiskId disk = choose_salvage_disk(map, view, volume, evidence, disk_name);
+  if (disk == 0) {
+    return make_error(ErrorCode::kFailedPrecondition, "refused: no disk{} is up",
+                      disk_name.empty() ? "" : " named " + quote_text(disk_name));
+  }
+  const std::string time = format_utc_time(volume.degraded_since_seconds());
+  const bool has_full_copy = evidence.get_last_full_epoch(disk) != 0;
+  std::string loss = has_full_copy ? fmt::format("WRITES AFTER {} UTC MAY BE LOST", time)
+                                   : "no disk has a full copy, so ALL ITS RECORDS MAY BE LOST";
+  if (is_commit_log(volume.id())) {
+    loss = fmt::format("{} MAY BE MISSING OR HALF APPLIED IN ANY VOLUME",
+                       has_full_copy ? fmt::format("TRANSACTIONS AFTER {} UTC", time)
+                                     : "no disk has a full copy, so THE TRANSACTIONS THAT IT STILL HELD");
+  }
+  evidence.describe_volume(fmt::format("restarts on {} with everything that the working disks hold; {}",
+                                       map.get_disk(disk).name(), loss),
+                           change.response);
+  *change.update.add_volumes() = make_salvaged_row(map, volume, evidence, disk);
+  return {};
+}
+
 }  // namespace
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
@@ -210,7 +244,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   ClusterMap next_map;
   if (const Result<> applied = next_map.apply(rows); !applied) return tl::unexpected(applied.error());
   const Placement placement(map);
-  std::vector<std::string> losing_volumes;
+  std::set<VolumeId> losing_volumes;
   for (const auto& [id, volume] : map.get_all_volumes()) {
     const CopyEvidence evidence(next_map, view, placement, volume);
     if (!has_copy_on(volume, disks) || evidence.has_in_sync_member()) continue;
@@ -221,16 +255,17 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
       evidence.describe_volume("keeps waiting for a disk that may return", change.response);
     } else {
       evidence.describe_volume(
-          "MAY LOSE DATA; unless its partial copies add up, it stays unavailable until `volume accept-loss`",
+          fmt::format("MAY LOSE DATA; unless its partial copies add up, {} until `volume accept-loss`",
+                      is_commit_log(id) ? "no volume can fail over or restart" : "it stays unavailable"),
           change.response);
-      losing_volumes.push_back(std::to_string(id));
+      losing_volumes.insert(id);
     }
   }
   change.description =
       fmt::format("Declare {} disks lost for good: {}", names.size(), summarize_names(names));
   if (!losing_volumes.empty()) {
-    change.description += fmt::format("; {} volumes have no other current copy: {}", losing_volumes.size(),
-                                      summarize_names(losing_volumes));
+    change.description += fmt::format("; {} have no other current copy: {}",
+                                      format_volume_count(losing_volumes), summarize_volumes(losing_volumes));
   }
   return check_confirmation(std::move(change), request);
 }
@@ -240,8 +275,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   if (request.volumes().empty()) return make_error(ErrorCode::kInvalidArgument, "volumes is empty");
   AdminChange change{.event_code = "DATA_LOSS_ACCEPTED"};
   const Placement placement(map);
-  std::vector<std::string> names;
-  for (const VolumeId id : std::set(request.volumes().begin(), request.volumes().end())) {
+  std::set<VolumeId> ids(request.volumes().begin(), request.volumes().end());
+  for (const VolumeId id : ids) {
     const wire::VolumeInfo* volume = map.find_volume(id);
     if (volume == nullptr) return make_error(ErrorCode::kNotFound, "there is no volume {}", id);
     const CopyEvidence evidence(map, view, placement, *volume);
@@ -249,33 +284,31 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     const bool is_salvaging = volume->salvage_epoch() > volume->activated_epoch() && !request.disk().empty();
     if (evidence.has_in_sync_member() || (evidence.is_covered(CopyState::kWorking) && !is_salvaging))
       return make_error(ErrorCode::kFailedPrecondition, "refused: volume {} has a working current copy", id);
-    for (const DiskId disk : get_copy_disks(*volume)) {
-      if (evidence.get_disk_state(disk) != CopyState::kMayReturn &&
-          !evidence.get_absent_disks().contains(disk))
-        continue;
+    if (const DiskId disk = evidence.find_returning_disk(); disk != 0) {
       return make_error(
           ErrorCode::kFailedPrecondition,
           "refused: disk {} may return with data of volume {}; bring it back or declare it lost",
           map.get_disk(disk).name(), id);
     }
-    const DiskId disk = choose_salvage_disk(map, view, *volume, evidence, request.disk());
-    if (disk == 0) {
-      return make_error(ErrorCode::kFailedPrecondition, "refused: no disk{} is up",
-                        request.disk().empty() ? "" : " named " + quote_text(request.disk()));
-    }
-    const std::string& name = map.get_disk(disk).name();
-    const std::string loss = evidence.get_last_full_epoch(disk) == 0
-                                 ? "no disk has a full copy, so ALL ITS RECORDS MAY BE LOST"
-                                 : fmt::format("WRITES AFTER {} UTC MAY BE LOST",
-                                               format_utc_time(volume->degraded_since_seconds()));
-    evidence.describe_volume(
-        fmt::format("restarts on {} with everything that the working disks hold; {}", name, loss),
-        change.response);
-    *change.update.add_volumes() = make_salvaged_row(map, *volume, evidence, disk);
-    names.push_back(std::to_string(id));
+    if (auto added = add_salvage(map, view, *volume, evidence, request.disk(), change); !added)
+      return tl::unexpected(added.error());
   }
-  change.description = fmt::format("Accept the loss of acknowledged writes in {} volumes: {}", names.size(),
-                                   summarize_names(names));
+  // No volume opens before every commit log serves.
+  for (const auto& [id, log] : map.get_commit_logs()) {
+    const CopyEvidence evidence(map, view, placement, log);
+    if (ids.contains(id) || evidence.has_in_sync_member() || evidence.is_covered(CopyState::kWorking))
+      continue;
+    if (evidence.find_returning_disk() != 0) {
+      evidence.describe_volume("keeps waiting for a disk that may return, and no volume opens before it",
+                               change.response);
+      continue;
+    }
+    if (auto added = add_salvage(map, view, log, evidence, "", change); !added)
+      return tl::unexpected(added.error());
+    ids.insert(id);
+  }
+  change.description = fmt::format("Accept the loss of acknowledged writes in {}: {}",
+                                   format_volume_count(ids), summarize_volumes(ids));
   return check_confirmation(std::move(change), request);
 }
 

@@ -24,18 +24,17 @@ class EventBatch {
   void add_name(const char* code, std::string description, std::string name) {
     names_[{code, std::move(description)}].push_back(std::move(name));
   }
-  void add_lost_period(const wire::LostPeriod& period, std::string volume) {
-    lost_start_micros_ = std::min(lost_start_micros_, period.start_micros());
-    lost_end_micros_ = std::max(lost_end_micros_, period.end_micros());
-    salvaged_volumes_.push_back(std::move(volume));
+  void add_lost_period(const wire::LostPeriod& period, VolumeId volume) {
+    Loss& loss = is_commit_log(volume) ? log_loss_ : volume_loss_;
+    loss.start_micros = std::min(loss.start_micros, period.start_micros());
+    loss.end_micros = std::max(loss.end_micros, period.end_micros());
+    loss.volumes.insert(volume);
   }
   void add_events(wire::MapUpdate& update) const {
-    if (!salvaged_volumes_.empty()) {
-      add_event(update, "VOLUMES_SALVAGED",
-                fmt::format("Volumes that may lack writes {} ({}): {}",
-                            format_period(lost_start_micros_, lost_end_micros_), salvaged_volumes_.size(),
-                            summarize_names(salvaged_volumes_)));
-    }
+    volume_loss_.add_event_to(update, "VOLUMES_SALVAGED", "Volumes that may lack writes");
+    log_loss_.add_event_to(
+        update, "COMMIT_LOGS_SALVAGED",
+        "Commit logs that may have left transactions missing or half applied in any volume");
     for (const auto& [kind, names] : names_) {
       add_event(update, kind.first,
                 fmt::format("{} ({}): {}", kind.second, names.size(), summarize_names(names)));
@@ -43,10 +42,22 @@ class EventBatch {
   }
 
  private:
+  struct Loss {
+    void add_event_to(wire::MapUpdate& update, std::string_view code, std::string_view description) const {
+      if (volumes.empty()) return;
+      add_event(update, code,
+                fmt::format("{} {} ({}): {}", description, format_period(start_micros, end_micros),
+                            volumes.size(), summarize_volumes(volumes)));
+    }
+
+    std::set<VolumeId> volumes;
+    uint64_t start_micros = UINT64_MAX;
+    uint64_t end_micros = 0;
+  };
+
   std::map<std::pair<std::string_view, std::string>, std::vector<std::string>> names_;
-  std::vector<std::string> salvaged_volumes_;
-  uint64_t lost_start_micros_ = UINT64_MAX;
-  uint64_t lost_end_micros_ = 0;
+  Loss volume_loss_;
+  Loss log_loss_;
 };
 
 void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView& view,
@@ -206,7 +217,8 @@ void add_volume_events(const ClusterView& view, const wire::VolumeInfo& before, 
       after.activated_epoch() > before.activated_epoch()) {
     events.add_name("SINGLE_SURVIVOR_RECOVERY", "Volumes recovered from one reopened disk", name);
   }
-  if (after.has_lost_period() && !before.has_lost_period()) events.add_lost_period(after.lost_period(), name);
+  if (after.has_lost_period() && !before.has_lost_period())
+    events.add_lost_period(after.lost_period(), after.id());
 }
 
 }  // namespace

@@ -96,6 +96,38 @@ void add_repair(const std::string& prefix, const v1::RepairEstimate& repair, con
                     static_cast<double>(repair.remaining_seconds()), labels);
 }
 
+// `prefix` is "volume_" or "commit_log_".
+void add_redundancy(const std::string& prefix, const v1::VolumeStatus& volume, const Labels& labels,
+                    MetricSet& metrics) {
+  if (volume.health() == v1::HEALTH_UNKNOWN) return;
+  metrics.add_gauge(prefix + "healthy_copies", "Full copies with current evidence.", volume.healthy_copies(),
+                    labels);
+  metrics.add_gauge(prefix + "write_domains", "Disk groups that take new writes.",
+                    volume.write_domain_count(), labels);
+  metrics.add_gauge(prefix + "degraded_seconds", "Time below the target of copies.",
+                    static_cast<double>(volume.degraded_seconds()), labels);
+  if (volume.has_survivable_failure_count()) {
+    metrics.add_gauge(prefix + "survivable_failures", "Further disk group failures that lose no data.",
+                      volume.survivable_failure_count(), labels);
+  }
+  if (volume.has_repair()) add_repair(prefix, volume.repair(), labels, metrics);
+}
+
+// `name` is "volumes" or "commit_logs". `is_service_known` says that none of them has an unknown service
+// state.
+void add_summary(const std::string& name, const v1::VolumeSummary& summary, bool is_service_known,
+                 MetricSet& metrics) {
+  if (summary.volume_count() == 0) return;
+  metrics.add_gauge(name + "_unknown", "Those whose copies cannot be confirmed.", summary.unknown_count());
+  if (summary.unavailable_count() > 0 || is_service_known)
+    metrics.add_gauge(name + "_unavailable", "Those that cannot take writes.", summary.unavailable_count());
+  if (summary.unknown_count() == summary.volume_count()) return;
+  for (int copies = 0; copies < summary.count_by_healthy_copies_size(); ++copies) {
+    metrics.add_gauge(name, "Their count by healthy copies.", summary.count_by_healthy_copies(copies),
+                      {{"healthy_copies", std::to_string(copies)}});
+  }
+}
+
 // Each node exports only the volumes and disks that it holds, so that the series do not multiply.
 void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& status, MetricSet& metrics) {
   std::set<std::string> local_disks;
@@ -120,16 +152,11 @@ void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& 
     metrics.add_gauge("volume_last_scrub_timestamp_seconds",
                       "When the copies were last compared; 0 if never.",
                       static_cast<double>(volume.last_scrub_seconds()), labels);
-    if (volume.health() == v1::HEALTH_UNKNOWN) continue;
-    metrics.add_gauge("volume_healthy_copies", "Full copies with current evidence.", volume.healthy_copies(),
-                      labels);
-    metrics.add_gauge("volume_write_domains", "Disk groups that take new writes.",
-                      volume.write_domain_count(), labels);
-    metrics.add_gauge("volume_degraded_seconds", "Time below the target of copies.",
-                      static_cast<double>(volume.degraded_seconds()), labels);
-    metrics.add_gauge("volume_survivable_failures", "Further disk group failures that lose no data.",
-                      volume.survivable_failure_count(), labels);
-    if (volume.has_repair()) add_repair("volume_", volume.repair(), labels, metrics);
+    add_redundancy("volume_", volume, labels, metrics);
+  }
+  for (const v1::VolumeStatus& log : status.commit_logs()) {
+    if (local_disks.contains(log.owner_disk()))
+      add_redundancy("commit_log_", log, {{"commit_log", std::to_string(log.id())}}, metrics);
   }
 }
 
@@ -162,15 +189,12 @@ void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
                       site.disk_count() - site.up_disk_count(), {{"site", site.name()}});
   }
   const v1::VolumeSummary& summary = status.summary();
-  if (summary.volume_count() == 0) return;
-  metrics.add_gauge("volumes_unknown", "Volumes whose copies cannot be confirmed.", summary.unknown_count());
-  if (summary.unavailable_count() > 0 || counters.unknown_volume_count() == 0)
-    metrics.add_gauge("volumes_unavailable", "Volumes that cannot take writes.", summary.unavailable_count());
+  add_summary("volumes", summary, counters.unknown_volume_count() == 0, metrics);
+  add_summary(
+      "commit_logs", status.commit_log_summary(),
+      std::ranges::count(status.commit_logs(), v1::SERVICE_STATE_UNKNOWN, &v1::VolumeStatus::service) == 0,
+      metrics);
   if (summary.unknown_count() == summary.volume_count()) return;
-  for (int copies = 0; copies < summary.count_by_healthy_copies_size(); ++copies) {
-    metrics.add_gauge("volumes", "Volumes by healthy copies.", summary.count_by_healthy_copies(copies),
-                      {{"healthy_copies", std::to_string(copies)}});
-  }
   metrics.add_gauge("replicas_syncing", "Copies that are closing a gap.", summary.syncing_replica_count());
   if (summary.has_repair()) add_repair("", summary.repair(), {}, metrics);
 }

@@ -35,7 +35,7 @@ void ServiceMonitor::sample_volumes(Time now) {
   const Time start_time = has_sampled_map_ ? now : now - kMinStopDuration;
   has_sampled_map_ = context_.map.get_revision() > 0;
   std::map<VolumeId, Time> unserved_times;
-  for (const auto& [id, volume] : context_.map.get_volumes()) {
+  for (const auto& [id, volume] : context_.map.get_all_volumes()) {
     if (volume.degraded_since_seconds() != 0) is_baseline_period_healthy_ = false;
     if (context_.map.find_owner_node(id) != context_.node) continue;
     const HostedVolume* owner = volumes_.find_owner(id);

@@ -14,7 +14,7 @@ import time
 import unittest
 from pathlib import Path
 
-from maintenance_test_case import MaintenanceTestCase, Status, find_free_addresses, has_finding
+from maintenance_test_case import MaintenanceTestCase, Status, count_volume_copies, find_free_addresses, has_finding
 from prometheus_server import RULES, PrometheusServer
 
 CONTROLLERS = ("north-c1", "north-c2", "south-c1", "south-c2", "witness")
@@ -102,7 +102,7 @@ class UnavailableVolumeTest(RunbookTestCase):
         disks = [copy["disk"] for copy in self.wait_until_healthy()["volumes"][0]["replicas"]]
         nodes = [f"node:{disk[:-4]}" for disk in disks]
         self.inject_faults("power-loss", *nodes)
-        self.wait_for_codes("VOLUMES_UNAVAILABLE", "RECOVERY_WAITING", "RECORDS_LOCKED")
+        self.wait_for_codes("VOLUMES_UNAVAILABLE", "RECOVERY_WAITING")
         self.prometheus.wait_for_alert("TwinstoreCritical", code="RECOVERY_WAITING")
         self.assertRegex(self.run_command("volume show 1"), rf"AWAITS\n.*({'|'.join(disks)})")
         self.inject_faults("start", nodes[0])
@@ -131,12 +131,12 @@ class DestroyedSiteTest(RunbookTestCase):
 class DestroyedCopiesTest(RunbookTestCase):
     lab_options = UnavailableVolumeTest.lab_options
 
-    def test_accepting_the_loss_releases_locks(self) -> None:
+    def test_loss_is_accepted(self) -> None:
         """Writes are lost by design, so the history is not checked."""
         self.run_command("backup create backup")
         nodes = [copy["disk"][:-4] for copy in self.get_status()["volumes"][0]["replicas"]]
         self.inject_faults("power-loss", *(f"node:{node}" for node in nodes))
-        self.wait_for_codes("VOLUMES_UNAVAILABLE", "RECORDS_LOCKED")
+        self.wait_for_codes("VOLUMES_UNAVAILABLE")
         status = self.wait_for_status(lambda status: not has_finding(status, "VOLUMES_ON_LAST_COPY"))
         self.assertIn("MAY LOSE DATA", self.confirm_command(f"disk declare-lost {' '.join(nodes)}"))
         lost_ids = [str(volume["id"]) for volume in status["volumes"] if not volume.get("healthyCopies")]
@@ -144,6 +144,20 @@ class DestroyedCopiesTest(RunbookTestCase):
         self.wait_until_healthy()
         self.run_command("backup restore backup --existing keep")
         self.run_command("backup create later")
+
+
+class UnavailableCommitLogTest(RunbookTestCase):
+    def test_returning_disks_release_the_locks(self) -> None:
+        log = self.get_status()["commitLogs"][0]
+        disks = [f"disk:{copy['disk']}" for copy in log["replicas"]]
+        self.inject_faults("pause", "all")
+        self.inject_faults("hang", *disks)
+        self.inject_faults("resume", "all")
+        self.wait_for_codes("COMMIT_LOGS_NOT_SERVED", "RECOVERY_WAITING", "RECORDS_LOCKED")
+        self.prometheus.wait_for_alert("TwinstoreCritical", code="COMMIT_LOGS_NOT_SERVED")
+        self.assertRegex(self.run_command(f"volume show {log['id']}"), rf"AWAITS\n.*{log['ownerDisk']}")
+        self.inject_faults("heal", *disks)
+        self.check_history()
 
 
 class RefusedWritesTest(RunbookTestCase):
@@ -373,7 +387,7 @@ class CapacityTest(RunbookTestCase):
             )
             self.start_node(name, "--enable-fault-injection")
         self.wait_for_status(lambda status: not has_finding(status, "NO_REBUILD_ROOM"))
-        self.wait_for_disk("north-04-d01", lambda disk: disk.get("replicaCount", 0) >= 4)
+        self.wait_for_disk("north-04-d01", lambda disk: count_volume_copies(disk) >= 4)
         self.check_history()
 
 

@@ -24,6 +24,19 @@ def has_finding(status: Status, code: str) -> bool:
     return any(finding["code"] == code for finding in status.get("findings", []))
 
 
+def get_finding(status: Status, code: str) -> Status:
+    finding: Status = next(finding for finding in status["findings"] if finding["code"] == code)
+    return finding
+
+
+def list_all_volumes(status: Status) -> list[Status]:
+    return [*status["volumes"], *status["commitLogs"]]
+
+
+def count_volume_copies(disk: Status) -> int:
+    return int(disk["replicaCount"] - disk["commitLogReplicaCount"])
+
+
 class MaintenanceTestCase(LabTestCase):
     def get_status(self) -> Status:
         status: Status = json.loads(self.run_program("bash", "-c", "twinstore status --json || true") or "{}")

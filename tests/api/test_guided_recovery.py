@@ -2,19 +2,31 @@
 
 import json
 import os
+import re
 import shutil
 import time
 import unittest
 from pathlib import Path
 
-from maintenance_test_case import MaintenanceTestCase, Status, has_finding
+from maintenance_test_case import MaintenanceTestCase, Status, get_finding, has_finding, list_all_volumes
 
+CONTROLLERS = tuple(f"controller:{name}" for name in ("north-c1", "north-c2", "south-c1", "south-c2", "witness"))
 NORTH_NODES = ("node:north-01", "node:north-02")
 SOUTH_NODES = ("node:south-01", "node:south-02")
 
 
 def is_waiting(status: Status) -> bool:
     return all(volume.get("awaitedDisks") for volume in status["volumes"])
+
+
+def count_outcomes(evidence: str, outcome: str) -> tuple[int, int]:
+    """Returns the numbers of volumes and of commit logs with that outcome."""
+    volumes, logs = (re.findall(rf"^{kind} \d+ .*{outcome}", evidence, re.MULTILINE) for kind in ("volume", "commit log"))
+    return len(volumes), len(logs)
+
+
+def list_disks(volume: Status) -> set[str]:
+    return {copy["disk"] for copy in volume["replicas"]}
 
 
 class RecoveryTestCase(MaintenanceTestCase):
@@ -28,7 +40,7 @@ class RecoveryTestCase(MaintenanceTestCase):
         )
 
     def wait_until_serving(self) -> None:
-        self.wait_for_status(lambda status: all(volume.get("healthyCopies", 0) >= 2 for volume in status["volumes"]))
+        self.wait_for_status(lambda status: all(volume.get("healthyCopies", 0) >= 2 for volume in list_all_volumes(status)))
 
     def check_south_is_fenced(self) -> None:
         """Starts South's nodes on their old data, and then gives them empty disks."""
@@ -76,14 +88,13 @@ class SingleSurvivorTest(RecoveryTestCase):
         self.assertIn("is working", self.run_command("disk declare-lost south", exit_code=1))
         self.assertIn("fewer than two disk groups", self.run_command("disk replace south-01-d01", exit_code=1))
         self.inject_faults("kill", "all")
-        controllers = [f"controller:{name}" for name in ("north-c1", "north-c2", "south-c1", "south-c2", "witness")]
-        self.inject_faults("start", *controllers, *NORTH_NODES)
+        self.inject_faults("start", *CONTROLLERS, *NORTH_NODES)
         self.wait_for_site("north", "UP")
         self.wait_for_status(is_waiting)
         self.assertIn("refused", self.run_command("volume accept-loss 1", exit_code=1))
 
         evidence = self.confirm_command("disk declare-lost south")
-        self.assertEqual(evidence.count(": recovers"), 6)
+        self.assertEqual(count_outcomes(evidence, ": recovers"), (6, 0))
         self.wait_until_serving()
         self.assertEqual(self.read_records("before"), expected)
         self.check_south_is_fenced()
@@ -106,9 +117,11 @@ class OutdatedCopyTest(RecoveryTestCase):
         self.wait_for_site("south", "DOWN")
         self.assertIn("declare it lost", self.run_command("volume accept-loss 1", exit_code=1))
 
-        self.assertEqual(self.confirm_command("disk declare-lost south").count("MAY LOSE DATA"), 6)
+        self.assertEqual(count_outcomes(self.confirm_command("disk declare-lost south"), "MAY LOSE DATA"), (6, 4))
         self.run_command("get north/before/000 --timeout 5", exit_code=1)
-        self.assertEqual(self.confirm_command("volume accept-loss 1 2 3 4 5 6").count("WRITES AFTER"), 6)
+        evidence = self.confirm_command("volume accept-loss 1 2 3 4 5 6")
+        self.assertEqual(count_outcomes(evidence, "WRITES AFTER"), (6, 0))
+        self.assertEqual(count_outcomes(evidence, "TRANSACTIONS AFTER .* UTC MAY BE MISSING OR HALF APPLIED"), (0, 4))
         self.wait_until_serving()
         self.assertEqual(self.read_records("before"), expected)
         self.check_south_is_fenced()
@@ -202,10 +215,10 @@ class TwoCopiesWithGapsTest(CopyWithGapTest):
     lab_options = "--nodes-per-site 2 --disk-groups 2 --volumes 2 --log-retention-mib 1 --write-buffer-mib 8"
 
 
-class LockedRecordsTest(RecoveryTestCase):
+class LostVolumeTest(RecoveryTestCase):
     lab_options = "--nodes-per-site 3 --disk-groups 3 --volumes 8 --copies-per-site 1 --disk-mode modelled"
 
-    def test_locks_are_reported_and_released_by_accepting_the_loss(self) -> None:
+    def test_transaction_with_a_lost_volume_applies_nothing_and_keeps_no_lock(self) -> None:
         keys = [f"state/locked/{index}" for index in range(100)]
         request = json.dumps({"mutations": [{"key": key, "add": {"delta": "1"}} for key in keys]})
         self.run_command("commit -", stdin=request)
@@ -216,19 +229,71 @@ class LockedRecordsTest(RecoveryTestCase):
         self.inject_faults("fail", *(f"disk:{disk}" for disk in disks))
         self.inject_faults("resume", "all")
         self.wait_for_status(lambda status: has_finding(status, "VOLUMES_UNAVAILABLE"))
-        self.run_command("commit - --timeout 10", stdin=request, exit_code=3)
+        self.run_command("commit - --timeout 10", stdin=request, exit_code=1)
 
-        status = self.wait_for_status(lambda status: has_finding(status, "RECORDS_LOCKED"))
-        blocked = next(volume for volume in status["volumes"] if volume.get("blockedTransactionCount"))
-        self.assertIn("hold locks", self.run_command(f"volume show {blocked['id']}"))
+        self.assertFalse(has_finding(self.get_status(), "RECORDS_LOCKED"))
         self.confirm_command(f"disk declare-lost {' '.join(disks)}")
         lost_ids = [str(volume["id"]) for volume in self.get_status()["volumes"] if not volume.get("healthyCopies")]
         self.confirm_command(f"volume accept-loss {' '.join(lost_ids)}")
         self.wait_until_serving()
-        self.wait_for_status(lambda status: not has_finding(status, "RECORDS_LOCKED"))
         rows = map(json.loads, self.run_command("export state/locked/").splitlines())
         self.assertEqual({row["value"]["integer"] for row in rows}, {"1"})
         self.run_command("commit -", stdin=request)
+
+
+class LostCommitLogTest(RecoveryTestCase):
+    lab_options = "--nodes-per-site 4 --disks-per-node 3 --volumes 1 --copies-per-site 1 --disk-mode modelled"
+
+    def write_node_config(self, node_name: str) -> Path:
+        """Returns a client.json that lists only that node."""
+        node = next(node for node in self.get_status()["nodes"] if node["name"] == node_name)
+        config = {**json.loads(self.config_path.read_text()), "home_site": node["site"]}
+        path = self.lab_directory / f"{node_name}.json"
+        path.write_text(json.dumps({**config, "sites": {node["site"]: [node["clientUrl"]]}}))
+        return path
+
+    def test_log_is_named_and_salvaged(self) -> None:
+        expected = self.write_records("before")
+        status = self.wait_until_healthy()
+        volume_disks = set().union(*map(list_disks, status["volumes"]))
+        log = next(log for log in status["commitLogs"] if not list_disks(log) & volume_disks)
+        disks = sorted(list_disks(log))
+        node_config = self.write_node_config(log["homeNode"])
+        # Every disk must stop before a replacement can copy the log from it.
+        self.inject_faults("pause", *CONTROLLERS)
+        self.inject_faults("hang", *(f"disk:{disk}" for disk in disks))
+        # The node notices an injected fault with a delay.
+        script = f"for n in $(seq 100); do twinstore put state/locked $n --timeout 2 --config {node_config} || exit; done"
+        self.run_program("bash", "-c", script, exit_code=3)
+        self.inject_faults("resume", *CONTROLLERS)
+
+        status = self.wait_for_status(
+            lambda status: has_finding(status, "RECORDS_LOCKED") and has_finding(status, "COMMIT_LOGS_NOT_SERVED")
+        )
+        self.assertEqual(get_finding(status, "COMMIT_LOGS_NOT_SERVED")["names"], [str(log["id"])])
+        self.assertEqual(status["health"], "HEALTH_CRITICAL")
+        self.assertEqual(status["counters"]["state"], "SERVICE_STATE_PARTIAL")
+        self.assertFalse(status["isFailoverReady"])
+        self.assertEqual({volume["survivableFailureCount"] for volume in status["volumes"]}, {0})
+        self.assertEqual(status["summary"]["healthyCount"], 3)
+        self.assertIn(log["id"], next(disk for disk in status["disks"] if disk["name"] == disks[0])["commitLogs"])
+        self.assertEqual(get_finding(status, "RECOVERY_WAITING")["names"], disks)
+        self.assertRegex(self.run_command("volume show 3"), f"(?s)hold locks.*until these commit logs serve: {log['id']}")
+        self.assertRegex(self.run_command(f"volume show {log['id']}"), f"{log['homeNode']} +critical .*{disks[0]}")
+        self.assertIn(f"1 commit logs have no in-sync copy at the other site: {log['id']}", self.run_command("site drain north", exit_code=1))
+        self.run_command(f"put state/unlocked value --config {node_config}")
+        self.assertIn("may return", self.run_command(f"volume accept-loss {log['id']}", exit_code=1))
+
+        self.assertEqual(count_outcomes(self.confirm_command(f"disk declare-lost {' '.join(disks)}"), "MAY LOSE DATA"), (0, 1))
+        self.assertIn("HALF APPLIED IN ANY VOLUME", self.confirm_command(f"volume accept-loss {log['id']}"))
+        self.wait_until_healthy()
+        self.run_command("put state/locked second")
+        self.assertEqual(self.read_records("before"), expected)
+        self.assertRegex(self.run_command("volume show 1"), "transactions before .* UTC may be missing or half applied")
+        self.assertRegex(self.run_command("events"), f"COMMIT_LOGS_SALVAGED .* UTC .*{log['id']}")
+        self.run_command("site drain north")
+        self.wait_for_status(lambda status: all(volume["ownerSite"] == "south" for volume in list_all_volumes(status)))
+        self.assertEqual(self.read_records("before"), expected)
 
 
 class NoCopyTest(RecoveryTestCase):
@@ -243,7 +308,7 @@ class NoCopyTest(RecoveryTestCase):
             self.wait_for_site(site, "UP")
         self.run_command("get north/before/000 --timeout 5", exit_code=1)
 
-        self.assertEqual(self.confirm_command("disk declare-lost north south").count("MAY LOSE DATA"), 6)
+        self.assertEqual(count_outcomes(self.confirm_command("disk declare-lost north south"), "MAY LOSE DATA"), (6, 4))
         self.assertEqual(self.confirm_command("volume accept-loss 1 2 3 4 5 6").count("ALL ITS RECORDS"), 6)
         self.wait_until_healthy()
         self.assertIn("600 missing records written", self.run_command("backup restore backup"))

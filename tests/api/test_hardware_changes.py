@@ -4,11 +4,11 @@ import re
 import subprocess
 import unittest
 
-from maintenance_test_case import MaintenanceTestCase, Status, find_free_addresses, has_finding
+from maintenance_test_case import MaintenanceTestCase, Status, count_volume_copies, find_free_addresses, has_finding, list_all_volumes
 
 
 def has_no_copy(status: Status, name_prefix: str) -> bool:
-    return not any(copy["disk"].startswith(name_prefix) for volume in status["volumes"] for copy in volume["replicas"])
+    return not any(copy["disk"].startswith(name_prefix) for volume in list_all_volumes(status) for copy in volume["replicas"])
 
 
 class HardwareChangeTest(MaintenanceTestCase):
@@ -16,6 +16,15 @@ class HardwareChangeTest(MaintenanceTestCase):
 
     def setUp(self) -> None:
         self.wait_until_healthy()
+
+    def wait_until_log_is_home(self, node_name: str, log_id: int) -> None:
+        self.wait_for_status(
+            lambda status: status["health"] == "HEALTH_OK"
+            and any(
+                log["id"] == log_id and log["homeNode"] == node_name and log["ownerDisk"].startswith(node_name)
+                for log in status["commitLogs"]
+            )
+        )
 
     def test_add_rebalance_and_remove(self) -> None:
         expected = self.write_records("added")
@@ -42,10 +51,10 @@ class HardwareChangeTest(MaintenanceTestCase):
         self.inject_faults("kill", "node:north-01")
         self.inject_faults("start", "node:north-01")
         for disk_name in ("north-04-d01", "north-01-d03"):
-            self.wait_for_disk(disk_name, lambda disk: disk.get("replicaCount", 0) >= 2)
-        self.wait_until_healthy()
+            self.wait_for_disk(disk_name, lambda disk: count_volume_copies(disk) >= 2)
+        self.wait_until_log_is_home("north-04", 100007)
 
-        self.assertRegex(self.run_command("node remove north-04", exit_code=1), r"volumes have a copy.*: \d+")
+        self.assertRegex(self.run_command("node remove north-04", exit_code=1), r"volumes and \d+ commit logs have a copy.*: \d+.*; .*100007")
         for kind, name in (("node", "north-04"), ("disk", "north-01-d03")):
             self.run_command(f"{kind} drain {name}")
         self.wait_for_status(lambda status: has_no_copy(status, "north-04") and has_no_copy(status, "north-01-d03"))
@@ -63,6 +72,22 @@ class HardwareChangeTest(MaintenanceTestCase):
         self.run_lab("up")
         self.wait_for_disk_state("north-01-d04", "UP")
         self.assertEqual(self.read_records("added"), expected)
+
+        # The next node, also one of the other site, takes over the removed node's commit log.
+        self.assertEqual(self.wait_until_healthy()["commitLogs"][-1]["homeNode"], "")
+        peer_address, client_address = find_free_addresses()
+        self.run_command(
+            f"node add south-04 d01 --directory lab --site south --peer-address {peer_address} "
+            f"--client-address {client_address} --disk-group south-g4"
+        )
+        self.write_records("before-start")
+        self.start_node("south-04")
+        self.wait_until_log_is_home("south-04", 100007)
+        self.assertEqual(len(self.get_status()["commitLogs"]), 7)
+        self.run_command("node drain south-04")
+        self.wait_for_status(lambda status: has_no_copy(status, "south-04"))
+        self.run_command("node remove south-04")
+        self.write_records("after-removal")
 
     def test_requests_wait_for_the_volumes_of_a_new_keyspace(self) -> None:
         # While a disk has just gone down, the controller delays new volumes.
@@ -106,11 +131,38 @@ class HardwareChangeTest(MaintenanceTestCase):
         processes = [subprocess.Popen([*command, name], stderr=subprocess.PIPE, text=True) for name in names]
         errors = [process.communicate()[1] for process in processes]
         self.assertEqual(sorted(process.returncode for process in processes), [0, 1, 1], errors)
-        self.assertRegex(max(errors), r"volumes would lack an in-sync copy at one site: \d+")
+        self.assertRegex(max(errors), r"(volumes|commit logs) would lack an in-sync copy at one site: \d+")
         self.write_records("suspended")
         for name in names:
             self.run_command(f"node resume {name}")
         self.wait_until_healthy()
+
+
+class SmallClusterTest(MaintenanceTestCase):
+    """No third node can take a commit log's second copy in a site."""
+
+    lab_options = "--nodes-per-site 2 --disk-groups 2 --volumes 2 --copies-per-site 1"
+
+    def test_every_node_is_drained_and_restarted(self) -> None:
+        expected = self.write_records("before")
+        for name in ("north-01", "north-02", "south-01", "south-02"):
+            self.run_command(f"node drain {name}")
+            self.wait_for_status(lambda status, name=name: has_no_copy(status, name))  # type: ignore[misc]
+            self.inject_faults("kill", f"node:{name}")
+            self.write_records(name)
+            self.wait_until_healthy()
+            self.inject_faults("start", f"node:{name}")
+            self.run_command(f"node undrain {name}")
+            self.wait_for_status(lambda status: all(log["healthyCopies"] == 4 for log in status["commitLogs"]))
+        self.assertEqual(self.read_records("before"), expected)
+
+    def test_drained_site_owns_no_commit_log(self) -> None:
+        self.wait_until_healthy()
+        self.run_command("site drain south")
+        self.wait_for_status(lambda status: all(row["ownerSite"] == "north" for row in list_all_volumes(status)))
+        self.write_records("drained")
+        self.run_command("site undrain south")
+        self.wait_for_status(lambda status: all(log["ownerDisk"].startswith(log["homeNode"]) for log in status["commitLogs"]))
 
 
 if __name__ == "__main__":

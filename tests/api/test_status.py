@@ -9,14 +9,9 @@ import urllib.request
 from collections.abc import Callable
 from typing import TypeVar
 
-from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, Status, has_finding
+from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, Status, get_finding, has_finding
 
 Value = TypeVar("Value")
-
-
-def get_finding(status: Status, code: str) -> Status:
-    finding: Status = next(finding for finding in status["findings"] if finding["code"] == code)
-    return finding
 
 
 class StatusTestCase(MaintenanceTestCase):
@@ -62,6 +57,7 @@ class ReadinessTest(StatusTestCase):
         readiness = self.wait_for_value(self.get_readiness)
         self.assertFalse(readiness["north"]["canCarryCounters"])
         self.assertIn("no confirmed in-sync copy of 6 of 6 volumes", readiness["north"]["obstacles"][0])
+        self.assertIn("no confirmed in-sync copy of 4 of 4 commit logs", readiness["north"]["obstacles"][1])
         self.assertEqual(status["sites"][1]["takeoverObstacles"], [])
         text = self.run_command("status", exit_code=1)
         self.assertRegex(text, r"\nnorth +no ")
@@ -88,6 +84,22 @@ class ReadinessTest(StatusTestCase):
         self.assertEqual(self.wait_for_service("SERVED", "LINK_DOWN")["linkState"], "COMPONENT_STATE_DOWN")
         self.wait_for_event("LINK_DOWN")
         self.inject_faults("heal", "link")
+
+    def test_commit_logs_are_listed_apart_from_volumes(self) -> None:
+        status = self.wait_until_healthy()
+        self.assertEqual((status["summary"]["volumeCount"], status["commitLogSummary"]["healthyCount"]), (6, 4))
+        self.assertEqual([log["homeNode"] for log in status["commitLogs"]], [node["name"] for node in status["nodes"]])
+        self.assertEqual({(disk["replicaCount"], disk["commitLogReplicaCount"]) for disk in status["disks"]}, {(10, 4)})
+        self.assertRegex(self.run_command("status"), "Commit logs: +4 healthy")
+        self.assertRegex(self.run_command("volume list"), r"COMMIT LOG .*\n100001 +north-01 +ok +4/4")
+        self.assertEqual(self.run_command("volume show 100001").count("in sync"), 4)
+        self.assertIn("no volume 100005", self.run_command("volume show 100005", exit_code=1))
+        self.assertIn('twinstore_commit_logs{healthy_copies="4"} 4\n', self.fetch_text("/metrics"))
+
+        self.inject_faults("kill", "node:north-01")
+        status = self.wait_for_service("SERVED", "COMMIT_LOGS_DEGRADED")
+        self.assertEqual(status["disks"][0]["commitLogs"], [log["id"] for log in status["commitLogs"]])
+        self.inject_faults("start", "node:north-01")
 
     def test_every_process_has_its_version(self) -> None:
         version = self.run_command("--version").split()[1]

@@ -186,6 +186,7 @@ test("a site with failed disks cannot take over, and every affected volume is li
   runLab("fault", "fail", "site:north");
   await waitForText("#readiness", "north cannot take over: it has no confirmed in-sync copy of 24 of 24 volumes");
   await waitForText("#rebuild", "None is running");
+  await page.locator("#commit-logs", { hasText: /^Commit logs: 0 of \d+ healthy · \d+ degraded/ }).waitFor();
   const finding = page.locator("#findings li", { hasText: "VOLUMES_DEGRADED" });
   await finding.getByText("All 24").click();
   assert.equal((await finding.locator("details p").innerText()).split(", ").length, 24);
