@@ -18,13 +18,17 @@ void CommitRouter::commit(RequestContext request, v1::CommitRequest body,
 
 Result<VolumeId> CommitRouter::choose_log() {
   const ClusterMap& map = context_.map;
-  if (local_log_ != 0 && find_coordinator_(local_log_) != nullptr &&
+  // A log keeps a hung owner only if no member works. An attempt there would keep its locks.
+  const auto has_working_owner = [&](VolumeId log) {
+    return map.get_disk(map.get_volume(log).config().owner()).state() == wire::DISK_STATE_UP;
+  };
+  if (local_log_ != 0 && find_coordinator_(local_log_) != nullptr && has_working_owner(local_log_) &&
       map.get_volume(local_log_).home_node() == context_.node &&
       check_volume_available(context_, local_log_, true)) {
     return local_log_;
   }
   Result<VolumeId> best = make_error(ErrorCode::kUnavailable, "no commit log has been created yet");
-  std::tuple<bool, bool, bool, bool, bool, bool> best_rank;
+  std::tuple<bool, bool, bool, bool, bool, bool, bool> best_rank;
   for (const auto& [id, log] : map.get_commit_logs()) {
     if (Result<> available = check_volume_available(context_, id, true); !available) {
       if (!best) best = tl::unexpected(std::move(available.error()));
@@ -32,7 +36,7 @@ Result<VolumeId> CommitRouter::choose_log() {
     }
     const NodeId owner = map.find_owner_node(id);
     // The last two spread the nodes that forward over the other nodes.
-    const std::tuple rank(find_coordinator_(id) != nullptr,
+    const std::tuple rank(has_working_owner(id), find_coordinator_(id) != nullptr,
                           context_.leases.get_unreachable_duration(owner) == 0ns,
                           log.activated_epoch() >= log.config().owner_since_epoch(),
                           !map.are_in_different_sites(owner, context_.node), log.home_node() == context_.node,
@@ -41,7 +45,7 @@ Result<VolumeId> CommitRouter::choose_log() {
     best = id;
     best_rank = rank;
   }
-  if (best && std::get<0>(best_rank)) local_log_ = *best;
+  if (best && std::get<1>(best_rank)) local_log_ = *best;
   return best;
 }
 
