@@ -150,9 +150,12 @@ class UnavailableCommitLogTest(RunbookTestCase):
     def test_returning_disks_release_the_locks(self) -> None:
         log = self.get_status()["commitLogs"][0]
         disks = [f"disk:{copy['disk']}" for copy in log["replicas"]]
-        self.inject_faults("pause", "all")
-        self.inject_faults("hang", *disks)
-        self.inject_faults("resume", "all")
+        self.inject_controller_faults("pause", *CONTROLLERS)
+        self.inject_faults("fail", *(disk for disk in disks if disk != f"disk:{log['ownerDisk']}"))
+        time.sleep(1)
+        self.inject_faults("fail", f"disk:{log['ownerDisk']}")
+        time.sleep(2)
+        self.inject_controller_faults("resume", *CONTROLLERS)
         self.wait_for_codes("COMMIT_LOGS_NOT_SERVED", "RECOVERY_WAITING", "RECORDS_LOCKED")
         self.prometheus.wait_for_alert("TwinstoreCritical", code="COMMIT_LOGS_NOT_SERVED")
         self.assertRegex(self.run_command(f"volume show {log['id']}"), rf"AWAITS\n.*{log['ownerDisk']}")

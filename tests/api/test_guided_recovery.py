@@ -21,7 +21,9 @@ def is_waiting(status: Status) -> bool:
 
 def count_outcomes(evidence: str, outcome: str) -> tuple[int, int]:
     """Returns the numbers of volumes and of commit logs with that outcome."""
-    volumes, logs = (re.findall(rf"^{kind} \d+ .*{outcome}", evidence, re.MULTILINE) for kind in ("volume", "commit log"))
+    volumes, logs = (
+        re.findall(rf"^{kind} \d+ .*{outcome}", evidence, re.MULTILINE) for kind in ("volume", "commit log")
+    )
     return len(volumes), len(logs)
 
 
@@ -40,7 +42,9 @@ class RecoveryTestCase(MaintenanceTestCase):
         )
 
     def wait_until_serving(self) -> None:
-        self.wait_for_status(lambda status: all(volume.get("healthyCopies", 0) >= 2 for volume in list_all_volumes(status)))
+        self.wait_for_status(
+            lambda status: all(volume.get("healthyCopies", 0) >= 2 for volume in list_all_volumes(status))
+        )
 
     def check_south_is_fenced(self) -> None:
         """Starts South's nodes on their old data, and then gives them empty disks."""
@@ -261,14 +265,23 @@ class LostCommitLogTest(RecoveryTestCase):
         node_config = self.write_node_config(log["homeNode"])
         # Every disk must stop before a replacement can copy the log from it.
         self.inject_faults("pause", *CONTROLLERS)
-        self.inject_faults("hang", *(f"disk:{disk}" for disk in disks))
+        self.inject_faults("fail", *(f"disk:{disk}" for disk in disks if disk != log["ownerDisk"]))
         # The node notices an injected fault with a delay.
-        script = f"for n in $(seq 100); do twinstore put state/locked $n --timeout 2 --config {node_config} || exit; done"
+        script = (
+            f"for n in $(seq 100); do twinstore put state/locked $n --timeout 2 --config {node_config} || exit; done"
+        )
         self.run_program("bash", "-c", script, exit_code=3)
+        self.inject_faults("fail", f"disk:{log['ownerDisk']}")
+        self.wait_for_disk_state(log["ownerDisk"], "FAILED")
         self.inject_faults("resume", *CONTROLLERS)
 
         status = self.wait_for_status(
-            lambda status: has_finding(status, "RECORDS_LOCKED") and has_finding(status, "COMMIT_LOGS_NOT_SERVED")
+            lambda status: (
+                has_finding(status, "RECORDS_LOCKED")
+                and status["commitLogSummary"]["healthyCount"] == 7
+                and status["commitLogSummary"]["unavailableCount"] == 1
+                and has_finding(status, "RECOVERY_WAITING")
+            )
         )
         self.assertEqual(get_finding(status, "COMMIT_LOGS_NOT_SERVED")["names"], [str(log["id"])])
         self.assertEqual(status["health"], "HEALTH_CRITICAL")
@@ -278,13 +291,20 @@ class LostCommitLogTest(RecoveryTestCase):
         self.assertEqual(status["summary"]["healthyCount"], 3)
         self.assertIn(log["id"], next(disk for disk in status["disks"] if disk["name"] == disks[0])["commitLogs"])
         self.assertEqual(get_finding(status, "RECOVERY_WAITING")["names"], disks)
-        self.assertRegex(self.run_command("volume show 3"), f"(?s)hold locks.*until these commit logs serve: {log['id']}")
+        self.assertRegex(
+            self.run_command("volume show 3"), f"(?s)hold locks.*until these commit logs serve: {log['id']}"
+        )
         self.assertRegex(self.run_command(f"volume show {log['id']}"), f"{log['homeNode']} +critical .*{disks[0]}")
-        self.assertIn(f"1 commit logs have no in-sync copy at the other site: {log['id']}", self.run_command("site drain north", exit_code=1))
+        self.assertIn(
+            f"1 commit logs have no in-sync copy at the other site: {log['id']}",
+            self.run_command("site drain north", exit_code=1),
+        )
         self.run_command(f"put state/unlocked value --config {node_config}")
         self.assertIn("may return", self.run_command(f"volume accept-loss {log['id']}", exit_code=1))
 
-        self.assertEqual(count_outcomes(self.confirm_command(f"disk declare-lost {' '.join(disks)}"), "MAY LOSE DATA"), (0, 1))
+        self.assertEqual(
+            count_outcomes(self.confirm_command(f"disk declare-lost {' '.join(disks)}"), "MAY LOSE DATA"), (0, 1)
+        )
         self.assertIn("HALF APPLIED IN ANY VOLUME", self.confirm_command(f"volume accept-loss {log['id']}"))
         self.wait_until_healthy()
         self.run_command("put state/locked second")

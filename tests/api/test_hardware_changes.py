@@ -4,11 +4,20 @@ import re
 import subprocess
 import unittest
 
-from maintenance_test_case import MaintenanceTestCase, Status, count_volume_copies, find_free_addresses, has_finding, list_all_volumes
+from maintenance_test_case import (
+    MaintenanceTestCase,
+    Status,
+    count_volume_copies,
+    find_free_addresses,
+    has_finding,
+    list_all_volumes,
+)
 
 
 def has_no_copy(status: Status, name_prefix: str) -> bool:
-    return not any(copy["disk"].startswith(name_prefix) for volume in list_all_volumes(status) for copy in volume["replicas"])
+    return not any(
+        copy["disk"].startswith(name_prefix) for volume in list_all_volumes(status) for copy in volume["replicas"]
+    )
 
 
 class HardwareChangeTest(MaintenanceTestCase):
@@ -19,10 +28,12 @@ class HardwareChangeTest(MaintenanceTestCase):
 
     def wait_until_log_is_home(self, node_name: str, log_id: int) -> None:
         self.wait_for_status(
-            lambda status: status["health"] == "HEALTH_OK"
-            and any(
-                log["id"] == log_id and log["homeNode"] == node_name and log["ownerDisk"].startswith(node_name)
-                for log in status["commitLogs"]
+            lambda status: (
+                status["health"] == "HEALTH_OK"
+                and any(
+                    log["id"] == log_id and log["homeNode"] == node_name and log["ownerDisk"].startswith(node_name)
+                    for log in status["commitLogs"]
+                )
             )
         )
 
@@ -54,7 +65,10 @@ class HardwareChangeTest(MaintenanceTestCase):
             self.wait_for_disk(disk_name, lambda disk: count_volume_copies(disk) >= 2)
         self.wait_until_log_is_home("north-04", 100007)
 
-        self.assertRegex(self.run_command("node remove north-04", exit_code=1), r"volumes and \d+ commit logs have a copy.*: \d+.*; .*100007")
+        self.assertRegex(
+            self.run_command("node remove north-04", exit_code=1),
+            r"volumes and \d+ commit logs have a copy.*: \d+.*; .*100007",
+        )
         for kind, name in (("node", "north-04"), ("disk", "north-01-d03")):
             self.run_command(f"{kind} drain {name}")
         self.wait_for_status(lambda status: has_no_copy(status, "north-04") and has_no_copy(status, "north-01-d03"))
@@ -162,7 +176,9 @@ class SmallClusterTest(MaintenanceTestCase):
         self.wait_for_status(lambda status: all(row["ownerSite"] == "north" for row in list_all_volumes(status)))
         self.write_records("drained")
         self.run_command("site undrain south")
-        self.wait_for_status(lambda status: all(log["ownerDisk"].startswith(log["homeNode"]) for log in status["commitLogs"]))
+        self.wait_for_status(
+            lambda status: all(log["ownerDisk"].startswith(log["homeNode"]) for log in status["commitLogs"])
+        )
 
 
 if __name__ == "__main__":
