@@ -83,6 +83,7 @@ Result<> CellDatabase::open(CellOpenMode mode) {
   options.compaction_filter = expiry_filter_.get();
   tombstones_ = std::make_unique<MemtableTombstones>();
   cell_cache_ = std::make_unique<CellCache>(options_.block_cache);
+  expiring_keys_ = std::make_unique<ExpiringKeyFilters>();
   options.listeners.push_back(compaction_monitor_);
   options.listeners.push_back(mutex_monitor_);
   options.create_if_missing = mode == CellOpenMode::kCreate;
@@ -168,8 +169,11 @@ Result<> CellDatabase::write(std::span<const CellMutation> mutations) {
   for (const CellMutation& mutation : mutations) {
     if (const auto* batch = std::get_if<StoreBatch>(&mutation)) {
       cell_cache_->apply_batch(*batch);
+      expiring_keys_->apply_batch(*batch);
     } else {
-      cell_cache_->remove_volume(std::get<VolumeRemoval>(mutation).volume);
+      const VolumeId volume = std::get<VolumeRemoval>(mutation).volume;
+      cell_cache_->remove_volume(volume);
+      expiring_keys_->remove_filters(volume, std::nullopt);
     }
   }
   return {};
@@ -225,6 +229,10 @@ void CellDatabase::release_snapshot(const rocksdb::Snapshot* snapshot) {
 
 rocksdb::Status CellDatabase::read_stored(CellSpace space, std::string_view key, bool allows_io,
                                           CellValue& stored) {
+  if (key.starts_with(kExpiringKeyPrefix) && !expiring_keys_->may_contain(space, key)) {
+    stored.reset();
+    return rocksdb::Status::OK();
+  }
   const CellCache::SpaceVersion version = cell_cache_->begin_read(space);
   stored = cell_cache_->find_cell(version, key);
   if (stored) return rocksdb::Status::OK();
@@ -290,6 +298,20 @@ Result<CellPage> CellDatabase::scan(const CellScan& scan, const rocksdb::Snapsho
   TWINSTORE_TRY_IO(check_status(iterator.get_status()));
   page.is_last = !iterator.is_valid();
   return page;
+}
+
+Result<> CellDatabase::rebuild_expiring_filters() {
+  for (const CellSpace space : expiring_keys_->list_outdated_spaces()) {
+    run_between_writes([&] { expiring_keys_->begin_rebuild(space); });
+    std::vector<uint64_t> key_hashes;
+    CellIterator iterator =
+        create_iterator(get_prefix_range(encode_space_key(kCellKeyTag, space, {&kExpiringKeyPrefix, 1})));
+    for (; iterator.is_valid(); iterator.advance())
+      key_hashes.push_back(compute_checksum(iterator.get_key().substr(kCellKeyPrefixBytes)));
+    TWINSTORE_TRY_IO(check_status(iterator.get_status()));
+    expiring_keys_->finish_rebuild(space, key_hashes);
+  }
+  return {};
 }
 
 uint64_t CellDatabase::estimate_range_bytes(const EncodedKeyRange& range) {
@@ -412,6 +434,7 @@ Result<> CellDatabase::ingest_files(CellSpace space, const IngestedFiles& files)
   if (files.values) values_.add_values(space, *files.values, files.values->get_size(), files.key_hashes);
   if (!files.tables.empty()) TWINSTORE_TRY_IO(check_status(database_->IngestExternalFiles({argument})));
   cell_cache_->apply_batch({.space = space, .dropped_generation = space.generation});
+  expiring_keys_->remove_filters(space.volume, space.generation);
   return add_bypassed_bytes(files.byte_count);
 }
 

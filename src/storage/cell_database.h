@@ -10,6 +10,7 @@
 #include "disk/thread_pool.h"
 #include "storage/cell_file.h"
 #include "storage/cell_keys.h"
+#include "storage/expiring_key_filters.h"
 #include "storage/read_pins.h"
 #include "storage/value_catalog.h"
 
@@ -115,6 +116,8 @@ class CellDatabase {
   Result<CellValue> read(CellSpace space, std::string_view key);
   Result<std::optional<CellHead>> read_head(CellSpace space, std::string_view key);
   Result<CellPage> scan(const CellScan& scan, const rocksdb::Snapshot* snapshot);
+  // Call periodically, from one thread at a time. It makes reads of absent expiring cells fast.
+  Result<> rebuild_expiring_filters();
   // The approximate stored bytes of the cells from `start_key` on.
   uint64_t estimate_space_bytes(CellSpace space, std::string_view start_key);
   uint64_t estimate_volume_bytes(VolumeId volume);
@@ -195,6 +198,7 @@ class CellDatabase {
   std::shared_ptr<MutexMonitor> mutex_monitor_;
   std::unique_ptr<MemtableTombstones> tombstones_;
   std::unique_ptr<CellCache> cell_cache_;
+  std::unique_ptr<ExpiringKeyFilters> expiring_keys_;
   std::unique_ptr<const rocksdb::Options> table_options_;
   std::unique_ptr<rocksdb::DB> database_;
   ValueCatalog values_;

@@ -5,7 +5,7 @@
 namespace twinstore {
 namespace {
 
-constexpr int kJobCount = 3;
+constexpr int kJobCount = 4;
 // A periodic search pauses for this many times as long as it took.
 constexpr int kPauseFactor = 50;
 constexpr Duration kMaxPause = 60s;
@@ -28,6 +28,7 @@ CellMaintenance::CellMaintenance(AsyncExecutor& executor, const std::shared_ptr<
   executor_.schedule(interval_, [this] {
     reclaim_space();
     advance_migration();
+    rebuild_filters();
   });
 }
 
@@ -51,6 +52,12 @@ void CellMaintenance::advance_migration() {
         executor_.schedule(can_continue ? executor_.get_runtime().now() - start_time : interval_,
                            [this] { advance_migration(); });
       });
+}
+
+void CellMaintenance::rebuild_filters() {
+  executor_.execute(
+      queue_, WorkClass::kBatch, [database = database_] { return database->rebuild_expiring_filters(); },
+      [this] { executor_.schedule(interval_, [this] { rebuild_filters(); }); });
 }
 
 void CellMaintenance::update_large_volumes() {

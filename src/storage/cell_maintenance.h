@@ -6,8 +6,8 @@
 
 namespace twinstore {
 
-// Runs an open disk's reclamation and migration in the background, and measures its volumes. Use it on the
-// event loop.
+// Runs an open disk's reclamation, migration and filter rebuilds in the background, and measures its volumes.
+// Use it on the event loop.
 class CellMaintenance {
  public:
   CellMaintenance(AsyncExecutor& executor, const std::shared_ptr<ThreadPool>& pool, const CellStore& cells,
@@ -24,6 +24,7 @@ class CellMaintenance {
  private:
   void reclaim_space();
   void advance_migration();
+  void rebuild_filters();
 
   AsyncExecutor& executor_;
   const CellStore& cells_;
@@ -32,7 +33,7 @@ class CellMaintenance {
   const std::function<DiskSpace()> get_space_;
   const std::shared_ptr<SpaceReclaimer> reclaimer_;
   const std::shared_ptr<CellMigration> migration_;
-  // Each of the three jobs has at most one task in it.
+  // Each of the four jobs has at most one task in it.
   WorkQueue queue_;
   std::map<VolumeId, uint64_t> large_volumes_;
   // At the last measurement.

@@ -42,10 +42,7 @@ Result<> ValueCatalog::load(const std::vector<CellSpace>& indexed_spaces) {
     spaces[id->first].scanned_bytes += size->used_bytes;
     last_number = std::max(last_number, id->second);
   }
-  for (auto& [id, space] : spaces) {
-    space.filter.reset();
-    space.needs_scan = true;
-  }
+  for (auto& [id, space] : spaces) space.filter = RebuiltFilter();
   const std::lock_guard lock(mutex_);
   spaces_ = std::move(spaces);
   last_number_ = last_number;
@@ -87,11 +84,7 @@ void ValueCatalog::add_values(CellSpace space, const ValueWriter& writer, uint64
   Space& state = spaces_[space];
   state.file_sizes[writer.get_number()] = writer.get_size();
   state.added_bytes += value_bytes;
-  if (state.added_hashes)
-    state.added_hashes->insert(state.added_hashes->end(), key_hashes.begin(), key_hashes.end());
-  if (!state.filter) return;
-  for (const uint64_t hash : key_hashes) state.filter->add_hash(hash);
-  state.needs_scan |= state.filter->is_full();
+  state.filter.add_hashes(key_hashes);
 }
 
 bool ValueCatalog::has_values(CellSpace space) const {
@@ -103,8 +96,7 @@ bool ValueCatalog::release_key(CellSpace space, std::string_view key) {
   const uint64_t hash = compute_checksum(key);
   const std::lock_guard lock(mutex_);
   const auto state = spaces_.find(space);
-  if (state == spaces_.end() || (state->second.filter && !state->second.filter->may_contain(hash)))
-    return false;
+  if (state == spaces_.end() || !state->second.filter.may_contain(hash)) return false;
   state->second.needs_scan = true;
   return true;
 }
@@ -124,7 +116,7 @@ std::vector<CellSpace> ValueCatalog::list_changed_spaces() const {
   const std::lock_guard lock(mutex_);
   std::vector<CellSpace> changed;
   for (const auto& [id, space] : spaces_) {
-    if (space.needs_scan) changed.push_back(id);
+    if (space.needs_scan || space.filter.needs_rebuild()) changed.push_back(id);
   }
   return changed;
 }
@@ -133,22 +125,19 @@ ValueFileSizes ValueCatalog::begin_index_scan(CellSpace space) {
   const std::lock_guard lock(mutex_);
   Space& state = spaces_[space];
   state.needs_scan = false;
-  state.added_hashes.emplace();
+  state.filter.begin_rebuild();
   state.scanned_bytes += std::exchange(state.added_bytes, 0);
   return state.file_sizes;
 }
 
 void ValueCatalog::finish_index_scan(CellSpace space, const ValueIndexSummary& summary) {
-  KeyFilter filter(2 * summary.key_hashes.size());
-  for (const uint64_t hash : summary.key_hashes) filter.add_hash(hash);
+  KeyFilter filter = create_growing_filter(summary.key_hashes);
   uint64_t live_bytes = 0;
   for (const ValueExtent& extent : summary.extents) live_bytes += extent.size;
 
   const std::lock_guard lock(mutex_);
   Space& state = spaces_.at(space);
-  const std::vector<uint64_t> added_hashes = std::exchange(state.added_hashes, std::nullopt).value();
-  for (const uint64_t hash : added_hashes) filter.add_hash(hash);
-  state.filter = std::move(filter);
+  state.filter.finish_rebuild(std::move(filter));
   state.scanned_bytes = live_bytes;
   state.sample_keys = summary.sample_keys;
 }

@@ -66,10 +66,8 @@ class ValueCatalog {
     ValueFileSizes file_sizes;
     // 0 if the next value starts a new file.
     ValueFileNumber active_file = 0;
-    // Matches every key with a large value. Without it, any key may have one.
-    std::optional<KeyFilter> filter = KeyFilter(0);
-    // During an index scan: the keys added since it began.
-    std::optional<std::vector<uint64_t>> added_hashes;
+    // Matches every key with a large value.
+    RebuiltFilter filter{KeyFilter(0)};
     bool needs_scan = false;
     uint64_t scanned_bytes = 0;
     // Since the last scan began.

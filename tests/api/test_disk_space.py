@@ -16,6 +16,10 @@ PHOTO_BYTES = 400_000
 CAPACITY_BYTES = 64 << 20
 
 
+def list_copy_disks(status: Status) -> list[list[str]]:
+    return [sorted(replica["disk"] for replica in volume["replicas"]) for volume in status["volumes"]]
+
+
 class DiskSpaceTestCase(MaintenanceTestCase):
     def setUp(self) -> None:
         nodes = [node["name"] for node in self.wait_until_healthy()["nodes"]]
@@ -62,14 +66,14 @@ class LargeTagTest(DiskSpaceTestCase):
         while len(keys) * PHOTO_BYTES < CAPACITY_BYTES * 0.35:
             keys.append(f"north/{{office}}/{len(keys)}")
             self.assertEqual(self.put_photo(keys[-1]), "")
-        self.wait_for_status(lambda status: has_finding(status, "VOLUMES_LARGE"))
+        copy_disks = list_copy_disks(self.wait_for_status(lambda status: has_finding(status, "VOLUMES_LARGE")))
         while not (refusal := self.put_photo(key := f"north/{{office}}/{len(keys)}")):
             keys.append(key)
             self.assertLess(len(keys) * PHOTO_BYTES, CAPACITY_BYTES)
         self.assertIn("too large", refusal)
         status = self.wait_for_status(lambda status: has_finding(status, "VOLUMES_FULL"))
         self.assertEqual({disk["state"] for disk in status["disks"]}, {"COMPONENT_STATE_UP"})
-        self.assertEqual(sum(int(disk["usedBytes"]) > CAPACITY_BYTES / 4 for disk in status["disks"]), 4)
+        self.assertEqual(list_copy_disks(status), copy_disks)
         for index in range(8):
             self.assertEqual(self.put_photo(f"state/{index}"), "")
 

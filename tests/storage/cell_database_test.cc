@@ -6,6 +6,8 @@
 #include <rocksdb/cache.h>
 #include <xxhash.h>
 
+#include <thread>
+
 #include "storage/cell_recovery.h"
 #include "storage/cell_verification.h"
 #include "tests/storage/store_fixture.h"
@@ -215,6 +217,24 @@ TEST_F(CellDatabaseTest, CacheOnlyReadIsNeverStaleOrWronglyAbsent) {
   }
   EXPECT_GT(counts[true], 100);
   EXPECT_GT(counts[false], 100);
+}
+
+TEST_F(CellDatabaseTest, ExpiringCellIsFoundWhileItsFilterIsRebuilt) {
+  const auto get_key = [](int index) { return kExpiringKeyPrefix + std::to_string(index); };
+  std::atomic<bool> is_finished = false;
+  const std::jthread rebuilder([&] {
+    while (!is_finished) EXPECT_TRUE(database_.rebuild_expiring_filters());
+  });
+  constexpr int kKeyCount = 30'000;
+  for (int index = 0; index < kKeyCount; ++index) {
+    EXPECT_EQ(database_.read(kSpace, get_key(index)).value(), std::nullopt);
+    write_mutation(StoreBatch{.space = kSpace,
+                              .cells = std::make_shared<CellMap>(CellMap{{get_key(index), "outcome"}})});
+    EXPECT_EQ(database_.read(kSpace, get_key(index / 2)).value(), "outcome");
+  }
+  is_finished = true;
+  for (int index = 0; index < kKeyCount; ++index)
+    EXPECT_EQ(database_.read(kSpace, get_key(index)).value(), "outcome");
 }
 
 TEST_F(CellDatabaseTest, ReopenKeepsFlushedSequenceAndDropsLaterBatches) {

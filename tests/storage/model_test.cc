@@ -27,10 +27,10 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
     return {static_cast<VolumeId>(draw_below(kVolumeCount)),
             static_cast<uint32_t>(draw_below(kGenerationCount))};
   }
-  // Includes the empty key and the bytes at both ends of the order.
+  // Includes the empty key, expiring keys and the bytes at both ends of the order.
   std::string draw_key() {
     std::string key(draw_below(4), '\0');
-    for (char& byte : key) byte = std::string_view("\0a\xff", 3)[draw_below(3)];
+    for (char& byte : key) byte = std::string_view("\0\1a\xff", 4)[draw_below(4)];
     return key;
   }
 

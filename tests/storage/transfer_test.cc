@@ -128,6 +128,15 @@ TEST_F(TransferTest, UsageIncludesIngestedFilesOnce) {
   EXPECT_GT(get_store().get_health().used_bytes, source_bytes + 11'000'000);
 }
 
+TEST_F(TransferTest, IngestedExpiringCellIsFoundAfterItWasAbsent) {
+  const std::string key = kExpiringKeyPrefix + std::string("id");
+  write_cells(kSource.volume, {{key, "outcome"}});
+  EXPECT_EQ(read_cell(kTarget, key), std::nullopt);
+  run_loop_for(5 * options_.reclaim_interval);
+  ingest_chunks(export_chunks());
+  EXPECT_EQ(read_cell(kTarget, key), "outcome");
+}
+
 TEST_F(TransferTest, EmptyGenerationIsOneChunk) {
   const auto chunks = export_chunks();
   ASSERT_EQ(chunks.size(), 1);
