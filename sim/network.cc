@@ -149,10 +149,9 @@ Duration Network::reserve_link(const Packet& packet) {
   Time& idle_time = link_idle_times_[source];
   idle_time = std::max(idle_time, world_.now());
   // Control messages wait in the queue; their own size is negligible.
-  if (packet.lane != Lane::kControl) {
-    idle_time +=
-        Duration(1s) * static_cast<int64_t>(packet.message.ByteSizeLong()) / options_.link_bytes_per_second;
-  }
+  if (packet.lane == Lane::kControl) return std::min(idle_time - world_.now(), options_.link_buffer);
+  idle_time +=
+      Duration(1s) * static_cast<int64_t>(packet.message.ByteSizeLong()) / options_.link_bytes_per_second;
   return idle_time - world_.now();
 }
 

@@ -17,6 +17,8 @@ struct NetworkOptions {
   Duration witness_latency = 5ms;
   // One FIFO per direction between the two data sites.
   int64_t link_bytes_per_second = 25'000'000;
+  // Data beyond this much of the queue waits at its senders, as with TCP, so control messages overtake it.
+  Duration link_buffer = Duration::max();
 };
 
 // A fault of the messages from any of `sources` to any of `targets`.

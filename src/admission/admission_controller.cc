@@ -11,10 +11,7 @@ namespace {
 constexpr double kBytesPerUnit = 2048;
 // The compaction debt at which the pressure on writes is 1. Counters would show it only once writes stall.
 constexpr double kMaxCompactionDebt = 0.6;
-constexpr uint32_t kCounterRetryDelayMs = 100;
-constexpr uint32_t kBackgroundRetryDelayMs = 500;
-constexpr Duration kRecentCostLifetime = 2s;
-constexpr std::array kPriorities = {WorkClass::kCounter, WorkClass::kBatch, WorkClass::kReport};
+constexpr Duration kCounterRetryDelay = 100ms;
 
 }  // namespace
 
@@ -122,7 +119,7 @@ Result<std::shared_ptr<AdmissionController::Ticket>> AdmissionController::admit(
 
 Error AdmissionController::make_refusal(WorkClass priority) {
   const bool is_counter = priority == WorkClass::kCounter;
-  const uint32_t delay_ms = is_counter ? kCounterRetryDelayMs : kBackgroundRetryDelayMs;
+  const auto delay_ms = static_cast<uint32_t>((is_counter ? kCounterRetryDelay : kTargetLatency) / 1ms);
   // Between one and two times the delay, so that refused clients do not return together.
   return {ErrorCode::kResourceExhausted,
           is_counter ? "the cluster is overloaded" : "the cluster is busy with higher-priority work",
@@ -154,7 +151,7 @@ void AdmissionController::adjust(Duration elapsed) {
   counter_limit_.adjust(elapsed);
   turn_.adjust();
   bool exceeds_minimum_share = false;
-  for (const WorkClass priority : kPriorities) {
+  for (const WorkClass priority : {WorkClass::kCounter, WorkClass::kBatch, WorkClass::kReport}) {
     ClassState& state = get_class(priority);
     const double pressure = load_.get_pressure(priority);
     // Reads whose commits cannot start are wasted.
@@ -162,7 +159,7 @@ void AdmissionController::adjust(Duration elapsed) {
     state.writes.adjust(std::max(pressure, load_.get_compaction_debt() / kMaxCompactionDebt), elapsed);
     for (WorkWindow* window : {&state.reads, &state.writes})
       exceeds_minimum_share |= window->take_excess_flag();
-    update_average(state.counts.recent_cost, 0, elapsed, kRecentCostLifetime);
+    update_average(state.counts.recent_cost, 0, elapsed, kSlowTimeConstant);
     start_waiting_requests(priority);
   }
   add_running_counters(0);

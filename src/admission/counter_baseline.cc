@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "admission/admission_times.h"
 #include "admission/moving_average.h"
 
 namespace twinstore {
@@ -15,9 +16,6 @@ constexpr std::array kToleratedIncreases = {1.0, 0.5, 0.375};
 // apply to at least this many requests in progress, or to this latency if that is less.
 constexpr double kLightCount = 16;
 constexpr double kLightLatencySeconds = 0.1;
-// The baseline must settle before the windows leave their minimum, which ends the undisturbed samples.
-constexpr Duration kFastTimeConstant = 400ms;
-constexpr Duration kSlowTimeConstant = 2s;
 
 }  // namespace
 
@@ -28,6 +26,7 @@ void CounterBaseline::add_sample(const Sample& sample, Duration elapsed) {
   // A stall, as in a failover, must not pass for a slower cluster.
   const double max_count = 1.5 * baseline_latency_ * requests_per_second_ + kLightCount;
   const double latency = std::min(active_count_, max_count) / requests_per_second_;
+  // The baseline must settle before the windows leave their minimum, which ends the undisturbed samples.
   update_average(recent_latency_, latency, elapsed,
                  sample.is_undisturbed ? kFastTimeConstant : kSlowTimeConstant);
   baseline_latency_ = sample.is_undisturbed ? recent_latency_ : std::min(baseline_latency_, recent_latency_);

@@ -7,22 +7,18 @@
 namespace twinstore {
 namespace {
 
-// The cluster is saturated while some queue's delay has exceeded the first for most of the second.
+// The cluster is saturated while some queue's delay has lately exceeded this for most of the time.
 constexpr Duration kSaturationDelay = 20ms;
-constexpr Duration kSaturationPeriod = 500ms;
-// The limit then falls to the work that the node finishes in this time.
-constexpr Duration kTargetLatency = 300ms;
-// It first stops the backlog at this multiple of its size, and falls slower than that of a failover drains.
+// The limit then stops the backlog at this multiple of its size, and falls slower than that of a failover
+// drains.
 constexpr double kBacklogGrowth = 1.25;
-constexpr Duration kLimitTimeConstant = 1s;
 // The requests that wait out a failover all fit in the highest limit.
 constexpr double kMaxLimit = 4096;
 constexpr double kMinLimit = 32;
 // Commits get this multiple of the limit, since refusing one wastes its reads. So do offices below the mean.
 constexpr double kHeadroom = 2;
-// Congestion is a queue with the first delay, while counters take longer than the second.
+// Congestion is a queue with this delay, while counters take longer than kSaturationDelay.
 constexpr Duration kCongestionDelay = 1ms;
-constexpr Duration kCongestionLatency = 25ms;
 
 }  // namespace
 
@@ -58,14 +54,14 @@ double CounterLimit::count_finished(Duration period) const {
 
 void CounterLimit::adjust(Duration elapsed) {
   const double rate = std::exchange(finished_count_, 0) * divide_durations(1s, elapsed);
-  update_average(finished_per_second_, rate, elapsed, kSaturationPeriod);
+  update_average(finished_per_second_, rate, elapsed, kFastTimeConstant);
   load_.get_own_load().set_is_refusing_counters(is_refusing());
 
   // A large write's backlog ends by itself.
   const bool has_long_queue = load_.get_cluster_delay() > kSaturationDelay && !load_.is_turn_claimed();
-  update_average(saturation_, has_long_queue ? 1 : 0, elapsed, kSaturationPeriod);
+  update_average(saturation_, has_long_queue ? 1 : 0, elapsed, kFastTimeConstant);
   const double target = std::max(kMinLimit, count_finished(kTargetLatency));
-  const double factor = std::exp(divide_durations(elapsed, kLimitTimeConstant));
+  const double factor = std::exp(divide_durations(elapsed, kSlowTimeConstant));
   if (saturation_ < 0.5) {
     limit_ *= factor;
   } else if (active_count_ > target) {
@@ -76,11 +72,11 @@ void CounterLimit::adjust(Duration elapsed) {
 
 bool CounterLimit::is_congested() const {
   return load_.get_cluster_delay() > kCongestionDelay &&
-         active_count_ > std::max(kMinLimit / 2, count_finished(kCongestionLatency));
+         active_count_ > std::max(kMinLimit / 2, count_finished(kSaturationDelay));
 }
 
 bool CounterLimit::is_refusing() const {
-  return refusal_time_ && runtime_.now() - *refusal_time_ < kLimitTimeConstant;
+  return refusal_time_ && runtime_.now() - *refusal_time_ < kSlowTimeConstant;
 }
 
 }  // namespace twinstore

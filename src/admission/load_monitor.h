@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "admission/admission_times.h"
 #include "admission/counter_baseline.h"
 #include "admission/rolling_minimum.h"
 #include "cluster/cluster_map.h"
@@ -10,9 +11,6 @@
 #include "storage/disk_store.h"
 
 namespace twinstore {
-
-// The period at which a node samples its load and adjusts admission.
-inline constexpr Duration kLoadSampleInterval = 50ms;
 
 // Combines this node's load with that in the other nodes' heartbeats. A transaction uses volumes and members
 // all over the cluster, so every node acts on the same picture.

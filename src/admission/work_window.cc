@@ -11,9 +11,6 @@ namespace {
 constexpr double kMinimumShare = 0.05;
 // The limit doubles in this time at pressure 0, and halves in it at pressure 2 or more.
 constexpr Duration kDoublingTime = 100ms;
-constexpr Duration kTargetLatency = 500ms;
-// The latency limit fades, because the cluster may have become slower since the latest request.
-constexpr Duration kLatencyLimitLifetime = 60s;
 // The weight of the latest request in the means.
 constexpr double kSampleWeight = 0.125;
 constexpr size_t kMaxWaitingCount = 256;
@@ -21,6 +18,13 @@ constexpr size_t kMaxWaitingCount = 256;
 constexpr int kTimeoutDivisor = 4;
 
 }  // namespace
+
+// The initial latency keeps one quick request, such as a resend, from raising the latency limit above its
+// cost.
+WorkWindow::WorkWindow(const Runtime& runtime, WriteTurn* turn)
+    : runtime_(runtime),
+      turn_(turn),
+      mean_latency_(2 * kSampleWeight * divide_durations(kTargetLatency, 1s)) {}
 
 bool WorkWindow::is_queue_full() const { return entries_.size() >= kMaxWaitingCount; }
 
@@ -65,7 +69,8 @@ void WorkWindow::start_requests(bool is_paused) {
 
 std::optional<WorkWindow::Grant> WorkWindow::try_grant(double cost) {
   update_debt();
-  const bool is_beyond_latency_limit = active_cost_ + cost > latency_limit_;
+  const bool is_beyond_latency_limit =
+      (active_cost_ + cost) * mean_latency_ >= mean_concurrent_cost_ * divide_durations(kTargetLatency, 1s);
   if (active_count_ > 0 && is_beyond_latency_limit) return std::nullopt;
   if (debt_ > 0 || (active_count_ > 0 && active_cost_ + cost > pressure_limit_)) {
     has_reached_limit_ = true;
@@ -81,9 +86,9 @@ std::optional<WorkWindow::Grant> WorkWindow::try_grant(double cost) {
 void WorkWindow::finish_request(const Grant& grant, double real_cost) {
   update_debt();
   active_cost_ = --active_count_ == 0 ? 0 : active_cost_ - grant.cost;
-  const Duration latency = std::max<Duration>(runtime_.now() - grant.start_time, 1us);
-  latency_limit_ =
-      (grant.concurrent_cost - grant.cost + real_cost) * divide_durations(kTargetLatency, latency);
+  const Duration latency = runtime_.now() - grant.start_time;
+  mean_concurrent_cost_ =
+      std::lerp(mean_concurrent_cost_, grant.concurrent_cost - grant.cost + real_cost, kSampleWeight);
   mean_cost_ = std::lerp(mean_cost_, real_cost, kSampleWeight);
   mean_latency_ = std::lerp(mean_latency_, divide_durations(latency, 1s), kSampleWeight);
   has_finished_request_ = true;
@@ -99,7 +104,6 @@ void WorkWindow::update_debt() {
 
 void WorkWindow::adjust(double pressure, Duration elapsed) {
   update_debt();
-  update_average(latency_limit_, 0, elapsed, kLatencyLimitLifetime);
   // A limit that is not reached has not been tested, and grows only to its initial value.
   const bool is_reached = std::exchange(has_reached_limit_, false) || debt_ > 0;
   const double doubling_count = std::max(1 - pressure, -1.0) * divide_durations(elapsed, kDoublingTime);

@@ -9,8 +9,8 @@ namespace twinstore {
 // Limits the cost in progress of one node's reads, or writes, of one class.
 //
 // The window is the lower of two limits. One follows the pressure, and bounds the mean cost in progress: a
-// larger request runs alone, and a pause follows it. The other is the cost that, judging by the latest
-// request, would finish within a target latency.
+// larger request runs alone, and a pause follows it. The other is the cost that, judging by recent
+// requests, would finish within a target latency.
 class WorkWindow {
  public:
   // From this cost on a request is large: 512 operations, or 1 MiB.
@@ -28,7 +28,7 @@ class WorkWindow {
   using StartTask = std::function<void(std::optional<Grant>)>;
 
   // If `turn` is not null, a large request beyond the latency limit needs it.
-  WorkWindow(const Runtime& runtime, WriteTurn* turn) : runtime_(runtime), turn_(turn) {}
+  WorkWindow(const Runtime& runtime, WriteTurn* turn);
 
   [[nodiscard]] bool is_queue_full() const;
   // The longest wait of a queued request, divided by the target latency.
@@ -65,12 +65,12 @@ class WorkWindow {
   double active_cost_ = 0;
   double mean_cost_ = 1;
   double pressure_limit_ = kLargeCost;
-  double latency_limit_ = 0;
   // The integral of the cost in progress above `pressure_limit_`, in cost units times seconds.
   double debt_ = 0;
   Time debt_time_ = runtime_.now();
-  // In seconds.
-  double mean_latency_ = 0;
+  // Their ratio gives the latency limit. The latency is in seconds.
+  double mean_concurrent_cost_ = 0;
+  double mean_latency_;
   bool has_reached_limit_ = false;
   bool has_finished_request_ = false;
 };

@@ -139,7 +139,9 @@ Endpoint* CallDispatcher::select_additional_endpoint(Call& call) {
   const Duration hedge_delay = std::max(kMinHedgeDelay, latency.mean + 4 * latency.deviation) +
                                kHedgeDelayPerByte * static_cast<int64_t>(call.request.body.size());
   const Time now = runtime_.now();
-  if (!call.request.is_hedged || now - live_attempt->start_time < hedge_delay) return nullptr;
+  // Other classes wait for admission on a live node, and a second copy would only add to its load.
+  const bool is_counter = call.priority.value_or(WorkClass::kCounter) == WorkClass::kCounter;
+  if (!call.request.is_hedged || !is_counter || now - live_attempt->start_time < hedge_delay) return nullptr;
   Endpoint* endpoint = endpoints_.select_endpoint(live_attempt->endpoint, is_unusable);
   if (endpoint == nullptr) return nullptr;
   const bool is_free = call.has_free_hedge && now >= overload_end_times_[get_priority_index(call.priority)];

@@ -211,6 +211,14 @@ TEST_P(AdmissionTest, SlowLargeWritesTakeTurnsAcrossNodes) {
   for (TestNode* node : {&first, &second, &first, &second}) run_client(*node, uploads);
   EXPECT_GT(measure_concurrency(uploads, 60s), 0.35);
   EXPECT_EQ(uploads.max_running_count, 1);
+  // A resend is answered from its stored outcome.
+  uploads.service_time = 5ms;
+  for (const int count = uploads.finished_count;
+       uploads.finished_count < count + 1 || uploads.running_count == 0;)
+    runtime.run_for(1ms);
+  uploads.service_time = 1400ms;
+  runtime.run_for(20s);
+  EXPECT_EQ(uploads.max_running_count, 1);
   uploads.service_time = 50ms;
   runtime.run_for(20s);
   EXPECT_GT(measure_concurrency(uploads, 10s), 0.95 * 4);

@@ -23,7 +23,7 @@ class SheddingTest : public ScenarioTest {
   void start_traffic_cluster(int64_t link_bytes_per_second, AdmissionLaw admission = AdmissionLaw::kWindow) {
     start_cluster({.control = {.admission = admission},
                    .scrub_interval = 24h,
-                   .network = {.link_bytes_per_second = link_bytes_per_second}});
+                   .network = {.link_bytes_per_second = link_bytes_per_second, .link_buffer = 100ms}});
     ASSERT_TRUE(put_text(std::string(reports.value_bytes, 'r'), "south/report"));
     for (Traffic* traffic : {&counters, &batch, &reports}) traffic->client = &get_scenario().add_client();
   }
@@ -41,7 +41,7 @@ class SheddingTest : public ScenarioTest {
     if (traffic.priority == WorkClass::kReport)
       return traffic.client->get({"south/report"}, options, count_result);
     const std::string key =
-        fmt::format("north/{}/{}", static_cast<int>(traffic.priority), traffic.started_count % 200);
+        fmt::format("north/{}/{}", static_cast<int>(traffic.priority), traffic.started_count % 20);
     traffic.client->commit(make_put(id, key, fmt::format("{:-<{}}", id, traffic.value_bytes)), options,
                            count_result);
   }
@@ -88,12 +88,11 @@ TEST_F(SheddingTest, FullLinkShedsBatchWorkAndNoCounter) {
   EXPECT_GT(reports.succeeded_count, 0);
 }
 
-TEST_F(SheddingTest, FullLinkFailsCountersOrEvictsWithoutAdmissionControl) {
+TEST_F(SheddingTest, FullLinkFailsCountersWithoutAdmissionControl) {
   start_traffic_cluster(kSlowLinkBytesPerSecond, AdmissionLaw::kOff);
-  const std::vector<Epoch> epochs = list_epochs();
   run_traffic(15s);
   run_for(10s);
-  EXPECT_TRUE(counters.succeeded_count < counters.started_count || list_epochs() != epochs);
+  EXPECT_LT(counters.succeeded_count, counters.started_count);
 }
 
 TEST_F(SheddingTest, LongerRouteShedsNothing) {
