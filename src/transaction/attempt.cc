@@ -48,6 +48,7 @@ void Attempt::finish_check() {
     return refuse(std::move(*refusal));
   }
   stage_ = Stage::kVoted;
+  has_voted = true;
   timestamp_ = owner_.clock.generate_timestamp();
   start_time_ = owner_.node.runtime.now();
   query_time_ = start_time_ + kQueryInterval;

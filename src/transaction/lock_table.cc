@@ -8,10 +8,6 @@ namespace {
 // Followers keep their other keys locked until their predecessors are decided, so their number is bounded.
 constexpr size_t kMaxHolderCountToFollow = 64;
 
-bool are_compatible(LockMode first, LockMode second) {
-  return first == second && (first == LockMode::kShared || first == LockMode::kAdd);
-}
-
 absl::string_view to_absl(std::string_view text) { return {text.data(), text.size()}; }
 
 }  // namespace
@@ -31,14 +27,24 @@ void LockTable::find_queues(LockRequest& request) {
   locks.resize(count, {});
 }
 
+bool LockTable::are_compatible(LockMode mode, const LockRequest::Lock& lock) const {
+  if (mode != lock.mode) return false;
+  return mode == LockMode::kShared ||
+         (mode == LockMode::kAdd && !(needs_add_order_ && needs_add_order_(lock.key)));
+}
+
 bool LockTable::can_grant(const LockRequest& request) const {
   for (const LockRequest::Lock& lock : request.locks_) {
     for (const Queue::Entry& waiter : lock.queue->waiters) {
       if (request.is_brief || waiter.request->rank >= request.rank) break;
-      if (!are_compatible(waiter.mode, lock.mode)) return false;
+      if (!are_compatible(waiter.mode, lock)) return false;
     }
     // Holders are compatible with each other, unless the last is compatible with nothing.
-    if (lock.queue->holders.empty() || are_compatible(lock.queue->holders.back().mode, lock.mode)) continue;
+    if (lock.queue->holders.empty() || are_compatible(lock.queue->holders.back().mode, lock)) continue;
+    const auto is_ordered_add = [](const Queue::Entry& holder) {
+      return holder.mode == LockMode::kAdd && (!holder.request->has_voted || holder.request->is_ordered_);
+    };
+    if (lock.mode == LockMode::kAdd && std::ranges::all_of(lock.queue->holders, is_ordered_add)) continue;
     if (lock.mode != LockMode::kOverwrite || !can_follow_holders(request, *lock.queue)) return false;
   }
   return true;
@@ -73,7 +79,7 @@ bool LockTable::acquire(LockRequest& request) {
                                             [](const Queue::Entry& entry) { return entry.request->rank; }),
                    {&request, lock.mode});
     for (const Queue::Entry& holder : lock.queue->holders) {
-      if (request.rank < holder.request->rank && !are_compatible(holder.mode, lock.mode)) {
+      if (request.rank < holder.request->rank && !are_compatible(holder.mode, lock)) {
         holder.request->handle_wound();
       }
       if (lock.mode == LockMode::kOverwrite) holder.request->handle_contention();

@@ -7,6 +7,7 @@
 #include <array>
 #include <compare>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -49,6 +50,8 @@ class LockRequest {
   LockRank rank;
   // A request that releases its locks without waiting for anything else may pass earlier waiters.
   bool is_brief = false;
+  // The holder has voted, so its transaction may already have been acknowledged.
+  bool has_voted = false;
 
  private:
   friend class LockTable;
@@ -102,6 +105,12 @@ class LockTable {
   // Declares that the holder `request` needs no further lock in any volume, and that every later request gets
   // a higher timestamp than it can commit at. Overwrites may then hold its keys behind it.
   void mark_ordered(LockRequest& request);
+  // For a key that `predicate` accepts, an add waits until the adds that have voted are ordered. Otherwise it
+  // may commit below one that was acknowledged before it began, and a snapshot between the two would show it
+  // alone.
+  void set_add_ordering(std::function<bool(std::string_view key)> predicate) {
+    needs_add_order_ = std::move(predicate);
+  }
   // While false, an overwrite waits until the holders have released its keys.
   void set_following_allowed(bool is_allowed) { is_following_allowed_ = is_allowed; }
   // Whether `request` holds a key behind another holder, whose write must take effect first.
@@ -114,6 +123,7 @@ class LockTable {
   using Queue = LockRequest::Queue;
 
   void find_queues(LockRequest& request);
+  [[nodiscard]] bool are_compatible(LockMode mode, const LockRequest::Lock& lock) const;
   [[nodiscard]] bool can_grant(const LockRequest& request) const;
   [[nodiscard]] bool can_follow_holders(const LockRequest& request, const Queue& queue) const;
   static void add_holder(LockRequest& request);
@@ -123,6 +133,7 @@ class LockTable {
   absl::node_hash_map<std::string, Queue> queues_;
   // Draining these in a loop keeps long chains of grants off the stack.
   std::deque<std::pair<LockRequest*, void (LockRequest::*)()>> notifications_;
+  std::function<bool(std::string_view)> needs_add_order_;
   bool is_notifying_ = false;
   bool is_following_allowed_ = true;
 };

@@ -125,6 +125,13 @@ RecordSnapshot* OwnerSnapshotSet::find_records(SnapshotId id, uint64_t instance)
   return found->second.records.get();
 }
 
+bool OwnerSnapshotSet::has_unclosed_snapshot(std::string_view key) {
+  return std::ranges::any_of(get_index(Group::kOpening), [&](const auto& entry) {
+    const Snapshot& snapshot = snapshots_.at(entry.second);
+    return snapshot.stage < Stage::kClosing && snapshot.start_key <= key && key < snapshot.end_key;
+  });
+}
+
 void OwnerSnapshotSet::record_commit(std::string_view mutations, Timestamp commit_timestamp) {
   if (get_index(Group::kOpening).empty()) return;
   const RecordOperationList decoded = decode_operations(mutations);

@@ -34,6 +34,9 @@ class OwnerSnapshotSet {
   // Null unless the snapshot is open.
   [[nodiscard]] RecordSnapshot* find_records(SnapshotId id, uint64_t instance);
 
+  // Whether a snapshot of `key` is being pinned, or waits for its timestamp.
+  [[nodiscard]] bool has_unclosed_snapshot(std::string_view key);
+
   // Call when `mutations` become visible to reads, before their locks are released.
   void record_commit(std::string_view mutations, Timestamp commit_timestamp);
   // Call after locks may have been released.

@@ -67,6 +67,12 @@ void ScanServer::advance_steps() {
   }
 }
 
+bool ScanServer::has_unclosed_snapshot() const {
+  return std::ranges::any_of(steps_,
+                             [](const WaitingStep& waiting) { return waiting.step.timestamp() == 0; }) ||
+         owner_.state.get_snapshots().has_unclosed_snapshot();
+}
+
 void ScanServer::send_step_reply(NodeId sender, const wire::SnapshotStep& step, bool is_refused) {
   wire::PeerMessage message;
   wire::SnapshotStepReply& reply = *message.mutable_snapshot_step_reply();

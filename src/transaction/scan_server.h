@@ -15,6 +15,8 @@ class ScanServer {
   void handle_step(NodeId sender, wire::SnapshotStep step);
   // Logs the steps whose earlier votes are decided, and replies to those that are applied.
   void advance_steps();
+  // Whether a snapshot is being pinned, or waits for its timestamp.
+  [[nodiscard]] bool has_unclosed_snapshot() const;
 
  private:
   struct WaitingStep {

@@ -109,6 +109,10 @@ const SnapshotSet::Snapshot* SnapshotSet::find_snapshot(SnapshotId id) const {
   return found == snapshots_.end() ? nullptr : &found->second;
 }
 
+bool SnapshotSet::has_unclosed_snapshot() const {
+  return std::ranges::any_of(snapshots_, [](const auto& entry) { return entry.second.timestamp == 0; });
+}
+
 bool SnapshotSet::is_full(WorkClass priority) const {
   return snapshots_.size() + (priority == WorkClass::kCounter ? 0 : kCounterReserveCount) >=
          kMaxSnapshotCount;

@@ -66,6 +66,7 @@ class SnapshotSet {
   };
   // Null if this copy does not have it.
   [[nodiscard]] const Snapshot* find_snapshot(SnapshotId id) const;
+  [[nodiscard]] bool has_unclosed_snapshot() const;
   [[nodiscard]] bool is_full(WorkClass priority) const;
 
  private:

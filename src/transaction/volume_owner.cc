@@ -4,7 +4,11 @@ namespace twinstore {
 
 VolumeOwner::VolumeOwner(const NodeContext& node, HybridClock& clock, AppliedOutbox& outbox, Replica& replica,
                          Mirror& mirror, VolumeState& state, Task on_open)
-    : context_(node, clock, outbox, replica, mirror, state), on_open_(std::move(on_open)) {}
+    : context_(node, clock, outbox, replica, mirror, state), on_open_(std::move(on_open)) {
+  context_.locks.set_add_ordering([this](std::string_view key) {
+    return scan_server_.has_unclosed_snapshot() || context_.snapshots.has_unclosed_snapshot(key);
+  });
+}
 
 void VolumeOwner::take_over(std::vector<wire::Commit> unreleased_commits) {
   unreleased_commits_ = std::move(unreleased_commits);

@@ -151,6 +151,51 @@ TEST_F(TransactionCounterexample, C8dSlowClockDoesNotTearASnapshot) {
             20);
 }
 
+class SnapshotOfAddsTest : public ScenarioTest, public testing::WithParamInterface<uint32_t> {};
+// The partition count selects an owner snapshot or a replicated one.
+INSTANTIATE_TEST_SUITE_P(Partitions, SnapshotOfAddsTest, testing::Values(0, 1));
+
+// The first add has a version above the snapshot's. The second begins after it was acknowledged, on a slow
+// clock.
+TEST_P(SnapshotOfAddsTest, C8eSnapshotHoldsNoAddWithoutAnEarlierOne) {
+  start_cluster(1);
+  const NodeId slow_node = get_owner(1);
+  const NodeId fast_node = get_owner(2) == 4 ? 5 : 4;
+  const FaultId heartbeats = hold_messages(Message::kHeartbeat);
+  get_cluster().get_machine(get_owner(2)).set_wall_clock_skew(1min);
+  get_cluster().get_machine(fast_node).set_wall_clock_skew(10min);
+  const FaultId closes = hold_selected_messages([](const Message& message) {
+    return message.snapshot_step().timestamp() != 0 ||
+           message.owner_scan_request().kind() == wire::OwnerScanRequest::KIND_CLOSE;
+  });
+  const FaultId decisions = hold_selected_messages(
+      [log = get_commit_log(fast_node)](const Message& message) { return message.decision().log() == log; });
+  Client& client = get_cluster().add_client(kSouth, {get_owner(2)});
+  v1::ScanRequest request;
+  request.set_partition_count(GetParam());
+  std::optional<Result<v1::ScanResponse>> page;
+  const auto store_page = [&](Result<v1::ScanResponse> response) { page = std::move(response); };
+  client.scan(request, {}, store_page);
+  run_for(30ms);
+
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_increments("first", {"north/c"}), fast_node))));
+  v1::CommitRequest second;
+  second.set_transaction_id("second");
+  add_increment(second, "north/c", 100);
+  const PendingCommit second_commit = start_commit(second, slow_node);
+  run_for(30ms);
+  for (const FaultId fault : {closes, decisions, heartbeats}) get_network().remove_fault(fault);
+  EXPECT_TRUE(is_committed(wait_for_commit(second_commit)));
+  ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
+  if (GetParam() != 0) {
+    request.Clear();
+    request.set_page_token(std::exchange(page, std::nullopt)->value().partition_tokens(0));
+    client.scan(request, {}, store_page);
+    ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
+  }
+  for (const v1::Record& record : page->value().records()) EXPECT_NE(record.value().integer(), 100);
+}
+
 TEST_F(TransactionCounterexample, RequestIsAnsweredBeforeADeadlineThatPrecedesTheNextTick) {
   drop_messages(Message::kAppend);
   RecordingClient& client = get_scenario().add_client({get_owner()});
