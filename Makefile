@@ -27,7 +27,11 @@ demo: all
 
 test: lint unit-test
 
-unit-test: all clients
+# Without SeaweedFS, the test of backups to S3 is skipped.
+build/seaweedfs:
+	if command -v micromamba >/dev/null; then micromamba create -q -y -p $(CURDIR)/$@ -c conda-forge seaweedfs; fi
+
+unit-test: all clients build/seaweedfs
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
 
 lint: all clients

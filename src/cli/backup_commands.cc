@@ -2,17 +2,20 @@
 
 #include <fmt/chrono.h>
 
+#include "backup/moment_source.h"
+#include "backup/timeline.h"
 #include "cli/client_command.h"
 #include "cli/command.h"
-#include "cli/progress_printer.h"
+#include "cli/repository_arguments.h"
 #include "client/backup.h"
 #include "common/text.h"
 
 namespace twinstore {
 namespace {
 
-struct BackupArguments {
-  std::string path;
+struct BackupArguments : RepositoryArguments {
+  std::optional<Timestamp> version;
+  std::string target_keyspace;
   v1::ScanRequest range;
   uint32_t partition_count = 8;
   ExistingRecords existing = ExistingRecords::kRefuse;
@@ -20,12 +23,6 @@ struct BackupArguments {
   bool has_no_pending_resends = false;
   bool is_json = false;
 };
-
-BackupObserver make_observer() {
-  return {.report_notice = [](const std::string& text) { fmt::print(stderr, "{}\n", text); },
-          .report_progress = [printer = ProgressPrinter()](
-                                 const std::string& text) mutable { printer.print_progress("{}", text); }};
-}
 
 int print_manifest(const wire::BackupManifest& manifest, bool is_json) {
   if (is_json) {
@@ -55,22 +52,71 @@ int print_counts(const RestoreCounts& counts, const BackupArguments& arguments, 
 }
 
 Result<int> run_create(const BackupArguments& arguments, const ClientArguments& client_arguments) {
+  const auto client = client_arguments.create_client();
+  if (!client) return tl::unexpected(client.error());
+  audit_transfer(**client, v1::AuditTransferRequest::KIND_BACKUP, describe_range(arguments.range));
   v1::ScanRequest range = arguments.range;
   range.set_partition_count(arguments.partition_count);
   return create_backup([&] { return client_arguments.create_client({}); },
-                       client_arguments.get_call_options(), BackupDirectory(arguments.path), range,
-                       make_observer())
+                       client_arguments.get_call_options(), BackupDirectory(arguments.location), range,
+                       make_backup_observer())
       .map([&](const auto& manifest) { return print_manifest(manifest, client_arguments.is_json); });
+}
+
+// Without a key file, the location must hold a backup from `create`.
+Result<BackupDirectory> open_directory(const BackupArguments& arguments) {
+  std::error_code error;
+  if (!arguments.location.starts_with("s3://") &&
+      !std::filesystem::exists(arguments.location + "/catalog", error))
+    return BackupDirectory(arguments.location);
+  return make_error(ErrorCode::kInvalidArgument, "{} is a continuous backup, which needs --key-file",
+                    arguments.location);
+}
+
+Result<int> run_verify(const BackupArguments& arguments) {
+  if (arguments.key_file.empty()) {
+    return open_directory(arguments)
+        .and_then(
+            [](const BackupDirectory& directory) { return verify_backup(directory, make_backup_observer()); })
+        .map([&](const auto& manifest) { return print_manifest(manifest, arguments.is_json); });
+  }
+  return arguments.open_existing().and_then(verify_repository).map([&](uint64_t object_count) {
+    fmt::print(fmt::runtime(arguments.is_json ? "{{\"objectCount\":{}}}\n" : "{} objects are intact\n"),
+               object_count);
+    return 0;
+  });
+}
+
+// The result refers to `repository`.
+Result<RestoreSource> open_source(const BackupArguments& arguments, std::optional<Repository>& repository) {
+  if (arguments.key_file.empty()) {
+    return open_directory(arguments).and_then(
+        [&](const BackupDirectory& directory) { return open_backup_source(directory, arguments.range); });
+  }
+  return arguments.open_existing()
+      .and_then([&](Repository opened) {
+        return open_moment_source(repository.emplace(std::move(opened)), arguments.version, arguments.range,
+                                  arguments.work_directory);
+      })
+      .map([](RestoreSource source) {
+        fmt::print(stderr, "The records are as of {}\n", format_moment(source.description.source_version()));
+        return source;
+      });
 }
 
 Result<int> run_restore(const BackupArguments& arguments, const ClientArguments& client_arguments) {
   const auto client = client_arguments.create_client({});
   if (!client) return tl::unexpected(client.error());
-  const BackupDirectory directory(arguments.path);
   const CallOptions options = client_arguments.get_call_options();
-  Result<RestoreCounts> counts = compare_backup(**client, options, directory, make_observer());
+  std::optional<Repository> repository;
+  Result<RestoreSource> source = open_source(arguments, repository);
+  if (source && !arguments.target_keyspace.empty())
+    source = rename_keyspace(*source, arguments.target_keyspace);
+  Result<RestoreCounts> counts = source.and_then([&](const RestoreSource& opened) {
+    return compare_backup(**client, options, opened, make_backup_observer());
+  });
   if (counts && !arguments.has_no_pending_resends)
-    counts = check_resend_safety(**client, options, directory, *counts).map([&] { return *counts; });
+    counts = check_resend_safety(**client, options, *source, *counts).map([&] { return *counts; });
   if (!counts) return make_error(counts.error().code, "{}\nNothing was restored.", counts.error().message);
   if (arguments.existing == ExistingRecords::kRefuse && !counts->first_conflict_key.empty()) {
     fmt::print(
@@ -81,7 +127,7 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
     return kExitConditionFailed;
   }
   if (!arguments.is_dry_run)
-    counts = restore_backup(**client, options, directory, arguments.existing, *counts, make_observer());
+    counts = restore_backup(**client, options, *source, arguments.existing, *counts, make_backup_observer());
   if (counts) return print_counts(*counts, arguments, client_arguments.is_json);
   if (counts.error().code == ErrorCode::kPermissionDenied)
     return make_error(counts.error().code, "{}\nNothing was restored.", counts.error().message);
@@ -91,16 +137,12 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
 }
 
 void add_backup_commands(CLI::App& app) {
-  CLI::App& group = get_command_group(app, "backup", "Create, verify and restore backups");
+  CLI::App& group = get_backup_group(app);
   const auto arguments = std::make_shared<BackupArguments>();
-  const auto add_command = [&](const char* name, const char* description) {
-    CLI::App* command = group.add_subcommand(name, description);
-    command->add_option("DIRECTORY", arguments->path, "The backup's directory")->required();
-    return command;
-  };
 
   CLI::App* create =
-      add_command("create", "Save one snapshot of the records, or resume an interrupted backup");
+      group.add_subcommand("create", "Save one snapshot of the records, or resume an interrupted backup");
+  create->add_option("DIRECTORY", arguments->location, "The backup's directory")->required();
   add_range_options(*create, arguments->range);
   create
       ->add_option("--partitions", arguments->partition_count,
@@ -112,16 +154,21 @@ void add_backup_commands(CLI::App& app) {
     return run_create(*arguments, *client);
   });
 
-  CLI::App* verify = add_command("verify", "Check every file of a backup; needs no cluster");
-  verify->add_flag("--json", arguments->is_json, "Print the manifest as JSON");
-  set_action(*verify, [arguments] {
-    return verify_backup(BackupDirectory(arguments->path), make_observer()).map([&](const auto& manifest) {
-      return print_manifest(manifest, arguments->is_json);
-    });
-  });
+  CLI::App* verify = group.add_subcommand("verify", "Check every file of a backup; needs no cluster");
+  add_repository_options(*verify, *arguments);
+  verify->add_flag("--json", arguments->is_json, "Print the result as JSON");
+  set_action(*verify, [arguments] { return run_verify(*arguments); });
 
   CLI::App* restore =
-      add_command("restore", "Commit the records of a backup, or continue an interrupted restore");
+      group.add_subcommand("restore", "Commit the records of a backup, or continue an interrupted restore");
+  CLI::Option* key_file = add_repository_options(*restore, *arguments);
+  add_range_options(*restore, arguments->range);
+  add_moment_option(*restore, "--at", arguments->version,
+                    "The moment of a continuous backup; if unset, its newest")
+      ->needs(key_file);
+  restore->add_option("--into", arguments->target_keyspace,
+                      "Write the records of PREFIX to this keyspace instead");
+  add_work_directory_option(*restore, *arguments);
   restore->footer(
       "Exit codes: 0 done, 1 nothing restored, 2 refused because of existing records, 3 interrupted.");
   const std::map<std::string, ExistingRecords> modes = {{"refuse", ExistingRecords::kRefuse},

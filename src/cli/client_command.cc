@@ -48,6 +48,21 @@ void add_range_options(CLI::App& command, v1::ScanRequest& request) {
   command.add_option("--end", *request.mutable_end_key(), "Only keys before this one");
 }
 
+std::string describe_range(const v1::ScanRequest& request) {
+  std::string text = fmt::format("keys {}*", request.prefix());
+  if (!request.start_key().empty()) text += " from " + request.start_key();
+  if (!request.end_key().empty()) text += " before " + request.end_key();
+  return text;
+}
+
+void audit_transfer(BlockingClient& client, v1::AuditTransferRequest::Kind kind, const std::string& subject) {
+  v1::AuditTransferRequest request;
+  request.set_kind(kind);
+  request.set_subject(is_valid_utf8(subject) ? subject : quote_text(subject));
+  if (const auto response = client.call_admin<v1::ChangeResponse>("AuditTransfer", request); !response)
+    fmt::print(stderr, "twinstore: the audit event may be missing: {}\n", response.error().message);
+}
+
 std::string get_short_name(const std::string& enum_name) {
   return absl::AsciiStrToLower(enum_name.substr(enum_name.rfind('_') + 1));
 }

@@ -35,6 +35,11 @@ std::shared_ptr<ClientArguments> add_client_options(CLI::App& command, ClientArg
 // Adds PREFIX, --start and --end, which fill in `request`.
 void add_range_options(CLI::App& command, v1::ScanRequest& request);
 
+// As "keys north/* from north/a".
+std::string describe_range(const v1::ScanRequest& request);
+// Adds an audit event. Without a controller quorum it prints a warning, and the transfer goes on.
+void audit_transfer(BlockingClient& client, v1::AuditTransferRequest::Kind kind, const std::string& subject);
+
 // "HEALTH_OK" becomes "ok".
 std::string get_short_name(const std::string& enum_name);
 // As "120 MiB left, about 35 s".

@@ -13,6 +13,7 @@
 #include "client/record_file.h"
 #include "common/files.h"
 #include "common/keys.h"
+#include "common/token.h"
 
 namespace twinstore {
 namespace {
@@ -69,7 +70,11 @@ Result<int> import_file(const FileArguments& arguments) {
     return make_error(row_count.error().code, "{}\nNothing was imported.", row_count.error().message);
 
   ProgressPrinter progress;
-  Importer importer(**client, arguments.client->get_call_options(), arguments.should_overwrite,
+  const std::string job_id = fmt::format("import-{}-", generate_random_hex(4));
+  fmt::print(stderr, "The transaction ids start with {}\n", job_id);
+  audit_transfer(**client, v1::AuditTransferRequest::KIND_IMPORT,
+                 fmt::format("{} rows as {} from {}", *row_count, job_id, arguments.path));
+  Importer importer(**client, arguments.client->get_call_options(), job_id, arguments.should_overwrite,
                     [&](const std::string& message) { progress.print_progress("{}", message); });
   const ImportCounts& counts = importer.get_counts();
   const auto import_row = [&](uint64_t line_number, v1::Record record) {
@@ -107,6 +112,7 @@ Result<int> import_file(const FileArguments& arguments) {
 Result<uint64_t> write_records(const FileArguments& arguments, v1::ScanRequest request, std::FILE* output) {
   const auto client = arguments.client->create_client({});
   if (!client) return tl::unexpected(client.error());
+  audit_transfer(**client, v1::AuditTransferRequest::KIND_EXPORT, describe_range(request));
   ProgressPrinter progress;
   uint64_t record_count = 0;
   const RecordFormat format = arguments.get_format();

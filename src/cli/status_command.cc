@@ -96,6 +96,17 @@ std::string format_controllers(const v1::GetStatusResponse& status) {
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
+std::string format_backups(const v1::GetStatusResponse& status) {
+  std::vector<std::string> parts;
+  for (const v1::ContinuousBackup& backup : status.backups()) {
+    std::string state =
+        backup.restorable_version() == 0 ? "has no restorable moment yet" : "has an unknown age";
+    if (backup.has_age_seconds()) state = fmt::format("is restorable to {} s ago", backup.age_seconds());
+    parts.push_back(backup.name() + ' ' + state);
+  }
+  return parts.empty() ? "no continuous backup" : fmt::to_string(fmt::join(parts, ", "));
+}
+
 // Names the processes unless all have one version.
 std::string format_versions(const v1::GetStatusResponse& status) {
   std::map<std::string, std::vector<std::string>> processes;
@@ -131,6 +142,7 @@ void print_status(const v1::GetStatusResponse& status, const Result<v1::GetStati
       {"Commit logs:", format_health_counts(status.commit_log_summary())},
       {"Repair:", status.is_map_unconfirmed() ? "unknown" : repair},
       {"Scrubbed:", scrubs},
+      {"Backup:", format_backups(status)},
       {"Link:", get_short_name(v1::ComponentState_Name(status.link_state()))},
       {"Controllers:", format_controllers(status)},
       {"Version:", format_versions(status)},

@@ -3,8 +3,8 @@
 #include <functional>
 #include <string>
 
-#include "client/backup_directory.h"
 #include "client/blocking_client.h"
+#include "client/restore_source.h"
 
 namespace twinstore {
 
@@ -31,7 +31,6 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
 
 // Reads and checks every file.
 Result<wire::BackupManifest> verify_backup(const BackupDirectory& directory, const BackupObserver& observer);
-Result<> verify_outcomes(const BackupDirectory& directory, const wire::BackupManifest& manifest);
 
 // What a restore does with records in the backup's range that differ from the backup or are not in it.
 enum class ExistingRecords : uint8_t { kRefuse, kKeep, kReplace };
@@ -50,19 +49,19 @@ struct RestoreCounts {
 };
 
 // Verifies the whole backup and compares it with the cluster. Writes nothing.
-Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options,
-                                     const BackupDirectory& directory, const BackupObserver& observer);
+Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
+                                     const BackupObserver& observer);
 
 // Fails if the backup has no outcomes, the cluster lacks them too, and a transaction in the backup is recent
 // enough to be resent. `comparison` is from compare_backup().
-Result<> check_resend_safety(BlockingClient& client, CallOptions options, const BackupDirectory& directory,
+Result<> check_resend_safety(BlockingClient& client, CallOptions options, const RestoreSource& source,
                              const RestoreCounts& comparison);
 
 // Records the restore in the cluster, and commits the differences between the backup and the cluster, so a
 // second run continues an interrupted one. `comparison` is from compare_backup(). With kRefuse it stops at
 // the first conflict.
-Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options,
-                                     const BackupDirectory& directory, ExistingRecords existing,
-                                     const RestoreCounts& comparison, const BackupObserver& observer);
+Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
+                                     ExistingRecords existing, const RestoreCounts& comparison,
+                                     const BackupObserver& observer);
 
 }  // namespace twinstore

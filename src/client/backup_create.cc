@@ -1,5 +1,4 @@
 #include <future>
-#include <map>
 #include <mutex>
 #include <thread>
 
@@ -7,7 +6,6 @@
 #include "common/files.h"
 #include "common/key_range.h"
 #include "common/token.h"
-#include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
 namespace {
@@ -177,19 +175,17 @@ Result<> add_partitions(BlockingClient& client, CallOptions options, const v1::S
       .map([&](const v1::ListRestoresResponse& list) { *manifest.mutable_restores() = list.restores(); });
 }
 
-wire::BackupManifest make_manifest(const v1::GetStatusResponse& status, const v1::ScanRequest& range) {
+wire::BackupManifest make_manifest(const v1::GetRoutesResponse& routes, const v1::ScanRequest& range) {
   wire::BackupManifest manifest;
   manifest.set_backup_id(generate_random_hex(16));
   manifest.set_has_outcomes(true);
-  manifest.set_cluster_id(status.cluster_id());
+  manifest.set_cluster_id(routes.cluster_id());
   *manifest.mutable_scan() = range;
   manifest.mutable_scan()->clear_partition_count();
-  std::map<std::string, uint32_t> volume_counts;
-  for (const v1::VolumeStatus& volume : status.volumes()) ++volume_counts[volume.keyspace()];
-  for (const auto& [name, volume_count] : volume_counts) {
+  for (const v1::GetRoutesResponse::Keyspace& route : routes.keyspaces()) {
     wire::BackupManifest::Keyspace& keyspace = *manifest.add_keyspaces();
-    keyspace.set_name(name);
-    keyspace.set_volume_count(volume_count);
+    keyspace.set_name(route.name());
+    keyspace.set_volume_count(route.owners_size());
   }
   return manifest;
 }
@@ -224,15 +220,14 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
                                            const BackupObserver& observer) {
   const auto client = create_client();
   if (!client) return tl::unexpected(client.error());
-  const auto status =
-      (*client)->call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), options);
-  if (!status) return tl::unexpected(status.error());
+  const auto routes = (*client)->get_routes(options);
+  if (!routes) return tl::unexpected(routes.error());
   const Result<> created = create_private_directory(directory.get_path());
   if (!created && created.error().code != ErrorCode::kAlreadyExists) return tl::unexpected(created.error());
   const auto lock = lock_directory(directory.get_path());
   if (!lock) return tl::unexpected(lock.error());
 
-  wire::BackupManifest manifest = make_manifest(*status, range);
+  wire::BackupManifest manifest = make_manifest(*routes, range);
   Result<wire::BackupManifest> previous = directory.read_manifest();
   if (!previous && previous.error().code != ErrorCode::kNotFound) return previous;
   if (!previous && !is_unused_directory(directory.get_path())) {
@@ -272,18 +267,12 @@ Result<wire::BackupManifest> verify_backup(const BackupDirectory& directory, con
           fmt::format("verified {} of {} records", record_count, manifest->record_count()));
     return Result<>();
   };
-  return directory.read_records(*manifest, count_record)
-      .and_then([&] { return verify_outcomes(directory, *manifest); })
-      .map([&] { return *manifest; });
-}
-
-Result<> verify_outcomes(const BackupDirectory& directory, const wire::BackupManifest& manifest) {
-  Result<> verified;
-  for (const wire::BackupManifest::Keyspace& keyspace : manifest.keyspaces()) {
+  Result<> verified = directory.read_records(*manifest, count_record);
+  for (const wire::BackupManifest::Keyspace& keyspace : manifest->keyspaces()) {
     if (verified)
-      verified = directory.read_outcomes(manifest, keyspace.name(), [](v1::Record&) { return Result<>(); });
+      verified = directory.read_outcomes(*manifest, keyspace.name(), [](v1::Record&) { return Result<>(); });
   }
-  return verified;
+  return verified.map([&] { return *manifest; });
 }
 
 }  // namespace twinstore

@@ -5,7 +5,6 @@
 #include "common/key_range.h"
 #include "common/keys.h"
 #include "common/text.h"
-#include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
 namespace {
@@ -68,23 +67,22 @@ class BackupComparison {
   RestoreCounts counts_;
 };
 
-Result<> check_keyspace(const v1::GetStatusResponse& status, const wire::BackupManifest& manifest,
+Result<> check_keyspace(const v1::GetRoutesResponse& routes, const RestoreSource& source,
                         std::string_view name) {
-  if (std::ranges::count(status.volumes(), name, &v1::VolumeStatus::keyspace) > 0) return {};
-  const auto source = std::ranges::find(manifest.keyspaces(), name, &wire::BackupManifest::Keyspace::name);
+  if (std::ranges::count(routes.keyspaces(), name, &v1::GetRoutesResponse::Keyspace::name) > 0) return {};
+  const auto volume_count = source.volume_counts.find(name);
   return make_error(
       ErrorCode::kFailedPrecondition,
       "the cluster has no keyspace {0}; create it with `twinstore keyspace add {0} --volumes {1}`", name,
-      source == manifest.keyspaces().end() ? "N" : std::to_string(source->volume_count()));
+      volume_count == source.volume_counts.end() ? "N" : std::to_string(volume_count->second));
 }
 
-Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options,
-                                   const BackupDirectory& directory, const wire::BackupManifest& manifest,
+Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
                                    const v1::ScanRequest& scan, std::string_view progress_verb,
                                    const BackupObserver& observer,
                                    BackupComparison::DifferenceHandler handle_difference) {
-  const auto status = client.call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), options);
-  if (!status) return tl::unexpected(status.error());
+  const Result<v1::GetRoutesResponse> routes = client.get_routes(options);
+  if (!routes) return tl::unexpected(routes.error());
 
   BackupComparison comparison(client, options, scan, std::move(handle_difference));
   std::string keyspace;
@@ -92,16 +90,13 @@ Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options,
   const auto merge_record = [&](v1::Record& record) -> Result<> {
     if (get_keyspace_name(record.key()) != keyspace) {
       keyspace = get_keyspace_name(record.key());
-      if (Result<> valid = check_keyspace(*status, manifest, keyspace); !valid) return valid;
+      if (Result<> valid = check_keyspace(*routes, source, keyspace); !valid) return valid;
     }
     if (++record_count % kProgressRecordCount == 0)
-      observer.report_progress(
-          fmt::format("{} {} of {} records", progress_verb, record_count, manifest.record_count()));
+      observer.report_progress(fmt::format("{} {} records", progress_verb, record_count));
     return comparison.add_backup_record(std::move(record));
   };
-  return directory.read_records(manifest, merge_record).and_then([&] {
-    return comparison.finish_comparison();
-  });
+  return source.read_records(merge_record).and_then([&] { return comparison.finish_comparison(); });
 }
 
 // Calls `visit` with each keyspace of the cluster in `range`, until it fails.
@@ -116,42 +111,36 @@ Result<> visit_keyspaces(BlockingClient& client, CallOptions options, const KeyR
   });
 }
 
-v1::Restore describe_restore(const wire::BackupManifest& manifest, ExistingRecords existing,
+v1::Restore describe_restore(const RestoreSource& source, ExistingRecords existing,
                              const RestoreCounts& comparison) {
-  v1::Restore restore;
-  restore.set_prefix(manifest.scan().prefix());
-  restore.set_start_key(manifest.scan().start_key());
-  restore.set_end_key(manifest.scan().end_key());
-  restore.set_source_cluster_id(manifest.cluster_id());
+  v1::Restore restore = source.description;
   // Format 2 lacks the snapshot's version. A transaction after the newest record left nothing in the backup.
-  restore.set_source_version(manifest.has_outcomes() || comparison.newest_version == 0
-                                 ? manifest.snapshot_micros()
-                                 : comparison.newest_version);
-  *restore.mutable_source_restores() = manifest.restores();
+  if (!source.has_outcomes && comparison.newest_version != 0)
+    restore.set_source_version(comparison.newest_version);
   restore.set_keeps_existing(existing == ExistingRecords::kKeep);
   return restore;
 }
 
 }  // namespace
 
-Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options,
-                                     const BackupDirectory& directory, const BackupObserver& observer) {
-  const Result<wire::BackupManifest> manifest = directory.read_manifest();
-  if (!manifest) return tl::unexpected(manifest.error());
-  return verify_outcomes(directory, *manifest).and_then([&] {
-    return merge_backup(client, options, directory, *manifest, manifest->scan(), "checked", observer,
-                        [](const v1::Record&, bool) { return Result<>(); });
-  });
+Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
+                                     const BackupObserver& observer) {
+  const auto verify_outcomes = [&](const std::string& keyspace) {
+    return source.read_outcomes(keyspace, [](v1::Record&) { return Result<>(); });
+  };
+  return visit_keyspaces(client, options, KeyRange::from_bounds(source.description), verify_outcomes)
+      .and_then([&] {
+        return merge_backup(client, options, source, make_range_scan(source.description), "checked", observer,
+                            [](const v1::Record&, bool) { return Result<>(); });
+      });
 }
 
-Result<> check_resend_safety(BlockingClient& client, CallOptions options, const BackupDirectory& directory,
+Result<> check_resend_safety(BlockingClient& client, CallOptions options, const RestoreSource& source,
                              const RestoreCounts& comparison) {
-  const Result<wire::BackupManifest> manifest = directory.read_manifest();
-  if (!manifest) return tl::unexpected(manifest.error());
   const uint64_t oldest_resend = (std::chrono::system_clock::now().time_since_epoch() - kResendPeriod) / 1us;
-  if (manifest->has_outcomes() || comparison.newest_version < oldest_resend) return {};
-  const auto status = client.call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), options);
-  if (!status) return tl::unexpected(status.error());
+  if (source.has_outcomes || comparison.newest_version < oldest_resend) return {};
+  const auto routes = client.get_routes(options);
+  if (!routes) return tl::unexpected(routes.error());
   // A cluster that was created again has the same id, and no outcome from before the backup.
   bool has_outcomes = false;
   const auto find_outcome = [&](const std::string& keyspace) -> Result<> {
@@ -163,7 +152,7 @@ Result<> check_resend_safety(BlockingClient& client, CallOptions options, const 
     }
     return {};
   };
-  if (status->cluster_id() == manifest->cluster_id()) {
+  if (routes->cluster_id() == source.description.source_cluster_id()) {
     if (Result<> searched = visit_keyspaces(client, options, KeyRange::from_prefix(""), find_outcome);
         !searched)
       return searched;
@@ -176,24 +165,21 @@ Result<> check_resend_safety(BlockingClient& client, CallOptions options, const 
       "applications discard their unanswered transactions, and add --no-pending-resends");
 }
 
-Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options,
-                                     const BackupDirectory& directory, ExistingRecords existing,
-                                     const RestoreCounts& comparison, const BackupObserver& observer) {
-  const Result<wire::BackupManifest> manifest = directory.read_manifest();
-  if (!manifest) return tl::unexpected(manifest.error());
-  RestoreSession session(client, options, describe_restore(*manifest, existing, comparison));
+Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
+                                     ExistingRecords existing, const RestoreCounts& comparison,
+                                     const BackupObserver& observer) {
+  RestoreSession session(client, options, describe_restore(source, existing, comparison));
   const Result<v1::ScanRequest> scan = session.begin_restore();
   if (!scan) return tl::unexpected(scan.error());
   const Result<> has_outcomes =
       visit_keyspaces(client, options, KeyRange::from_bounds(*scan), [&](const std::string& keyspace) {
         observer.report_progress("restoring the transaction outcomes of keyspace " + keyspace);
-        return session.restore_outcomes(keyspace, [&](const auto& handle_outcome) {
-          return directory.read_outcomes(*manifest, keyspace, handle_outcome);
-        });
+        return session.restore_outcomes(keyspace, std::bind_front(source.read_outcomes, keyspace));
       });
   if (!has_outcomes) return tl::unexpected(has_outcomes.error());
 
-  Importer importer(client, options, existing == ExistingRecords::kReplace, observer.report_progress);
+  Importer importer(client, options, "restore-", existing == ExistingRecords::kReplace,
+                    observer.report_progress);
   uint64_t row_count = 0;
   const auto write_record = [&](v1::Record record, bool is_conflict) -> Result<> {
     if (!is_conflict || existing == ExistingRecords::kReplace)
@@ -203,7 +189,7 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
                       quote_text(record.key()));
   };
   Result<RestoreCounts> counts =
-      merge_backup(client, options, directory, *manifest, *scan, "restored", observer, write_record);
+      merge_backup(client, options, source, *scan, "restored", observer, write_record);
   if (!counts) return counts;
   if (Result<> finished = importer.finish_import(); !finished) return tl::unexpected(finished.error());
   const uint64_t conflict_count = importer.get_counts().conflict_count;

@@ -79,7 +79,6 @@ Result<> BlockingClient::scan(v1::ScanRequest request,
 
 Result<v1::ScanResponse> BlockingClient::scan_bulk_page(v1::ScanRequest request, CallOptions options,
                                                         const Task& on_busy) {
-  constexpr uint32_t kBulkPageRecordCount = 10000;
   request.set_limit(kBulkPageRecordCount);
   if (!options.node_affinity) options.node_affinity = state_->node_affinity;
   return scan_page(request, options, [&](const Error&) {
@@ -95,6 +94,44 @@ Result<v1::ScanResponse> BlockingClient::scan_page(const v1::ScanRequest& reques
         [&](Client& client, auto done) { client.scan(request, options, done); });
   };
   return retry_while_busy(read_page, should_retry);
+}
+
+Result<uint64_t> BlockingClient::read_current_version(const std::string& prefix, CallOptions options) {
+  v1::ScanRequest request;
+  request.set_prefix(prefix);
+  request.set_partition_count(1);
+  return scan_bulk_page(request, options, [] {}).map([&](const v1::ScanResponse& snapshot) {
+    request.clear_partition_count();
+    request.set_release_snapshot(true);
+    for (const std::string& token : snapshot.partition_tokens()) {
+      request.set_page_token(token);
+      // If this fails, the snapshot expires by itself.
+      std::ignore = scan_page(request, options, [](const Error&) { return false; });
+    }
+    return snapshot.snapshot_version();
+  });
+}
+
+Result<v1::ReadChangesResponse> BlockingClient::read_changes(const v1::ReadChangesRequest& request,
+                                                             CallOptions options) {
+  return wait_for_call<v1::ReadChangesResponse>(
+      [&](Client& client, auto done) { client.read_changes(request, options, done); });
+}
+
+Result<> BlockingClient::follow_changes(
+    v1::ReadChangesRequest request,
+    const std::function<Result<bool>(const v1::ReadChangesResponse&)>& handle_page, CallOptions options) {
+  while (true) {
+    const Result<v1::ReadChangesResponse> page = read_changes(request, options);
+    if (!page && is_transient(page.error())) {
+      std::this_thread::sleep_for(std::max<Duration>(page.error().retry_after_ms * 1ms, kChangePollInterval));
+      continue;
+    }
+    const Result<bool> should_continue = page.and_then(handle_page);
+    if (!should_continue.value_or(false)) return should_continue.map([](bool) {});
+    request.set_token(page->next_token());
+    if (page->is_caught_up()) std::this_thread::sleep_for(kChangePollInterval);
+  }
 }
 
 Result<v1::CommitResponse> BlockingClient::run_transaction(Transaction transaction, CallOptions options) {

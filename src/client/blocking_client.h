@@ -10,6 +10,10 @@
 
 namespace twinstore {
 
+inline constexpr uint32_t kBulkPageRecordCount = 10000;
+// The pause after a page of a change feed that is caught up.
+inline constexpr Duration kChangePollInterval = 500ms;
+
 // A Client on its own event loop thread, with HTTPS connections. Thread-safe; each method blocks until its
 // call ends. See Client for retries and errors.
 class BlockingClient {
@@ -30,6 +34,19 @@ class BlockingClient {
   // Reads one page of the largest size, by default through the same node each time. While the cluster is busy
   // it calls `on_busy`, waits and retries, without limit.
   Result<v1::ScanResponse> scan_bulk_page(v1::ScanRequest request, CallOptions options, const Task& on_busy);
+  // Reads one page, and repeats a busy refusal while `should_retry` agrees.
+  Result<v1::ScanResponse> scan_page(const v1::ScanRequest& request, CallOptions options,
+                                     const BusyHandler& should_retry);
+  // A version that is at least that of every transaction acknowledged so far on keys with `prefix`.
+  Result<uint64_t> read_current_version(const std::string& prefix, CallOptions options = {});
+  Result<v1::ReadChangesResponse> read_changes(const v1::ReadChangesRequest& request,
+                                               CallOptions options = {});
+  // Passes each page of a change feed to `handle_page`, until that returns false or an error. It pauses
+  // while the feed is caught up, or the cluster is busy or unreachable. It fails with kAborted once the
+  // position has expired.
+  Result<> follow_changes(v1::ReadChangesRequest request,
+                          const std::function<Result<bool>(const v1::ReadChangesResponse&)>& handle_page,
+                          CallOptions options = {});
   // `transaction.build_mutations` runs on the event loop thread, and must not call this client.
   Result<v1::CommitResponse> run_transaction(Transaction transaction, CallOptions options = {});
 
@@ -51,8 +68,6 @@ class BlockingClient {
   explicit BlockingClient(std::unique_ptr<State> state);
 
   void post(std::function<void(Client&)> task);
-  Result<v1::ScanResponse> scan_page(const v1::ScanRequest& request, CallOptions options,
-                                     const BusyHandler& should_retry);
 
   template <typename Response, typename Start>
   Result<Response> wait_for_call(const Start& start) {

@@ -8,6 +8,12 @@
 
 namespace twinstore {
 
+// Whether the same read may succeed later.
+inline bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kResourceExhausted ||
+         error.code == ErrorCode::kDeadlineExceeded || error.code == ErrorCode::kUnknown;
+}
+
 // Receives a busy refusal, and returns whether to retry.
 using BusyHandler = std::function<bool(const Error&)>;
 

@@ -64,6 +64,13 @@ void Client::scan(const v1::ScanRequest& request, CallOptions options, Completio
   dispatcher_->start_call(std::move(call), options, decode_response(std::move(done)));
 }
 
+void Client::read_changes(const v1::ReadChangesRequest& request, CallOptions options,
+                          Completion<v1::ReadChangesResponse> done) {
+  CallRequest call = make_record_call("ReadChanges", request, {});
+  call.is_hedged = false;
+  dispatcher_->start_call(std::move(call), options, decode_response(std::move(done)));
+}
+
 void Client::get_routes(CallOptions options, Completion<v1::GetRoutesResponse> done) {
   dispatcher_->start_call({.target = fmt::format("{}GetRoutes", kRecordServicePath)}, options,
                           decode_response(std::move(done)));

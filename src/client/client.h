@@ -70,6 +70,9 @@ class Client {
                        Completion<v1::CommitResponse> done);
   // Reads one page. Pass its next_page_token as the next request's page_token.
   void scan(const v1::ScanRequest& request, CallOptions options, Completion<v1::ScanResponse> done);
+  // Reads one page of a change feed. Pass its next_token as the next request's token.
+  void read_changes(const v1::ReadChangesRequest& request, CallOptions options,
+                    Completion<v1::ReadChangesResponse> done);
 
   void get_routes(CallOptions options, Completion<v1::GetRoutesResponse> done);
   void get_statistics(CallOptions options, Completion<v1::GetStatisticsResponse> done);

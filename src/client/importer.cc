@@ -42,10 +42,11 @@ void ImportCounts::add_counts(const ImportCounts& other) {
   max_version = std::max(max_version, other.max_version);
 }
 
-Importer::Importer(BlockingClient& client, CallOptions options, bool should_overwrite,
+Importer::Importer(BlockingClient& client, CallOptions options, std::string job_id, bool should_overwrite,
                    WaitObserver report_wait)
     : client_(client),
       options_(options),
+      job_id_(std::move(job_id)),
       should_overwrite_(should_overwrite),
       report_wait_(std::move(report_wait)) {}
 
@@ -156,7 +157,7 @@ Result<ImportCounts> Importer::write_batch(std::span<const Row> rows) {
 
 Result<v1::CommitResponse> Importer::insert_rows(std::span<const Row> rows) const {
   v1::CommitRequest request;
-  request.set_transaction_id(client_.generate_transaction_id());
+  request.set_transaction_id(job_id_ + client_.generate_transaction_id());
   for (const Row& row : rows) {
     v1::Condition& condition = *request.add_conditions();
     condition.set_key(row.record.key());
@@ -175,6 +176,7 @@ Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
   }
   ImportCounts counts;
   Transaction transaction;
+  transaction.id = job_id_ + client_.generate_transaction_id();
   for (const Row& row : rows) transaction.keys.push_back(row.record.key());
   transaction.build_mutations = [&](const v1::GetResponse& stored, v1::CommitRequest& request) -> Result<> {
     counts = {};

@@ -39,8 +39,9 @@ class Importer {
 
   // `options.timeout` limits how long one batch may fail for reasons other than a busy cluster. While batches
   // wait for a busy cluster, `report_wait` is called once a second. The first batch that fails, as on a full
-  // disk, stops the others.
-  Importer(BlockingClient& client, CallOptions options, bool should_overwrite, WaitObserver report_wait);
+  // disk, stops the others. Every transaction id starts with `job_id`.
+  Importer(BlockingClient& client, CallOptions options, std::string job_id, bool should_overwrite,
+           WaitObserver report_wait);
 
   // A record without a value deletes its key. Blocks while too many batches are unfinished.
   Result<> add_row(uint64_t line_number, v1::Record record);
@@ -77,6 +78,7 @@ class Importer {
 
   BlockingClient& client_;
   CallOptions options_;
+  std::string job_id_;
   bool should_overwrite_;
   WaitObserver report_wait_;
   ImportCounts counts_;

@@ -14,10 +14,7 @@ constexpr size_t kMaxPendingBatchCount = 8;
 }  // namespace
 
 Result<v1::ScanRequest> RestoreSession::begin_restore() {
-  v1::ScanRequest scan;
-  scan.set_prefix(restore_.prefix());
-  scan.set_start_key(restore_.start_key());
-  scan.set_end_key(restore_.end_key());
+  v1::ScanRequest scan = make_range_scan(restore_);
   scan.set_partition_count(1);
   const Result<v1::ScanResponse> snapshot = client_.scan_bulk_page(scan, options_, [] {});
   if (!snapshot) return tl::unexpected(snapshot.error());
@@ -89,13 +86,14 @@ Result<> RestoreSession::change_map(std::string_view method, const google::proto
   for (const auto deadline = std::chrono::steady_clock::now() + options_.timeout;;) {
     const auto status = client_.call_admin<v1::GetStatusResponse>("GetStatus", query, options_);
     if (!status) return tl::unexpected(status.error());
-    const auto lagging = std::ranges::find_if(status->nodes(), [&](const v1::NodeStatus& node) {
+    const auto is_lagging = [&](const v1::NodeStatus& node) {
       return node.state() == v1::COMPONENT_STATE_UP && node.map_revision() < change->map_revision();
-    });
-    if (lagging == status->nodes().end()) return {};
+    };
+    if (status->map_revision() >= change->map_revision() && std::ranges::none_of(status->nodes(), is_lagging))
+      return {};
     if (std::chrono::steady_clock::now() > deadline) {
-      return make_error(ErrorCode::kDeadlineExceeded, "node {} has not received map revision {}",
-                        lagging->name(), change->map_revision());
+      return make_error(ErrorCode::kDeadlineExceeded, "map revision {} has not reached every node",
+                        change->map_revision());
     }
     std::this_thread::sleep_for(50ms);
   }

@@ -2,6 +2,14 @@
 
 namespace twinstore {
 
+v1::ScanRequest make_range_scan(const v1::Restore& restore) {
+  v1::ScanRequest request;
+  request.set_prefix(restore.prefix());
+  request.set_start_key(restore.start_key());
+  request.set_end_key(restore.end_key());
+  return request;
+}
+
 v1::ScanRequest make_outcome_scan(const std::string& keyspace) {
   v1::ScanRequest request;
   request.set_outcome_keyspace(keyspace);

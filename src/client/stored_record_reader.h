@@ -4,6 +4,7 @@
 
 namespace twinstore {
 
+v1::ScanRequest make_range_scan(const v1::Restore& restore);
 v1::ScanRequest make_outcome_scan(const std::string& keyspace);
 
 // Reads the cluster's records in key order. It needs no single snapshot, so it may pause for any time.

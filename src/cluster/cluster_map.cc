@@ -52,9 +52,16 @@ Result<> validate_rows(const wire::MapUpdate& update, const ClusterMap& base) {
   return {};
 }
 
-// Decisions and administrative actions are bounded separately, so that neither displaces the other.
-void trim_events(std::deque<wire::Event>& events, bool is_audit) {
-  const auto is_selected = [&](const wire::Event& event) { return event.token_name().empty() != is_audit; };
+enum class EventClass : uint8_t { kDecision, kAction, kTransfer };
+
+EventClass get_event_class(const wire::Event& event) {
+  if (event.token_name().empty()) return EventClass::kDecision;
+  return event.code().starts_with(kTransferEventPrefix) ? EventClass::kTransfer : EventClass::kAction;
+}
+
+// Each class is bounded separately, so that none displaces another.
+void trim_events(std::deque<wire::Event>& events, EventClass event_class) {
+  const auto is_selected = [&](const wire::Event& event) { return get_event_class(event) == event_class; };
   for (size_t count = std::ranges::count_if(events, is_selected); count > kMaxEventCount; --count) {
     events.erase(std::ranges::find_if(events, is_selected));
   }
@@ -96,8 +103,8 @@ void ClusterMap::put_rows(const wire::MapUpdate& update) {
     is_commit_log(volume.id()) ? commit_logs_.put(volume) : volumes_.put(volume);
   if (update.events().empty()) return;
   events_.insert(events_.end(), update.events().begin(), update.events().end());
-  trim_events(events_, false);
-  trim_events(events_, true);
+  for (const EventClass event_class : {EventClass::kDecision, EventClass::kAction, EventClass::kTransfer})
+    trim_events(events_, event_class);
 }
 
 wire::MapUpdate ClusterMap::make_complete_update() const {

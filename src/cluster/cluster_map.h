@@ -18,6 +18,8 @@ namespace twinstore {
 inline constexpr uint32_t kMaxVolumeId = 65536;
 // The map retains this many decisions, and as many administrative actions.
 inline constexpr size_t kMaxEventCount = 1000;
+// Starts the codes of the events that any token may add.
+inline constexpr std::string_view kTransferEventPrefix = "TRANSFER_";
 
 // One revision of the cluster map. Revision 0 is the empty map. Pointers and references into it are
 // valid until the next apply(). Lookups by id take constant time.

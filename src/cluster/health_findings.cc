@@ -338,6 +338,29 @@ std::string get_disk_action(const StatusEvidence& evidence, const wire::DiskInfo
                      disk.name());
 }
 
+// Also sets the backups of `status`.
+void add_backup_findings(const ClusterMap& map, const StatusEvidence& evidence,
+                         v1::GetStatusResponse& status) {
+  constexpr Duration kMaxBackupAge = 5min;
+  Timestamp now = 0;
+  for (const auto& [node, report] : evidence.node_reports) now = std::max(now, report->timestamp());
+  std::vector<std::string> names;
+  for (const v1::ContinuousBackup& row : map.get_settings().backups()) {
+    v1::ContinuousBackup& backup = *status.add_backups() = row;
+    // A backup reports only through an active controller.
+    if (now == 0 || evidence.active_controller == 0) continue;
+    // While its first base is being copied, it only has to keep up with the changes.
+    const Timestamp version = row.restorable_version() != 0 ? row.restorable_version() : row.saved_version();
+    const Duration age = (now - std::min(now, version)) * 1us;
+    if (row.restorable_version() != 0) backup.set_age_seconds(age / 1s);
+    if (age > kMaxBackupAge) names.push_back(row.name());
+  }
+  add_name_finding(
+      status, "BACKUP_BEHIND", v1::HEALTH_DEGRADED, "Continuous backups that lack the last 5 minutes",
+      "Check the output of `twinstore backup follow`, or run `twinstore backup forget NAME` if it has ended.",
+      names);
+}
+
 }  // namespace
 
 std::string summarize_names(const std::vector<std::string>& names) {
@@ -385,6 +408,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   add_commit_log_findings(evidence, status);
   add_volume_findings(status);
   add_component_findings(status);
+  add_backup_findings(map, evidence, status);
   add_identity_findings(map, evidence, status);
   auto disk = status.mutable_disks()->begin();
   for (const auto& [id, row] : map.get_disks()) {

@@ -48,6 +48,14 @@ bool is_restore_relevant(const wire::ClusterSettings& settings, const v1::Restor
   return std::max(restore.begin_version(), restore.end_version()) >= get_expiry_timestamp(settings);
 }
 
+v1::ListRestoresResponse list_restores(const ClusterMap& map) {
+  v1::ListRestoresResponse response;
+  for (const v1::Restore& restore : map.get_settings().restores()) {
+    if (is_restore_relevant(map.get_settings(), restore)) *response.add_restores() = restore;
+  }
+  return response;
+}
+
 WriteState get_write_state(const wire::ClusterSettings& settings, const v1::CommitResponse& outcome,
                            std::string_view key, bool is_delete) {
   const std::string& origin =

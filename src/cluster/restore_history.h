@@ -9,6 +9,7 @@ namespace twinstore {
 
 // Whether an outcome that `restore` affects may still have to be kept.
 bool is_restore_relevant(const wire::ClusterSettings& settings, const v1::Restore& restore);
+v1::ListRestoresResponse list_restores(const ClusterMap& map);
 
 enum class WriteState : uint8_t {
   // The records derive from a state that includes the write.

@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "common/token.h"
+
 namespace twinstore {
 namespace {
 
@@ -39,6 +41,15 @@ Result<> sync_parent_directory(const std::filesystem::path& path) {
   return {};
 }
 
+Result<> write_synced_file(const std::filesystem::path& path, std::string_view contents) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600);
+  if (descriptor < 0) return make_file_error("create", path);
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  if (auto written = write_contents(descriptor, path, contents); !written) return written;
+  if (fsync(descriptor) != 0) return make_file_error("sync", path);
+  return {};
+}
+
 }  // namespace
 
 std::string get_errno_message() { return std::generic_category().message(errno); }
@@ -63,13 +74,20 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents) {
   const std::filesystem::path temporary = path.string() + ".tmp";
-  const int descriptor = open(temporary.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600);
-  if (descriptor < 0) return make_file_error("create", temporary);
-  const absl::Cleanup close_file = [&] { close(descriptor); };
-  if (auto written = write_contents(descriptor, temporary, contents); !written) return written;
-  if (fsync(descriptor) != 0) return make_file_error("sync", temporary);
-  if (rename(temporary.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
-  return sync_parent_directory(path);
+  return write_synced_file(temporary, contents).and_then([&] {
+    if (rename(temporary.c_str(), path.c_str()) != 0) return Result<>(make_file_error("replace", path));
+    return sync_parent_directory(path);
+  });
+}
+
+Result<> create_file_atomically(const std::filesystem::path& path, std::string_view contents) {
+  // Another process may be creating the same file.
+  const std::filesystem::path temporary = fmt::format("{}.{}.tmp", path.string(), generate_random_hex(4));
+  const absl::Cleanup remove_temporary = [&] { unlink(temporary.c_str()); };
+  return write_synced_file(temporary, contents).and_then([&] {
+    if (link(temporary.c_str(), path.c_str()) != 0) return Result<>(make_file_error("create", path));
+    return sync_parent_directory(path);
+  });
 }
 
 Result<> append_to_file(const std::filesystem::path& path, std::string_view contents) {

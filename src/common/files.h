@@ -17,6 +17,8 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents);
 // Creates `path` with mode 0600 if it does not exist. It does not sync.
 Result<> append_to_file(const std::filesystem::path& path, std::string_view contents);
+// The same, but fails with kAlreadyExists, and changes nothing, if `path` exists.
+Result<> create_file_atomically(const std::filesystem::path& path, std::string_view contents);
 // Creates a directory of mode 0700 whose parent exists. Fails with kAlreadyExists if `path` exists.
 Result<> create_private_directory(const std::filesystem::path& path);
 

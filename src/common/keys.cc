@@ -4,6 +4,18 @@
 
 namespace twinstore {
 
+std::string get_outcome_prefix(std::string_view keyspace) {
+  return std::string(kFirstOutcomeKey).append(keyspace).append("/");
+}
+
+std::string qualify_outcome_key(std::string_view keyspace, std::string_view key) {
+  return get_outcome_prefix(keyspace).append(key.substr(kFirstOutcomeKey.size()));
+}
+
+std::string unqualify_outcome_key(std::string_view qualified_key) {
+  return std::string(kFirstOutcomeKey).append(qualified_key.substr(qualified_key.find('/') + 1));
+}
+
 std::string_view get_keyspace_name(std::string_view key) {
   const size_t separator = key.find('/');
   return separator == std::string_view::npos ? std::string_view() : key.substr(0, separator);

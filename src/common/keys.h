@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace twinstore {
@@ -11,6 +12,17 @@ inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr size_t kMaxValueBytes = size_t{8} << 20;
 inline constexpr size_t kMaxRequestBytes = size_t{16} << 20;
 inline constexpr size_t kMaxOperationCount = 10000;
+
+// Every record key lies in [kFirstRecordKey, kEndRecordKey): outcomes sort before it, and UTF-8 has no 0xff.
+inline constexpr std::string_view kFirstOutcomeKey = "\x01";
+inline constexpr std::string_view kFirstRecordKey = "\x02";
+inline constexpr std::string_view kEndRecordKey = "\xff";
+
+// An outcome's key is kFirstOutcomeKey and the transaction id. Outside its volume it also needs the keyspace,
+// so its qualified key is get_outcome_prefix() and the id.
+std::string get_outcome_prefix(std::string_view keyspace);
+std::string qualify_outcome_key(std::string_view keyspace, std::string_view key);
+std::string unqualify_outcome_key(std::string_view qualified_key);
 
 // The text before the first '/', or empty if `key` has none.
 std::string_view get_keyspace_name(std::string_view key);

@@ -8,6 +8,7 @@
 #include "cluster/status.h"
 #include "common/text.h"
 #include "controller/admin_checks.h"
+#include "controller/backup_changes.h"
 #include "controller/hardware_changes.h"
 #include "controller/loss_changes.h"
 #include "controller/restore_changes.h"
@@ -164,6 +165,9 @@ Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& 
   if (call.method() == "RevokeToken") return plan_call<v1::RevokeTokenRequest>(map, view, call);
   if (call.method() == "BeginRestore") return plan_call<v1::BeginRestoreRequest>(map, view, call);
   if (call.method() == "FinishRestore") return plan_call<v1::FinishRestoreRequest>(map, view, call);
+  if (call.method() == "ReportBackup") return plan_call<v1::ReportBackupRequest>(map, view, call);
+  if (call.method() == "ForgetBackup") return plan_call<v1::ForgetBackupRequest>(map, view, call);
+  if (call.method() == "AuditTransfer") return plan_call<v1::AuditTransferRequest>(map, view, call);
   if (call.method() == "AddKeyspace") return plan_call<v1::AddKeyspaceRequest>(map, view, call);
   if (call.method() == "AddDisks") return plan_call<v1::AddDisksRequest>(map, view, call);
   if (call.method() == "RemoveDisks") return plan_call<v1::RemoveDisksRequest>(map, view, call);

@@ -11,6 +11,7 @@ namespace twinstore {
 struct AdminChange {
   // The changed rows, without revision and hashes.
   wire::MapUpdate update;
+  // Empty adds no event.
   std::string event_code;
   std::string description;
   // The fields of the reply other than the description and the revision.

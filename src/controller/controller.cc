@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "controller/admin_changes.h"
-#include "controller/restore_changes.h"
 #include "controller/token_changes.h"
 
 namespace twinstore {
@@ -22,6 +21,7 @@ constexpr Duration kTransferInterval = 10s;
 constexpr Duration kMapResendInterval = 500ms;
 constexpr Duration kAdminCallTimeout = 2s;
 constexpr size_t kMaxAdminCallCount = 64;
+constexpr size_t kMaxAuditCallCount = 4;
 
 }  // namespace
 
@@ -185,6 +185,7 @@ void Controller::decide() {
   if (get_map().get_revision() == 0) {
     wire::MapUpdate update = options_.initial_map;
     update.set_is_complete(true);
+    update.mutable_settings()->set_creation_micros(runtime_.get_wall_micros());
     add_event(update, "CLUSTER_CREATED", fmt::format("Created a cluster of {} nodes", update.nodes_size()));
     return commit(std::move(update), [](Result<>) {});
   }
@@ -304,14 +305,13 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
   }
   // A node sends this before a change, to find a controller that answers.
   if (call.method() == "Ping") return send_admin_reply(sender, call, std::string());
-  if (call.method() == "ListRestores")
-    return send_admin_reply(sender, call, list_restores(get_map()).SerializeAsString());
   if (call.method() == "ListTokens")
     return send_admin_reply(sender, call, list_tokens(get_map()).SerializeAsString());
-  if (admin_calls_.size() >= kMaxAdminCallCount) {
+  // Any token may add an audit event, which must not keep an operator's change waiting.
+  if (admin_calls_.size() >= (call.method() == "AuditTransfer" ? kMaxAuditCallCount : kMaxAdminCallCount)) {
     return send_admin_reply(sender, call,
                             make_error(ErrorCode::kResourceExhausted, "{} administrative changes are waiting",
-                                       kMaxAdminCallCount));
+                                       admin_calls_.size()));
   }
   admin_calls_.push_back({sender, std::move(call), runtime_.now() + kAdminCallTimeout});
 }
@@ -333,8 +333,9 @@ void Controller::apply_admin_call(const ClusterView& view) {
   response.set_description(change->description);
   if (change->is_dry_run) return send_admin_reply(pending.sender, pending.call, response.SerializeAsString());
   response.set_map_revision(get_map().get_revision() + 1);
-  add_event(change->update, change->event_code, change->description)
-      .set_token_name(pending.call.token_name());
+  if (!change->event_code.empty())
+    add_event(change->update, change->event_code, change->description)
+        .set_token_name(pending.call.token_name());
   commit(std::move(change->update), [this, pending, response](const Result<>& result) {
     if (result) return send_admin_reply(pending.sender, pending.call, response.SerializeAsString());
     const bool is_refused = result.error().code == ErrorCode::kAborted;

@@ -47,9 +47,11 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                       kMaxSourceDepth);
   }
   AdminChange change{.event_code = "RESTORE_STARTED",
-                     .description = fmt::format("Restore {} to version {} of cluster {}, {} existing records",
+                     .description = fmt::format("Restore {} to version {} of {}, {} existing records",
                                                 describe_keys(restore), restore.source_version(),
-                                                quote_text(restore.source_cluster_id()),
+                                                restore.source_cluster_id().empty()
+                                                    ? "another keyspace"
+                                                    : "cluster " + quote_text(restore.source_cluster_id()),
                                                 restore.keeps_existing() ? "keeping" : "replacing")};
   const wire::ClusterSettings& settings = map.get_settings();
   v1::ListRestoresResponse history;
@@ -89,14 +91,6 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   change.description = fmt::format("Finish the restore of {}: {} records changed", describe_keys(*restore),
                                    request.changed_record_count());
   return change;
-}
-
-v1::ListRestoresResponse list_restores(const ClusterMap& map) {
-  v1::ListRestoresResponse response;
-  for (const v1::Restore& restore : map.get_settings().restores()) {
-    if (is_restore_relevant(map.get_settings(), restore)) *response.add_restores() = restore;
-  }
-  return response;
 }
 
 }  // namespace twinstore

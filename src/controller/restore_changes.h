@@ -11,6 +11,4 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::FinishRestoreRequest& request);
 
-v1::ListRestoresResponse list_restores(const ClusterMap& map);
-
 }  // namespace twinstore

@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <charconv>
 
+#include "cluster/restore_history.h"
+#include "common/key_range.h"
 #include "common/text.h"
+#include "node/change_position.h"
 #include "node/dashboard.h"
 #include "node/metrics.h"
 #include "node/request_validation.h"
@@ -71,6 +74,7 @@ HttpResponse make_method_refusal(const HttpRequest& head, const char* allowed_me
 v1::GetRoutesResponse list_owners(const ClusterMap& map) {
   v1::GetRoutesResponse routes;
   routes.set_revision(map.get_revision());
+  routes.set_cluster_id(map.get_settings().cluster_id());
   std::map<NodeId, int> node_indexes = {{0, -1}};
   for (const auto& [id, node] : map.get_nodes()) {
     node_indexes[id] = routes.nodes_size();
@@ -111,6 +115,7 @@ ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder&
            {"Get", &ApiService::handle_get},
            {"Commit", &ApiService::handle_commit},
            {"Scan", &ApiService::handle_scan},
+           {"ReadChanges", &ApiService::handle_read_changes},
            {"GetTransaction", &ApiService::handle_get_transaction},
            {"GetRoutes", &ApiService::handle_get_routes},
        }) {
@@ -125,13 +130,18 @@ ApiService::ApiService(Runtime& runtime, RecordBackend& backend, AdminForwarder&
             false);
   const auto* admin = v1::GetStatusRequest::descriptor()->file()->FindServiceByName("AdminService");
   for (int index = 0; index < admin->method_count(); ++index) {
-    const bool is_read_only = is_read_only_admin_method(admin->method(index)->name());
-    add_route(admin->method(index), &ApiService::handle_admin_call,
-              is_read_only ? wire::ROLE_READER : wire::ROLE_ADMIN, false);
+    const std::string& name = admin->method(index)->name();
+    add_route(
+        admin->method(index), &ApiService::handle_admin_call,
+        is_read_only_admin_method(name) || name == "AuditTransfer" ? wire::ROLE_READER : wire::ROLE_ADMIN,
+        false);
   }
+  // Backups go on without a controller.
+  routes_.at("/twinstore.v1.AdminService/ListRestores").handler = &ApiService::handle_list_restores;
   for (const char* method :
        {"RecordService/Get", "RecordService/Commit", "RecordService/Scan", "RecordService/GetTransaction",
-        "RecordService/GetRoutes", "MonitorService/GetStatistics", "AdminService/GetStatus"}) {
+        "RecordService/ReadChanges", "RecordService/GetRoutes", "AdminService/AuditTransfer",
+        "MonitorService/GetStatistics", "AdminService/GetStatus"}) {
     routes_.at(fmt::format("/twinstore.v1.{}", method)).allows_prefixes = true;
   }
 }
@@ -332,6 +342,19 @@ Result<> ApiService::handle_scan(RpcCall& call, RpcCall::Message& message) {
   return {};
 }
 
+Result<> ApiService::handle_read_changes(RpcCall& call, RpcCall::Message& message) {
+  auto& request = static_cast<v1::ReadChangesRequest&>(message);
+  const KeyRange range = KeyRange::from_prefix(request.includes_outcomes() ? "" : request.prefix());
+  if (auto allowed = check_range_scope(*call.credential, range.start, range.end); !allowed) return allowed;
+  const Result<ChangePosition> position = ChangePosition::parse_request(backend_.get_map(), request);
+  if (!position) return tl::unexpected(position.error());
+  call.start_work(position->cursors.size(), lifetime_.bind([this, &call, &request] {
+    backend_.read_changes(call.context, std::move(request),
+                          make_logged_completion<v1::ReadChangesResponse>(call));
+  }));
+  return {};
+}
+
 Result<> ApiService::handle_get_transaction(RpcCall& call, RpcCall::Message& message) {
   auto& request = static_cast<v1::GetTransactionRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
@@ -355,6 +378,11 @@ Result<> ApiService::handle_put_outcomes(RpcCall& call, RpcCall::Message& messag
 Result<> ApiService::handle_get_routes(RpcCall& call, RpcCall::Message& /*message*/) {
   if (owners_.revision() != backend_.get_map().get_revision()) owners_ = list_owners(backend_.get_map());
   call.send_message(std::make_shared<v1::GetRoutesResponse>(owners_));
+  return {};
+}
+
+Result<> ApiService::handle_list_restores(RpcCall& call, RpcCall::Message& /*message*/) {
+  call.send_message(std::make_shared<v1::ListRestoresResponse>(list_restores(backend_.get_map())));
   return {};
 }
 

@@ -58,8 +58,10 @@ class ApiService : public HttpHandler {
   Result<> handle_commit(RpcCall& call, RpcCall::Message& message);
   Result<> handle_scan(RpcCall& call, RpcCall::Message& message);
   Result<> handle_get_transaction(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_read_changes(RpcCall& call, RpcCall::Message& message);
   Result<> handle_put_outcomes(RpcCall& call, RpcCall::Message& message);
   Result<> handle_get_routes(RpcCall& call, RpcCall::Message& message);
+  Result<> handle_list_restores(RpcCall& call, RpcCall::Message& message);
   Result<> handle_get_statistics(RpcCall& call, RpcCall::Message& message);
   Result<> handle_admin_call(RpcCall& call, RpcCall::Message& message);
 

@@ -168,6 +168,11 @@ void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
   }
   for (const auto& [code, health] : findings)
     metrics.add_gauge("finding", "A health code, valued as twinstore_health.", health, {{"code", code}});
+  for (const v1::ContinuousBackup& backup : status.backups()) {
+    if (!backup.has_age_seconds()) continue;
+    metrics.add_gauge("backup_age_seconds", "The age of a continuous backup's newest restorable moment.",
+                      static_cast<double>(backup.age_seconds()), {{"backup", backup.name()}});
+  }
   const v1::CounterService& counters = status.counters();
   metrics.add_gauge("service_state",
                     "Whether counters are served: 0 unknown, 1 served, 2 partly served, 3 stopped.",

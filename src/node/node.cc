@@ -90,6 +90,12 @@ void Node::get_transaction(RequestContext context, v1::GetTransactionRequest req
   restore_guard_.get_transaction(context, std::move(request), std::move(done));
 }
 
+void Node::read_changes(RequestContext context, v1::ReadChangesRequest request,
+                        Completion<v1::ReadChangesResponse> done) {
+  schedule_deadline_tick(context);
+  changes_.read_changes(context, std::move(request), std::move(done));
+}
+
 void Node::put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,
                         Completion<v1::PutOutcomesResponse> done) {
   schedule_deadline_tick(context);
@@ -129,6 +135,10 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
     case wire::PeerMessage::kScanReadReply:
       scrubber_.handle_read_reply(message.scan_read_reply());
       return scans_.handle_read_reply(*message.mutable_scan_read_reply());
+    case wire::PeerMessage::kChangeRead:
+      return change_server_.handle_read(sender, message.change_read());
+    case wire::PeerMessage::kChangeReadReply:
+      return changes_.handle_reply(*message.mutable_change_read_reply());
     case wire::PeerMessage::kStatisticsRequest:
       return statistics_.handle_request(sender, message.statistics_request());
     case wire::PeerMessage::kStatisticsReply:
@@ -174,6 +184,7 @@ void Node::tick() {
   if (disks_.tick(volumes_)) send_report();
   volumes_.tick();
   scans_.tick();
+  changes_.tick();
   scrubber_.tick();
   reads_.tick();
   commits_.tick();
@@ -184,6 +195,7 @@ void Node::schedule_deadline_tick(const RequestContext& request) {
   if (!is_due(request, now)) return;
   runtime_.schedule(request.deadline - now, lifetime_.bind([this] {
     scans_.tick();
+    changes_.tick();
     reads_.tick();
     volumes_.resume_transactions();
     commits_.tick();

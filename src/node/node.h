@@ -8,6 +8,8 @@
 #include "cluster/map_follower.h"
 #include "common/timing.h"
 #include "node/api_service.h"
+#include "node/change_coordinator.h"
+#include "node/change_server.h"
 #include "node/pause_tracker.h"
 #include "node/restore_guard.h"
 #include "node/space_guard.h"
@@ -54,6 +56,8 @@ class Node final : public PeerHandler, private RecordBackend {
   void scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) override;
   void get_transaction(RequestContext context, v1::GetTransactionRequest request,
                        Completion<v1::CommitResponse> done) override;
+  void read_changes(RequestContext context, v1::ReadChangesRequest request,
+                    Completion<v1::ReadChangesResponse> done) override;
   void put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,
                     Completion<v1::PutOutcomesResponse> done) override;
 
@@ -91,6 +95,8 @@ class Node final : public PeerHandler, private RecordBackend {
   RestoreGuard restore_guard_{context_.map, clock_, std::bind_front(&CommitRouter::commit, &commits_),
                               std::bind_front(&ReadCoordinator::get_transaction, &reads_)};
   ScanCoordinator scans_;
+  ChangeServer change_server_{context_, clock_, volumes_};
+  ChangeCoordinator changes_{context_};
   ReplicaScrubber scrubber_;
   ServiceMonitor service_{context_, volumes_, admission_};
   StatisticsCollector statistics_;

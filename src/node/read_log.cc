@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <boost/json.hpp>
 
 namespace twinstore {
@@ -31,6 +32,17 @@ DisclosedKeys list_disclosed_keys(const v1::ScanResponse& response) {
   DisclosedKeys disclosed;
   add_keys(disclosed, records);
   return disclosed;
+}
+
+DisclosedKeys list_disclosed_keys(const v1::ReadChangesResponse& response) {
+  DisclosedKeys disclosed;
+  const auto get_key = [](const v1::Change& change) -> const std::string& { return change.record().key(); };
+  if (response.changes_size() <= kMaxListedPageCount) {
+    std::ranges::transform(response.changes(), std::back_inserter(disclosed.keys), get_key);
+    return disclosed;
+  }
+  const auto [first, last] = std::ranges::minmax_element(response.changes(), {}, get_key);
+  return {{get_key(*first), get_key(*last)}, static_cast<size_t>(response.changes_size())};
 }
 
 DisclosedKeys list_disclosed_keys(const v1::CommitResponse& response) {

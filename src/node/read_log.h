@@ -18,6 +18,7 @@ struct DisclosedKeys {
 
 DisclosedKeys list_disclosed_keys(const v1::GetResponse& response);
 DisclosedKeys list_disclosed_keys(const v1::ScanResponse& response);
+DisclosedKeys list_disclosed_keys(const v1::ReadChangesResponse& response);
 DisclosedKeys list_disclosed_keys(const v1::CommitResponse& response);
 
 // Records which token read which keys, as JSON lines (docs/deployment.md).

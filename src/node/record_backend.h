@@ -23,6 +23,9 @@ class RecordBackend {
                       Completion<v1::CommitResponse> done) = 0;
   // Validates `request` itself.
   virtual void scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) = 0;
+  // Validates `request` itself.
+  virtual void read_changes(RequestContext context, v1::ReadChangesRequest request,
+                            Completion<v1::ReadChangesResponse> done) = 0;
   virtual void get_transaction(RequestContext context, v1::GetTransactionRequest request,
                                Completion<v1::CommitResponse> done) = 0;
   virtual void put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,

@@ -43,6 +43,7 @@ class RpcCall : public std::enable_shared_from_this<RpcCall> {
       if (!result) return self->send_error(result.error());
       // Only a scan's request does not show how many records it reads.
       if constexpr (requires { result->next_page_token(); }) self->ticket->charge(result->records_size(), 0);
+      if constexpr (requires { result->changes(); }) self->ticket->charge(result->changes_size(), 0);
       self->send_message(std::make_shared<Response>(std::move(*result)));
     };
   }

@@ -2,16 +2,12 @@
 
 #include <map>
 
+#include "common/keys.h"
 #include "replication/cell_buffer.h"
 #include "transaction/record_operation.h"
 #include "twinstore/wire/scan.pb.h"
 
 namespace twinstore {
-
-// Every record key lies in [kFirstRecordKey, kEndRecordKey): outcomes sort before it, and UTF-8 has no 0xff.
-inline constexpr std::string_view kFirstOutcomeKey = "\x01";
-inline constexpr std::string_view kFirstRecordKey = "\x02";
-inline constexpr std::string_view kEndRecordKey = "\xff";
 
 // A copy's records at the moment of construction, plus the changes that are added afterwards. It costs
 // the copy's writes nothing: it is a snapshot of the store under the writes that were still buffered.

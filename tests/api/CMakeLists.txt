@@ -6,5 +6,5 @@ foreach(script ${scripts})
   cmake_path(GET script STEM name)
   add_test(NAME api.${name} COMMAND python3 ${script} --verbose)
   set_tests_properties(api.${name} PROPERTIES TIMEOUT 600 PROCESSORS 4 ENVIRONMENT_MODIFICATION
-    "PATH=path_list_prepend:${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=set:${PROJECT_SOURCE_DIR}/clients/python")
+    "PATH=path_list_prepend:${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PATH=path_list_append:${PROJECT_SOURCE_DIR}/build/seaweedfs/bin;PYTHONPATH=set:${PROJECT_SOURCE_DIR}/clients/python")
 endforeach()

@@ -46,6 +46,10 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
     done(v1::CommitResponse());
   }
   void scan(RequestContext, v1::ScanRequest, Completion<v1::ScanResponse>) override { FAIL(); }
+  void read_changes(RequestContext, v1::ReadChangesRequest,
+                    Completion<v1::ReadChangesResponse> done) override {
+    done(v1::ReadChangesResponse());
+  }
   void put_outcomes(RequestContext, const v1::PutOutcomesRequest&,
                     Completion<v1::PutOutcomesResponse> done) override {
     done(v1::PutOutcomesResponse());

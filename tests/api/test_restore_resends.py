@@ -5,7 +5,6 @@ import json
 import subprocess
 import unittest
 from pathlib import Path
-from typing import Any
 
 from lab_test_case import LabTestCase
 
@@ -31,14 +30,18 @@ class RestoreResendTest(LabTestCase):
     def setUpClass(cls) -> None:
         super().setUpClass()
         directory = cls.directory / "new"
-        cls.addClassCleanup(subprocess.run, ["twinstore-lab", "down", "--destroy", "--dir", directory], check=True)
+        cls.addClassCleanup(
+            lambda: subprocess.run(["twinstore-lab", "down", "--destroy", "--dir", directory], check=True)
+        )
         subprocess.run(["twinstore-lab", "up", *LAB_OPTIONS.split(), "--dir", directory], check=True)
         cls.new_cluster = f"--config {directory / 'client.json'}"
 
-    def add(self, transaction_id: str, delta: int, *keys: str, cluster: str = "", exit_code: int = 0) -> Any:
-        request = {"transactionId": transaction_id, "mutations": [{"key": key, "add": {"delta": delta}} for key in keys]}
-        output = self.run_command(f"commit - --json {cluster}", stdin=json.dumps(request), exit_code=exit_code)
-        return output if exit_code else json.loads(output)
+    def add(self, transaction_id: str, delta: int, *keys: str, cluster: str = "", exit_code: int = 0) -> str:
+        request = {
+            "transactionId": transaction_id,
+            "mutations": [{"key": key, "add": {"delta": delta}} for key in keys],
+        }
+        return self.run_command(f"commit - --json {cluster}", stdin=json.dumps(request), exit_code=exit_code)
 
     def get_integer(self, key: str, cluster: str = "") -> int:
         return int(self.run_command(f"get {key} --raw {cluster}"))
@@ -58,8 +61,8 @@ class RestoreResendTest(LabTestCase):
         key = f"north/{name}/sum"
         self.assertEqual(self.get_integer(key, cluster), 100)
         for _ in range(2):
-            self.assertEqual(self.add(f"{name}-100", 100, key, cluster=cluster)["outcome"], "OUTCOME_COMMITTED")
-            self.assertEqual(self.add(f"{name}-7", 7, key, cluster=cluster)["outcome"], "OUTCOME_COMMITTED")
+            self.assertIn("OUTCOME_COMMITTED", self.add(f"{name}-100", 100, key, cluster=cluster))
+            self.assertIn("OUTCOME_COMMITTED", self.add(f"{name}-7", 7, key, cluster=cluster))
             self.assertEqual(self.get_integer(key, cluster), 107)
 
     def create_backup_between_adds(self, name: str) -> None:
@@ -145,11 +148,21 @@ class RestoreResendTest(LabTestCase):
     def test_stated_time_is_the_snapshots(self) -> None:
         """The backup waits for a paused cluster. Its time is between the writes that it has and lacks."""
         self.run_lab("fault", "pause", "node:north-01")
-        command = ["twinstore", "backup", "create", "timed", "north/timed/", "--json", "--config", self.config_path]
+        command = [
+            "twinstore",
+            "backup",
+            "create",
+            "timed",
+            "north/timed/",
+            "--json",
+            "--config",
+            str(self.config_path),
+        ]
         with subprocess.Popen(command, cwd=self.directory, stdout=subprocess.PIPE) as backup:
-            versions = []
+            versions: list[int] = []
             while backup.poll() is None:
-                versions.append(int(self.add(f"timed-{len(versions)}", 1, f"north/timed/{len(versions)}")["version"]))
+                reply = self.add(f"timed-{len(versions)}", 1, f"north/timed/{len(versions)}")
+                versions.append(int(json.loads(reply)["version"]))
             manifest = json.loads(backup.communicate()[0])
         self.run_lab("fault", "resume", "node:north-01")
         self.assertEqual(

@@ -50,6 +50,7 @@ class TokenTest(TokenTestCase):
         self.assertEqual([record.value for record in office.get(["north/own/a", "state/y"])], [1, 1])
         self.assertEqual(len(list(office.scan("north/own/", page_size=1))), 3)
         self.assertEqual(len(office.search(start_key="north/own/b", end_key="north/own/c").records), 1)
+        self.assertTrue(office.read_changes("north/own/").next_token)
         page_token = self.admin._call_record_method("Scan", {"prefix": "north/", "limit": 1})["nextPageToken"]
         denied_calls: dict[str, Callable[[], object]] = {
             "get": lambda: office.get(["north/own/a", "north/owner"]),
@@ -63,6 +64,10 @@ class TokenTest(TokenTestCase):
             "page token": lambda: scan({"prefix": "north/", "pageToken": page_token}),
             "partitions": lambda: scan({"partitionCount": 2}),
             "stored outcomes": lambda: scan({"outcomeKeyspace": "state"}),
+            "feed": lambda: office.read_changes("north/"),
+            "feed of outcomes": lambda: office._call_record_method(
+                "ReadChanges", {"prefix": "north/own/", "includesOutcomes": True}
+            ),
             "token list": lambda: office.call_admin("ListTokens"),
         }
         for name, call in denied_calls.items():
@@ -129,19 +134,22 @@ class ReadLogTest(TokenTestCase):
         clerk.search("north/page/", limit=2)
         clerk.search("north/page/", limit=101)
         clerk.commit([Put("north/a", 1)], {"north/page/007": 0})
-        clerk.commit([Put("north/unread", 1)])
+        token = clerk.read_changes("north/fed").next_token
+        clerk.commit([Put("north/unread", 1), Put("north/fed", 1)])
+        next(page for page in clerk.follow_changes("north/fed", token) if page.changes)
         paths = list(self.lab_directory.glob("**/reads.log"))
         entries = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+        # A hedged request is logged by each node that answers it.
         expected_entries: list[JsonObject] = [
             {"method": "Get", "keys": ['north/"quoted"\n']},
             {"method": "Scan", "keys": ["north/page/000", "north/page/001"]},
             {"method": "Scan", "first_key": "north/page/000", "last_key": "north/page/100", "count": 101},
+            {"method": "ReadChanges", "keys": ["north/fed"]},
             {"method": "Commit", "keys": ["north/page/007"]},
         ]
-        # A hedged request is logged by each node that answers it.
         self.assertEqual(
             {json.dumps(entry | {"time": None}) for entry in entries},
-            {json.dumps({"time": None, "token": "clerk"} | entry) for entry in expected_entries},
+            {json.dumps({"time": None, "token": "clerk", **fields}) for fields in expected_entries},
         )
 
         for path in paths:

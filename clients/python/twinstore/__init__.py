@@ -3,10 +3,12 @@
 from .client import Client
 from .dispatcher import ClientConfig, Priority
 from .errors import TwinstoreError
-from .records import Add, CommitResult, Delete, Mutation, Page, Put, Record, Value
+from .records import Add, Change, ChangePage, CommitResult, Delete, Mutation, Page, Put, Record, Value
 
 __all__ = [
     "Add",
+    "Change",
+    "ChangePage",
     "Client",
     "ClientConfig",
     "CommitResult",

@@ -13,11 +13,13 @@ from typing import Self
 from .dispatcher import ClientConfig, Dispatcher, Priority
 from .errors import TwinstoreError
 from .records import (
+    ChangePage,
     CommitResult,
     JsonObject,
     Mutation,
     Page,
     Record,
+    decode_change_page,
     decode_commit_result,
     decode_record,
     encode_commit_request,
@@ -27,6 +29,7 @@ from .round_cache import Round, RoundCache
 # The server releases a snapshot after this long without a page.
 MAX_PAGE_PAUSE_SECONDS = 60
 RELEASE_TIMEOUT_SECONDS = 1
+CHANGE_POLL_SECONDS = 0.5
 
 
 class Client:
@@ -128,6 +131,28 @@ class Client:
                 if error.code != "resource_exhausted" or time.monotonic() + delay_seconds > deadline:
                     raise
                 time.sleep(delay_seconds)
+
+    def read_changes(self, prefix: str = "", token: str = "") -> ChangePage:
+        """Returns the page of the change feed after `token`. Without a token, it starts a feed now."""
+        return decode_change_page(self._call_record_method("ReadChanges", {"prefix": prefix, "token": token}))
+
+    def follow_changes(self, prefix: str = "", token: str = "") -> Generator[ChangePage, None, None]:
+        """Yields pages without end. It pauses while the feed is caught up, or the cluster is busy or unreachable.
+
+        Raises "aborted" once the position has expired.
+        """
+        while True:
+            try:
+                page = self.read_changes(prefix, token)
+            except TwinstoreError as error:
+                if error.code not in ("resource_exhausted", "unavailable") and not error.is_outcome_unknown:
+                    raise
+                time.sleep(max(error.retry_after_seconds, CHANGE_POLL_SECONDS))
+                continue
+            yield page
+            token = page.next_token
+            if page.is_caught_up:
+                time.sleep(CHANGE_POLL_SECONDS)
 
     def run_transaction(
         self,

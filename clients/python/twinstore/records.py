@@ -60,6 +60,27 @@ class CommitResult:
     results: dict[str, int]
 
 
+@dataclass(frozen=True)
+class Change:
+    """One mutation of a committed transaction. `record` is the state after it, and `delta` is set for an add."""
+
+    record: Record
+    commit_version: int
+    transaction_id: str
+    delta: int | None
+
+
+@dataclass(frozen=True)
+class ChangePage:
+    """With the earlier pages, it has every change above `start_version` and up to `complete_version`."""
+
+    changes: list[Change]
+    next_token: str
+    start_version: int
+    complete_version: int
+    is_caught_up: bool
+
+
 def encode_value(value: Value) -> JsonObject:
     if isinstance(value, str):
         return {"text": value}
@@ -108,4 +129,19 @@ def decode_commit_result(response: JsonObject) -> CommitResult:
         durability=response["durability"],
         conflicts=[decode_record(record) for record in response["conflicts"]],
         results={result["key"]: int(result["value"]) for result in response["results"]},
+    )
+
+
+def decode_change(change: JsonObject) -> Change:
+    delta = int(change["delta"]) if "delta" in change else None
+    return Change(decode_record(change["record"]), int(change["commitVersion"]), change["transactionId"], delta)
+
+
+def decode_change_page(response: JsonObject) -> ChangePage:
+    return ChangePage(
+        changes=[decode_change(change) for change in response["changes"]],
+        next_token=response["nextToken"],
+        start_version=int(response["startVersion"]),
+        complete_version=int(response["completeVersion"]),
+        is_caught_up=response["isCaughtUp"],
     )

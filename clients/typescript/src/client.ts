@@ -12,6 +12,7 @@ import {
   type CommitResponse,
   type MutationSchema,
   Outcome,
+  type ReadChangesResponse,
   type Record,
   RecordService,
   type ScanRequestSchema,
@@ -21,6 +22,7 @@ import { RoundCache } from "./round-cache.js";
 
 /** The server releases a snapshot after this long without a page. */
 const MAX_PAGE_PAUSE_MS = 60_000;
+const CHANGE_POLL_MS = 500;
 const RELEASE_TIMEOUT_MS = 1000;
 
 export interface ClientOptions {
@@ -102,6 +104,32 @@ export class Client {
     }
   }
 
+  /** Returns the page of the change feed after `token`. Without a token, it starts a feed now. */
+  readChanges(prefix = "", token = ""): Promise<ReadChangesResponse> {
+    return this.callMethod(RecordService.method.readChanges, { prefix, token });
+  }
+
+  /**
+   * Yields pages without end. It pauses while the feed is caught up, or the cluster is busy or unreachable. It throws
+   * Code.Aborted once the position has expired.
+   */
+  async *followChanges(prefix = "", token = ""): AsyncGenerator<ReadChangesResponse> {
+    for (;;) {
+      let page;
+      try {
+        page = await this.readChanges(prefix, token);
+      } catch (error) {
+        if (!(error instanceof ConnectError)) throw error;
+        if (![Code.ResourceExhausted, Code.Unavailable].includes(error.code) && !isOutcomeUnknown(error)) throw error;
+        await sleep(Math.max(getRetryAfterMs(error), CHANGE_POLL_MS));
+        continue;
+      }
+      yield page;
+      token = page.nextToken;
+      if (page.isCaughtUp) await sleep(CHANGE_POLL_MS);
+    }
+  }
+
   /**
    * Reads `keys`, commits `buildMutations(records)` if none has changed, and otherwise starts again.
    * `buildMutations` runs once per round, so it must have no side effects. Round N commits with the id
@@ -176,7 +204,7 @@ export class Client {
     request: MessageInitShape<Input>,
     timeoutMs = this.timeoutMs,
   ): Promise<MessageShape<Output>> {
-    const isReadOnly = /^(Get|List|Scan$)/.test(method.name);
+    const isReadOnly = /^(Get|List|Read|Scan$)/.test(method.name);
     const requestBytes = toBinary(method.input, create(method.input, request)).length;
     return await this.dispatcher.dispatchCall({
       send: async (transport, options) =>

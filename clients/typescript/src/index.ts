@@ -3,3 +3,4 @@ export { type ClientConfig, readClientConfig } from "./config.js";
 export { isOutcomeUnknown } from "./errors.js";
 export * from "./generated/twinstore/v1/admin_pb.js";
 export * from "./generated/twinstore/v1/record_pb.js";
+export * from "./generated/twinstore/v1/restore_pb.js";

@@ -32,6 +32,20 @@ async function getValue(key: string): Promise<unknown> {
   return (await client.get([key]))[0].value?.kind.value;
 }
 
+void test("a change feed continues from its token", async () => {
+  const prefix = "south/typescript/feed/";
+  const { nextToken } = await client.readChanges(prefix);
+  await client.commit(makeAddRequest("typescript-feed-1", `${prefix}sum`));
+  const { version } = await client.commit(makeAddRequest("typescript-feed-2", `${prefix}sum`));
+  const changes = [];
+  for await (const page of client.followChanges(prefix, nextToken)) {
+    changes.push(...page.changes.map((change) => [change.transactionId, change.record?.value?.kind.value, change.delta]));
+    if (page.completeVersion >= version) break;
+  }
+  assert.deepEqual(changes, [["typescript-feed-1", 5n, 5n], ["typescript-feed-2", 10n, 5n]]);
+  await assert.rejects(client.followChanges("north/", nextToken).next(), { code: Code.InvalidArgument });
+});
+
 void test("a scan retries a busy page unless it is the first", async (context) => {
   const mutations = ["a", "b"].flatMap((name) => makeAddRequest("", `south/typescript/busy/${name}`).mutations);
   await client.commit({ transactionId: "typescript-busy", mutations });

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file twinstore/v1/record.proto.
  */
 export const file_twinstore_v1_record: GenFile = /*@__PURE__*/
-  fileDesc("Chl0d2luc3RvcmUvdjEvcmVjb3JkLnByb3RvEgx0d2luc3RvcmUudjEiQgoFVmFsdWUSDgoEdGV4dBgBIAEoCUgAEg4KBGRhdGEYAiABKAxIABIRCgdpbnRlZ2VyGAMgASgSSABCBgoEa2luZCJKCgZSZWNvcmQSCwoDa2V5GAEgASgJEg8KB3ZlcnNpb24YAiABKAQSIgoFdmFsdWUYAyABKAsyEy50d2luc3RvcmUudjEuVmFsdWUiGgoKR2V0UmVxdWVzdBIMCgRrZXlzGAEgAygJIjQKC0dldFJlc3BvbnNlEiUKB3JlY29yZHMYASADKAsyFC50d2luc3RvcmUudjEuUmVjb3JkIikKCUNvbmRpdGlvbhILCgNrZXkYASABKAkSDwoHdmVyc2lvbhgCIAEoBCIqCgNBZGQSDQoFZGVsdGEYASABKBISFAoMcmV0dXJuX3ZhbHVlGAIgASgIIggKBkRlbGV0ZSKSAQoITXV0YXRpb24SCwoDa2V5GAEgASgJEiIKA3B1dBgCIAEoCzITLnR3aW5zdG9yZS52MS5WYWx1ZUgAEiAKA2FkZBgDIAEoCzIRLnR3aW5zdG9yZS52MS5BZGRIABImCgZkZWxldGUYBCABKAsyFC50d2luc3RvcmUudjEuRGVsZXRlSABCCwoJb3BlcmF0aW9uIqUBCg1Db21taXRSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEisKCmNvbmRpdGlvbnMYAiADKAsyFy50d2luc3RvcmUudjEuQ29uZGl0aW9uEikKCW11dGF0aW9ucxgDIAMoCzIWLnR3aW5zdG9yZS52MS5NdXRhdGlvbhIkChxyZXNlbmRfbWF5X2NoYW5nZV9jb25kaXRpb25zGAQgASgIIicKCUFkZFJlc3VsdBILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKBIi5QEKDkNvbW1pdFJlc3BvbnNlEiYKB291dGNvbWUYASABKA4yFS50d2luc3RvcmUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAIgASgEEiwKCmR1cmFiaWxpdHkYAyABKA4yGC50d2luc3RvcmUudjEuRHVyYWJpbGl0eRInCgljb25mbGljdHMYBCADKAsyFC50d2luc3RvcmUudjEuUmVjb3JkEigKB3Jlc3VsdHMYBSADKAsyFy50d2luc3RvcmUudjEuQWRkUmVzdWx0EhkKEW9yaWdpbl9jbHVzdGVyX2lkGA8gASgJIsYBCgtTY2FuUmVxdWVzdBIOCgZwcmVmaXgYASABKAkSEQoJc3RhcnRfa2V5GAIgASgJEg8KB2VuZF9rZXkYAyABKAkSDQoFbGltaXQYBCABKA0SEgoKcGFnZV90b2tlbhgFIAEoCRIXCg9wYXJ0aXRpb25fY291bnQYBiABKA0SEwoLc2luZ2xlX3BhZ2UYCiABKAgSGAoQcmVsZWFzZV9zbmFwc2hvdBgLIAEoCBIYChBvdXRjb21lX2tleXNwYWNlGA8gASgJIrABCgxTY2FuUmVzcG9uc2USJQoHcmVjb3JkcxgBIAMoCzIULnR3aW5zdG9yZS52MS5SZWNvcmQSFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJEhQKDHN0YWxlbmVzc19tcxgDIAEoBBIYChBwYXJ0aXRpb25fdG9rZW5zGAQgAygJEhYKDm5leHRfc3RhcnRfa2V5GAogASgJEhgKEHNuYXBzaG90X3ZlcnNpb24YDyABKAQiPAoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEgsKA2tleRgCIAEoCSISChBHZXRSb3V0ZXNSZXF1ZXN0IvIBChFHZXRSb3V0ZXNSZXNwb25zZRIQCghyZXZpc2lvbhgBIAEoBBIzCgVub2RlcxgCIAMoCzIkLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZS5Ob2RlEjsKCWtleXNwYWNlcxgDIAMoCzIoLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZS5LZXlzcGFjZRovCgROb2RlEgwKBG5hbWUYASABKAkSDAoEc2l0ZRgCIAEoCRILCgN1cmwYAyABKAkaKAoIS2V5c3BhY2USDAoEbmFtZRgBIAEoCRIOCgZvd25lcnMYAiADKBEqbgoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFQoRT1VUQ09NRV9DT01NSVRURUQQARIcChhPVVRDT01FX0NPTkRJVElPTl9GQUlMRUQQAhIVChFPVVRDT01FX05PVF9GT1VORBADKmIKCkR1cmFiaWxpdHkSGgoWRFVSQUJJTElUWV9VTlNQRUNJRklFRBAAEh4KGkRVUkFCSUxJVFlfVFdPX0RJU0tfR1JPVVBTEAESGAoURFVSQUJJTElUWV9UV09fU0lURVMQAjLyAgoNUmVjb3JkU2VydmljZRI6CgNHZXQSGC50d2luc3RvcmUudjEuR2V0UmVxdWVzdBoZLnR3aW5zdG9yZS52MS5HZXRSZXNwb25zZRJDCgZDb21taXQSGy50d2luc3RvcmUudjEuQ29tbWl0UmVxdWVzdBocLnR3aW5zdG9yZS52MS5Db21taXRSZXNwb25zZRI9CgRTY2FuEhkudHdpbnN0b3JlLnYxLlNjYW5SZXF1ZXN0GhoudHdpbnN0b3JlLnYxLlNjYW5SZXNwb25zZRJTCg5HZXRUcmFuc2FjdGlvbhIjLnR3aW5zdG9yZS52MS5HZXRUcmFuc2FjdGlvblJlcXVlc3QaHC50d2luc3RvcmUudjEuQ29tbWl0UmVzcG9uc2USTAoJR2V0Um91dGVzEh4udHdpbnN0b3JlLnYxLkdldFJvdXRlc1JlcXVlc3QaHy50d2luc3RvcmUudjEuR2V0Um91dGVzUmVzcG9uc2ViBnByb3RvMw");
+  fileDesc("Chl0d2luc3RvcmUvdjEvcmVjb3JkLnByb3RvEgx0d2luc3RvcmUudjEiQgoFVmFsdWUSDgoEdGV4dBgBIAEoCUgAEg4KBGRhdGEYAiABKAxIABIRCgdpbnRlZ2VyGAMgASgSSABCBgoEa2luZCJKCgZSZWNvcmQSCwoDa2V5GAEgASgJEg8KB3ZlcnNpb24YAiABKAQSIgoFdmFsdWUYAyABKAsyEy50d2luc3RvcmUudjEuVmFsdWUiGgoKR2V0UmVxdWVzdBIMCgRrZXlzGAEgAygJIjQKC0dldFJlc3BvbnNlEiUKB3JlY29yZHMYASADKAsyFC50d2luc3RvcmUudjEuUmVjb3JkIikKCUNvbmRpdGlvbhILCgNrZXkYASABKAkSDwoHdmVyc2lvbhgCIAEoBCIqCgNBZGQSDQoFZGVsdGEYASABKBISFAoMcmV0dXJuX3ZhbHVlGAIgASgIIggKBkRlbGV0ZSKSAQoITXV0YXRpb24SCwoDa2V5GAEgASgJEiIKA3B1dBgCIAEoCzITLnR3aW5zdG9yZS52MS5WYWx1ZUgAEiAKA2FkZBgDIAEoCzIRLnR3aW5zdG9yZS52MS5BZGRIABImCgZkZWxldGUYBCABKAsyFC50d2luc3RvcmUudjEuRGVsZXRlSABCCwoJb3BlcmF0aW9uIqUBCg1Db21taXRSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEisKCmNvbmRpdGlvbnMYAiADKAsyFy50d2luc3RvcmUudjEuQ29uZGl0aW9uEikKCW11dGF0aW9ucxgDIAMoCzIWLnR3aW5zdG9yZS52MS5NdXRhdGlvbhIkChxyZXNlbmRfbWF5X2NoYW5nZV9jb25kaXRpb25zGAQgASgIIicKCUFkZFJlc3VsdBILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKBIi5QEKDkNvbW1pdFJlc3BvbnNlEiYKB291dGNvbWUYASABKA4yFS50d2luc3RvcmUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAIgASgEEiwKCmR1cmFiaWxpdHkYAyABKA4yGC50d2luc3RvcmUudjEuRHVyYWJpbGl0eRInCgljb25mbGljdHMYBCADKAsyFC50d2luc3RvcmUudjEuUmVjb3JkEigKB3Jlc3VsdHMYBSADKAsyFy50d2luc3RvcmUudjEuQWRkUmVzdWx0EhkKEW9yaWdpbl9jbHVzdGVyX2lkGA8gASgJIsYBCgtTY2FuUmVxdWVzdBIOCgZwcmVmaXgYASABKAkSEQoJc3RhcnRfa2V5GAIgASgJEg8KB2VuZF9rZXkYAyABKAkSDQoFbGltaXQYBCABKA0SEgoKcGFnZV90b2tlbhgFIAEoCRIXCg9wYXJ0aXRpb25fY291bnQYBiABKA0SEwoLc2luZ2xlX3BhZ2UYCiABKAgSGAoQcmVsZWFzZV9zbmFwc2hvdBgLIAEoCBIYChBvdXRjb21lX2tleXNwYWNlGA8gASgJIrABCgxTY2FuUmVzcG9uc2USJQoHcmVjb3JkcxgBIAMoCzIULnR3aW5zdG9yZS52MS5SZWNvcmQSFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJEhQKDHN0YWxlbmVzc19tcxgDIAEoBBIYChBwYXJ0aXRpb25fdG9rZW5zGAQgAygJEhYKDm5leHRfc3RhcnRfa2V5GAogASgJEhgKEHNuYXBzaG90X3ZlcnNpb24YDyABKAQiTgoSUmVhZENoYW5nZXNSZXF1ZXN0Eg4KBnByZWZpeBgBIAEoCRINCgV0b2tlbhgCIAEoCRIZChFpbmNsdWRlc19vdXRjb21lcxgDIAEoCCJ8CgZDaGFuZ2USJAoGcmVjb3JkGAEgASgLMhQudHdpbnN0b3JlLnYxLlJlY29yZBIWCg5jb21taXRfdmVyc2lvbhgCIAEoBBIWCg50cmFuc2FjdGlvbl9pZBgDIAEoCRISCgVkZWx0YRgEIAEoEkgAiAEBQggKBl9kZWx0YSKXAQoTUmVhZENoYW5nZXNSZXNwb25zZRIlCgdjaGFuZ2VzGAEgAygLMhQudHdpbnN0b3JlLnYxLkNoYW5nZRISCgpuZXh0X3Rva2VuGAIgASgJEhUKDXN0YXJ0X3ZlcnNpb24YAyABKAQSGAoQY29tcGxldGVfdmVyc2lvbhgEIAEoBBIUCgxpc19jYXVnaHRfdXAYBSABKAgiPAoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEgsKA2tleRgCIAEoCSISChBHZXRSb3V0ZXNSZXF1ZXN0IoYCChFHZXRSb3V0ZXNSZXNwb25zZRIQCghyZXZpc2lvbhgBIAEoBBIzCgVub2RlcxgCIAMoCzIkLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZS5Ob2RlEjsKCWtleXNwYWNlcxgDIAMoCzIoLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZS5LZXlzcGFjZRISCgpjbHVzdGVyX2lkGAQgASgJGi8KBE5vZGUSDAoEbmFtZRgBIAEoCRIMCgRzaXRlGAIgASgJEgsKA3VybBgDIAEoCRooCghLZXlzcGFjZRIMCgRuYW1lGAEgASgJEg4KBm93bmVycxgCIAMoESpuCgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABIVChFPVVRDT01FX0NPTU1JVFRFRBABEhwKGE9VVENPTUVfQ09ORElUSU9OX0ZBSUxFRBACEhUKEU9VVENPTUVfTk9UX0ZPVU5EEAMqYgoKRHVyYWJpbGl0eRIaChZEVVJBQklMSVRZX1VOU1BFQ0lGSUVEEAASHgoaRFVSQUJJTElUWV9UV09fRElTS19HUk9VUFMQARIYChREVVJBQklMSVRZX1RXT19TSVRFUxACMsYDCg1SZWNvcmRTZXJ2aWNlEjoKA0dldBIYLnR3aW5zdG9yZS52MS5HZXRSZXF1ZXN0GhkudHdpbnN0b3JlLnYxLkdldFJlc3BvbnNlEkMKBkNvbW1pdBIbLnR3aW5zdG9yZS52MS5Db21taXRSZXF1ZXN0GhwudHdpbnN0b3JlLnYxLkNvbW1pdFJlc3BvbnNlEj0KBFNjYW4SGS50d2luc3RvcmUudjEuU2NhblJlcXVlc3QaGi50d2luc3RvcmUudjEuU2NhblJlc3BvbnNlElIKC1JlYWRDaGFuZ2VzEiAudHdpbnN0b3JlLnYxLlJlYWRDaGFuZ2VzUmVxdWVzdBohLnR3aW5zdG9yZS52MS5SZWFkQ2hhbmdlc1Jlc3BvbnNlElMKDkdldFRyYW5zYWN0aW9uEiMudHdpbnN0b3JlLnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBocLnR3aW5zdG9yZS52MS5Db21taXRSZXNwb25zZRJMCglHZXRSb3V0ZXMSHi50d2luc3RvcmUudjEuR2V0Um91dGVzUmVxdWVzdBofLnR3aW5zdG9yZS52MS5HZXRSb3V0ZXNSZXNwb25zZWIGcHJvdG8z");
 
 /**
  * @generated from message twinstore.v1.Value
@@ -449,6 +449,122 @@ export const ScanResponseSchema: GenMessage<ScanResponse> = /*@__PURE__*/
   messageDesc(file_twinstore_v1_record, 12);
 
 /**
+ * @generated from message twinstore.v1.ReadChangesRequest
+ */
+export type ReadChangesRequest = Message<"twinstore.v1.ReadChangesRequest"> & {
+  /**
+   * @generated from field: string prefix = 1;
+   */
+  prefix: string;
+
+  /**
+   * The previous page's `next_token`. Empty starts a feed now, and returns no changes.
+   *
+   * @generated from field: string token = 2;
+   */
+  token: string;
+
+  /**
+   * For backups: adds the keyspaces' stored outcomes. Their keys are U+0001, the keyspace, "/" and a transaction id.
+   *
+   * @generated from field: bool includes_outcomes = 3;
+   */
+  includesOutcomes: boolean;
+};
+
+/**
+ * Describes the message twinstore.v1.ReadChangesRequest.
+ * Use `create(ReadChangesRequestSchema)` to create a new message.
+ */
+export const ReadChangesRequestSchema: GenMessage<ReadChangesRequest> = /*@__PURE__*/
+  messageDesc(file_twinstore_v1_record, 13);
+
+/**
+ * One mutation of a committed transaction.
+ *
+ * @generated from message twinstore.v1.Change
+ */
+export type Change = Message<"twinstore.v1.Change"> & {
+  /**
+   * The record after it. A deleted one has version 0 and no value.
+   *
+   * @generated from field: twinstore.v1.Record record = 1;
+   */
+  record?: Record;
+
+  /**
+   * The transaction's version. Below the record's if an add with a higher version came first.
+   *
+   * @generated from field: uint64 commit_version = 2;
+   */
+  commitVersion: bigint;
+
+  /**
+   * @generated from field: string transaction_id = 3;
+   */
+  transactionId: string;
+
+  /**
+   * Set for an add.
+   *
+   * @generated from field: optional sint64 delta = 4;
+   */
+  delta?: bigint;
+};
+
+/**
+ * Describes the message twinstore.v1.Change.
+ * Use `create(ChangeSchema)` to create a new message.
+ */
+export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
+  messageDesc(file_twinstore_v1_record, 14);
+
+/**
+ * @generated from message twinstore.v1.ReadChangesResponse
+ */
+export type ReadChangesResponse = Message<"twinstore.v1.ReadChangesResponse"> & {
+  /**
+   * Each key's changes come once, and in the order in which they took effect.
+   *
+   * @generated from field: repeated twinstore.v1.Change changes = 1;
+   */
+  changes: Change[];
+
+  /**
+   * @generated from field: string next_token = 2;
+   */
+  nextToken: string;
+
+  /**
+   * The feed has every change above this version, and perhaps some below.
+   *
+   * @generated from field: uint64 start_version = 3;
+   */
+  startVersion: bigint;
+
+  /**
+   * This page and the earlier ones have every change of the feed up to this version.
+   *
+   * @generated from field: uint64 complete_version = 4;
+   */
+  completeVersion: bigint;
+
+  /**
+   * No further change can be read now; pause before the next page.
+   *
+   * @generated from field: bool is_caught_up = 5;
+   */
+  isCaughtUp: boolean;
+};
+
+/**
+ * Describes the message twinstore.v1.ReadChangesResponse.
+ * Use `create(ReadChangesResponseSchema)` to create a new message.
+ */
+export const ReadChangesResponseSchema: GenMessage<ReadChangesResponse> = /*@__PURE__*/
+  messageDesc(file_twinstore_v1_record, 15);
+
+/**
  * @generated from message twinstore.v1.GetTransactionRequest
  */
 export type GetTransactionRequest = Message<"twinstore.v1.GetTransactionRequest"> & {
@@ -470,7 +586,7 @@ export type GetTransactionRequest = Message<"twinstore.v1.GetTransactionRequest"
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 13);
+  messageDesc(file_twinstore_v1_record, 16);
 
 /**
  * @generated from message twinstore.v1.GetRoutesRequest
@@ -483,7 +599,7 @@ export type GetRoutesRequest = Message<"twinstore.v1.GetRoutesRequest"> & {
  * Use `create(GetRoutesRequestSchema)` to create a new message.
  */
 export const GetRoutesRequestSchema: GenMessage<GetRoutesRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 14);
+  messageDesc(file_twinstore_v1_record, 17);
 
 /**
  * @generated from message twinstore.v1.GetRoutesResponse
@@ -503,6 +619,11 @@ export type GetRoutesResponse = Message<"twinstore.v1.GetRoutesResponse"> & {
    * @generated from field: repeated twinstore.v1.GetRoutesResponse.Keyspace keyspaces = 3;
    */
   keyspaces: GetRoutesResponse_Keyspace[];
+
+  /**
+   * @generated from field: string cluster_id = 4;
+   */
+  clusterId: string;
 };
 
 /**
@@ -510,7 +631,7 @@ export type GetRoutesResponse = Message<"twinstore.v1.GetRoutesResponse"> & {
  * Use `create(GetRoutesResponseSchema)` to create a new message.
  */
 export const GetRoutesResponseSchema: GenMessage<GetRoutesResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 15);
+  messageDesc(file_twinstore_v1_record, 18);
 
 /**
  * @generated from message twinstore.v1.GetRoutesResponse.Node
@@ -537,7 +658,7 @@ export type GetRoutesResponse_Node = Message<"twinstore.v1.GetRoutesResponse.Nod
  * Use `create(GetRoutesResponse_NodeSchema)` to create a new message.
  */
 export const GetRoutesResponse_NodeSchema: GenMessage<GetRoutesResponse_Node> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 15, 0);
+  messageDesc(file_twinstore_v1_record, 18, 0);
 
 /**
  * @generated from message twinstore.v1.GetRoutesResponse.Keyspace
@@ -561,7 +682,7 @@ export type GetRoutesResponse_Keyspace = Message<"twinstore.v1.GetRoutesResponse
  * Use `create(GetRoutesResponse_KeyspaceSchema)` to create a new message.
  */
 export const GetRoutesResponse_KeyspaceSchema: GenMessage<GetRoutesResponse_Keyspace> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_record, 15, 1);
+  messageDesc(file_twinstore_v1_record, 18, 1);
 
 /**
  * @generated from enum twinstore.v1.Outcome
@@ -655,6 +776,16 @@ export const RecordService: GenService<{
     methodKind: "unary";
     input: typeof ScanRequestSchema;
     output: typeof ScanResponseSchema;
+  },
+  /**
+   * Reads committed changes, from a position that the token holds.
+   *
+   * @generated from rpc twinstore.v1.RecordService.ReadChanges
+   */
+  readChanges: {
+    methodKind: "unary";
+    input: typeof ReadChangesRequestSchema;
+    output: typeof ReadChangesResponseSchema;
   },
   /**
    * Returns the stored outcome of a transaction.

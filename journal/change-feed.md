@@ -1,0 +1,51 @@
+# Change feed and continuous backup
+
+## Problem
+
+Mirroring copies a bad batch job to both sites, and the only undo was a full restore, which reverts every good write since. A full backup restarted from zero after a pause of 60 s.
+
+## Where the changes come from
+
+| Option | Verdict |
+|---|---|
+| A change cell per write | It doubles the cells of every commit, and a slow reader needs its own expiry. |
+| The commit logs | They hold whole transactions, but are trimmed within milliseconds. |
+| **The volumes' retained logs** | Chosen. They are kept for resynchronization anyway, and any copy can serve them. |
+
+## Order
+
+The first design delivered whole transactions in version order, with a timestamp as the token. It was dropped on paper:
+
+- A volume's log is in version order only per key. Without a marker in the log, a reader that is hours behind cannot bound what later entries hold. Markers at all times cost the commit path.
+- With markers, a stateless page of 4 MiB must read at least one entry of each of 1,008 volumes. During an import those are 512 KiB each, so 99% would be read again for the next page.
+- A stateful merge holds a marker interval of the whole cluster's writes in one node.
+
+So the feed is ordered per key, and has a complete version, which is the lowest of the volumes' closed timestamps. The token holds each volume's log position. A close is logged, so that it
+binds the next owner, and only while somebody reads.
+
+Known gap: a new keyspace's first commit can be below the complete version, if no owner of the feed's other volumes knew the keyspace when it closed its timestamp, nor when it replied. The change is still delivered.
+
+A cluster that is created again from the same directory has the same id and new logs. Its creation time is in the token's hash, so an old backup stops instead of continuing on the new history.
+
+## Bases
+
+One snapshot for a base of 30 TB cannot be resumed, and holds space for hours. A base is instead read from any number of snapshots. The record's own version tells which changes it
+has, so chunks need no version, and any moment after the newest snapshot is exact. Adds are replayed by delta in version order: their sums are in log order, and may include an add from after the moment.
+
+The nodes do not write bases themselves. That would give every node the store's credentials and the key, and needs a job scheduler in the controller. One process with parallel scans was what fitted; its rate is
+that of one machine.
+
+## The store
+
+Objects are only created, under consecutive numbers, with `link()` or `If-None-Match`. That fences a second writer without a lock, and the end is found by probing, so S3 needs no listing and no XML.
+libcurl signs the requests. Changes are sorted in a temporary RocksDB, because a week has 300,000 segments, too many to merge at once.
+
+The first version took the cluster id from `GetStatus`. Started beside a returning site, it got a status without an id, and refused its own repository. The failure test found it. The id and the list
+of restores now come from a node's own map, so saving needs no controller either.
+
+## Undo
+
+The first design tagged an undo with a hash of the job's prefix. Undoing `job-1` and then `job-` subtracted the first adds twice, and a time window made it worse. An undo's id now holds the prefix and
+the versions that it reverted, so the history alone says what is left.
+
+A subtraction has no condition, because one would never hold on a busy ledger. A put that lands between the plan and the subtraction is found afterwards, and reported.

@@ -1,0 +1,276 @@
+#include "backup/backup_follower.h"
+
+#include <future>
+
+#include "backup/base_writer.h"
+#include "backup/retention.h"
+#include "backup/timeline.h"
+#include "common/text.h"
+#include "twinstore/v1/admin.pb.h"
+
+namespace twinstore {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kSegmentInterval = 2s;
+constexpr Duration kReportInterval = 5s;
+constexpr Duration kRetryDelay = 2s;
+// Changes are saved without a controller, so a call to one must not delay them much.
+constexpr Duration kAdminTimeout = 1s;
+
+// kInternal is an I/O error of a directory, which may be full or unreachable for a while.
+bool should_retry(const Error& error) { return is_transient(error) || error.code == ErrorCode::kInternal; }
+
+template <typename Value>
+bool is_ready(const std::future<Value>& future) {
+  return future.valid() && future.wait_for(0s) == std::future_status::ready;
+}
+
+class BackupFollower {
+ public:
+  BackupFollower(const ClientFactory& create_client, BlockingClient& client, Repository& repository,
+                 const FollowOptions& options, const BackupObserver& observer)
+      : client_(client),
+        repository_(repository),
+        options_(options),
+        observer_(observer),
+        base_source_{create_client, options.call_options, options.prefix,
+                     static_cast<int>(options.partition_count)} {}
+  ~BackupFollower() { base_stop_.request_stop(); }
+
+  Result<> start() {
+    const auto routes = client_.get_routes(options_.call_options);
+    if (!routes) return tl::unexpected(routes.error());
+    wire::RepositoryCatalog catalog = repository_.get_catalog();
+    if (!catalog.repository_id().empty()) {
+      if (catalog.cluster_id() == routes->cluster_id() && catalog.prefix() == options_.prefix)
+        return read_last_segment();
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} holds the backup of prefix {} of cluster {}; choose another location",
+                        repository_.get_location(), quote_text(catalog.prefix()), catalog.cluster_id());
+    }
+    catalog.set_cluster_id(routes->cluster_id());
+    catalog.set_prefix(options_.prefix);
+    // The cluster checks the prefix and the token before anything is written.
+    return read_page().and_then([&] { return send_report(options_.call_options); }).and_then([&] {
+      return repository_.write_catalog(catalog);
+    });
+  }
+
+  // Returns how long to wait before the next step.
+  Result<Duration> run_step() {
+    const bool is_full = pending_bytes_ >= kTargetObjectBytes;
+    if (Result<> read = is_full ? Result<>() : read_page(); !read) {
+      if (read.error().code != ErrorCode::kAborted) return tl::unexpected(read.error());
+      return restart_feed(read.error()).map([] { return Duration(); });
+    }
+    const bool is_due = pending_.complete_version() > saved_version_ && Clock::now() >= next_segment_time_;
+    if (is_full || is_due || segment_index_ == pending_.feed_segment()) {
+      // Only the process that wrote the latest segment may change the catalog.
+      if (Result<> saved = write_segment().and_then([&] { return maintain_bases(); }); !saved)
+        return tl::unexpected(saved.error());
+    }
+    if (Clock::now() >= next_report_time_) {
+      next_report_time_ = Clock::now() + kReportInterval;
+      if (Result<> sent = send_report({.timeout = kAdminTimeout}); !sent && !is_transient(sent.error()))
+        return tl::unexpected(sent.error());
+    }
+    return is_caught_up_ ? kChangePollInterval : Duration();
+  }
+
+  // The store's contents are unknown after a failed write.
+  [[nodiscard]] bool needs_restart() const { return needs_restart_; }
+
+ private:
+  Result<> read_last_segment() {
+    const Result<uint64_t> end = repository_.find_segment_end();
+    if (!end || *end == 0) return end.map([](uint64_t) {});
+    return repository_.read_segment(*end - 1).map([&](wire::ChangeSegment last) {
+      segment_index_ = *end;
+      pending_ = std::move(last);
+      start_next_segment();
+    });
+  }
+
+  Result<> read_page() {
+    v1::ReadChangesRequest request;
+    request.set_prefix(options_.prefix);
+    request.set_includes_outcomes(true);
+    request.set_token(pending_.next_token());
+    return client_.read_changes(request, options_.call_options).map([&](v1::ReadChangesResponse page) {
+      start_version_ = page.start_version();
+      is_caught_up_ = page.is_caught_up();
+      pending_.set_next_token(page.next_token());
+      pending_.set_complete_version(std::max(pending_.complete_version(), page.complete_version()));
+      for (v1::Change& change : *page.mutable_changes()) {
+        pending_bytes_ += change.ByteSizeLong();
+        *pending_.add_changes() = std::move(change);
+      }
+    });
+  }
+
+  Result<> restart_feed(const Error& cause) {
+    observer_.report_notice(fmt::format("{}. No moment after {} is restorable until a new base is complete.",
+                                        cause.message, format_moment(pending_.complete_version())));
+    return write_segment().map([&] {
+      pending_.clear_next_token();
+      pending_.set_feed_segment(segment_index_);
+      base_stop_.request_stop();
+      base_write_ = {};
+    });
+  }
+
+  Result<> write_segment() {
+    const auto list = client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
+                                                                   options_.call_options);
+    if (!list) return tl::unexpected(list.error());
+    *pending_.mutable_restores() = list->restores();
+    if (Result<> created = repository_.create_segment(segment_index_, pending_); !created) {
+      needs_restart_ = true;
+      return created;
+    }
+    ++segment_index_;
+    next_segment_time_ = Clock::now() + kSegmentInterval;
+    start_next_segment();
+    return {};
+  }
+
+  // `pending_` is the latest segment in the repository.
+  void start_next_segment() {
+    pending_.clear_changes();
+    pending_.set_first_token_hash(hash_change_token(pending_.next_token()));
+    pending_bytes_ = 0;
+    saved_version_ = pending_.complete_version();
+    const bool has_base =
+        std::ranges::any_of(repository_.get_catalog().bases(), [&](const RepositoryBase& base) {
+          return base.feed_segment() == pending_.feed_segment() && base.version() != 0 &&
+                 base.version() <= saved_version_;
+        });
+    if (!has_base) return;
+    if (restorable_version_ == 0) next_report_time_ = {};
+    restorable_version_ = saved_version_;
+  }
+
+  Result<> maintain_bases() {
+    wire::RepositoryCatalog catalog = repository_.get_catalog();
+    if (is_ready(deletion_)) {
+      if (Result<> deleted = deletion_.get(); !deleted) return deleted;
+      catalog.clear_expired_bases();
+      catalog.set_first_segment(catalog.bases(0).first_segment() - 1);
+      return repository_.write_catalog(catalog);
+    }
+    if (is_ready(base_write_)) {
+      const Result<RepositoryBase> base = base_write_.get();
+      if (!base) return tl::unexpected(base.error());
+      *catalog.mutable_bases()->rbegin() = *base;
+      return repository_.write_catalog(catalog).map([&] {
+        observer_.report_notice(fmt::format("finished a base of {} records as of {}", base->record_count(),
+                                            format_moment(base->version())));
+      });
+    }
+    if (!base_write_.valid()) {
+      if (Result<> started = start_base_if_due(); !started) return started;
+    }
+    return deletion_.valid() ? Result<>() : start_deletion_if_due();
+  }
+
+  Result<> start_base_if_due() {
+    const auto& bases = repository_.get_catalog().bases();
+    const bool has_base = !bases.empty() && bases.rbegin()->feed_segment() == pending_.feed_segment();
+    const bool is_complete = has_base && bases.rbegin()->version() != 0;
+    if (is_complete && saved_version_ < bases.rbegin()->version() + options_.base_interval / 1us) return {};
+    if (!has_base || is_complete) {
+      if (Result<> added = add_base(); !added) return added;
+    }
+    base_stop_ = {};
+    base_write_ = std::async(std::launch::async, write_base, std::cref(repository_),
+                             *repository_.get_catalog().bases().rbegin(), std::cref(base_source_),
+                             base_stop_.get_token());
+    return {};
+  }
+
+  Result<> add_base() {
+    const Result<v1::GetRoutesResponse> routes = client_.get_routes(options_.call_options);
+    if (!routes) return tl::unexpected(routes.error());
+    wire::RepositoryCatalog catalog = repository_.get_catalog();
+    for (const v1::GetRoutesResponse::Keyspace& keyspace : routes->keyspaces())
+      (*catalog.mutable_volume_counts())[keyspace.name()] = keyspace.owners_size();
+    RepositoryBase& base = *catalog.add_bases() = plan_base(catalog, options_.partition_count);
+    base.set_first_segment(segment_index_);
+    base.set_feed_segment(pending_.feed_segment());
+    observer_.report_notice("starting a new base");
+    return repository_.write_catalog(catalog);
+  }
+
+  Result<> start_deletion_if_due() {
+    wire::RepositoryCatalog catalog = repository_.get_catalog();
+    const Timestamp retention = options_.retention / 1us;
+    if (expire_bases(catalog, saved_version_ - std::min(saved_version_, retention))) {
+      if (Result<> written = repository_.write_catalog(catalog); !written) return written;
+    }
+    if (!catalog.expired_bases().empty())
+      deletion_ = std::async(std::launch::async, delete_expired_objects, std::cref(repository_), catalog);
+    return {};
+  }
+
+  Result<> send_report(CallOptions call_options) {
+    v1::ReportBackupRequest request;
+    request.set_name(options_.name);
+    request.set_restorable_version(restorable_version_);
+    request.set_saved_version(std::max(saved_version_, start_version_));
+    return client_.call_admin<v1::ChangeResponse>("ReportBackup", request, call_options).map([](const auto&) {
+    });
+  }
+
+  BlockingClient& client_;
+  Repository& repository_;
+  const FollowOptions& options_;
+  const BackupObserver& observer_;
+  const BaseSource base_source_;
+
+  // The pages that have been read since the last segment.
+  wire::ChangeSegment pending_;
+  size_t pending_bytes_ = 0;
+  uint64_t segment_index_ = 0;
+  bool is_caught_up_ = false;
+  bool needs_restart_ = false;
+  Timestamp start_version_ = 0;
+  Timestamp saved_version_ = 0;
+  Timestamp restorable_version_ = 0;
+  Clock::time_point next_segment_time_;
+  Clock::time_point next_report_time_;
+
+  std::stop_source base_stop_;
+  // Last, because destroying them waits for their threads.
+  std::future<Result<RepositoryBase>> base_write_;
+  std::future<Result<>> deletion_;
+};
+
+}  // namespace
+
+Error follow_cluster(const ClientFactory& create_client, Repository& repository, const FollowOptions& options,
+                     const BackupObserver& observer) {
+  const auto client = create_client();
+  if (!client) return client.error();
+  std::optional<BackupFollower> follower;
+  for (bool has_started = false;;) {
+    Result<Duration> delay = Duration();
+    if (follower) {
+      delay = follower->run_step();
+    } else {
+      delay = follower.emplace(create_client, **client, repository, options, observer).start().map([] {
+        return Duration();
+      });
+      if (!delay) follower.reset();
+    }
+    // A wrong location or configuration must fail the command, not be retried.
+    if (!delay && (!has_started || !should_retry(delay.error()))) return delay.error();
+    has_started = true;
+    if (!delay) observer.report_notice("retrying after an error: " + delay.error().message);
+    if (follower && follower->needs_restart()) follower.reset();
+    std::this_thread::sleep_for(delay.value_or(kRetryDelay));
+  }
+}
+
+}  // namespace twinstore

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "backup/repository.h"
+#include "client/backup.h"
+
+namespace twinstore {
+
+struct FollowOptions {
+  std::string prefix;
+  // In the cluster's status.
+  std::string name;
+  uint32_t partition_count = 8;
+  Duration base_interval{};
+  // How long a moment stays restorable.
+  Duration retention{};
+  CallOptions call_options;
+};
+
+// Keeps `repository` up to date with the cluster: writes its changes, and periodically a new base. It
+// continues where any earlier run stopped, and outlasts outages of the cluster and the store. It returns only
+// after an error that needs an operator.
+Error follow_cluster(const ClientFactory& create_client, Repository& repository, const FollowOptions& options,
+                     const BackupObserver& observer);
+
+}  // namespace twinstore

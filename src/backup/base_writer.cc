@@ -1,0 +1,182 @@
+#include "backup/base_writer.h"
+
+#include <atomic>
+#include <future>
+#include <map>
+
+#include "common/key_range.h"
+#include "common/keys.h"
+
+namespace twinstore {
+namespace {
+
+constexpr int kMaxChunkRecordCount = 100'000;
+
+class PartitionWriter {
+ public:
+  PartitionWriter(const Repository& repository, const RepositoryBase& base, int partition,
+                  BlockingClient& client, const BaseSource& source, const std::stop_token& stop)
+      : repository_(repository),
+        base_(base),
+        partition_index_(partition),
+        partition_(base.partitions(partition)),
+        client_(client),
+        source_(source),
+        stop_(stop) {}
+
+  // Returns the last chunk without its records. Each chunk is written while the next is scanned.
+  Result<wire::BaseChunk> write_chunks() {
+    Result<> progress = read_progress();
+    std::future<Result<>> write;
+    const auto wait_for_write = [&] { return write.valid() ? write.get() : Result<>(); };
+    while (progress && !summary_.is_last()) {
+      Result<wire::BaseChunk> chunk = scan_chunk();
+      progress = chunk ? wait_for_write() : tl::unexpected(chunk.error());
+      if (!progress) break;
+      write = std::async(std::launch::async, [this, index = chunk_count_++, chunk = std::move(*chunk)] {
+        return repository_.create_chunk(base_, partition_index_, index, chunk);
+      });
+    }
+    return progress.and_then(wait_for_write).map([&] { return summary_; });
+  }
+
+  [[nodiscard]] uint64_t get_chunk_count() const { return chunk_count_; }
+
+ private:
+  Result<> read_progress() {
+    const Result<uint64_t> count = repository_.count_chunks(base_, partition_index_);
+    if (!count || *count == 0) return count.map([](uint64_t) {});
+    chunk_count_ = *count;
+    return repository_.read_chunk(base_, partition_index_, *count - 1).map([&](wire::BaseChunk last) {
+      if (!last.records().empty()) last_key_ = last.records().rbegin()->key();
+      last.clear_records();
+      summary_ = last;
+    });
+  }
+
+  Result<v1::ScanResponse> scan_page() {
+    CallOptions options = source_.options;
+    options.node_affinity = partition_index_;
+    request_.set_limit(kBulkPageRecordCount);
+    if (stop_.stop_requested()) return make_error(ErrorCode::kAborted, "the base was stopped");
+    return client_.scan_page(request_, options, [this](const Error&) { return !stop_.stop_requested(); });
+  }
+
+  Result<> open_snapshot() {
+    const std::string keyspace_prefix = partition_.keyspace() + '/';
+    if (partition_.has_outcomes()) {
+      request_.set_outcome_keyspace(partition_.keyspace());
+      if (!last_key_.empty()) request_.set_start_key(unqualify_outcome_key(last_key_));
+    } else {
+      request_.set_prefix(source_.prefix.starts_with(keyspace_prefix) ? source_.prefix : keyspace_prefix);
+      request_.set_start_key(last_key_);
+    }
+    request_.set_partition_count(partition_.count());
+    const Result<v1::ScanResponse> response = scan_page();
+    if (!response) return tl::unexpected(response.error());
+    if (std::cmp_not_equal(response->partition_tokens_size(), partition_.count())) {
+      return make_error(ErrorCode::kFailedPrecondition, "keyspace {} has {} partitions; the base has {}",
+                        partition_.keyspace(), response->partition_tokens_size(), partition_.count());
+    }
+    request_.clear_partition_count();
+    request_.set_page_token(response->partition_tokens(static_cast<int>(partition_.index())));
+    summary_.set_max_snapshot_version(
+        std::max(summary_.max_snapshot_version(), response->snapshot_version()));
+    return {};
+  }
+
+  Result<wire::BaseChunk> scan_chunk() {
+    wire::BaseChunk chunk;
+    size_t byte_count = 0;
+    while (!summary_.is_last() && byte_count < kTargetObjectBytes &&
+           chunk.records_size() < kMaxChunkRecordCount) {
+      Result<v1::ScanResponse> page =
+          (request_.page_token().empty() ? open_snapshot() : Result<>()).and_then([&] {
+            return scan_page();
+          });
+      if (!page && page.error().code == ErrorCode::kAborted && !stop_.stop_requested()) {
+        request_.clear_page_token();
+        continue;
+      }
+      if (!page) return tl::unexpected(page.error());
+      request_.set_page_token(page->next_page_token());
+      summary_.set_is_last(page->next_page_token().empty());
+      byte_count += page->ByteSizeLong();
+      for (v1::Record& record : *page->mutable_records()) {
+        if (partition_.has_outcomes())
+          record.set_key(qualify_outcome_key(partition_.keyspace(), record.key()));
+        // A new snapshot starts at the last key.
+        if (record.key() == last_key_) continue;
+        last_key_ = record.key();
+        *chunk.add_records() = std::move(record);
+      }
+    }
+    summary_.set_total_record_count(summary_.total_record_count() + chunk.records_size());
+    chunk.MergeFrom(summary_);
+    return chunk;
+  }
+
+  const Repository& repository_;
+  const RepositoryBase& base_;
+  const int partition_index_;
+  const RepositoryBase::Partition& partition_;
+  BlockingClient& client_;
+  const BaseSource& source_;
+  const std::stop_token& stop_;
+  v1::ScanRequest request_;
+  // The latest chunk without its records.
+  wire::BaseChunk summary_;
+  std::string last_key_;
+  uint64_t chunk_count_ = 0;
+};
+
+}  // namespace
+
+RepositoryBase plan_base(const wire::RepositoryCatalog& catalog, uint32_t partition_count) {
+  RepositoryBase base;
+  const std::map<std::string, uint32_t> volume_counts(catalog.volume_counts().begin(),
+                                                      catalog.volume_counts().end());
+  for (const auto& [keyspace, volume_count] : volume_counts) {
+    if (!KeyRange::from_prefix(catalog.prefix()).overlaps_keyspace(keyspace)) continue;
+    const uint32_t count = find_key_tag(catalog.prefix()) ? 1 : std::min(partition_count, volume_count);
+    for (uint32_t index = 0; index <= count; ++index) {
+      RepositoryBase::Partition& partition = *base.add_partitions();
+      partition.set_keyspace(keyspace);
+      partition.set_has_outcomes(index == count);
+      partition.set_index(index % count);
+      partition.set_count(partition.has_outcomes() ? 1 : count);
+    }
+  }
+  return base;
+}
+
+Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase base, const BaseSource& source,
+                                  const std::stop_token& stop) {
+  const RepositoryBase plan = base;
+  std::atomic<int> next_partition = 0;
+  std::mutex mutex;
+  const auto write_partitions = [&]() -> Result<> {
+    const auto client = source.create_client();
+    if (!client) return tl::unexpected(client.error());
+    for (int index = next_partition++; index < plan.partitions_size(); index = next_partition++) {
+      PartitionWriter writer(repository, plan, index, **client, source, stop);
+      const Result<wire::BaseChunk> summary = writer.write_chunks();
+      if (!summary) return tl::unexpected(summary.error());
+      const std::scoped_lock lock(mutex);
+      base.mutable_partitions(index)->set_chunk_count(writer.get_chunk_count());
+      base.set_version(std::max(base.version(), summary->max_snapshot_version()));
+      if (!plan.partitions(index).has_outcomes())
+        base.set_record_count(base.record_count() + summary->total_record_count());
+    }
+    return {};
+  };
+  std::vector<std::future<Result<>>> threads(source.thread_count);
+  for (auto& thread : threads) thread = std::async(std::launch::async, write_partitions);
+  Result<> status;
+  for (auto& thread : threads) {
+    if (Result<> written = thread.get(); status) status = std::move(written);
+  }
+  return status.map([&] { return base; });
+}
+
+}  // namespace twinstore

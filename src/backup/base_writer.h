@@ -1,0 +1,26 @@
+#pragma once
+
+#include <stop_token>
+
+#include "backup/repository.h"
+#include "client/backup.h"
+
+namespace twinstore {
+
+// The partitions of a new base: up to `partition_count` for each keyspace's records, and one for its
+// outcomes.
+RepositoryBase plan_base(const wire::RepositoryCatalog& catalog, uint32_t partition_count);
+
+struct BaseSource {
+  const ClientFactory& create_client;
+  CallOptions options;
+  std::string prefix;
+  int thread_count = 1;
+};
+
+// Writes the chunks that `base` lacks, and returns it as complete. Each partition continues after its last
+// chunk, from a new snapshot. Fails with kAborted once `stop` is requested.
+Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase base, const BaseSource& source,
+                                  const std::stop_token& stop);
+
+}  // namespace twinstore

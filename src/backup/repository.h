@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+
+#include "backup/object_cipher.h"
+#include "backup/object_store.h"
+#include "common/ids.h"
+#include "twinstore/wire/repository.pb.h"
+
+namespace twinstore {
+
+using RepositoryBase = wire::RepositoryCatalog::Base;
+
+// An object ends with the first page that reaches this size.
+inline constexpr size_t kTargetObjectBytes = size_t{16} << 20;
+
+// The objects of one continuous backup (docs/continuous-backup.md). The const methods are thread-safe.
+class Repository {
+ public:
+  // `location` is a directory or an s3:// URL. If it has no catalog, the catalog's id is empty.
+  static Result<Repository> open(const std::string& location, const std::filesystem::path& key_file);
+  // Fails if there is no catalog.
+  static Result<Repository> open_existing(const std::string& location, const std::filesystem::path& key_file);
+
+  [[nodiscard]] const std::string& get_location() const { return location_; }
+  [[nodiscard]] const wire::RepositoryCatalog& get_catalog() const { return catalog_; }
+  // The first call creates the repository, and chooses its id.
+  Result<> write_catalog(wire::RepositoryCatalog catalog);
+
+  // A read fails with kNotFound if the object is missing, and a creation with kAlreadyExists if it is not.
+  [[nodiscard]] Result<wire::ChangeSegment> read_segment(uint64_t index) const;
+  [[nodiscard]] Result<> create_segment(uint64_t index, const wire::ChangeSegment& segment) const;
+  [[nodiscard]] Result<> remove_segment(uint64_t index) const;
+  // The index after the last segment.
+  [[nodiscard]] Result<uint64_t> find_segment_end() const;
+  // Reads [first, end) of one feed in order, with read-ahead. Fails unless each continues the one before.
+  Result<> read_segments(uint64_t first, uint64_t end,
+                         const std::function<Result<>(wire::ChangeSegment&)>& handle_segment) const;
+
+  [[nodiscard]] Result<wire::BaseChunk> read_chunk(const RepositoryBase& base, int partition,
+                                                   uint64_t index) const;
+  [[nodiscard]] Result<> create_chunk(const RepositoryBase& base, int partition, uint64_t index,
+                                      const wire::BaseChunk& chunk) const;
+  [[nodiscard]] Result<> remove_chunk(const RepositoryBase& base, int partition, uint64_t index) const;
+  // The number of chunks that the partition has so far.
+  [[nodiscard]] Result<uint64_t> count_chunks(const RepositoryBase& base, int partition) const;
+
+ private:
+  Repository(std::string location, std::unique_ptr<ObjectStore> store, ObjectCipher cipher)
+      : location_(std::move(location)), store_(std::move(store)), cipher_(std::move(cipher)) {}
+
+  template <typename Message>
+  Result<Message> read_message(const std::string& name) const;
+  [[nodiscard]] Result<> create_message(const std::string& name,
+                                        const google::protobuf::Message& message) const;
+  [[nodiscard]] Result<uint64_t> find_end(uint64_t first,
+                                          const std::function<std::string(uint64_t)>& get_name) const;
+
+  std::string location_;
+  std::unique_ptr<ObjectStore> store_;
+  ObjectCipher cipher_;
+  // Apart from `catalog_`, which may be replaced while other threads write objects.
+  std::string id_;
+  wire::RepositoryCatalog catalog_;
+};
+
+uint64_t hash_change_token(const std::string& token);
+
+// The lowest index in [first, end) that satisfies `is_reached`, or `end`. All higher indexes satisfy it too.
+Result<uint64_t> find_first_index(uint64_t first, uint64_t end,
+                                  const std::function<Result<bool>(uint64_t)>& is_reached);
+
+}  // namespace twinstore

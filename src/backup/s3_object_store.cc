@@ -1,0 +1,183 @@
+// The S3 REST API with path-style URLs. libcurl signs the requests.
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <curl/curl.h>
+#include <openssl/sha.h>
+
+#include <array>
+#include <thread>
+#include <vector>
+
+#include "backup/object_store.h"
+#include "common/runtime.h"
+#include "common/text.h"
+
+namespace twinstore {
+namespace {
+
+constexpr int kMaxAttemptCount = 6;
+constexpr Duration kFirstRetryDelay = 250ms;
+constexpr long kStallTimeoutSeconds = 30;
+
+struct S3Settings {
+  // Ends with '/'.
+  std::string base_url;
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string session_token;
+  std::string signature_scope;
+  std::string ca_file;
+};
+
+struct S3Response {
+  long status = 0;
+  std::string body;
+
+  // As "NoSuchKey", from the XML of an error.
+  [[nodiscard]] std::string get_error_code() const {
+    constexpr std::string_view kTag = "<Code>";
+    const size_t start = body.find(kTag);
+    if (start == std::string::npos) return {};
+    return body.substr(start + kTag.size(), body.find('<', start + 1) - start - kTag.size());
+  }
+};
+
+std::string get_environment(const char* name, const char* default_value = "") {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets variables.
+  return value == nullptr || *value == '\0' ? default_value : value;
+}
+
+std::string hash_payload(std::string_view bytes) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
+  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size()});
+}
+
+size_t append_body(char* data, size_t, size_t size, void* target) {
+  std::string& body = *static_cast<std::string*>(target);
+  if (body.size() + size > kMaxObjectBytes) return 0;
+  body.append(data, size);
+  return size;
+}
+
+class S3ObjectStore final : public ObjectStore {
+ public:
+  explicit S3ObjectStore(S3Settings settings) : settings_(std::move(settings)) {}
+
+  Result<std::string> read_object(const std::string& name) override { return call("GET", name); }
+
+  Result<> create_object(const std::string& name, std::string_view bytes) override {
+    const Result<std::string> created = call("PUT", name, bytes, "If-None-Match: *");
+    if (created) return {};
+    // An attempt whose reply was lost may have created it.
+    if (created.error().code == ErrorCode::kAlreadyExists && read_object(name).value_or("") == bytes)
+      return {};
+    return tl::unexpected(created.error());
+  }
+
+  Result<> replace_object(const std::string& name, std::string_view bytes) override {
+    return call("PUT", name, bytes).map([](const std::string&) {});
+  }
+
+  Result<> remove_object(const std::string& name) override {
+    const Result<std::string> removed = call("DELETE", name);
+    if (removed || removed.error().code == ErrorCode::kNotFound) return {};
+    return tl::unexpected(removed.error());
+  }
+
+ private:
+  // Repeats the request after a failure that may be transient.
+  Result<std::string> call(const char* method, const std::string& name, std::string_view payload = {},
+                           const char* extra_header = nullptr) const {
+    for (int attempt_index = 0;; ++attempt_index) {
+      Result<std::string> body = send_request(method, name, payload, extra_header);
+      if (body || body.error().code != ErrorCode::kUnavailable || attempt_index + 1 == kMaxAttemptCount)
+        return body;
+      std::this_thread::sleep_for(kFirstRetryDelay * (1 << attempt_index));
+    }
+  }
+
+  Result<std::string> send_request(const char* method, const std::string& name, std::string_view payload,
+                                   const char* extra_header) const {
+    // A handle keeps its connection.
+    thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> owner(curl_easy_init(),
+                                                                                 curl_easy_cleanup);
+    CURL* handle = owner.get();
+    curl_easy_reset(handle);
+    std::vector<std::string> lines = {"x-amz-content-sha256: " + hash_payload(payload),
+                                      "Content-Type: application/octet-stream"};
+    if (!settings_.session_token.empty()) lines.push_back("x-amz-security-token: " + settings_.session_token);
+    if (extra_header != nullptr) lines.emplace_back(extra_header);
+    std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
+    for (const std::string& line : lines) headers.reset(curl_slist_append(headers.release(), line.c_str()));
+
+    const std::string url = settings_.base_url + name;
+    S3Response response;
+    curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
+    curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+    curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, method);
+    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
+    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, settings_.signature_scope.c_str());
+    curl_easy_setopt(handle, CURLOPT_USERNAME, settings_.access_key_id.c_str());
+    curl_easy_setopt(handle, CURLOPT_PASSWORD, settings_.secret_access_key.c_str());
+    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kStallTimeoutSeconds);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
+    curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
+    if (!settings_.ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, settings_.ca_file.c_str());
+    if (!payload.empty()) {
+      curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(payload.size()));
+      curl_easy_setopt(handle, CURLOPT_POSTFIELDS, payload.data());  // NOLINT: the size is set above.
+    }
+    if (const CURLcode code = curl_easy_perform(handle); code != CURLE_OK)
+      return make_error(ErrorCode::kUnavailable, "{} {}: {}", method, url, curl_easy_strerror(code));
+    curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
+    if (response.status / 100 == 2) return std::move(response.body);
+    return make_error(classify_failure(response), "{} {}: status {}, code {}", method, url, response.status,
+                      quote_text(response.get_error_code()));
+  }
+
+  static ErrorCode classify_failure(const S3Response& response) {
+    if (response.status == 404 && response.get_error_code() == "NoSuchKey") return ErrorCode::kNotFound;
+    if (response.status == 412) return ErrorCode::kAlreadyExists;
+    // 409: another conditional write of the object was in progress.
+    if (response.status >= 500 || response.status == 409 || response.status == 429)
+      return ErrorCode::kUnavailable;
+    return ErrorCode::kFailedPrecondition;
+  }
+
+  const S3Settings settings_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectStore>> open_s3_store(const std::string& location) {
+  for (const char* name : {"AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}) {
+    if (get_environment(name).empty())
+      return make_error(ErrorCode::kInvalidArgument, "an s3:// location needs the environment variable {}",
+                        name);
+  }
+  S3Settings settings{
+      .base_url = std::string(absl::StripSuffix(get_environment("AWS_ENDPOINT_URL"), "/")) + '/',
+      .access_key_id = get_environment("AWS_ACCESS_KEY_ID"),
+      .secret_access_key = get_environment("AWS_SECRET_ACCESS_KEY"),
+      .session_token = get_environment("AWS_SESSION_TOKEN"),
+      .signature_scope = fmt::format("aws:amz:{}:s3", get_environment("AWS_REGION", "us-east-1")),
+      .ca_file = get_environment("AWS_CA_BUNDLE")};
+  const std::vector<std::string> components = absl::StrSplit(location, '/', absl::SkipEmpty());
+  if (components.empty())
+    return make_error(ErrorCode::kInvalidArgument, "expected s3://BUCKET or s3://BUCKET/PATH");
+  curl_global_init(CURL_GLOBAL_DEFAULT);
+  for (const std::string& component : components) {
+    const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(nullptr, component.c_str(), 0),
+                                                              curl_free);
+    settings.base_url.append(escaped.get()).push_back('/');
+  }
+  return std::make_unique<S3ObjectStore>(std::move(settings));
+}
+
+}  // namespace twinstore

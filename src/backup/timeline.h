@@ -1,0 +1,37 @@
+#pragma once
+
+// Which moments a repository can restore, and from which objects.
+
+#include <vector>
+
+#include "backup/repository.h"
+
+namespace twinstore {
+
+// A complete base and the segments that follow it without a gap.
+struct Timeline {
+  // Points into the repository's catalog.
+  const RepositoryBase* base = nullptr;
+  uint64_t segment_end = 0;
+  // Each version from the base's through this one can be restored.
+  Timestamp last_version = 0;
+  // Of the last segment.
+  std::string next_token;
+  google::protobuf::RepeatedPtrField<v1::Restore> restores;
+};
+
+// The longest timeline of each feed that has one, oldest first. Fails if there is none.
+Result<std::vector<Timeline>> list_timelines(const Repository& repository);
+
+// The shortest timeline that has `version`. Its last_version is `version`.
+Result<Timeline> find_timeline(const Repository& repository, Timestamp version);
+
+// `timeline` from its newest base up to `version`, or all of it if it has none.
+Timeline shorten_timeline(const Repository& repository, Timeline timeline, Timestamp version);
+
+// As "2027-01-31T23:59:59.000001Z".
+std::string format_moment(Timestamp version);
+// Accepts RFC 3339 with a zone, or a version.
+Result<Timestamp> parse_moment(const std::string& text);
+
+}  // namespace twinstore

@@ -1,0 +1,75 @@
+// twinstore changes.
+
+#include <absl/strings/ascii.h>
+
+#include "cli/client_command.h"
+#include "cli/command.h"
+#include "common/files.h"
+
+namespace twinstore {
+namespace {
+
+struct ChangesArguments {
+  v1::ReadChangesRequest request;
+  std::string token_file;
+  bool stops_when_caught_up = false;
+};
+
+Result<int> print_changes(ChangesArguments arguments, const ClientArguments& client_arguments) {
+  const auto client = client_arguments.create_client();
+  if (!client) return tl::unexpected(client.error());
+  const CallOptions options = client_arguments.get_call_options();
+  if (!arguments.token_file.empty()) {
+    const Result<std::string> token = read_file(arguments.token_file);
+    if (!token && token.error().code != ErrorCode::kNotFound) return tl::unexpected(token.error());
+    arguments.request.set_token(std::string(absl::StripAsciiWhitespace(token.value_or(""))));
+  }
+  Result<uint64_t> last_version = UINT64_MAX;
+  if (arguments.stops_when_caught_up) {
+    last_version = arguments.request.token().empty()
+                       ? 0
+                       : (*client)->read_current_version(arguments.request.prefix(), options);
+    if (!last_version) return tl::unexpected(last_version.error());
+  }
+  uint64_t complete_version = 0;
+  const auto print_page = [&](const v1::ReadChangesResponse& page) -> Result<bool> {
+    for (const v1::Change& change : page.changes()) print_json(change);
+    if (std::exchange(complete_version, page.complete_version()) != page.complete_version())
+      fmt::print("{{\"completeVersion\":\"{}\"}}\n", complete_version);
+    if (std::fflush(stdout) != 0)
+      return make_error(ErrorCode::kInternal, "cannot write the changes: {}", get_errno_message());
+    return (arguments.token_file.empty() ? Result<>()
+                                         : write_file_atomically(arguments.token_file, page.next_token()))
+        .map([&] { return complete_version < *last_version; });
+  };
+  // An unreachable cluster fails the first page, and only delays later ones.
+  const Result<v1::ReadChangesResponse> first_page = retry_while_busy(
+      [&] { return (*client)->read_changes(arguments.request, options); }, [](const Error&) { return true; });
+  const Result<bool> should_continue = first_page.and_then(print_page);
+  if (!should_continue.value_or(false)) return should_continue.map([](bool) { return 0; });
+  arguments.request.set_token(first_page->next_token());
+  return (*client)->follow_changes(arguments.request, print_page, options).map([] { return 0; });
+}
+
+void add_changes_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("changes", "Print committed changes as JSON Lines, until stopped");
+  const auto arguments = std::make_shared<ChangesArguments>();
+  command->add_option("PREFIX", *arguments->request.mutable_prefix(),
+                      "Only keys with this prefix, such as north/");
+  CLI::Option* token_file =
+      command->add_option("--token-file", arguments->token_file,
+                          "Continue from this file, and update it; if it is missing, start now");
+  command
+      ->add_flag("--until-now", arguments->stops_when_caught_up,
+                 "Stop after the changes that are committed by now")
+      ->needs(token_file);
+  set_action(*command,
+             [=, client = add_client_options(*command, {.priority = "report", .timeout_seconds = 45})] {
+               return print_changes(*arguments, *client);
+             });
+}
+
+const CommandRegistration kRegistration(add_changes_command);
+
+}  // namespace
+}  // namespace twinstore

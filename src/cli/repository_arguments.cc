@@ -1,0 +1,48 @@
+#include "cli/repository_arguments.h"
+
+#include "backup/timeline.h"
+#include "cli/command.h"
+#include "cli/progress_printer.h"
+
+namespace twinstore {
+
+CLI::App& get_backup_group(CLI::App& app) {
+  return get_command_group(app, "backup", "Create, verify and restore backups, and undo a job");
+}
+
+CLI::Option* add_repository_options(CLI::App& command, RepositoryArguments& arguments) {
+  command
+      .add_option("LOCATION", arguments.location,
+                  "The backup's directory, or s3://BUCKET/PATH for a continuous one")
+      ->required();
+  return command.add_option("--key-file", arguments.key_file,
+                            "The key of a continuous backup, from `backup create-key`");
+}
+
+void add_work_directory_option(CLI::App& command, RepositoryArguments& arguments) {
+  command
+      .add_option("--work-directory", arguments.work_directory,
+                  "Where a continuous backup's changes are sorted, unencrypted")
+      ->check(CLI::ExistingDirectory)
+      ->capture_default_str();
+}
+
+CLI::Option* add_moment_option(CLI::App& command, const std::string& name, std::optional<Timestamp>& version,
+                               const std::string& description) {
+  return command
+      .add_option_function<std::string>(
+          name, [&version](const std::string& text) { version = parse_moment(text).value(); }, description)
+      ->check([](const std::string& text) {
+        const Result<Timestamp> parsed = parse_moment(text);
+        return parsed ? std::string() : parsed.error().message;
+      })
+      ->type_name("TIME|VERSION");
+}
+
+BackupObserver make_backup_observer() {
+  return {.report_notice = [](const std::string& text) { fmt::print(stderr, "{}\n", text); },
+          .report_progress = [printer = ProgressPrinter()](
+                                 const std::string& text) mutable { printer.print_progress("{}", text); }};
+}
+
+}  // namespace twinstore

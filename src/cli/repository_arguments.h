@@ -1,0 +1,33 @@
+#pragma once
+
+// What the commands that use a continuous backup share.
+
+#include <CLI/CLI.hpp>
+
+#include "backup/repository.h"
+#include "client/backup.h"
+
+namespace twinstore {
+
+struct RepositoryArguments {
+  std::string location;
+  std::string key_file;
+  std::string work_directory = ".";
+
+  [[nodiscard]] Result<Repository> open_existing() const {
+    return Repository::open_existing(location, key_file);
+  }
+};
+
+CLI::App& get_backup_group(CLI::App& app);
+// Adds LOCATION and --key-file, and returns the latter.
+CLI::Option* add_repository_options(CLI::App& command, RepositoryArguments& arguments);
+void add_work_directory_option(CLI::App& command, RepositoryArguments& arguments);
+// Adds an option that takes a time or a version.
+CLI::Option* add_moment_option(CLI::App& command, const std::string& name, std::optional<Timestamp>& version,
+                               const std::string& description);
+
+// Prints to stderr.
+BackupObserver make_backup_observer();
+
+}  // namespace twinstore

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+
+#include "common/request_context.h"
+#include "node/change_position.h"
+#include "replication/context.h"
+
+namespace twinstore {
+
+// Serves ReadChanges. A page reads each volume's log at most once, from any copy that still has the entries.
+class ChangeCoordinator {
+ public:
+  explicit ChangeCoordinator(const NodeContext& context) : context_(context) {}
+
+  void read_changes(RequestContext request, v1::ReadChangesRequest body,
+                    Completion<v1::ReadChangesResponse> done);
+  void handle_reply(wire::ChangeReadReply& reply);
+  void tick();
+
+ private:
+  struct Read {
+    size_t max_bytes = 0;
+    // The copies that were asked before, and how many of them have trimmed the entry.
+    size_t copy_index = 0;
+    size_t trimmed_count = 0;
+    Time timeout_time{};
+  };
+  // By turn: the distance from the position's next cursor.
+  using ReadMap = std::map<size_t, Read>;
+
+  struct Page {
+    RequestContext request;
+    v1::ReadChangesRequest body;
+    Completion<v1::ReadChangesResponse> done;
+    ChangePosition position;
+    ReadMap waiting_reads;
+    ReadMap active_reads;
+    size_t change_bytes = 0;
+    // The most that the active reads may add.
+    size_t reserved_bytes = 0;
+    v1::ReadChangesResponse response;
+    MemoryBudget::Reservation memory;
+
+    [[nodiscard]] bool is_opening() const { return body.token().empty(); }
+    ChangePosition::Cursor& get_cursor(size_t turn) {
+      return position.cursors[(position.next_cursor_index + turn) % position.cursors.size()];
+    }
+  };
+  using PageMap = std::map<uint32_t, Page>;
+
+  // The owner first.
+  [[nodiscard]] std::vector<DiskId> list_copies(VolumeId volume) const;
+  void send_read(PageMap::iterator entry, size_t turn, Read read);
+  // Ends an active read that brought no changes, and queues it for the next copy if one is left.
+  Result<> try_next_copy(Page& page, size_t turn, bool is_trimmed) const;
+  static void add_changes(Page& page, size_t turn, wire::ChangeReadReply& reply);
+  // Starts the reads that fit the page, and replies if there is none.
+  void advance_page(PageMap::iterator entry);
+  void finish_page(PageMap::iterator entry);
+  void fail_page(PageMap::iterator entry, Error error);
+
+  const NodeContext& context_;
+  PageMap pages_;
+  uint32_t next_page_id_ = static_cast<uint32_t>(context_.runtime.generate_random());
+};
+
+}  // namespace twinstore

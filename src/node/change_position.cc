@@ -1,0 +1,103 @@
+#include "node/change_position.h"
+
+#include <absl/strings/escaping.h>
+#include <xxhash.h>
+
+#include "common/key_range.h"
+#include "common/keys.h"
+#include "common/text.h"
+#include "twinstore/wire/change.pb.h"
+
+namespace twinstore {
+namespace {
+
+constexpr uint32_t kTokenVersion = 1;
+// Of the changes in one log entry.
+constexpr size_t kMaxEntryBytes = 2 * kMaxRequestBytes;
+
+// In order of id. Volumes are only ever added, with higher ids.
+std::vector<VolumeId> list_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request) {
+  const std::string& prefix = request.prefix();
+  const wire::KeyspaceInfo* tagged =
+      find_key_tag(prefix) ? map.find_keyspace(get_keyspace_name(prefix)) : nullptr;
+  if (tagged != nullptr && !request.includes_outcomes())
+    return {tagged->first_volume() + get_volume_index(prefix, tagged->volume_count())};
+  std::vector<VolumeId> volumes;
+  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
+    if (!KeyRange::from_prefix(prefix).overlaps_keyspace(keyspace.name())) continue;
+    for (uint32_t index = 0; index < keyspace.volume_count(); ++index)
+      volumes.push_back(keyspace.first_volume() + index);
+  }
+  return volumes;
+}
+
+}  // namespace
+
+Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
+                                                     const v1::ReadChangesRequest& request) {
+  const std::vector<VolumeId> volumes = list_volumes(map, request);
+  if (request.prefix().size() > kMaxKeyBytes || volumes.empty()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "prefix is {}; expected the start of a key of an existing keyspace, of at most {} bytes",
+        quote_text(request.prefix()), kMaxKeyBytes);
+  }
+  const wire::ClusterSettings& settings = map.get_settings();
+  const std::string feed = fmt::format("{} {} {} {}", settings.cluster_id(), settings.creation_micros(),
+                                       request.includes_outcomes(), request.prefix());
+  ChangePosition position{.feed_hash = XXH64(feed.data(), feed.size(), 0)};
+  std::string bytes;
+  wire::ChangePosition token;
+  if (!request.token().empty()) {
+    if (!absl::WebSafeBase64Unescape(request.token(), &bytes) || !token.ParseFromString(bytes) ||
+        token.format_version() != kTokenVersion || token.epochs_size() != token.indexes_size() ||
+        token.closed_offsets_size() != token.indexes_size() || token.next_bytes() > kMaxEntryBytes ||
+        std::cmp_greater_equal(token.next_volume_index(), token.indexes_size())) {
+      return make_error(ErrorCode::kInvalidArgument, "token is not a nextToken from ReadChanges");
+    }
+    if (token.feed_hash() != position.feed_hash)
+      return make_error(ErrorCode::kInvalidArgument,
+                        "token belongs to another cluster, prefix or includesOutcomes");
+    if (std::cmp_greater(token.indexes_size(), volumes.size()))
+      return make_error(ErrorCode::kUnavailable, "token has a keyspace that this node does not know yet");
+  }
+  position.start_version = token.start_version();
+  position.next_cursor_index = token.next_volume_index();
+  position.next_bytes = token.next_bytes();
+  position.initial_complete_version = token.complete_version();
+  for (int index = 0; index < token.indexes_size(); ++index) {
+    position.cursors.push_back({volumes[index],
+                                {token.epochs(index), token.indexes(index)},
+                                token.complete_version() + token.closed_offsets(index)});
+  }
+  position.add_new_volumes(map, request);
+  return position;
+}
+
+void ChangePosition::add_new_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request) {
+  const std::vector<VolumeId> volumes = list_volumes(map, request);
+  while (cursors.size() < volumes.size())
+    cursors.push_back({volumes[cursors.size()], {}, initial_complete_version});
+}
+
+Timestamp ChangePosition::get_complete_version() const {
+  return std::ranges::min(cursors, {}, &Cursor::closed_timestamp).closed_timestamp;
+}
+
+std::string ChangePosition::format_token() const {
+  wire::ChangePosition token;
+  token.set_format_version(kTokenVersion);
+  token.set_feed_hash(feed_hash);
+  token.set_start_version(start_version);
+  token.set_complete_version(get_complete_version());
+  token.set_next_volume_index(next_cursor_index);
+  token.set_next_bytes(next_bytes);
+  for (const Cursor& cursor : cursors) {
+    token.add_epochs(cursor.last_read.epoch);
+    token.add_indexes(cursor.last_read.index);
+    token.add_closed_offsets(cursor.closed_timestamp - token.complete_version());
+  }
+  return absl::WebSafeBase64Escape(token.SerializeAsString());
+}
+
+}  // namespace twinstore

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "replication/lineage.h"
+#include "twinstore/v1/record.pb.h"
+
+namespace twinstore {
+
+// How far a reader has read a change feed. A token is its encoding, so no node keeps anything for a reader.
+struct ChangePosition {
+  struct Cursor {
+    VolumeId volume = 0;
+    LogPosition last_read;
+    // No later entry has a commit up to this timestamp.
+    Timestamp closed_timestamp = 0;
+  };
+
+  // Validates `request`. Without a token, the cursors are at index 0.
+  static Result<ChangePosition> parse_request(const ClusterMap& map, const v1::ReadChangesRequest& request);
+
+  // A keyspace that is newer than the cursors is read from the start of its logs.
+  void add_new_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request);
+
+  [[nodiscard]] Timestamp get_complete_version() const;
+  [[nodiscard]] std::string format_token() const;
+
+  uint64_t feed_hash = 0;
+  Timestamp start_version = 0;
+  // That of the request's token.
+  Timestamp initial_complete_version = 0;
+  // At least one.
+  std::vector<Cursor> cursors;
+  // See wire::ChangePosition.
+  size_t next_cursor_index = 0;
+  size_t next_bytes = 0;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,62 @@
+"""A lab cluster with a Python client, and helpers for continuous backups."""
+
+import json
+import subprocess
+import time
+from collections.abc import Callable
+from typing import Any
+
+from lab_test_case import LabTestCase
+from twinstore import Client, ClientConfig, Value
+
+WAIT_TIMEOUT_SECONDS = 120
+
+
+def wait_until(is_reached: Callable[[], object], description: str) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    while not is_reached():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out waiting until {description}")
+        time.sleep(0.1)
+
+
+class BackupTestCase(LabTestCase):
+    lab_options = "--nodes-per-site 2 --disk-groups 2 --copies-per-site 1 --disk-mode modelled"
+    client: Client
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        cls.client = cls.enterClassContext(Client(ClientConfig.read_file(cls.config_path), timeout=30))
+        subprocess.run(["twinstore", "backup", "create-key", cls.directory / "key"], check=True)
+
+    def run_backup(self, line: str, exit_code: int = 0) -> str:
+        return self.run_command(f"backup {line} --key-file key", exit_code)
+
+    def start_follower(self, arguments: str) -> subprocess.Popen[bytes]:
+        command = f"twinstore backup follow {arguments} --key-file key --config {self.config_path}"
+        process = subprocess.Popen(command.split(), cwd=self.directory)
+        self.addCleanup(self.stop_follower, process)
+        return process
+
+    def stop_follower(self, process: subprocess.Popen[bytes]) -> None:
+        process.kill()
+        process.wait()
+
+    def list_periods(self, location: str) -> list[tuple[int, int]]:
+        """Returns the first and last restorable version of each period; none before the first base is complete."""
+        command = f"twinstore backup list {location} --key-file key --json".split()
+        output = subprocess.run(command, cwd=self.directory, capture_output=True, check=False).stdout
+        return [(int(row["firstVersion"]), int(row["lastVersion"])) for row in map(json.loads, output.splitlines())]
+
+    def wait_for_backup(self, location: str, version: int = 0) -> None:
+        wait_until(
+            lambda: any(last >= version for _, last in self.list_periods(location)), f"{location} has version {version}"
+        )
+
+    def scan_values(self, prefix: str) -> dict[str, Value | None]:
+        return {record.key: record.value for record in self.client.scan(prefix)}
+
+    def run_undo(self, arguments: str, exit_code: int = 0) -> dict[str, Any]:
+        lines = self.run_backup(f"undo {arguments} --json", exit_code).splitlines()
+        return {row["key"]: row["result"] for row in (json.loads(line) for line in lines if line.startswith("{"))}

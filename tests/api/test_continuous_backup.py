@@ -1,0 +1,296 @@
+"""twinstore changes, and the commands of a continuous backup."""
+
+import datetime
+import json
+import os
+import unittest
+
+from backup_test_case import BackupTestCase, wait_until
+from twinstore import Add, Change, Delete, Mutation, Put, TwinstoreError
+
+
+class ContinuousBackupTest(BackupTestCase):
+    def read_changes_through(self, prefix: str, token: str, version: int) -> list[Change]:
+        changes = []
+        for page in self.client.follow_changes(prefix, token):
+            changes += page.changes
+            if page.complete_version >= version:
+                break
+        return changes
+
+    def test_feed_has_the_changes_of_its_prefix(self) -> None:
+        token = self.client.read_changes("north/{c1}/").next_token
+        self.run_command("changes north/ --token-file token --until-now")
+        self.client.commit([Put("north/{c1}/name", "Zoë"), Put("north/{c2}/name", "Al")], transaction_id="put")
+        self.client.commit([Add("north/{c1}/points", 3), Add("south/points", 1)], transaction_id="add")
+        self.client.commit([Put("north/{c1}/name", "x")], {"north/{c1}/name": 1}, transaction_id="failed")
+        last = self.client.commit([Add("north/{c1}/points", -1), Delete("north/{c1}/name")], transaction_id="both")
+        changes = self.read_changes_through("north/{c1}/", token, last.version)
+        self.assertEqual(
+            [(change.transaction_id, change.record.key[11:], change.record.value, change.delta) for change in changes],
+            [
+                ("put", "name", "Zoë", None),
+                ("add", "points", 3, 3),
+                ("both", "points", 2, -1),
+                ("both", "name", None, None),
+            ],
+        )
+        for expected_count in (5, 0):
+            lines = map(json.loads, self.run_command("changes north/ --token-file token --until-now").splitlines())
+            self.assertEqual(sum("record" in line for line in lines), expected_count)
+        for prefix, bad_token, message in [
+            ("north/", token, "another cluster, prefix"),
+            ("north/", "abc", "not a nextToken"),
+            ("east/", "", "existing keyspace"),
+        ]:
+            with self.assertRaisesRegex(TwinstoreError, message):
+                self.client.read_changes(prefix, bad_token)
+
+    def test_feed_has_large_values_and_new_keyspaces(self) -> None:
+        token = self.client.read_changes("").next_token
+        self.run_command("keyspace add added --volumes 2")
+        values = {
+            f"{keyspace}/photo/{size}": os.urandom(size)
+            for keyspace in ("added", "south")
+            for size in (1, 2**19, 2**23)
+        }
+        versions = [self.client.commit([Put(key, value)]).version for key, value in values.items()]
+        changes = self.read_changes_through("", token, max(versions))
+        self.assertTrue({change.record.key: change.record.value for change in changes} == values)
+
+    def test_restore_by_prefix_into_another_keyspace(self) -> None:
+        self.client.commit([Put("state/moved/a/1", "old"), Put("state/moved/b/1", "old"), Put("state/moved/a/2", 2)])
+        self.start_follower("moved state/moved/ --name moved")
+        self.wait_for_backup("moved")
+        version = self.client.commit([Put("state/moved/a/1", "new"), Delete("state/moved/a/2")]).version
+        self.wait_for_backup("moved", self.client.commit([Put("state/moved/a/1", "bad")]).version)
+
+        self.assertIn("keyspace add copy", self.run_backup("restore moved state/moved/a/ --into copy", 1))
+        self.run_command("keyspace add copy --volumes 3")
+        zone = datetime.timezone(datetime.timedelta(hours=-6))
+        moment = datetime.datetime.fromtimestamp(0, zone) + datetime.timedelta(microseconds=version - 1)
+        self.run_backup(f"restore moved state/moved/a/ --into copy --at {moment.isoformat()}")
+        self.assertEqual(self.scan_values("copy/"), {"copy/moved/a/1": "old", "copy/moved/a/2": 2})
+        self.run_backup(f"restore moved state/moved/a/ --at {version} --existing replace")
+        self.assertEqual(self.scan_values("state/moved/"), {"state/moved/a/1": "new", "state/moved/b/1": "old"})
+
+        self.assertIn("cannot be restored", self.run_backup("restore moved --at 2001-01-01T00:00:00Z", 1))
+        self.assertIn("none of the selected keys", self.run_backup("restore moved north/", 1))
+        self.assertIn("needs --key-file", self.run_command("backup restore moved", 1))
+        self.assertIn("choose another location", self.run_backup("follow moved north/", 1))
+
+    def test_resend_after_a_restore_to_a_moment(self) -> None:
+        def add(delta: int) -> int:
+            return self.client.commit([Add("north/resent/sum", delta)], transaction_id=f"resent-{delta}").version
+
+        add(1000)
+        self.start_follower("resent north/resent/ --name resent")
+        self.wait_for_backup("resent")
+        version = add(100)
+        self.wait_for_backup("resent", add(7))
+        other = self.directory / "other"
+        self.addCleanup(self.run_program, "twinstore-lab", "down", "--destroy", "--dir", other)
+        self.run_program("twinstore-lab", "up", *self.lab_options.split(), "--dir", other)
+        for config in (self.config_path, other / "client.json"):
+            self.run_backup(f"restore resent --at {version} --existing replace --config {config}")
+            for delta in (1000, 100, 7, 7):
+                request = {
+                    "transactionId": f"resent-{delta}",
+                    "mutations": [{"key": "north/resent/sum", "add": {"delta": delta}}],
+                }
+                self.run_command(f"commit - --config {config}", stdin=json.dumps(request))
+            self.assertEqual(self.run_command(f"get north/resent/sum --raw --config {config}"), "1107")
+
+    def test_history_and_undo(self) -> None:
+        keys = {name: f"south/undone/{name}" for name in ("sum", "name", "edited", "removed", "created", "reset")}
+        self.client.commit([Put(keys[name], 10) for name in ("sum", "name", "edited", "removed", "reset")])
+        follower = self.start_follower("undone south/undone/ --name undone")
+        self.wait_for_backup("undone")
+        self.client.commit(
+            [Add(keys["sum"], 5), Add(keys["reset"], 5), Add(keys["created"], 5)], transaction_id="job-1-a"
+        )
+        self.client.commit([Put(keys["name"], "bad"), Put(keys["edited"], "bad")], transaction_id="job-1-b")
+        self.client.commit([Add(keys["sum"], 20), Delete(keys["removed"])], transaction_id="job-2")
+        later: list[Mutation] = [Add(keys["sum"], 100), Put(keys["edited"], "good"), Put(keys["reset"], 0)]
+        self.wait_for_backup("undone", self.client.commit(later, transaction_id="counter").version)
+        rows = map(json.loads, self.run_backup(f"history undone {keys['sum']} --json").splitlines())
+        self.assertEqual(
+            [(row["transactionId"], int(row["record"]["value"]["integer"])) for row in rows],
+            [("", 10), ("job-1-a", 15), ("job-2", 35), ("counter", 135)],
+        )
+        self.assertIn('"job-2"\tabsent', self.run_backup(f"history undone {keys['removed']}"))
+
+        # What the backup lacks comes from the cluster's feed.
+        self.stop_follower(follower)
+        before = self.scan_values("south/undone/")
+        expected = {keys[name]: "revertible" for name in ("sum", "name", "created")}
+        expected |= {keys["edited"]: "changed", keys["reset"]: "changed"}
+        self.assertEqual(self.run_undo("undone job-1 --dry-run", 2), expected)
+        self.assertEqual(self.scan_values("south/undone/"), before)
+        self.run_undo("undone job-1", 2)
+        self.assertEqual(self.client.get([keys["sum"]])[0].value, 130)
+        self.run_undo("undone job-", 2)
+        self.assertNotIn("reverted", self.run_undo("undone job-", 2).values())
+        values = {"sum": 110, "name": 10, "edited": "good", "removed": 10, "reset": 0}
+        self.assertEqual(self.scan_values("south/undone/"), {keys[name]: value for name, value in values.items()})
+        self.assertIn("no transaction", self.run_backup("undo undone other-", 1))
+
+    def test_import_is_a_job(self) -> None:
+        self.client.commit([Put("north/imported/0", "good")])
+        self.start_follower("imported north/imported/ --name imported")
+        self.wait_for_backup("imported")
+        (self.directory / "rows.csv").write_text(
+            "key,value\n" + "".join(f"north/imported/{n},bad\n" for n in range(900))
+        )
+        self.run_command("import rows.csv --overwrite")
+        self.run_command("export north/imported/")
+        events = self.run_command("events")
+        self.assertRegex(events, "TRANSFER_EXPORT.*north/imported/")
+        job_id = next(word for word in events.split() if word.startswith("import-"))
+        self.run_undo(f"imported {job_id}")
+        self.assertEqual(self.scan_values("north/imported/"), {"north/imported/0": "good"})
+
+    def test_objects_are_encrypted_and_authenticated(self) -> None:
+        self.client.commit([Put("north/secret/ssn", "078-05-1120" * 10_000)])
+        follower = self.start_follower("secret north/secret/ --name secret")
+        self.wait_for_backup("secret")
+        self.wait_for_backup("secret", self.client.commit([Put("north/secret/pin", "078-05-1120")]).version)
+        self.stop_follower(follower)
+        paths = [path for path in (self.directory / "secret").rglob("*") if path.is_file()]
+        contents = b"".join(path.read_bytes() for path in paths)
+        self.assertLess(len(contents), 50_000)
+        self.assertNotRegex(contents, b"078-05|north/")
+        self.assertIn("intact", self.run_backup("verify secret"))
+        self.run_command("backup create-key other-key")
+        self.run_command("backup create-key other-key", 1)
+        self.assertIn("another key", self.run_command("backup verify secret --key-file other-key", 1))
+
+        first, second = sorted((self.directory / "secret/changes-000000").glob("*[0-9]"))[:2]
+        original = second.read_bytes()
+        for damaged in (original[:-1] + bytes([original[-1] ^ 1]), first.read_bytes(), b""):
+            second.write_bytes(damaged)
+            self.assertIn(second.name, self.run_backup("verify secret", 1))
+            self.assertIn("Nothing was restored", self.run_backup("restore secret", 1))
+
+    def test_old_bases_expire(self) -> None:
+        version = self.client.commit([Put("north/expiring/a", 1)]).version
+        self.start_follower("expiring north/expiring/ --name expiring --base-interval-days 0 --retention-days 0")
+        self.wait_for_backup("expiring", version)
+        location = self.directory / "expiring"
+        names = ("base-0000000001", "changes-000000/0000000000")
+        wait_until(lambda: not any((location / name).exists() for name in names), "the first base is deleted")
+        self.client.commit([Put("north/expiring/b", 2)])
+        self.assertGreater(self.list_periods("expiring")[0][0], version)
+
+    def test_status_has_the_age(self) -> None:
+        def get_backup() -> dict[str, str]:
+            backups = self.client.call_admin("GetStatus")["backups"]
+            return next((backup for backup in backups if backup["name"] == "aged"), {})
+
+        def has_finding() -> bool:
+            return "BACKUP_BEHIND" in [finding["code"] for finding in self.client.call_admin("GetStatus")["findings"]]
+
+        follower = self.start_follower("aged north/aged/ --name aged")
+        wait_until(lambda: "ageSeconds" in get_backup(), "the status has the backup's age")
+        self.assertFalse(has_finding())
+        self.stop_follower(follower)
+        self.run_command("backup forget aged")
+        self.assertEqual(get_backup(), {})
+        version = self.list_periods("aged")[0][1] - 600 * 10**6
+        self.client.call_admin("ReportBackup", {"name": "aged", "restorableVersion": version, "savedVersion": version})
+        self.assertGreaterEqual(int(get_backup()["ageSeconds"]), 600)
+        self.assertTrue(has_finding())
+        self.run_command("backup forget aged")
+
+    def test_second_follower_stops_one(self) -> None:
+        followers = [self.start_follower("shared north/shared/ --name shared")]
+        self.wait_for_backup("shared")
+        followers.append(self.start_follower("shared north/shared/ --name shared"))
+        wait_until(lambda: any(follower.poll() == 1 for follower in followers), "one follower has stopped")
+        self.wait_for_backup("shared", self.client.commit([Put("north/shared/a", 1)]).version)
+        self.run_backup("verify shared")
+
+    def test_lost_segments_are_noticed(self) -> None:
+        follower = self.start_follower("lost north/lost/ --name lost")
+        segments = [self.directory / f"lost/changes-000000/{index:010}" for index in range(7)]
+        wait_until(segments[-1].exists, "there are 7 segments")
+        self.stop_follower(follower)
+        segments[3].unlink()
+        self.assertIn(segments[3].name, self.run_backup("verify lost", 1))
+        # A longer gap looks like the end. It is filled with other pages, which the old segments do not continue.
+        segments[4].unlink()
+        self.assertEqual(self.start_follower("lost north/lost/ --name lost").wait(), 1)
+        self.assertIn("does not continue", self.run_backup("verify lost", 1))
+
+
+class ExpiryTest(BackupTestCase):
+    lab_options = BackupTestCase.lab_options + " --log-retention-mib 2"
+
+    def test_expired_position_is_an_error_and_the_backup_starts_again(self) -> None:
+        follower = self.start_follower("repository")
+        self.wait_for_backup("repository")
+        self.stop_follower(follower)
+        token = self.client.read_changes("north/").next_token
+
+        def has_expired() -> bool:
+            for index in range(20):
+                self.client.commit([Put(f"north/{index}", os.urandom(2**19))])
+            try:
+                self.client.read_changes("north/", token)
+            except TwinstoreError as error:
+                self.assertEqual(error.code, "aborted")
+                self.assertIn("token has expired", error.message)
+                return True
+            return False
+
+        gap_version = self.client.commit([Put("north/gap", 1)]).version
+        wait_until(has_expired, "the logs are trimmed")
+        expected = self.scan_values("")
+        follower = self.start_follower("repository")
+        wait_until(lambda: len(self.list_periods("repository")) == 2, "a second base is complete")
+        self.stop_follower(follower)
+        self.assertIn("cannot be restored", self.run_backup(f"restore repository --at {gap_version}", 1))
+        self.client.commit([Delete("north/gap"), Delete("north/0")])
+        self.run_backup("restore repository")
+        self.assertTrue(self.scan_values("") == expected)
+
+
+class NoControllerTest(BackupTestCase):
+    def test_backups_need_no_controller(self) -> None:
+        follower = self.start_follower("repository")
+        self.wait_for_backup("repository")
+        self.stop_follower(follower)
+        for controller in self.client.call_admin("GetStatus")["controllers"]:
+            self.run_lab("fault", "kill", f"controller:{controller['name']}")
+        self.start_follower("repository")
+        self.wait_for_backup("repository", self.client.commit([Put("north/a", 1)]).version)
+        self.assertIn("1 records", self.run_command("backup create snapshot"))
+
+
+class ResumedBaseTest(BackupTestCase):
+    def test_base_continues_from_a_new_snapshot(self) -> None:
+        for index in range(80):
+            self.client.commit([Put(f"state/{index:02}/photo", os.urandom(2**20)), Add(f"state/{index:02}/sum", 1)])
+        follower = self.start_follower("repository state/ --partitions 1")
+        first_chunk = self.directory / "repository/base-0000000001/0000-00000000"
+        while not first_chunk.exists():
+            self.assertIsNone(follower.poll())
+        self.stop_follower(follower)
+        contents = first_chunk.read_bytes()
+        self.assertEqual(self.list_periods("repository"), [])
+        for index in (0, 78):
+            self.client.commit([Add(f"state/{index:02}/sum", 1), Delete(f"state/{index + 1:02}/photo")])
+        expected = self.scan_values("state/")
+        follower = self.start_follower("repository state/ --partitions 1")
+        self.wait_for_backup("repository")
+        self.stop_follower(follower)
+        self.assertTrue(first_chunk.read_bytes() == contents)
+        self.client.commit([Delete(key) for key in expected])
+        self.run_backup("restore repository state/7")
+        self.assertTrue(self.scan_values("state/") == {key: expected[key] for key in expected if key >= "state/7"})
+        self.run_backup("restore repository")
+        self.assertTrue(self.scan_values("state/") == expected)
+
+
+if __name__ == "__main__":
+    unittest.main()

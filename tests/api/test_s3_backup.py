@@ -1,0 +1,99 @@
+"""A continuous backup in SeaweedFS, an S3-compatible store. It is skipped unless `weed` is on PATH."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import unittest
+from unittest import mock
+
+from backup_test_case import BackupTestCase, wait_until
+from twinstore import Put
+
+ACCESS_KEY_ID = "backup-test"
+SECRET_ACCESS_KEY = "backup/test+secret"
+SERVICES = ("master", "volume", "filer", "s3")
+
+
+def find_free_ports(count: int) -> list[int]:
+    with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
+    return ports
+
+
+@unittest.skipUnless(shutil.which("weed"), "needs SeaweedFS")
+class S3BackupTest(BackupTestCase):
+    def setUp(self) -> None:
+        directory = self.directory / "seaweed"
+        directory.mkdir()
+        credentials = [{"accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]
+        identity = {"name": "backup", "credentials": credentials, "actions": ["Admin", "Read", "Write"]}
+        (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        names = [f"{service}.port{suffix}" for service in SERVICES for suffix in ("", ".grpc")]
+        ports = dict(zip(names, find_free_ports(len(names)), strict=True))
+        options = (
+            "-ip=127.0.0.1 -dir=. -s3 -s3.config=s3.json -s3.port.iceberg=0 -master.telemetry=false "
+            "-master.volumeSizeLimitMB=64 -volume.max=20 -s3.localSocket=s3.sock -filer.localSocket=filer.sock"
+        )
+        self.server = subprocess.Popen(
+            ["weed", "server", *options.split(), *(f"-{name}={port}" for name, port in ports.items())],
+            cwd=directory,
+            stderr=subprocess.DEVNULL,
+        )
+        self.addCleanup(self.server.wait)
+        self.addCleanup(self.server.kill)
+        endpoint = f"http://127.0.0.1:{ports['s3.port']}"
+        environment = {
+            "AWS_ENDPOINT_URL": endpoint,
+            "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID,
+            "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY,
+            "no_proxy": "127.0.0.1",
+        }
+        self.enterContext(mock.patch.dict(os.environ, environment))
+        create_bucket = (
+            "curl --silent --fail --output /dev/null --request PUT --aws-sigv4 aws:amz:us-east-1:s3 "
+            f"--user {ACCESS_KEY_ID}:{SECRET_ACCESS_KEY} --header x-amz-content-sha256:UNSIGNED-PAYLOAD "
+            f"{endpoint}/backups"
+        )
+        wait_until(lambda: subprocess.run(create_bucket.split(), check=False).returncode == 0, "the bucket exists")
+
+    def test_backup_and_restore(self) -> None:
+        location = "s3://backups/registry=1/main"
+        for index in range(20):
+            self.client.commit([Put(f"north/photo/{index}", os.urandom(2**20))])
+        followers = [self.start_follower(f"{location} --base-interval-days 0.0001")]
+        self.wait_for_backup(location)
+
+        # The store refuses the second writer of a segment.
+        followers.append(self.start_follower(f"{location} --base-interval-days 0.0001"))
+        wait_until(lambda: any(follower.poll() == 1 for follower in followers), "one follower has stopped")
+
+        self.server.send_signal(signal.SIGSTOP)
+        version = self.client.commit([Put("south/during-outage", 1)]).version
+        expected = self.scan_values("")
+        last_version = self.client.commit([Put("north/photo/0", "bad"), Put("state/extra", "bad")]).version
+        self.server.send_signal(signal.SIGCONT)
+        self.wait_for_backup(location, last_version)
+        for follower in followers:
+            self.stop_follower(follower)
+        self.run_backup(f"restore {location} --at {version} --existing replace")
+        self.assertTrue(self.scan_values("") == expected)
+        self.run_backup(f"verify {location}")
+
+        follower = self.start_follower(f"{location} --base-interval-days 0 --retention-days 0")
+        wait_until(lambda: (self.list_periods(location) or [(0, 0)])[0][0] > last_version, "old bases have expired")
+        self.assertIsNone(follower.poll())
+
+        self.assertIn("holds no continuous backup", self.run_backup("list s3://backups/other", 1))
+        self.assertIn("NoSuchBucket", self.run_backup("list s3://missing", 1))
+        with mock.patch.dict(os.environ, {"AWS_SECRET_ACCESS_KEY": "wrong"}):
+            self.assertIn("status 403", self.run_backup(f"list {location}", 1))
+        with mock.patch.dict(os.environ, {"AWS_ENDPOINT_URL": ""}):
+            self.assertIn("AWS_ENDPOINT_URL", self.run_backup(f"list {location}", 1))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,155 @@
+// The change feed under random faults.
+#include <gmock/gmock.h>
+
+#include "sim/fault_injector.h"
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+constexpr int kWriterCount = 4;
+constexpr int kKeysPerKeyspace = 3;
+
+// Checks each page against the earlier ones, and rebuilds the records.
+class FeedChecker {
+ public:
+  void add_page(const v1::ReadChangesResponse& page) {
+    for (const v1::Change& change : page.changes()) {
+      const v1::Record& record = change.record();
+      EXPECT_GT(change.commit_version(), complete_version) << "late change of " << record.key();
+      EXPECT_TRUE(
+          versions.try_emplace({change.transaction_id(), record.key()}, change.commit_version()).second);
+      if (const auto known = records.find(record.key()); known != records.end()) {
+        EXPECT_GE(std::max(record.version(), change.commit_version()), known->second.version());
+        if (change.has_delta())
+          EXPECT_EQ(record.value().integer(), known->second.value().integer() + change.delta());
+      }
+      records[record.key()] = record;
+    }
+    EXPECT_GE(page.complete_version(), complete_version);
+    complete_version = page.complete_version();
+    start_version = page.start_version();
+    token = page.next_token();
+  }
+
+  std::string token;
+  Timestamp start_version = 0;
+  Timestamp complete_version = 0;
+  std::map<std::string, v1::Record> records;
+  // By transaction id and key.
+  std::map<std::pair<std::string, std::string>, Timestamp> versions;
+};
+
+class ChangeFeedTest : public ScenarioTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  // The history checker does not know these transactions, so they use keys of their own.
+  void commit_next(Client& client) {
+    v1::CommitRequest request;
+    request.set_transaction_id(fmt::format("feed-{}", ++transaction_count_));
+    Random& random = get_scenario().get_world().get_random();
+    const auto draw_key = [&](const char* keyspace, const char* kind) {
+      return fmt::format("{}/feed/{}{}", keyspace, kind, random.draw_index(kKeysPerKeyspace));
+    };
+    add_increment(request, draw_key("north", "sum"), random.draw_integer(1, 9));
+    add_increment(request, draw_key("south", "sum"), random.draw_integer(1, 9));
+    add_put(request, draw_key("state", "text"), request.transaction_id());
+    if (random.draw_chance(0.2)) request.mutable_mutations(2)->mutable_delete_();
+    client.commit(
+        request, {}, lifetime_.bind([this, &client, request](const Result<v1::CommitResponse>& response) {
+          if (is_committed(response)) acknowledged_.emplace_back(request, response->version());
+          if (!is_stopped_)
+            client.get_runtime().schedule(30ms, lifetime_.bind([this, &client] { commit_next(client); }));
+        }));
+  }
+
+  // A position expires if the copies that have its entries are destroyed or evicted.
+  void read_page(Client& client) {
+    v1::ReadChangesRequest request;
+    request.set_token(feed_.token);
+    const auto page = get_scenario().wait_for_call<v1::ReadChangesResponse>(
+        [&](auto done) { client.read_changes(request, {}, std::move(done)); });
+    if (page) feed_.add_page(*page);
+    if (!page && page.error().code == ErrorCode::kAborted) {
+      feed_ = {};
+      ++expiry_count_;
+    }
+    run_for(150ms);
+  }
+
+  void start_load() {
+    start_cluster({.seed = GetParam(),
+                   .copies_per_site = static_cast<uint32_t>(1 + GetParam() % 2),
+                   .keyspaces = {{"north", kNorth, 2}, {"south", kSouth, 1}, {"state", std::nullopt, 2}},
+                   .disk = {.short_read_probability = 0.3}});
+    for (SiteId site : {kNorth, kSouth}) readers_.push_back(&get_cluster().add_client(site));
+    while (feed_.token.empty()) read_page(*readers_[0]);
+    for (int index = 0; index < kWriterCount; ++index) commit_next(get_cluster().add_client(index % 2));
+  }
+
+  void read_for(Duration duration) {
+    World& world = get_scenario().get_world();
+    for (const Time end = world.now() + duration; world.now() < end && !world.get_violation();)
+      read_page(*readers_[world.get_random().draw_index(2)]);
+  }
+
+  void check_feed() {
+    get_scenario().heal_cluster();
+    read_for(1s);
+    is_stopped_ = true;
+    read_for(5s);
+    get_scenario().require_recovery();
+    read_for(10s);
+    ASSERT_FALSE(acknowledged_.empty());
+    for (const auto& [request, version] : acknowledged_) {
+      ASSERT_LE(version, feed_.complete_version);
+      if (version <= feed_.start_version) continue;
+      for (const v1::Mutation& mutation : request.mutations())
+        EXPECT_EQ((feed_.versions[{request.transaction_id(), mutation.key()}]), version)
+            << request.transaction_id();
+    }
+    v1::GetRequest request;
+    for (const auto& [key, record] : feed_.records) {
+      if (key.find("/feed/") != std::string::npos) request.add_keys(key);
+    }
+    const auto stored = get_scenario().wait_for_call<v1::GetResponse>(
+        [&](auto done) { readers_[0]->get(request, {}, std::move(done)); });
+    for (const v1::Record& record : stored.value().records())
+      EXPECT_EQ(record.ShortDebugString(), feed_.records[record.key()].ShortDebugString());
+  }
+
+  FeedChecker feed_;
+  std::vector<Client*> readers_;
+  std::vector<std::pair<v1::CommitRequest, Timestamp>> acknowledged_;
+  std::optional<FaultInjector> injector_;
+  int transaction_count_ = 0;
+  int expiry_count_ = 0;
+  bool is_stopped_ = false;
+  Lifetime lifetime_;
+};
+
+TEST_P(ChangeFeedTest, SurvivesTheLossOfEitherSite) {
+  start_load();
+  for (const SiteId site : {kNorth, kSouth}) {
+    read_for(2s);
+    cut_power(get_cluster().list_peers(site));
+    read_for(5s);
+    restart(get_cluster().list_peers(site));
+    ASSERT_TRUE(wait_for_full_redundancy());
+  }
+  check_feed();
+  EXPECT_EQ(expiry_count_, 0);
+}
+
+TEST_P(ChangeFeedTest, IsExactOrExpiresUnderRandomFaults) {
+  start_load();
+  injector_.emplace(get_cluster(), FaultOptions{.interval = 600ms});
+  read_for(10s);
+  injector_->stop();
+  if (injector_->may_have_lost_data()) return end_without_recovery();
+  check_feed();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ChangeFeedTest, testing::Range<uint64_t>(1, 21));
+
+}  // namespace
+}  // namespace twinstore::sim
