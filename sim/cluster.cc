@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/placement.h"
 #include "common/process_config.h"
 #include "common/stored_message.h"
 #include "common/token.h"
@@ -10,8 +11,6 @@
 
 namespace twinstore::sim {
 namespace {
-
-constexpr std::string_view kAdminToken = "simulated-admin-token";
 
 Topology make_topology(const ClusterOptions& options) {
   Topology topology{.site_names = {"north", "south"},
@@ -79,6 +78,7 @@ class Cluster::Host : public DiskOpener, public PeerHandler {
     NodeOptions options{.id = id,
                         .timing = topology.timing,
                         .control = topology.control,
+                        .commit_limits = cluster_.options_.commit_limits,
                         .scrub_interval = cluster_.options_.scrub_interval};
     for (const DiskSpec& disk : spec.disks) options.disks.push_back(disk.id);
     for (const ControllerSpec& peer : topology.controllers) options.controllers.push_back(peer.id);
@@ -240,7 +240,13 @@ bool Cluster::is_fully_redundant() const {
 }
 
 std::optional<std::string> Cluster::find_unsettled_replica() const {
+  if (const auto volume = checker_->find_volume_with_undecided_attempt())
+    return fmt::format("an attempt is undecided in volume {}", *volume);
   for (const auto& [id, volume] : get_map().get_all_volumes()) {
+    if (is_commit_log(id) && std::ranges::count_if(volume.config().members(), &wire::Member::is_in_sync) <
+                                 2 * std::min<int64_t>(kCommitLogCopiesPerSite, options_.groups_per_site)) {
+      return fmt::format("commit log {} lacks copies", id);
+    }
     const Cells* first_cells = nullptr;
     for (const wire::Member& member : volume.config().members()) {
       const Disk& disk = disks_.at(member.disk() - 1);

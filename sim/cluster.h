@@ -5,6 +5,7 @@
 
 #include "client/client.h"
 #include "cluster/timestamp_samples.h"
+#include "common/commit_limits.h"
 #include "common/topology.h"
 #include "sim/http_network.h"
 #include "sim/invariant_checker.h"
@@ -17,6 +18,7 @@ class Node;
 
 namespace twinstore::sim {
 
+inline constexpr std::string_view kAdminToken = "simulated-admin-token";
 inline constexpr SiteId kNorth = 0;
 inline constexpr SiteId kSouth = 1;
 // Controllers 0 and 1 are in the north, 2 and 3 in the south.
@@ -32,6 +34,7 @@ struct ClusterOptions {
   std::vector<KeyspaceSpec> keyspaces = {
       {"north", kNorth, 1}, {"south", kSouth, 1}, {"state", std::nullopt, 1}};
   ControlOptions control;
+  CommitLimits commit_limits;
   // Short, so that scrubs overlap faults.
   Duration scrub_interval = 5s;
   Duration timestamp_sample_interval = kTimestampSampleInterval;

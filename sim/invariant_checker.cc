@@ -11,6 +11,8 @@ namespace twinstore::sim {
 namespace {
 
 constexpr Duration kSampleInterval = 100ms;
+// An undecided attempt asks its commit log more often than this.
+constexpr Duration kMaxQueryInterval = 400ms;
 
 }  // namespace
 
@@ -57,6 +59,7 @@ void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
 }
 
 void InvariantChecker::check_release(RecordId id) {
+  released_records_.insert(id);
   const wire::CommitRecord& record = records_.at(id).record;
   const auto acknowledged = acknowledged_durabilities_.find(id);
   for (const wire::CommitRecord::Part& part : record.parts()) {
@@ -65,10 +68,9 @@ void InvariantChecker::check_release(RecordId id) {
       if (volumes_[part.volume()].history.can_commit(position))
         durability = std::max(durability, measure_durability(part.volume(), position));
     }
-    if (durability >= (acknowledged == acknowledged_durabilities_.end() ? v1::DURABILITY_TWO_DISK_GROUPS
-                                                                        : acknowledged->second)) {
-      continue;
-    }
+    const bool is_promised = acknowledged != acknowledged_durabilities_.end() &&
+                             (!part.mutations().empty() || part.stores_outcome());
+    if (durability >= (is_promised ? acknowledged->second : v1::DURABILITY_TWO_DISK_GROUPS)) continue;
     world_.report_violation(
         "durability: commit log {} released transaction {}, which volume {} holds with {}", id.first,
         record.transaction_id(), part.volume(), v1::Durability_Name(durability));
@@ -137,7 +139,8 @@ void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
         measure_durability(log, position) < response.durability()) {
       continue;
     }
-    acknowledged_durabilities_[id] = response.durability();
+    acknowledged_durabilities_[id] = std::max(acknowledged_durabilities_[id], response.durability());
+    if (released_records_.contains(id)) check_release(id);
     add_committed(log, position);
     check_in_sync_members(log);
     for (const wire::CommitRecord::Part& part : records_.at(id).record.parts())
@@ -150,7 +153,14 @@ void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
       transaction_id, v1::Durability_Name(response.durability()));
 }
 
+std::optional<VolumeId> InvariantChecker::find_volume_with_undecided_attempt() const {
+  if (!last_query_ || world_.now() - last_query_->second > kMaxQueryInterval) return std::nullopt;
+  return last_query_->first;
+}
+
 void InvariantChecker::observe_message(const wire::PeerMessage& message) {
+  if (message.has_holder_notice() && message.holder_notice().kind() == wire::HolderNotice::KIND_QUERY)
+    last_query_ = {message.holder_notice().volume(), world_.now()};
   for (const wire::DiskReport& report : message.node_report().disks()) {
     auto& known = incarnations_[report.id()];
     const uint64_t open_count = disks_[report.id() - 1].get_open_count();

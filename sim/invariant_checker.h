@@ -32,6 +32,9 @@ class InvariantChecker : public DiskObserver {
   // `status` may count only copies that were really usable at some time since `evidence_time`.
   void check_status(const v1::GetStatusResponse& status, Time evidence_time);
 
+  // One whose owner has recently asked a commit log for a decision.
+  [[nodiscard]] std::optional<VolumeId> find_volume_with_undecided_attempt() const;
+
   // Whether `disk` is still open in `incarnation`.
   [[nodiscard]] bool is_current(DiskId disk, Incarnation incarnation) const;
   [[nodiscard]] bool is_current(const wire::Member& member) const {
@@ -77,6 +80,9 @@ class InvariantChecker : public DiskObserver {
   std::map<RecordId, LoggedRecord> records_;
   std::map<std::string, std::set<RecordId>> transaction_records_;
   std::map<RecordId, v1::Durability> acknowledged_durabilities_;
+  std::set<RecordId> released_records_;
+  // The last query for a decision: its volume and time.
+  std::optional<std::pair<VolumeId, Time>> last_query_;
   // Where a volume logged its part of a record. The next owner logs an uncommitted one again.
   std::map<std::pair<RecordId, VolumeId>, std::set<LogPosition>> part_positions_;
   // Each disk's reported incarnation, and its open count at the time.

@@ -29,6 +29,13 @@ ClusterOptions draw_cluster_options(Random& random) {
                   .cache_miss_probability = random.choose({0.0, 0.2, 1.0}),
                   .short_read_probability = random.choose({0.0, 0.8}),
                   .max_page_bytes = random.choose<size_t>({500, 4000, SIZE_MAX})};
+  // A few transactions then exhaust a volume's credit, or fill a commit log.
+  if (random.draw_chance(0.2)) {
+    const auto draw_bytes = [&] { return random.choose<size_t>({1000, 4000, 16000}); };
+    CommitLimits::Budget& budget = options.commit_limits.counter = {draw_bytes(), draw_bytes(), draw_bytes()};
+    options.commit_limits.deferrable = {budget.log_bytes / 2, budget.volume_bytes / 2,
+                                        budget.credit_bytes / 2};
+  }
   return options;
 }
 

@@ -6,6 +6,7 @@ void HostedRecordVolume::apply_map() {
   const VolumeId volume = get_replication().get_replica().get_volume();
   const Tenure tenure = get_tenure(get_node().map, volume);
   if (tenure != tenure_) unreleased_commits_.reset();
+  gap_filler_.reset();
   HostedVolume::apply_map();
   if (!get_replication().is_owner() || std::exchange(tenure_, tenure) == tenure) return;
   // The barrier runs while the former owner's leases expire (L13).
@@ -27,6 +28,17 @@ void HostedRecordVolume::handle_ownership(Mirror* mirror) {
 
 void HostedRecordVolume::take_over_if_ready() {
   if (owner_ && unreleased_commits_) owner_->take_over(*std::exchange(unreleased_commits_, std::nullopt));
+}
+
+bool HostedRecordVolume::try_fill_gap(Epoch next_epoch) {
+  if (!unreleased_commits_) return false;
+  if (!gap_filler_) {
+    gap_filler_ = std::make_unique<GapFiller>(get_state(), get_replication().get_replica().get_cells(),
+                                              *unreleased_commits_, next_epoch);
+  }
+  if (!gap_filler_->try_apply()) return false;
+  gap_filler_.reset();
+  return true;
 }
 
 bool HostedRecordVolume::try_handle_message(NodeId sender, wire::PeerMessage& message) {

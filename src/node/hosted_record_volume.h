@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/hosted_volume.h"
+#include "transaction/gap_filler.h"
 #include "transaction/takeover_barrier.h"
 #include "transaction/volume_owner.h"
 
@@ -22,7 +23,9 @@ class HostedRecordVolume final : public HostedVolume {
  public:
   HostedRecordVolume(const NodeContext& context, RecordVolumeServices& services, LocalDisk disk,
                      const StoredVolume& stored)
-      : HostedVolume(context, disk, stored, std::make_unique<VolumeState>()), services_(services) {}
+      : HostedVolume(context, disk, stored, std::make_unique<VolumeState>()), services_(services) {
+    get_state().set_gap_handler(std::bind_front(&HostedRecordVolume::try_fill_gap, this));
+  }
 
   [[nodiscard]] bool is_serving() const override { return owner_ && owner_->is_open(); }
   void apply_map() override;
@@ -39,6 +42,7 @@ class HostedRecordVolume final : public HostedVolume {
   void handle_ownership(Mirror* mirror) override;
   bool try_handle_message(NodeId sender, wire::PeerMessage& message) override;
   void take_over_if_ready();
+  bool try_fill_gap(Epoch next_epoch);
   [[nodiscard]] VolumeState& get_state() const { return static_cast<VolumeState&>(get_state_machine()); }
 
   RecordVolumeServices& services_;
@@ -46,6 +50,7 @@ class HostedRecordVolume final : public HostedVolume {
   Tenure tenure_{};
   // That tenure's barrier has passed, and its mirror does not serve yet.
   std::optional<std::vector<wire::Commit>> unreleased_commits_;
+  std::unique_ptr<GapFiller> gap_filler_;
   std::unique_ptr<VolumeOwner> owner_;
   Lifetime lifetime_;
 };

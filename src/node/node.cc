@@ -31,7 +31,8 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
                              handle_message(sender, reply);
                            });
                          }),
-      context_{options_.id, runtime, transport, map_follower_.get_map(), leases_, pacer_},
+      context_{options_.id,           runtime, transport, map_follower_.get_map(), leases_, pacer_,
+               options_.commit_limits},
       disks_(options_.disks, options_.timing, runtime, context_.map, disk_opener),
       volumes_(context_, clock_),
       reads_(context_),

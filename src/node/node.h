@@ -28,6 +28,7 @@ struct NodeOptions {
   std::vector<PeerId> controllers;
   Timing timing;
   ControlOptions control;
+  CommitLimits commit_limits;
   Duration scrub_interval = std::chrono::days(7);
   // Returns NodeStatistics.certificate_expiry_seconds.
   std::function<int64_t()> get_certificate_expiry = [] { return 0; };

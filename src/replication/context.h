@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_map.h"
+#include "common/commit_limits.h"
 #include "common/memory_budget.h"
 #include "common/runtime.h"
 #include "common/transport.h"
@@ -21,6 +22,7 @@ struct NodeContext {
   const ClusterMap& map;
   LeaseTable& leases;
   ResyncPacer& pacer;
+  CommitLimits commit_limits{};
   MemoryBudget memory{};
 
   void send_to_disk(DiskId disk, Lane lane, wire::PeerMessage message) const {

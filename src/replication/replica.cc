@@ -308,7 +308,7 @@ void Replica::start_salvage(wire::Lineage lineage, Epoch epoch) {
 
 void Replica::apply_salvaged(std::string_view command) {
   const uint64_t previous_version = state_machine_.get_max_version();
-  state_machine_.apply_salvaged(command, cells_);
+  state_machine_.apply(command, cells_);
   const uint64_t version = state_machine_.get_max_version();
   if (header_.salvage().has_lost_period() && header_.salvage().lost_period().end_micros() == 0 &&
       version > previous_version) {
@@ -321,7 +321,11 @@ void Replica::open_lost_period() {
   if (!salvage.has_lost_period())
     salvage.mutable_lost_period()->set_start_micros(state_machine_.get_max_version());
   salvage.mutable_lost_period()->clear_end_micros();
-  state_machine_.skip_lost_commands();
+}
+
+bool Replica::try_fill_gap(LogIndex next_index) {
+  open_lost_period();
+  return state_machine_.try_fill_gap(get_epoch_at(lineage_, next_index));
 }
 
 void Replica::skip_lost_entries(LogIndex last_index) {

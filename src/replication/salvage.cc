@@ -28,7 +28,14 @@ bool Salvage::is_lost(DiskId disk) const {
 void Salvage::tick() {
   if (is_finishing_) return;
   if (!gap_) close_next_gap();
-  if (gap_) request_staged_cells();
+  if (gap_ && try_fill_gap()) request_staged_cells();
+}
+
+bool Salvage::try_fill_gap() {
+  // The loss of only the log's end needs nothing here, because the takeover appends the missing commands.
+  if (gap_->is_filled || (!gap_->next_index && gap_->snapshots.empty())) return true;
+  return gap_->is_filled =
+             replica_.try_fill_gap(gap_->next_index ? *gap_->next_index : gap_->snapshots.begin()->first);
 }
 
 void Salvage::close_next_gap() {
@@ -85,7 +92,7 @@ void Salvage::request_staged_cells() {
 }
 
 void Salvage::handle_staged_cells(DiskId disk, const wire::StagedCells& page) {
-  if (!gap_ || gap_->snapshots.empty() ||
+  if (!gap_ || !gap_->is_filled || gap_->snapshots.empty() ||
       *gap_->snapshots.begin() != std::pair(page.snapshot_index(), disk) ||
       page.start_key() != gap_->next_key) {
     return;
@@ -101,7 +108,7 @@ void Salvage::handle_staged_cells(DiskId disk, const wire::StagedCells& page) {
   gap_->next_key = page.cells().rbegin()->key() + '\0';
   gap_->resend_time = Time::max();
   replica_.write_checkpoint(lifetime_.bind([this] {
-    if (!gap_) return;
+    if (!gap_ || !gap_->is_filled) return;
     gap_->resend_time = {};
     request_staged_cells();
   }));

@@ -32,12 +32,14 @@ class Salvage {
     std::optional<LogIndex> next_index;
     // The snapshots that remain to be copied over the base, by index.
     std::set<std::pair<LogIndex, DiskId>> snapshots;
+    bool is_filled = false;
     std::string next_key;
     Time resend_time{};
   };
 
   [[nodiscard]] bool is_lost(DiskId disk) const;
   void close_next_gap();
+  bool try_fill_gap();
   void request_staged_cells();
   void cross_gap();
 

@@ -20,10 +20,9 @@ class StateMachine {
   // No applied command wrote a cell with a higher version, which is its first 8 bytes.
   [[nodiscard]] virtual uint64_t get_max_version() const = 0;
 
-  // For a salvage, which applies a log with gaps. skip_lost_commands() marks each gap, and apply_salvaged()
-  // replaces apply(). Override them if a command depends on an earlier one.
-  virtual void skip_lost_commands() {}
-  virtual void apply_salvaged(std::string_view command, CellBuffer& cells) { apply(command, cells); }
+  // A salvage is about to skip lost entries, and to continue in `next_epoch`. Applies the lost commands that
+  // are known from elsewhere. The salvage repeats the call until it returns true.
+  virtual bool try_fill_gap(Epoch /*next_epoch*/) { return true; }
 };
 
 }  // namespace twinstore

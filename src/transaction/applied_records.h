@@ -13,17 +13,10 @@ namespace twinstore {
 // The commit log records that a volume has applied, so that none is applied twice (L7).
 class AppliedRecords {
  public:
-  using SavedRecords = google::protobuf::RepeatedPtrField<wire::VolumeCheckpoint::AppliedRecords>;
-
   [[nodiscard]] bool contains(VolumeId log, Timestamp timestamp) const {
     const auto entry = logs_.find(log);
-    return entry != logs_.end() && (timestamp < entry->second.floor || lists(log, timestamp));
-  }
-
-  // Like contains(), without trusting the floor.
-  [[nodiscard]] bool lists(VolumeId log, Timestamp timestamp) const {
-    const auto entry = logs_.find(log);
-    return entry != logs_.end() && std::ranges::binary_search(entry->second.timestamps, timestamp);
+    return entry != logs_.end() && (timestamp < entry->second.floor ||
+                                    std::ranges::binary_search(entry->second.timestamps, timestamp));
   }
 
   void add_commit(const wire::Commit& commit) {
@@ -35,18 +28,18 @@ class AppliedRecords {
     timestamps.erase(timestamps.begin(), std::ranges::lower_bound(timestamps, records.floor));
   }
 
-  void save(SavedRecords& rows) const {
+  void save(wire::VolumeCheckpoint& checkpoint) const {
     for (const auto& [log, records] : logs_) {
-      wire::VolumeCheckpoint::AppliedRecords& saved = *rows.Add();
+      wire::VolumeCheckpoint::AppliedRecords& saved = *checkpoint.add_applied();
       saved.set_log(log);
       saved.set_floor(records.floor);
       saved.mutable_timestamps()->Add(records.timestamps.begin(), records.timestamps.end());
     }
   }
 
-  void restore(const SavedRecords& rows) {
+  void restore(const wire::VolumeCheckpoint& checkpoint) {
     logs_.clear();
-    for (const wire::VolumeCheckpoint::AppliedRecords& saved : rows)
+    for (const wire::VolumeCheckpoint::AppliedRecords& saved : checkpoint.applied())
       logs_[saved.log()] = {saved.floor(), {saved.timestamps().begin(), saved.timestamps().end()}};
   }
 

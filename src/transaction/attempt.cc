@@ -166,6 +166,7 @@ void send_vote(const OwnerContext& owner, NodeId coordinator, VolumeId log, Atte
   vote.set_log(log);
   vote.set_attempt_id(static_cast<uint64_t>(attempt));
   vote.set_volume(owner.volume);
+  vote.set_epoch(owner.mirror.get_config().epoch());
   vote.set_tenure(owner.mirror.get_config().owner_since_epoch());
   wire::PeerMessage message;
   // The coordinator compares the tenure with its own map.

@@ -13,13 +13,13 @@ constexpr uint32_t kBusyRetryMs = 100;
 constexpr int kLockTimePercent = 70;
 constexpr Duration kMinimumRetryTime = 100ms;
 constexpr int kMaxStoredConflictCount = 3;
-// A log's unreleased records fit in one peer message. Lower classes leave most of the space to counters
-// (L11).
-constexpr size_t kCounterLogBytes = 48 << 20;
-constexpr size_t kDeferrableLogBytes = 24 << 20;
 
 Error make_busy_error(std::string message) {
   return {ErrorCode::kResourceExhausted, std::move(message), kBusyRetryMs};
+}
+
+Error make_backlog_error(VolumeId volume) {
+  return make_busy_error(fmt::format("volume {} has too many writes in progress", volume));
 }
 
 wire::StoredOutcome make_failed_outcome(const wire::Vote& vote) {
@@ -78,16 +78,33 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
   }
   std::ranges::sort(transaction->parts, {}, [](const Part& part) { return part.lock->volume(); });
   transaction->missing_vote_count = transaction->parts.size();
+  transaction->charge = {transaction->failure ? 0 : estimate_record_bytes(*transaction->plan),
+                         transaction->request.priority != WorkClass::kCounter};
   const AttemptId id = transaction->attempt;
   try_locking(*(attempts_[id] = std::move(transaction)));
 }
 
+const CommitCoordinator::Part* CommitCoordinator::find_part_without_room(
+    const Transaction& transaction) const {
+  const auto part = std::ranges::find_if(transaction.parts, [&](const Part& other) {
+    return !log_.get_space().has_volume_room(other.lock->volume(), transaction.charge);
+  });
+  return part == transaction.parts.end() ? nullptr : &*part;
+}
+
+void CommitCoordinator::free_reserved_space(const Transaction& transaction) {
+  log_.get_space().remove_bytes(transaction.charge.bytes);
+  for (const Part& part : transaction.parts)
+    log_.get_space().refund_volume(part.lock->volume(), transaction.charge);
+}
+
 void CommitCoordinator::try_locking(Transaction& transaction) {
-  const size_t bytes = transaction.failure ? 0 : estimate_record_bytes(*transaction.plan);
-  const bool is_counter = transaction.request.priority == WorkClass::kCounter;
-  if (log_.get_bytes() + reserved_bytes_ + bytes > (is_counter ? kCounterLogBytes : kDeferrableLogBytes))
-    return;
-  reserved_bytes_ += transaction.reserved_bytes = bytes;
+  CommitLogSpace& space = log_.get_space();
+  if (!space.has_room(transaction.charge)) return TWINSTORE_PROBE("coordinator.wait_for_log_space");
+  if (find_part_without_room(transaction) != nullptr)
+    return TWINSTORE_PROBE("coordinator.wait_for_volume_space");
+  space.add_bytes(transaction.charge.bytes);
+  for (const Part& part : transaction.parts) space.charge_volume(part.lock->volume(), transaction.charge);
   transaction.stage = Stage::kLocking;
   const Duration remaining = transaction.request.deadline - context_.runtime.now();
   for (Part& part : transaction.parts) {
@@ -167,6 +184,7 @@ void CommitCoordinator::handle_vote(wire::Vote& vote) {
   if (vote.timestamp() == 0) return handle_refusal(end_attempt(transaction), vote);
   clock_.observe(vote.timestamp());
   part->tenure = Tenure{vote.tenure()};
+  part->vote_epoch = vote.epoch();
   transaction.response.set_durability(
       combine_durabilities(transaction.response.durability(), vote.durability()));
   transaction.response.mutable_results()->MergeFrom(vote.results());
@@ -192,11 +210,12 @@ void CommitCoordinator::append_record(Transaction& transaction) {
   if (!has_current_owners(transaction)) return tick_transaction(transaction, context_.runtime.now());
   transaction.stage = Stage::kAppended;
   transaction.timestamp = clock_.generate_timestamp();
-  reserved_bytes_ -= std::exchange(transaction.reserved_bytes, 0);
+  free_reserved_space(transaction);
 
   auto record = std::make_shared<wire::CommitRecord>();
   record->set_timestamp(transaction.timestamp);
   record->set_attempt_id(static_cast<uint64_t>(transaction.attempt));
+  record->set_is_deferrable(transaction.charge.is_deferrable);
   record->set_transaction_id(transaction.plan->parts(0).transaction_id());
   if (transaction.failure) {
     *record->mutable_outcome() = make_failed_outcome(*transaction.failure);
@@ -213,6 +232,7 @@ void CommitCoordinator::append_record(Transaction& transaction) {
   for (const Part& part : transaction.parts) {
     wire::CommitRecord::Part& logged = *record->add_parts();
     logged.set_volume(part.lock->volume());
+    logged.set_vote_epoch(part.vote_epoch);
     logged.set_stores_outcome(part.lock->stores_outcome());
     if (!transaction.failure) logged.set_mutations(part.lock->mutations());
     if (part.is_contended) send_decision(transaction.attempt, logged.volume(), transaction.timestamp);
@@ -236,8 +256,8 @@ void CommitCoordinator::handle_commit(AttemptId attempt, wire::StoredOutcome out
 }
 
 CommitCoordinator::TransactionPointer CommitCoordinator::end_attempt(Transaction& transaction) {
-  reserved_bytes_ -= std::exchange(transaction.reserved_bytes, 0);
   if (transaction.stage == Stage::kLocking) {
+    free_reserved_space(transaction);
     for (const Part& part : transaction.parts) send_decision(transaction.attempt, part.lock->volume(), 0);
   }
   return std::move(attempts_.extract(transaction.attempt).mapped());
@@ -271,10 +291,7 @@ void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vot
     transaction->failure = std::make_unique<wire::Vote>(std::move(vote));
     return start_attempt(std::move(transaction));
   }
-  if (vote.is_overloaded()) {
-    return transaction->done(make_failed_result(
-        make_busy_error(fmt::format("volume {} has too many writes in progress", vote.volume()))));
-  }
+  if (vote.is_overloaded()) return transaction->done(make_failed_result(make_backlog_error(vote.volume())));
   retry_attempt(std::move(transaction),
                 make_busy_error(
                     fmt::format("records of volume {} stayed locked by other transactions", vote.volume())));
@@ -293,8 +310,12 @@ Result<> CommitCoordinator::check_progress(const Transaction& transaction, Time 
                       log_.get_id());
   }
   if (!log_state) return log_state;
-  if (transaction.stage == Stage::kWaitingForSpace && is_late)
-    return tl::unexpected(make_busy_error(fmt::format("commit log {} is full", log_.get_id())));
+  if (transaction.stage == Stage::kWaitingForSpace && is_late) {
+    const Part* part = find_part_without_room(transaction);
+    return tl::unexpected(part != nullptr
+                              ? make_backlog_error(part->lock->volume())
+                              : make_busy_error(fmt::format("commit log {} is full", log_.get_id())));
+  }
   for (const Part& part : transaction.parts) {
     if (part.tenure) continue;
     if (Result<> available = check_volume_available(context_, part.lock->volume(), true); !available)

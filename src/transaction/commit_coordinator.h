@@ -35,6 +35,7 @@ class CommitCoordinator {
     OwnerCall call;
     // Of the owner that voted.
     std::optional<Tenure> tenure;
+    Epoch vote_epoch = 0;
     bool is_contended = false;
   };
 
@@ -51,7 +52,8 @@ class CommitCoordinator {
     // Sorted by volume.
     std::vector<Part> parts;
     size_t missing_vote_count = 0;
-    size_t reserved_bytes = 0;
+    // It holds this space in the log while it is locking.
+    CommitLogSpace::Charge charge;
     bool is_wounded = false;
     v1::CommitResponse response;
     Timestamp timestamp = 0;
@@ -62,6 +64,8 @@ class CommitCoordinator {
 
   void start_attempt(TransactionPointer transaction);
   void try_locking(Transaction& transaction);
+  [[nodiscard]] const Part* find_part_without_room(const Transaction& transaction) const;
+  void free_reserved_space(const Transaction& transaction);
   void send_probe(const Transaction& transaction, Part& part);
   void send_decision(AttemptId attempt, VolumeId volume, Timestamp tentative_timestamp) const;
   [[nodiscard]] bool has_current_owners(const Transaction& transaction) const;
@@ -80,8 +84,6 @@ class CommitCoordinator {
   CommitLog log_;
   uint64_t next_attempt_;
   std::map<AttemptId, TransactionPointer> attempts_;
-  // The log space of the attempts that are locking.
-  size_t reserved_bytes_ = 0;
 };
 
 wire::CommitResult make_failed_result(const Error& error);

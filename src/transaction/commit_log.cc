@@ -6,8 +6,12 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kResendInterval = 1s;
-// While the log itself is in one site, it keeps this much for volumes that hold it in one site only.
-constexpr size_t kMaxRetainedBytes = 4 << 20;
+// Beside its space, a log keeps this much for volumes that hold it in one site only.
+constexpr size_t kMaxRetainedBytes = 12 << 20;
+
+CommitLogSpace::Charge get_charge(const wire::CommitRecord& record) {
+  return {estimate_record_bytes(record), record.is_deferrable()};
+}
 
 }  // namespace
 
@@ -24,15 +28,21 @@ CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, M
   clock.observe(state_.get_max_version());
   for (const auto& [timestamp, record] : state_.get_records()) {
     TWINSTORE_PROBE("commit_log.inherit_record");
-    bytes_ += estimate_record_bytes(*record);
+    charge_record(*record);
     start_delivery(record);
   }
 }
 
 CommitLog::~CommitLog() { state_.set_observer(nullptr); }
 
+void CommitLog::charge_record(const wire::CommitRecord& record) {
+  const CommitLogSpace::Charge charge = get_charge(record);
+  space_.add_bytes(charge.bytes);
+  for (const wire::CommitRecord::Part& part : record.parts()) space_.charge_volume(part.volume(), charge);
+}
+
 void CommitLog::append(CommitLogState::Record record) {
-  bytes_ += estimate_record_bytes(*record);
+  charge_record(*record);
   commands_.add_command(CommandKind::kRecord, *record);
   commands_.flush_soon();
   uncommitted_.push_back(std::move(record));
@@ -54,6 +64,7 @@ const CommitLog::Delivery& CommitLog::start_delivery(CommitLogState::Record reco
   const Timestamp timestamp = record->timestamp();
   Delivery& delivery = deliveries_.emplace_hint(deliveries_.end(), timestamp, Delivery{})->second;
   delivery.record = std::move(record);
+  delivery.charge = get_charge(*delivery.record);
   delivery.resend_time = node_.runtime.now() + kResendInterval;
   const v1::Durability voted = delivery.record->outcome().response().durability();
   if (voted != v1::DURABILITY_UNSPECIFIED)
@@ -103,9 +114,20 @@ bool CommitLog::repeat_decision(AttemptId attempt, VolumeId volume) {
 }
 
 // A record that was acknowledged in two sites stays until its volumes hold it in both (L10).
-bool CommitLog::needs_both_sites(const Delivery& delivery) const {
-  return delivery.record->outcome().response().durability() == v1::DURABILITY_TWO_SITES &&
-         (mirror_.get_durability() == v1::DURABILITY_TWO_SITES || bytes_ <= kMaxRetainedBytes);
+bool CommitLog::retain_record(Delivery& delivery, VolumeId volume) {
+  const wire::CommitRecord& record = *delivery.record;
+  const auto part = std::ranges::find(record.parts(), volume, &wire::CommitRecord::Part::volume);
+  // A volume that only checked conditions had no say in the reply, and may be in one site for hours.
+  if (record.outcome().response().durability() != v1::DURABILITY_TWO_SITES || part == record.parts().end() ||
+      (part->mutations().empty() && !part->stores_outcome())) {
+    return false;
+  }
+  if (!delivery.is_retained && retained_bytes_ + delivery.charge.bytes <= kMaxRetainedBytes) {
+    delivery.is_retained = true;
+    retained_bytes_ += delivery.charge.bytes;
+    space_.remove_bytes(delivery.charge.bytes);
+  }
+  return delivery.is_retained || mirror_.get_durability() == v1::DURABILITY_TWO_SITES;
 }
 
 void CommitLog::handle_applied(const wire::Applied& applied) {
@@ -113,8 +135,9 @@ void CommitLog::handle_applied(const wire::Applied& applied) {
     const auto entry = deliveries_.find(applied.timestamps(index));
     if (entry == deliveries_.end()) continue;
     Delivery& delivery = entry->second;
-    unapplied_.erase({applied.volumes(index), entry->first});
-    if (!applied.is_in_both_sites(index) && needs_both_sites(delivery)) {
+    if (unapplied_.erase({applied.volumes(index), entry->first}) > 0)
+      space_.refund_volume(applied.volumes(index), delivery.charge);
+    if (!applied.is_in_both_sites(index) && retain_record(delivery, applied.volumes(index))) {
       TWINSTORE_PROBE("commit_log.retain_for_both_sites");
       continue;
     }
@@ -147,6 +170,7 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
       wire::Commit& commit = *reply.add_commits();
       commit.set_log(id_);
       commit.set_timestamp(timestamp);
+      commit.set_vote_epoch(part.vote_epoch());
       commit.set_transaction_id(delivery.record->transaction_id());
       commit.set_mutations(part.mutations());
       if (part.stores_outcome()) commit.set_outcome(make_outcome(delivery).SerializeAsString());
@@ -161,7 +185,11 @@ void CommitLog::tick() {
   for (auto& [timestamp, delivery] : deliveries_) {
     if (delivery.waiting_volumes.empty()) {
       release.add_timestamps(timestamp);
-      bytes_ -= estimate_record_bytes(*delivery.record);
+      if (delivery.is_retained) {
+        retained_bytes_ -= delivery.charge.bytes;
+      } else {
+        space_.remove_bytes(delivery.charge.bytes);
+      }
     }
     if (now < delivery.resend_time) continue;
     delivery.resend_time = now + kResendInterval;

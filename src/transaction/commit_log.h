@@ -6,6 +6,7 @@
 
 #include "transaction/attempt_id.h"
 #include "transaction/command_log.h"
+#include "transaction/commit_log_space.h"
 #include "transaction/commit_log_state.h"
 #include "transaction/durability_tracker.h"
 #include "transaction/hybrid_clock.h"
@@ -32,8 +33,9 @@ class CommitLog final : private CommitLogState::Observer {
   void tick();
 
   [[nodiscard]] VolumeId get_id() const { return id_; }
-  // Of the records that are appended and not released, by estimate_record_bytes().
-  [[nodiscard]] size_t get_bytes() const { return bytes_; }
+  // It holds the records that are appended and not released, except retained ones.
+  [[nodiscard]] CommitLogSpace& get_space() { return space_; }
+  [[nodiscard]] const CommitLogSpace& get_space() const { return space_; }
 
  private:
   // A committed record that is not released.
@@ -43,6 +45,9 @@ class CommitLog final : private CommitLogState::Observer {
     // The volumes that do not yet hold it as durably as the reply said.
     absl::InlinedVector<VolumeId, 8> waiting_volumes;
     Time resend_time{};
+    CommitLogSpace::Charge charge;
+    // It is counted in `retained_bytes_` instead of the log's space.
+    bool is_retained = false;
   };
 
   struct WaitingBarrier {
@@ -56,7 +61,9 @@ class CommitLog final : private CommitLogState::Observer {
   const Delivery& start_delivery(CommitLogState::Record record);
   void send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
   [[nodiscard]] static wire::StoredOutcome make_outcome(const Delivery& delivery);
-  [[nodiscard]] bool needs_both_sites(const Delivery& delivery) const;
+  void charge_record(const wire::CommitRecord& record);
+  // Returns whether the record must stay although `volume` holds it in one site.
+  bool retain_record(Delivery& delivery, VolumeId volume);
   void answer_barrier(NodeId sender, const wire::BarrierRequest& request) const;
 
   const NodeContext& node_;
@@ -72,7 +79,8 @@ class CommitLog final : private CommitLogState::Observer {
   absl::btree_map<Timestamp, Delivery> deliveries_;
   // The parts that their volumes have not reported as committed. A volume's first is its floor.
   absl::btree_set<std::pair<VolumeId, Timestamp>> unapplied_;
-  size_t bytes_ = 0;
+  CommitLogSpace space_{node_.commit_limits};
+  size_t retained_bytes_ = 0;
 };
 
 }  // namespace twinstore

@@ -1,14 +1,9 @@
 #include "transaction/commit_writer.h"
 
-#include <algorithm>
-
 #include "transaction/record_operation.h"
 
 namespace twinstore {
 namespace {
-
-constexpr size_t kCounterCreditBytes = 12 << 20;
-constexpr size_t kDeferrableCreditBytes = 4 << 20;
 
 size_t estimate_bytes(const wire::Commit& commit) {
   constexpr size_t kOverheadBytes = 256;
@@ -23,11 +18,7 @@ CommitWriter::~CommitWriter() { owner_.state.set_observer(nullptr); }
 
 void CommitWriter::write_commit(wire::Commit commit) {
   owner_.clock.observe(commit.timestamp());
-  for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
-    if (!mutation.is_add()) continue;
-    wire::Sum& sum = *commit.add_sums() = owner_.records.compute_sum(mutation.key, mutation.delta);
-    sum.set_version(std::max(sum.version(), commit.timestamp()));
-  }
+  owner_.records.add_sums(commit);
   logged_bytes_ += estimate_bytes(commit);
   const LoggedCommit& logged = logged_.emplace_back(std::move(commit));
   owner_.records.add_writes(logged.writes);
@@ -55,7 +46,8 @@ void CommitWriter::report_if_applied(VolumeId log, Timestamp timestamp) {
 }
 
 bool CommitWriter::has_credit(WorkClass work_class) const {
-  return logged_bytes_ < (work_class == WorkClass::kCounter ? kCounterCreditBytes : kDeferrableCreditBytes) &&
+  return logged_bytes_ <
+             owner_.node.commit_limits.get_budget(work_class != WorkClass::kCounter).credit_bytes &&
          !owner_.mirror.is_backlogged();
 }
 

@@ -44,7 +44,6 @@ void append_operation(std::string& operations, const v1::Mutation& mutation) {
 RecordOperationList decode_operations(std::string_view operations) {
   RecordOperationList list;
   for (ByteReader reader(operations); !reader.get_remainder().empty();) {
-    const std::string_view remainder = reader.get_remainder();
     RecordOperation operation{.kind = RecordOperation::Kind{reader.read_integer<uint8_t>()},
                               .key = reader.read_sized_bytes()};
     if (operation.kind == RecordOperation::Kind::kPut) {
@@ -57,7 +56,6 @@ RecordOperationList decode_operations(std::string_view operations) {
       TWINSTORE_CHECK(operation.kind == RecordOperation::Kind::kDelete);
     }
     TWINSTORE_CHECK(reader.is_valid());
-    operation.encoded = remainder.substr(0, remainder.size() - reader.get_remainder().size());
     list.push_back(operation);
   }
   return list;

@@ -19,8 +19,6 @@ struct RecordOperation {
   std::string_view key;
   // Of a put, in the encoding of append_value(); otherwise empty.
   std::string_view value;
-  // The whole operation.
-  std::string_view encoded;
   // Of a condition.
   uint64_t version = 0;
   // Of an add.

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "common/check.h"
+#include "transaction/record_operation.h"
 
 namespace twinstore {
 
@@ -49,6 +50,14 @@ wire::Sum RecordView::compute_sum(std::string_view key, int64_t delta) const {
   sum.set_value(static_cast<int64_t>(static_cast<uint64_t>(record.integer) + static_cast<uint64_t>(delta)));
   sum.set_version(record.version);
   return sum;
+}
+
+void RecordView::add_sums(wire::Commit& commit) const {
+  for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
+    if (!mutation.is_add()) continue;
+    wire::Sum& sum = *commit.add_sums() = compute_sum(mutation.key, mutation.delta);
+    sum.set_version(std::max(sum.version(), commit.timestamp()));
+  }
 }
 
 void RecordView::end_add(std::string_view key, int64_t delta) {

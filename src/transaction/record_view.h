@@ -49,6 +49,8 @@ class RecordView {
   // The record after an add of `delta`, with its version before it. After a salvage the record may have
   // failed check_add(); it then counts as 0, or wraps around.
   [[nodiscard]] wire::Sum compute_sum(std::string_view key, int64_t delta) const;
+  // Appends the result of each of its adds to `commit`.
+  void add_sums(wire::Commit& commit) const;
   void end_add(std::string_view key, int64_t delta);
 
   // `writes` override the applied records, and must stay alive, until remove_writes().

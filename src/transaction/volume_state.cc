@@ -37,16 +37,7 @@ void VolumeState::apply_commit(const wire::Commit& commit, CellBuffer& cells) {
   }
   snapshots_.record_commit(commit.mutations(), commit.timestamp());
   if (commit.log() != 0) applied_.add_commit(commit);
-  if (commit.is_from_gap()) {
-    applied_before_gap_.add_commit(commit);
-  } else if (gap_end_timestamp_ == UINT64_MAX) {
-    gap_end_timestamp_ = commit.timestamp();
-  }
   if (commit.has_format2_decision()) format2_.apply_decision(commit.format2_decision());
-}
-
-void VolumeState::skip_lost_commands() {
-  if (std::exchange(gap_end_timestamp_, UINT64_MAX) == 0) applied_before_gap_ = applied_;
 }
 
 void VolumeState::apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer& cells) {
@@ -59,13 +50,19 @@ void VolumeState::apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer
   }
 }
 
+std::vector<wire::Commit> VolumeState::select_missing_commits(std::vector<wire::Commit> commits) const {
+  std::erase_if(commits,
+                [&](const wire::Commit& commit) { return has_applied(commit.log(), commit.timestamp()); });
+  // Of two writes that do not commute, the later one has the higher timestamp (L8).
+  std::ranges::stable_sort(commits, {}, &wire::Commit::timestamp);
+  return commits;
+}
+
 std::string VolumeState::save() const {
   google::protobuf::Arena arena;
   auto& checkpoint = *google::protobuf::Arena::CreateMessage<wire::VolumeCheckpoint>(&arena);
   checkpoint.set_max_timestamp(max_timestamp_);
-  applied_.save(*checkpoint.mutable_applied());
-  applied_before_gap_.save(*checkpoint.mutable_applied_before_gap());
-  checkpoint.set_gap_end_timestamp(gap_end_timestamp_);
+  applied_.save(checkpoint);
   format2_.save(checkpoint);
   return checkpoint.SerializeAsString();
 }
@@ -74,9 +71,7 @@ void VolumeState::restore(const std::string& state) {
   const auto checkpoint = parse_stored<wire::VolumeCheckpoint>(state);
   snapshots_ = {};
   max_timestamp_ = checkpoint.max_timestamp();
-  applied_.restore(checkpoint.applied());
-  applied_before_gap_.restore(checkpoint.applied_before_gap());
-  gap_end_timestamp_ = checkpoint.gap_end_timestamp();
+  applied_.restore(checkpoint);
   format2_ = Format2Attempts(checkpoint);
 }
 

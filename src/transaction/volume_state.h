@@ -23,8 +23,10 @@ class VolumeState final : public StateMachine {
   [[nodiscard]] std::string save() const override;
   void restore(const std::string& state) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
-  void skip_lost_commands() override;
+  bool try_fill_gap(Epoch next_epoch) override { return fill_gap_(next_epoch); }
 
+  void apply_commit(const wire::Commit& commit, CellBuffer& cells);
+  void set_gap_handler(std::function<bool(Epoch)> fill_gap) { fill_gap_ = std::move(fill_gap); }
   void set_observer(Observer* observer) { observer_ = observer; }
 
   // Local to this copy, and not saved.
@@ -32,30 +34,24 @@ class VolumeState final : public StateMachine {
   [[nodiscard]] uint64_t get_applied_step_count() const { return applied_step_count_; }
 
   [[nodiscard]] bool has_applied(VolumeId log, Timestamp timestamp) const {
-    return applied_.contains(log, timestamp) && !may_be_in_gap(log, timestamp);
+    return applied_.contains(log, timestamp);
   }
-  // Whether the record may have been among the entries that a salvage skipped, whatever the floors say.
-  [[nodiscard]] bool may_be_in_gap(VolumeId log, Timestamp timestamp) const {
-    return timestamp < gap_end_timestamp_ && !applied_before_gap_.contains(log, timestamp) &&
-           !applied_.lists(log, timestamp);
-  }
+  // Those that are not applied, in an order in which they can be.
+  [[nodiscard]] std::vector<wire::Commit> select_missing_commits(std::vector<wire::Commit> commits) const;
   [[nodiscard]] const Format2Attempts& get_format2_attempts() const { return format2_; }
   // Every later vote has a higher timestamp.
   [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
 
  private:
-  void apply_commit(const wire::Commit& commit, CellBuffer& cells);
   void apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer& cells);
 
   AppliedRecords applied_;
-  AppliedRecords applied_before_gap_;
-  // 0 without a gap, and the maximum until a commit follows it.
-  Timestamp gap_end_timestamp_ = 0;
   Format2Attempts format2_;
   Timestamp max_timestamp_ = 0;
   SnapshotSet snapshots_;
   uint64_t applied_step_count_ = 0;
   Observer* observer_ = nullptr;
+  std::function<bool(Epoch)> fill_gap_;
 };
 
 }  // namespace twinstore

@@ -87,6 +87,7 @@ TEST_F(TransactionCounterexample, C7LockAndDecisionThatArriveAfterTheReleaseAppl
   EXPECT_TRUE(is_committed(wait_for_commit(start_commit(make_increments("old", counters), coordinator))));
   run_for(10s);
   ASSERT_EQ(messages->size(), 6U);
+  const auto vote_count = count_messages(&Message::has_vote);
   for (auto& [receiver, message] : *messages) {
     // As in a volume that stores no outcome, only the record's timestamp shows that it was applied.
     if (message.lock().volume() == 2) message.mutable_lock()->set_stores_outcome(false);
@@ -94,6 +95,7 @@ TEST_F(TransactionCounterexample, C7LockAndDecisionThatArriveAfterTheReleaseAppl
     run_for(10ms);
   }
   run_for(3s);
+  EXPECT_EQ(*vote_count, 3);
   expect_single_increments();
 }
 

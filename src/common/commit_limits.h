@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+
+namespace twinstore {
+
+// How many bytes of acknowledged writes may wait for their volumes' logs (L11). Only the simulator changes
+// them.
+struct CommitLimits {
+  struct Budget {
+    // Of one commit log's unreleased records, of all classes.
+    size_t log_bytes;
+    // Of one commit log's records of this kind that wait for one volume. One more record may exceed it.
+    size_t volume_bytes;
+    // Of the writes from all logs that one volume's log has not committed.
+    size_t credit_bytes;
+  };
+
+  [[nodiscard]] const Budget& get_budget(bool is_deferrable) const {
+    return is_deferrable ? deferrable : counter;
+  }
+
+  // A log's records, with the retained ones, fit in one peer message.
+  Budget counter{.log_bytes = 48 << 20, .volume_bytes = 16 << 20, .credit_bytes = 12 << 20};
+  Budget deferrable{.log_bytes = 24 << 20, .volume_bytes = 12 << 20, .credit_bytes = 4 << 20};
+};
+
+}  // namespace twinstore

@@ -1,0 +1,217 @@
+// Where acknowledged records are kept while a site is away, and how commit logs are repaired.
+#include "tests/sim/commit_log_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+class CommitLogDurability : public CommitLogTest {
+ protected:
+  // South is cut off after `request` is acknowledged in both sites, and before its volumes log it there.
+  void commit_and_lose_south(const v1::CommitRequest& request) {
+    const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
+    const FaultId appends = drop_selected_messages(
+        [](const Message& message) { return message.has_append() && message.append().volume() == 1; }, south);
+    ASSERT_EQ(wait_for_commit(start_commit(request, coordinator)).value().durability(),
+              v1::DURABILITY_TWO_SITES);
+    cut_power(south);
+    get_network().remove_fault(appends);
+    run_for(10s);
+  }
+
+  // South's commit logs catch up. Its volumes keep a gap.
+  void start_south_with_a_gap() {
+    drop_selected_messages(
+        [](const Message& message) {
+          return message.has_fetch() && !is_commit_log(message.fetch().volume());
+        },
+        get_cluster().list_nodes(kNorth));
+    restart(get_cluster().list_nodes(kSouth));
+    get_scenario().require_progress(kFailoverTimeout, v1::DURABILITY_TWO_SITES);
+    run_for(10s);
+  }
+
+  // South may be down.
+  void destroy_north_and_accept_the_loss(const std::vector<VolumeId>& volumes = {1, 2, 3}) {
+    run_for(1s);
+    cut_power(get_cluster().list_nodes(kNorth));
+    for (const NodeId node : get_cluster().list_nodes(kSouth)) get_cluster().start(node);
+    run_for(5s);
+    Client& client = get_cluster().add_client(kSouth);
+    ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { declare_lost(client, {"north"}, done); }));
+    ASSERT_EQ(get_scenario().get_world().get_violation(), std::nullopt);
+    // The invariants assume that no committed entry is lost.
+    get_scenario().get_world().ignore_violations();
+    end_without_recovery();
+    v1::AcceptLossRequest request;
+    request.mutable_volumes()->Add(volumes.begin(), volumes.end());
+    const auto accept_loss = [&] {
+      return get_scenario().wait_for_call<v1::ChangeResponse>(
+          [&](auto done) { client.call_admin<v1::ChangeResponse>("AcceptLoss", request, {}, done); });
+    };
+    request.set_is_dry_run(true);
+    request.set_confirmation_code(accept_loss().value().confirmation_code());
+    request.set_is_dry_run(false);
+    ASSERT_TRUE(accept_loss());
+  }
+
+  void SetUp() override {
+    CommitLogTest::SetUp();
+    coordinator = find_coordinator();
+  }
+
+  NodeId coordinator = 0;
+};
+
+TEST_F(CommitLogDurability, L10ReplySaysTwoDiskGroupsIfTheLogLostASiteAfterTheVotes) {
+  const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
+  drop_messages(Message::kAppend, south);
+  const PendingCommit pending = start_commit(make_insert("first"), coordinator, 10s);
+  run_for(20ms);
+  cut_power(south);
+  EXPECT_EQ(wait_for_commit(pending).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
+}
+
+// The volume's entry for the record is in South's gap. Later entries tell that it was applied.
+TEST_F(CommitLogDurability, L10TwoSiteRecordSurvivesTheLossOfTheOnlySiteThatAppliedIt) {
+  v1::CommitRequest request = make_increments("both", {"north/sum"});
+  add_put(request, kKey, "both");
+  commit_and_lose_south(request);
+  start_south_with_a_gap();
+  ASSERT_TRUE(commit_at(coordinator, make_insert("later", "north/y")));
+  destroy_north_and_accept_the_loss();
+  EXPECT_EQ(read_value().text(), "both");
+  EXPECT_EQ(read_value("north/sum").integer(), 5);
+  EXPECT_EQ(read_value("north/y").text(), "later");
+}
+
+// No later entry comes from the record's log, so the volume does not know that it was applied.
+TEST_F(CommitLogDurability, L10TwoSiteRecordInAGapDoesNotOverrideLaterWrites) {
+  v1::CommitRequest request = make_increments("both", {"north/sum"});
+  for (const char* key : {kKey, "north/deleted", "north/kept"}) add_put(request, key, "both");
+  commit_and_lose_south(request);
+  drop_selected_messages(
+      [log = get_commit_log(coordinator)](const Message& message) { return message.lock().log() == log; });
+  start_south_with_a_gap();
+  v1::CommitRequest later = make_increments("later", {"north/sum"});
+  add_put(later, kKey, "later");
+  v1::Mutation& deletion = *later.add_mutations();
+  deletion.set_key("north/deleted");
+  deletion.mutable_delete_();
+  ASSERT_TRUE(commit_at(get_owner(), later));
+  destroy_north_and_accept_the_loss();
+  EXPECT_EQ(read_value().text(), "later");
+  EXPECT_EQ(read_value("north/sum").integer(), 10);
+  EXPECT_EQ(read_value("north/deleted").kind_case(), v1::Value::KIND_NOT_SET);
+  EXPECT_EQ(read_value("north/kept").text(), "both");
+}
+
+TEST_F(CommitLogDurability, L10RecordThatNoEntryHoldsFollowsTheEntriesAfterAGap) {
+  commit_and_lose_south(make_increments("both", {"north/sum"}));
+  start_south_with_a_gap();
+  v1::CommitRequest later = make_increments("later", {"north/sum"});
+  add_put(later, kKey, "later");
+  ASSERT_TRUE(commit_at(coordinator, later));
+  wait_for_volume_logs();
+  drop_messages(Message::kDecision);
+  v1::CommitRequest last = make_increments("last", {"north/sum"});
+  add_put(last, kKey, "last");
+  ASSERT_TRUE(commit_at(coordinator, last));
+  destroy_north_and_accept_the_loss();
+  EXPECT_EQ(read_value().text(), "last");
+  EXPECT_EQ(read_value("north/sum").integer(), 15);
+}
+
+// South has only its stale copies. They hold the second add in the volume, and the first in a commit log.
+TEST_F(CommitLogDurability, L10StaleLogRestoresAnAddThatALaterAddOvertook) {
+  const FaultId decisions =
+      drop_selected_messages([log = get_commit_log(coordinator)](const Message& message) {
+        return message.decision().log() == log;
+      });
+  ASSERT_TRUE(commit_at(coordinator, make_increments("first", {kKey})));
+  ASSERT_TRUE(commit_at(get_owner(), make_increments("second", {kKey})));
+  run_for(1s);
+  cut_power(get_cluster().list_nodes(kSouth));
+  get_network().remove_fault(decisions);
+  ASSERT_TRUE(put_text("lost", "north/y"));
+  run_for(5s);
+  std::vector<VolumeId> volumes;
+  for (const auto& [id, volume] : get_cluster().get_map().get_all_volumes()) volumes.push_back(id);
+  destroy_north_and_accept_the_loss(volumes);
+  EXPECT_EQ(read_value().integer(), 10);
+}
+
+TEST_F(CommitLogDurability, L10LargeWritesInOneSiteDoNotDisplaceATwoSiteRecord) {
+  commit_and_lose_south(make_insert("both"));
+  // The volume's log stalls, so the commit log holds these beside the record.
+  const FaultId acknowledgements =
+      hold_selected_messages([](const Message& message) { return message.append_ack().volume() == 3; });
+  for (const char* key : {"state/a", "state/b"})
+    ASSERT_TRUE(commit_at(coordinator, make_put(key, key, std::string(7 << 20, '.'))));
+  run_for(3s);
+  get_network().remove_fault(acknowledgements);
+  run_for(1s);
+  start_south_with_a_gap();
+  destroy_north_and_accept_the_loss();
+  EXPECT_EQ(read_value().text(), "both");
+}
+
+TEST_F(CommitLogDurability, L10RecordIsNotKeptForASingleSiteVolumeThatOnlyCheckedACondition) {
+  const VolumeId log = get_commit_log(coordinator);
+  drop_messages(Message::kApplied);
+  v1::CommitRequest request = make_put("checked", "south/x", "x");
+  add_condition(request, kKey, 0);
+  const Timestamp version = wait_for_commit(start_commit(request, coordinator)).value().version();
+  run_for(200ms);
+  // What the owners would report if volume 1 alone were in one site.
+  Message message;
+  message.mutable_applied()->set_log(log);
+  for (const VolumeId volume : {1, 2}) {
+    message.mutable_applied()->add_volumes(volume);
+    message.mutable_applied()->add_timestamps(version);
+    message.mutable_applied()->add_is_in_both_sites(volume == 2);
+  }
+  get_cluster().get_node(coordinator).handle_message(get_owner(), message);
+  const auto resend_count = count_messages(&Message::has_decision);
+  run_for(3s);
+  EXPECT_EQ(*resend_count, 0);
+}
+
+TEST_F(CommitLogDurability, L15LogIsRepairedWhileVolumesWait) {
+  drop_selected_messages(
+      [](const Message& message) { return message.has_fetch() && !is_commit_log(message.fetch().volume()); });
+  const DiskId disk = get_south_member();
+  get_cluster().get_disk(disk).fail();
+  run_for(3s);
+  for (const auto& [id, log] : get_cluster().get_map().get_commit_logs()) {
+    EXPECT_EQ(find_member(log.config(), disk), nullptr) << id;
+    EXPECT_EQ(std::ranges::count_if(log.config().members(), &wire::Member::is_in_sync), 4) << id;
+  }
+}
+
+// North is the preferred site, and its volumes are current.
+TEST_F(CommitLogDurability, L15SiteWithStaleLogsLosesALinkCut) {
+  const std::vector<NodeId> north = get_cluster().list_nodes(kNorth);
+  cut_power(north);
+  ASSERT_TRUE(put_text("away"));
+  const FaultId fetches = drop_selected_messages(
+      [](const Message& message) { return message.has_fetch() && is_commit_log(message.fetch().volume()); });
+  restart(north);
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::all_of(get_cluster().get_map().get_volumes(), [&](const auto& entry) {
+      return std::ranges::any_of(entry.second.config().members(), [&](const wire::Member& member) {
+        return member.is_in_sync() && get_cluster().get_map().get_disk_site(member.disk()) == kNorth;
+      });
+    });
+  }));
+  run_for(5s);
+  cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+  get_network().remove_fault(fetches);
+  const wire::ClusterSettings& settings = get_cluster().get_map().get_settings();
+  ASSERT_TRUE(wait_until([&] { return settings.has_winner_site(); }));
+  EXPECT_EQ(settings.winner_site(), kSouth);
+  EXPECT_TRUE(put_text("cut"));
+}
+
+}  // namespace
+}  // namespace twinstore::sim

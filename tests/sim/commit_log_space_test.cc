@@ -1,0 +1,93 @@
+// Volume 1 votes, but its log commits nothing, so no record that names it is released.
+#include "tests/sim/commit_log_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+class CommitLogSpace : public CommitLogTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    CommitLogTest::SetUp();
+    coordinator = find_coordinator();
+    stall = hold_selected_messages([](const Message& message) { return message.append_ack().volume() == 1; });
+  }
+
+  void TearDown() override {
+    get_network().remove_fault(stall);
+    // A large checkpoint is replaced late.
+    run_for(1min);
+    CommitLogTest::TearDown();
+  }
+
+  // A put of 1 MiB.
+  v1::CommitRequest make_large_put(const std::string& keyspace) {
+    ++request_count;
+    return make_put(fmt::format("large-{}", request_count), fmt::format("{}/large", keyspace),
+                    std::string(1 << 20, '.'));
+  }
+
+  Result<v1::CommitResponse> commit(const v1::CommitRequest& request, const std::string& priority) {
+    return wait_for_commit(start_single_call(request, coordinator, 1s, priority));
+  }
+
+  // Until one is refused, or more than a commit log holds have committed.
+  void commit_until_refused(const std::function<v1::CommitRequest()>& make_request) {
+    Result<v1::CommitResponse> response;
+    for (int count = 0; count < 60 && response; ++count) response = commit(make_request(), GetParam());
+    ASSERT_FALSE(response);
+    EXPECT_EQ(response.error().code, ErrorCode::kResourceExhausted) << response.error().message;
+  }
+
+  void expect_other_volumes_to_commit() {
+    for (const char* priority : {"counter", "batch"}) {
+      const Result<v1::CommitResponse> response = commit(make_large_put("south"), priority);
+      EXPECT_TRUE(response) << response.error().message;
+    }
+  }
+
+  NodeId coordinator = 0;
+  FaultId stall = 0;
+  int request_count = 0;
+};
+
+TEST_P(CommitLogSpace, L11OnlyTheWritesOfAStalledVolumeAreRefused) {
+  commit_until_refused([&] { return make_large_put("north"); });
+  expect_other_volumes_to_commit();
+  EXPECT_EQ(commit(make_insert("small"), "counter").has_value(), GetParam() != "counter");
+  get_network().remove_fault(stall);
+  run_for(1s);
+  EXPECT_TRUE(commit(make_large_put("north"), GetParam()).has_value());
+}
+
+TEST_P(CommitLogSpace, L11CreditOfAVolumeIsSharedByAllLogs) {
+  int committed_count = 0;
+  for (const NodeId node : get_cluster().list_nodes()) {
+    coordinator = node;
+    for (int count = 0; count < 3; ++count)
+      committed_count += commit(make_large_put("north"), GetParam()) ? 1 : 0;
+  }
+  EXPECT_EQ(committed_count, GetParam() == "counter" ? 12 : 4);
+}
+
+TEST_P(CommitLogSpace, L11LargeRecordsWithASmallPartInAStalledVolumeDoNotFillTheLog) {
+  commit_until_refused([&] {
+    v1::CommitRequest request = make_large_put("south");
+    add_condition(request, kKey, 0);
+    return request;
+  });
+  expect_other_volumes_to_commit();
+}
+
+TEST_P(CommitLogSpace, L11WritesThatWaitForCreditDoNotFillTheLog) {
+  commit_until_refused([&] { return make_large_put("north"); });
+  coordinator = find_coordinator(1, kSouth);
+  for (int count = 0; count < 50; ++count)
+    start_single_call(make_large_put("north"), coordinator, 10s, GetParam());
+  run_for(1s);
+  expect_other_volumes_to_commit();
+}
+
+INSTANTIATE_TEST_SUITE_P(Classes, CommitLogSpace, testing::Values("counter", "batch"));
+
+}  // namespace
+}  // namespace twinstore::sim
