@@ -159,3 +159,31 @@ One run of `baa9637` held 5,000 tx/s for 300 s, with the default cache and write
 of steal, so the short runs above understate the lasting cost, or the host was busier. The spacing was not measured on 32 cores.
 
 Photo puts and gets and tagged scans (`bench/paths.py`, three alternating rounds with up to 1.5 cores of steal) showed no change beyond their noise.
+
+## With commit logs
+
+Four copies on 4 nodes with 2 disks each, at 4,000 tx/s, on a machine with a load of 40 to 100. Microseconds a transaction from `perf`, in one run with both commit logs and shared syncs.
+
+| Part | us | |
+|---|---|---|
+| Whole transaction | 824 | 458 in a run whose loops were saturated, and so batched more |
+| Log writes, and their share of the event loop | 110 | Mostly the four syncs of the commit log, in the kernel |
+| Disk threads: switches and copies | 37 | |
+| Reads on the event loop | 31 | Over half for outcomes that do not exist |
+| Applying 28 cells: decoding, buffer, batch, cell cache | 37 | |
+| Memtables, flushes, compactions | 39 | 1.4 us a cell |
+| Reclamation, probes, verification | 1.5 | |
+
+**Shared syncs.** Each owner's lazy batch caused its own sync on every member. Entries of volumes now wait until 40 ms after the disk's previous sync, or join a commit log's. Their frames hold
+512 KiB at most, and a commit log's entries go into the next frame whatever waits. With 8 nodes of 6 disks at 1,000 tx/s, in three alternating runs of 10 s:
+
+| | Log writes, hand-offs and completions, us | The rest of the event loops, us |
+|---|---|---|
+| A sync for each batch | 545; 505; 669 | 1,673; 1,648; 1,852 |
+| Shared | 414; 338; 460 | 1,647; 1,293; 1,933 |
+
+**A filter of outcomes.** The filter that was rejected above became simple once large values needed one too. Reads on the event loop fell from 27.5, 27.0 and 24.5 us to 11.9, 11.0 and 7.7. The third run with
+the filter was saturated and failed 11% of its transactions, which flatters its figure; a run without the filter had failed 6% under a similar load of the machine.
+
+**Not done.** The remaining 76 us for cells are spread over a dozen functions, none above 6 us. Members could skip the memtables by ingesting sorted batches, but each batch would be a table. The syncs of commit logs
+fall only if commits wait for each other. Storage is still about 230 us of the 730 to 820.

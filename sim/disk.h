@@ -22,6 +22,8 @@ struct DiskOptions {
   double cache_miss_probability = 0.1;
   // Of a log read that stops early.
   double short_read_probability = 0;
+  // Of a sync that covers only the commit logs, or only the other volumes.
+  double partial_sync_probability = 0;
   // Caps the size of scans that are limited by bytes, so that a snapshot has many chunks.
   size_t max_page_bytes = SIZE_MAX;
 };

@@ -28,6 +28,7 @@ ClusterOptions draw_cluster_options(Random& random) {
                   .trim_probability = random.choose({0.0, 0.3, 1.0}),
                   .cache_miss_probability = random.choose({0.0, 0.2, 1.0}),
                   .short_read_probability = random.choose({0.0, 0.8}),
+                  .partial_sync_probability = random.choose({0.0, 0.5}),
                   .max_page_bytes = random.choose<size_t>({500, 4000, SIZE_MAX})};
   // A few transactions then exhaust a volume's credit, or fill a commit log.
   if (random.draw_chance(0.2)) {

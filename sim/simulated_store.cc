@@ -113,7 +113,14 @@ void SimulatedStore::add_log_write(LogWrite write) {
 
 void SimulatedStore::start_sync() {
   sync_start_time_ = world_.now();
-  run_io(options_.sync_latency, [this, write_count = log_writes_.size()] { finish_sync(write_count); });
+  size_t write_count = log_writes_.size();
+  if (options_.partial_sync_probability > 0 && random_.draw_chance(options_.partial_sync_probability)) {
+    const bool covers_commit_logs = is_commit_log(log_writes_.back().volume);
+    write_count -= std::ranges::stable_partition(log_writes_, [&](const LogWrite& write) {
+                     return is_commit_log(write.volume) == covers_commit_logs;
+                   }).size();
+  }
+  run_io(options_.sync_latency, [this, write_count] { finish_sync(write_count); });
 }
 
 void SimulatedStore::finish_sync(size_t write_count) {

@@ -174,6 +174,7 @@ WorkQueue& CellStore::get_read_queue(WorkClass work_class) {
 
 std::vector<VolumeId> CellStore::list_volumes() const {
   std::vector<VolumeId> volumes;
+  volumes.reserve(applied_indexes_.size());
   for (const auto& [volume, indexes] : applied_indexes_) volumes.push_back(volume);
   return volumes;
 }
