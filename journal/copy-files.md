@@ -53,4 +53,6 @@ Going lower needs tables that travel unchanged, at least for the second copy. Th
 - **Ingested tables were compacted anyway:** 2.2 bytes were written per byte, as many as by record, and the target took 11 s/GB. While the last level is below 8 flushes, RocksDB compacts level 0 straight into it. Each
   finished volume causes a flush, whose tiny table spans all keys, so every fourth rewrote the disk. One table in the level above ends that. A higher level 0 trigger would have slowed every read. This step alone brought the bytes to 1.0.
 - **Buffered writes** reached only 160 to 260 MB/s on separate machines, against over 1,100 with `O_DIRECT`. On this machine the change left the CPU time of photos the same.
+- **Ingested cells could outlive the header that names them.** To save a flush, the first ingestion did not wait for earlier writes. After a crash, a copy that then caught up from the log kept those cells for good. The simulator
+  found it as a second generation. The first ingestion now follows a flush.
 - **Level 1 on random records** costs 2 s/GB for 7% fewer bytes. It stays, because the link is the limit and that is 0.1 cores.

@@ -29,13 +29,6 @@ ExportedCells create_chunk(const Cells& cells, const CellExport& request) {
   return result;
 }
 
-bool deletes_space(const CellWrite& write, CellSpace space) {
-  const auto* batch = std::get_if<StoreBatch>(&write);
-  return batch != nullptr
-             ? batch->space.volume == space.volume && batch->dropped_generation == space.generation
-             : std::get<VolumeRemoval>(write).volume == space.volume;
-}
-
 }  // namespace
 
 void SimulatedStore::export_cells(CellExport request, WorkClass /*work_class*/,
@@ -77,9 +70,7 @@ IngestResult SimulatedStore::add_chunk(CellSpace space, Ingestion& ingestion, st
 }
 
 IngestResult SimulatedStore::persist_chunks(CellSpace space, Ingestion& ingestion) {
-  if (std::ranges::any_of(unflushed_writes_,
-                          [&](const CellWrite& write) { return deletes_space(write, space); }))
-    persist_cell_writes(unflushed_writes_.size());
+  if (ingestion.progress.is_restarted()) persist_cell_writes(unflushed_writes_.size());
   for (CellTable* table : {&visible_cells_, &disk_.image_.cells})
     table->replace_cells(space, ingestion.progress.get_durable_key(), ingestion.cells);
   ingestion.cells.clear();

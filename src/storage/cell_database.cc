@@ -383,7 +383,7 @@ Result<> CellDatabase::verify_blocks() {
 Result<> CellDatabase::truncate_space(CellSpace space, const std::string& start_key) {
   constexpr size_t kBatchCellCount = 10'000;
   const EncodedKeyRange range = get_space_range(kCellKeyTag, space, start_key);
-  bool needs_flush = tombstones_->overlaps(range);
+  bool needs_flush = false;
   CellIterator iterator = create_iterator(range);
   while (iterator.is_valid()) {
     CellMap deletions;

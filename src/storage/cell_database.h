@@ -137,7 +137,7 @@ class CellDatabase {
   Result<> verify_blocks();
 
   [[nodiscard]] const rocksdb::Options& get_table_options() const { return *table_options_; }
-  // Deletes the cells of `space` from `start_key` on. Then all deletions of such cells are durable.
+  // Deletes the cells of `space` from `start_key` on, durably.
   Result<> truncate_space(CellSpace space, const std::string& start_key);
   // While the last level is small, RocksDB compacts level 0 straight into it, so every few flushes would
   // rewrite all ingested tables. It stops doing so once the level above holds a table, which this ensures.

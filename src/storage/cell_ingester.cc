@@ -87,8 +87,9 @@ void CellIngester::discard_files() {
 }
 
 Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
-  const auto reject_chunk = [this](std::string_view reason) {
-    spdlog::warn("volume {} of {} rejects a chunk: {}", space_.volume, database_.get_directory(), reason);
+  const auto reject_chunk = [this, chunk](std::string_view reason) {
+    if (!chunk.empty())
+      spdlog::warn("volume {} of {} rejects a chunk: {}", space_.volume, database_.get_directory(), reason);
     discard_files();
     progress_.discard_buffered();
     return Outcome::kInvalid;
@@ -137,7 +138,9 @@ Result<CellIngester::Outcome> CellIngester::finish_files() {
   IngestedFiles& contents = files_->contents;
   if (contents.values) TWINSTORE_TRY_IO(contents.values->sync());
   TWINSTORE_TRY_IO(files_->cells.finish(contents.tables));
-  return files_->index.finish(contents.tables).map([] { return Outcome::kFilesReady; });
+  return files_->index.finish(contents.tables).map([this] {
+    return progress_.is_restarted() ? Outcome::kFirstFilesReady : Outcome::kFilesReady;
+  });
 }
 
 Result<IngestResult> CellIngester::ingest_files() {

@@ -9,13 +9,19 @@ namespace twinstore {
 // methods and its destructor block, and must not overlap. An error is the disk's, never the chunk's.
 class CellIngester {
  public:
-  enum class Outcome : uint8_t { kInvalid, kBuffered, kFilesReady };
+  enum class Outcome : uint8_t {
+    kInvalid,
+    kBuffered,
+    kFilesReady,
+    // Earlier writes must be flushed before the files are ingested.
+    kFirstFilesReady,
+  };
 
   CellIngester(CellDatabase& database, CellSpace space);
   // Deletes the files that were not ingested.
   ~CellIngester();
 
-  // See DiskStore::ingest_cells(). After kFilesReady, call ingest_files() before the next chunk.
+  // See DiskStore::ingest_cells(). Once files are ready, call ingest_files() before the next chunk.
   Result<Outcome> add_chunk(std::string_view chunk);
   // Call it in order with the database's writes.
   Result<IngestResult> ingest_files();

@@ -30,8 +30,6 @@ class CellStore {
                  std::function<void(std::optional<CellHead>)> done);
   void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done);
 
-  // Runs `on_visible` once all earlier writes are visible.
-  void wait_for_writes(Task on_visible) { get_open_group().callbacks.push_back(std::move(on_visible)); }
   // A task that is submitted to it as kCounter runs before every later write.
   [[nodiscard]] WorkQueue& get_write_queue() { return write_queue_; }
 

@@ -54,9 +54,11 @@ void CellTransfers::start_chunk(CellSpace space) {
       get_queue(chunk.work_class), chunk.work_class,
       [ingester = ingestion.ingester, bytes = std::move(chunk.bytes)] { return ingester->add_chunk(bytes); },
       ingestion.lifetime.bind([this, space, ingest_files](CellIngester::Outcome outcome) {
-        if (outcome != CellIngester::Outcome::kFilesReady)
-          return finish_chunk(space, {.is_valid = outcome == CellIngester::Outcome::kBuffered});
-        cells_.wait_for_writes(ingestions_.at(space).lifetime.bind(ingest_files));
+        using enum CellIngester::Outcome;
+        if (outcome == kFilesReady) return ingest_files();
+        if (outcome == kFirstFilesReady)
+          return cells_.flush(ingestions_.at(space).lifetime.bind(ingest_files));
+        finish_chunk(space, {.is_valid = outcome == kBuffered});
       }));
 }
 

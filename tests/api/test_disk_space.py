@@ -24,7 +24,9 @@ class DiskSpaceTestCase(MaintenanceTestCase):
     def setUp(self) -> None:
         nodes = [node["name"] for node in self.wait_until_healthy()["nodes"]]
         self.set_disk_capacity(CAPACITY_BYTES >> 20, *nodes)
-        self.wait_for_status(lambda status: all(int(disk.get("capacityBytes", 0)) == CAPACITY_BYTES for disk in status["disks"]))
+        self.wait_for_status(
+            lambda status: all(int(disk.get("capacityBytes", 0)) == CAPACITY_BYTES for disk in status["disks"])
+        )
         self.wait_until_healthy()
 
     def commit_mutation(self, mutation: Status) -> str:
@@ -93,7 +95,9 @@ class FullDisksTest(DiskSpaceTestCase):
             keys.append(key)
         self.assertIn("is full", refusal)
         self.delete_keys(keys)
-        self.wait_for_status(lambda status: all(int(disk["usedBytes"]) < CAPACITY_BYTES / 4 for disk in status["disks"]))
+        self.wait_for_status(
+            lambda status: all(int(disk["usedBytes"]) < CAPACITY_BYTES / 4 for disk in status["disks"])
+        )
         self.wait_until_healthy()
         self.assertEqual(self.put_photo(keys[0]), "")
 

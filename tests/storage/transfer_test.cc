@@ -247,6 +247,15 @@ TEST_F(TransferTest, EarlierDeletionIsDurableBeforeTheCopy) {
   EXPECT_TRUE(scan_cells({.space = kTarget}) == CellMap({{"new", "value"}}));
 }
 
+TEST_F(TransferTest, EarlierHeaderIsDurableBeforeTheCopy) {
+  write_cells(kSource.volume, {{"key", "value"}});
+  get_store().write({.space = {kTarget.volume, 0}, .header = "staging"}, [] {});
+  ingest_chunks(export_chunks());
+  lose_power();
+  ASSERT_EQ(disk_.volumes.size(), 2);
+  EXPECT_EQ(disk_.volumes.at(1).header, "staging");
+}
+
 TEST_F(TransferTest, IngestedPhotoIsFreedWhenOverwritten) {
   write_cells(kSource.volume, {{"photo", generate_bytes(1, 2'000'000)}});
   ingest_chunks(export_chunks());
