@@ -152,6 +152,8 @@ ResyncDemand GapFetcher::make_demand(ResyncPath path) const {
   const SiteId home_site = map.get_home_site(demand.volume);
   demand.awaits_failback = map.get_disk_site(demand.target) == home_site && config.owner() != 0 &&
                            map.get_disk_site(config.owner()) != home_site;
+  // Every takeover needs every commit log, so it ranks above even a last copy (L15).
+  if (is_commit_log(demand.volume)) return demand;
   std::set<SiteId> sites;
   for (const wire::Member& member : config.members()) {
     if (!member.is_in_sync()) continue;

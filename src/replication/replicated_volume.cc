@@ -123,8 +123,7 @@ void ReplicatedVolume::tick() {
   if (stream_) {
     stream_->tick();
     if (!resync_sources_.empty() && stream_->has_started()) {
-      // A commit log is small, and every takeover needs it, so it is not paced (L15).
-      fetcher_.set_goal(std::exchange(resync_sources_, {}), 0, is_commit_log(replica_.get_volume()));
+      fetcher_.set_goal(std::exchange(resync_sources_, {}), 0, false);
     }
   }
   if (recovery_) recovery_->tick();
