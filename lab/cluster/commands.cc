@@ -86,7 +86,10 @@ void add_fault_command(CLI::App& app) {
       ->add_option("--disk-mb-s", options.disk_mb_s,
                    "slow: limit each disk to this many MB per second instead")
       ->check(CLI::Range(0.0, 1e6));
-  command->add_option("--latency-ms", options.latency_ms, "slow: added to each disk read and sync")
+  command
+      ->add_option("--latency-ms", options.latency_ms,
+                   "slow: added to each disk read and sync; delay: to each peer message; block: the length "
+                   "of each block")
       ->check(CLI::Range(0.0, 60000.0))
       ->capture_default_str();
   command->add_option("--slowdown", options.slowdown, "slow: multiplies disk service times instead")

@@ -64,6 +64,39 @@ Result<> update_target_disks(const Fault& fault, const std::function<void(DiskFa
   return {};
 }
 
+// Tells the node if it is running.
+Result<> update_fault_plan(LabCluster& cluster, const NodeSpec& node,
+                           const std::function<void(FaultPlan&)>& update) {
+  const std::filesystem::path path = cluster.get_layout().directory / node.name / kFaultPlanFileName;
+  const Result<FaultPlan> old_plan = read_fault_plan(path);
+  if (!old_plan) return tl::unexpected(old_plan.error());
+  FaultPlan plan = *old_plan;
+  update(plan);
+  if (plan == *old_plan) return {};
+  return write_fault_plan(path, plan).map([&] {
+    // A node that has no handler yet has not read the plan yet.
+    const std::optional<ProcessGroup> group = cluster.find_process(node.name);
+    if (group && group->is_signal_handled(SIGUSR1)) group->signal_leader(SIGUSR1);
+  });
+}
+
+Result<> set_node_faults(const Fault& fault, NodeFaults faults) {
+  for (const FaultTarget::NodeDisks& entry : fault.target.nodes) {
+    Result<> updated =
+        update_fault_plan(fault.cluster, *entry.node, [&](FaultPlan& plan) { plan.node = faults; });
+    if (!updated) return updated;
+  }
+  return {};
+}
+
+Result<> delay_peer_messages(const Fault& fault) {
+  return set_node_faults(fault, {.peer_delay_ms = fault.options.latency_ms});
+}
+
+Result<> block_event_loops(const Fault& fault) {
+  return set_node_faults(fault, {.loop_delay_ms = fault.options.latency_ms});
+}
+
 Result<> fail_disks(const Fault& fault) {
   return update_target_disks(fault, [](DiskFaults& faults) { faults.is_failed = true; });
 }
@@ -109,7 +142,8 @@ Result<> heal_target(const Fault& fault) {
   const LabOptions& lab = fault.cluster.get_layout().manifest.options;
   for (const SiteId source : fault.target.link_directions) link.set_cut(source, false);
   if (fault.target.link_directions.size() == 2) link.set_shape(lab.get_link_shape());
-  return update_target_disks(fault, [](DiskFaults& faults) { faults = {}; });
+  return set_node_faults(fault, {}).and_then(
+      [&] { return update_target_disks(fault, [](DiskFaults& faults) { faults = {}; }); });
 }
 
 // The parts of a target to which an action applies.
@@ -122,7 +156,7 @@ struct Action {
   std::string_view description;
 };
 
-constexpr std::array<Action, 14> kActions = {{
+constexpr std::array<Action, 16> kActions = {{
     {"kill", kProcesses, kill_processes, "SIGKILL the processes"},
     {"power-loss", kProcesses, cut_power, "kill the processes and drop the nodes' unsynced writes"},
     {"start", kProcesses, start_processes, "start the processes that are not running"},
@@ -131,12 +165,14 @@ constexpr std::array<Action, 14> kActions = {{
     {"fail", kNodes, fail_disks, "make every disk operation return an I/O error"},
     {"hang", kNodes, hang_disks, "make every disk operation block"},
     {"slow", kNodes | kLink, slow_target, "add latency to the disks, or reshape the link"},
+    {"delay", kNodes, delay_peer_messages, "add latency to the peer messages that the nodes receive"},
+    {"block", kNodes, block_event_loops, "block the nodes' event loops repeatedly"},
     {"corrupt", kProcesses, corrupt_data, "invert bits in the data files"},
     {"wipe", kProcesses, wipe_data, "delete the data"},
     {"snapshot", kProcesses, snapshot_data, "save a copy of the data"},
     {"rollback", kProcesses, roll_back_data, "replace the data with its saved copy"},
     {"cut", kLink, cut_link, "silently stop the link"},
-    {"heal", kNodes | kLink, heal_target, "undo fail, hang, slow and cut"},
+    {"heal", kNodes | kLink, heal_target, "undo fail, hang, slow, delay, block and cut"},
 }};
 
 }  // namespace
@@ -145,17 +181,9 @@ Result<> kill_processes(const Fault& fault) { return end_processes(fault, SIGKIL
 
 Result<> update_disk_faults(LabCluster& cluster, const FaultTarget::NodeDisks& entry,
                             const std::function<void(DiskId, DiskFaults&)>& update) {
-  const std::filesystem::path path = cluster.get_layout().directory / entry.node->name / kFaultPlanFileName;
-  const Result<FaultPlan> old_plan = read_fault_plan(path);
-  if (!old_plan) return tl::unexpected(old_plan.error());
-  FaultPlan plan = *old_plan;
-  for (const DiskSpec* disk : entry.disks) update(disk->id, plan.disks[disk->id]);
-  std::erase_if(plan.disks, [](const auto& disk) { return disk.second == DiskFaults{}; });
-  if (plan == *old_plan) return {};
-  return write_fault_plan(path, plan).map([&] {
-    // A node that has no handler yet has not read the plan yet.
-    const std::optional<ProcessGroup> group = cluster.find_process(entry.node->name);
-    if (group && group->is_signal_handled(SIGUSR1)) group->signal_leader(SIGUSR1);
+  return update_fault_plan(cluster, *entry.node, [&](FaultPlan& plan) {
+    for (const DiskSpec* disk : entry.disks) update(disk->id, plan.disks[disk->id]);
+    std::erase_if(plan.disks, [](const auto& disk) { return disk.second == DiskFaults{}; });
   });
 }
 

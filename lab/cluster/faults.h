@@ -9,7 +9,8 @@
 namespace twinstore {
 
 struct FaultOptions {
-  // slow: added to each disk read and sync.
+  // slow: added to each disk read and sync. delay: added to each peer message. block: the length of each
+  // block.
   double latency_ms = 50;
   // slow: if above 0, limits each disk to this many MB per second instead.
   double disk_mb_s = 0;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <thread>
 
 #include "common/files.h"
@@ -190,6 +191,31 @@ void Drill::wait_for_failover_readiness() {
 
 void Drill::report_promise(std::string promise, bool holds, std::string evidence) {
   report_.promises.push_back({std::move(promise), holds, std::move(evidence)});
+}
+
+void Drill::report_p99_recovery(const std::string& phase, double max_ratio, Duration delay) {
+  const WorkloadResults results = workload_->get_results();
+  const auto get_p99_ms = [&](std::string_view name) {
+    return std::ranges::find(results.phases, name, &PhaseResults::name)
+        ->get_class(TrafficClass::kCounter)
+        .latency.get_percentile_ms(0.99);
+  };
+  const double healthy_ms = get_p99_ms("baseline");
+  const double recovered_ms = get_p99_ms(phase);
+  report_figure(phase + "_p99_ratio", recovered_ms / healthy_ms);
+  report_speed_promise(
+      fmt::format("counter p99 is back within {}x in {} s", max_ratio, delay / 1s),
+      recovered_ms > 0 && std::isfinite(healthy_ms) && recovered_ms <= max_ratio * healthy_ms,
+      fmt::format("{:.1f} ms, against {:.1f} ms when healthy", recovered_ms, healthy_ms));
+}
+
+void Drill::report_unchanged_epochs(std::string promise, const v1::GetStatusResponse& before) {
+  const v1::GetStatusResponse after = get_value_or_throw(cluster_->get_status());
+  int changed_count = 0;
+  for (int index = 0; index < before.volumes_size(); ++index)
+    changed_count += before.volumes(index).epoch() != after.volumes(index).epoch() ? 1 : 0;
+  report_speed_promise(std::move(promise), changed_count == 0,
+                       fmt::format("{} of {} volumes changed epoch", changed_count, before.volumes_size()));
 }
 
 void Drill::report_speed_promise(std::string promise, bool holds, std::string evidence) {

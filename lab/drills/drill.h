@@ -82,6 +82,11 @@ class Drill {
   void report_promise(std::string promise, bool holds, std::string evidence);
   // For a promise that needs a quiet machine. With `is_correctness_only` it is printed, and not counted.
   void report_speed_promise(std::string promise, bool holds, std::string evidence);
+  // Promises that counter p99 in `phase`, which began `delay` after a fault, is within `max_ratio` of that in
+  // phase "baseline". Call after the workload has stopped.
+  void report_p99_recovery(const std::string& phase, double max_ratio, Duration delay);
+  // Promises that no volume has changed its epoch, as each eviction and each change of owner does.
+  void report_unchanged_epochs(std::string promise, const v1::GetStatusResponse& before);
   void report_figure(const std::string& name, double value) { report_.figures[name] = value; }
 
   // The final read-back uses only the nodes of `site`.

@@ -1,7 +1,5 @@
 // drill slow-disk: one disk turns slow or hangs, or all disks slow down together.
 
-#include <cmath>
-
 #include "lab/check/checker.h"
 #include "lab/drills/drills.h"
 
@@ -21,10 +19,6 @@ std::string choose_disk(Drill& drill) {
 
 const PhaseResults& get_phase(const WorkloadResults& results, std::string_view name) {
   return *std::ranges::find(results.phases, name, &PhaseResults::name);
-}
-
-double get_counter_p99_ms(const PhaseResults& phase) {
-  return phase.get_class(TrafficClass::kCounter).latency.get_percentile_ms(0.99);
 }
 
 // Runs phases "baseline", "fault" (kRecoveryLimit), "evicted" and "rebuild", and stops the workload.
@@ -58,15 +52,7 @@ void run_disk_fault(Drill& drill, std::string_view action) {
   drill.inject("heal", target);
   drill.report_figure("time_to_full_redundancy_s", convert_to_seconds(drill.wait_for_full_redundancy()));
   drill.get_workload().stop();
-
-  const WorkloadResults results = drill.get_workload().get_results();
-  const double healthy_ms = get_counter_p99_ms(get_phase(results, "baseline"));
-  const double evicted_ms = get_counter_p99_ms(get_phase(results, "evicted"));
-  drill.report_figure("evicted_p99_ratio", evicted_ms / healthy_ms);
-  drill.report_speed_promise(
-      fmt::format("counter p99 is back within {}x in {} s", kMaxLatencyRatio, kRecoveryLimit / 1s),
-      evicted_ms > 0 && std::isfinite(healthy_ms) && evicted_ms <= kMaxLatencyRatio * healthy_ms,
-      fmt::format("{:.1f} ms, against {:.1f} ms when healthy", evicted_ms, healthy_ms));
+  drill.report_p99_recovery("evicted", kMaxLatencyRatio, kRecoveryLimit);
 }
 
 void run_slow_scenario(Drill& drill) { run_disk_fault(drill, "slow"); }
@@ -122,14 +108,7 @@ void run_all_slow_scenario(Drill& drill) {
   drill.begin_phase("recovered");
   drill.run_for(drill.get_options().phase_duration);
 
-  // An eviction increments the epoch of each volume on the disk.
-  const v1::GetStatusResponse after = get_value_or_throw(drill.get_cluster().get_status());
-  int changed_count = 0;
-  for (int index = 0; index < before.volumes_size(); ++index)
-    changed_count += before.volumes(index).epoch() != after.volumes(index).epoch() ? 1 : 0;
-  drill.report_speed_promise(
-      "nothing is evicted when all disks slow down and recover together", changed_count == 0,
-      fmt::format("{} of {} volumes changed epoch", changed_count, before.volumes_size()));
+  drill.report_unchanged_epochs("nothing is evicted when all disks slow down and recover together", before);
   drill.get_workload().stop();
   report_all_slow_availability(drill);
 }

@@ -61,6 +61,8 @@ void LoadMonitor::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbe
   const Time now = runtime_.now();
   Peer& peer = peers_.try_emplace(sender, Peer{.drain_time = now}).first->second;
   peer.load = heartbeat.load();
+  // Counters do not wait for a slow node.
+  if (map_.get_node(sender).is_slow()) peer.load.clear_delay_us();
   peer.report_time = now;
 }
 

@@ -6,6 +6,7 @@
 #include "common/cpu_affinity.h"
 #include "common/files.h"
 #include "net/http_server.h"
+#include "net/node_fault_injector.h"
 #include "net/process_host.h"
 #include "node/node.h"
 #include "storage/directory_opener.h"
@@ -45,9 +46,14 @@ NodeOptions make_node_options(const Topology& topology, const NodeSpec& node) {
   return options;
 }
 
-Result<> start_fault_injection(EventLoop& loop, DirectoryOpener& opener, const ProcessConfig& config) {
-  const auto load_plan = [&opener, path = config.directory / kFaultPlanFileName] {
-    return read_fault_plan(path).and_then([&](const FaultPlan& plan) { return opener.set_fault_plan(plan); });
+Result<> start_fault_injection(EventLoop& loop, DirectoryOpener& opener, NodeFaultInjector& injector,
+                               const ProcessConfig& config) {
+  const auto load_plan = [&opener, &injector, path = config.directory / kFaultPlanFileName] {
+    return read_fault_plan(path).and_then([&](const FaultPlan& plan) {
+      injector.set_delays(std::chrono::duration_cast<Duration>(plan.node.peer_delay_ms * 1ms),
+                          std::chrono::duration_cast<Duration>(plan.node.loop_delay_ms * 1ms));
+      return opener.set_fault_plan(plan);
+    });
   };
   loop.handle_signal(SIGUSR1, [load_plan] {
     if (const Result<> result = load_plan(); !result) {
@@ -90,11 +96,6 @@ Result<int> run_node(const NodeArguments& arguments) {
   const DescriptorBudget& descriptors = (*host)->get_descriptor_budget();
   storage_options.open_table_count = descriptors.table_count_per_disk;
   const auto opener = create_directory_opener(loop, std::move(storage_options));
-  if (arguments.enable_fault_injection) {
-    if (const Result<> result = start_fault_injection(loop, *opener, *config); !result) {
-      return tl::unexpected(result.error());
-    }
-  }
 
   const auto tls = (*host)->load_tls_context(TlsRole::kHttpServer);
   if (!tls) return tl::unexpected(tls.error());
@@ -109,6 +110,12 @@ Result<int> run_node(const NodeArguments& arguments) {
   }
   Node node(std::move(node_options), loop, (*host)->get_transport(),
             (*host)->get_bulk_thread().get_services(), *opener, (*host)->get_state_file());
+  NodeFaultInjector injector(loop, node);
+  if (arguments.enable_fault_injection) {
+    if (const Result<> result = start_fault_injection(loop, *opener, injector, *config); !result) {
+      return tl::unexpected(result.error());
+    }
+  }
   const auto server = HttpServer::start(loop, *tls,
                                         {.listen_address = config->get_listen_address(spec->client_address),
                                          .max_connections = descriptors.client_connection_count},
@@ -120,7 +127,7 @@ Result<int> run_node(const NodeArguments& arguments) {
   }
   spdlog::info("node {} serves https://{} with {} disks", spec->id, spec->client_address, spec->disks.size());
   (*host)->get_bulk_thread().start(node.get_bulk_handler());
-  (*host)->run(node);
+  (*host)->run(arguments.enable_fault_injection ? static_cast<PeerHandler&>(injector) : node);
   return 0;
 }
 

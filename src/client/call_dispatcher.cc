@@ -175,6 +175,8 @@ void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
   Endpoint& endpoint = *attempt.endpoint;
   if (response) {
     endpoints_.record_reply(endpoint);
+    endpoint.is_slow = find_header(response->headers, kSlowNodeHeader).has_value();
+    if (endpoint.is_slow) refresh_routes(kMaxRoutesAgeAfterFailure, &endpoint);
   } else if (response.error().code != ErrorCode::kDeadlineExceeded &&
              endpoint.last_reply_time <= attempt.start_time) {
     endpoint.is_suspect = true;

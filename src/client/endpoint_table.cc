@@ -69,7 +69,7 @@ Endpoint* EndpointTable::select_endpoint(const Endpoint* avoided,
                                          const std::function<bool(const Endpoint&)>& is_excluded) {
   const auto get_rank = [&](const Endpoint& endpoint) {
     return std::tuple(endpoint.is_suspect, avoided != nullptr && endpoint.site == avoided->site,
-                      &endpoint == avoided, endpoint.site != config_.home_site);
+                      &endpoint == avoided, endpoint.is_slow, endpoint.site != config_.home_site);
   };
   Endpoint* best = nullptr;
   uint64_t tie_count = 0;

@@ -19,6 +19,8 @@ struct Endpoint {
   std::string site;
   // It refused a connection or missed a probe, and has not replied since.
   bool is_suspect = false;
+  // Its latest response had kSlowNodeHeader.
+  bool is_slow = false;
   bool is_probing = false;
   std::optional<Time> last_reply_time;
   std::optional<Time> last_probe_time;

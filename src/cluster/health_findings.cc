@@ -281,6 +281,18 @@ void add_component_findings(v1::GetStatusResponse& status) {
   }
 }
 
+void add_slow_node_finding(const ClusterMap& map, const StatusEvidence& evidence,
+                           v1::GetStatusResponse& status) {
+  std::vector<std::string> names;
+  for (const auto& [id, node] : map.get_nodes()) {
+    if (node.is_slow() && evidence.node_reports.contains(id)) names.push_back(node.name());
+  }
+  add_name_finding(status, "NODES_SLOW", v1::HEALTH_DEGRADED, "Nodes that answer far later than their peers",
+                   "Check their network and processors. They keep their copies, other nodes have taken over "
+                   "their requests, and they return by themselves.",
+                   names);
+}
+
 void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence,
                            v1::GetStatusResponse& status) {
   std::map<std::string, std::vector<std::string>> disks_by_cause;
@@ -409,6 +421,7 @@ void add_health_findings(const ClusterMap& map, const StatusEvidence& evidence,
   add_volume_findings(status);
   add_component_findings(status);
   add_backup_findings(map, evidence, status);
+  add_slow_node_finding(map, evidence, status);
   add_identity_findings(map, evidence, status);
   auto disk = status.mutable_disks()->begin();
   for (const auto& [id, row] : map.get_disks()) {

@@ -16,6 +16,8 @@ inline constexpr std::string_view kMonitorServicePath = "/twinstore.v1.MonitorSe
 inline constexpr std::string_view kAdminServicePath = "/twinstore.v1.AdminService/";
 inline constexpr std::string_view kRestoreServicePath = "/twinstore.v1.RestoreService/";
 inline constexpr std::string_view kHealthPath = "/healthz";
+// A slow node adds this header to its responses, so that the client sends later calls to another node.
+inline constexpr std::string_view kSlowNodeHeader = "twinstore-slow-node";
 
 // Such as "resource_exhausted".
 std::string_view get_error_code_name(ErrorCode code);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ enum class DiskCondition : uint8_t {
   kUp
 };
 
+inline constexpr std::string_view kSlowDiskReason = "slow";
+
 // The failure detector's verdict on one disk.
 struct DiskView {
   DiskCondition condition = DiskCondition::kDown;
@@ -37,6 +40,8 @@ struct DiskView {
   bool is_expected_back = false;
   // Up for long enough to take ownership back.
   bool is_stable = false;
+  // It or its node is slow, so it is on the commit path only where no other disk can replace it.
+  bool is_slow = false;
   bool is_filling = false;
   bool is_full = false;
   // Has room for copies that other disks shed.
@@ -48,6 +53,7 @@ struct DiskView {
 struct ClusterView {
   // Indexed by DiskId.
   std::vector<DiskView> disks;
+  std::set<NodeId> slow_nodes;
   // More than half of the site's nodes are dead or cut off.
   std::array<bool, 2> is_site_lost{};
   std::array<bool, 2> is_site_impaired{};

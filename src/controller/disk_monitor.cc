@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/median.h"
+
 namespace twinstore {
 namespace {
 
@@ -42,14 +44,6 @@ Duration get_latency(const DiskSample& sample) {
 Duration get_hang_limit(const DiskSample& sample, Duration median_latency) {
   const auto unit_count = static_cast<int64_t>(1 + sample.report->stalled_bytes() / kHangUnitBytes);
   return std::min(kMaxStall, kHangLatencyFactor * unit_count * median_latency);
-}
-
-// The lower median.
-Duration get_median(std::vector<Duration>& values) {
-  if (values.empty()) return {};
-  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
-  std::nth_element(values.begin(), middle, values.end());
-  return *middle;
 }
 
 // Returns whether `is_true` has held for `period`.
@@ -107,7 +101,7 @@ Duration DiskMonitor::get_excused_latency(const DiskSample& sample,
   // The node's other disks suffer the same pauses.
   return sibling_latencies.empty()
              ? pause_latency
-             : std::min(pause_latency, kPeerLatencyFactor * get_median(sibling_latencies));
+             : std::min(pause_latency, kPeerLatencyFactor * select_lower_median(sibling_latencies));
 }
 
 // The reported latency is a moving average that only syncs update, and an evicted disk gets none. So a
@@ -149,7 +143,7 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     disk.receive_time = sample.receive_time;
     if (has_recent_sync(sample)) site_latencies[sample.site].push_back(get_latency(sample));
   }
-  const std::array medians{get_median(site_latencies[0]), get_median(site_latencies[1])};
+  const std::array medians{select_lower_median(site_latencies[0]), select_lower_median(site_latencies[1])};
 
   for (const DiskSample& sample : samples) {
     DiskHistory& disk = disks_[sample.report->id()];

@@ -105,7 +105,8 @@ void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability
   } else if (disk.is_suspended()) {
     set_condition(DiskCondition::kSuspect, "suspended");
   } else if (monitor_.is_slow(disk.id())) {
-    set_condition(DiskCondition::kSuspect, "slow");
+    set_condition(DiskCondition::kSuspect, kSlowDiskReason);
+    view.is_slow = true;
   } else {
     set_condition(DiskCondition::kUp, "");
   }
@@ -149,7 +150,8 @@ void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskVie
   if (!is_up && history.working_since && now - *history.working_since < hold_time) {
     TWINSTORE_PROBE("controller.damp_flapping_disk");
     view.condition = DiskCondition::kSuspect;
-    view.reason = "flapping";
+    view.is_slow |= disk.state_reason() == kSlowDiskReason;
+    view.reason = disk.state_reason() == kSlowDiskReason ? kSlowDiskReason : "flapping";
   }
   const bool is_out = view.condition != DiskCondition::kUp;
   view.is_stable = is_up && !is_out && now - history.change_time >= kStablePeriod;
@@ -188,7 +190,9 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   const Reachability reachability = resolve_cuts(graph);
   for (const auto& [id, disk] : map.get_disks()) assess_disk(disk, reachability, view.disks[id]);
   suspect_full_disks(map, view);
+  view.slow_nodes = slow_nodes_.update_slow_nodes(map, reports, now);
   for (const auto& [id, disk] : map.get_disks()) {
+    view.disks[id].is_slow |= view.slow_nodes.contains(disk.node());
     apply_timers(disk, now, view.disks[id]);
     detect_reset(disk, map.get_revision() + 1, view.disks[id]);
   }

@@ -8,6 +8,7 @@
 #include "controller/overload_detector.h"
 #include "controller/reachability.h"
 #include "controller/report_table.h"
+#include "controller/slow_node_detector.h"
 
 namespace twinstore {
 
@@ -45,6 +46,7 @@ class FailureDetector {
   Timing timing_;
   DiskMonitor monitor_;
   OverloadDetector overload_;
+  SlowNodeDetector slow_nodes_;
   std::map<DiskId, DiskHistory> histories_;
 };
 

@@ -69,6 +69,7 @@ class MemberSelector {
   [[nodiscard]] const DiskView& get_view(DiskId disk) const { return context_.view.disks[disk]; }
   [[nodiscard]] const DiskSlot& get_slot(DiskId disk) const { return context_.placement.get_slot(disk); }
   [[nodiscard]] bool is_in_service(DiskId disk) const { return get_view(disk).condition == service_; }
+  [[nodiscard]] bool is_slow(DiskId disk) const { return get_view(disk).is_slow; }
   [[nodiscard]] bool is_draining(DiskId disk) const { return context_.map.get_disk(disk).is_draining(); }
   [[nodiscard]] size_t count_domains() const { return context_.placement.count_groups(get_disks(members_)); }
 
@@ -87,8 +88,9 @@ class MemberSelector {
           contains_disk(copies_, disk) || !has_room_for(view, large_bytes_, kFullFraction)) {
         return -1;
       }
+      if (view.is_slow && is_log()) return -1;
       const bool would_fill = view.is_filling || !has_room_for(view, large_bytes_, kFillingFraction);
-      return (would_fill ? 2 : 0) +
+      return (view.is_slow ? 4 : 0) + (would_fill ? 2 : 0) +
              (view.has_room && has_room_for(view, large_bytes_, kRoomFraction) ? 0 : 1);
     });
   }
@@ -147,17 +149,31 @@ class MemberSelector {
     if (is_log()) {
       // A commit log is small, so it moves at once: to its home node, and off draining disks.
       add_copies([&](const Copy& copy) {
-        return get_slot(copy.disk).node == volume_.home_node() && !is_draining(copy.disk);
+        return get_slot(copy.disk).node == volume_.home_node() && !is_draining(copy.disk) &&
+               !is_slow(copy.disk);
       });
       if (chosen.empty()) add_new_disk(volume_.home_node());
     }
     add_copies([&](const Copy& copy) {
       const bool stays_until_moved = !is_log() && (copy.is_in_sync || copy.last_full_epoch != 0);
-      return !copy.is_leaving && (stays_until_moved || !is_draining(copy.disk));
+      return !copy.is_leaving && !(is_log() && is_slow(copy.disk)) &&
+             (stays_until_moved || !is_draining(copy.disk));
     });
     while (chosen.size() < target_count && add_new_disk(0)) continue;
+    add_copies([&](const Copy& copy) { return is_slow(copy.disk) && !is_draining(copy.disk); });
     target_count = copies_per_site_;
     add_copies([](const Copy&) { return true; });
+    // A slow disk that no other can replace stays a member, unless its whole site is slow.
+    for (const Copy& copy : copies_) {
+      if (chosen.empty() || chosen.size() >= target_count) return;
+      if (!copy.is_in_sync || get_slot(copy.disk).site != site || service_ != DiskCondition::kUp ||
+          get_view(copy.disk).reason != kSlowDiskReason ||
+          !context_.placement.is_independent(copy.disk, chosen)) {
+        continue;
+      }
+      members_.push_back(copy);
+      chosen.push_back(copy.disk);
+    }
   }
 
   // Keeps in-sync members beyond the target, and suspect disks if they hold the only full copies.

@@ -101,6 +101,20 @@ void plan_disk(const ClusterMap& map, const wire::DiskInfo& disk, const DiskView
   }
 }
 
+void plan_slow_nodes(const ClusterMap& map, const ClusterView& view, wire::MapUpdate& update,
+                     EventBatch& events) {
+  for (const auto& [id, node] : map.get_nodes()) {
+    const bool is_slow = view.slow_nodes.contains(id);
+    if (is_slow == node.is_slow()) continue;
+    (*update.add_nodes() = node).set_is_slow(is_slow);
+    if (is_slow) {
+      events.add_name("NODES_SLOW", "Slow nodes, taken off the commit path", node.name());
+    } else {
+      events.add_name("NODES_RECOVERED", "Nodes that are no longer slow", node.name());
+    }
+  }
+}
+
 // The number of volumes with an in-sync copy on a disk of `site` that is up.
 size_t count_current_volumes(const ClusterMap& map, const ClusterView& view, SiteId site) {
   return std::ranges::count_if(map.get_all_volumes(), [&](const auto& entry) {
@@ -236,6 +250,7 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
   EventBatch events;
   for (const auto& [id, disk] : map.get_disks())
     plan_disk(map, disk, view.disks[id], options.should_checkpoint, update, events);
+  plan_slow_nodes(map, view, update, events);
   plan_winner(map, view, update);
 
   const size_t budget =

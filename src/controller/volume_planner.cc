@@ -88,11 +88,14 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
       members, [&](const Copy& copy) { return copy.is_member && copy.disk == volume.config().owner(); });
   const auto get_slot = [&](const Copy& copy) { return context.placement.get_slot(copy.disk); };
   const SiteId site = get_owner_site(context, volume.id());
+  const auto is_slow = [&](const Copy& copy) { return context.view.disks[copy.disk].is_slow; };
+  // A drained site is about to stop, so it does not relieve a slow node.
+  const bool may_change_site = !context.map.get_settings().has_drained_site();
   const Copy& best = *std::ranges::min_element(members, {}, [&](const Copy& copy) {
     const bool is_suspect = context.view.disks[copy.disk].condition == DiskCondition::kSuspect;
     const Epoch staleness = copy.is_in_sync ? 0 : ~copy.last_full_epoch;
-    return std::tuple(!copy.is_in_sync, staleness, is_suspect, get_slot(copy).site != site,
-                      get_slot(copy).node != volume.home_node(),
+    return std::tuple(!copy.is_in_sync, staleness, is_suspect, may_change_site && is_slow(copy),
+                      get_slot(copy).site != site, is_slow(copy), get_slot(copy).node != volume.home_node(),
                       copy.is_leaving || context.map.get_disk(copy.disk).is_draining(),
                       get_slot(copy).owned_count);
   });
@@ -102,7 +105,7 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
     const bool is_recovered = volume.activated_epoch() >= volume.config().owner_since_epoch();
     return !is_recovered && best.last_full_epoch > current->last_full_epoch ? best.disk : current->disk;
   }
-  if (best.disk == current->disk) return current->disk;
+  if (best.disk == current->disk || (is_slow(*current) && !is_slow(best))) return best.disk;
 
   const SiteId current_site = get_slot(*current).site;
   const bool is_toward_site = current_site != site && get_slot(best).site == site;

@@ -36,12 +36,24 @@ struct DiskFaults {
   bool operator==(const DiskFaults&) const = default;
 };
 
-// The faults of one node's disks. A disk that is not listed has none.
+// The faults of a node's process.
+struct NodeFaults {
+  // Added to each peer message that the node receives.
+  double peer_delay_ms = 0;
+  // The event loop blocks for this long, again and again.
+  double loop_delay_ms = 0;
+
+  bool operator==(const NodeFaults&) const = default;
+};
+
+// The faults of one node and its disks. A disk that is not listed has none.
 //
-// JSON form, with DiskFaults' field names, all optional:
-//   {"version": 1, "disks": {"17": {"is_hung": true}, "18": {"latency_ms": 20}}}
+// JSON form, with the structs' field names. They and "node" are optional:
+//   {"version": 1, "disks": {"17": {"is_hung": true}, "18": {"latency_ms": 20}}, "node": {"peer_delay_ms":
+//   50}}
 struct FaultPlan {
   std::map<DiskId, DiskFaults> disks;
+  NodeFaults node{};
 
   bool operator==(const FaultPlan&) const = default;
 };

@@ -71,6 +71,13 @@ HttpResponse make_method_refusal(const HttpRequest& head, const char* allowed_me
                            {{"allow", allowed_method}});
 }
 
+HttpResponder add_slow_node_header(HttpResponder respond) {
+  return [respond = std::move(respond)](HttpResponse response) {
+    response.headers.emplace_back(kSlowNodeHeader, "true");
+    respond(std::move(response));
+  };
+}
+
 v1::GetRoutesResponse list_owners(const ClusterMap& map) {
   v1::GetRoutesResponse routes;
   routes.set_revision(map.get_revision());
@@ -171,7 +178,7 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
 
   return [this, handler = route->second.handler, call = std::move(*call)](std::string body,
                                                                           HttpResponder respond) {
-    call->respond = std::move(respond);
+    call->respond = backend_.is_slow() ? add_slow_node_header(std::move(respond)) : std::move(respond);
     start_call(handler, call, std::move(body));
   };
 }
@@ -223,6 +230,7 @@ HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view pa
   if (head.method != "GET") return make_method_refusal(head, "GET");
   if (file) return std::move(*file);
   const char* problem = backend_.is_suspended() ? "suspended\n" : nullptr;
+  if (problem == nullptr && backend_.is_slow()) problem = "slow\n";
   if (backend_.get_map().get_revision() == 0) problem = "waiting for the cluster map\n";
   return {.status = problem == nullptr ? 200 : 503,
           .headers = {{"content-type", "text/plain; charset=utf-8"}},

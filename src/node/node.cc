@@ -68,6 +68,11 @@ bool Node::is_suspended() const {
   });
 }
 
+bool Node::is_slow() const {
+  const wire::NodeInfo* node = get_map().find_node(options_.id);
+  return node != nullptr && node->is_slow();
+}
+
 void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) {
   schedule_deadline_tick(context);
   reads_.get(context, std::move(request), std::move(done));
@@ -230,6 +235,12 @@ wire::NodeReport Node::make_report() {
   report.set_timestamp(clock_.generate_timestamp());
   pauses_.record_progress(runtime_.now());
   report.set_max_pause_us(std::min<int64_t>(pauses_.get_max_pause() / 1us, UINT32_MAX));
+  if (const wire::NodeInfo* node = get_map().find_node(options_.id)) {
+    if (const auto round_trip = leases_.find_median_round_trip(node->site()))
+      report.set_site_round_trip_us(*round_trip / 1us);
+    report.set_link_round_trip_us(leases_.find_median_round_trip(1 - node->site()).value_or(0ns) / 1us);
+  }
+  report.set_loop_busy_percent(static_cast<uint32_t>(100 * runtime_.get_load().busy_fraction));
   disks_.fill_report(report);
   volumes_.fill_report(report);
   scrubber_.fill_report(report);

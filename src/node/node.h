@@ -51,6 +51,7 @@ class Node final : public PeerHandler, private RecordBackend {
 
  private:
   [[nodiscard]] bool is_suspended() const override;
+  [[nodiscard]] bool is_slow() const override;
   void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) override;
   void commit(RequestContext context, v1::CommitRequest request,
               Completion<v1::CommitResponse> done) override;

@@ -17,6 +17,8 @@ class RecordBackend {
   [[nodiscard]] virtual const ClusterMap& get_map() const = 0;
   // A suspended or removed node is about to stop. It takes no record calls, so it leaves no orphaned prepare.
   [[nodiscard]] virtual bool is_suspended() const { return false; }
+  // A slow node serves every call, and asks clients and load balancers to use another node.
+  [[nodiscard]] virtual bool is_slow() const { return false; }
 
   virtual void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) = 0;
   virtual void commit(RequestContext context, v1::CommitRequest request,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/median.h"
 
 namespace twinstore {
 namespace {
@@ -88,8 +89,8 @@ bool LeaseTable::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbea
 void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time now) {
   const Time request_time(static_cast<int64_t>(heartbeat.echoed_send_time()));
   peer.reachable_until = std::max(peer.reachable_until, request_time + timing_.suspicion_timeout);
-  peer.is_contacted = true;
   peer.round_trip_time = std::max(0ns, now - request_time - heartbeat.echo_delay_us() * 1us);
+  peer.round_trip_samples[peer.echo_count++ % kRoundTripSampleCount] = peer.round_trip_time;
   if (!heartbeat.is_grant()) return;
   accept_pending_grant(peer);
   peer.pending_grant = {heartbeat.map_revision(), request_time + timing_.lease_duration * 9 / 10};
@@ -155,11 +156,23 @@ std::vector<NodeId> LeaseTable::get_uncontacted_nodes() const {
   std::vector<NodeId> nodes;
   for (const auto& [id, info] : map_.get_nodes()) {
     const auto peer = peers_.find(id);
-    const bool is_known =
-        peer != peers_.end() && (peer->second.is_contacted || last_send_time_ > peer->second.reachable_until);
+    const bool is_known = peer != peers_.end() &&
+                          (peer->second.echo_count > 0 || last_send_time_ > peer->second.reachable_until);
     if (id != node_ && !is_known) nodes.push_back(id);
   }
   return nodes;
+}
+
+std::optional<Duration> LeaseTable::find_median_round_trip(SiteId site) const {
+  std::vector<Duration> medians;
+  for (const auto& [id, peer] : peers_) {
+    if (map_.get_node(id).site() != site || peer.echo_count < kRoundTripSampleCount ||
+        last_send_time_ > peer.reachable_until) {
+      continue;
+    }
+    medians.push_back(select_lower_median(std::array(peer.round_trip_samples)));
+  }
+  return medians.empty() ? std::nullopt : std::optional(select_lower_median(medians));
 }
 
 Duration LeaseTable::get_round_trip_time(NodeId node) const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -43,9 +45,13 @@ class LeaseTable {
   [[nodiscard]] std::vector<NodeId> get_uncontacted_nodes() const;
   // The latest heartbeat round trip, without the time that the echo waited at the peer.
   [[nodiscard]] Duration get_round_trip_time(NodeId node) const;
+  // The median over the reachable nodes of `site` of each one's median recent round trip, if there is any.
+  [[nodiscard]] std::optional<Duration> find_median_round_trip(SiteId site) const;
   [[nodiscard]] uint64_t get_process_id() const { return process_id_; }
 
  private:
+  static constexpr size_t kRoundTripSampleCount = 15;
+
   struct Grant {
     Revision revision = 0;
     Time expiry{};
@@ -60,9 +66,11 @@ class LeaseTable {
     Time receive_time{};
 
     Revision applied_revision = 0;
-    bool is_contacted = false;
     Time reachable_until{};
     Duration round_trip_time{};
+    uint64_t echo_count = 0;
+    // A ring, indexed by `echo_count`.
+    std::array<Duration, kRoundTripSampleCount> round_trip_samples{};
     Time lease_expiry{};
     // Received, and not valid before this node applies its revision.
     Grant pending_grant;

@@ -325,6 +325,14 @@ class SiteTest(RunbookTestCase):
 
 
 class NodeAndDiskTest(RunbookTestCase):
+    def test_slow_node(self) -> None:
+        self.inject_faults("delay", "node:north-01")
+        self.wait_for_codes("NODES_SLOW")
+        self.prometheus.wait_for_alert("TwinstoreDegraded", code="NODES_SLOW")
+        self.inject_faults("heal", "node:north-01")
+        self.wait_until_healthy()
+        self.assertRegex(self.run_command("events"), "NODES_RECOVERED .*north-01")
+
     def test_node_down_and_disks_down_or_failed(self) -> None:
         self.inject_faults("power-loss", "node:north-01")
         status = self.wait_for_codes("NODES_DOWN", "DISKS_DOWN", "VOLUMES_DEGRADED")

@@ -5,12 +5,15 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 from lab_test_case import REPOSITORY, LabTestCase
 from twinstore import Add, Client, ClientConfig, Delete, Put, Record, TwinstoreError, Value
+from twinstore.connection_pool import ConnectionPool
 
 
 class PythonClientTest(LabTestCase):
@@ -124,6 +127,28 @@ class FailoverTest(LabTestCase):
         self.run_program("twinstore", "put", "north/cli", "text", "--home-site", "north", "--timeout", "30")
         self.run_lab("fault", "resume", "site:north")
         self.assertEqual(client.get(["north/sum"])[0].value, 2)
+
+
+class SlowNodeTest(LabTestCase):
+    def test_client_leaves_a_slow_node(self) -> None:
+        config = ClientConfig.read_file(self.config_path)
+        slow_url, other_url = config.sites["north"][:2]
+        config = dataclasses.replace(config, sites={"north": [slow_url, other_url]}, home_site="north")
+        self.run_lab("fault", "delay", "node:north-01", "--latency-ms", "100")
+        deadline = time.monotonic() + 60
+        while "NODES_SLOW" not in subprocess.getoutput(f"twinstore status --config {self.config_path}"):
+            self.assertLess(time.monotonic(), deadline)
+        with mock.patch("random.randrange", side_effect=lambda *bounds: len(bounds) - 1):
+            client = self.enterContext(Client(config, timeout=30))
+            send = ConnectionPool.send_request
+            with (
+                mock.patch.object(ConnectionPool, "send_request", autospec=True, side_effect=send) as requests,
+                mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 30),
+            ):
+                for _ in range(20):
+                    client.commit([Add("north/sum", 1)])
+        urls = [call.args[1] for call in requests.call_args_list]
+        self.assertEqual((urls[0], urls[-1]), (slow_url, other_url))
 
 
 class TypeScriptClientTest(LabTestCase):

@@ -7,6 +7,7 @@ import ssl
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from urllib.parse import urlsplit
 
 from .errors import AMBIGUOUS_CODES, TwinstoreError
@@ -29,9 +30,10 @@ def decode_response(response: http.client.HTTPResponse, body: bytes) -> JsonObje
 
 
 class ConnectionPool:
-    """Thread-safe."""
+    """Thread-safe. Calls `on_slow_node` with the URL of a node whose response says that it is slow."""
 
-    def __init__(self, ca_file: str, crl_file: str) -> None:
+    def __init__(self, ca_file: str, crl_file: str, on_slow_node: Callable[[str], None]) -> None:
+        self._on_slow_node = on_slow_node
         self._context = ssl.create_default_context(cafile=ca_file)
         if crl_file:
             self._context.load_verify_locations(crl_file)
@@ -63,6 +65,8 @@ class ConnectionPool:
             connection.close()
             raise TwinstoreError("unknown", f"{url}: {error}") from error
         self._release_connection(url, connection)
+        if response.getheader("Twinstore-Slow-Node"):
+            self._on_slow_node(url)
         try:
             return decode_response(response, response_body)
         except (ValueError, KeyError, TypeError) as error:

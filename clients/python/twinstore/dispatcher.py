@@ -62,7 +62,7 @@ class ClientConfig:
 @dataclass
 class Site:
     urls: list[str]
-    # Requests go to one node until it fails.
+    # Requests go to one node until it fails or is slow.
     node_index: int
     suspect_until: float = -math.inf
 
@@ -78,7 +78,7 @@ class Dispatcher:
     """Thread-safe. Each attempt runs on its own thread, so that a silent node delays no other attempt."""
 
     def __init__(self, config: ClientConfig, priority: Priority | None) -> None:
-        self.pool = ConnectionPool(config.ca_file, config.crl_file)
+        self.pool = ConnectionPool(config.ca_file, config.crl_file, self._leave_node)
         names = sorted(config.sites, key=lambda name: (name != config.home_site, random.random()))
         self._sites = [Site(config.sites[name], random.randrange(len(config.sites[name]))) for name in names]
         headers = {
@@ -187,6 +187,12 @@ class Dispatcher:
         with self._lock:
             attempt.site.suspect_until = time.monotonic() + SUSPICION_SECONDS
             attempt.site.node_index = attempt.site.urls.index(attempt.url) + 1
+
+    def _leave_node(self, url: str) -> None:
+        with self._lock:
+            for site in self._sites:
+                if site.urls[site.node_index % len(site.urls)] == url:
+                    site.node_index += random.randrange(1, max(2, len(site.urls)))
 
     def _take_retry_token(self) -> bool:
         with self._lock:

@@ -17,7 +17,7 @@ const maxRetryTokens = 20;
 
 interface Site {
   transports: Transport[];
-  /** Requests go to one node until it fails. */
+  /** Requests go to one node until it fails or is slow. */
   nodeIndex: number;
   suspectUntil: number;
 }
@@ -121,7 +121,10 @@ export class Dispatcher {
         if (inFlight.size < 2 || (inFlight.size < maxAttemptsInFlight && this.takeRetryToken())) {
           const attempt = this.selectNode([...inFlight]);
           inFlight.add(attempt);
-          const options = { headers: this.headers, timeoutMs, signal: cancellation.signal };
+          const onHeader = (headers: Headers): void => {
+            if (headers.has("twinstore-slow-node")) this.leaveNode(attempt);
+          };
+          const options = { headers: this.headers, timeoutMs, signal: cancellation.signal, onHeader };
           call.send(attempt.site.transports[attempt.nodeIndex], options).then(
             (response) => {
               clearTimeout(timer);
@@ -172,6 +175,11 @@ export class Dispatcher {
   private suspectNode(attempt: Attempt): void {
     attempt.site.suspectUntil = performance.now() + suspicionMs;
     attempt.site.nodeIndex = attempt.nodeIndex + 1;
+  }
+
+  private leaveNode({ site, nodeIndex }: Attempt): void {
+    const nodeCount = site.transports.length;
+    if (site.nodeIndex % nodeCount === nodeIndex) site.nodeIndex += 1 + Math.floor(Math.random() * (nodeCount - 1));
   }
 
   private takeRetryToken(): boolean {

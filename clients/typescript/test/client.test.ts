@@ -75,6 +75,24 @@ void test("a write with an unknown outcome is resent outside the budget", async 
   dispatcher.close();
 });
 
+void test("calls leave a node that says it is slow", async () => {
+  const dispatcher = new Dispatcher(config);
+  const findTransport = (headers: Record<string, string>) =>
+    dispatcher.dispatchCall({
+      send: (transport, options) => {
+        options.onHeader?.(new Headers(headers));
+        return Promise.resolve(transport);
+      },
+      timeoutMs: 30_000,
+      isReadOnly: true,
+      isIdempotent: true,
+    });
+  const first = await findTransport({});
+  assert.equal(await findTransport({ "twinstore-slow-node": "true" }), first);
+  assert.notEqual(await findTransport({}), first);
+  dispatcher.close();
+});
+
 void test("a resent commit applies once", async () => {
   const request = makeAddRequest("typescript-resend", "south/typescript/resend");
   const first = await client.commit(request);
