@@ -58,7 +58,20 @@ bool VolumeHost::apply_map(const wire::MapUpdate& update) {
                           volume.history().rbegin()->owner() != 0 &&
                           context_.map.get_disk(volume.history().rbegin()->owner()).node() == context_.node;
   }
+  schedule_lease_release();
   return has_lost_ownership;
+}
+
+void VolumeHost::schedule_lease_release() {
+  if (new_owners_.empty() || is_release_scheduled_) return;
+  const std::optional<Time> time = context_.leases.find_next_release_time();
+  if (!time) return;
+  is_release_scheduled_ = true;
+  context_.runtime.schedule(*time - context_.runtime.now(), lifetime_.bind([this] {
+    is_release_scheduled_ = false;
+    advance_new_owners();
+    schedule_lease_release();
+  }));
 }
 
 void VolumeHost::apply_volume(VolumeId volume) {

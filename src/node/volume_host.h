@@ -38,6 +38,8 @@ class VolumeHost final : public DiskSet::Listener {
   void add_copy(const LocalDisk& disk, const StoredVolume& stored);
   void remove_copy(VolumeId volume, DiskId disk);
   void apply_volume(VolumeId volume);
+  // Lets new owners serve when a former owner's lease expires, not at the next tick.
+  void schedule_lease_release();
   OwnerContext* find_owner_context(VolumeId volume);
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
 
@@ -51,6 +53,8 @@ class VolumeHost final : public DiskSet::Listener {
   std::map<std::pair<VolumeId, DiskId>, std::unique_ptr<HostedVolume>> all_copies_;
   // Volumes that this node owns and may not serve yet.
   std::set<VolumeId> new_owners_;
+  bool is_release_scheduled_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinstore

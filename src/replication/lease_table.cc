@@ -138,6 +138,18 @@ bool LeaseTable::are_former_leases_released(const wire::VolumeInfo& volume) cons
   });
 }
 
+std::optional<Time> LeaseTable::find_next_release_time() const {
+  const Time now = runtime_.now();
+  std::optional<Time> next_time;
+  for (const auto& [id, peer] : peers_) {
+    for (const Grant& grant : peer.issued_grants) {
+      if (grant.revision < map_.get_revision() && peer.applied_revision <= grant.revision && grant.expiry > now)
+        next_time = std::min(next_time.value_or(grant.expiry), grant.expiry);
+    }
+  }
+  return next_time;
+}
+
 Duration LeaseTable::get_unreachable_duration(NodeId node) const {
   const auto found = peers_.find(node);
   // Measured at the last send, so that a pause of this node does not make its peers look unreachable.

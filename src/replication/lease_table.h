@@ -33,6 +33,8 @@ class LeaseTable {
   [[nodiscard]] bool has_leases(const wire::VolumeConfig& config);
   // Whether no former owner of `volume` can still read under a grant from this node.
   [[nodiscard]] bool are_former_leases_released(const wire::VolumeInfo& volume) const;
+  // The next expiry of a grant from before the current revision, which may release a volume.
+  [[nodiscard]] std::optional<Time> find_next_release_time() const;
 
   // How long `node` has been unreachable; zero while it is reachable.
   [[nodiscard]] Duration get_unreachable_duration(NodeId node) const;

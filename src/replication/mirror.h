@@ -14,7 +14,7 @@ namespace twinstore {
 // An entry commits when every member has synced it in the current epoch.
 class Mirror {
  public:
-  // The replica is complete, older epochs are sealed, and their leases are released. `on_local_sync` runs
+  // The replica is complete, and older epochs are sealed. `on_local_sync` runs
   // after each of the owner's own syncs, which, like an acknowledgement, may commit entries.
   Mirror(const NodeContext& context, Replica& replica, Task on_local_sync);
 

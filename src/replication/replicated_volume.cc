@@ -4,6 +4,19 @@
 #include "replication/staged_cells.h"
 
 namespace twinstore {
+namespace {
+
+// If so, every member has granted each lease that a former owner may hold. Whichever of them later takes over
+// or gives recovery evidence waits for its own grants, so entries of this epoch may precede their expiry.
+bool has_only_former_members(const wire::VolumeInfo& volume) {
+  return std::ranges::all_of(volume.history(), [&](const wire::VolumeConfig& former) {
+    return std::ranges::all_of(volume.config().members(), [&](const wire::Member& member) {
+      return find_member(former, member.disk()) != nullptr;
+    });
+  });
+}
+
+}  // namespace
 
 ReplicatedVolume::ReplicatedVolume(const NodeContext& context, LocalDisk disk, const StoredVolume& stored,
                                    StateMachine& state_machine, OwnershipListener listener)
@@ -32,12 +45,13 @@ void ReplicatedVolume::apply_map() {
     resync_sources_ = choose_resync_sources(context_.map, replica_.get_volume(), disk.id);
   // A fetch outlasts an epoch that keeps its sources, since its reply is checked against the lineage.
   if (!fetcher_.has_sources(resync_sources_)) fetcher_.set_goal({}, 0, false);
-  if (mirror_ && is_owner_ && config.owner_since_epoch() <= mirror_->get_first_epoch()) {
+  if (mirror_ && is_owner_ && are_leases_released_ && config.owner_since_epoch() <= mirror_->get_first_epoch()) {
     mirror_->start_epoch();
     return;
   }
   if (std::exchange(is_serving_, false)) listener_(nullptr);
   mirror_.reset();
+  are_leases_released_ = false;
   if (is_owner_) {
     if (!member->is_in_sync()) recovery_ = std::make_unique<Recovery>(context_, replica_, fetcher_);
     advance_ownership();
@@ -48,14 +62,16 @@ void ReplicatedVolume::apply_map() {
 
 void ReplicatedVolume::advance_ownership() {
   if (!is_owner_ || is_serving_) return;
+  are_leases_released_ = are_leases_released_ || context_.leases.are_former_leases_released(get_info());
   if (mirror_) {
-    is_serving_ = mirror_->is_serving();
+    is_serving_ = are_leases_released_ && mirror_->is_serving();
     if (is_serving_) listener_(mirror_.get());
     return;
   }
-  if (!(recovery_ ? recovery_->is_finished() : replica_.is_complete()) ||
-      !context_.leases.are_former_leases_released(get_info())) {
-    return;
+  if (!(recovery_ ? recovery_->is_finished() : replica_.is_complete())) return;
+  if (!are_leases_released_) {
+    if (recovery_ || !has_only_former_members(get_info())) return;
+    TWINSTORE_PROBE("owner.start_epoch_during_lease_wait");
   }
   used_single_survivor_ = recovery_ && recovery_->uses_single_survivor();
   recovery_.reset();
@@ -136,7 +152,8 @@ std::optional<wire::VolumeReport> ReplicatedVolume::make_report() const {
   if (!is_owner_) return std::nullopt;
   wire::VolumeReport report;
   if (recovery_) recovery_->fill_report(report);
-  if (mirror_) mirror_->fill_report(report);
+  // Activation removes the former owners from the map.
+  if (mirror_ && are_leases_released_) mirror_->fill_report(report);
   const bool is_newly_activated = report.is_activated() && get_info().activated_epoch() < epoch_;
   if (!is_newly_activated && report.caught_up_disks().empty() && report.awaited_disks().empty() &&
       !report.needs_new_epoch())

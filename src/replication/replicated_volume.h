@@ -52,6 +52,8 @@ class ReplicatedVolume {
   bool is_owner_ = false;
   bool is_in_sync_ = false;
   bool is_serving_ = false;
+  // No former owner can still read under a grant from this node.
+  bool are_leases_released_ = false;
   bool used_single_survivor_ = false;
   // Used once the stream has started.
   std::vector<DiskId> resync_sources_;
