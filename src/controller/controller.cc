@@ -63,7 +63,9 @@ void Controller::tick() {
   if (runtime_.now() >= next_report_time_) send_controller_report();
   transfer_leadership_if_due();
   last_tick_time_ = runtime_.now();
-  const Duration interval = options_.timing.heartbeat_interval / (store_.is_leader() ? 3 : 1);
+  Duration interval = options_.timing.heartbeat_interval / (store_.is_leader() ? 3 : 1);
+  if (failover_ && failover_->failure_time > last_tick_time_)
+    interval = std::min(interval, failover_->failure_time - last_tick_time_);
   runtime_.schedule(interval, lifetime_.bind([this] { tick(); }));
 }
 
@@ -171,6 +173,26 @@ VolumeReports Controller::collect_volume_reports() const {
   return volumes;
 }
 
+Controller::DiskConditions Controller::list_disk_conditions(const ClusterView& view) {
+  DiskConditions disks;
+  disks.reserve(view.disks.size());
+  for (const DiskView& disk : view.disks) disks.emplace_back(disk.condition, disk.incarnation);
+  return disks;
+}
+
+void Controller::prepare_failover(Time now) {
+  const std::optional<Time> failure_time = detector_.find_site_failure_time(get_map(), reports_);
+  const Duration margin = options_.timing.get_site_timeout() / 2;
+  if (!failure_time || now < *failure_time - margin || now > *failure_time + margin) return failover_.reset();
+  if (failover_ && failover_->base_revision == get_map().get_revision() && failover_->failure_time == failure_time) return;
+  failover_.reset();
+  if (now >= *failure_time) return;
+  const ClusterView view = detector_.predict_site_failure(get_map(), reports_, now);
+  failover_ = {get_map().get_revision(), *failure_time, list_disk_conditions(view),
+               plan_revision(get_map(), view, collect_volume_reports(), {.wall_micros = runtime_.get_wall_micros()})};
+  if (failover_->update.disks().empty()) failover_.reset();
+}
+
 void Controller::decide() {
   const Time now = runtime_.now();
   const Timing& timing = options_.timing;
@@ -190,10 +212,17 @@ void Controller::decide() {
     return commit(std::move(update), [](Result<>) {});
   }
 
-  std::vector<std::pair<DiskCondition, Incarnation>> disks;
-  disks.reserve(view.disks.size());
-  for (const DiskView& disk : view.disks) disks.emplace_back(disk.condition, disk.incarnation);
-  const bool is_routine_due = now >= next_plan_time_;
+  DiskConditions disks = list_disk_conditions(view);
+  prepare_failover(now);
+  if (failover_ && failover_->disks == disks) {
+    TWINSTORE_PROBE("controller.commit_prepared_failover");
+    planned_disks_ = std::move(disks);
+    next_plan_time_ = now + kPlanInterval;
+    log_evictions(failover_->update, now);
+    return commit(std::move(std::exchange(failover_, std::nullopt)->update), [](Result<>) {});
+  }
+  // A routine revision would outdate the prepared one, and might still be committing when that is due.
+  const bool is_routine_due = now >= next_plan_time_ && !failover_;
   if (disks == planned_disks_ && !admin_calls_.empty()) return apply_admin_call(view);
   if (disks == planned_disks_ && !is_routine_due) return;
   planned_disks_ = std::move(disks);

@@ -50,6 +50,17 @@ class Controller : public PeerHandler {
     Time deadline{};
   };
 
+  using DiskConditions = std::vector<std::pair<DiskCondition, Incarnation>>;
+
+  // The revision that the failure of a silent site will call for.
+  struct PreparedFailover {
+    Revision base_revision = 0;
+    Time failure_time{};
+    DiskConditions disks;
+    wire::MapUpdate update;
+  };
+
+  static DiskConditions list_disk_conditions(const ClusterView& view);
   [[nodiscard]] const wire::ClusterSettings& get_settings() const;
 
   void tick();
@@ -60,6 +71,8 @@ class Controller : public PeerHandler {
 
   // Assesses the cluster and, if this controller is active, commits what that calls for.
   void decide();
+  // Plans a site's failover during the second half of the site timeout, and drops a plan that is outdated.
+  void prepare_failover(Time now);
   [[nodiscard]] bool is_behind_nodes() const;
   [[nodiscard]] VolumeReports collect_volume_reports() const;
   void add_timestamp_sample_if_due(wire::MapUpdate& update, Time now) const;
@@ -98,7 +111,8 @@ class Controller : public PeerHandler {
   Timestamp latest_sample_ = 0;
   Time latest_sample_time_;
   // The condition and incarnation of each disk when a revision was last planned.
-  std::vector<std::pair<DiskCondition, Incarnation>> planned_disks_;
+  DiskConditions planned_disks_;
+  std::optional<PreparedFailover> failover_;
   // When each node that is behind this controller's map gets the missing updates.
   std::map<NodeId, Time> map_send_times_;
   std::deque<PendingAdminCall> admin_calls_;

@@ -159,7 +159,13 @@ void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskVie
                           !view.is_full && (is_up || now - history.change_time < kRebuildDelay);
 }
 
-ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now) {
+std::optional<Time> FailureDetector::find_site_failure_time(const ClusterMap& map, const ReportTable& reports) const {
+  // To a controller in a site, a short outage of the link looks the same.
+  const std::optional<SiteSilence> silence = is_witness(map, controller_) ? find_site_silence(map, reports) : std::nullopt;
+  return silence ? std::optional(silence->start_time + timing_.get_site_timeout()) : std::nullopt;
+}
+
+ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now, bool presumes_site_failure) {
   ClusterView view;
   view.disks.resize(map.get_disks().empty() ? 0 : map.get_disks().rbegin()->first + 1);
   std::vector<DiskSample> samples;
@@ -185,8 +191,8 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   const Duration eviction_delay = overload_.update_eviction_delay(map, reports, now);
   monitor_.add_samples(samples, eviction_delay);
   ReachabilityGraph graph = build_reachability_graph(map, reports, timing_, eviction_delay, now);
-  // To a controller in a site, a short outage of the link looks the same.
-  if (is_witness(map, controller_)) add_site_failure(graph, reports, now - timing_.get_site_timeout());
+  if (const auto time = find_site_failure_time(map, reports); time && (presumes_site_failure || now >= *time))
+    add_site_failure(graph, reports, find_site_silence(map, reports)->site, presumes_site_failure);
   const Reachability reachability = resolve_cuts(graph);
   for (const auto& [id, disk] : map.get_disks()) assess_disk(disk, reachability, view.disks[id]);
   suspect_full_disks(map, view);

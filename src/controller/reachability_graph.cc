@@ -167,21 +167,26 @@ ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTa
   return graph;
 }
 
-void add_site_failure(ReachabilityGraph& graph, const ReportTable& reports, Time silence_start) {
-  std::array<std::vector<NodeId>, 2> site_nodes;
-  std::array<bool, 2> is_heard{};
-  for (const auto& [id, node] : graph.nodes) {
-    const auto record = reports.get_records().find(id);
-    is_heard[node.site] |=
-        record != reports.get_records().end() && record->second.receive_time > silence_start;
-    site_nodes[node.site].push_back(id);
+std::optional<SiteSilence> find_site_silence(const ClusterMap& map, const ReportTable& reports) {
+  SiteCounts node_counts{};
+  std::array receive_times{Time::min(), Time::min()};
+  for (const auto& [id, node] : map.get_nodes()) {
+    ++node_counts[node.site()];
+    if (const auto record = reports.get_records().find(id); record != reports.get_records().end())
+      receive_times[node.site()] = std::max(receive_times[node.site()], record->second.receive_time);
   }
-  const SiteId site = is_heard[0] ? 1 : 0;
-  if (is_heard[site] || site_nodes[site].size() < kMinFailedSiteNodeCount) return;
+  const SiteId site = receive_times[1] < receive_times[0] ? 1 : 0;
+  if (node_counts[site] < kMinFailedSiteNodeCount) return std::nullopt;
+  return SiteSilence{site, receive_times[site]};
+}
+
+void add_site_failure(ReachabilityGraph& graph, const ReportTable& reports, SiteId site, bool is_presumed) {
+  std::array<std::vector<NodeId>, 2> site_nodes;
+  for (const auto& [id, node] : graph.nodes) site_nodes[node.site].push_back(id);
   std::vector<NodeId> reporters = site_nodes[1 - site];
   std::erase_if(reporters, [&](NodeId id) {
     return !graph.nodes.at(id).is_reporting ||
-           !std::ranges::includes(reports.get_records().at(id).report.silent_nodes(), site_nodes[site]);
+           !(is_presumed || std::ranges::includes(reports.get_records().at(id).report.silent_nodes(), site_nodes[site]));
   });
   if (2 * reporters.size() <= site_nodes[1 - site].size()) return;
   TWINSTORE_PROBE("controller.detect_site_failure");

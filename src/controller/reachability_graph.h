@@ -11,8 +11,17 @@ namespace twinstore {
 ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTable& reports,
                                            const Timing& timing, Duration eviction_delay, Time now);
 
-// Confirms the cuts to a site whose nodes have all sent no report since `silence_start`, if most nodes of the
-// other site hear none of them either. No pause of a process explains that, so it needs no longer timeout.
-void add_site_failure(ReachabilityGraph& graph, const ReportTable& reports, Time silence_start);
+// The site from which no node has reported for longer than from the other.
+struct SiteSilence {
+  SiteId site = 0;
+  Time start_time{};
+};
+
+// Empty if that site has so few nodes that they may pause together by chance.
+std::optional<SiteSilence> find_site_silence(const ClusterMap& map, const ReportTable& reports);
+
+// Confirms the cuts to a silent `site`, if `is_presumed` or if most nodes of the other site hear none of its
+// nodes either. No pause of a process explains that, so it needs no longer timeout.
+void add_site_failure(ReachabilityGraph& graph, const ReportTable& reports, SiteId site, bool is_presumed);
 
 }  // namespace twinstore
