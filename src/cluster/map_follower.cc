@@ -70,10 +70,12 @@ void MapFollower::send_request() {
 
 void MapFollower::handle_update(PeerId sender, const wire::MapUpdate& update) {
   if (update.revision() <= map_.get_revision()) return;
-  if (update.compressed().empty()) {
-    apply_update(sender, update, nullptr);
-  } else if (const auto unpacked = unpack_update(update.compressed())) {
-    apply_update(sender, *unpacked, &update);
+  if (update.compressed().empty()) return apply_update(sender, update, nullptr);
+  // A site's failover has about 15 small messages for each volume.
+  google::protobuf::Arena arena;
+  auto& unpacked = *google::protobuf::Arena::CreateMessage<wire::MapUpdate>(&arena);
+  if (unpack_update(update.compressed(), unpacked)) {
+    apply_update(sender, unpacked, &update);
   } else {
     spdlog::error("map revision {} from peer {} cannot be decompressed", update.revision(), sender);
   }

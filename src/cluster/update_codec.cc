@@ -26,22 +26,18 @@ wire::MapUpdate pack_update(const wire::MapUpdate& update) {
   return packed;
 }
 
-std::optional<wire::MapUpdate> unpack_update(const std::string& frame) {
+bool unpack_update(const std::string& frame, wire::MapUpdate& update) {
   // The error values of this function exceed any size.
   const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (size > kMaxUpdateBytes) return std::nullopt;
+  if (size > kMaxUpdateBytes) return false;
   std::string bytes(size, '\0');
-  wire::MapUpdate update;
-  if (ZSTD_decompress(bytes.data(), size, frame.data(), frame.size()) != size ||
-      !update.ParseFromString(bytes)) {
-    return std::nullopt;
-  }
-  return update;
+  return ZSTD_decompress(bytes.data(), size, frame.data(), frame.size()) == size && update.ParseFromString(bytes);
 }
 
 std::optional<wire::MapUpdate> unpack_if_compressed(const wire::MapUpdate& packed) {
   if (packed.compressed().empty()) return packed;
-  return unpack_update(packed.compressed());
+  wire::MapUpdate update;
+  return unpack_update(packed.compressed(), update) ? std::optional(std::move(update)) : std::nullopt;
 }
 
 }  // namespace twinstore

@@ -11,7 +11,7 @@ namespace twinstore {
 wire::MapUpdate pack_update(const wire::MapUpdate& update);
 
 // These return nothing if the Zstandard frame is malformed.
-std::optional<wire::MapUpdate> unpack_update(const std::string& frame);
+[[nodiscard]] bool unpack_update(const std::string& frame, wire::MapUpdate& update);
 std::optional<wire::MapUpdate> unpack_if_compressed(const wire::MapUpdate& packed);
 
 }  // namespace twinstore
