@@ -10,7 +10,7 @@ namespace twinstore {
 // The form in which an update travels and is stored: itself if it is small, else MapUpdate.compressed.
 wire::MapUpdate pack_update(const wire::MapUpdate& update);
 
-// These return nothing if the Zstandard frame is malformed.
+// These fail if the Zstandard frame is malformed.
 [[nodiscard]] bool unpack_update(const std::string& frame, wire::MapUpdate& update);
 std::optional<wire::MapUpdate> unpack_if_compressed(const wire::MapUpdate& packed);
 
