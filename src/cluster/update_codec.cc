@@ -31,7 +31,8 @@ bool unpack_update(const std::string& frame, wire::MapUpdate& update) {
   const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size > kMaxUpdateBytes) return false;
   std::string bytes(size, '\0');
-  return ZSTD_decompress(bytes.data(), size, frame.data(), frame.size()) == size && update.ParseFromString(bytes);
+  return ZSTD_decompress(bytes.data(), size, frame.data(), frame.size()) == size &&
+         update.ParseFromString(bytes);
 }
 
 std::optional<wire::MapUpdate> unpack_if_compressed(const wire::MapUpdate& packed) {

@@ -184,12 +184,15 @@ void Controller::prepare_failover(Time now) {
   const std::optional<Time> failure_time = detector_.find_site_failure_time(get_map(), reports_);
   const Duration margin = options_.timing.get_site_timeout() / 2;
   if (!failure_time || now < *failure_time - margin || now > *failure_time + margin) return failover_.reset();
-  if (failover_ && failover_->base_revision == get_map().get_revision() && failover_->failure_time == failure_time) return;
+  if (failover_ && failover_->base_revision == get_map().get_revision() &&
+      failover_->failure_time == failure_time)
+    return;
   failover_.reset();
   if (now >= *failure_time) return;
   const ClusterView view = detector_.predict_site_failure(get_map(), reports_, now);
-  failover_ = {get_map().get_revision(), *failure_time, list_disk_conditions(view),
-               plan_revision(get_map(), view, collect_volume_reports(), {.wall_micros = runtime_.get_wall_micros()})};
+  failover_ = {
+      get_map().get_revision(), *failure_time, list_disk_conditions(view),
+      plan_revision(get_map(), view, collect_volume_reports(), {.wall_micros = runtime_.get_wall_micros()})};
   if (failover_->update.disks().empty()) failover_.reset();
 }
 

@@ -159,13 +159,16 @@ void FailureDetector::apply_timers(const wire::DiskInfo& disk, Time now, DiskVie
                           !view.is_full && (is_up || now - history.change_time < kRebuildDelay);
 }
 
-std::optional<Time> FailureDetector::find_site_failure_time(const ClusterMap& map, const ReportTable& reports) const {
+std::optional<Time> FailureDetector::find_site_failure_time(const ClusterMap& map,
+                                                            const ReportTable& reports) const {
   // To a controller in a site, a short outage of the link looks the same.
-  const std::optional<SiteSilence> silence = is_witness(map, controller_) ? find_site_silence(map, reports) : std::nullopt;
+  const std::optional<SiteSilence> silence =
+      is_witness(map, controller_) ? find_site_silence(map, reports) : std::nullopt;
   return silence ? std::optional(silence->start_time + timing_.get_site_timeout()) : std::nullopt;
 }
 
-ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now, bool presumes_site_failure) {
+ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now,
+                                            bool presumes_site_failure) {
   ClusterView view;
   view.disks.resize(map.get_disks().empty() ? 0 : map.get_disks().rbegin()->first + 1);
   std::vector<DiskSample> samples;

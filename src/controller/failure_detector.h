@@ -27,9 +27,11 @@ class FailureDetector {
     return assess_cluster(map, reports, now, false);
   }
   // When the site that has been silent for longer will count as failed, if this controller can tell.
-  [[nodiscard]] std::optional<Time> find_site_failure_time(const ClusterMap& map, const ReportTable& reports) const;
+  [[nodiscard]] std::optional<Time> find_site_failure_time(const ClusterMap& map,
+                                                           const ReportTable& reports) const;
   // The view at that time, if the site stays silent and nothing else changes.
-  [[nodiscard]] ClusterView predict_site_failure(const ClusterMap& map, const ReportTable& reports, Time now) const {
+  [[nodiscard]] ClusterView predict_site_failure(const ClusterMap& map, const ReportTable& reports,
+                                                 Time now) const {
     return FailureDetector(*this).assess_cluster(map, reports, now, true);
   }
 
@@ -46,7 +48,8 @@ class FailureDetector {
     Incarnation counter_incarnation = 0;
   };
 
-  ClusterView assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now, bool presumes_site_failure);
+  ClusterView assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now,
+                             bool presumes_site_failure);
   void assess_disk(const wire::DiskInfo& disk, const Reachability& reachability, DiskView& view) const;
   void detect_reset(const wire::DiskInfo& disk, Revision next_revision, DiskView& view);
   void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);

@@ -186,7 +186,8 @@ void add_site_failure(ReachabilityGraph& graph, const ReportTable& reports, Site
   std::vector<NodeId> reporters = site_nodes[1 - site];
   std::erase_if(reporters, [&](NodeId id) {
     return !graph.nodes.at(id).is_reporting ||
-           !(is_presumed || std::ranges::includes(reports.get_records().at(id).report.silent_nodes(), site_nodes[site]));
+           !(is_presumed ||
+             std::ranges::includes(reports.get_records().at(id).report.silent_nodes(), site_nodes[site]));
   });
   if (2 * reporters.size() <= site_nodes[1 - site].size()) return;
   TWINSTORE_PROBE("controller.detect_site_failure");

@@ -143,7 +143,8 @@ std::optional<Time> LeaseTable::find_next_release_time() const {
   std::optional<Time> next_time;
   for (const auto& [id, peer] : peers_) {
     for (const Grant& grant : peer.issued_grants) {
-      if (grant.revision < map_.get_revision() && peer.applied_revision <= grant.revision && grant.expiry > now)
+      if (grant.revision < map_.get_revision() && peer.applied_revision <= grant.revision &&
+          grant.expiry > now)
         next_time = std::min(next_time.value_or(grant.expiry), grant.expiry);
     }
   }

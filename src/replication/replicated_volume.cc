@@ -45,7 +45,8 @@ void ReplicatedVolume::apply_map() {
     resync_sources_ = choose_resync_sources(context_.map, replica_.get_volume(), disk.id);
   // A fetch outlasts an epoch that keeps its sources, since its reply is checked against the lineage.
   if (!fetcher_.has_sources(resync_sources_)) fetcher_.set_goal({}, 0, false);
-  if (mirror_ && is_owner_ && are_leases_released_ && config.owner_since_epoch() <= mirror_->get_first_epoch()) {
+  if (mirror_ && is_owner_ && are_leases_released_ &&
+      config.owner_since_epoch() <= mirror_->get_first_epoch()) {
     mirror_->start_epoch();
     return;
   }

@@ -28,9 +28,8 @@ TEST_P(SiteGapTest, EpochStartsEarlyButNoWritePrecedesTheFormerOwnersLastRead) {
   run_for(3s + 7ms * GetParam());
   const NodeId former_owner = get_owner();
   RecordingClient& reader = get_scenario().add_client({former_owner});
-  const auto append_count = count_messages([&](const Message& message) {
-    return message.append().volume() == 1 && message.append().epoch() > 1;
-  });
+  const auto append_count = count_messages(
+      [&](const Message& message) { return message.append().volume() == 1 && message.append().epoch() > 1; });
   cut(get_cluster().list_peers(kNorth), {kWitness, kWitness - 1, kWitness - 2, 4, 5, 6});
   const Time failure_time = get_scenario().get_world().now();
   ASSERT_TRUE(wait_until([&] { return *append_count > 0; }));
