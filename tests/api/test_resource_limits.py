@@ -50,7 +50,9 @@ class NodeTestCase(LabTestCase):
             "Content-Type": "application/proto" if isinstance(body, bytes) else "application/json",
             "Connect-Timeout-Ms": "60000",
         }
-        connection.request("POST", SERVICE_PATH + method, body if isinstance(body, bytes) else json.dumps(body), headers)
+        connection.request(
+            "POST", SERVICE_PATH + method, body if isinstance(body, bytes) else json.dumps(body), headers
+        )
         return connection
 
     def call_method(self, method: str, body: object) -> tuple[int, bytes]:
@@ -63,7 +65,6 @@ class NodeTestCase(LabTestCase):
     def put_value(self, key: str, value: dict[str, str]) -> None:
         status, body = self.call_method("Commit", {"transactionId": key, "mutations": [{"key": key, "put": value}]})
         self.assertEqual(status, 200, body)
-
 
 
 class DescriptorLimitTest(NodeTestCase):
