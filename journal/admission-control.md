@@ -1,5 +1,7 @@
 # Admission control
 
+The windows of [scheduling.md](scheduling.md) have replaced the budgets and delay targets described here.
+
 ## Problem
 
 The first controller was written without measurement. It used the highest delay sample of any queue in the cluster. In the

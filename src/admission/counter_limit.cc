@@ -9,9 +9,9 @@ namespace {
 
 // The cluster is saturated while some queue's delay has lately exceeded this for most of the time.
 constexpr Duration kSaturationDelay = 20ms;
-// The limit then stops the backlog at this multiple of its size, and falls slower than that of a failover
+// The limit then starts from this much work, and falls slower than the backlog of a pause or a failover
 // drains.
-constexpr double kBacklogGrowth = 1.25;
+constexpr Duration kMaxBacklog = 2s;
 // The requests that wait out a failover all fit in the highest limit.
 constexpr double kMaxLimit = 4096;
 constexpr double kMinLimit = 32;
@@ -62,10 +62,11 @@ void CounterLimit::adjust(Duration elapsed) {
   update_average(saturation_, has_long_queue ? 1 : 0, elapsed, kFastTimeConstant);
   const double target = std::max(kMinLimit, count_finished(kTargetLatency));
   const double factor = std::exp(divide_durations(elapsed, kSlowTimeConstant));
-  if (saturation_ < 0.5) {
+  peak_per_second_ = std::max(peak_per_second_ / factor, finished_per_second_);
+  if (saturation_ > 0.5 && active_count_ > target) {
+    limit_ = std::min(limit_ / factor, peak_per_second_ * divide_durations(kMaxBacklog, 1s));
+  } else {
     limit_ *= factor;
-  } else if (active_count_ > target) {
-    limit_ = std::min(limit_ / factor, kBacklogGrowth * active_count_);
   }
   limit_ = std::min(std::max(limit_, target), kMaxLimit);
 }

@@ -37,6 +37,8 @@ class CounterLimit {
   // Since the last adjustment.
   double finished_count_ = 0;
   double finished_per_second_ = 0;
+  // It falls slower, so that a pause does not pass for a low capacity.
+  double peak_per_second_ = 0;
   // The recent fraction of the time in which a queue was long.
   double saturation_ = 0;
   std::optional<Time> refusal_time_;

@@ -261,6 +261,16 @@ TEST_P(AdmissionTest, AdmitsCountersThatWaitForFailover) {
   EXPECT_EQ(refused_counter_count, 0);
 }
 
+TEST_P(AdmissionTest, AdmitsCountersThroughRepeatedPausesOfAStarvedHost) {
+  for (int round = 0; round < 10; ++round) {
+    set_queueing(400, 1000, 50ms);
+    runtime.run_for(3s);
+    set_queueing(400, 0, 200ms);
+    runtime.run_for(700ms);
+  }
+  EXPECT_EQ(refused_counter_count, 0);
+}
+
 TEST_P(AdmissionTest, OverloadShedsLowerClassesThenTheLargestOfficesReads) {
   start_clients(batch, 4);
   set_queueing(3000, 1000, 100ms);

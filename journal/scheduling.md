@@ -1,0 +1,103 @@
+# Priority in the event loop, and admission by windows
+
+This replaces the controller of [admission-control.md](admission-control.md), whose section on handshakes still holds.
+
+## Problem
+
+The event loop was one FIFO, so counters were protected only by keeping other work out. That was decided by fixed delay targets of 3 and 4 ms,
+which lie inside the jitter of a shared machine. With the lab on 2 cores, 0ede9cc gave (`bench/background_work.py`, one run):
+
+| Beside | Backup | Import | Batch renewals |
+|---|---|---|---|
+| 2 tx/s | 57% of the idle rate | 35% | 65% |
+| 200 tx/s | 49% | 14% | 41% |
+
+It also failed the other way: four batch clients that uploaded 8 MiB values over 100 Mb/s failed 271 of 3,113 counters.
+
+**The machine.** Every figure here comes from one 32-core virtual machine that other builds and labs shared, at a load average of 20 to 135
+that changed within a run. Counts are meaningful. Rates and latencies are good to a factor of about 2.
+
+## Requests beyond a node's resources
+
+| Fault | Cause | Change |
+|---|---|---|
+| Idle connections failed every disk | One pool of descriptors | The limit is divided among peers, tables and clients at the start |
+| A burst of connections was reset | A connection was dropped after waiting 3 s for its handshake | It waits as long as its client does |
+| Unread replies locked out small commits | They counted against the request buffers, without a bound | One budget, reserved before decoding, reading and encoding |
+| 14 MiB of unknown fields were accepted | Only top-level fields were counted | Nested fields and groups count; unknown ones are discarded |
+
+The first eviction rule closed any connection that was silent for 2 s. A Python client that opened 2,000 at once took longer than that to send its
+first ClientHello, and lost 197 and 301 of them. `TCP_DEFER_ACCEPT` now keeps silent connections in the kernel, and a started handshake is never evicted.
+
+One office then sent 64 large requests at a time at counter priority, beside 1,175 ordinary transactions, under `RLIMIT_DATA` of 3 GiB. One run each:
+
+| Flood | With the memory budget: failed, p99 | With the scheduler and windows too | Peak memory, MiB |
+|---|---|---|---|
+| `Get` of 10,000 keys | 0, 792 ms | 0, 532 ms | 127, 120 |
+| `Get` of 8 MiB | 0, 1,057 ms, and evictions | 0, 173 ms | 632, 466 |
+| 10,000 mutations | 92 | 0, 910 ms | 427, 268 |
+| 8 MiB puts | 583 | 0, 929 ms | 899, 408 |
+| `GetStatus` | 0, 21 ms | not run | 112 |
+
+A limit on the count of requests cannot be fair when they differ 1,000-fold in cost, so large counter requests got windows as well.
+
+## The signal
+
+| Option | Verdict |
+|---|---|
+| Queueing delay against a fixed target | The fault itself |
+| Counter latency as a ratio to its baseline | On paper: two transactions a second would stop a backup to save each other 10 ms |
+| **Counters in progress, against rate times baseline latency** | Weighs the delay by how many suffer it, and reacts to a stall before any request ends |
+
+The window's growth is linear in the signal, so noise with the baseline's mean cancels and needs no filter.
+
+- A light-traffic allowance of 16 extra requests was 140% of the baseline in the `overload` outage, where p99 was 2.5 times normal. It is now 8. That run is the only comparison.
+- At 2 tx/s, an allowance in requests alone permitted seconds: batch work gave counters a p50 of 211 ms. With a bound of 50 ms, and the lower target latency, it was 35 ms.
+- With a time constant of 2 s, the baseline after a reroute stopped rising as soon as batch work resumed, just short of the new latency. The simulator refused 32 of 800 batch calls; with 400 ms, none.
+  A slow upward drift would also have cured that, but absorbs real harm without bound. Pausing all background work periodically, like BBR's ProbeRTT, was not built.
+
+## The windows
+
+- With independent windows, reads kept running while 30 to 50 commits per node waited for compactions, and 320 of 369 renewals were refused after their read. Reads now yield to waiting commits.
+- At the minimum share, 1 of 332 renewals completed in order of arrival: the read started with too little time for its commit. Newest first completed 49 of 369, on a less loaded machine.
+- Expiry was checked only every 50 ms, and the simulator found requests with shorter deadlines unanswered.
+- With admission off, batch work on an idle cluster completed 11 renewals a second against 43 with the latency limit.
+- With admission off on 2 cores, backup, import and batch work reached 70, 65 and 76% of their idle rate beside 200 tx/s. The counters need the rest, so 80% is out of reach there.
+
+## Large writes on a slow link
+
+An 8 MiB commit holds a 100 Mb/s link for 0.7 s in each of up to three steps, and counters wait behind it in the same log and connection. Windows per node cannot prevent four
+nodes from starting one each, so the nodes take turns. Failed counters, at 100 tx/s:
+
+| Variant | Failed | p99 |
+|---|---|---|
+| 0ede9cc | 271 of 3,113 | |
+| Turns, logged prepares | 0 of 2,709 | 1.5 s |
+| Turns, commit log | 11 of 2,691; 11 of 3,023 | 2.4 s; 2.1 s |
+| The latency limit from means instead of the latest request, and no hedges below counter priority | 0 of 3,348, twice | 1.0 s |
+
+The clients had hedged the uploads. A duplicate was answered in 8 ms from its stored outcome, which raised the latency limit, and the next upload skipped its turn.
+The two changes were not measured apart. Staging large values outside the commit log would remove the wait itself, and was not built.
+
+## The counter limit
+
+The limit began at 1.25 times the backlog, so a node that the host paused for half a second refused counters that it would have served in time.
+It now begins at 2 s of work at the recent peak rate. The price is a longer backlog at the start of a real surge.
+
+## CPU of the client path
+
+Shares of one event loop at 1,500 tx/s on 6 nodes, from `perf` with frame pointers, with protobuf bodies:
+
+| Part | Share |
+|---|---|
+| Transactions, replication and RocksDB reads | 30% |
+| `send`, including delivery over loopback | 14% |
+| `epoll_wait`, `recv`, wake-ups and preemption | 17% |
+| HTTP and RPC | 3.7% |
+| Peer message codec | 3.4% |
+| TLS | 3.1% or more |
+| The loop itself; `epoll_ctl`, which Asio calls for each wait | 4.5%; 1.4% |
+| Admission | 0.3% |
+| Stacks without frame pointers: the allocator, libcrypto, `memmove` | 22% |
+
+No part of this path can halve the CPU of a transaction, so nothing was changed. The number of peer messages is what costs.
