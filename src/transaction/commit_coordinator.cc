@@ -299,7 +299,7 @@ void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vot
 
 Result<> CommitCoordinator::check_progress(const Transaction& transaction, Time now) const {
   const bool is_late = is_due(transaction.request, now);
-  const Result<> log_state = check_volume_available(context_, log_.get_id(), true);
+  Result<> log_state = check_volume_available(context_, log_.get_id(), true);
   if (transaction.stage == Stage::kAppended) {
     // The record may yet commit, so "nothing applied" cannot be promised (L5).
     if (!log_state)
