@@ -258,7 +258,7 @@ std::optional<std::string> Cluster::find_unsettled_replica() const {
         const auto state = parse_stored<wire::CommitLogCheckpoint>(header.checkpoint().state());
         if (!state.unreleased().empty()) {
           return fmt::format("commit log {} has not released transaction {}", id,
-                             state.unreleased(0).transaction_id());
+                             parse_stored<wire::CommitRecord>(state.unreleased(0)).transaction_id());
         }
       }
       if (stored->generations.size() > 1) {

@@ -212,7 +212,7 @@ void CommitCoordinator::append_record(Transaction& transaction) {
   transaction.timestamp = clock_.generate_timestamp();
   free_reserved_space(transaction);
 
-  auto record = std::make_shared<wire::CommitRecord>();
+  auto record = std::make_unique<wire::CommitRecord>();
   record->set_timestamp(transaction.timestamp);
   record->set_attempt_id(static_cast<uint64_t>(transaction.attempt));
   record->set_is_deferrable(transaction.charge.is_deferrable);

@@ -1,5 +1,6 @@
 #include "transaction/commit_log.h"
 
+#include "common/stored_message.h"
 #include "transaction/transaction_plan.h"
 
 namespace twinstore {
@@ -26,10 +27,11 @@ CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, M
       durability_(mirror, state.get_max_version()) {
   state_.set_observer(this);
   clock.observe(state_.get_max_version());
-  for (const auto& [timestamp, record] : state_.get_records()) {
+  for (const auto& [timestamp, serialized] : state_.get_records()) {
+    auto record = std::make_unique<const wire::CommitRecord>(parse_stored<wire::CommitRecord>(serialized));
     TWINSTORE_PROBE("commit_log.inherit_record");
     charge_record(*record);
-    start_delivery(record);
+    start_delivery(std::move(record));
   }
 }
 
@@ -41,26 +43,25 @@ void CommitLog::charge_record(const wire::CommitRecord& record) {
   for (const wire::CommitRecord::Part& part : record.parts()) space_.charge_volume(part.volume(), charge);
 }
 
-void CommitLog::append(CommitLogState::Record record) {
+void CommitLog::append(RecordPointer record) {
   charge_record(*record);
   commands_.add_command(CommandKind::kRecord, *record);
   commands_.flush_soon();
   uncommitted_.push_back(std::move(record));
 }
 
-CommitLogState::Record CommitLog::commit_next_record() {
+void CommitLog::commit_next_record() {
   TWINSTORE_CHECK(!uncommitted_.empty());
-  CommitLogState::Record record = std::move(uncommitted_.front());
+  const wire::CommitRecord& record = *uncommitted_.front();
+  durability_.record_commit(record.timestamp());
+  wire::StoredOutcome outcome = make_outcome(start_delivery(std::move(uncommitted_.front())));
   uncommitted_.pop_front();
-  durability_.record_commit(record->timestamp());
-  wire::StoredOutcome outcome = make_outcome(start_delivery(record));
-  for (; !barriers_.empty() && barriers_.front().timestamp <= record->timestamp(); barriers_.pop_front())
+  for (; !barriers_.empty() && barriers_.front().timestamp <= record.timestamp(); barriers_.pop_front())
     answer_barrier(barriers_.front().sender, barriers_.front().request);
-  on_commit_(AttemptId{record->attempt_id()}, std::move(outcome));
-  return record;
+  on_commit_(AttemptId{record.attempt_id()}, std::move(outcome));
 }
 
-const CommitLog::Delivery& CommitLog::start_delivery(CommitLogState::Record record) {
+const CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
   const Timestamp timestamp = record->timestamp();
   Delivery& delivery = deliveries_.emplace_hint(deliveries_.end(), timestamp, Delivery{})->second;
   delivery.record = std::move(record);

@@ -17,6 +17,7 @@ namespace twinstore {
 // committed it, and then releases it. It exists only once the owner's epoch start has committed (L3).
 class CommitLog final : private CommitLogState::Observer {
  public:
+  using RecordPointer = std::unique_ptr<const wire::CommitRecord>;
   // Receives the outcome of a committed record, with its final durability.
   using CommitCallback = std::function<void(AttemptId, wire::StoredOutcome)>;
 
@@ -25,7 +26,7 @@ class CommitLog final : private CommitLogState::Observer {
   ~CommitLog() override;
 
   // The record's timestamp exceeds that of every earlier record.
-  void append(CommitLogState::Record record);
+  void append(RecordPointer record);
   // Sends `volume` the attempt's decision again if it is committed. Returns false if it has no record.
   bool repeat_decision(AttemptId attempt, VolumeId volume);
   void handle_applied(const wire::Applied& applied);
@@ -40,7 +41,7 @@ class CommitLog final : private CommitLogState::Observer {
  private:
   // A committed record that is not released.
   struct Delivery {
-    CommitLogState::Record record;
+    RecordPointer record;
     v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
     // The volumes that do not yet hold it as durably as the reply said.
     absl::InlinedVector<VolumeId, 8> waiting_volumes;
@@ -57,8 +58,8 @@ class CommitLog final : private CommitLogState::Observer {
     Timestamp timestamp = 0;
   };
 
-  CommitLogState::Record commit_next_record() override;
-  const Delivery& start_delivery(CommitLogState::Record record);
+  void commit_next_record() override;
+  const Delivery& start_delivery(RecordPointer record);
   void send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
   [[nodiscard]] static wire::StoredOutcome make_outcome(const Delivery& delivery);
   void charge_record(const wire::CommitRecord& record);
@@ -74,7 +75,7 @@ class CommitLog final : private CommitLogState::Observer {
   CommandLog commands_;
   DurabilityTracker durability_;
   // In log order.
-  std::deque<CommitLogState::Record> uncommitted_;
+  std::deque<RecordPointer> uncommitted_;
   std::deque<WaitingBarrier> barriers_;
   absl::btree_map<Timestamp, Delivery> deliveries_;
   // The parts that their volumes have not reported as committed. A volume's first is its floor.

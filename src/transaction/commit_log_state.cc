@@ -4,6 +4,15 @@
 #include "transaction/command_codec.h"
 
 namespace twinstore {
+namespace {
+
+// The timestamp is a serialized CommitRecord's first field.
+Timestamp read_timestamp(std::string_view record) {
+  constexpr size_t kFieldBytes = 1 + sizeof(Timestamp);
+  return parse_stored<wire::CommitRecord>(record.substr(0, kFieldBytes)).timestamp();
+}
+
+}  // namespace
 
 void CommitLogState::apply(std::string_view command, CellBuffer& /*cells*/) {
   visit_commands(command, [&](CommandKind kind, std::string_view message) {
@@ -13,19 +22,17 @@ void CommitLogState::apply(std::string_view command, CellBuffer& /*cells*/) {
       return;
     }
     TWINSTORE_CHECK(kind == CommandKind::kRecord);
-    Record record =
-        observer_ != nullptr
-            ? observer_->commit_next_record()
-            : std::make_shared<const wire::CommitRecord>(parse_stored<wire::CommitRecord>(message));
-    TWINSTORE_CHECK(record->timestamp() > max_timestamp_);
-    max_timestamp_ = record->timestamp();
-    records_.emplace_hint(records_.end(), max_timestamp_, std::move(record));
+    const Timestamp timestamp = read_timestamp(message);
+    TWINSTORE_CHECK(timestamp > max_timestamp_);
+    max_timestamp_ = timestamp;
+    records_.emplace_hint(records_.end(), timestamp, message);
+    if (observer_ != nullptr) observer_->commit_next_record();
   });
 }
 
 std::string CommitLogState::save() const {
   wire::CommitLogCheckpoint checkpoint;
-  for (const auto& [timestamp, record] : records_) *checkpoint.add_unreleased() = *record;
+  for (const auto& [timestamp, record] : records_) checkpoint.add_unreleased(record);
   checkpoint.set_max_timestamp(max_timestamp_);
   return checkpoint.SerializeAsString();
 }
@@ -33,9 +40,9 @@ std::string CommitLogState::save() const {
 void CommitLogState::restore(const std::string& state) {
   auto checkpoint = parse_stored<wire::CommitLogCheckpoint>(state);
   records_.clear();
-  for (wire::CommitRecord& record : *checkpoint.mutable_unreleased()) {
-    const Timestamp timestamp = record.timestamp();
-    records_.emplace(timestamp, std::make_shared<const wire::CommitRecord>(std::move(record)));
+  for (std::string& record : *checkpoint.mutable_unreleased()) {
+    const Timestamp timestamp = read_timestamp(record);
+    records_.emplace(timestamp, std::move(record));
   }
   max_timestamp_ = checkpoint.max_timestamp();
 }

@@ -12,14 +12,12 @@ namespace twinstore {
 // take over with all of them (L9). It writes no cells.
 class CommitLogState final : public StateMachine {
  public:
-  using Record = std::shared_ptr<const wire::CommitRecord>;
-
   // The serving owner, which logs every command that is applied meanwhile.
   class Observer {
    public:
     virtual ~Observer() = default;
-    // Called as its next record is applied. Returns that record, which saves parsing it.
-    virtual Record commit_next_record() = 0;
+    // Called after its next record is applied.
+    virtual void commit_next_record() = 0;
   };
 
   void apply(std::string_view command, CellBuffer& cells) override;
@@ -28,10 +26,11 @@ class CommitLogState final : public StateMachine {
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
 
   void set_observer(Observer* observer) { observer_ = observer; }
+  // Serialized, since only an owner reads them.
   [[nodiscard]] const auto& get_records() const { return records_; }
 
  private:
-  absl::btree_map<Timestamp, Record> records_;
+  absl::btree_map<Timestamp, std::string> records_;
   Timestamp max_timestamp_ = 0;
   Observer* observer_ = nullptr;
 };
