@@ -11,6 +11,21 @@ HostedRecordVolume* as_record_volume(VolumeId volume, HostedVolume* copy) {
   return is_commit_log(volume) ? nullptr : static_cast<HostedRecordVolume*>(copy);
 }
 
+VolumeId get_volume(HostedVolume& copy) { return copy.get_replication().get_replica().get_volume(); }
+
+size_t count_blocked_transactions(HostedVolume& copy) {
+  const HostedRecordVolume* records = as_record_volume(get_volume(copy), &copy);
+  return records == nullptr ? 0 : records->get_blocked_count();
+}
+
+// Whether `copy` needs every tick, or has something to report, although no message arrives.
+bool has_lasting_work(HostedVolume& copy) {
+  const ReplicatedVolume& replication = copy.get_replication();
+  if (!replication.is_owner()) return !replication.is_in_sync();
+  return is_commit_log(get_volume(copy)) || !copy.is_serving() || replication.make_report() ||
+         count_blocked_transactions(copy) > 0;
+}
+
 }  // namespace
 
 void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) {
@@ -43,7 +58,9 @@ void VolumeHost::add_copy(const LocalDisk& disk, const StoredVolume& stored) {
 
 void VolumeHost::remove_copy(VolumeId volume, DiskId disk) {
   auto& copies = copies_.at(volume);
-  copies.erase(std::ranges::find(copies, disk, &HostedVolume::get_disk));
+  auto* const copy = std::ranges::find(copies, disk, &HostedVolume::get_disk);
+  ticks_.remove(**copy);
+  copies.erase(copy);
   if (copies.empty()) copies_.erase(volume);
   all_copies_.erase({volume, disk});
 }
@@ -90,6 +107,7 @@ void VolumeHost::apply_volume(VolumeId volume) {
       continue;
     }
     copy.apply_map();
+    ticks_.activate(copy, context_.runtime.now());
     if (copy.get_replication().is_owner() && !copy.is_serving()) new_owners_.insert(volume);
   }
 }
@@ -109,13 +127,19 @@ HostedVolume* VolumeHost::find_owner(VolumeId volume) {
   return found == copies->second.end() ? nullptr : *found;
 }
 
+HostedVolume* VolumeHost::activate_owner(VolumeId volume) {
+  HostedVolume* owner = find_owner(volume);
+  if (owner != nullptr) ticks_.activate(*owner, context_.runtime.now());
+  return owner;
+}
+
 CommitCoordinator* VolumeHost::find_coordinator(VolumeId log) {
   HostedVolume* owner = find_owner(log);
   return owner == nullptr ? nullptr : static_cast<HostedCommitLog*>(owner)->find_coordinator();
 }
 
 OwnerContext* VolumeHost::find_owner_context(VolumeId volume) {
-  HostedRecordVolume* owner = as_record_volume(volume, find_owner(volume));
+  HostedRecordVolume* owner = as_record_volume(volume, activate_owner(volume));
   return owner == nullptr ? nullptr : owner->find_owner_context();
 }
 
@@ -128,7 +152,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
       }
       return;
     case wire::PeerMessage::kAppendAck:
-      if (auto* owner = find_owner(message.append_ack().volume())) {
+      if (auto* owner = activate_owner(message.append_ack().volume())) {
         owner->handle_ack(message.append_ack());
       }
       return;
@@ -164,7 +188,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
     case wire::PeerMessage::kOwnerScanRequest:
       return owner_scans_.handle_request(sender, std::move(*message.mutable_owner_scan_request()));
     default:
-      if (auto* owner = find_owner(get_addressed_volume(message)))
+      if (auto* owner = activate_owner(get_addressed_volume(message)))
         owner->handle_owner_message(sender, message);
   }
 }
@@ -193,21 +217,35 @@ void VolumeHost::resume_transactions() {
   }
 }
 
+void VolumeHost::sweep_copies() {
+  const Time now = context_.runtime.now();
+  for (const auto& [key, copy] : all_copies_) {
+    copy->tick();
+    if (has_lasting_work(*copy)) ticks_.activate(*copy, now);
+  }
+  ticks_.remove_expired(now);
+}
+
 void VolumeHost::tick() {
-  for (const auto& [key, copy] : all_copies_) copy->tick();
+  if (ticks_.is_sweep_due()) {
+    sweep_copies();
+  } else {
+    // A tick may activate further copies.
+    for (HostedVolume* copy : std::vector(ticks_.get_active_copies())) copy->tick();
+  }
   services_.snapshot_leases.remove_expired();
   services_.barrier.tick();
   services_.outbox.flush();
 }
 
 void VolumeHost::fill_report(wire::NodeReport& report) {
-  for (const auto& [key, copy] : all_copies_) {
+  for (HostedVolume* copy : ticks_.get_active_copies()) {
     if (auto volume = copy->get_replication().make_report()) *report.add_volumes() = std::move(*volume);
-    const HostedRecordVolume* records = as_record_volume(key.first, copy.get());
-    if (records == nullptr || records->get_blocked_count() == 0) continue;
+    const size_t blocked_count = count_blocked_transactions(*copy);
+    if (blocked_count == 0) continue;
     wire::BlockedVolume& blocked = *report.add_blocked_volumes();
-    blocked.set_id(key.first);
-    blocked.set_transaction_count(records->get_blocked_count());
+    blocked.set_id(get_volume(*copy));
+    blocked.set_transaction_count(blocked_count);
   }
 }
 

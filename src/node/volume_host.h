@@ -6,6 +6,7 @@
 #include "node/disk_set.h"
 #include "node/hosted_commit_log.h"
 #include "node/hosted_record_volume.h"
+#include "node/tick_schedule.h"
 #include "transaction/owner_scan_server.h"
 
 namespace twinstore {
@@ -40,6 +41,9 @@ class VolumeHost final : public DiskSet::Listener {
   void apply_volume(VolumeId volume);
   // Lets new owners serve when a former owner's lease expires, not at the next tick.
   void schedule_lease_release();
+  // Like find_owner(), for an event that may start a timer.
+  HostedVolume* activate_owner(VolumeId volume);
+  void sweep_copies();
   OwnerContext* find_owner_context(VolumeId volume);
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
 
@@ -51,6 +55,7 @@ class VolumeHost final : public DiskSet::Listener {
   absl::flat_hash_map<VolumeId, absl::InlinedVector<HostedVolume*, 1>> copies_;
   // The same copies, for visiting them all.
   std::map<std::pair<VolumeId, DiskId>, std::unique_ptr<HostedVolume>> all_copies_;
+  TickSchedule ticks_;
   // Volumes that this node owns and may not serve yet.
   std::set<VolumeId> new_owners_;
   bool is_release_scheduled_ = false;
