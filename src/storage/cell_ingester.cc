@@ -87,9 +87,8 @@ void CellIngester::discard_files() {
 }
 
 Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
-  const auto reject_chunk = [this, chunk](std::string_view reason) {
-    if (!chunk.empty())
-      spdlog::warn("volume {} of {} rejects a chunk: {}", space_.volume, database_.get_directory(), reason);
+  const auto reject_chunk = [this](std::string_view reason) {
+    spdlog::warn("volume {} of {} rejects a chunk: {}", space_.volume, database_.get_directory(), reason);
     discard_files();
     progress_.discard_buffered();
     return Outcome::kInvalid;

@@ -206,7 +206,7 @@ class DiskStore {
                             std::function<void(ExportedCells)> done) = 0;
   // Stores an exported chunk in `space`, which write() must not change meanwhile. The callbacks of one space
   // run in call order. Every few MiB the chunks become durable together. All writes before the first of them
-  // are durable first, so no crash leaves cells that no header names. An empty string is an invalid chunk.
+  // are durable first, so no crash leaves cells that no header names.
   //
   // A chunk that does not continue the previous one must start at "" or at an earlier `durable_key`, and
   // replaces every cell from there on. A damaged chunk is invalid, with all that wait behind it. So are those

@@ -13,11 +13,8 @@ import uuid
 from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, Status, has_finding
 
 PHOTO_BYTES = 400_000
-CAPACITY_BYTES = 64 << 20
-
-
-def list_copy_disks(status: Status) -> list[list[str]]:
-    return [sorted(replica["disk"] for replica in volume["replicas"]) for volume in status["volumes"]]
+# Much more than the logs hold, which is a few seconds of uploads.
+CAPACITY_BYTES = 256 << 20
 
 
 class DiskSpaceTestCase(MaintenanceTestCase):
@@ -68,14 +65,14 @@ class LargeTagTest(DiskSpaceTestCase):
         while len(keys) * PHOTO_BYTES < CAPACITY_BYTES * 0.35:
             keys.append(f"north/{{office}}/{len(keys)}")
             self.assertEqual(self.put_photo(keys[-1]), "")
-        copy_disks = list_copy_disks(self.wait_for_status(lambda status: has_finding(status, "VOLUMES_LARGE")))
+        self.wait_for_status(lambda status: has_finding(status, "VOLUMES_LARGE"))
         while not (refusal := self.put_photo(key := f"north/{{office}}/{len(keys)}")):
             keys.append(key)
             self.assertLess(len(keys) * PHOTO_BYTES, CAPACITY_BYTES)
         self.assertIn("too large", refusal)
         status = self.wait_for_status(lambda status: has_finding(status, "VOLUMES_FULL"))
         self.assertEqual({disk["state"] for disk in status["disks"]}, {"COMPONENT_STATE_UP"})
-        self.assertEqual(list_copy_disks(status), copy_disks)
+        self.assertFalse(has_finding(status, "DISKS_FILLING"), status["disks"])
         for index in range(8):
             self.assertEqual(self.put_photo(f"state/{index}"), "")
 
