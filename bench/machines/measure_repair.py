@@ -50,6 +50,8 @@ class Sample:
     # By node, since its start.
     fetched_bytes: dict[str, int]
     link_bytes: dict[str, int]
+    # The sources that have data waiting for the link.
+    link_source_count: int
     # The means over all nodes of the delays in the event loop and at the slowest disk.
     cpu_delay_ms: float
     disk_delay_ms: float
@@ -67,6 +69,7 @@ def take_sample(cluster: Cluster, start_time: float) -> Sample:
         int(summary.get("repair", {}).get("remainingSeconds", 0)),
         {node["name"]: int(node.get("resyncFetchedBytes", 0)) for node in nodes},
         {node["name"]: int(node.get("resyncLinkSentBytes", 0)) for node in nodes},
+        sum(node.get("resyncLimit") == "link" for node in nodes),
         statistics.fmean(node.get("cpuDelayMs", 0) for node in nodes),
         statistics.fmean(node.get("diskDelayMs", 0) for node in nodes),
     )
@@ -101,6 +104,7 @@ def print_samples(samples: list[Sample], row_count: int) -> None:
         interval_s = row.time_s - previous.time_s
         print(
             f"{row.time_s:6.1f} s  link {count_added_mb(previous.link_bytes, row.link_bytes) / interval_s:5.0f} MB/s  "
+            f"from {statistics.fmean(sample.link_source_count for sample in interval):4.1f} nodes  "
             f"fetched {count_added_mb(previous.fetched_bytes, row.fetched_bytes) / interval_s:5.0f} MB/s  "
             f"left {last.time_s - row.time_s:4.0f} s, estimate {row.estimate_s:4}  "
             f"delay: CPU {statistics.fmean(sample.cpu_delay_ms for sample in interval):4.1f} ms, "

@@ -5,9 +5,11 @@
 namespace twinstore {
 namespace {
 
-// In bytes per second: of all nodes of a site across the link, and of one node inside its site.
+// In bytes per second. The link's rates are those of a whole site.
 constexpr double kInitialLinkRate = 1e6;
-constexpr double kInitialSiteRate = 4e6;
+constexpr double kMinLinkRate = kInitialLinkRate / 8;
+// Of one node. It passes on a node's share of a 10 Gb/s link, and takes half of a 1 Gb/s port.
+constexpr double kMinSiteRate = 64e6;
 constexpr double kUnpacedRate = 1e12;
 // A peer's figures count for this many heartbeat intervals.
 constexpr int kRecentIntervalCount = 10;
@@ -105,8 +107,11 @@ void RepairPacer::adjust(bool must_yield) {
     ++sender_count;
   }
   const double site_node_count = std::max(1.0, static_cast<double>(map_.get_nodes().size()) / 2);
-  adjust_path(link_, kInitialLinkRate / site_node_count, rate_sum / sender_count);
-  adjust_path(site_, kInitialSiteRate, site_.rate.get_rate());
+  adjust_path(link_, {.initial_rate = kInitialLinkRate / site_node_count,
+                      .min_rate = kMinLinkRate / site_node_count,
+                      .mean_rate = rate_sum / sender_count});
+  adjust_path(site_,
+              {.initial_rate = kMinSiteRate, .min_rate = kMinSiteRate, .mean_rate = site_.rate.get_rate()});
 
   link_.sender.set_rate(options_.resync_pacing == ResyncPacing::kDelay ? link_.rate.get_rate()
                         : is_paced ? static_cast<double>(options_.resync_bytes_per_second)
@@ -114,7 +119,7 @@ void RepairPacer::adjust(bool must_yield) {
   site_.sender.set_rate(is_paced ? site_.rate.get_rate() : kUnpacedRate);
 }
 
-void RepairPacer::adjust_path(Path& path, double initial_rate, double mean_rate) {
+void RepairPacer::adjust_path(Path& path, SendRate::Sample sample) {
   const uint64_t total_bytes = path.sender.get_sent_bytes();
   const uint64_t sent_bytes = total_bytes - std::exchange(path.previous_sent_bytes, total_bytes);
   const double allowed_bytes = path.rate.get_rate() * (heartbeat_interval_ / 1.0s);
@@ -123,14 +128,13 @@ void RepairPacer::adjust_path(Path& path, double initial_rate, double mean_rate)
   const bool has_sample = path.round_trip_time.has_value();
   path.previous_round_trip_time = std::exchange(path.round_trip_time, std::nullopt)
                                       .value_or(path.previous_round_trip_time + heartbeat_interval_);
-  path.rate.add_sample(
-      {.interval = heartbeat_interval_,
-       .round_trip_time = path.previous_round_trip_time,
-       .is_active = path.is_active,
-       .is_limited = has_sample && path.sender.get_queued_bytes() > 0 &&
-                     2 * static_cast<double>(sent_bytes + FragmentSender::kMinFragmentBytes) >= allowed_bytes,
-       .initial_rate = initial_rate,
-       .mean_rate = mean_rate});
+  sample.interval = heartbeat_interval_;
+  sample.round_trip_time = path.previous_round_trip_time;
+  sample.is_active = path.is_active;
+  sample.is_limited =
+      has_sample && path.sender.get_queued_bytes() > 0 &&
+      2 * static_cast<double>(sent_bytes + FragmentSender::kMinFragmentBytes) >= allowed_bytes;
+  path.rate.add_sample(sample);
 }
 
 }  // namespace twinstore

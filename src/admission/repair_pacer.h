@@ -55,7 +55,8 @@ class RepairPacer final : public ResyncPacer {
 
   [[nodiscard]] bool is_remote(NodeId node) const { return map_.are_in_different_sites(node_, node); }
   [[nodiscard]] bool is_recent(Time time) const;
-  void adjust_path(Path& path, double initial_rate, double mean_rate);
+  // `sample` holds only the rates.
+  void adjust_path(Path& path, SendRate::Sample sample);
 
   const NodeId node_;
   const ControlOptions options_;

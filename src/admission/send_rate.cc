@@ -24,8 +24,6 @@ constexpr int kPeriodSampleCount = 200;
 constexpr int kVariationFactor = 5;
 constexpr Duration kMinThreshold = 1ms;
 constexpr Duration kMaxThreshold = 50ms;
-// The rate never falls below this share of the initial one.
-constexpr double kMinRateFraction = 1.0 / 8;
 
 }  // namespace
 
@@ -101,12 +99,14 @@ void SendRate::decrease_rate(const Sample& sample, Duration queue, Duration grow
     rate_ /= 2;
   }
   pending_sample_count_ = count_feedback_samples(sample);
-  if (const double min_rate = kMinRateFraction * sample.initial_rate; rate_ < min_rate) {
-    // The delay is not this sender's.
-    minimum_round_trip_times_.fill(sample.round_trip_time);
-    rate_ = min_rate;
+  if (rate_ < sample.min_rate) {
+    rate_ = sample.min_rate;
     resume_rate_ = 0;
-    growth_step_ = kMaxGrowthStep;
+    // A delay that outlasts a fall to a fraction of the initial rate is not this sender's.
+    if (rate_ < sample.initial_rate) {
+      minimum_round_trip_times_.fill(sample.round_trip_time);
+      growth_step_ = kMaxGrowthStep;
+    }
   }
 }
 

@@ -26,6 +26,8 @@ class SendRate {
     bool is_limited = false;
     // A rate that the path is assumed to carry.
     double initial_rate = 0;
+    // The share that is kept at any delay.
+    double min_rate = 0;
     // Of all active senders on the path, which converge to equal rates.
     double mean_rate = 0;
   };
