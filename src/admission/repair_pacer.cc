@@ -59,7 +59,7 @@ void RepairPacer::send_reply(NodeId target, const wire::Fetch& fetch, wire::Peer
   if (!map_.get_nodes().contains(target)) return;
   // Within one level of risk, the short replies that end a repair or give its size pass the chunks.
   const bool is_chunk = fetch.has_snapshot() && !fetch.snapshot().needs_state();
-  const int priority = (fetch.is_last_copy() ? 0 : 2) + (is_chunk ? 1 : 0);
+  const int priority = fetch.is_urgent() ? 0 : (fetch.is_last_copy() ? 1 : 3) + (is_chunk ? 1 : 0);
   (is_remote(target) ? link_ : site_)
       .sender.queue_reply(target, map_.get_node(target).peer_address(), priority,
                           std::move(*reply.mutable_fetch_reply()));

@@ -5,6 +5,12 @@
 #include "common/check.h"
 
 namespace twinstore {
+namespace {
+
+// A longer reply to an urgent fetch is paced across the link, so that it cannot delay heartbeats.
+constexpr size_t kMaxUnpacedReplyBytes = 16 << 10;
+
+}  // namespace
 
 wire::PeerMessage make_fetch_reply(const wire::Fetch& fetch, wire::FetchReply::Status status) {
   wire::PeerMessage message;
@@ -27,7 +33,8 @@ wire::FetchReply copy_reply_head(const wire::FetchReply& reply) {
 void FetchServer::send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply) const {
   if (reply.fetch_reply().status() != wire::FetchReply::STATUS_OK) {
     context_.transport.send(requester, Lane::kData, make_fetch_reply(fetch, reply.fetch_reply().status()));
-  } else if (fetch.is_urgent()) {
+  } else if (fetch.is_urgent() && (!context_.map.are_in_different_sites(context_.node, requester) ||
+                                   reply.ByteSizeLong() <= kMaxUnpacedReplyBytes)) {
     context_.transport.send(requester, Lane::kBulk, std::move(reply));
   } else {
     context_.pacer.send_reply(requester, fetch, std::move(reply));

@@ -15,7 +15,7 @@ class GapFetcher {
   GapFetcher(const NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
 
   // Fetches from `sources`, the least busy first, until the replica is complete through `last_index` and its
-  // own last entry. An urgent fetcher is not paced. No sources pauses it.
+  // own last entry. An urgent fetcher needs no permit, and goes first at its source. No sources pauses it.
   void set_goal(std::vector<DiskId> sources, LogIndex last_index, bool is_urgent);
   void handle_reply(wire::FetchReply& reply);
   void tick();

@@ -15,7 +15,9 @@ constexpr size_t kCheckpointBytes = 1 << 20;
 // many bytes of cells.
 constexpr size_t kCellBytesPerHeaderByte = 4;
 // One event applies all that one read returns, and live writes wait meanwhile.
-constexpr size_t kLoadBytes = 32 << 10;
+// The reads grow only while the replay falls behind.
+constexpr size_t kMinLoadBytes = 32 << 10;
+constexpr size_t kMaxLoadBytes = 4 << 20;
 constexpr size_t kMaxEarlyBytes = 1 << 20;
 // The loader pauses while the store is this many batches behind.
 constexpr size_t kMaxUnfinishedWrites = 4;
@@ -187,10 +189,17 @@ bool Replica::can_replay() const {
 
 void Replica::replay_entries(std::function<void(size_t bytes)> on_replayed) {
   is_loading_ = true;
+  // A read must yield twice the entries that arrive meanwhile.
+  const bool is_behind =
+      load_bytes_ != 0 && 2 * (last_synced_index_ - load_start_index_) > loaded_entry_count_;
+  load_bytes_ =
+      std::clamp(is_behind ? 2 * load_bytes_ : load_bytes_ - load_bytes_ / 8, kMinLoadBytes, kMaxLoadBytes);
+  load_start_index_ = last_synced_index_;
   disk_.store.read_log(
-      volume_, find_next_run().value(), kLoadBytes, WorkClass::kBatch,
+      volume_, find_next_run().value(), load_bytes_, WorkClass::kBatch,
       lifetime_.bind([this, on_replayed = std::move(on_replayed)](const std::vector<LogEntry>& entries) {
         is_loading_ = false;
+        loaded_entry_count_ = entries.size();
         size_t bytes = 0;
         for (const LogEntry& entry : entries) {
           bytes += entry.payload->size();

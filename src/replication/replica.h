@@ -119,6 +119,10 @@ class Replica {
   std::map<LogIndex, LogEntry> early_entries_;
   size_t early_bytes_ = 0;
   bool is_loading_ = false;
+  // Of the latest read of stored entries: its limit, `last_synced_index_` at its start, and its result.
+  size_t load_bytes_ = 0;
+  LogIndex load_start_index_ = 0;
+  size_t loaded_entry_count_ = 0;
   bool is_replay_paced_ = false;
   bool has_gap_ = false;
   // Fetched entries and installed snapshots that are not durable yet.
