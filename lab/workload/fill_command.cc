@@ -34,10 +34,11 @@ std::string make_json_record(size_t size, std::mt19937_64& random) {
   std::string record =
       fmt::format(R"({{"vin":"{:017X}","plate":"{:07X}","history":[)", random(), random() % (1 << 28));
   while (record.size() < size) {
-    fmt::format_to(std::back_inserter(record),
-                   R"({{"action":"{}","date":"20{:02}-{:02}-{:02}","receipt":"{:016x}","fee":{}}},)",
-                   kActions[random() % kActions.size()], random() % 27, 1 + random() % 12, 1 + random() % 28,
-                   random(), random() % 500);
+    fmt::format_to(
+        std::back_inserter(record),
+        R"({{"action":"{}","date":"20{:02}-{:02}-{:02}","receipt":"{:016x}","fee":{},"signature":"{:016x}{:016x}{:016x}"}},)",
+        kActions[random() % kActions.size()], random() % 27, 1 + random() % 12, 1 + random() % 28, random(),
+        random() % 500, random(), random(), random());
   }
   record.back() = ']';
   return record + '}';

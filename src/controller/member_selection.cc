@@ -37,8 +37,11 @@ class MemberSelector {
     std::ranges::sort(copies_, {}, [&](const Copy& copy) {
       const Epoch staleness = ~copy.last_full_epoch;
       const bool is_owner = copy.disk == volume.config().owner();
+      // A site that failed node by node leaves more stale copies than it needs. Empty, they differ only in
+      // load.
+      const int32_t load = copy.is_member || copy.has_data() ? 0 : get_slot(copy.disk).replica_count;
       return std::tuple(!copy.is_in_sync, is_recovering ? staleness : 0, !is_owner, !copy.has_data(),
-                        copy.copy_start_epoch, !copy.is_member, copy.is_log_only, staleness, copy.disk);
+                        copy.copy_start_epoch, !copy.is_member, copy.is_log_only, staleness, load, copy.disk);
     });
     const auto is_working = [&](const Copy& copy) { return copy.is_member && is_in_service(copy.disk); };
     is_paced_ = service == DiskCondition::kUp && !is_recovering &&

@@ -70,8 +70,7 @@ void FetchServer::serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkCl
   const CellExport request{.space = replica_.get_cells().get_space(),
                            .start_key = chunk.start_key(),
                            .max_bytes = chunk.needs_state() ? 0 : fetch.max_bytes(),
-                           .max_version = chunk.max_version(),
-                           .compresses = context_.map.are_in_different_sites(context_.node, requester)};
+                           .max_version = chunk.max_version()};
   auto send_chunk =
       lifetime_.bind([this, requester, fetch, generation = request.space.generation,
                       checkpoint = replica_.make_checkpoint(chunk.needs_state())](ExportedCells cells) {

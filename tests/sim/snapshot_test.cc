@@ -91,14 +91,18 @@ TEST_F(SnapshotInstallTest, RepairOfVolumesAndCommitLogsDoesNotEvictAcrossASlowL
     ASSERT_TRUE(put_text(std::string(30 << 10, 'x'), fmt::format("north/{}", index)));
   cut_power({4, 5, 6});
   run_for(2s);
-  const auto suspicion_count =
-      count_messages([](const Message& message) { return !message.node_report().silent_nodes().empty(); });
   for (const DiskId disk : {4, 5, 6}) get_cluster().get_disk(disk).wipe();
   restart({4, 5, 6});
-  run_for(300ms);
-  const int initial_count = *suspicion_count;
-  ASSERT_TRUE(wait_for_full_redundancy());
-  EXPECT_EQ(*suspicion_count, initial_count);
+  const auto count_up_disks = [&] {
+    return std::ranges::count(std::views::values(get_cluster().get_map().get_disks()), wire::DISK_STATE_UP,
+                              &wire::DiskInfo::state);
+  };
+  ASSERT_TRUE(wait_until([&] { return count_up_disks() == 6; }));
+  for (int step = 0; step < 3000 && !get_cluster().is_fully_redundant(); ++step) {
+    run_for(10ms);
+    ASSERT_EQ(count_up_disks(), 6);
+  }
+  EXPECT_TRUE(get_cluster().is_fully_redundant());
 }
 
 }  // namespace
