@@ -151,12 +151,18 @@ void AdmissionController::adjust(Duration elapsed) {
   counter_limit_.adjust(elapsed);
   turn_.adjust();
   bool exceeds_minimum_share = false;
+  // A window yields to those before it, so also reads to the commits without which they would be wasted.
+  double queue_pressure = 0;
   for (const WorkClass priority : {WorkClass::kCounter, WorkClass::kBatch, WorkClass::kReport}) {
     ClassState& state = get_class(priority);
-    const double pressure = load_.get_pressure(priority);
-    // Reads whose commits cannot start are wasted.
-    state.reads.adjust(std::max(pressure, state.writes.get_queue_pressure()), elapsed);
+    const double pressure = std::max(load_.get_pressure(priority), queue_pressure);
     state.writes.adjust(std::max(pressure, load_.get_compaction_debt() / kMaxCompactionDebt), elapsed);
+    queue_pressure = std::max(queue_pressure, state.writes.get_queue_pressure());
+    state.reads.adjust(std::max(pressure, queue_pressure), elapsed);
+    queue_pressure = std::max(queue_pressure, state.reads.get_queue_pressure());
+    if (priority == WorkClass::kBatch)
+      load_.get_own_load().set_is_shedding_batch_work(queue_pressure > 1 && state.reads.is_near_minimum() &&
+                                                      load_.get_pressure(priority) > 0);
     for (WorkWindow* window : {&state.reads, &state.writes})
       exceeds_minimum_share |= window->take_excess_flag();
     update_average(state.counts.recent_cost, 0, elapsed, kSlowTimeConstant);

@@ -22,14 +22,16 @@ constexpr double kLightLatencySeconds = 0.1;
 void CounterBaseline::add_sample(const Sample& sample, Duration elapsed) {
   active_count_ = sample.mean_active_count;
   update_average(requests_per_second_, sample.requests_per_second, elapsed, kFastTimeConstant);
+  undisturbed_duration_ = sample.is_undisturbed ? undisturbed_duration_ + elapsed : 0ns;
+  // The queues that background work has built take this long to drain.
+  const bool is_baseline = undisturbed_duration_ > kTargetLatency;
   if (requests_per_second_ < 1) return;
   // A stall, as in a failover, must not pass for a slower cluster.
   const double max_count = 1.5 * baseline_latency_ * requests_per_second_ + kLightCount;
   const double latency = std::min(active_count_, max_count) / requests_per_second_;
   // The baseline must settle before the windows leave their minimum, which ends the undisturbed samples.
-  update_average(recent_latency_, latency, elapsed,
-                 sample.is_undisturbed ? kFastTimeConstant : kSlowTimeConstant);
-  baseline_latency_ = sample.is_undisturbed ? recent_latency_ : std::min(baseline_latency_, recent_latency_);
+  update_average(recent_latency_, latency, elapsed, is_baseline ? kFastTimeConstant : kSlowTimeConstant);
+  baseline_latency_ = is_baseline ? recent_latency_ : std::min(baseline_latency_, recent_latency_);
 }
 
 double CounterBaseline::get_pressure(WorkClass work_class) const {

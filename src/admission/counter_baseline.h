@@ -27,6 +27,7 @@ class CounterBaseline {
  private:
   double active_count_ = 0;
   double requests_per_second_ = 0;
+  Duration undisturbed_duration_{};
   // In seconds.
   double baseline_latency_ = 0;
   double recent_latency_ = 0;

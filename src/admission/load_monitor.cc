@@ -53,6 +53,7 @@ void LoadMonitor::add_to_cluster_load(const wire::NodeLoad& load) {
   total.set_compaction_debt(std::max(total.compaction_debt(), load.compaction_debt()));
   total.set_turn_claim(std::max(total.turn_claim(), load.turn_claim()));
   total.set_is_refusing_counters(total.is_refusing_counters() || load.is_refusing_counters());
+  total.set_is_shedding_batch_work(total.is_shedding_batch_work() || load.is_shedding_batch_work());
   total.set_exceeds_minimum_share(total.exceeds_minimum_share() || load.exceeds_minimum_share());
 }
 

@@ -42,6 +42,10 @@ class LoadMonitor {
   [[nodiscard]] double get_compaction_debt() const { return cluster_load_.compaction_debt(); }
   // Whether any node is limiting counters.
   [[nodiscard]] bool are_counters_refused() const { return cluster_load_.is_refusing_counters(); }
+  // Whether any node sheds work that ranks above repairs.
+  [[nodiscard]] bool must_repairs_yield() const {
+    return are_counters_refused() || cluster_load_.is_shedding_batch_work();
+  }
   // Whether any node holds or awaits the turn for a large write.
   [[nodiscard]] bool is_turn_claimed() const { return cluster_load_.turn_claim() != 0; }
   // Whether this node's NodeLoad.turn_claim precedes those of all other nodes.

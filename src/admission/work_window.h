@@ -33,6 +33,7 @@ class WorkWindow {
   [[nodiscard]] bool is_queue_full() const;
   // The longest wait of a queued request, divided by the target latency.
   [[nodiscard]] double get_queue_pressure() const;
+  [[nodiscard]] bool is_near_minimum() const;
   // Of recent requests.
   [[nodiscard]] double get_mean_cost() const { return mean_cost_; }
   // Returns how long the request may wait. Only start_requests() starts it, or refuses it after that time.
@@ -54,7 +55,6 @@ class WorkWindow {
     StartTask task;
   };
 
-  [[nodiscard]] bool is_near_minimum() const;
   std::optional<Grant> try_grant(double cost);
   void update_debt();
 

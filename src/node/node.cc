@@ -210,7 +210,7 @@ void Node::schedule_deadline_tick(const RequestContext& request) {
 
 void Node::adjust_to_load() { admission_.adjust(load_.sample(disks_.get_healths())); }
 
-void Node::adjust_repair_rates() { pacer_.adjust(load_.are_counters_refused()); }
+void Node::adjust_repair_rates() { pacer_.adjust(load_.must_repairs_yield()); }
 
 void Node::send_heartbeats() {
   wire::Heartbeat heartbeat;

@@ -184,26 +184,29 @@ TEST_P(AdmissionTest, LightCounterTrafficLeavesMoreRoom) {
   EXPECT_GT(measure_concurrency(batch, 10s), 0.95 * 16);
 }
 
-TEST_P(AdmissionTest, CompactionDebtOfAnyNodeLeavesWritesTheirMinimumShareAndSparesReads) {
+TEST_P(AdmissionTest, CompactionDebtOfAnyNodeLeavesWritesTheirMinimumShare) {
   second.disks[1] = {.sync_latency = 1ms, .compaction_debt = 1};
   batch.is_commit = true;
   start_clients(batch, 8);
-  start_clients(reports, 8);
   runtime.run_for(10s);
   EXPECT_NEAR(measure_concurrency(batch, 20s), 0.05, 0.01);
-  EXPECT_GT(measure_concurrency(reports, 1s), 0.95 * 8);
   second.disks.clear();
   runtime.run_for(3s);
   EXPECT_GT(measure_concurrency(batch, 1s), 0.95 * 8);
 }
 
-TEST_P(AdmissionTest, ReadsYieldWhileCommitsOfTheirClassWait) {
+TEST_P(AdmissionTest, ReadsReportsAndRepairsYieldWhileBatchCommitsWait) {
   second.disks[1] = {.sync_latency = 1ms, .compaction_debt = 1};
   ClientGroup commits{.is_commit = true};
+  counters_per_second = 100;
   start_clients(commits, 50);
+  start_clients(reports, 8);
+  EXPECT_FALSE(second.load.must_repairs_yield());
   start_clients(batch, 8);
   runtime.run_for(10s);
   EXPECT_NEAR(measure_concurrency(batch, 20s), 0.05, 0.02);
+  EXPECT_NEAR(measure_concurrency(reports, 20s), 0.05, 0.02);
+  EXPECT_TRUE(second.load.must_repairs_yield());
 }
 
 TEST_P(AdmissionTest, SlowLargeWritesTakeTurnsAcrossNodes) {
