@@ -6,7 +6,7 @@ namespace {
 
 class SiteGapTest : public ScenarioTest, public testing::WithParamInterface<uint64_t> {};
 
-TEST_P(SiteGapTest, WriteFollowsTheLeaseWithoutAnEpochStart) {
+TEST_P(SiteGapTest, FirstWriteFollowsTheLeaseClosely) {
   start_cluster({.seed = GetParam(), .disk = {.sync_latency = 10ms}});
   start_workload();
   run_for(3s + 7ms * GetParam());
@@ -30,13 +30,16 @@ TEST_P(SiteGapTest, EpochStartsEarlyButNoWritePrecedesTheFormerOwnersLastRead) {
   RecordingClient& reader = get_scenario().add_client({former_owner});
   const auto append_count = count_messages(
       [&](const Message& message) { return message.append().volume() == 1 && message.append().epoch() > 1; });
-  cut(get_cluster().list_peers(kNorth), {kWitness, kWitness - 1, kWitness - 2, 4, 5, 6});
-  const Time failure_time = get_scenario().get_world().now();
+  // The reports end first, so that the decision comes while the leases have most of their time left.
+  cut(get_cluster().list_nodes(kNorth), {kWitness, kWitness - 1, kWitness - 2, kWitness - 3, kWitness - 4});
+  run_for(150ms);
+  cut(get_cluster().list_nodes(kNorth), get_cluster().list_nodes(kSouth));
+  const Time cut_time = get_scenario().get_world().now();
   ASSERT_TRUE(wait_until([&] { return *append_count > 0; }));
-  EXPECT_LT((get_scenario().get_world().now() - failure_time) / 1ms, 350);
+  EXPECT_LT((get_scenario().get_world().now() - cut_time) / 1ms, 300);
   const PendingCommit commit = start_commit(make_put("new", kKey, "new"), get_owner());
-  for (int index = 0; index < 150; ++index) {
-    reader.get({kKey}, {.timeout = 20ms}, [](const auto&) {});
+  for (int index = 0; index < 250; ++index) {
+    reader.get({kKey}, {.timeout = 100ms}, [](const auto&) {});
     run_for(1ms);
   }
   EXPECT_TRUE(is_committed(wait_for_commit(commit)));
