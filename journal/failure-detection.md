@@ -113,6 +113,8 @@ A disk that really hangs cost 0.227, 0.196 and 0.228 s, against 0.194 and 0.248 
 
 ## A whole site
 
+[site-gap.md](site-gap.md) continues this section, and [slow-nodes.md](slow-nodes.md) covers nodes that answer late.
+
 Detection was 0.42 s of a site's 0.96 s gap ([scale.md](scale.md)), and it used the timeout that protects one pausing node. The silence of every node of a site, both to the witness and to the other
 site, is far stronger evidence. The witness now acts on it after 300 ms and without a confirming report, which also puts the whole site in one revision. 200 ms would fail a site over for
 one lost burst of packets, because Linux retransmits after 200 ms at the earliest. A controller inside a site hears both kinds of evidence over the link, so it keeps the old rule.
