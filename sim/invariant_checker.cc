@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kSampleInterval = 100ms;
 // An undecided attempt asks its commit log more often than this.
-constexpr Duration kMaxQueryInterval = 400ms;
+constexpr Duration kMaxQueryInterval = 600ms;
 
 }  // namespace
 

@@ -11,9 +11,10 @@ import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-SCRATCH = ROOT / "build" / "planted-bugs"
+# Several processes may each plant some of the bugs.
+SCRATCH = ROOT / "build" / f"planted-bugs-{os.getpid()}"
 MAX_FINDING_LENGTH = 110
-MAX_LISTED_TEST_COUNT = 6
+ALL_TESTS = "-Simulator.*"
 
 
 def run_command(*command: str) -> subprocess.CompletedProcess[str]:
@@ -29,44 +30,47 @@ def run_build_step(*command: str) -> None:
 
 
 def copy_sources() -> None:
-    shutil.rmtree(SCRATCH, ignore_errors=True)
     shutil.copytree(ROOT, SCRATCH, ignore=shutil.ignore_patterns("build", "node_modules", ".*"))
     run_build_step("cmake", "--preset", "release")
 
 
+def make_pattern(edit: dict[str, str]) -> re.Pattern[str]:
+    return re.compile(r"\s+".join(re.escape(word) for word in edit["old"].split()))
+
+
+def find_mismatch(edit: dict[str, str]) -> str | None:
+    path = ROOT / edit["file"]
+    count = len(make_pattern(edit).findall(path.read_text())) if path.exists() else 0
+    return None if count == 1 else f"{edit['file']} has {count} occurrences of {edit['old']!r}; expected 1"
+
+
 def apply_edit(edit: dict[str, str]) -> None:
     path = SCRATCH / edit["file"]
-    pattern = r"\s+".join(re.escape(word) for word in edit["old"].split())
-    text, count = re.subn(pattern, lambda _: edit["new"], path.read_text())
-    if count != 1:
-        sys.exit(f"{edit['file']} has {count} occurrences of {edit['old']!r}; expected 1")
-    path.write_text(text)
+    path.write_text(make_pattern(edit).sub(lambda _: edit["new"], path.read_text()))
 
 
-def restore_files(edits: list[dict[str, str]]) -> None:
-    for edit in edits:
-        shutil.copyfile(ROOT / edit["file"], SCRATCH / edit["file"])
-
-
-def find_failures(seed_count: int, job_count: int) -> list[str]:
-    """Builds the scratch copy, and describes the first failing seed and the failing scripted tests."""
-    run_build_step("ninja", "-C", "build/release", f"-j{job_count}", "twinstore-sim", "sim_test")
-    failures = []
+def find_failing_seed(seed_count: int, job_count: int) -> str | None:
+    run_build_step("ninja", "-C", "build/release", f"-j{job_count}", "twinstore-sim")
     seeds = run_command(
-        "build/release/bin/twinstore-sim",
-        "run",
-        f"--seeds={seed_count}",
-        f"--jobs={job_count}",
-        "--max-failures=1",
+        "build/release/bin/twinstore-sim", "run", f"--seeds={seed_count}", f"--jobs={job_count}", "--max-failures=1"
     )
-    if seeds.returncode != 0:
-        failures.append(seeds.stdout.splitlines()[0][:MAX_FINDING_LENGTH])
-    tests = run_command("build/release/bin/sim_test", "--gtest_brief=1", "--gtest_filter=-Simulator.*")
-    if tests.returncode != 0:
-        names = re.findall(r"\[  FAILED  \] [\w/]+\.(\w+)", tests.stdout)
-        listed_names = ", ".join(names[:MAX_LISTED_TEST_COUNT])
-        failures.append(f"{len(names)} scripted tests: {listed_names}" if names else "a scripted test aborted")
-    return failures
+    return None if seeds.returncode == 0 else seeds.stdout.splitlines()[0][:MAX_FINDING_LENGTH]
+
+
+def find_failing_test(test_filter: str, job_count: int) -> str | None:
+    run_build_step("ninja", "-C", "build/release", f"-j{job_count}", "sim_test")
+    tests = run_command("build/release/bin/sim_test", "--gtest_fail_fast", f"--gtest_filter={test_filter}")
+    if tests.returncode == 0:
+        return None
+    failed_names = re.findall(r"\[  FAILED  \] ([\w/]+\.[\w/]+)", tests.stdout)
+    return failed_names[0] if failed_names else "an abort in " + re.findall(r"\[ RUN +\] (\S+)", tests.stdout)[-1]
+
+
+def find_failure(test_filter: str | None, seed_count: int, job_count: int) -> str | None:
+    """Builds the scratch copy, and describes the first failing seed or scripted test."""
+    if test_filter:
+        return find_failing_test(test_filter, job_count)
+    return find_failing_seed(seed_count, job_count) or find_failing_test(ALL_TESTS, job_count)
 
 
 def main() -> int:
@@ -75,22 +79,30 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help=f"default: all of {', '.join(bugs)}")
     parser.add_argument("--seeds", type=int, default=500, help="seeds per bug, at most (default: 500)")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--check", action="store_true", help="only require that every edit matches the source")
     arguments = parser.parse_args()
     names = arguments.names or list(bugs)
     if unknown_names := [name for name in names if name not in bugs]:
         parser.error(f"unknown bugs: {', '.join(unknown_names)}")
 
+    if mismatches := [f"{name}: {text}" for name in names for edit in bugs[name] if (text := find_mismatch(edit))]:
+        sys.exit("\n".join(mismatches))
+    if arguments.check:
+        return 0
+
     copy_sources()
-    if failures := find_failures(arguments.seeds, arguments.jobs):
-        sys.exit(f"the unchanged sources fail: {'; '.join(failures)}")
+    if failure := find_failure(None, arguments.seeds, arguments.jobs):
+        sys.exit(f"the unchanged sources fail: {failure}")
     caught_count = 0
     for name in names:
+        originals = {edit["file"]: (SCRATCH / edit["file"]).read_text() for edit in bugs[name]}
         for edit in bugs[name]:
             apply_edit(edit)
-        failures = find_failures(arguments.seeds, arguments.jobs)
-        restore_files(bugs[name])
-        caught_count += bool(failures)
-        print(f"{name}: {'caught' if failures else 'MISSED'}", *failures, sep="\n    ", flush=True)
+        failure = find_failure(bugs[name][0].get("tests"), arguments.seeds, arguments.jobs)
+        for file, text in originals.items():
+            (SCRATCH / file).write_text(text)
+        caught_count += failure is not None
+        print(f"{name}: {f'caught by {failure}' if failure else 'MISSED'}", flush=True)
     shutil.rmtree(SCRATCH)
     print(f"{caught_count} of {len(names)} planted bugs were caught")
     return 0 if caught_count == len(names) else 1

@@ -266,6 +266,7 @@ TEST_F(ApiServiceTest, MutatingAdminCallGoesOnceToAControllerThatAnswered) {
 
 TEST(ConnectProtocolTest, ProxyErrorLeavesTheOutcomeUnknown) {
   EXPECT_TRUE(is_outcome_unknown(parse_error_response({.status = 503, .body = "<html>"})));
+  EXPECT_EQ(parse_error_response({.status = 429, .headers = {{"retry-after", "2"}}}).retry_after_ms, 2000);
   for (const ErrorCode code :
        {ErrorCode::kUnavailable, ErrorCode::kResourceExhausted, ErrorCode::kInvalidArgument}) {
     const HttpResponse refusal = make_error_response({code, "refused"});

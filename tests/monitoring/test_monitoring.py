@@ -85,6 +85,9 @@ class MetricsTest(LabTestCase):
         for controller in ("north-c1", "north-c2", "south-c1", "south-c2", "witness"):
             self.run_lab("fault", "kill", f"controller:{controller}")
         self.assertNotIn("twinstore_volumes{", self.wait_for_metric("twinstore_health 0"))
+        # The nodes know without a controller that the lost site's volumes are not served.
+        self.run_lab("fault", "kill", "site:north")
+        self.assertNotIn("twinstore_volumes{", self.wait_for_metric("twinstore_health 3"))
 
 
 class PrometheusTest(LabTestCase):

@@ -98,6 +98,9 @@ class ChangeFeedTest : public ScenarioTest, public testing::WithParamInterface<u
     is_stopped_ = true;
     read_for(5s);
     get_scenario().require_recovery();
+    // A position that expired after the load had stopped must deliver changes again.
+    read_for(1s);
+    commit_next(*readers_[0]);
     read_for(10s);
     ASSERT_FALSE(acknowledged_.empty());
     for (const auto& [request, version] : acknowledged_) {

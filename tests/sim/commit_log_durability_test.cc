@@ -181,7 +181,8 @@ TEST_F(CommitLogDurability, L15LogIsRepairedWhileVolumesWait) {
   drop_selected_messages(
       [](const Message& message) { return message.has_fetch() && !is_commit_log(message.fetch().volume()); });
   const DiskId disk = get_south_member();
-  get_cluster().get_disk(disk).fail();
+  // It may return, so a volume would wait for it.
+  cut_power({disk});
   run_for(3s);
   for (const auto& [id, log] : get_cluster().get_map().get_commit_logs()) {
     EXPECT_EQ(find_member(log.config(), disk), nullptr) << id;

@@ -1,4 +1,5 @@
 // What a new owner of a volume or of a commit log must learn before it serves.
+#include "common/stored_message.h"
 #include "tests/sim/commit_log_test.h"
 
 namespace twinstore::sim {
@@ -123,7 +124,11 @@ TEST_F(CommitLogTakeover, L8VolumeThatOnlyCheckedAConditionIssuesHigherVersions)
   add_condition(request, kKey, 0);
   const uint64_t version = wait_for_commit(start_commit(request, find_coordinator())).value().version();
   ASSERT_NE(version, 0U);
-  run_for(2s);
+  run_for(5s);
+  // Heartbeats and commit logs raise the clocks too, so the votes alone would not show a missing timestamp.
+  const auto header = parse_stored<wire::ReplicaHeader>(
+      get_cluster().get_disk(get_south_member()).get_visible_cells().find_volume(1)->header);
+  EXPECT_GE(parse_stored<wire::VolumeCheckpoint>(header.checkpoint().state()).max_timestamp(), version);
   const auto vote_count =
       count_messages([](const Message& message) { return message.vote().timestamp() != 0; });
   const auto low_vote_count = count_messages([version](const Message& message) {

@@ -11,8 +11,10 @@ class CommitLogTest : public ScenarioTest {
  protected:
   void SetUp() override {
     // Admission would refuse lower classes everywhere while one volume's counters are slow.
+    // A scrub would log timestamps of its own.
     start_cluster({.copies_per_site = 1,
                    .control = {.admission = AdmissionLaw::kOff},
+                   .scrub_interval = 24h,
                    .network = {.link_bytes_per_second = 1'250'000'000}});
   }
 

@@ -197,6 +197,7 @@ test("a site with failed disks cannot take over, and every affected volume is li
   await page.getByRole("button", { name: `${disk.name}: failed` }).click();
   await waitForText(".disk-details", `: ${disk.volumes.join(", ")}Next: Keep its data`);
   runLab("fault", "heal", "site:north");
+  await page.locator(".disk.failed").first().waitFor({ state: "detached" });
   await waitForText("#health", "ok");
 });
 
@@ -217,6 +218,7 @@ test("a lost site shows the reduced redundancy", async () => {
   runLab("fault", "kill", "site:north");
   await waitForText("#findings li", "SITE_DOWN");
   await waitForText("#link", "south serves for both");
+  await waitForText("#events", "WINNER_SET");
   await waitForText("#rebuild", "48 of 96 copies are healthy");
   await waitForText("#site-loss", /Site north is down.*not caught up/);
   await waitForText("#service", "Counters are being served");
