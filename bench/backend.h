@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,20 @@ struct BenchRecord {
   std::string value;
 };
 
+struct LedgerRecord {
+  int64_t total = 0;
+  // Changes with every write.
+  uint64_t version = 0;
+};
+
+struct LedgerUpdate {
+  // 0 leaves the ledger unchanged.
+  int64_t delta = 0;
+  // If set, the transaction stores `expected->total + delta` on condition that the ledger is unchanged, and
+  // otherwise fails with kAborted and has no effect. If unset, it adds atomically.
+  std::optional<LedgerRecord> expected;
+};
+
 // One thread's connections to the system under test. Call from the event loop; completions never run inline.
 class Backend {
  public:
@@ -22,10 +37,10 @@ class Backend {
 
   // A linearizable read in one round trip. Returns the values in the order of `keys`; an absent one is empty.
   virtual void read_values(const std::vector<uint32_t>& keys, Completion<std::vector<std::string>> done) = 0;
-  // Durably and atomically stores `records`, which are in key order, and adds `ledger_delta` to the ledger
-  // record unless it is 0.
-  virtual void write_records(std::vector<BenchRecord> records, int64_t ledger_delta, Completion<> done) = 0;
-  virtual void read_ledger(Completion<int64_t> done) = 0;
+  // Durably and atomically stores `records`, which are in key order, and applies `ledger`.
+  virtual void write_records(std::vector<BenchRecord> records, const LedgerUpdate& ledger,
+                             Completion<> done) = 0;
+  virtual void read_ledger(Completion<LedgerRecord> done) = 0;
 };
 
 struct BackendOptions {

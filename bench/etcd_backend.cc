@@ -28,8 +28,9 @@ class EtcdBackend final : public Backend {
         });
   }
 
-  void write_records(std::vector<BenchRecord> records, int64_t ledger_delta, Completion<> done) override {
-    if (ledger_delta != 0) return refuse_ledger_call(std::move(done));
+  void write_records(std::vector<BenchRecord> records, const LedgerUpdate& ledger,
+                     Completion<> done) override {
+    if (ledger.delta != 0) return refuse_ledger_call(std::move(done));
     bench::EtcdTxnRequest request;
     for (BenchRecord& record : records) {
       auto& put = *request.add_success()->mutable_put();
@@ -40,7 +41,7 @@ class EtcdBackend final : public Backend {
                      [done = std::move(done)](const auto& reply) { done(reply.map([](const auto&) {})); });
   }
 
-  void read_ledger(Completion<int64_t> done) override { refuse_ledger_call(std::move(done)); }
+  void read_ledger(Completion<LedgerRecord> done) override { refuse_ledger_call(std::move(done)); }
 
  private:
   void refuse_ledger_call(auto done) {

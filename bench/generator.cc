@@ -22,13 +22,13 @@ constexpr size_t kMinBacklogLimit = 256;
 
 // Writes new values to `keys`, and tells `checker` if that succeeds.
 void write_keys(Backend& backend, ValueChecker& checker, Runtime& runtime, std::vector<uint32_t> keys,
-                int64_t ledger_delta, Completion<> done) {
+                const LedgerUpdate& ledger, Completion<> done) {
   std::ranges::sort(keys);
   const uint64_t write_id = checker.begin_write();
   std::vector<BenchRecord> records(keys.size());
   for (size_t index = 0; index < keys.size(); ++index)
     records[index] = {keys[index], checker.make_value(keys[index], write_id)};
-  backend.write_records(std::move(records), ledger_delta,
+  backend.write_records(std::move(records), ledger,
                         [&checker, &runtime, write_id, start = runtime.now(), keys = std::move(keys),
                          done = std::move(done)](const Result<>& result) {
                           if (result) checker.acknowledge_write(write_id, keys, start, runtime.now());
@@ -90,13 +90,29 @@ class Generator::Stream {
                 values->size() != kReadCount ||
                 !generator_.checker_.is_valid_value(keys[index], (*values)[index], bounds[index]);
           }
-          commit_transaction(keys, scheduled_start);
+          update_ledger(keys, scheduled_start);
         });
   }
 
-  void commit_transaction(const std::vector<uint32_t>& keys, Time scheduled_start) {
-    write_keys(backend_, generator_.checker_, loop_, keys, generator_.options_.uses_ledger ? 1 : 0,
-               [this, scheduled_start, commit_start = loop_.now()](const Result<>& result) {
+  void update_ledger(const std::vector<uint32_t>& keys, Time scheduled_start) {
+    const LedgerMode mode = generator_.options_.ledger_mode;
+    if (mode != LedgerMode::kConditionalWrite)
+      return commit_transaction(keys, {.delta = mode == LedgerMode::kAdd ? 1 : 0}, scheduled_start);
+    backend_.read_ledger([=, this](const Result<LedgerRecord>& record) {
+      if (!record) return fail_transaction(record.error());
+      commit_transaction(keys, {.delta = 1, .expected = *record}, scheduled_start);
+    });
+  }
+
+  void commit_transaction(const std::vector<uint32_t>& keys, const LedgerUpdate& ledger,
+                          Time scheduled_start) {
+    write_keys(backend_, generator_.checker_, loop_, keys, ledger,
+               [this, keys, scheduled_start, commit_start = loop_.now()](const Result<>& result) {
+                 if (!result && result.error().code == ErrorCode::kAborted) {
+                   ++results_.conflict_count;
+                   if (loop_.now() - scheduled_start < kBenchCallTimeout)
+                     return update_ledger(keys, scheduled_start);
+                 }
                  if (!result) return fail_transaction(result.error());
                  ++results_.transactions.succeeded_count;
                  results_.commit_latency.record(loop_.now() - commit_start);
@@ -164,17 +180,17 @@ Result<> Generator::preload_keys() {
         const uint32_t first_key = chunk_index * kPreloadChunkRecords;
         std::vector<uint32_t> keys(std::min(kPreloadChunkRecords, options_.key_count - first_key));
         std::iota(keys.begin(), keys.end(), first_key);
-        write_keys(*backends_[thread_index], checker_, threads_[thread_index].get_loop(), std::move(keys), 0,
+        write_keys(*backends_[thread_index], checker_, threads_[thread_index].get_loop(), std::move(keys), {},
                    std::move(done));
       });
 }
 
 Result<int64_t> Generator::read_ledger() {
   int64_t total = 0;
-  return run_jobs(threads_, options_.uses_ledger ? 1 : 0, 1, kBenchCallTimeout,
+  return run_jobs(threads_, options_.ledger_mode == LedgerMode::kNone ? 0 : 1, 1, kBenchCallTimeout,
                   [&](size_t thread_index, size_t, const Completion<>& done) {
-                    backends_[thread_index]->read_ledger([&total, done](const Result<int64_t>& reply) {
-                      done(reply.map([&](int64_t value) { total = value; }));
+                    backends_[thread_index]->read_ledger([&total, done](const Result<LedgerRecord>& reply) {
+                      done(reply.map([&](const LedgerRecord& record) { total = record.total; }));
                     });
                   })
       .map([&] { return total; });
@@ -195,10 +211,11 @@ Result<StepResults> Generator::run_step(double rate, Duration duration) {
     const StepResults& results = streams[index].get_results();
     total.transactions.merge(results.transactions);
     total.commit_latency.merge(results.commit_latency);
+    total.conflict_count += results.conflict_count;
     total.wrong_answer_count += results.wrong_answer_count;
     if (!results.last_error.empty()) total.last_error = results.last_error;
   }
-  if (!options_.uses_ledger) return total;
+  if (options_.ledger_mode == LedgerMode::kNone) return total;
 
   // A write that failed, in this step or an earlier one, may have been applied.
   failed_count_ += total.transactions.error_count;

@@ -9,13 +9,20 @@
 
 namespace twinstore {
 
+// What every transaction also does to one ledger record.
+enum class LedgerMode : uint8_t {
+  kNone,
+  kAdd,
+  // Reads the ledger, writes the new total on condition that it is unchanged, and repeats both on a conflict.
+  kConditionalWrite,
+};
+
 struct GeneratorOptions {
   uint32_t key_count = 2'000'000;
   size_t value_bytes = 300;
   // 0 is uniform.
   double zipf_exponent = 0;
-  // Every transaction also adds to one ledger record.
-  bool uses_ledger = false;
+  LedgerMode ledger_mode = LedgerMode::kNone;
   size_t thread_count = 8;
   uint64_t seed = 1;
 };
@@ -24,6 +31,8 @@ struct StepResults {
   ClassResults transactions;
   // The commit alone, without the read before it.
   LatencyHistogram commit_latency;
+  // Commits whose condition failed.
+  uint64_t conflict_count = 0;
   uint64_t wrong_answer_count = 0;
   std::string last_error;
 };

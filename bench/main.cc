@@ -36,6 +36,7 @@ void print_step_results(const StepResults& results) {
   };
   std::cout << boost::json::object{{"succeeded_count", transactions.succeeded_count},
                                    {"failed_count", transactions.get_failed_count()},
+                                   {"conflict_count", results.conflict_count},
                                    {"wrong_answer_count", results.wrong_answer_count},
                                    {"p50_ms", encode(transactions.latency.get_percentile_ms(0.5))},
                                    {"p99_ms", encode(transactions.latency.get_percentile_ms(0.99))},
@@ -93,7 +94,15 @@ void add_load_command(CLI::App& app) {
       ->check(CLI::Range(0.0, 2.0));
   command.add_option("--threads", generator.thread_count, "Generator threads")->check(CLI::Range(1, 256));
   command.add_option("--seed", generator.seed, "Selects the keys and the arrival times");
-  command.add_flag("--ledger", generator.uses_ledger, "Every transaction also adds to one ledger record");
+  CLI::Option* ledger_flag = command.add_flag_callback(
+      "--ledger", [&generator] { generator.ledger_mode = LedgerMode::kAdd; },
+      "Every transaction also adds to one ledger record");
+  command
+      .add_flag_callback(
+          "--conditional-ledger", [&generator] { generator.ledger_mode = LedgerMode::kConditionalWrite; },
+          "Every transaction also reads one ledger record and writes it conditionally, and retries on a "
+          "conflict")
+      ->excludes(ledger_flag);
   command.add_flag("--no-preload", arguments->skips_preload, "The keys are already stored");
   command.callback([arguments] { run_load(*arguments); });
 }

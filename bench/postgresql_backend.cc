@@ -25,6 +25,23 @@ const unsigned char* get_bytes(const QueryResult& result, int row, int column) {
   return reinterpret_cast<const unsigned char*>(PQgetvalue(result.get(), row, column));
 }
 
+// The parameters are the key and value of each record, the ledger's delta, and its expected total.
+std::string make_write_sql(size_t record_count, const LedgerUpdate& ledger) {
+  std::vector<std::string> rows;
+  rows.reserve(record_count);
+  for (size_t index = 0; index < record_count; ++index)
+    rows.push_back(fmt::format("(${}::int,${}::bytea)", 2 * index + 1, 2 * index + 2));
+  std::string source = fmt::format("values {}", fmt::join(rows, ","));
+  // A data-modifying CTE that nothing reads runs after the main statement, so an add locks the hot row last.
+  std::string update = fmt::format("update ledger set total = total + ${}", 2 * record_count + 1);
+  if (ledger.expected) {
+    update += fmt::format(" where total = ${} returning total", 2 * record_count + 2);
+    source = fmt::format("select * from ({}) r where exists (select from l)", source);
+  }
+  return fmt::format("{}insert into kv {} on conflict (k) do update set v = excluded.v",
+                     ledger.delta == 0 ? "" : fmt::format("with l as ({}) ", update), source);
+}
+
 // Each call is one prepared statement in autocommit mode, with binary parameters and results.
 class PostgresqlBackend final : public Backend {
  public:
@@ -62,38 +79,34 @@ class PostgresqlBackend final : public Backend {
     submit_query(std::move(query));
   }
 
-  void write_records(std::vector<BenchRecord> records, int64_t ledger_delta, Completion<> done) override {
-    Query query{.name = fmt::format("write{}{}", records.size(), ledger_delta == 0 ? "" : "ledger")};
-    query.make_sql = [count = records.size(), ledger_delta] {
-      std::vector<std::string> rows;
-      rows.reserve(count);
-      for (size_t index = 0; index < count; ++index)
-        rows.push_back(fmt::format("(${},${})", 2 * index + 1, 2 * index + 2));
-      // A data-modifying CTE that nothing reads runs after the main statement, so the hot row is locked last.
-      return fmt::format("{}insert into kv values {} on conflict (k) do update set v = excluded.v",
-                         ledger_delta == 0 ? ""
-                                           : fmt::format("with l as (update ledger set total = total + ${}) ",
-                                                         2 * count + 1),
-                         fmt::join(rows, ","));
-    };
+  void write_records(std::vector<BenchRecord> records, const LedgerUpdate& ledger,
+                     Completion<> done) override {
+    Query query{
+        .name = fmt::format("write{}-{}-{}", records.size(), ledger.delta != 0, ledger.expected.has_value())};
+    query.make_sql = [count = records.size(), ledger] { return make_write_sql(count, ledger); };
     for (BenchRecord& record : records) {
       query.parameters.push_back(encode_integer(record.key));
       query.parameters.push_back(std::move(record.value));
     }
-    if (ledger_delta != 0) query.parameters.push_back(encode_integer(ledger_delta));
+    if (ledger.delta != 0) query.parameters.push_back(encode_integer(ledger.delta));
+    if (ledger.expected) query.parameters.push_back(encode_integer(ledger.expected->version));
     query.done = [done = std::move(done)](const Result<QueryResult>& reply) {
+      if (reply && std::string_view(PQcmdTuples(reply->get())) == "0")
+        return done(make_error(ErrorCode::kAborted, "the ledger has changed"));
       done(reply.map([](const auto&) {}));
     };
     submit_query(std::move(query));
   }
 
-  void read_ledger(Completion<int64_t> done) override {
+  void read_ledger(Completion<LedgerRecord> done) override {
     submit_query({.name = "ledger",
                   .make_sql = [] { return "select coalesce(max(total), 0) from ledger"; },
                   .done =
                       [done = std::move(done)](const Result<QueryResult>& reply) {
                         done(reply.map([](const QueryResult& result) {
-                          return boost::endian::load_big_s64(get_bytes(result, 0, 0));
+                          // The total only grows, so it serves as the version.
+                          const int64_t total = boost::endian::load_big_s64(get_bytes(result, 0, 0));
+                          return LedgerRecord{.total = total, .version = static_cast<uint64_t>(total)};
                         }));
                       }});
   }

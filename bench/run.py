@@ -29,18 +29,25 @@ P99_LIMIT_MS = 50
 SEARCH_RESOLUTION = 1.07
 # A step far above the limit would leave a backlog of compaction for the next.
 SEARCH_GROWTH = 1.3
-MIN_RATE = 50
-KEY_ARGUMENTS: dict[str, list[str]] = {"uniform": [], "zipf": ["--zipf-exponent", "0.9"], "ledger": ["--ledger"]}
+MIN_RATE = 5
+KEY_ARGUMENTS: dict[str, list[str]] = {
+    "uniform": [],
+    "zipf": ["--zipf-exponent", "0.9"],
+    "ledger": ["--ledger"],
+    "conditional": ["--conditional-ledger"],
+}
 STEP_FIGURES = [
     "rate",
     "p50_ms",
     "p99_ms",
     "commit_p50_ms",
     "commit_p99_ms",
+    "conflicts_per_commit",
     "cpu_us",
     "generator_cpu_us",
     "steal_cores",
 ]
+NO_PASSING_STEP: Figures = dict.fromkeys(STEP_FIGURES, math.nan) | {"rate": 0.0}
 
 
 def format_figures(figures: Figures) -> str:
@@ -86,6 +93,7 @@ class LoadGenerator:
         count = reply["succeeded_count"]
         figures = {"rate": count / duration_s}
         figures |= {name: math.inf if value is None else value for name, value in reply.items() if name.endswith("_ms")}
+        figures["conflicts_per_commit"] = reply["conflict_count"] / max(count, 1)
         figures["cpu_us"] = 1e6 * server_s / max(count, 1)
         figures["generator_cpu_us"] = 1e6 * generator_s / max(count, 1)
         figures["steal_cores"] = steal_s / elapsed_s
@@ -95,7 +103,7 @@ class LoadGenerator:
 
     def find_highest_rate(self, start_rate: float, step_s: float) -> Figures:
         """Return the figures of the highest rate with p99 under the limit: raise the rate, then bisect."""
-        best = dict.fromkeys(STEP_FIGURES, math.nan) | {"rate": 0.0}
+        best = NO_PASSING_STEP
         passed_rate, failed_rate, rate = 0.0, math.inf, start_rate
         while failed_rate > passed_rate * SEARCH_RESOLUTION and rate >= MIN_RATE:
             figures = self.run_step("search", rate, step_s)
@@ -108,6 +116,15 @@ class LoadGenerator:
                 failed_rate = rate
             rate = min(SEARCH_GROWTH * rate, math.sqrt(passed_rate * failed_rate) or rate / SEARCH_GROWTH)
         return best
+
+    def confirm_rate(self, rate: float, duration_s: float) -> Figures:
+        """Lower `rate` by SEARCH_RESOLUTION until a step of `duration_s` has p99 under the limit; return its figures."""
+        while rate >= MIN_RATE:
+            figures = self.run_step("confirm", rate, duration_s)
+            if figures["p99_ms"] < P99_LIMIT_MS:
+                return figures
+            rate /= SEARCH_RESOLUTION
+        return NO_PASSING_STEP
 
 
 def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Figures:
@@ -154,6 +171,8 @@ def measure_system(system: str, seed: int, arguments: argparse.Namespace) -> Fig
         results: Figures = {}
         if arguments.measure != "fixed":
             best = generator.find_highest_rate(arguments.start_rate, step_s)
+            if arguments.confirm_s:
+                best = generator.confirm_rate(best["rate"], arguments.confirm_s)
             results |= {f"max_{name}": value for name, value in best.items()}
         if arguments.measure != "max":
             fixed = generator.run_step("fixed", arguments.fixed_rate, 3 * step_s)
@@ -166,7 +185,10 @@ def parse_arguments() -> argparse.Namespace:
     add_option = parser.add_argument
     add_option("systems", nargs="+", choices=list(STARTERS), help="the systems to alternate")
     add_option(
-        "--keys", choices=list(KEY_ARGUMENTS), default="uniform", help="ledger is uniform plus one statewide add"
+        "--keys",
+        choices=list(KEY_ARGUMENTS),
+        default="uniform",
+        help="ledger is uniform plus one statewide add; conditional reads that record and writes it conditionally",
     )
     add_option("--copies", type=int, choices=[2, 4], default=2, help="of Twinstore and PostgreSQL; etcd has 3")
     add_option("--link-rtt-ms", type=float, default=0, help="the round trip time between the sites")
@@ -179,6 +201,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option(
         "--step-s", type=float, help="the length of a search step, 10 if unset; the fixed rate runs 3 times as long"
     )
+    add_option("--confirm-s", type=float, help="after the search, lower the rate until a step this long passes")
     add_option("--start-rate", type=float, default=4000, help="the rate of the warm-up and the first search step")
     add_option("--fixed-rate", type=float, default=2000, help="transactions per second")
     add_option("--figure", help="the figure on the last line, such as max_cpu_us; max_rate or fixed_p99_ms if unset")
@@ -202,8 +225,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--figure must be one of {', '.join(figure_names)}")
     if arguments.ratio and len(arguments.systems) < 2:
         parser.error("--ratio needs two systems")
-    if arguments.keys == "ledger" and "etcd" in arguments.systems:
-        parser.error("--keys ledger needs an atomic add, which etcd lacks")
+    if arguments.keys in ("ledger", "conditional") and "etcd" in arguments.systems:
+        parser.error(f"--keys {arguments.keys} is not implemented for etcd")
     return arguments
 
 

@@ -30,7 +30,8 @@ class TwinstoreBackend final : public Backend {
     });
   }
 
-  void write_records(std::vector<BenchRecord> records, int64_t ledger_delta, Completion<> done) override {
+  void write_records(std::vector<BenchRecord> records, const LedgerUpdate& ledger,
+                     Completion<> done) override {
     v1::CommitRequest request;
     request.set_transaction_id(client_.generate_transaction_id());
     for (BenchRecord& record : records) {
@@ -38,22 +39,33 @@ class TwinstoreBackend final : public Backend {
       mutation.set_key(make_key(record.key));
       mutation.mutable_put()->set_data(std::move(record.value));
     }
-    if (ledger_delta != 0) {
+    if (ledger.delta != 0) {
       v1::Mutation& mutation = *request.add_mutations();
       mutation.set_key(make_key("ledger"));
-      mutation.mutable_add()->set_delta(ledger_delta);
+      if (ledger.expected) {
+        mutation.mutable_put()->set_integer(ledger.expected->total + ledger.delta);
+        v1::Condition& condition = *request.add_conditions();
+        condition.set_key(mutation.key());
+        condition.set_version(ledger.expected->version);
+      } else {
+        mutation.mutable_add()->set_delta(ledger.delta);
+      }
     }
     client_.commit(request, kCallOptions, [done = std::move(done)](const Result<v1::CommitResponse>& reply) {
+      if (reply && reply->outcome() == v1::OUTCOME_CONDITION_FAILED)
+        return done(make_error(ErrorCode::kAborted, "the ledger has changed"));
       done(reply.and_then(check_two_site_commit));
     });
   }
 
-  void read_ledger(Completion<int64_t> done) override {
+  void read_ledger(Completion<LedgerRecord> done) override {
     v1::GetRequest request;
     request.add_keys(make_key("ledger"));
     client_.get(request, kCallOptions, [done = std::move(done)](const Result<v1::GetResponse>& reply) {
-      done(reply.map(
-          [](const v1::GetResponse& response) { return response.records().at(0).value().integer(); }));
+      done(reply.map([](const v1::GetResponse& response) {
+        const v1::Record& record = response.records().at(0);
+        return LedgerRecord{.total = record.value().integer(), .version = record.version()};
+      }));
     });
   }
 
