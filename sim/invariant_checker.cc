@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/status.h"
 #include "common/check.h"
 #include "common/stored_message.h"
 #include "replication/entry_body.h"
@@ -219,8 +220,7 @@ void InvariantChecker::record_in_sync_members() {
 
 void InvariantChecker::check_status(const v1::GetStatusResponse& status, Time evidence_time) {
   record_in_sync_members();
-  for (const v1::VolumeStatus& volume : std::views::join(
-           std::array{std::views::all(status.volumes()), std::views::all(status.commit_logs())})) {
+  for (const v1::VolumeStatus& volume : list_all_volumes(status)) {
     std::set<DiskId> healthy_disks;
     for (const auto& [member, time] : volumes_[volume.id()].in_sync_times) {
       if (std::min(time, usable_times_[member.second]) >= evidence_time) healthy_disks.insert(member.first);

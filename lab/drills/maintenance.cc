@@ -6,6 +6,7 @@
 #include <deque>
 #include <set>
 
+#include "cluster/status.h"
 #include "lab/check/checker.h"
 #include "lab/drills/commit_probe.h"
 #include "lab/drills/drills.h"
@@ -84,7 +85,7 @@ class MaintenanceRun {
     apply_change("SetDraining", request);
     if (!is_draining) return wait_for_failback();
     wait_for_ownership(site + " to own nothing", [&](const v1::GetStatusResponse& status) {
-      return std::ranges::count(status.volumes(), site, &v1::VolumeStatus::owner_site) == 0;
+      return std::ranges::count(list_all_volumes(status), site, &v1::VolumeStatus::owner_site) == 0;
     });
   }
 
@@ -118,7 +119,7 @@ class MaintenanceRun {
     drill_.begin_phase("move");
     apply_change("SetDraining", request);
     wait_for_ownership("the drained disks to hold no copy", [&](const v1::GetStatusResponse& status) {
-      return std::ranges::all_of(status.volumes(), [&](const v1::VolumeStatus& volume) {
+      return std::ranges::all_of(list_all_volumes(status), [&](const v1::VolumeStatus& volume) {
         return std::ranges::none_of(volume.replicas(),
                                     [&](const auto& copy) { return disks.contains(copy.disk()); });
       });
@@ -148,14 +149,16 @@ class MaintenanceRun {
 
   void wait_for_ownership(std::string_view condition, const LabCluster::StatusPredicate& predicate) {
     drill_.wait_for_status(condition, [&](const v1::GetStatusResponse& status) {
-      return predicate(status) && std::ranges::all_of(status.volumes(), &v1::VolumeStatus::is_activated);
+      return predicate(status) &&
+             std::ranges::all_of(list_all_volumes(status), &v1::VolumeStatus::is_activated);
     });
     drill_.run_for(kSettleDuration);
   }
 
   void wait_for_failback() {
     wait_for_ownership("failback", [](const v1::GetStatusResponse& status) {
-      return status.health() == v1::HEALTH_OK && status.summary().away_owner_count() == 0;
+      return status.health() == v1::HEALTH_OK && status.summary().away_owner_count() == 0 &&
+             status.commit_log_summary().away_owner_count() == 0;
     });
     drill_.wait_for_full_redundancy();
   }

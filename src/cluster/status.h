@@ -41,6 +41,12 @@ struct StatusEvidence {
 v1::GetStatusResponse build_status(const ClusterMap& map, const StatusEvidence& evidence,
                                    const v1::GetStatusRequest& request);
 
+// The volumes of `status`, and then its commit logs.
+inline auto list_all_volumes(const v1::GetStatusResponse& status) {
+  return std::views::join(
+      std::array{std::views::all(status.volumes()), std::views::all(status.commit_logs())});
+}
+
 // Whether the disk of `report` works in `incarnation`.
 v1::ComponentState get_reported_state(const wire::DiskReport& report, Incarnation incarnation);
 
