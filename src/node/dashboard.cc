@@ -5,7 +5,6 @@
 namespace twinstore {
 namespace {
 
-// ccache:disable (ccache does not notice a change of an embedded file)
 #pragma clang diagnostic push
 #pragma clang diagnostic ignored "-Wc23-extensions"
 constexpr unsigned char kPage[] = {
