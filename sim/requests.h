@@ -12,6 +12,12 @@ inline void add_put(v1::CommitRequest& request, const std::string& key, const st
   mutation.mutable_put()->set_text(text);
 }
 
+inline void add_delete(v1::CommitRequest& request, const std::string& key) {
+  v1::Mutation& mutation = *request.add_mutations();
+  mutation.set_key(key);
+  mutation.mutable_delete_();
+}
+
 inline void add_increment(v1::CommitRequest& request, const std::string& key, int64_t delta,
                           bool return_value = false) {
   v1::Mutation& mutation = *request.add_mutations();

@@ -10,7 +10,8 @@ namespace {
 constexpr int kKeyCount = 40;
 constexpr std::array kKeyspaces = {"north", "south", "state"};
 
-// The parameter is the seed. It also selects the copies per site, and whether North needs snapshots.
+// The parameter is the seed. It also selects the copies per site, whether North needs snapshots, and whether
+// its commit logs catch up.
 class SalvageTest : public testing::TestWithParam<uint64_t> {
  protected:
   SalvageTest()
@@ -22,6 +23,7 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
                            .max_page_bytes = 100}}) {}
 
   static bool needs_snapshots() { return GetParam() / 2 % 2 == 1; }
+  static bool do_commit_logs_catch_up() { return GetParam() / 4 % 2 == 1; }
 
   void wait_until(const std::function<bool()>& condition) {
     ASSERT_TRUE(world.run_until(condition, kRecoveryTimeout)) << world.get_violation().value_or("") << "\n"
@@ -48,14 +50,26 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
     return response.records().empty() ? v1::Value() : response.records(0).value();
   }
 
+  v1::CommitResponse commit(const v1::CommitRequest& request) {
+    return retry_call<v1::CommitResponse>([&](auto done) { client.commit(request, {.timeout = 3s}, done); });
+  }
+
+  // Commits what `add_mutations` adds for each keyspace, which it receives as a key prefix.
+  v1::CommitResponse commit_in_keyspaces(
+      const std::string& transaction_id,
+      const std::function<void(v1::CommitRequest&, const std::string&)>& add_mutations) {
+    v1::CommitRequest request;
+    request.set_transaction_id(transaction_id);
+    for (const char* keyspace : kKeyspaces) add_mutations(request, fmt::format("{}/", keyspace));
+    return commit(request);
+  }
+
   // Writes the keys from `first_index` on.
   void write_keys(const std::string& text, int first_index) {
     for (int index = first_index; index < kKeyCount; ++index) {
-      v1::CommitRequest request;
-      request.set_transaction_id(fmt::format("{}-{}", text, index));
-      for (const char* keyspace : kKeyspaces)
-        add_put(request, fmt::format("{}/{:02}", keyspace, index), text);
-      retry_call<v1::CommitResponse>([&](auto done) { client.commit(request, {.timeout = 3s}, done); });
+      commit_in_keyspaces(fmt::format("{}-{}", text, index), [&](auto& request, const std::string& prefix) {
+        add_put(request, fmt::format("{}{:02}", prefix, index), text);
+      });
     }
   }
 
@@ -90,9 +104,8 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
       const std::string& key = message.fetch().snapshot().start_key();
       const size_t separator = key.find('/');
       const bool is_beyond_limit = separator != std::string::npos && key.substr(separator + 1) > "15";
-      if (!message.has_fetch() || is_commit_log(message.fetch().volume()) ||
-          (needs_snapshots() && !is_beyond_limit))
-        return false;
+      if (is_commit_log(message.fetch().volume())) return !do_commit_logs_catch_up();
+      if (!message.has_fetch() || (needs_snapshots() && !is_beyond_limit)) return false;
       stopped_volumes.insert(message.fetch().volume());
       return true;
     };
@@ -101,6 +114,18 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
                                             .is_symmetric = false,
                                             .selector = is_dropped,
                                             .loss_probability = 1});
+  }
+
+  void lose_south(FaultId resynchronization) {
+    for (const NodeId node : cluster.list_nodes(kSouth)) cluster.cut_power(node);
+    cluster.get_network().remove_fault(resynchronization);
+    world.run_for(3s);
+    retry_call<v1::ChangeResponse>([&](auto done) { declare_lost(client, {"south"}, done); });
+    ASSERT_EQ(world.get_violation(), std::nullopt);
+    // The invariants assume that no committed entry is lost.
+    world.ignore_violations();
+    accept_loss();
+    restart_north_at_random();
   }
 
   void restart_north_at_random() {
@@ -142,15 +167,7 @@ TEST_P(SalvageTest, KeepsEveryWriteThatAWorkingDiskHolds) {
   wait_until([&] { return finished_count == started_count && stopped_volumes.size() == 3; });
   const std::string latest = read_value("state/latest").text();
 
-  for (const NodeId node : cluster.list_nodes(kSouth)) cluster.cut_power(node);
-  cluster.get_network().remove_fault(resynchronization);
-  world.run_for(3s);
-  retry_call<v1::ChangeResponse>([&](auto done) { declare_lost(client, {"south"}, done); });
-  ASSERT_EQ(world.get_violation(), std::nullopt);
-  // The invariants assume that no committed entry is lost.
-  world.ignore_violations();
-  accept_loss();
-  restart_north_at_random();
+  ASSERT_NO_FATAL_FAILURE(lose_south(resynchronization));
 
   for (const char* keyspace : kKeyspaces) {
     EXPECT_EQ(read_value(fmt::format("{}/total", keyspace)).integer(), finished_count) << keyspace;
@@ -179,6 +196,67 @@ TEST_P(SalvageTest, KeepsEveryWriteThatAWorkingDiskHolds) {
     // The first entry after the gap holds the commits of one lazy flush.
     EXPECT_LE(volume.lost_period().end_micros(), gap_end_micros + 100'000);
   }
+}
+
+// Only a commit log has these transactions in North, and the volumes' later entries say that they were
+// applied.
+TEST_P(SalvageTest, AppliesCommitLogRecordsThatLieInTheGap) {
+  write_keys("before", 0);
+  world.run_for(300ms);
+  const FaultId appends = cluster.get_network().add_fault(
+      {.sources = cluster.list_nodes(kNorth),
+       .targets = cluster.list_nodes(kSouth),
+       .selector =
+           [](const auto& message) {
+             return message.has_append() && !is_commit_log(message.append().volume());
+           },
+       .loss_probability = 1});
+  const auto add_retained_mutations = [](v1::CommitRequest& request, const std::string& prefix) {
+    for (const char* name : {"kept", "overwritten", "deleted"}) add_put(request, prefix + name, "retained");
+    add_delete(request, prefix + "20");
+    add_delete(request, prefix + "21");
+    // An unfinished snapshot includes the first of these.
+    for (const char* name : {"00-total", "idle-total", "busy-total"})
+      add_increment(request, prefix + name, 1);
+  };
+  const v1::CommitResponse retained = commit_in_keyspaces("retained", add_retained_mutations);
+  ASSERT_EQ(retained.durability(), v1::DURABILITY_TWO_SITES);
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.cut_power(node);
+  cluster.get_network().remove_fault(appends);
+  write_keys("gap", kKeyCount * 3 / 4);
+  world.run_for(3s);
+
+  const FaultId resynchronization = limit_resynchronization();
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.start(node);
+  scenario.require_progress(kFailoverTimeout, v1::DURABILITY_TWO_SITES);
+  write_keys("after", kKeyCount * 3 / 4);
+  commit_in_keyspaces("later", [](v1::CommitRequest& request, const std::string& prefix) {
+    add_put(request, prefix + "overwritten", "later");
+    add_put(request, prefix + "21", "later");
+    add_delete(request, prefix + "deleted");
+    add_increment(request, prefix + "busy-total", 10);
+  });
+  wait_until([&] { return stopped_volumes.size() == 3; });
+  world.run_for(GetParam() / 8 % 2 * 3s);
+  ASSERT_NO_FATAL_FAILURE(lose_south(resynchronization));
+
+  const auto check_records = [&] {
+    for (const std::string keyspace : kKeyspaces) {
+      SCOPED_TRACE(keyspace);
+      EXPECT_EQ(read_value(keyspace + "/kept").text(), "retained");
+      EXPECT_EQ(read_value(keyspace + "/overwritten").text(), "later");
+      EXPECT_EQ(read_value(keyspace + "/deleted").text(), "");
+      EXPECT_EQ(read_value(keyspace + "/20").text(), "");
+      EXPECT_EQ(read_value(keyspace + "/21").text(), "later");
+      EXPECT_EQ(read_value(keyspace + "/00-total").integer(), 1);
+      EXPECT_EQ(read_value(keyspace + "/idle-total").integer(), 1);
+      EXPECT_EQ(read_value(keyspace + "/busy-total").integer(), 11);
+    }
+  };
+  check_records();
+  restart_north_at_random();
+  EXPECT_EQ(commit_in_keyspaces("retained", add_retained_mutations).version(), retained.version());
+  check_records();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SalvageTest, testing::Range<uint64_t>(0, 64));
