@@ -98,3 +98,64 @@ truncate writes that were acknowledged after the operator's decision.
 
 The test of `declare-lost` after a blackout found a planner defect. The restarted site's disks reported "not open" while the dead site's were still up in the map,
 so every volume moved to the dead site and looked lost. A configuration now needs an in-sync copy that both reports and is up.
+
+## Pauses of planned moves in 0.1.0
+
+The target for a planned ownership move is a pause of at most 50 ms. Four probes each write one key in a closed loop while North is
+drained and returned five times, which gives 40 moves a run. Each move is compared with an equally long period without one. On one 8-core VM:
+
+```sh
+twinstore-lab drill maintenance --scenario ownership-moves --nodes-per-site 2 --disk-groups 2 \
+  --disk-mode modelled --rate 500 --phase-duration 5 --seed N
+```
+
+| Longest pause of a probe, on e950602 | 200 Mb/s link, seeds 1, 2, 3 | `--link-mbit 5000`, seeds 11, 12 |
+|---|---|---|
+| Median move | 34, 30, 30 ms | 14, 11 ms |
+| Worst move | 62, 81, 54 ms | 24, 18 ms |
+| Median period without a move | 28, 22, 25 ms | 12, 9 ms |
+| Worst period without a move | 37, 43, 37 ms | 24, 29 ms |
+| CPU steal | 4.4, 1.1, 1.4% | 0.5, 0.2% |
+
+No transaction failed, but on the default link the worst move misses the target. The load includes photos of up to 600 KB, each of which
+occupies that link for up to 24 ms, and other messages wait behind them. In simulated time, without contention for the CPU, a move pauses a
+volume for 12 to 20 ms (`sim_test --gtest_filter='*PlannedMove*'`).
+
+## With commit logs
+
+The planners treated commit logs as volumes, but status did not list them. It reported `HEALTH_OK` and a ready failover beside a log with no copy, and 0 copies on a
+disk that held one. Two ways to show them:
+
+| Option | Result |
+|---|---|
+| Rows of `volumes` | Every count and histogram changes its meaning, and programs that group by keyspace meet rows without one. Rejected. |
+| `commitLogs`, with its own summary and codes | Chosen. Two existing figures still had to change, because they answer "is it safe": a volume's `survivableFailureCount` is at most the weakest log's, and a disk's `replicaCount` includes logs. |
+
+`volume accept-loss` salvages the logs that cannot recover in the same confirmation. A log that still waits for a disk is only listed: salvaging it would discard records that may
+return, and refusing the whole command would protect nothing.
+
+The first test of a lost log hung all four of its disks, and in some runs the log recovered, presumably because nodes answer a seal and serve the log's state from memory. In another, the home node kept
+appending to the hung log, and each attempt kept its locks. The router now avoids a log whose owner's disk is not up. The test fails the members first, and the owner last.
+
+A record that a commit log holds can lie in the gap that a volume's salvage skips. One fix replayed such records after the salvage, onto keys with a lower version. That needed a table of
+later deletions, and guessed for adds, which are not logged in timestamp order. Applying them at the gap needs neither, and was kept instead.
+
+Drills at 300 tx/s on modelled disks, one run each, on a 32-core host with a load average of 45 to 90:
+
+| Cluster | Scenario | Failed requests | Longest gap |
+|---|---|---|---|
+| 4 nodes and 2 copies per site | `rolling-restart`, `site-drain`, `hardware-changes` | 0 of 73,522 | 0.08 s |
+| 2 nodes and 2 copies | `rolling-restart`, `site-drain` | 0 | 0.13 s |
+| 2 nodes and 2 copies | `ownership-moves` | 0 | median 36 ms; the worst, 53 ms, misses the 50 ms target |
+| 4 nodes and 1 copy | `hardware-changes` | 0 | 0.06 s |
+| 4 nodes and 1 copy | `site-drain`, four runs | 84 of 28,614; 0; 0; 0 | 2.15, 1.23, 0.65 and 0.08 s |
+
+The three long gaps came while a site was drained. In the first, the map did not change and no node missed a heartbeat, and unrelated reads stalled too. The second and third runs were
+simultaneous, so a stall of the host would explain both. Beside the fourth, 0.1.0 had 0.07 s. The cause was not found.
+
+A link of 3 Mb/s used to make counters be refused, which the runbook test relied on. One site is now evicted instead and counters are served, so that test fills the disks.
+
+## Upgrade from 0.1.0
+
+`tests/upgrade/follow_upgrade.py`, with 6 nodes and 0.1.0's clients sending 500 tx/s throughout: the gap was 5 to 6 s, the copy of all data included, and 13 s for writes when one node stayed
+away. No history had an anomaly. The first run failed because the lab refused its own earlier link state file, whose version had been raised for two fields that fit in its padding.

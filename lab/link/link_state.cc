@@ -11,7 +11,8 @@
 namespace twinstore {
 namespace {
 
-// A field that is added in the padding before `directions_` needs no new version: an earlier file has 0 there.
+// A field that is added in the padding before `directions_` needs no new version: an earlier file has 0
+// there.
 constexpr uint32_t kFormatVersion = 1;
 // A TCP segment with timestamps in a 1,500-byte MTU, and its headers and framing.
 constexpr size_t kSegmentPayloadBytes = 1448;

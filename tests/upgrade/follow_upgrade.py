@@ -102,6 +102,9 @@ class UpgradeTest(unittest.TestCase):
         self.upgrade_under_traffic()
         self.run_lab(self.current, "down --destroy")
         self.run_lab(self.previous, f"up {self.lab_options}")
+        self.run_command(self.previous, f"keyspace add {KEYSPACE} --volumes 4")
+        # The export waits for the keyspace's volumes.
+        self.assertEqual(self.export_records(self.previous), {})
         self.run_command(self.previous, "backup restore backup")
         self.assertEqual(list(self.export_records(self.previous)), [f"{KEYSPACE}/before-backup"])
 
@@ -112,11 +115,22 @@ class UpgradeTest(unittest.TestCase):
         subprocess.run(
             [self.previous / "twinstore-lab", "fault", "start", "all", "--dir", self.directory / "lab"], check=False
         )
-        time.sleep(2 * TRAFFIC_SECONDS)
+        with self.assertRaisesRegex(AssertionError, "1 != 0"):
+            self.run_command(self.previous, f"get {KEYSPACE}/before-stop --timeout {2 * TRAFFIC_SECONDS}")
         self.run_lab(self.previous, "down")
         self.run_lab(self.current, "up")
         self.assertEqual(self.export_records(self.current, "state"), expected)
         self.assertEqual(list(self.directory.glob("lab/disks/*/*/quarantine/*")), [])
+
+    def test_writes_start_without_one_node(self) -> None:
+        workload = self.start_workload(self.previous)
+        self.run_lab(self.previous, "fault kill all")
+        for target in ("site:north", "controller:witness", "controller:south-c1", "node:south-01", "node:south-02"):
+            self.run_lab(self.current, f"fault start {target}")
+        self.run_command(self.current, f"put {KEYSPACE}/key value --timeout 60")
+        self.run_lab(self.current, "up")
+        self.assertRegex(self.run_command(self.current, "volume list"), r"100006 +south-03 +ok")
+        self.check_history(workload)
 
 
 class TwoCopyUpgradeTest(UpgradeTest):
