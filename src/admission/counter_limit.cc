@@ -9,9 +9,10 @@ namespace {
 
 // The cluster is saturated while some queue's delay has lately exceeded this for most of the time.
 constexpr Duration kSaturationDelay = 20ms;
-// The limit then starts from this much work, and falls slower than the backlog of a pause or a failover
+// A read and its commit can each wait this long within the default timeout.
+// The limit starts from this much work, and falls slower than the backlog of a pause or a failover
 // drains.
-constexpr Duration kMaxBacklog = 2s;
+constexpr Duration kMaxBacklog = 1s;
 // The requests that wait out a failover all fit in the highest limit.
 constexpr double kMaxLimit = 4096;
 constexpr double kMinLimit = 32;

@@ -269,7 +269,7 @@ TEST_P(AdmissionTest, AdmitsCountersThroughRepeatedPausesOfAStarvedHost) {
     set_queueing(400, 1000, 50ms);
     runtime.run_for(3s);
     set_queueing(400, 0, 200ms);
-    runtime.run_for(700ms);
+    runtime.run_for(500ms);
   }
   EXPECT_EQ(refused_counter_count, 0);
 }
