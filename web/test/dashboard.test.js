@@ -186,16 +186,17 @@ test("a site with failed disks cannot take over, and every affected volume is li
   runLab("fault", "fail", "site:north");
   await waitForText("#readiness", "north cannot take over: it has no confirmed in-sync copy of 24 of 24 volumes");
   await waitForText("#rebuild", "None is running");
-  await page.locator("#commit-logs", { hasText: /^Commit logs: 0 of \d+ healthy · \d+ degraded/ }).waitFor();
+  await waitForText("#commit-logs", "Commit logs: 0 of 6 healthy · 6 degraded");
   const finding = page.locator("#findings li", { hasText: "VOLUMES_DEGRADED" });
   await finding.getByText("All 24").click();
   assert.equal((await finding.locator("details p").innerText()).split(", ").length, 24);
-  /** @type {{name: string, volumes: number[]}[]} */
+  /** @type {{name: string, volumes: number[], commitLogs: number[]}[]} */
   const disks = JSON.parse(runCommand("disk", "list", "--json")).disks;
   const disk = disks.reduce((left, right) => (left.volumes.length > right.volumes.length ? left : right));
   assert.ok(disk.volumes.length > 8);
   await page.getByRole("button", { name: `${disk.name}: failed` }).click();
-  await waitForText(".disk-details", `: ${disk.volumes.join(", ")}Next: Keep its data`);
+  const commitLogs = disk.commitLogs.length > 0 ? `Commit logs that list it (${disk.commitLogs.length}): ${disk.commitLogs.join(", ")}` : "";
+  await waitForText(".disk-details", `: ${disk.volumes.join(", ")}${commitLogs}Next: Keep its data`);
   runLab("fault", "heal", "site:north");
   await page.locator(".disk.failed").first().waitFor({ state: "detached" });
   await waitForText("#health", "ok");
