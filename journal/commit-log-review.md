@@ -11,6 +11,7 @@ except where the table says otherwise. Random seeds had found none of them: they
 | The 4 MiB limit on retained records counted all unreleased bytes. Any large write during a site outage released every retained record to one site. | `L10LargeWrites*` | Count retained records alone, beside the log's space, up to 12 MiB: a largest value fits. |
 | A volume's credit counted only its own part, and no part without mutations. Large records with a condition or an outcome in a stalled volume filled the log. So did attempts that waited for credit. | `L11LargeRecords*`, `L11WritesThatWait*` | The log charges each volume for the whole record, from the lock to the volume's report. |
 | A two-site record was retained for a single-site volume that only checked a condition, without limit. The test was written with the fix. | `L10RecordIsNotKept*` | Only written volumes count. |
+| Adds wait for each other while a snapshot is pinned. Two that had been compatible could then deadlock until the lock timeout, because nothing wounded the younger one. | `L12PinDoesNotDeadlockTwoAdds` | A waiting attempt wounds at every tick. |
 
 ## Records in a gap
 

@@ -78,16 +78,23 @@ bool LockTable::acquire(LockRequest& request) {
     waiters.insert(std::ranges::upper_bound(waiters, request.rank, {},
                                             [](const Queue::Entry& entry) { return entry.request->rank; }),
                    {&request, lock.mode});
-    for (const Queue::Entry& holder : lock.queue->holders) {
-      if (request.rank < holder.request->rank && !are_compatible(holder.mode, lock)) {
-        holder.request->handle_wound();
-      }
-      if (lock.mode == LockMode::kOverwrite) holder.request->handle_contention();
-    }
+    if (lock.mode != LockMode::kOverwrite || lock.queue->holders.empty()) continue;
+    for (const Queue::Entry& holder : lock.queue->holders) holder.request->handle_contention();
     // Further overwrites are likely to queue behind this one.
-    if (lock.mode == LockMode::kOverwrite && !lock.queue->holders.empty()) request.handle_contention();
+    request.handle_contention();
   }
+  wound_holders(request);
   return false;
+}
+
+void LockTable::wound_holders(const LockRequest& request) const {
+  if (request.state_ != LockRequest::State::kWaiting) return;
+  for (const LockRequest::Lock& lock : request.locks_) {
+    for (const Queue::Entry& holder : lock.queue->holders) {
+      if (request.rank < holder.request->rank && !are_compatible(holder.mode, lock))
+        holder.request->handle_wound();
+    }
+  }
 }
 
 void LockTable::release(LockRequest& request) {

@@ -100,6 +100,9 @@ class LockTable {
  public:
   // Returns true if the locks are held now. Otherwise handle_grant() runs when they are.
   bool acquire(LockRequest& request);
+  // Wounds the holders of higher rank that `request` waits for. Call it repeatedly while the request waits,
+  // because adds that were compatible may come to need an order.
+  void wound_holders(const LockRequest& request) const;
   // Releases the locks or withdraws the request, and grants what can be granted. It may be repeated.
   void release(LockRequest& request);
   // Declares that the holder `request` needs no further lock in any volume, and that every later request gets

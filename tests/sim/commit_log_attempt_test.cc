@@ -151,6 +151,26 @@ TEST_F(CommitLogAttempt, L12CloseRaisesTheClockBeforeItWaits) {
             timestamp);
 }
 
+// The adds are compatible when the younger one locks. The pin then makes the older one wait for it.
+TEST_F(CommitLogAttempt, L12PinDoesNotDeadlockTwoAdds) {
+  const NodeId coordinator = find_coordinator();
+  const FaultId decisions = hold_messages(Message::kDecision);
+  ASSERT_TRUE(commit_at(coordinator, make_insert("holder")));
+  std::vector<PendingCommit> commits;
+  for (const std::string id : {"older", "younger"}) {
+    v1::CommitRequest request = make_increments(id, {"north/sum"});
+    add_put(request, "south/x", id);
+    if (id == "older") add_put(request, kKey, id);
+    commits.push_back(start_commit(request, coordinator));
+    run_for(20ms);
+  }
+  get_cluster().add_client(kSouth).scan({}, {}, [](const auto&) {});
+  run_for(20ms);
+  get_network().remove_fault(decisions);
+  run_for(200ms);
+  for (const PendingCommit& commit : commits) EXPECT_TRUE(commit->has_value() && is_committed(**commit));
+}
+
 TEST_F(CommitLogAttempt, L14NodeWithoutItsLogForwardsCommits) {
   const NodeId node = find_coordinator();
   ASSERT_TRUE(fail_owner(get_commit_log(node)));

@@ -35,10 +35,10 @@ class CommitLogTest : public ScenarioTest {
 
   // Between all processes, or only toward `receivers`.
   FaultId drop_selected_messages(std::function<bool(const Message&)> selector,
-                                 std::vector<PeerId> receivers = {}) {
+                                 const std::vector<PeerId>& receivers = {}) {
     const std::vector<PeerId> peers = get_cluster().list_peers();
     return get_network().add_fault({.sources = peers,
-                                    .targets = receivers.empty() ? peers : std::move(receivers),
+                                    .targets = receivers.empty() ? peers : receivers,
                                     .is_symmetric = false,
                                     .selector = std::move(selector),
                                     .loss_probability = 1});
