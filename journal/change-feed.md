@@ -49,3 +49,24 @@ The first design tagged an undo with a hash of the job's prefix. Undoing `job-1`
 the versions that it reverted, so the history alone says what is left.
 
 A subtraction has no condition, because one would never hold on a busy ledger. A put that lands between the plan and the subtraction is found afterwards, and reported.
+
+## Measurements
+
+All on a 32-core VM with a load average of 65 to 120 from other work. Targets: under 10 s behind, counter p99 within 1.25x, and base and restore at 70% of a plain copy.
+
+| Round | `dd` | Base | Restore (MB/s) | Lag: median, highest | p99 alone, followed (ms) | Node cores alone, followed |
+|---|---|---|---|---|---|---|
+| 1 | 904 | 284 | 41 | 2.8, 4.7 | 247, 516 | |
+| 2 | 389 | 352 | 59 | 3.3, 5.3 | 120, 929 | |
+| 3 | 1,181 | 388 | 66 | 5.5, 7.8 | 1,721, 841 | |
+| 4 | 1,443 | 227 | 39 | 3.6, 5.7 | 1,036, 986 | 1.96, 1.20 |
+| 5 | 312 | 158 | 35 | 2.9, 4.7 | 403, 51 | 1.91, 1.85 |
+| 6 | 389 | 270 | 48 | 3.4, 5.2 | 36, 67 | 2.22, 2.05 |
+
+The lag meets its target. The base misses in five rounds of six, and the restore in all, by far: it reads everything twice and writes through ordinary commits. The host's noise hides any effect on p99 and CPU.
+
+With 1,008 volumes, the first version fell behind at 1,000 tx/s with photos (28 s after 24 s), on modelled disks that the load itself overloaded. A page reserved 64 KiB per read out of 4 MiB, so a nearly full page read its
+remaining volumes one at a time. It now stops at 4 MiB and reserves out of 8. The lag was then 2.3 to 5.6 s, but on real disks, so the change's own gain is not isolated. `twinstore changes` read that run's backlog at
+16,000 changes a second, which is little above the registry's peak of 12,000. A feed is one sequence of pages; partitioning it by volume is the next step.
+
+The simulator test failed in 4 of 20 random-fault seeds on a stand-in for the close that only subtracted 1 s, and passes on the logged close.
