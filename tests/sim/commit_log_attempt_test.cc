@@ -24,12 +24,17 @@ class CommitLogAttempt : public CommitLogTest {
     return owner;
   }
 
-  // The scan starts after the reply to a transaction whose decision has reached only volume 2.
+  // The scan starts after the reply to a transaction whose timestamp no owner has seen.
   void expect_scan_to_wait_for_decision(v1::ScanRequest request) {
-    const FaultId decisions =
-        hold_selected_messages([](const Message& message) { return message.decision().volume() == 1; });
-    ASSERT_TRUE(commit_at(find_coordinator(), make_increments("both", {kKey, "south/x"})));
-    get_scenario().get_world().schedule(700ms, [this, decisions] { get_network().remove_fault(decisions); });
+    const NodeId coordinator = find_coordinator();
+    const FaultId hold = hold_selected_messages(
+        [](const Message& message) { return message.has_decision() || message.has_heartbeat(); });
+    get_cluster().get_machine(coordinator).set_wall_clock_skew(10min);
+    // The coordinator owns no volume in this range.
+    request.set_start_key("north/");
+    request.set_end_key("south/y");
+    ASSERT_TRUE(commit_at(coordinator, make_increments("both", {kKey, "south/x"})));
+    get_scenario().get_world().schedule(100ms, [this, hold] { get_network().remove_fault(hold); });
     Client& client = get_cluster().add_client(kSouth);
     const auto scan_page = [&] {
       return get_scenario()

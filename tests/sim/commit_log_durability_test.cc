@@ -192,20 +192,23 @@ TEST_F(CommitLogDurability, L15LogIsRepairedWhileVolumesWait) {
 
 // North is the preferred site, and its volumes are current.
 TEST_F(CommitLogDurability, L15SiteWithStaleLogsLosesALinkCut) {
-  const std::vector<NodeId> north = get_cluster().list_nodes(kNorth);
-  cut_power(north);
-  ASSERT_TRUE(put_text("away"));
   const FaultId fetches = drop_selected_messages(
       [](const Message& message) { return message.has_fetch() && is_commit_log(message.fetch().volume()); });
-  restart(north);
-  ASSERT_TRUE(wait_until([&] {
-    return std::ranges::all_of(get_cluster().get_map().get_volumes(), [&](const auto& entry) {
-      return std::ranges::any_of(entry.second.config().members(), [&](const wire::Member& member) {
-        return member.is_in_sync() && get_cluster().get_map().get_disk_site(member.disk()) == kNorth;
-      });
+  // One node at a time, so that the site is never down.
+  for (const NodeId node : get_cluster().list_nodes(kNorth)) {
+    cut_power({node});
+    run_for(3s);
+    get_cluster().start(node);
+    run_for(15s);
+  }
+  const ClusterMap& map = get_cluster().get_map();
+  for (const auto& [id, volume] : map.get_all_volumes()) {
+    const bool is_current = std::ranges::any_of(volume.config().members(), [&](const wire::Member& member) {
+      return member.is_in_sync() && map.get_disk_site(member.disk()) == kNorth;
     });
-  }));
-  run_for(5s);
+    ASSERT_NE(is_current, is_commit_log(id)) << id;
+  }
+  ASSERT_FALSE(map.get_settings().has_winner_site());
   cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
   get_network().remove_fault(fetches);
   const wire::ClusterSettings& settings = get_cluster().get_map().get_settings();
