@@ -20,7 +20,7 @@ For each: was the old test wrong for the new design, and is the new one as stric
 | `PlannedMoveTest.NewOwnerWhoseOwnSync*` | Waits for the vote instead of the append. | As strict: the same 1 ms. |
 | `ControllerTest.ReturningSite*`, `ReplacementStaysLogOnly*` | Skip commit logs. | Right: logs are not paced. `L15*` checks them. |
 | `OwnerScanTest.PageHolds*` (later) | The decision is released after 1 s. | Right. The scan starts before that. |
-| `SalvageTest` (later) | Commit logs may catch up; the lost period may end 100 ms later. | Looser by 100 ms, in the direction that reports more. `L10*` adds the cases that it missed. |
+| `SalvageTest` (later) | Commit logs catch up in some seeds; the lost period may end 100 ms later. | Looser by 100 ms, in the direction that reports more. `L10*` adds the cases that it missed. |
 | `test_guided_recovery.py`, `follow_runbooks.py` | A lost volume no longer causes `RECORDS_LOCKED`, and its commit fails as not applied. | Right: nothing is prepared. `LostCommitLogTest` checks the finding, and the counts now include logs. |
 | `test_hardware_changes.py` | Includes commit logs. | Stricter. |
 | Simulator, convergence | Checked unreleased records instead of undecided attempts, so a leaked lock went unnoticed. A log needed only `copies_per_site` copies. | **Strengthened:** no owner may still ask for a decision, and a log needs two copies a site. |
@@ -52,6 +52,9 @@ For each: was the old test wrong for the new design, and is the new one as stric
 | Browser tests | Rewritten and extended. They lost the checks that a healed disk loses its mark, and that `WINNER_SET` is listed. | **Strengthened:** both are back. |
 | `ProxyErrorLeavesTheOutcomeUnknown` | Checks the header. It lost the check of `Retry-After`. | **Strengthened:** that is back. |
 | `PartitionedScanTest`, `SnapshotLimitTest` | Scans use the batch class or partitions; reports release their snapshots. | Right: only those have replicated snapshots now. The slot counts are the same. `owner_scan_test.cc` covers the others. |
+| `follow_runbooks.py`, refused counters | Full disks cause the refusals instead of a slow link. | As strict: the alert must still fire and clear. |
+| `test_disk_space.py` (later) | Disks of 256 instead of 64 MiB. It requires that no disk fills, instead of exactly four large disks. | Looser: a copy may move for balance, so the count was wrong. The size hides that commit logs keep tens of MiB on a disk under uploads. |
+| `SiteGapTest` (later) | Cuts the reports first; 300 instead of 350 ms from the cut; more reads. | Not comparable: the detection starts 150 ms earlier, so the bound from the first fault is 450 ms. The stale-read check is stricter. |
 | `SheddingTest` (later) | The link got a buffer of 100 ms, and batch writes use 20 keys instead of 200. | The buffer matches the lab's link, but the test needs it: with an unbounded queue, `FullLinkShedsBatchWorkAndNoCounter` evicts members. So it no longer covers a link with deep buffers. |
 
 ## Changed by this reviewer
