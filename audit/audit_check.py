@@ -4,7 +4,8 @@ import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from audit_history import OK, REFUSALS, History, Json, group_transactions
+from audit_feed import check_feeds, is_expiry
+from audit_history import ALREADY_EXISTS, OK, REFUSALS, RESTORE, History, Json, group_transactions
 from audit_hot_keys import HOT_MARKER
 from audit_records import (
     check_accesses,
@@ -18,14 +19,15 @@ from audit_service import (
     MAX_GAP_S,
     check_durability,
     check_replies,
-    check_status,
     count_keyspace_volumes,
     count_unexplained_labels,
     is_snapshot_refusal,
     list_written_volumes,
     measure_longest_gap,
 )
-from audit_versions import check_version_order
+from audit_shared_ids import check_shared_ids
+from audit_status import check_status
+from audit_versions import check_restores, check_version_order
 
 # Above this many volumes, docs/architecture.md resolves a lost coordinator's transaction through its first participant.
 MAX_NARROW_VOLUME_COUNT = 12
@@ -57,7 +59,10 @@ def check_history(history: History) -> Verdict:
         *check_scans(history),
         *check_replies(history),
         *check_durability(history, transactions),
-        *check_status(history),
+        *check_status(history, transactions),
+        *check_shared_ids(transactions),
+        *check_feeds(history, transactions),
+        *check_restores(history, accesses),
     ):
         violations[promise].append(evidence)
     gap_s, gap_start, volume = measure_longest_gap(history, transactions)
@@ -96,6 +101,11 @@ def check_history(history: History) -> Verdict:
         "reads": sum(not access.is_write for access in accesses),
         "scans": len(scans),
         "partitioned_scans": sum("partitionCount" in pages[0].request for pages in scans),
+        "search_pages": sum("singlePage" in pages[0].request for pages in scans),
+        "used_id_refusals": sum(call.result == ALREADY_EXISTS for call in history.calls),
+        "feed_changes": sum(len(call.response.get("changes", [])) for call in history.calls),
+        "feed_expiries": sum(map(is_expiry, history.calls)),
+        "restored_records": sum(len(call.response["records"]) for call in history.calls if call.method == RESTORE),
         "snapshot_refusals": sum(map(is_snapshot_refusal, history.calls)),
         "counter_busy": sum(
             call.result == "resource_exhausted" and call.priority == "counter" for call in history.calls

@@ -9,7 +9,7 @@ import uuid
 from collections import deque
 from pathlib import Path
 
-from audit_history import BROKEN, NO_REPLY, NOT_SENT, OK, REFUSALS, Call, Json, Recorder, get_time
+from audit_history import ALREADY_EXISTS, BROKEN, NO_REPLY, NOT_SENT, OK, REFUSALS, Call, Json, Recorder, get_time
 
 REQUEST_TIMEOUT_MS = 2000
 # A node that sends nothing for this long has missed the request's timeout.
@@ -35,6 +35,7 @@ class Cluster:
         self.tls_context = ssl.create_default_context(cafile=config_path.parent / config["ca_file"])
         self.recorder = recorder
         self.backoff_ends = dict.fromkeys(self.urls, 0.0)
+        self.allows_short_timeouts = True
         # The requests of the latest transactions, which other threads duplicate and look up.
         self.recent_commits: deque[Json] = deque(maxlen=RECENT_COMMIT_COUNT)
 
@@ -67,13 +68,16 @@ class Client:
         self._exchange_messages(call, timeout_ms)
         call.end = get_time()
         self.cluster.recorder.append_entry(call)
-        if call.result not in (OK, "resource_exhausted") and timeout_ms == REQUEST_TIMEOUT_MS:
+        if call.result not in (OK, ALREADY_EXISTS, "resource_exhausted") and timeout_ms == REQUEST_TIMEOUT_MS:
             self.cluster.backoff_ends[call.url] = call.end + NODE_BACKOFF_S
         return call
 
     def retry_request(self, method: str, request: Json, deadline: float) -> Call:
-        """Repeats the request until it succeeds or has a type error. Raises TimeoutError at `deadline`."""
-        while (call := self.send_request(method, request)).result != OK and not call.is_type_error:
+        """Repeats the request until it has an outcome or its id is taken. Raises TimeoutError at `deadline`."""
+        while (call := self.send_request(method, request)).result not in (
+            OK,
+            ALREADY_EXISTS,
+        ) and not call.is_type_error:
             if get_time() > deadline:
                 raise TimeoutError(f"{method} {json.dumps(request)[:200]} failed with {call.result}: {call.response}")
             time.sleep(0.1)
@@ -83,7 +87,7 @@ class Client:
         """Sends up to four attempts. Abandons half of the refused transactions, and resends a tenth of the others."""
         self.cluster.recent_commits.append(request)
         for _ in range(4):
-            is_short = self._priority == "counter" and random.random() < 0.05
+            is_short = self.cluster.allows_short_timeouts and self._priority == "counter" and random.random() < 0.05
             timeout_ms = random.choice(SHORT_TIMEOUTS_MS) if is_short else REQUEST_TIMEOUT_MS
             result = self.send_request("Commit", request, timeout_ms=timeout_ms).result
             if random.random() < (0.03 if result == OK else 0.3):
@@ -101,6 +105,12 @@ class Client:
         call = self.send_request("Scan", request | {"partitionCount": partition_count}, scan_id)
         tokens = call.response.get("partitionTokens", [])
         return call.result == OK and all(self._read_pages(request, scan_id, token) for token in tokens)
+
+    def search_prefix(self, prefix: str, page_size: int) -> None:
+        """Reads single pages, each from its own snapshot, until the last one or an error."""
+        request = {"prefix": prefix, "limit": page_size, "singlePage": True}
+        while start_key := self.send_request("Scan", request, uuid.uuid4().hex).response.get("nextStartKey"):
+            request = request | {"startKey": start_key}
 
     def _read_pages(self, request: Json, scan_id: str, page_token: str) -> bool:
         for _ in range(1000):
@@ -151,7 +161,10 @@ class Client:
         self._connections[call.url] = connection
         call.response = json.loads(body)
         call.result = OK if reply.status == 200 else call.response["code"]
-        # A refusal counts only with the node's header. Without it the audit reports an unexpected result.
-        if call.result in REFUSALS and reply.getheader("Twinstore-Not-Applied") != "true":
+        # A refusal counts only with the node's header. The audit reports a missing or surplus one as unexpected.
+        has_header = reply.getheader("Twinstore-Not-Applied") == "true"
+        if call.result in REFUSALS and not has_header:
             call.result += "_without_header"
+        elif call.result not in REFUSALS and has_header and call.method == "Commit":
+            call.result += "_with_header"
         call.has_retry_after = reply.getheader("Retry-After") is not None

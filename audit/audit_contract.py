@@ -14,17 +14,20 @@ from audit_load import make_put
 
 MIB = 2**20
 PREFIX = "north/contract/"
+WRITE_PREFIX, READ_PREFIX = "north/office1/", "state/plates/"
 COMMITTED = "OUTCOME_COMMITTED"
 INVALID = "invalid_argument"
 SNAPSHOT_EXPIRY_S = 60
 
 
-def call_method(cluster: Cluster, method: str, request: Json, token: str, attempt_count: int = 30) -> Json:
+def call_method(
+    cluster: Cluster, method: str, request: Json, token: str, attempt_count: int = 30, url: str = ""
+) -> Json:
     """Resends, without recording, while the node is busy or the outcome is unknown."""
     service = "AdminService" if method.endswith(("Token", "Draining")) else "RecordService"
     headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Connect-Timeout-Ms": "30000"}
     for _ in range(attempt_count):
-        host = cluster.urls[0].removeprefix("https://")
+        host = (url or cluster.urls[0]).removeprefix("https://")
         connection = http.client.HTTPSConnection(host, timeout=40, context=cluster.tls_context)
         connection.request("POST", f"/twinstore.v1.{service}/{method}", json.dumps(request), headers)
         response: Json = json.load(connection.getresponse())
@@ -41,6 +44,51 @@ def make_commit(*mutations: Json, transaction_id: str = "") -> Json:
 
 def make_add(name: str, delta: int) -> Json:
     return {"key": PREFIX + name, "add": {"delta": str(delta)}}
+
+
+def create_token(cluster: Cluster, fields: Json) -> str:
+    """Returns the secret of a new token."""
+    secret = uuid.uuid4().hex
+    token_hash = base64.b64encode(hashlib.sha256(secret.encode()).digest()).decode()
+    request = {"token": fields | {"highestPriority": "counter"}, "hash": token_hash}
+    if "code" in (response := call_method(cluster, "CreateToken", request, cluster.token)):
+        raise RuntimeError(f"CreateToken {fields}: got {response}")
+    time.sleep(1)
+    return secret
+
+
+def check_token_scope(cluster: Cluster, token: str, url: str) -> Iterator[str]:
+    """Checks a `token` that may write under WRITE_PREFIX and read under READ_PREFIX."""
+    own, shared, foreign = WRITE_PREFIX + "key", READ_PREFIX + "key", WRITE_PREFIX[:-1] + "0/key"
+    commit = make_commit(*(make_put(key, "text") for key in (own, shared, foreign)))
+    call_method(cluster, "Commit", commit, cluster.token, url=url)
+    foreign_pages = {"prefix": "north/", "limit": 1}
+    page_token = call_method(cluster, "Scan", foreign_pages, cluster.token, url=url)["nextPageToken"]
+    feed_token = call_method(cluster, "ReadChanges", {"prefix": "north/"}, cluster.token, url=url)["nextToken"]
+    call_method(cluster, "Commit", make_commit(make_put(foreign, "text")), cluster.token, url=url)
+    allowed: list[tuple[str, Json]] = [
+        ("Get", {"keys": [own, shared]}),
+        ("Commit", make_commit(make_put(own, "text")) | {"conditions": [{"key": shared}]}),
+        *((method, {"prefix": prefix}) for method in ("Scan", "ReadChanges") for prefix in (WRITE_PREFIX, READ_PREFIX)),
+    ]
+    denied: list[tuple[str, Json]] = [
+        ("Get", {"keys": [own, foreign]}),
+        *(("Commit", make_commit(make_put(own, "text"), make_put(key, "denied"))) for key in (shared, foreign)),
+        ("Commit", {"conditions": [{"key": foreign}]}),
+        ("GetTransaction", {"transactionId": commit["transactionId"], "key": foreign}),
+        *((method, {"prefix": WRITE_PREFIX[:-1]}) for method in ("Scan", "ReadChanges")),
+        ("Scan", foreign_pages | {"pageToken": page_token}),
+    ]
+    for requests, expected_code in ((allowed, None), (denied, "permission_denied")):
+        for method, request in requests:
+            if (response := call_method(cluster, method, request, token, url=url)).get("code") != expected_code:
+                yield f"{method} {str(request)[:200]}: got {str(response)[:200]}; expected code {expected_code}"
+    # A token from a wider scan or feed must not widen the range.
+    for method, position in (("Scan", {"pageToken": page_token}), ("ReadChanges", {"token": feed_token})):
+        response = call_method(cluster, method, {"prefix": WRITE_PREFIX} | position, token, url=url)
+        records = response.get("records", []) + [change["record"] for change in response.get("changes", [])]
+        if keys := [record["key"] for record in records if not record["key"].startswith(WRITE_PREFIX)]:
+            yield f"{method} of {WRITE_PREFIX} with the position of a wider one returned {keys[:3]}"
 
 
 def check_scan_options(cluster: Cluster) -> Iterator[str]:
@@ -63,13 +111,8 @@ def check_scan_options(cluster: Cluster) -> Iterator[str]:
 
 def check_contract(cluster: Cluster) -> Iterator[str]:
     """Yields a description of each reply that differs from the documented one."""
-    reader_token = uuid.uuid4().hex
-    token_hash = base64.b64encode(hashlib.sha256(reader_token.encode()).digest()).decode()
-    reader = {"name": "audit", "role": "reader", "highestPriority": "counter"}
-    response = call_method(cluster, "CreateToken", {"token": reader, "hash": token_hash}, cluster.token)
-    if "code" in response:
-        yield f"CreateToken: got {response}"
-    time.sleep(1)
+    reader = {"name": "audit", "role": "reader"}
+    reader_token = create_token(cluster, reader)
 
     refused = make_put(PREFIX + "refused", "text")
     stored_values = {

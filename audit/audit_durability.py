@@ -109,7 +109,12 @@ def damage_single_files(lab: Lab) -> None:
     for _ in range(DAMAGE_COUNT):
         directory, is_stopped = lab.directory / "disks" / node / choose(["d01", "d02"]), lab.random.random() < 0.6
         pattern = choose(
-            ["manifest", "cells/MANIFEST-*", "cells/CURRENT", *["log/*.segment", "cells/*.sst", "cells/values/*.values"] * 3]
+            [
+                "manifest",
+                "cells/MANIFEST-*",
+                "cells/CURRENT",
+                *["log/*.segment", "cells/*.sst", "cells/values/*.values"] * 3,
+            ]
         )
         fault = lab.hold_fault(choose(["kill", "power-loss"]), f"node:{node}", duration_s=0.3)
         # A running node may delete the file first.
@@ -155,6 +160,27 @@ def interrupt_all_copies(lab: Lab) -> None:
             time.sleep(FAULT_DURATION_S)
             probe_available_volumes(lab)
     lab.destroy_site("north")
+
+
+def damage_commit_logs(lab: Lab) -> None:
+    """A commit log's copies stop, and everything loses power; its owner's disk group returns empty or rolled back."""
+    choose = lab.random.choice
+    for _ in range(BLACKOUT_COUNT - 1):
+        commit_log = choose(lab.wait_until_healthy()["commitLogs"])
+        group = next(disk["diskGroup"] for disk in lab.disks if disk["name"] == commit_log["ownerDisk"])
+        lab.run_fault_command("snapshot", f"group:{group}")
+        time.sleep(1)
+        with lab.allow_outage("a commit log has no working copy"):
+            with ExitStack() as faults:
+                for replica in lab.random.sample(commit_log["replicas"], choose([0, 1, len(commit_log["replicas"])])):
+                    faults.enter_context(lab.hold_fault(choose(["hang", "fail"]), f"disk:{replica['disk']}"))
+                time.sleep(choose([0, 0.3, FAULT_DURATION_S]))
+                blackout = lab.start_fault("power-loss", "all")
+            lab.run_fault_command(choose(["wipe", "rollback"]), f"group:{group}")
+            lab.close_window(blackout)
+            lab.run_fault_command("start", "all")
+            lab.declare_destroyed_data_lost(group)
+    lab.destroy_site(choose(SITES))
 
 
 def leave_one_group(lab: Lab) -> None:

@@ -19,9 +19,15 @@ NO_REPLY = "no_reply"
 PENDING = "pending"
 
 NOT_FOUND = "OUTCOME_NOT_FOUND"
+ALREADY_EXISTS = "already_exists"
+
+# The method of an entry that holds the records of a restored backup.
+RESTORE = "Restore"
+# Different requests use each transaction id with this prefix. Their first put's text tells them apart.
+SHARED_ID_PREFIX = "shared-"
 
 # Results after which the attempt must have applied nothing.
-REFUSALS = frozenset({NOT_SENT, "resource_exhausted", "unavailable", "invalid_argument"})
+REFUSALS = frozenset({NOT_SENT, "resource_exhausted", "unavailable", "invalid_argument", ALREADY_EXISTS})
 
 _CLOCK_OFFSET = time.time() - time.monotonic()
 
@@ -33,7 +39,7 @@ def get_time() -> float:
 
 @dataclass
 class Call:
-    """One HTTP request and its reply. The pages of one scan share `scan_id`."""
+    """One HTTP request and its reply. The pages of one scan or feed share `scan_id`."""
 
     id: str
     method: str
@@ -69,6 +75,8 @@ class Window:
     is_single_site: bool = False
     # The documentation allows the service to stop.
     is_outage: bool = False
+    # The node that status must name as slow.
+    slow_node: str = ""
 
 
 @dataclass
@@ -105,6 +113,11 @@ def read_history(path: Path) -> History:
     return History(sorted(calls.values(), key=lambda call: call.start), windows)
 
 
+def get_request_id(request: Json) -> str:
+    is_shared = request["transactionId"].startswith(SHARED_ID_PREFIX)
+    return str(request["mutations"][0]["put"]["text"] if is_shared else request["transactionId"])
+
+
 @dataclass
 class Transaction:
     """All attempts of one Commit with mutations, and its answered GetTransaction calls, in order of their start."""
@@ -115,7 +128,12 @@ class Transaction:
 
     @property
     def id(self) -> str:
-        return str(self.request["transactionId"])
+        return get_request_id(self.request)
+
+    @property
+    def version(self) -> int:
+        """The commit timestamp of a committed transaction."""
+        return int(self.replies[0].response["version"])
 
     @property
     def replies(self) -> list[Call]:
@@ -130,7 +148,8 @@ class Transaction:
     @property
     def is_refused(self) -> bool:
         has_type_error = any(call.is_type_error for call in self.attempts)
-        return has_type_error or all(call.result in REFUSALS for call in self.attempts)
+        has_lost_id = self.attempts[-1].result == ALREADY_EXISTS and not self.replies
+        return has_type_error or has_lost_id or all(call.result in REFUSALS for call in self.attempts)
 
     @property
     def is_unresolved(self) -> bool:
@@ -150,7 +169,7 @@ def group_transactions(history: History) -> dict[str, Transaction]:
     transactions: dict[str, Transaction] = {}
     for call in history.calls:
         if call.method == "Commit" and call.request.get("mutations"):
-            transactions.setdefault(call.request["transactionId"], Transaction(call.request, [])).attempts.append(call)
+            transactions.setdefault(get_request_id(call.request), Transaction(call.request, [])).attempts.append(call)
     for call in history.calls:
         if call.method == "GetTransaction" and call.result == OK and call.request["transactionId"] in transactions:
             transactions[call.request["transactionId"]].lookups.append(call)

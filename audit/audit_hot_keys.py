@@ -127,6 +127,9 @@ class HotKeys:
     def scan_keys(self, client: Client) -> None:
         client.scan_prefix(f"{self.choose_prefix()}/", random.choice([4, 100]))
 
+    def search_keys(self, client: Client) -> None:
+        client.search_prefix(f"{self.choose_prefix()}/", 3)
+
     def list_writes(self) -> list[Operation]:
         return [
             *[self.overwrite_keys] * 40,
@@ -151,7 +154,7 @@ def make_hot_workers(cluster: Cluster, writer_count: int, think_time_s: float) -
     key_sets = [HotKeys(keyspace) for keyspace in KEYSPACES]
     any_writes = [operation for keys in key_sets for operation in keys.list_writes()]
     reads: list[Operation] = [keys.read_keys for keys in key_sets]
-    scans: list[Operation] = [keys.scan_keys for keys in key_sets]
+    scans: list[Operation] = [scan for keys in key_sets for scan in (keys.scan_keys, keys.scan_keys, keys.search_keys)]
     workers: list[Worker] = []
     for site, urls in cluster.sites.items():
         for index in range(writer_count):

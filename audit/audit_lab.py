@@ -103,12 +103,13 @@ class Lab:
         kind, _, name = target.partition(":")
         field = {"disk": "name", "group": "diskGroup"}.get(kind, kind)
         disks = [disk for disk in self.disks if kind == "all" or disk.get(field) == name]
-        is_stopped = action != "slow"
+        is_stopped = action not in ("slow", "delay", "block")
         return self.open_window(
             f"{action} {target}",
             down_disks=[disk["name"] for disk in disks if is_stopped],
             silent_nodes=[disk["node"] for disk in disks if action == "pause"],
             is_single_site=is_stopped and kind in ("site", "link"),
+            slow_node=name if action in ("delay", "block") else "",
         )
 
     @contextmanager
@@ -137,7 +138,11 @@ class Lab:
             time.sleep(1)
             status = self._client.retry_request("GetStatus", {}, deadline).response
             if status.get("health") == "HEALTH_OK" and status.get("isFailoverReady"):
+                self.cluster.allows_short_timeouts = True
                 return status
+            # Status counts the load's deliberate short timeouts as failures. They pause while that is the only finding.
+            if [finding["code"] for finding in status.get("findings", [])] == ["COUNTERS_REFUSED"]:
+                self.cluster.allows_short_timeouts = False
             if get_time() > deadline:
                 raise TimeoutError(f"not healthy after {HEALTH_TIMEOUT_S} s: {status.get('findings')}")
 
@@ -147,7 +152,8 @@ class Lab:
         deadline = get_time() + HEALTH_TIMEOUT_S
         waiting_seconds = 0
         while (status := self.get_status()).get("health") != "HEALTH_OK" and get_time() < deadline:
-            awaited_disks = {disk for volume in status.get("volumes", []) for disk in volume.get("awaitedDisks", [])}
+            volumes = status.get("volumes", []) + status.get("commitLogs", [])
+            awaited_disks = {disk for volume in volumes for disk in volume.get("awaitedDisks", [])}
             is_up = all(disk.get("state") == "COMPONENT_STATE_UP" for disk in status.get("disks", []))
             is_waiting = is_up and awaited_disks and awaited_disks <= destroyed_disks
             waiting_seconds = waiting_seconds + 1 if is_waiting else 0

@@ -154,6 +154,10 @@ def scan_bank(client: Client) -> None:
     client.scan_prefix(BANK_PREFIX, random.choice([7, 100]))
 
 
+def search_bank(client: Client) -> None:
+    client.search_prefix(BANK_PREFIX, random.choice([9, 100]))
+
+
 def scan_bank_slowly(client: Client) -> None:
     """Keeps a snapshot open for about 5 s, so that it spans failovers."""
     client.page_delay_s = 0.6
@@ -222,7 +226,7 @@ def make_office_workers(cluster: Cluster, office_count: int, think_time_s: float
         workers.append((Client(cluster, urls, "batch"), [insert_record, add_to_sum], think_time_s))
         workers += [(Client(cluster, urls), WIDE_OPERATIONS, 5 * think_time_s) for _ in range(2)]
         workers += [(Client(cluster, urls, priority), [scan_bank_partitions], 4.0) for priority in ("batch", "report")]
-        workers.append((Client(cluster, urls), [scan_bank_slowly], 0.3))
+        workers += [(Client(cluster, urls), [operation], 0.3) for operation in (scan_bank_slowly, search_bank)]
         workers += [(Client(cluster, urls), [duplicate_commit, look_up_commit], think_time_s) for _ in range(2)]
         workers.append((Client(cluster, urls), [poll_status], 0.05))
     for url in cluster.urls:

@@ -92,6 +92,12 @@ def list_scanned_records(pages: list[Call]) -> list[Json]:
     return [record for page in pages for record in page.response.get("records", [])]
 
 
+def get_key_range(pages: list[Call]) -> tuple[str, str]:
+    """Returns the inclusive start and the exclusive end of the keys that a complete scan or a single page covers."""
+    prefix = pages[0].request["prefix"]
+    return pages[0].request.get("startKey", prefix), pages[0].response.get("nextStartKey") or prefix + "\uffff"
+
+
 def get_staleness_s(pages: list[Call]) -> float:
     return int(pages[0].response.get("stalenessMs", 0)) / 1000
 
@@ -112,8 +118,7 @@ def list_accesses(history: History, transactions: dict[str, Transaction]) -> lis
         elif call.result == OK and call.method == "Commit" and not call.request.get("mutations"):
             accesses += list_commit_accesses(f"validation {call.id}", call.start, call.end, call)
     for pages in list_complete_scans(history):
-        prefix = pages[0].request["prefix"]
-        first_index, end_index = (bisect.bisect_left(written_keys, bound) for bound in (prefix, prefix + "\uffff"))
+        first_index, end_index = (bisect.bisect_left(written_keys, bound) for bound in get_key_range(pages))
         records: dict[str, Json] = {key: {"key": key} for key in written_keys[first_index:end_index]}
         records |= {record["key"]: record for record in list_scanned_records(pages)}
         # stalenessMs is rounded to a millisecond.
@@ -307,8 +312,13 @@ def check_scans(history: History) -> Iterator[Violation]:
     for pages in list_complete_scans(history):
         name, prefix, records = f"scan {pages[0].scan_id}", pages[0].request["prefix"], list_scanned_records(pages)
         keys = [record["key"] for record in records]
-        if len(keys) != len(set(keys)) or not all(key.startswith(prefix) for key in keys):
-            yield "consistent-scan", f"{name} has keys that are repeated or outside {prefix}"
+        start_key, end_key = get_key_range(pages)
+        if len(keys) != len(set(keys)) or not all(
+            key.startswith(prefix) and start_key <= key < end_key for key in keys
+        ):
+            yield "consistent-scan", f"{name} has keys that are repeated or outside [{start_key}, {end_key})"
+        if any(len(page.response.get("records", [])) > page.request.get("limit", 1000) for page in pages):
+            yield "consistent-scan", f"{name} has a page with more records than its limit"
         for partition in split_partitions(pages):
             partition_keys = [record["key"] for record in list_scanned_records(partition)]
             if partition_keys != sorted(partition_keys):
@@ -317,8 +327,9 @@ def check_scans(history: History) -> Iterator[Violation]:
             yield "consistent-scan", f"{name} is {get_staleness_s(pages)} s stale; the limit is {MAX_STALENESS_S}"
         if len(figures := {page.response.get("stalenessMs") for page in pages}) > 1:
             yield "consistent-scan", f"{name} has stalenessMs {figures}; expected one value on all pages"
-        yield from check_bank(name, records)
-        yield from check_linked_keys(name, records)
+        if start_key == prefix and not pages[0].response.get("nextStartKey"):
+            yield from check_bank(name, records)
+            yield from check_linked_keys(name, records)
 
 
 def check_outcomes(transactions: dict[str, Transaction]) -> Iterator[Violation]:

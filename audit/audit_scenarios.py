@@ -8,10 +8,12 @@ from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from functools import partial
 
+from audit_backups import follow_under_faults
 from audit_client import Client
-from audit_contract import call_method, check_contract
+from audit_contract import READ_PREFIX, WRITE_PREFIX, call_method, check_contract, check_token_scope, create_token
 from audit_durability import (
     accept_lost_writes,
+    damage_commit_logs,
     damage_single_files,
     inspect_disks_after_blackouts,
     interrupt_all_copies,
@@ -467,6 +469,38 @@ def send_limit_requests(lab: Lab) -> None:
         raise RuntimeError("; ".join(differences))
 
 
+def restrict_tokens(lab: Lab) -> None:
+    """A token with prefixes is used at North, and at South after North is destroyed; another token expires."""
+    cluster, fields = lab.cluster, {"role": "writer", "prefixes": [WRITE_PREFIX], "readPrefixes": [READ_PREFIX]}
+    token = create_token(cluster, fields | {"name": "office"})
+    expiry = int(time.time()) + FAULT_DURATION_S
+    expiring_token = create_token(cluster, {"name": "expiring", "role": "reader", "expirySeconds": expiry})
+    differences = list(check_token_scope(cluster, token, cluster.sites["north"][0]))
+    if not list(check_token_scope(cluster, cluster.token, cluster.sites["north"][0])):
+        differences.append("check_token_scope accepted a token without prefixes")
+    lab.destroy_site("north")
+    url = cluster.sites["south"][0]
+    differences += check_token_scope(cluster, token, url)
+    response = call_method(cluster, "Get", {"keys": [WRITE_PREFIX]}, expiring_token, url=url)
+    if response.get("code") != "unauthenticated":
+        differences.append(f"Get with an expired token: got {response}; expected unauthenticated")
+    if differences:
+        raise RuntimeError("; ".join(differences))
+
+
+def delay_nodes(lab: Lab) -> None:
+    """One node's network, and then another's event loop, turns slow; the second node then loses power."""
+    with lab.hold_fault("delay", "node:north-02", "--latency-ms", "75", duration_s=2 * FAULT_DURATION_S):
+        pass
+    lab.wait_until_healthy()
+    window = lab.start_fault("block", "node:south-03", "--latency-ms", "75")
+    time.sleep(2 * FAULT_DURATION_S)
+    lab.close_window(window)
+    with lab.hold_fault("power-loss", "node:south-03", duration_s=2):
+        lab.run_fault_command("heal", "node:south-03")
+    lab.destroy_site("north")
+
+
 def overlap_random_faults(lab: Lab) -> None:
     """Seeded faults overlap in any combination, while one disk group is emptied, corrupted or rolled back."""
     choose = lab.random.choice
@@ -512,6 +546,7 @@ SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "random-rollbacks": roll_back_one_controller,
     "random-durability": inspect_disks_after_blackouts,
     "random-volumes": interrupt_all_copies,
+    "random-commit-logs": damage_commit_logs,
     "random-pipeline": interrupt_pipelines,
     "random-damage": damage_single_files,
     "random-moves": move_owners_randomly,
@@ -527,6 +562,9 @@ SCENARIOS: dict[str, Callable[[Lab], None]] = {
     "wide": interrupt_wide_transactions,
     "full-disks": fill_all_disks,
     "backup": back_up_under_faults,
+    "continuous-backup": follow_under_faults,
+    "tokens": restrict_tokens,
+    "slow-nodes": delay_nodes,
     "import": import_under_faults,
     "detection": measure_failover_gaps,
     "controllers": replace_controllers,

@@ -1,4 +1,4 @@
-"""Checks of availability, refusals, durability labels and status against the fault windows."""
+"""Checks of availability, refusals and durability labels against the fault windows."""
 
 import itertools
 from collections import Counter, defaultdict
@@ -6,7 +6,21 @@ from collections.abc import Iterator
 from functools import partial
 
 from audit_client import Client, Cluster
-from audit_history import BROKEN, NO_REPLY, NOT_SENT, OK, PENDING, Call, History, Json, Transaction, Window, get_time
+from audit_feed import is_expiry
+from audit_history import (
+    ALREADY_EXISTS,
+    BROKEN,
+    NO_REPLY,
+    NOT_SENT,
+    OK,
+    PENDING,
+    Call,
+    History,
+    Json,
+    Transaction,
+    Window,
+    get_time,
+)
 from audit_load import Worker, make_put, make_transaction_id
 from audit_records import Violation
 
@@ -97,14 +111,20 @@ def measure_gap(times: list[float], outages: list[Window]) -> tuple[float, float
     )
 
 
-def measure_longest_gap(history: History, transactions: dict[str, Transaction]) -> tuple[float, float, str]:
-    """Returns the length and start of the longest interval in which a volume acknowledged no new counter write."""
+def list_commit_times(history: History, transactions: dict[str, Transaction]) -> dict[tuple[str, int], list[float]]:
+    """Returns, for each volume, the sorted times at which it acknowledged a new counter write."""
     volume_counts = count_keyspace_volumes(history)
     commit_times = defaultdict(list)
     for transaction in transactions.values():
         if transaction.is_committed and transaction.attempts[0].priority == "counter":
             for volume in list_written_volumes(transaction, volume_counts):
                 commit_times[volume].append(transaction.replies[0].end)
+    return defaultdict(list, {volume: sorted(times) for volume, times in commit_times.items()})
+
+
+def measure_longest_gap(history: History, transactions: dict[str, Transaction]) -> tuple[float, float, str]:
+    """Returns the length and start of the longest interval in which a volume acknowledged no new counter write."""
+    volume_counts, commit_times = count_keyspace_volumes(history), list_commit_times(history, transactions)
     starts = [transaction.attempts[0].start for transaction in transactions.values()]
     load_start, load_end = min(starts), max(starts)
     outages = [window for window in history.windows if window.is_outage]
@@ -120,7 +140,12 @@ def check_replies(history: History) -> Iterator[Violation]:
     node_names = {node["clientUrl"]: node["name"] for node in get_first_status(history)["nodes"]}
     for call in history.calls:
         description = f"{call.priority} {call.method} {call.id} to {node_names[call.url]} at {call.start:.3f}"
-        is_expected = call.is_type_error or (call.method, call.result) == ("Scan", "aborted")
+        # check_shared_ids and check_feeds judge used ids and expired feeds.
+        is_expected = (
+            call.is_type_error
+            or (call.method, call.result) in (("Scan", "aborted"), ("Commit", ALREADY_EXISTS))
+            or is_expiry(call)
+        )
         if call.result not in EXPECTED_RESULTS and not is_expected:
             yield "explicit-refusal", f"{description} got an undocumented error: {call.response}"
         if call.result == "resource_exhausted" and not call.has_retry_after:
@@ -160,29 +185,3 @@ def count_unexplained_labels(history: History, transactions: list[Transaction]) 
         for start, reply in ((transaction.start, transaction.replies[0]) for transaction in transactions)
         if reply.response.get("durability") != "DURABILITY_TWO_SITES"
     )
-
-
-def check_status(history: History) -> Iterator[Violation]:
-    for call in history.calls:
-        if call.method != "GetStatus" or call.result != OK:
-            continue
-        for finding in call.response.get("findings", []):
-            if finding["code"] in ("REPLICA_MISMATCH", "MAP_CONFLICT"):
-                yield "single-history", f"status {call.id} at {call.start:.3f} reports {finding['message']}"
-        down_disks = tuple(
-            prefix
-            for window in history.windows
-            if window.start + STATUS_GRACE_S < call.start and call.end < window.end
-            for prefix in window.down_disks
-        )
-        for volume in call.response.get("volumes", []):
-            working_disks = [
-                replica["disk"]
-                for replica in volume.get("replicas", [])
-                if replica.get("state") == "REPLICA_STATE_IN_SYNC" and not replica["disk"].startswith(down_disks)
-            ]
-            is_ok = "HEALTH_OK" in (call.response.get("health"), volume.get("health"))
-            claimed_count = max(volume.get("healthyCopies", 0), volume["targetCopies"] if is_ok else 0)
-            if claimed_count > len(working_disks):
-                claim = f"claims {claimed_count} copies of volume {volume.get('id', 0)}"
-                yield "honest-status", f"status {call.id} at {call.start:.3f} {claim}; {working_disks} work"

@@ -8,7 +8,7 @@ import re
 import subprocess
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -47,17 +47,18 @@ def check_backup(records: list[Json], transactions: list[Transaction], start: fl
             yield f"the backup has {present_count} records of {transaction.id}; expected one of {expected_counts}"
 
 
-def restore_backup(lab: Lab, backup_directory: Path) -> list[Json]:
-    """Restores into a new cluster with other volume counts, and returns its records."""
-    directory = lab.directory.with_name("restored-lab")
+def restore_backups(lab_binary: Path, parent: Path, restores: Iterable[tuple[str | Path, ...]]) -> Iterator[list[Json]]:
+    """Runs each `backup restore` in one new cluster with other volume counts, and yields the records after it."""
+    directory, cli_binary = parent / "restored-lab", lab_binary.with_name("twinstore")
     config, export_path = ("--config", directory / "client.json"), directory / "export.jsonl"
-    run_lab_command(lab.binary, directory, "up", "--nodes-per-site=2", "--disk-groups=2", "--volumes=3")
+    run_lab_command(lab_binary, directory, "up", "--nodes-per-site=2", "--disk-groups=2", "--volumes=3")
     try:
-        run_command(lab.cli_binary, "backup", "restore", backup_directory, *config)
-        run_command(lab.cli_binary, "export", "--output", export_path, *config)
-        return [json.loads(line) for line in export_path.read_text().splitlines()]
+        for arguments in restores:
+            run_command(cli_binary, "backup", "restore", *arguments, *config)
+            run_command(cli_binary, "export", "--output", export_path, "--overwrite", *config)
+            yield [json.loads(line) for line in export_path.read_text().splitlines()]
     finally:
-        run_lab_command(lab.binary, directory, "down", "--destroy")
+        run_lab_command(lab_binary, directory, "down", "--destroy")
 
 
 def back_up_under_faults(lab: Lab) -> None:
@@ -74,7 +75,8 @@ def back_up_under_faults(lab: Lab) -> None:
     for _, _, directory in backups:
         run_command(lab.cli_binary, "backup", "verify", directory)
     start, end, directory = max(backups, key=lambda backup: backup[1] - backup[0])
-    if differences := list(check_backup(restore_backup(lab, directory), lab.list_transactions(), start, end)):
+    (records,) = restore_backups(lab.binary, lab.directory.parent, [(directory,)])
+    if differences := list(check_backup(records, lab.list_transactions(), start, end)):
         raise RuntimeError("; ".join(differences[:3]))
     lab.destroy_site("south")
 

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from audit_history import Json, Transaction
+from audit_history import RESTORE, History, Json, Transaction
 from audit_records import Access, Violation, apply_writes
 
 
@@ -60,6 +60,17 @@ def check_snapshot(reads: list[Access], timelines: dict[str, Timeline]) -> Itera
                 yield promise, f"{read.describe_access()}, but its other reads need timestamp {timestamp} or later"
                 return
             timestamp = match
+
+
+def check_restores(history: History, accesses: list[Access]) -> Iterator[Violation]:
+    """Checks that each restored moment has exactly the transactions up to its version."""
+    restores = [call for call in history.calls if call.method == RESTORE]
+    timelines = build_timelines(accesses if restores else [])
+    for call in restores:
+        values, version = {record["key"]: record["value"] for record in call.response["records"]}, call.request["at"]
+        for key in sorted(values.keys() | timelines.keys()):
+            if values.get(key) != (expected := timelines[key].values[timelines[key].find_index(version)]):
+                yield "restored-moment", f"{key} is {values.get(key)} at version {version}; expected {expected}"
 
 
 def check_version_order(accesses: list[Access], transactions: dict[str, Transaction]) -> Iterator[Violation]:

@@ -9,12 +9,15 @@ import signal
 import sys
 from pathlib import Path
 
+from audit_backups import record_restores
 from audit_check import check_history
 from audit_client import Cluster
+from audit_feed import drain_feeds, make_feed_workers
 from audit_history import Recorder, Window, read_history
 from audit_hot_keys import make_hot_workers
 from audit_load import make_office_workers, read_back, run_workers
 from audit_service import make_probe_workers
+from audit_shared_ids import make_shared_id_workers
 
 
 def parse_options() -> argparse.Namespace:
@@ -36,6 +39,11 @@ def parse_options() -> argparse.Namespace:
     window.add_argument("--silent-nodes", nargs="+", default=[], help="name prefixes of nodes that cannot reply")
     window.add_argument("--single-site", action="store_true", dest="is_single_site", help="no write reaches both sites")
     window.add_argument("--outage", action="store_true", dest="is_outage", help="the service may stop")
+    window.add_argument("--slow-node", default="", help="the node that status must name as slow")
+    restore = commands.add_parser("restore", help="restore moments of a continuous backup into a local lab")
+    restore.add_argument("location", type=Path, help="the directory of `twinstore backup follow`")
+    restore.add_argument("--key-file", type=Path, required=True, help="the backup's key")
+    restore.add_argument("--lab-binary", type=Path, required=True, help="path of twinstore-lab")
     commands.add_parser("check", help="check the history; exit with 1 on a violation")
     return parser.parse_args()
 
@@ -50,12 +58,17 @@ def main() -> int:
     if options.command == "window":
         recorder.append_entry(Window(**{name: getattr(options, name) for name in Window.__dataclass_fields__}))
     elif options.command == "read-back":
-        read_back(Cluster(options.config, recorder))
+        cluster = Cluster(options.config, recorder)
+        read_back(cluster)
+        drain_feeds(cluster)
+    elif options.command == "restore":
+        record_restores(options.lab_binary, options.location, options.key_file, recorder)
     else:
         stop_signals = {signal.SIGINT, signal.SIGTERM}
         signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
         cluster = Cluster(options.config, recorder)
         workers = make_office_workers(cluster, options.offices, options.think_time) + make_probe_workers(cluster)
+        workers += make_feed_workers(cluster) + make_shared_id_workers(cluster)
         with run_workers(workers + make_hot_workers(cluster, options.hot_writers, options.think_time)):
             signal.sigtimedwait(stop_signals, options.duration)
     return 0

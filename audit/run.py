@@ -13,19 +13,21 @@ from pathlib import Path
 from audit_check import Verdict, check_history
 from audit_client import Cluster
 from audit_durability import SCRUB_INTERVAL_S
+from audit_feed import drain_feeds, make_feed_workers
 from audit_history import Recorder, read_history
 from audit_hot_keys import make_hot_workers
 from audit_lab import Lab, list_failed_assertions, run_lab_command
 from audit_load import make_bulk_workers, make_office_workers, read_back, run_workers
 from audit_scenarios import SCENARIOS
 from audit_service import make_probe_workers
+from audit_shared_ids import make_shared_id_workers
 
 LAB_OPTIONS = "--nodes-per-site 4 --disks-per-node 2 --disk-groups 4 --volumes 8 --link-mbit 200"
 SMALL_STORAGE_OPTIONS = (
     f"--write-buffer-mib 4 --cache-mib 2 --log-retention-mib 4 --scrub-interval-s {SCRUB_INTERVAL_S}"
 )
 # The promises that still apply after an operator has accepted a loss of writes.
-SERVICE_PROMISES = ("explicit-refusal", "honest-status", "counter-gap")
+SERVICE_PROMISES = ("explicit-refusal", "honest-status", "counter-status", "counter-gap")
 
 
 def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, options: argparse.Namespace) -> Verdict:
@@ -43,7 +45,7 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
         cluster = Cluster(lab_directory / "client.json", Recorder(history_path))
         lab = Lab(options.lab_binary, lab_directory, cluster, copies_per_site, seed)
         workers = make_office_workers(cluster, options.offices, options.think_time)
-        workers += make_probe_workers(cluster)
+        workers += make_probe_workers(cluster) + make_feed_workers(cluster) + make_shared_id_workers(cluster)
         workers += make_bulk_workers(lab_directory / "client.json") if is_storage_small else []
         with run_workers(workers + make_hot_workers(cluster, options.hot_writers, options.think_time)):
             time.sleep(2)
@@ -53,6 +55,7 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
                 errors.append(str(error))
             lab.wait_for_commits()
         read_back(cluster)
+        drain_feeds(cluster)
     except (RuntimeError, TimeoutError) as error:
         errors.append(str(error))
     finally:
@@ -65,6 +68,9 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
     verdict = check_history(read_history(history_path)) if lab else Verdict({}, {})
     if lab and lab.is_loss_accepted:
         verdict.violations = {name: lines for name, lines in verdict.violations.items() if name in SERVICE_PROMISES}
+    if is_storage_small:
+        # A log of 4 MiB holds only seconds of the load.
+        verdict.violations.pop("feed-retention", None)
     if assertions := list_failed_assertions(directory):
         verdict.violations["no-crash"] = assertions
     if errors:

@@ -7,11 +7,24 @@ import unittest
 from pathlib import Path
 
 from audit_check import check_history
-from audit_history import NO_REPLY, OK, Call, Json, Transaction, Window, group_transactions, read_history
+from audit_feed import list_feeds
+from audit_history import (
+    ALREADY_EXISTS,
+    NO_REPLY,
+    OK,
+    RESTORE,
+    Call,
+    Json,
+    Transaction,
+    Window,
+    group_transactions,
+    read_history,
+)
 from audit_hot_keys import MIXED_SUFFIX, list_linked_keys
 from audit_load import BANK_PREFIX, LEDGER_KEY, make_put
 from audit_records import list_complete_scans
 from audit_service import hash_key
+from audit_status import list_status_calls
 from run import parse_options, run_scenario
 
 
@@ -62,7 +75,8 @@ class AuditTest(unittest.TestCase):
         pages = next(
             pages
             for pages in reversed(list_complete_scans(self.history))
-            if pages[0].request["prefix"] == BANK_PREFIX and "partitionCount" not in pages[0].request
+            if pages[0].request["prefix"] == BANK_PREFIX
+            and not {"partitionCount", "singlePage"} & pages[0].request.keys()
         )
         records: list[Json] = pages[0].response["records"]
         return records
@@ -197,6 +211,107 @@ class AuditTest(unittest.TestCase):
         request = transaction.request | {"transactionId": "unresolved"}
         self.history.calls.append(dataclasses.replace(transaction.attempts[0], request=request, result="unknown"))
         self.assert_violated("complete")
+
+    def find_change(self, key_part: str, skip_count: int = 0) -> tuple[list[Call], Call, Json]:
+        """Returns a feed, one of its pages, and a change in that page."""
+        return [
+            (pages, page, change)
+            for pages in list_feeds(self.history).values()
+            for page in pages
+            for change in page.response.get("changes", [])
+            if key_part in change["record"]["key"]
+        ][skip_count]
+
+    def test_feed_omits_change(self) -> None:
+        _, page, change = self.find_change("/audit/r/", 50)
+        page.response["changes"].remove(change)
+        self.assert_violated("change-feed")
+
+    def test_feed_repeats_change(self) -> None:
+        pages, _, change = self.find_change("/audit/r/")
+        pages[-1].response.setdefault("changes", []).append(change)
+        self.assert_violated("change-feed")
+
+    def test_feed_complete_version_too_high(self) -> None:
+        pages, _, change = self.find_change("/audit/r/", 50)
+        pages[0].response["completeVersion"] = change["commitVersion"]
+        self.assert_violated("change-feed")
+
+    def test_feed_reorders_one_key(self) -> None:
+        first, second = (self.find_change("north/audit/register/0", index)[2] for index in (0, 1))
+        for name in list(first):
+            first[name], second[name] = second[name], first[name]
+        self.assert_violated("change-feed")
+
+    def test_feed_has_wrong_sum(self) -> None:
+        self.find_change(LEDGER_KEY, 5)[2]["record"]["value"] = {"integer": "0"}
+        self.assert_violated("change-feed")
+
+    def test_feed_has_uncommitted_change(self) -> None:
+        _, page, change = self.find_change("/audit/r/")
+        page.response["changes"].append(change | {"transactionId": "unsent"})
+        self.assert_violated("change-feed")
+
+    def test_feed_expires(self) -> None:
+        self.append_call("ReadChanges", {}, {"message": "token has expired"}, "aborted")
+        self.assert_violated("feed-retention")
+
+    def test_shared_id_commits_twice(self) -> None:
+        for text in ("first", "second"):
+            request = {"transactionId": "shared-twice", "mutations": [make_put(f"north/audit/{text}", text)]}
+            self.append_call("Commit", request, {"outcome": "OUTCOME_COMMITTED", "version": "1"})
+        self.assert_violated("exactly-once")
+
+    def test_unused_id_is_refused(self) -> None:
+        request = {"transactionId": "unused", "mutations": [make_put("north/audit/unused", "unused")]}
+        self.append_call("Commit", request, {}, ALREADY_EXISTS)
+        self.assert_violated("exactly-once")
+
+    def test_refusal_without_header(self) -> None:
+        self.append_call("Get", {}, {}, "unavailable_without_header")
+        self.assert_violated("explicit-refusal")
+
+    def test_search_page_skips_record(self) -> None:
+        pages = (call for call in reversed(self.history.calls) if call.response.get("nextStartKey"))
+        page = next(page for page in pages if page.request["prefix"] == BANK_PREFIX)
+        del page.response["records"][-1]
+        self.assertTrue({"linearizable", "consistent-scan"} & check_history(self.history).violations.keys())
+
+    def test_restored_moment(self) -> None:
+        last_version = max(transaction.version for transaction in self.committed)
+        pages = (call for call in self.history.calls if call.is_read_back and call.method == "Scan")
+        records = [record for page in pages for record in page.response.get("records", [])]
+        call = self.append_call(RESTORE, {"at": last_version}, {"records": records})
+        self.assertEqual(check_history(self.history).violations, {})
+        call.request["at"] = max(int(record["version"]) for record in records) - 1
+        self.assert_violated("restored-moment")
+
+    def test_status_counts_failed_commit_log_copy(self) -> None:
+        status = list_status_calls(self.history)[0].response
+        status["commitLogs"][0]["replicas"].pop()
+        status["commitLogs"][0]["healthyCopies"] = len(status["commitLogs"][0]["replicas"]) + 1
+        self.assert_violated("honest-status")
+
+    def test_status_ignores_weakest_commit_log(self) -> None:
+        list_status_calls(self.history)[0].response["commitLogs"][0]["survivableFailureCount"] = 0
+        self.assert_violated("honest-status")
+
+    def test_slow_node_is_not_named(self) -> None:
+        self.history.windows.append(Window("unreported delay", 0, slow_node="north-01"))
+        self.assert_violated("slow-node")
+
+    def test_status_claims_service_while_writes_fail(self) -> None:
+        request = {"transactionId": "failing", "mutations": [make_put("north/audit/failing", "failing")]}
+        calls = [self.append_call("Commit", request, {}, "unavailable") for _ in range(3)]
+        calls.append(self.append_call("GetStatus", {}, {"counters": {"state": "SERVICE_STATE_SERVED"}}))
+        for call, delay_s in zip(calls, (10, 10, 10, 12), strict=True):
+            call.start, call.end = call.start + delay_s, call.end + delay_s
+        self.assert_violated("counter-status")
+
+    def test_status_claims_outage_while_writes_commit(self) -> None:
+        for call in list_status_calls(self.history):
+            call.response["counters"]["state"] = "SERVICE_STATE_STOPPED"
+        self.assert_violated("counter-status")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,150 @@
+"""Readers of the change feed, and checks of their pages against the transactions that the clients sent."""
+
+import bisect
+import math
+import time
+import uuid
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from audit_client import Client, Cluster
+from audit_history import OK, Call, History, Json, Transaction, get_time, group_transactions, read_history
+from audit_hot_keys import HOT_MARKER
+from audit_load import KEYSPACES, READ_BACK_TIMEOUT_S, Worker
+from audit_records import Violation
+
+FEED_PREFIXES = [*(f"{keyspace}/audit/" for keyspace in KEYSPACES), f"north{HOT_MARKER}{{0}}/"]
+# The feed with this suffix in its id reads another feed's pages again after the last fault, so it may have expired.
+REPLAY_SUFFIX = ".replay"
+
+
+def is_expiry(call: Call) -> bool:
+    return (call.method, call.result) == ("ReadChanges", "aborted") and "token has expired" in call.response["message"]
+
+
+@dataclass
+class FeedReader:
+    """One feed's position. Its pages share `feed_id` as their `scan_id`. An expired feed restarts under a new id."""
+
+    prefix: str
+    token: str = ""
+    feed_id: str = field(default_factory=lambda: uuid.uuid4().hex)
+
+    def read_page(self, client: Client) -> Call:
+        call = client.send_request("ReadChanges", {"prefix": self.prefix, "token": self.token}, self.feed_id)
+        if call.result == OK:
+            self.token = call.response["nextToken"]
+        elif is_expiry(call):
+            self.token, self.feed_id = "", uuid.uuid4().hex
+        return call
+
+    def follow_feed(self, client: Client) -> None:
+        self.read_page(client)
+
+    def read_until(self, client: Client, version: int, deadline: float) -> None:
+        while not is_expiry(call := self.read_page(client)):
+            if int(call.response.get("completeVersion", 0)) >= version:
+                return
+            if get_time() > deadline:
+                raise TimeoutError(f"the feed of {self.prefix} did not reach {version}: {str(call.response)[:200]}")
+            time.sleep(0.2 if call.result != OK or call.response.get("isCaughtUp") else 0)
+
+
+def make_feed_workers(cluster: Cluster) -> list[Worker]:
+    """Returns a reader per prefix, which takes each page from any node."""
+    priorities = ("counter", "batch", "report", "batch")
+    return [
+        (Client(cluster, cluster.urls, priority), [FeedReader(prefix).follow_feed], 0.2)
+        for prefix, priority in zip(FEED_PREFIXES, priorities, strict=True)
+    ]
+
+
+def list_feeds(history: History) -> dict[str, list[Call]]:
+    feeds = defaultdict(list)
+    for call in history.calls:
+        if call.method == "ReadChanges" and call.result == OK:
+            feeds[call.scan_id].append(call)
+    return feeds
+
+
+def drain_feeds(cluster: Cluster) -> None:
+    """Reads each feed until it has the last transaction, and the first feed once more from its start."""
+    history = read_history(cluster.recorder.path)
+    last_version = max(entry.version for entry in group_transactions(history).values() if entry.is_committed)
+    expired_ids = {call.scan_id for call in history.calls if is_expiry(call)}
+    feeds = [pages for feed_id, pages in list_feeds(history).items() if feed_id not in expired_ids]
+    readers = [FeedReader(page.request["prefix"], page.response["nextToken"], page.scan_id) for *_, page in feeds]
+    for page, *_ in feeds[:1]:
+        readers.append(FeedReader(page.request["prefix"], page.response["nextToken"], page.scan_id + REPLAY_SUFFIX))
+    client = Client(cluster, cluster.urls, "batch")
+    client.is_read_back = True
+    deadline = get_time() + READ_BACK_TIMEOUT_S
+    for reader in readers:
+        reader.read_until(client, last_version, deadline)
+    client.close_connections()
+
+
+def check_change(change: Json, mutation: Json, previous: Json | None) -> Iterator[str]:
+    """Checks a change's record against its mutation, and against the key's previous change in the same feed."""
+    record, commit_version = change["record"], int(change["commitVersion"])
+    expected: Json = {"value": mutation.get("put"), "version": commit_version if "put" in mutation else 0}
+    found = {"value": record.get("value"), "version": int(record.get("version", 0))}
+    if change.get("delta") != mutation.get("add", {}).get("delta"):
+        yield f"has the wrong delta for {mutation}"
+    if previous:
+        is_commutative = "add" in mutation and not mutation["add"].get("returnValue") and "delta" in previous
+        previous_version = max(int(previous["commitVersion"]), int(previous["record"].get("version", 0)))
+        if commit_version <= previous_version and not is_commutative:
+            yield f"follows {previous}"
+        if "add" in mutation:
+            total = int(previous["record"].get("value", {}).get("integer", 0)) + int(mutation["add"]["delta"])
+            expected = {"value": {"integer": str(total)}, "version": max(commit_version, previous_version)}
+    if found != expected and (previous or "add" not in mutation):
+        yield f"differs from {expected}"
+
+
+def check_feed(pages: list[Call], first_page: Call, transactions: dict[str, Transaction]) -> Iterator[str]:
+    """`first_page` started the feed."""
+    prefix, start_version = first_page.request["prefix"], int(first_page.response.get("startVersion", 0))
+    mutations = {
+        (transaction.request["transactionId"], mutation["key"]): (transaction, mutation)
+        for transaction in transactions.values()
+        for mutation in transaction.request["mutations"]
+        if mutation["key"].startswith(prefix)
+    }
+    page_indexes: dict[tuple[str, str], int] = {}
+    last_changes: dict[str, Json] = {}
+    complete_versions = [0]
+    for index, page in enumerate(pages):
+        complete_versions.append(max(complete_versions[-1], int(page.response.get("completeVersion", 0))))
+        for change in page.response.get("changes", []):
+            key, description = change["record"]["key"], f"page {page.id}: {change}"
+            identity = (change.get("transactionId", ""), key)
+            transaction, mutation = mutations.get(identity, (None, {}))
+            if identity in page_indexes:
+                yield f"{description} is repeated"
+            elif not transaction or not (transaction.is_committed or transaction.is_unresolved):
+                yield f"{description} is no mutation of a committed transaction under {prefix}"
+            elif transaction.is_committed and transaction.version != int(change["commitVersion"]):
+                yield f"{description} was acknowledged with version {transaction.version}"
+            else:
+                yield from (f"{description} {text}" for text in check_change(change, mutation, last_changes.get(key)))
+            page_indexes.setdefault(identity, index)
+            last_changes[key] = change
+    for identity, (transaction, _) in mutations.items():
+        if transaction.is_committed and (transaction.version > start_version or transaction.start > first_page.end):
+            due_index = bisect.bisect_left(complete_versions, transaction.version) - 1
+            if due_index < len(pages) and page_indexes.get(identity, math.inf) > due_index:
+                claim = f"page {pages[due_index].id} is complete up to {complete_versions[due_index + 1]}"
+                yield f"{claim} without {identity} of version {transaction.version}"
+
+
+def check_feeds(history: History, transactions: dict[str, Transaction]) -> Iterator[Violation]:
+    feeds = list_feeds(history)
+    for feed_id, pages in feeds.items():
+        first_page = feeds[feed_id.removesuffix(REPLAY_SUFFIX)][0]
+        yield from (("change-feed", evidence) for evidence in check_feed(pages, first_page, transactions))
+    for call in history.calls:
+        if is_expiry(call) and not call.scan_id.endswith(REPLAY_SUFFIX):
+            yield "feed-retention", f"ReadChanges {call.id} at {call.start:.3f}: {call.response['message']}"
