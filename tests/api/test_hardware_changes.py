@@ -133,7 +133,10 @@ class HardwareChangeTest(MaintenanceTestCase):
         code = self.run_command(f"{line} --dry-run").split()[-1]
         self.assertIn("Nothing has changed", self.run_command(f"{line} --dry-run --confirm {code}"))
         self.assertNotIn("asked for its replacement", log_path.read_text())
-        self.confirm_command(line)
+        self.assertIn("does not match", self.run_command(f"{line} --confirm 0", exit_code=1))
+        # A new revision of the map does not invalidate the code.
+        self.run_command("token create unrelated --role reader")
+        self.run_command(f"{line} --confirm {code}")
         self.wait_for_status(lambda _: "asked for its replacement" in log_path.read_text())
         controllers = ("bash", "-c", "twinstore controller list --config lab/north-c1/config.toml; :")
         self.wait_for_status(lambda _: re.search("north-c1 .*(follower|leader)", self.run_program(*controllers)))

@@ -57,7 +57,10 @@ bool EvidenceCollector::is_leader_settled(Time now, uint64_t leader_id, uint64_t
 }
 
 std::string make_evidence_code(const StartEvidence& evidence) {
-  std::string facts = std::to_string(evidence.highest_node_revision);
+  // With a quorum the map keeps changing, so a code with its revision would expire before it is confirmed.
+  const bool has_quorum =
+      std::ranges::any_of(evidence.present, [](const auto& entry) { return entry.second.has_quorum(); });
+  std::string facts = has_quorum ? "quorum" : std::to_string(evidence.highest_node_revision);
   for (const auto& [id, status] : evidence.present) {
     facts += fmt::format(" {} {} {}", id, status.attempt_id(), status.state().generation());
   }
