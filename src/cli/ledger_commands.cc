@@ -71,8 +71,7 @@ Result<int> show_volume(const ClientArguments& arguments, uint32_t id) {
   }
   print_volumes({volume, volume + 1}, is_commit_log(id));
   if (volume->blocked_transaction_count() > 0)
-    fmt::print("\nTransactions that hold locks and wait for their commit log: {}\n",
-               volume->blocked_transaction_count());
+    fmt::print("\nTransactions that hold locks and are undecided: {}\n", volume->blocked_transaction_count());
   print_commit_log_effects(*status, *volume);
   if (volume->lost_end_micros() != 0 && !is_commit_log(id)) {
     fmt::print("\nSince its salvage it may lack writes {}\n",

@@ -209,8 +209,8 @@ void add_volume_findings(v1::GetStatusResponse& status) {
       list_names(volumes, [](const auto& volume) { return volume.health() == v1::HEALTH_DEGRADED; }));
   add_name_finding(
       status, "RECORDS_LOCKED", v1::HEALTH_DEGRADED,
-      "Serving volumes with records locked by transactions that wait for their commit log",
-      "Restore the commit logs that do not serve, or the network to their owners.",
+      "Serving volumes with records locked by transactions that their commit log has not decided",
+      "Restore the commit logs and volumes that do not serve, or the network to their owners.",
       list_names(volumes, [](const auto& volume) { return volume.blocked_transaction_count() > 0; }));
   std::vector<std::string> mismatches;
   std::set<std::string> awaited;

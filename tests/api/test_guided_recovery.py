@@ -235,7 +235,9 @@ class LostVolumeTest(RecoveryTestCase):
         self.wait_for_status(lambda status: has_finding(status, "VOLUMES_UNAVAILABLE"))
         self.run_command("commit - --timeout 10", stdin=request, exit_code=1)
 
-        self.assertFalse(has_finding(self.get_status(), "RECORDS_LOCKED"))
+        # The transaction held its locks until its timeout, and the owners report that with a delay.
+        status = self.wait_for_status(lambda status: not has_finding(status, "RECORDS_LOCKED"))
+        self.assertTrue(has_finding(status, "VOLUMES_UNAVAILABLE"))
         self.confirm_command(f"disk declare-lost {' '.join(disks)}")
         lost_ids = [str(volume["id"]) for volume in self.get_status()["volumes"] if not volume.get("healthyCopies")]
         self.confirm_command(f"volume accept-loss {' '.join(lost_ids)}")
