@@ -347,3 +347,81 @@ It might pay against clients that do not limit their connections, as the generat
 - The cause of the flood in which 17% of the other offices' transactions failed was not found. Two later ones, with 8%, came in runs whose surges reached only 55% and 71% of the calibration.
 - The early limit on a growing backlog waits while batch work is being refused. No counter was refused in three CPU-bound runs with that change, but neither in
   one run without it on the same machine, so its effect is not shown.
+
+## Drill results of 1e07f7d (moved from the manual on 2027-01-08)
+
+Every run of 1e07f7d with the default options, on three shared 8-core AMD EPYC virtual machines: data scale 1/600,000, time compression 120,000, link 2,000 Mb/s.
+No run had a wrong answer. A core's speed changes by a factor of 1.7 within seconds, without steal time, so a ratio to a capacity measured earlier varies widely. Misses are bold.
+
+### Site failure
+
+`twinstore-lab drill overload --scenario cpu` and `disk` passed in all 10 runs. At least 99.9% of counters succeeded, none got a busy reply, and every batch and report request got a result or a busy reply.
+Capacity is the sustained one: its time includes the flushes and compactions that the load leaves behind. On the limited disks that is about 40% of the rate of a short burst.
+
+| Scenario | Steal time | Capacity, tx/s | Counter p99 in ms: normal | Outage | Rebuild |
+|---|---|---|---|---|---|
+| `cpu` | 1.0% | 3,081 | 53 | 46 | 55 |
+| `cpu` | 0.6% | 2,936 | 48 | 36 | 55 |
+| `cpu` | 1.1% | 3,204 | 51 | 39 | 47 |
+| `cpu` | 0.8% | 2,763 | 51 | 35 | 73 |
+| `cpu` | 2.6% | 3,172 | 55 | 34 | 58 |
+| `cpu` | 1.9% | 3,822 | 49 | 44 | 71 |
+| `disk` | 0.9% | 1,036 | 37 | 53 | 52 |
+| `disk` | 4.5% | 1,063 | 35 | 53 | 57 |
+| `disk` | 3.0% | 1,039 | 39 | 50 | 51 |
+| `disk` | 3.5% | 1,059 | 33 | 50 | 51 |
+
+In the outage, 0 to 33% of batch jobs and at most 5% of reports completed. Under normal load, 57 to 100% of reports did.
+
+With `--extra-topology 'control.admission="off"'` the site collapses:
+
+| Scenario | Steal time | Counters that succeeded: outage | Rebuild |
+|---|---|---|---|
+| `cpu` | 1.8% | 96 of 31,263 | 0 of 15,754 |
+| `disk` | 2.4% | 49,101 of 59,284 | 5,293 of 6,546 |
+
+### Counters at 3 times capacity
+
+`twinstore-lab drill retry-storm` **passed 1 of 8 runs**, and neither run with one address. Goodput must reach 90% of the rate of a short burst, which is above the sustained capacity.
+In every flood all transactions of the other offices succeeded, and no node's memory grew by more than 163 MiB.
+
+| Scenario | Steal time | Surge: goodput of capacity, tx/s | Storm | p99 in ms: healthy | 5 s after the surge, storm and flood |
+|---|---|---|---|---|---|
+| `cpu` | 0.8% | 92% of 2,558 | **86%** of 942 | 145 | 82, 62, 116 |
+| `cpu` | 0.9% | **82%** of 2,621 | **59%** of 1,088 | 31 | 44, 52, **171** |
+| `cpu` | 1.8% | **88%** of 2,535 | 90% of 913 | 35 | 27, 46, 58 |
+| `cpu` | 0.3% | 114% of 2,496 | **85%** of 880 | 23 | 28, **56**, **54** |
+| `disk` | 0.6% | **89.7%** of 2,556 | **66%** of 783 | 51 | 65, 61, 48 |
+| `disk` | 2.5% | 98% of 2,060 | 93% of 600 | 57 | 95, 63, 56 |
+| `disk` | 1.6% | 118% of 2,357 | **76%** of 865 | 53 | 53, 49, 48 |
+| `disk` | 1.8% | **76%** of 2,866 | **40%** of 1,198 | 52 | 76, 71, 65 |
+| `cpu --shared-address` | 3.6% | **85%** of 2,203 | **57%** of 741 | 48 | 47, 29, 26 |
+| `cpu --shared-address` | 0.7% | **82%** of 2,854 | **72%** of 980 | 30 | 31, 37, **94** |
+
+### Deferred work
+
+In `twinstore-lab drill deferred-work`, the rebuild and all later jobs always completed. **Each run missed one of the three 90% bounds on idle throughput.**
+
+| Scenario | Steal time | Idle batch work: of the calibration | Of its rate at counter priority | Idle reports: of the calibration | Rebuild after load falls | Jobs completed: during it | After it |
+|---|---|---|---|---|---|---|---|
+| `cpu` | 6.5% | **79%** | 124% | 96% | 18 s | 153 of 155 | 76 of 76 |
+| `cpu` | 5.5% | **79%** | 133% | 108% | 15 s | 134 of 135 | 74 of 74 |
+| `cpu` | 2.4% | **80%** | 98% | 110% | 47 s | 322 of 404 | 85 of 85 |
+| `disk` | 9.3% | 138% | **66%** | 122% | 170 s | 173 of 175 | 6 of 6 |
+| `disk` | 1.5% | 137% | **52%** | 144% | 203 s | 238 of 260 | 14 of 14 |
+
+### Reports
+
+`twinstore-lab drill report-totals --disk-mode modelled --nodes-per-site 2 --disk-groups 2` passed:
+
+| Scenario | Steal time | Reports that balanced | Refused | Greatest staleness |
+|---|---|---|---|---|
+| `failover` | 2.5% | 630 of 630 | 0 | 5.3 s |
+| `lagging-copy` | 2.3% | 4,558 of 4,558 | 33 | 1.0 s |
+
+### Limits of that controller
+
+- If the link's round trip grows for good, as after a reroute, the increase counts as queueing for up to 10 minutes. Batch work and reports then run at their minimum rate.
+  With an increase of over 20 ms, counters are refused too while they take over 300 ms, as on contended keys.
+- The delay targets are fixed. On a starved host, batch work and reports run at their minimum rate while counters are active.
+- One disk whose compactions are behind defers batch work and reports in the whole cluster, while counters are active. If it is being rebuilt, they yield only once its writes stall.

@@ -77,7 +77,7 @@ build caused that is not known. **The goal of a 0.3 s gap is not met reliably.**
 ## The second series
 
 One 8-vCPU VM at 2,000 tx/s, with four or six nodes instead of eight. Old and new builds did not alternate, and the host's load varied, so only
-large differences count. [docs/disks.md](../docs/disks.md#measurements) has the current figures.
+large differences count. [Later figures](#results-of-1e07f7d-and-earlier-moved-from-the-manual-on-2027-01-08) follow.
 
 ### The collapse
 
@@ -138,3 +138,38 @@ holds about 200 photos, and the largest few set its p99.
 One traced `hung` run split the phase into half seconds. The repair ended 1.5 s into it. Two intervals before that had a p99 of 46 and 33 ms, against 27 and 20 ms in the control. The other 17 were
 like the control's. So the fault adds about 0.15 to the ratio, through the repair of last copies across the link while the other site owns them, and sampling adds up to as much again. The drill was not changed: longer phases would
 reduce the noise, but would also dilute the fault's effect.
+
+## Results of 1e07f7d and earlier (moved from the manual on 2027-01-08)
+
+The [drills](../docs/lab.md#slow-disk) ran at 2,000 tx/s on modelled SSDs, with 300 MB, 200 Mb/s and a 2 ms round trip. Every history was correct, and no status
+overstated a copy count. Bold figures miss their bound.
+
+They used the default topology on 18 to 22 AMD EPYC virtual cores. Each figure is one run.
+
+```sh
+twinstore-lab drill silent-loss --copies-per-site 1
+twinstore-lab drill slow-disk --copies-per-site 1
+```
+
+`silent-loss` passed at commit 1e07f7d, while the hypervisor withheld 4 to 6 cores:
+
+| Measure | Bound | One copy | Two copies |
+|---|---|---|---|
+| Longest time to show a failed disk, s | 1 | 0.14 | 0.23 |
+| Longest time to show corruption, s | 30 | 0.66 | 0.11 |
+| Last copies repaired / median of the others, s | first | | 0.6 / 2.3 |
+
+The corruption fault damages every file; a single damaged block can take a whole scrub interval to find.
+
+`slow-disk` judges latency, so it needs a host without steal. The latest such runs are of earlier commits:
+
+| Measure | Bound | One copy, a177fad | Two copies, 33af998 | One copy, 1e07f7d, 7 cores of steal |
+|---|---|---|---|---|
+| `slow`: eviction, s | 2 | 0.71 | 0.55 | 1.65 |
+| `slow`: p99 after / before, ms | 1.25x | 30.0 / 25.1 | 28.2 / 27.1 | 311 / 669 |
+| `hung`: p99 after / before | 1.25x | **1.36**, 1.15, **1.33** | 1.09 | **over 1% failed, before the fault too** |
+| `hung`: gap, s | 0.3 | 0.19 | 0.18 | **4.3, and not evicted within 2 s** |
+| `all-slow`: volumes reconfigured | 0 | not run | 0 | 0 |
+
+With one copy, the evicted disk's volumes are on their last copy, and their rebuild fills the link for the first 1.5 s of the measured phase. With no fault at all the ratio
+was 0.96 to 1.17 ([journal](disk-drills.md#the-ratio-without-a-fault)).

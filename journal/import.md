@@ -5,7 +5,7 @@ Earlier steps are in [maintenance.md](maintenance.md#import).
 ## Speed
 
 An import ran at 36 to 143 MB/s on a device where `dd` writes 960. The cluster and the method are those of
-[backup.md](../docs/backup.md#speed). The nodes were of commit fdb316e throughout, and the clients alternated. Each cell has three runs, in seconds.
+[the figures of 0.1.0](#speed-of-backup-restore-and-import-in-010-moved-from-the-manual-on-2027-01-08). The nodes were of commit fdb316e throughout, and the clients alternated. Each cell has three runs, in seconds.
 The third round, except in the first column, lost 5 to 24 core-seconds to other tenants.
 
 | Client | 100 KB, JSON Lines | 100 KB, CSV | 400 bytes, JSON Lines | 400 bytes, CSV |
@@ -44,3 +44,25 @@ A full disk and a busy cluster both answer `resource_exhausted`, so an import wa
 | Another error code | Clients and checkers would have to learn that it also means "nothing was applied". |
 | Infer it from the long `Retry-After` | It would break when admission control changes its delays. |
 | A header, `Twinstore-Disk-Full` | Chosen. A busy import still waits without limit, and now prints the refusal. |
+
+## Speed of backup, restore and import in 0.1.0 (moved from the manual on 2027-01-08)
+
+Wall time of each command, three runs each, on one 8-core VM. It also ran the cluster
+(`twinstore-lab up --nodes-per-site 2 --disk-groups 2 --disks-per-node 1 --copies-per-site 1 --bypass-link`) on the same device, where `dd` with
+`conv=fsync` writes 830 to 960 MB/s. The input files were in the page cache, and `import` and `restore` wrote to an empty cluster.
+
+| Records | Size | `create` | `verify` | `restore` | `import` of JSON Lines | `import` of CSV |
+|---|---|---|---|---|---|---|
+| 10,000 of 100 KB | 1,000 MB | 520 to 630 MB/s | 1,640 to 2,330 MB/s | 205 to 225 MB/s | 185 to 230 MB/s | 130 to 170 MB/s |
+| 1,000,000 of 400 bytes | 442 MB | 300 to 310 MB/s | 800 to 920 MB/s | 62 to 64 MB/s | 51 to 67 MB/s | 47 to 66 MB/s |
+
+`restore` and `import` are the commands of commit 77a8bf5 with the nodes of fdb316e. In three of the four `import` cells, the slowest run lost most of a core to other tenants.
+
+With large records the device is the limit: it receives about 5 GB, of which 4 are the log and the cells of two copies. With small records it
+receives 3.4 GB, and the limit is the nodes' CPU, at 27 to 32 µs a record.
+
+The priority of these commands protects counters from refusal, not from delay. With the small records and 500 transactions a second on that VM:
+
+| Beside | Nothing | `create --partitions 1` | `create` | `import`, which then takes 22 to 26 s |
+|---|---|---|---|---|
+| Counter p99 of each run | 6 and 13 ms | 19 and 33 ms | 54 and 43 ms | 128, 128 and 142 ms |

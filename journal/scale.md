@@ -1,6 +1,6 @@
 # Failover and throughput on 48 machines
 
-[docs/scale.md](../docs/scale.md) describes the machines and the method.
+[Setup](#setup) describes the machines and the method.
 
 ## The return
 
@@ -148,7 +148,7 @@ A transaction crosses the network about 11 times in sequence, and waits for the 
 
 ## The run on `1e07f7d`
 
-[docs/scale.md](../docs/scale.md) has its figures. The previous long run, on `5eac9cd`, evicted a node and 162 disks; this one evicted nothing. Its worst machine lost 11% to steal and the earlier one's 23%,
+[Its figures](#setup-and-results-of-1e07f7d-moved-from-the-manual-on-2027-01-08) follow. The previous long run, on `5eac9cd`, evicted a node and 162 disks; this one evicted nothing. Its worst machine lost 11% to steal and the earlier one's 23%,
 so the allowance for pauses is not proven against the same disturbance. Earlier commits gave 0.61 to 0.78 s for the one-machine drills on `cbaf0df`, and 1.37 and 1.66 s for the full topology on one machine,
 which was not measured again.
 
@@ -158,3 +158,105 @@ which was not measured again.
   Our guess is that each South node lost its first reply on a dead bulk connection, and each loss cost a fetch timeout of 5 s. A node could drop the connection that it dialled when its peer dials again. This was not reproduced.
 - After an outage of 7 to 9 s, half of the volumes have four copies within 9 s, but the last few take 22 s to over 49 s.
 - Replication within sets of nodes would raise throughput, at the cost described above.
+
+## Setup and results of 1e07f7d (moved from the manual on 2027-01-08)
+
+48 nodes with 576 disks and 4,096 volumes, one virtual machine per node, with real syncs and the default timing. All figures are of commit `1e07f7d`.
+
+| Target | Result |
+|---|---|
+| Service gap under 1 s when a site fails | Met in 5 of 5 losses: 0.58 to 0.71 s |
+| Service gap under 1 s when a node fails | Met in 3 of 3: 0.54 to 0.64 s |
+| Service gap under 0.3 s when a disk hangs | Met in 3 of 3: 0.17 to 0.20 s |
+| No false failover in 30 minutes | Met: no site, node or disk was evicted |
+| No lost or wrong data | Met: no anomaly in 4.7 million transactions, through the power loss of each site and a rebuild from empty disks |
+| 20,000 tx/s with p99 under 50 ms | **Missed:** that rate is sustained, but with a p99 of 226 to 302 ms |
+| 80% of linear scaling from 12 nodes | **Missed:** 55%. The highest committed rates are about 35,000 tx/s with 48 nodes, and 15,700 with 12 |
+
+### Setup
+
+| | |
+|---|---|
+| Nodes | 24 per site. Each has 4 AMD EPYC virtual cores and 16 GiB. Processor speed differs between machines by up to a factor of 2. |
+| Stolen time | Over 30 minutes, 4% of the median node's machine, 11% of the worst, and 20% of one controller's |
+| Disks | 12 directories on one ext4 loop device; `capacity_mib = 600`, `log_retention_mib = 128`; two copies per site |
+| Controllers | Each on its own 2-core machine |
+| Generators | 8-core machines in neither site |
+| Network | Tunnels that run on the machines' own cores. A round trip inside a site takes 2.5 ms when idle. The link is set to 4 ms and 1,000 Mb/s. |
+
+The tunnels and the stolen time dominate the latencies, so these figures do not predict a physical network.
+
+Every figure but those of throughput comes from one 39-minute run of the [registry workload](../docs/workload.md): 2,000 transactions and 2,000 lookups a second on 3,800 connections.
+It had no fault for 30 minutes, and then the faults below. No request failed or was refused, all 10 million keys were read back, and the history has no anomaly.
+The run used the library behind this command, with a phase for each fault:
+
+```sh
+twinstore-lab workload --config client.json --threads 6 --duration-s 2350
+```
+
+### Thirty minutes at peak load
+
+| | |
+|---|---|
+| Counter transactions | 3,611,021; p50 31 ms, p99 67 ms |
+| Lookups | 3,611,320; p50 5 ms, p99 24 ms |
+| Longest service gap | 0.42 s |
+| Evictions | None |
+| Node process | 0.38 to 0.70 cores; 274 to 319 MiB resident at the end |
+
+### Service gap
+
+A gap is the longest of any volume, as [workload.md](../docs/workload.md#check-a-history) defines it. A hang's gap covers the commits that began from 0.5 s before it to 1.5 s after.
+Processes were stopped with `SIGSTOP`, a site's together with its controllers. Power loss discards unsynced writes. Each fault took one map revision, and nothing else was evicted.
+
+| Fault | Gap | Back after | Gap from then on | From then to full redundancy |
+|---|---|---|---|---|
+| A disk hangs | 0.17, 0.20, 0.18 s | 3 s | under 0.1 s | 2 to 4 s |
+| A node stops | 0.54, 0.64, 0.59 s | 5 s | 0.09, 0.14, 0.12 s | 5 to 6 s |
+| North stops | 0.62 s | 7 s | 0.46 s | 22 s |
+| South stops | 0.60 s | 7 s | 0.56 s | 15 volumes still had three copies at the next fault, 44 s later |
+| South loses power | 0.58 s | 9 s | 0.28 s | 35 volumes still had three copies 49 s later |
+| North is cut off, and then loses power | 0.69 s | 10 s | 0.31 s | 1,008 volumes still had two copies 47 s later. None caught up in the first 27 s. |
+| North stops, and its disks are emptied | 0.71 s | 8 s | 0.33 s | 227 s |
+
+Each site failed within a fraction of a second. One that fails gradually costs the duration of its failure plus about 0.5 s. A single connection that goes silent is replaced after 1 s, and its volumes
+wait that long; an earlier build had one such gap of 1.17 s. Both cases are described above.
+
+### Rebuild under load
+
+The last fault above rebuilt North's 8,192 copies of an estimated 14 GB of records over the link. Half of the volumes had a copy in North after 60 s, and all after 199 s.
+
+| Phase | Counter p50 | Counter p99 | Lookup p99 |
+|---|---|---|---|
+| Healthy, 30 minutes | 31 ms | 67 ms | 24 ms |
+| Failover, 5.5 s | 35 ms | 543 ms | 323 ms |
+| Rebuild, 227 s | 39 ms | 97 ms | 37 ms |
+| Restored, 10 s | 33 ms | 69 ms | 25 ms |
+
+### Throughput
+
+Two generators, one per keyspace, each offer half of the rate for 5 s a step. [workload.md](../docs/workload.md#compare-with-postgresql-and-etcd) describes the transaction. The table has the ranges of
+three runs on new clusters, after one step of warm-up, with the latencies of the slower generator. The 12 nodes ran on other machines of the same size.
+
+```sh
+echo '1000 5000' | twinstore-bench load twinstore client.json --keyspace north --key-count 100000 --threads 6
+```
+
+| Offered tx/s | 48 nodes: committed | p50 | p99 | 12 nodes: committed | p50 | p99 |
+|---|---|---|---|---|---|---|
+| 500 | all | 23 to 28 ms | 45 to 296 ms | all | 23 to 26 ms | 37 to 42 ms |
+| 2,000 | all | 27 to 31 ms | 53 to 65 ms | all | 33 to 40 ms | 60 to 64 ms |
+| 8,000 | all | 53 to 63 ms | 97 to 203 ms | all | 66 to 87 ms | 128 to 226 ms |
+| 12,000 | not run | | | all | 101 to 124 ms | 215 to 260 ms |
+| 16,000 | not run | | | 14,800 to 15,400 | 166 to 224 ms | infinite |
+| 20,000 | all but 0 to 0.04% | 120 to 136 ms | 226 to 302 ms | 14,500 to 15,900 | 350 to 463 ms | infinite |
+| 28,000 | all but 0 to 0.7% | 163 to 187 ms | 317 to 491 ms | not run | | |
+| 36,000 | 33,600 to 36,000 | 199 to 268 ms | 472 ms to infinite | not run | | |
+
+A failure counts as infinite. The generators open connections as they need them, so these runs did not hold 3,800. No answer was wrong. Nothing was evicted.
+
+**The bottleneck is the cost of a packet on these machines.** A transaction crosses the network about 11 times in sequence, and at 20,000 tx/s a bare UDP round trip inside a site takes 6 ms.
+Six independent keys make the traffic all-to-all, so with 47 peers few messages share a write. An event loop then spends 1.0 ms on a transaction at the highest rate, against 0.6 ms with 12 nodes.
+
+[Packets](scale.md#packets) has what was tried: one connection per pair of peers, spaced writes and syncs, placement within sets of nodes, more generators, and pinned or real-time event loops.
+None brought p99 under 200 ms at 20,000 tx/s. The runs were not repeated on a physical network.

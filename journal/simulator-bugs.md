@@ -128,3 +128,33 @@ with 19.2 million commits, and reached 55 of 57 probes. A controller could short
 
 A model-written review, independent of the change, confirmed the diagnosis and accepted the exemption. It noted that the etcd model is more permissive than Raft, which would commit
 or drop the entry at the next election, and that the two changed planted bugs no longer show that removing a single defence is noticed.
+
+## Campaigns of 0.1.0 (moved from the manual on 2027-01-08)
+
+| Commit | Seeds | Failed | Real-process chaos | Acknowledged transactions | Lost or wrong | Longest service gap |
+|---|---|---|---|---|---|---|
+| 1e07f7d | 100,000 | 0 | 12 runs of 5 min or more | 1,643,298 | 0 | 14.5 s |
+
+In one run (seed 9514), full health took ten minutes to return after a series of disk faults, while the cluster kept serving. That equals the
+[rebuild delay](../docs/failover.md) for a disk that may return; why the disk stayed out is not known.
+
+The [chaos drill](../docs/lab.md#chaos) ran on an 8-core virtual machine, half of the runs with each `--copies-per-site` setting:
+
+```sh
+build/release/bin/twinstore-lab drill chaos --seed 9511 --duration 305 --rate 400 --nodes-per-site 3 --disk-groups 3 --copies-per-site 1
+```
+
+A seed simulates about 12 s and takes 0.07 s of one core: `run --seeds 25000` takes 220 s on an 8-core virtual machine.
+
+### Sanitizers and fuzzers
+
+None of these runs produced a report.
+
+| Preset | Run | Commit |
+|---|---|---|
+| `asan` (with UBSan) | 300 seeds, and 90 s of `chaos` at 40 tx/s | 1e07f7d |
+| `asan`, `tsan` | All seven `site-failover` scenarios and 90 s of `chaos`, at 40 tx/s; the disk, storage and network tests | 8383776 |
+| `asan`, `tsan` | The other C++ tests, with fewer random seeds (`asan`) or none (`tsan`) | 5223242 |
+| `fuzz` | 2 minutes each: 146,000 logs, 3.8 million page tokens and 156,000 peer frame streams | 5223242 |
+
+A chaos run under `tsan` that also checked accesses inside libc functions reported only memory that RocksDB synchronizes itself.

@@ -73,3 +73,25 @@ The rest is 1,880 heartbeats a second, and it stays:
   repair pacing and slow-node detection would then measure round trips inside a burst.
 - *Fewer reports to standby controllers.* All reports are a tenth of a node's messages, and the standbys relay them.
 - *A cheaper status.* The active controller's loop is 7 to 11% busy, and status about a tenth of that.
+
+## `drill site-failover` on 1e07f7d (moved from the manual on 2027-01-08)
+
+Measured on commit `1e07f7d` at 2,000 counter transactions and 2,000 lookups a second, with 8 nodes on one machine of 8 AMD EPYC virtual cores and 1% steal.
+The data scale is 1/300,000, the compression 6,000 and the link 200 Mb/s. Each scenario ran once, and all 14 passed.
+
+```sh
+twinstore-lab drill site-failover --disk-mode modelled --data-mb 100 --phase-duration 5 --link-rtt-ms 4 --log-retention-mib 128 --copies-per-site 1
+```
+
+| Scenario | Longest gap, 1 copy per site | 2 copies | Full redundancy, 1 copy | 2 copies |
+|---|---|---|---|---|
+| `kill` | 0.57 s | 0.48 s | 14 s | 25 s |
+| `power-loss` | 0.59 s | 0.51 s | 15 s | 24 s |
+| `disk-failure` | 0.55 s | 0.58 s | 13 s | 24 s |
+| `link-cut` | 0.72 s | 0.68 s | 13 s | 20 s |
+| `empty-disks` | 0.53 s | 0.61 s | 20 s | 55 s |
+| `group-loss` | 0.48 s | 0.46 s | 14 s | 34 s |
+| `paused-owner` | 0.50 s | 0.51 s | 14 s | 25 s |
+
+[scale.md](../docs/scale.md) measures the full topology on separate machines. On one machine, `--full-topology` needs 32 cores at this load. It fails the gap and success bounds
+if the machine loses a tenth of its CPU to other tenants, or when `--cpus` leaves the load generator no cores of its own.
