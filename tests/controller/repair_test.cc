@@ -86,5 +86,20 @@ TEST_F(RepairTest, KeyspaceFailsBackOnceThreeQuartersAreCopied) {
   }
 }
 
+using EmptySiteTest = ControllerTest;
+
+TEST_F(EmptySiteTest, CopiesSpreadEvenlyAfterTheSiteFailedNodeByNode) {
+  start_cluster({.nodes_per_site = 8, .volume_count = 128});
+  cluster->is_resync_enabled = false;
+  isolate_peers([](PeerId peer) { return peer == 7 || peer == 8; });
+  ASSERT_LT(cluster->wait_until([&] { return get_evicted_nodes().size() == 2; }), 5s);
+  isolate_peers([](PeerId peer) { return peer <= 8; });
+  cluster->runtime.run_for(3s);
+  for (DiskId disk = 1; disk <= 16; ++disk) cluster->disks.at(disk).set_uuid(fmt::format("empty-{}", disk));
+  for (NodeId node = 1; node <= 8; ++node) cluster->restart_node(node);
+  heal_and_settle();
+  for (DiskId disk = 1; disk <= 16; ++disk) EXPECT_NEAR(count_disk_members(disk), 16, 4) << disk;
+}
+
 }  // namespace
 }  // namespace twinstore
