@@ -1,15 +1,20 @@
 #include "admission/fragment_receiver.h"
 
-#include "admission/fragment_sender.h"
 #include "replication/fetch_server.h"
 
 namespace twinstore {
 
 void FragmentReceiver::handle_message(PeerId sender, wire::PeerMessage& message) {
-  const Time now = runtime_.now();
+  const wire::FetchReply::Fragment& fragment = message.fetch_reply().fragment();
+  if (fragment.total_bytes() == 0) return link_sender_.handle_ack(fragment.sequence());
+  if (fragment.sequence() != 0) {
+    wire::PeerMessage ack;
+    ack.mutable_fetch_reply()->mutable_fragment()->set_sequence(fragment.sequence());
+    bulk_.transport.send(sender, Lane::kBulk, std::move(ack));
+  }
+  const Time now = bulk_.runtime.now();
   std::erase_if(partial_replies_,
                 [&](const auto& entry) { return now - entry.second.notice_time > kFetchTimeout; });
-  const wire::FetchReply::Fragment& fragment = message.fetch_reply().fragment();
   const auto [entry, is_new] = partial_replies_.try_emplace(message.fetch_reply().fetch_id());
   PartialReply& partial = entry->second;
   // A duplicate.

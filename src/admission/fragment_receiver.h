@@ -2,19 +2,19 @@
 
 #include <map>
 
-#include "common/runtime.h"
-#include "common/transport.h"
+#include "admission/fragment_sender.h"
 
 namespace twinstore {
 
 // Reassembles the replies of a FragmentSender. For one that takes long it delivers STATUS_PENDING meanwhile,
-// and for one that lost a fragment, STATUS_UNAVAILABLE. It runs on the thread of `runtime`.
+// and for one that lost a fragment, STATUS_UNAVAILABLE. It runs on the bulk thread.
 class FragmentReceiver final : public PeerHandler {
  public:
   using Deliver = std::function<void(NodeId sender, wire::PeerMessage reply)>;
 
-  FragmentReceiver(const Runtime& runtime, Deliver deliver)
-      : runtime_(runtime), deliver_(std::move(deliver)) {}
+  // Acknowledgements from peers go to `link_sender`.
+  FragmentReceiver(BulkServices bulk, FragmentSender& link_sender, Deliver deliver)
+      : bulk_(bulk), link_sender_(link_sender), deliver_(std::move(deliver)) {}
 
   void handle_message(PeerId sender, wire::PeerMessage& message) override;
 
@@ -25,7 +25,8 @@ class FragmentReceiver final : public PeerHandler {
     Time notice_time{};
   };
 
-  const Runtime& runtime_;
+  BulkServices bulk_;
+  FragmentSender& link_sender_;
   Deliver deliver_;
   // By fetch id.
   std::map<uint64_t, PartialReply> partial_replies_;

@@ -13,6 +13,8 @@ constexpr Duration kFragmentInterval = 2ms;
 constexpr int kMaxBurstFragmentCount = 3;
 // A target with this much unsent data is passed over.
 constexpr size_t kMaxUnsentBytes = 1 << 20;
+// A fragment leaves the window after this many times its duration, since its target may be dead or paused.
+constexpr int kAckTimeoutFactor = 6;
 
 double convert_to_seconds(Duration duration) { return duration / 1.0s; }
 
@@ -43,6 +45,13 @@ void FragmentSender::remove_transfers(const std::function<bool(const Transfer&)>
   });
 }
 
+void FragmentSender::handle_ack(uint64_t sequence) {
+  while (!unacknowledged_.empty() && unacknowledged_.front().sequence <= sequence) {
+    acknowledged_bytes_ = unacknowledged_.front().sequence;
+    unacknowledged_.pop_front();
+  }
+}
+
 void FragmentSender::send_fragments() {
   const Time now = runtime_.now();
   const double rate = rate_;
@@ -51,12 +60,20 @@ void FragmentSender::send_fragments() {
                            kMaxBurstFragmentCount * interval_bytes);
   const auto fragment_bytes =
       static_cast<size_t>(std::clamp<double>(interval_bytes, kMinFragmentBytes, kMaxUnsentBytes));
+  const Duration window = window_;
+  while (!unacknowledged_.empty() && now - unacknowledged_.front().send_time > kAckTimeoutFactor * window)
+    handle_ack(unacknowledged_.front().sequence);
+  const auto has_room = [&] {
+    return credit_bytes_ > 0 &&
+           (unacknowledged_.empty() ||
+            static_cast<double>(sent_bytes_ - acknowledged_bytes_) < rate * convert_to_seconds(window));
+  };
   for (auto& [priority, transfer] : transfers_) {
     const auto can_send = [&] {
       return transfer.offset < transfer.bytes.size() &&
              transport_.get_queued_bytes(transfer.target, Lane::kBulk) < kMaxUnsentBytes;
     };
-    while (credit_bytes_ > 0 && can_send()) send_fragment(transfer, fragment_bytes);
+    while (has_room() && can_send()) send_fragment(transfer, fragment_bytes);
     if (now - transfer.service_time >= kProgressInterval && can_send()) send_fragment(transfer, 0);
   }
   remove_transfers([&](const Transfer& transfer) {
@@ -73,12 +90,16 @@ void FragmentSender::send_fragment(Transfer& transfer, size_t max_bytes) {
   fragment.set_offset(transfer.offset);
   fragment.set_total_bytes(transfer.bytes.size());
   fragment.set_data(transfer.bytes.data() + transfer.offset, size);
+  sent_bytes_ += size;
+  if (size != 0 && window_.load() != 0ns) {
+    fragment.set_sequence(sent_bytes_);
+    unacknowledged_.push_back({fragment.sequence(), runtime_.now()});
+  }
   transport_.send(transfer.target, Lane::kBulk, std::move(message));
   transfer.offset += size;
   transfer.service_time = runtime_.now();
   credit_bytes_ -= static_cast<double>(size);
   queued_bytes_ -= size;
-  sent_bytes_ += size;
 }
 
 }  // namespace twinstore

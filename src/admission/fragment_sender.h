@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 
 #include "common/runtime.h"
@@ -9,7 +10,7 @@
 namespace twinstore {
 
 // Sends fetch replies over one path at a given rate, in fragments that each take a moment of it. Its methods
-// may be called from any thread; the work is done on the thread of `runtime`.
+// but handle_ack() may be called from any thread; the work is done on the thread of `runtime`.
 class FragmentSender {
  public:
   static constexpr size_t kMinFragmentBytes = 2 << 10;
@@ -22,6 +23,12 @@ class FragmentSender {
   // for the same copy.
   void queue_reply(NodeId target, std::string address, int priority, wire::FetchReply reply);
   void set_rate(double bytes_per_second) { rate_ = bytes_per_second; }
+  // Limits the unacknowledged data to what the rate sends in `duration`. If the path's capacity falls to 1/k,
+  // its queue then stays below k times `duration`, before any heartbeat could tell. By default there is no
+  // limit.
+  void set_window(Duration duration) { window_ = duration; }
+  // The path is one queue, so every earlier fragment has left it too.
+  void handle_ack(uint64_t sequence);
 
   [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
   [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
@@ -37,6 +44,12 @@ class FragmentSender {
     Time service_time{};
   };
 
+  struct SentFragment {
+    // get_sent_bytes() after it.
+    uint64_t sequence = 0;
+    Time send_time{};
+  };
+
   void send_fragments();
   void send_fragment(Transfer& transfer, size_t max_bytes);
   void remove_transfers(const std::function<bool(const Transfer&)>& predicate);
@@ -44,10 +57,13 @@ class FragmentSender {
   Runtime& runtime_;
   Transport& transport_;
   std::atomic<double> rate_ = 0;
+  std::atomic<Duration> window_{};
   std::atomic<uint64_t> sent_bytes_ = 0;
   std::atomic<uint64_t> queued_bytes_ = 0;
 
   std::multimap<int, Transfer> transfers_;
+  std::deque<SentFragment> unacknowledged_;
+  uint64_t acknowledged_bytes_ = 0;
   // The bytes that may be sent now; negative after a fragment that exceeded it.
   double credit_bytes_ = 0;
   Time credit_time_{};

@@ -10,7 +10,13 @@ constexpr double kInitialLinkRate = 1e6;
 constexpr double kMinLinkRate = kInitialLinkRate / 8;
 // Of one node. It passes on a node's share of a 10 Gb/s link, and takes half of a 1 Gb/s port.
 constexpr double kMinSiteRate = 64e6;
+// The link's is far below the failure detector's timeout. Inside a site the minimum rate already rules out
+// starvation, and much of the variation comes from the repair's own use of the CPUs.
+constexpr Duration kMaxLinkThreshold = 50ms;
+constexpr Duration kMaxSiteThreshold = 3ms;
 constexpr double kUnpacedRate = 1e12;
+// The link's window covers its round trip and this much, for threads that wake late.
+constexpr Duration kWindowSlack = 40ms;
 // A peer's figures count for this many heartbeat intervals.
 constexpr int kRecentIntervalCount = 10;
 
@@ -109,13 +115,17 @@ void RepairPacer::adjust(bool must_yield) {
   const double site_node_count = std::max(1.0, static_cast<double>(map_.get_nodes().size()) / 2);
   adjust_path(link_, {.initial_rate = kInitialLinkRate / site_node_count,
                       .min_rate = kMinLinkRate / site_node_count,
+                      .max_threshold = kMaxLinkThreshold,
                       .mean_rate = rate_sum / sender_count});
-  adjust_path(site_,
-              {.initial_rate = kMinSiteRate, .min_rate = kMinSiteRate, .mean_rate = site_.rate.get_rate()});
+  adjust_path(site_, {.initial_rate = kMinSiteRate,
+                      .min_rate = kMinSiteRate,
+                      .max_threshold = kMaxSiteThreshold,
+                      .mean_rate = site_.rate.get_rate()});
 
   link_.sender.set_rate(options_.resync_pacing == ResyncPacing::kDelay ? link_.rate.get_rate()
                         : is_paced ? static_cast<double>(options_.resync_bytes_per_second)
                                    : kUnpacedRate);
+  link_.sender.set_window(link_.rate.get_min_round_trip_time() + kWindowSlack);
   site_.sender.set_rate(is_paced ? site_.rate.get_rate() : kUnpacedRate);
 }
 

@@ -31,6 +31,7 @@ class RepairPacer final : public ResyncPacer {
   void adjust(bool must_yield);
 
   [[nodiscard]] const FetchScheduler& get_scheduler() const { return scheduler_; }
+  [[nodiscard]] FragmentSender& get_link_sender() { return link_.sender; }
   [[nodiscard]] const FragmentSender& get_link_sender() const { return link_.sender; }
   // Whether fetches are held back, or replies wait for this node's rate inside its site.
   [[nodiscard]] bool is_limited_by_load() const {
@@ -55,7 +56,7 @@ class RepairPacer final : public ResyncPacer {
 
   [[nodiscard]] bool is_remote(NodeId node) const { return map_.are_in_different_sites(node_, node); }
   [[nodiscard]] bool is_recent(Time time) const;
-  // `sample` holds only the rates.
+  // `sample` holds only the rates and the threshold.
   void adjust_path(Path& path, SendRate::Sample sample);
 
   const NodeId node_;

@@ -19,11 +19,9 @@ constexpr double kCatchUpStep = 0.02;
 constexpr int kDrainSampleCount = 5;
 // The minimum covers one to two periods of this many samples, and the variation a tenth of one.
 constexpr int kPeriodSampleCount = 200;
-// The threshold is half of the round trip plus this many variations. The highest is far below the failure
-// detector's timeout.
+// The threshold is half of the round trip plus this many variations.
 constexpr int kVariationFactor = 5;
 constexpr Duration kMinThreshold = 1ms;
-constexpr Duration kMaxThreshold = 50ms;
 
 }  // namespace
 
@@ -34,19 +32,19 @@ Duration SendRate::measure_queue(Duration round_trip_time) {
   return round_trip_time - std::min(current, previous);
 }
 
-Duration SendRate::get_threshold() const {
-  return std::clamp(std::ranges::min(minimum_round_trip_times_) / 2 + kVariationFactor * variation_,
-                    kMinThreshold, kMaxThreshold);
+Duration SendRate::get_threshold(const Sample& sample) const {
+  return std::clamp(get_min_round_trip_time() / 2 + kVariationFactor * variation_, kMinThreshold,
+                    sample.max_threshold);
 }
 
 int SendRate::count_feedback_samples(const Sample& sample) const {
-  return 1 + static_cast<int>(std::ranges::min(minimum_round_trip_times_) / sample.interval);
+  return 1 + static_cast<int>(get_min_round_trip_time() / sample.interval);
 }
 
 void SendRate::add_sample(const Sample& sample) {
   const Duration queue = measure_queue(sample.round_trip_time);
   const Duration previous_queue = std::exchange(previous_queue_, queue);
-  const Duration threshold = get_threshold();
+  const Duration threshold = get_threshold(sample);
   const double rate = rate_;
   if (resume_rate_ == 0) {
     const Duration difference = std::min(std::chrono::abs(queue - previous_queue), threshold);
@@ -92,7 +90,7 @@ void SendRate::decrease_rate(const Sample& sample, Duration queue, Duration grow
     resume_rate_ = capacity * (1 - kSlack) * fairness;
     rate_ = std::min(resume_rate_, capacity * (1 - kSlack)) * (1 - drain_fraction);
     growth_step_ = kMinGrowthStep;
-  } else if (growth > get_threshold()) {
+  } else if (growth > get_threshold(sample)) {
     resume_rate_ = std::min(resume_rate_, capacity);
     rate_ = capacity / 2;
   } else if (-growth < queue / (4 * kDrainSampleCount)) {

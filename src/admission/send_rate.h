@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <utility>
@@ -28,6 +29,8 @@ class SendRate {
     double initial_rate = 0;
     // The share that is kept at any delay.
     double min_rate = 0;
+    // A longer delay is a queue, however much the samples vary. At least 1 ms.
+    Duration max_threshold{};
     // Of all active senders on the path, which converge to equal rates.
     double mean_rate = 0;
   };
@@ -35,12 +38,15 @@ class SendRate {
   void add_sample(const Sample& sample);
   // In bytes per second.
   [[nodiscard]] double get_rate() const { return rate_; }
+  [[nodiscard]] Duration get_min_round_trip_time() const {
+    return std::ranges::min(minimum_round_trip_times_);
+  }
 
  private:
   // Returns how far the round trip exceeds the recent minimum.
   Duration measure_queue(Duration round_trip_time);
   // The longest delay that is no queue.
-  [[nodiscard]] Duration get_threshold() const;
+  [[nodiscard]] Duration get_threshold(const Sample& sample) const;
   // The samples that pass before one shows a change of the rate.
   [[nodiscard]] int count_feedback_samples(const Sample& sample) const;
   void increase_rate(const Sample& sample);

@@ -25,7 +25,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
       admission_(options_.control.admission, runtime, load_),
       pacer_(options_.id, options_.control, options_.timing.heartbeat_interval, runtime, bulk,
              map_follower_.get_map()),
-      fragment_receiver_(bulk.runtime,
+      fragment_receiver_(bulk, pacer_.get_link_sender(),
                          [this](NodeId sender, wire::PeerMessage reply) {
                            runtime_.post([this, sender, reply = std::move(reply)]() mutable {
                              handle_message(sender, reply);

@@ -48,8 +48,9 @@ class FragmentTest : public testing::Test {
   const Time start_time = runtime.now();
   BlockableTransport transport;
   FragmentSender sender{runtime, transport};
-  FragmentReceiver receiver{
-      runtime, [this](NodeId, const wire::PeerMessage& reply) { record_reply(reply.fetch_reply()); }};
+  FragmentReceiver receiver{{runtime, transport}, sender, [this](NodeId, const wire::PeerMessage& reply) {
+                              record_reply(reply.fetch_reply());
+                            }};
   std::vector<size_t> sizes;
   std::vector<size_t> failed_ids;
   std::map<uint64_t, Time> message_times;

@@ -38,10 +38,15 @@ class SimulatedLink {
 
   explicit SimulatedLink(LinkOptions initial_options) : options(initial_options) {
     EXPECT_TRUE(map_.apply(make_test_map({.nodes_per_site = options.node_count})));
-    transport_.deliver = [this](PeerId, const wire::PeerMessage& message) {
+    transport_.deliver = [this](PeerId target, const wire::PeerMessage& message) {
       const std::chrono::duration<double> send_time(
           static_cast<double>(message.fetch_reply().fragment().data().size()) / options.bytes_per_second);
       idle_time_ = runtime_.now() + get_queue() + std::chrono::ceil<Duration>(send_time);
+      // Each node sends to its own counterpart.
+      runtime_.schedule(get_queue() + options.round_trip_time + draw_exponential(options.mean_jitter),
+                        [this, target, sequence = message.fetch_reply().fragment().sequence()] {
+                          pacers_[target - options.node_count - 1].get_link_sender().handle_ack(sequence);
+                        });
     };
     for (NodeId node = 1; node <= options.node_count; ++node) {
       pacers_.emplace_back(node, options.control, kInterval, runtime_, BulkServices{runtime_, transport_},
@@ -104,7 +109,7 @@ class SimulatedLink {
     wire::PeerMessage reply;
     reply.mutable_fetch_reply()->set_volume(++reply_count_);
     reply.mutable_fetch_reply()->add_entries(std::string(reply_bytes, 'x'));
-    pacer.send_reply(2 * options.node_count, {}, std::move(reply));
+    pacer.send_reply(options.node_count + node, {}, std::move(reply));
   }
 
   ManualRuntime runtime_;
@@ -158,6 +163,14 @@ TEST(RepairPacer, FollowsTheCapacityWithoutLookingLikeACut) {
   link.options.bytes_per_second *= 2;
   link.measure(5s);
   EXPECT_GT(link.measure(10s).utilization, 0.85);
+}
+
+TEST(RepairPacer, CollapseOfTheCapacityDoesNotLookLikeACut) {
+  SimulatedLink link({.bytes_per_second = 100e6, .node_count = 6});
+  link.measure(10s);
+  link.options.bytes_per_second /= 5;
+  EXPECT_LT(link.measure(10s).max_queue, Timing().get_site_timeout() - kInterval);
+  EXPECT_GT(link.measure(20s).utilization, 0.85);
 }
 
 TEST(RepairPacer, SlowLinkDoesNotLookLikeACut) {
