@@ -15,6 +15,8 @@ constexpr double kGrowthAcceleration = 1.07;
 constexpr double kMaxGrowthStep = 0.15;
 // The increase of a sender that has half of the mean rate or less.
 constexpr double kCatchUpStep = 0.02;
+// The decrease while there is nothing to send, because others take over an unused share.
+constexpr double kIdleDecay = 0.02;
 // A queue is to drain in this many samples.
 constexpr int kDrainSampleCount = 5;
 // The minimum covers one to two periods of this many samples, and the variation a tenth of one.
@@ -52,8 +54,8 @@ void SendRate::add_sample(const Sample& sample) {
   }
 
   if (!sample.is_active || rate_ == 0) {
-    // Others take over an unused share.
-    rate_ = std::max(rate_ * (1 - kSlack), sample.initial_rate);
+    rate_ = std::max(rate_ * (1 - kIdleDecay), sample.initial_rate);
+    growth_step_ = std::min(growth_step_ * kGrowthAcceleration, kMaxGrowthStep);
     resume_rate_ = 0;
     if (rate_ == sample.initial_rate) growth_step_ = kMaxGrowthStep;
   } else if (pending_sample_count_ > 0) {

@@ -22,6 +22,10 @@ class SnapshotInstallTest : public ScenarioTest {
     EXPECT_TRUE(wait_until([&] { return *chunk_fetch_count > 0; }));
     return hold;
   }
+
+  // Of the fetch replies for commit logs that crossed the link.
+  size_t paced_bytes = 0;
+  size_t max_unpaced_bytes = 0;
 };
 
 TEST_F(SnapshotInstallTest, SnapshotOmitsRecordsWrittenAfterItsState) {
@@ -71,26 +75,45 @@ TEST_F(SnapshotInstallTest, ReplayAfterSnapshotIsPacedAndEndsUnderLoad) {
 }
 
 TEST_F(SnapshotInstallTest, ReplayOutrunsWritesThatFillEachRead) {
-  start_cluster(1, {.background_read_delay = 200ms});
+  start_cluster(1, {.read_latency = 80ms, .cache_miss_probability = 0});
   ASSERT_TRUE(put_text("old"));
   const FaultId hold = hold_chunks_of_wiped_member();
-  // Five times what reads of the initial size replay.
+  const DiskId member = get_south_member();
+  // Each entry alone fills a read of the initial size, and several arrive during one.
   const std::string value(40 << 10, 'x');
-  for (int index = 0; index < 400 && !is_in_sync(get_south_member()); ++index) {
-    if (index == 40) get_network().remove_fault(hold);
+  for (int index = 0; index < 400; ++index) {
+    if (index == 100) {
+      ASSERT_FALSE(is_in_sync(member));
+      get_network().remove_fault(hold);
+    }
     ASSERT_TRUE(put_text(fmt::format("{} {}", index, value)));
-    run_for(40ms);
   }
-  EXPECT_TRUE(is_in_sync(get_south_member()));
+  EXPECT_TRUE(is_in_sync(member));
 }
 
 // The link's queue is unbounded, so an unpaced reply would hold up the heartbeats behind it.
-TEST_F(SnapshotInstallTest, RepairOfVolumesAndCommitLogsDoesNotEvictAcrossASlowLink) {
+TEST_F(SnapshotInstallTest, RepairOfLargeCommitLogsDoesNotEvictAcrossASlowLink) {
   start_cluster({.network = {.link_bytes_per_second = 1'000'000}});
-  for (int index = 0; index < 200; ++index)
-    ASSERT_TRUE(put_text(std::string(30 << 10, 'x'), fmt::format("north/{}", index)));
   cut_power({4, 5, 6});
   run_for(2s);
+  // The commit logs keep these records, because volume 1 cannot store them.
+  const FaultId hold = get_network().add_fault(
+      {.sources = get_cluster().list_peers(),
+       .targets = get_cluster().list_peers(),
+       .selector = [](const Message& message) { return message.append().volume() == 1; },
+       .loss_probability = 1});
+  for (int index = 0; index < 10; ++index) {
+    std::string value(300 << 10, 'x');
+    for (char& letter : value)
+      letter = static_cast<char>('a' + get_scenario().get_world().get_random().draw_integer(0, 25));
+    ASSERT_TRUE(put_text(value, fmt::format("north/{}", index)));
+  }
+  get_network().add_observer([this](PeerId sender, PeerId receiver, const Message& message) {
+    const wire::FetchReply& reply = message.fetch_reply();
+    if (sender > 3 || receiver <= 3 || !is_commit_log(reply.volume())) return;
+    paced_bytes += reply.fragment().data().size();
+    if (!reply.has_fragment()) max_unpaced_bytes = std::max(max_unpaced_bytes, reply.ByteSizeLong());
+  });
   for (const DiskId disk : {4, 5, 6}) get_cluster().get_disk(disk).wipe();
   restart({4, 5, 6});
   const auto count_up_disks = [&] {
@@ -98,11 +121,16 @@ TEST_F(SnapshotInstallTest, RepairOfVolumesAndCommitLogsDoesNotEvictAcrossASlowL
                               &wire::DiskInfo::state);
   };
   ASSERT_TRUE(wait_until([&] { return count_up_disks() == 6; }));
-  for (int step = 0; step < 3000 && !get_cluster().is_fully_redundant(); ++step) {
+  for (int step = 0; step < 1000; ++step) {
     run_for(10ms);
-    ASSERT_EQ(count_up_disks(), 6);
+    ASSERT_EQ(count_up_disks(), 6) << step;
   }
-  EXPECT_TRUE(get_cluster().is_fully_redundant());
+  for (const auto& [id, log] : get_cluster().get_map().get_commit_logs()) {
+    EXPECT_EQ(std::ranges::count_if(log.config().members(), &wire::Member::is_in_sync), 4) << id;
+  }
+  EXPECT_GT(paced_bytes, 1'000'000);
+  EXPECT_LE(max_unpaced_bytes, 16 << 10);
+  get_network().remove_fault(hold);
 }
 
 }  // namespace
