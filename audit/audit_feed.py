@@ -2,6 +2,7 @@
 
 import bisect
 import math
+import re
 import time
 import uuid
 from collections import defaultdict
@@ -17,6 +18,10 @@ from audit_records import Violation
 FEED_PREFIXES = [*(f"{keyspace}/audit/" for keyspace in KEYSPACES), f"north{HOT_MARKER}{{0}}/"]
 # The feed with this suffix in its id reads another feed's pages again after the last fault, so it may have expired.
 REPLAY_SUFFIX = ".replay"
+# A reader repeats an expired token for this long, to show whether the expiry was final.
+EXPIRY_RETRY_S = 8
+# docs/change-feed.md: a reader that has caught up is about 2 s behind.
+FEED_LAG_S = 3
 
 
 def is_expiry(call: Call) -> bool:
@@ -30,13 +35,16 @@ class FeedReader:
     prefix: str
     token: str = ""
     feed_id: str = field(default_factory=lambda: uuid.uuid4().hex)
+    restart_time: float = math.inf
 
     def read_page(self, client: Client) -> Call:
         call = client.send_request("ReadChanges", {"prefix": self.prefix, "token": self.token}, self.feed_id)
         if call.result == OK:
-            self.token = call.response["nextToken"]
+            self.token, self.restart_time = call.response["nextToken"], math.inf
+        elif is_expiry(call) and call.end > self.restart_time:
+            self.token, self.feed_id, self.restart_time = "", uuid.uuid4().hex, math.inf
         elif is_expiry(call):
-            self.token, self.feed_id = "", uuid.uuid4().hex
+            self.restart_time = min(self.restart_time, call.end + EXPIRY_RETRY_S)
         return call
 
     def follow_feed(self, client: Client) -> None:
@@ -72,8 +80,7 @@ def drain_feeds(cluster: Cluster) -> None:
     """Reads each feed until it has the last transaction, and the first feed once more from its start."""
     history = read_history(cluster.recorder.path)
     last_version = max(entry.version for entry in group_transactions(history).values() if entry.is_committed)
-    expired_ids = {call.scan_id for call in history.calls if is_expiry(call)}
-    feeds = [pages for feed_id, pages in list_feeds(history).items() if feed_id not in expired_ids]
+    feeds = list(list_feeds(history).values())
     readers = [FeedReader(page.request["prefix"], page.response["nextToken"], page.scan_id) for *_, page in feeds]
     for page, *_ in feeds[:1]:
         readers.append(FeedReader(page.request["prefix"], page.response["nextToken"], page.scan_id + REPLAY_SUFFIX))
@@ -140,11 +147,52 @@ def check_feed(pages: list[Call], first_page: Call, transactions: dict[str, Tran
                 yield f"{claim} without {identity} of version {transaction.version}"
 
 
+def list_in_sync_disks(call: Call, volume_id: int) -> set[str]:
+    volumes = (volume for volume in call.response["volumes"] if volume.get("id", 0) == volume_id)
+    return {
+        replica["disk"]
+        for replica in next(volumes).get("replicas", [])
+        if replica.get("state") == "REPLICA_STATE_IN_SYNC"
+    }
+
+
+def check_expiry(history: History, pages: list[Call], expiry: Call) -> Iterator[str]:
+    """An expiry must be final, and each copy that was in sync at the position must have been replaced or rebuilt."""
+    description = f"ReadChanges {expiry.id} at {expiry.start:.3f} got '{expiry.response['message']}'"
+    if any(page.request == expiry.request for page in pages if page.start > expiry.end):
+        yield f"{description}, and a later request with that token succeeded"
+        return
+    if not (match := re.search(r"volume (\d+)", expiry.response["message"])):
+        yield f"{description}, which names no volume"
+        return
+    position_time = pages[-1].start - FEED_LAG_S
+    statuses = [call for call in history.calls if call.method == "GetStatus" and call.response.get("volumes")]
+    before = [call for call in statuses if call.end < position_time][-1:]
+    after = [call for call in statuses if call.start > expiry.end + EXPIRY_RETRY_S / 2][:1]
+    damaged = " ".join(
+        window.description
+        for window in history.windows
+        if re.match("command (wipe|rollback|corrupt)", window.description) and position_time < window.start < expiry.end
+    )
+    for first, last in zip(before, after, strict=False):
+        kept_disks = list_in_sync_disks(first, int(match[1])) & list_in_sync_disks(last, int(match[1]))
+        for disk in last.response["disks"]:
+            targets = (
+                "disk:" + disk["name"],
+                "node:" + disk["node"],
+                "group:" + disk["diskGroup"],
+                "site:" + disk["site"],
+            )
+            if disk["name"] in kept_disks and not any(target in damaged for target in targets):
+                yield f"{description}, although {disk['name']} kept its copy"
+
+
 def check_feeds(history: History, transactions: dict[str, Transaction]) -> Iterator[Violation]:
     feeds = list_feeds(history)
     for feed_id, pages in feeds.items():
         first_page = feeds[feed_id.removesuffix(REPLAY_SUFFIX)][0]
         yield from (("change-feed", evidence) for evidence in check_feed(pages, first_page, transactions))
-    for call in history.calls:
-        if is_expiry(call) and not call.scan_id.endswith(REPLAY_SUFFIX):
-            yield "feed-retention", f"ReadChanges {call.id} at {call.start:.3f}: {call.response['message']}"
+    first_expiries = {(call.scan_id, call.request["token"]): call for call in history.calls[::-1] if is_expiry(call)}
+    for (feed_id, _), call in first_expiries.items():
+        if not feed_id.endswith(REPLAY_SUFFIX):
+            yield from (("feed-retention", evidence) for evidence in check_expiry(history, feeds[feed_id], call))

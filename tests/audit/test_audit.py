@@ -252,8 +252,29 @@ class AuditTest(unittest.TestCase):
         page.response["changes"].append(change | {"transactionId": "unsent"})
         self.assert_violated("change-feed")
 
-    def test_feed_expires(self) -> None:
-        self.append_call("ReadChanges", {}, {"message": "token has expired"}, "aborted")
+    def expire_page(self, page_index: int) -> list[Call]:
+        """Adds an expiry just before a page of the first feed. Returns that page and the later ones."""
+        pages = next(iter(list_feeds(self.history).values()))[page_index:]
+        volume_id = list_status_calls(self.history)[0].response["volumes"][0].get("id", 0)
+        response, start = {"message": f"token has expired: volume {volume_id}"}, pages[0].start - 0.001
+        self.history.calls.append(
+            dataclasses.replace(pages[0], start=start, end=start, result="aborted", response=response)
+        )
+        return pages
+
+    def test_feed_expiry_is_not_final(self) -> None:
+        self.expire_page(5)
+        self.assert_violated("feed-retention")
+
+    def test_feed_expires_although_copy_is_kept(self) -> None:
+        feed = next(iter(list_feeds(self.history).values()))
+        first_status = list_status_calls(self.history)[0]
+        for page in self.expire_page(
+            next(index for index, page in enumerate(feed) if page.start > first_status.end + 5) + 1
+        ):
+            page.result = "unavailable"
+        for call in list_status_calls(self.history):
+            call.response = first_status.response
         self.assert_violated("feed-retention")
 
     def test_shared_id_commits_twice(self) -> None:
