@@ -19,7 +19,7 @@ endforeach()
 install(DIRECTORY src/client src/common src/net ${PROJECT_BINARY_DIR}/proto/twinstore
   DESTINATION include/twinstore COMPONENT client FILES_MATCHING PATTERN "*.h")
 install(EXPORT TwinstoreTargets NAMESPACE Twinstore:: DESTINATION lib/cmake/Twinstore COMPONENT client)
-write_basic_package_version_file(TwinstoreConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(TwinstoreConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/TwinstoreConfig.cmake ${PROJECT_BINARY_DIR}/TwinstoreConfigVersion.cmake
   DESTINATION lib/cmake/Twinstore COMPONENT client)
 
