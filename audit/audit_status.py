@@ -10,7 +10,7 @@ from audit_service import STATUS_GRACE_S, count_keyspace_volumes, list_commit_ti
 
 # docs/lab.md: a slow node is named within 5 s.
 SLOW_NODE_GRACE_S = 5.0
-# docs/failover.md: a volume is stopped once its owner has not served it for a second.
+# docs/monitoring.md: a volume is stopped once its owner has not served it for a second.
 STOP_DELAY_S = 1.0
 # This many failed writes, and no commit, show that a volume is not served.
 MIN_FAILURE_COUNT = 3

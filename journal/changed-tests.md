@@ -1,6 +1,6 @@
 # Fault tests that changed since the release
 
-Model-written, by a reviewer who made none of these changes. It covers the tests of commit 0ede9cc that were changed or removed, and a few later ones.
+A model-written review, independent of these changes. It covers the tests of commit 0ede9cc that were changed or removed, and a few later ones.
 For each: was the old test wrong for the new design, and is the new one as strict?
 
 ## The commit log
@@ -57,7 +57,7 @@ For each: was the old test wrong for the new design, and is the new one as stric
 | `SiteGapTest` (later) | Cuts the reports first; 300 instead of 350 ms from the cut; more reads. | Not comparable: the detection starts 150 ms earlier, so the bound from the first fault is 450 ms. The stale-read check is stricter. |
 | `SheddingTest` (later) | The link got a buffer of 100 ms, and batch writes use 20 keys instead of 200. | The buffer matches the lab's link, but the test needs it: with an unbounded queue, `FullLinkShedsBatchWorkAndNoCounter` evicts members. So it no longer covers a link with deep buffers. |
 
-## Changed by this reviewer
+## Changed in this review
 
 | Test | Change | Reason |
 |---|---|---|

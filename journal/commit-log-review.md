@@ -1,6 +1,6 @@
 # Review of the commit log
 
-Model-written, by a reviewer who did not write the commit path. Each fault was found by reading, and failed a test in `tests/sim/commit_log_*_test.cc` before its fix,
+A model-written review, independent of the commit path's design. Each fault was found by reading, and failed a test in `tests/sim/commit_log_*_test.cc` before its fix,
 except where the table says otherwise. Random seeds had found none of them: they accept no loss, and wrote too little to fill a log.
 
 | Fault | Test | Fix |

@@ -47,3 +47,7 @@ busy 32-vCPU machine.
 
 A profile of the first version's whole test put 32% of the samples in the in-place construction and 13% in the real-time
 edges. The two changes were timed only together.
+
+## Speed in 0.1.0 (moved from the manual on 2027-01-08)
+
+A million transactions with 1.5 million reads took about 20 s on one core of an AMD EPYC virtual machine.

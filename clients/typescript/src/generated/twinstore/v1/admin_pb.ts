@@ -556,7 +556,7 @@ export const ControllerStatusSchema: GenMessage<ControllerStatus> = /*@__PURE__*
  */
 export type HealthFinding = Message<"twinstore.v1.HealthFinding"> & {
   /**
-   * Stable, such as "VOLUMES_DEGRADED". docs/failover.md lists them.
+   * Stable, such as "VOLUMES_DEGRADED". docs/monitoring.md lists them.
    *
    * @generated from field: string code = 1;
    */
