@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include "backup/change_index.h"
+#include "client/backup.h"
 #include "client/importer.h"
 
 namespace twinstore {
@@ -39,10 +40,17 @@ void UndoPlanner::add_step(const v1::Record& before, const v1::Change& change) {
   current_ = before;
   apply_change(change, current_);
   if (const std::optional<JobScope> undone = JobScope::parse_undo_id(change.transaction_id())) {
-    const size_t reverted_count = std::erase_if(
-        steps_, [&](const Step& step) { return undone->contains(step.transaction_id, step.version); });
+    bool has_undone_step = false;
+    for (Step& step : steps_) {
+      if (step.is_undone || !undone->contains(step.transaction_id, step.version)) continue;
+      step.is_undone = has_undone_step = true;
+    }
     // Otherwise it reverted a write from before the job, and is a later write like any other.
-    if (reverted_count > 0) return;
+    if (has_undone_step) return;
+  }
+  // A restore to a moment before an undo brings back the writes that it reverted.
+  if (change.transaction_id().starts_with(kRestoreIdPrefix)) {
+    for (Step& step : steps_) step.is_undone = false;
   }
   Step step{.transaction_id = change.transaction_id(), .version = change.commit_version()};
   if (change.has_delta()) step.delta = change.delta();
@@ -57,7 +65,7 @@ UndoPlan UndoPlanner::make_plan() const {
   bool has_only_adds = true;
   bool has_other_write = false;
   for (const Step& step : steps_) {
-    if (original == nullptr && !step.before) continue;
+    if (step.is_undone || (original == nullptr && !step.before)) continue;
     if (original == nullptr) original = &*step.before;
     has_only_adds = has_only_adds && step.delta;
     has_other_write = has_other_write || !step.before;

@@ -57,10 +57,11 @@ class UndoPlanner {
     std::optional<int64_t> delta;
     // Only for a write of the job.
     std::optional<v1::Record> before;
+    bool is_undone = false;
   };
 
   JobScope job_;
-  // From the job's first write on, without the undos and what they reverted.
+  // From the job's first write on, without the undos of these steps.
   std::vector<Step> steps_;
   v1::Record current_;
 };

@@ -178,7 +178,7 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
       });
   if (!has_outcomes) return tl::unexpected(has_outcomes.error());
 
-  Importer importer(client, options, "restore-", existing == ExistingRecords::kReplace,
+  Importer importer(client, options, kRestoreIdPrefix, existing == ExistingRecords::kReplace,
                     observer.report_progress);
   uint64_t row_count = 0;
   const auto write_record = [&](v1::Record record, bool is_conflict) -> Result<> {

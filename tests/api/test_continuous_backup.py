@@ -135,6 +135,18 @@ class ContinuousBackupTest(BackupTestCase):
         self.assertEqual(self.scan_values("south/undone/"), {keys[name]: value for name, value in values.items()})
         self.assertIn("no transaction", self.run_backup("undo undone other-", 1))
 
+    def test_undo_lists_the_writes_that_a_restore_brought_back(self) -> None:
+        sum_key, name_key = "south/redone/sum", "south/redone/name"
+        self.client.commit([Put(sum_key, 10), Put(name_key, "good")])
+        self.start_follower("redone south/redone/ --name redone")
+        self.wait_for_backup("redone")
+        version = self.client.commit([Add(sum_key, 5), Put(name_key, "bad")], transaction_id="redone-1").version
+        self.assertEqual(self.run_undo("redone redone-"), {sum_key: "reverted", name_key: "reverted"})
+        self.wait_for_backup("redone", version)
+        self.run_backup(f"restore redone --at {version} --existing replace")
+        self.assertEqual(self.scan_values("south/redone/"), {sum_key: 15, name_key: "bad"})
+        self.assertEqual(self.run_undo("redone redone-", 2), {sum_key: "changed", name_key: "changed"})
+
     def test_import_is_a_job(self) -> None:
         self.client.commit([Put("north/imported/0", "good")])
         self.start_follower("imported north/imported/ --name imported")
