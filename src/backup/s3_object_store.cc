@@ -147,6 +147,9 @@ class S3ObjectStore final : public ObjectStore {
     // 409: another conditional write of the object was in progress.
     if (response.status >= 500 || response.status == 409 || response.status == 429)
       return ErrorCode::kUnavailable;
+    // Amazon S3 reports a stalled transfer with status 400, and a proxy with 408.
+    if (response.get_error_code() == "RequestTimeout" || response.status == 408)
+      return ErrorCode::kUnavailable;
     return ErrorCode::kFailedPrecondition;
   }
 

@@ -1,12 +1,15 @@
-"""A continuous backup in SeaweedFS, an S3-compatible store. It is skipped unless `weed` is on PATH."""
+"""A continuous backup in S3. The test with SeaweedFS, an S3-compatible store, is skipped unless `weed` is on PATH."""
 
 import contextlib
+import http.server
 import json
 import os
 import shutil
 import signal
 import socket
 import subprocess
+import tempfile
+import threading
 import unittest
 from unittest import mock
 
@@ -22,6 +25,15 @@ def find_free_ports(count: int) -> list[int]:
     with contextlib.ExitStack() as stack:
         ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
     return ports
+
+
+def make_environment(endpoint: str) -> dict[str, str]:
+    return {
+        "AWS_ENDPOINT_URL": endpoint,
+        "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID,
+        "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY,
+        "no_proxy": "127.0.0.1",
+    }
 
 
 @unittest.skipUnless(shutil.which("weed"), "needs SeaweedFS")
@@ -46,13 +58,7 @@ class S3BackupTest(BackupTestCase):
         self.addCleanup(self.server.wait)
         self.addCleanup(self.server.kill)
         endpoint = f"http://127.0.0.1:{ports['s3.port']}"
-        environment = {
-            "AWS_ENDPOINT_URL": endpoint,
-            "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID,
-            "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY,
-            "no_proxy": "127.0.0.1",
-        }
-        self.enterContext(mock.patch.dict(os.environ, environment))
+        self.enterContext(mock.patch.dict(os.environ, make_environment(endpoint)))
         create_bucket = (
             "curl --silent --fail --output /dev/null --request PUT --aws-sigv4 aws:amz:us-east-1:s3 "
             f"--user {ACCESS_KEY_ID}:{SECRET_ACCESS_KEY} --header x-amz-content-sha256:UNSIGNED-PAYLOAD "
@@ -93,6 +99,33 @@ class S3BackupTest(BackupTestCase):
             self.assertIn("status 403", self.run_backup(f"list {location}", 1))
         with mock.patch.dict(os.environ, {"AWS_ENDPOINT_URL": ""}):
             self.assertIn("AWS_ENDPOINT_URL", self.run_backup(f"list {location}", 1))
+
+
+class S3RetryTest(unittest.TestCase):
+    def test_transient_failures_are_retried(self) -> None:
+        replies = [(400, "RequestTimeout"), (408, ""), (503, "SlowDown"), (404, "NoSuchKey")]
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                status, code = replies.pop(0)
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(f"<Error><Code>{code}</Code></Error>".encode())
+
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        key_file = f"{self.enterContext(tempfile.TemporaryDirectory())}/key"
+        subprocess.run(["twinstore", "backup", "create-key", key_file], check=True)
+        result = subprocess.run(
+            ["twinstore", "backup", "list", "s3://backups", "--key-file", key_file],
+            env=os.environ | make_environment(f"http://127.0.0.1:{server.server_port}"),
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        self.assertIn("holds no continuous backup", result.stderr)
+        self.assertEqual(replies, [])
 
 
 if __name__ == "__main__":
