@@ -206,7 +206,8 @@ class BackupFollower {
   Result<> start_deletion_if_due() {
     wire::RepositoryCatalog catalog = repository_.get_catalog();
     const Timestamp retention = options_.retention / 1us;
-    if (expire_bases(catalog, saved_version_ - std::min(saved_version_, retention))) {
+    // A base whose feed expired before it reached the base's version must not replace an older one.
+    if (expire_bases(catalog, restorable_version_ - std::min(restorable_version_, retention))) {
       if (Result<> written = repository_.write_catalog(catalog); !written) return written;
     }
     if (!catalog.expired_bases().empty())
