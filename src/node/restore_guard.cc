@@ -66,7 +66,11 @@ void RestoreGuard::handle_reused_id(const std::shared_ptr<PendingCommit>& pendin
                    [this, pending, error = std::move(error)](const Result<v1::CommitResponse>& outcome) {
                      if (is_committed(outcome))
                        return handle_earlier_commit(pending, *outcome, tl::unexpected(error));
-                     pending->done(tl::unexpected(error));
+                     // Without the outcome, it is unknown whether a restore has freed the id.
+                     const bool is_lookup_refused =
+                         !outcome && (outcome.error().code == ErrorCode::kUnavailable ||
+                                      outcome.error().code == ErrorCode::kResourceExhausted);
+                     pending->done(tl::unexpected(is_lookup_refused ? outcome.error() : error));
                    });
 }
 
