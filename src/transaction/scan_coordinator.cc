@@ -37,7 +37,7 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
     release_scan(*plan);
     return done(v1::ScanResponse());
   }
-  auto entry = plan->position ? find_idle_scan(*plan->position) : scans_.end();
+  auto entry = plan->position ? find_idle_scan(*plan) : scans_.end();
   if (entry == scans_.end()) {
     if (!make_room(plan->volumes.size() > 1))
       return done(make_scan_busy_error("this node has too many scans in progress"));
@@ -82,12 +82,15 @@ void ScanCoordinator::start_queued_scans() {
   }
 }
 
-ScanCoordinator::ScanMap::iterator ScanCoordinator::find_idle_scan(const wire::ScanPosition& position) {
+// The range is compared in full, because the caller may be allowed to read only that range.
+ScanCoordinator::ScanMap::iterator ScanCoordinator::find_idle_scan(const ScanPlan& plan) {
+  const wire::ScanPosition& position = plan.position.value();
   return std::ranges::find_if(scans_, [&](const auto& entry) {
-    const wire::ScanPosition& own = entry.second.position;
-    return !entry.second.done && own.scan_id() == position.scan_id() &&
-           own.snapshot_id() == position.snapshot_id() && own.range_hash() == position.range_hash() &&
-           own.next_key() == position.next_key();
+    const Scan& scan = entry.second;
+    return !scan.done && scan.position.scan_id() == position.scan_id() &&
+           scan.position.snapshot_id() == position.snapshot_id() &&
+           scan.position.next_key() == position.next_key() &&
+           scan.plan.range_start_key == plan.range_start_key && scan.plan.end_key == plan.end_key;
   });
 }
 
@@ -334,7 +337,7 @@ void ScanCoordinator::finish_scan(ScanMap::iterator entry, Result<v1::ScanRespon
 
 void ScanCoordinator::release_scan(const ScanPlan& plan) {
   const wire::ScanPosition& position = plan.position.value();
-  if (const auto idle = find_idle_scan(position); idle != scans_.end()) scans_.erase(idle);
+  if (const auto idle = find_idle_scan(plan); idle != scans_.end()) scans_.erase(idle);
   send_lease({.plan = plan, .position = position, .is_on_owners = position.owner_instance() != 0}, 0s);
 }
 

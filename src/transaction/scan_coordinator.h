@@ -62,7 +62,7 @@ class ScanCoordinator {
     Time expiry{};
   };
 
-  ScanMap::iterator find_idle_scan(const wire::ScanPosition& position);
+  ScanMap::iterator find_idle_scan(const ScanPlan& plan);
   // Evicts an idle cursor if needed. A wide scan reads more than one volume.
   bool make_room(bool is_wide);
   // Whether pages after the first need a replicated snapshot.
