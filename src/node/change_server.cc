@@ -72,13 +72,6 @@ wire::ChangeReadReply decode_entries(const std::vector<LogEntry>& entries, const
   return reply;
 }
 
-std::string get_volume_keyspace(const ClusterMap& map, VolumeId volume) {
-  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
-    if (volume - keyspace.first_volume() < keyspace.volume_count()) return keyspace.name();
-  }
-  return {};
-}
-
 }  // namespace
 
 void ChangeServer::handle_read(NodeId sender, const wire::ChangeRead& read) {
@@ -117,7 +110,7 @@ void ChangeServer::read_entries(NodeId sender, const wire::ChangeRead& read, con
       static_cast<WorkClass>(read.priority()),
       lifetime_.bind([this, sender, read, last](const std::vector<LogEntry>& entries) {
         wire::ChangeReadReply reply =
-            decode_entries(entries, read, get_volume_keyspace(context_.map, read.volume()));
+            decode_entries(entries, read, context_.map.find_volume_keyspace(read.volume())->name());
         reply.set_has_more(reply.index() < last);
         send_reply(sender, read, std::move(reply));
       }));

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/key_range.h"
 #include "common/keys.h"
 #include "transaction/record_snapshot.h"
 
@@ -14,13 +15,12 @@ namespace {
 constexpr uint32_t kTokenVersion = 1;
 constexpr uint32_t kBusyRetryMs = 500;
 
-std::vector<VolumeId> find_volumes(const ClusterMap& map, const std::string& prefix, const ScanPlan& plan) {
-  if (plan.start_key >= plan.end_key) return {};
+std::vector<VolumeId> find_volumes(const ClusterMap& map, const std::string& prefix, const KeyRange& range) {
+  if (range.is_empty()) return {};
   if (find_key_tag(prefix) && !get_keyspace_name(prefix).empty()) return {map.find_key_volume(prefix)};
   std::vector<VolumeId> volumes;
   for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
-    const std::string first_key = keyspace.name() + '/';
-    if (plan.end_key <= first_key || plan.start_key >= first_key + std::string(kEndRecordKey)) continue;
+    if (!range.overlaps_keyspace(keyspace.name())) continue;
     for (uint32_t index = 0; index < keyspace.volume_count(); ++index)
       volumes.push_back(keyspace.first_volume() + index);
   }
@@ -90,7 +90,7 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
                 .end_key = request.prefix() + std::string(kEndRecordKey),
                 .limit = request.limit() == 0 ? kDefaultScanLimit : request.limit()};
   if (!request.end_key().empty()) plan.end_key = std::min(plan.end_key, request.end_key());
-  plan.volumes = find_volumes(map, request.prefix(), plan);
+  plan.volumes = find_volumes(map, request.prefix(), {plan.start_key, plan.end_key});
   if (!request.outcome_keyspace().empty()) {
     if (!request.prefix().empty() || !request.end_key().empty() ||
         map.find_keyspace(request.outcome_keyspace()) == nullptr) {
@@ -98,8 +98,7 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
                         "outcomeKeyspace must name a keyspace, and excludes prefix and endKey");
     }
     const std::string prefix = request.outcome_keyspace() + '/';
-    plan.volumes =
-        find_volumes(map, prefix, {.start_key = prefix, .end_key = prefix + std::string(kEndRecordKey)});
+    plan.volumes = find_volumes(map, prefix, KeyRange::from_prefix(prefix));
     plan.start_key = std::max(request.start_key(), std::string(kFirstOutcomeKey));
     plan.end_key = kFirstRecordKey;
   }
