@@ -23,3 +23,76 @@ lookups. [bench/machines](../bench/machines) has the scripts. Figures here are s
 |---|---|
 | A few volumes keep three copies for 40 s and more after an outage; a rebuild is unfinished minutes after the load | No protocol fault was found. One node's delay stayed above an absolute target of 1 or 2 ms without any repair, so its budget fell to the minimum share and stayed there. Every volume with a copy on that node then waited. On one machine, a scan flood with wiped disks finished 10 s after the load, and 30 s after it with 20% pauses and 2 ms of jitter; 200 s was not reproduced. |
 | After a cut and a power loss, no copy caught up for 27 s | Idle connections outlived their peers' processes, so each node lost its first reply to each peer, at 5 s a loss. Peer connections now use TCP keepalive. |
+
+## Roofline
+
+A node's share of the link is 52 MB/s. A target also sends and receives a second copy, so it moves 156 MB/s and writes 104. [copy-files.md](copy-files.md) has the CPU per byte of exports and ingestion, and
+one disk byte per stored byte. On these machines the tunnels cost more than Twinstore: in a rebuild of photos a target's bulk thread took 0.2 to 0.3 cores, its export and ingestion 0.15 to 0.27, and
+the tunnel's processes rose from about 1.1 to 1.5 cores. Buffered writes with a sync per MiB reach 160 to 260 MB/s there, and direct writes 0.85 to 1.9 GB/s.
+
+## Steps
+
+Empty North, 15.3 GB of photos, on the slice. The control takes 47 s. The machines' noise changed much between runs, and the builds were not alternated, so only large differences mean something.
+
+| Step | Link | Full redundancy | Counter p99; healthy |
+|---|---|---|---|
+| `0ede9cc` | 55 MB/s on average | 276 s | 75 to 149; 103 ms |
+| Bulk thread, fixed numbers of fetches, and the first rate law; cells still as protobuf | 29 to 197 MB/s | Unfinished at 150 s | |
+| The second rate law | 284 to 301 MB/s | 87% of the volumes at 100 s | 127 to 293; 97 ms |
+| Chunks that the target ingests, and spurious decreases undone | 305 MB/s | 93% at 100 s | 133 to 265; 187 ms |
+| Inside the site, the round trip to all peers instead of the current targets; direct writes; the event loop's classes | 305 MB/s | 63 s; 83 s in a second run | 163 to 219; 75 ms, then 411 ms |
+| With the commit log, and a minimum rate inside the site | 304 MB/s | 85 s | 121 to 153; 44 ms |
+| Even placement (48 machines, 101 GB, control 78 s) | 1,230 MB/s | 98.5 s | 169 to 219; 107 ms |
+
+So the rate law gave the link's rate by itself, and the rest went into the second copies. What files gain alone is not separated from the machines' noise here.
+
+### The rate law
+
+*Model* figures are from the simulated link of `tests/admission/repair_pacer_test.cc`.
+
+| Option | Result |
+|---|---|
+| One budget per site, agreed through heartbeats | Not built. A node with a bottleneck of its own would drag all down, which was the old failure. |
+| A plateau as in CUBIC, and a threshold that rises whenever a decrease seems not to help | *Model:* 81 to 87% of the link, a p99 queue of 26 ms, and 35% with jitter. A higher threshold caused larger overshoots, which raised it again. |
+| Accelerating probes, a threshold from the samples' own variation, and a separate rate while a queue drains | *Model:* 94 to 95%, 8 ms, and 91% with jitter. Kept. |
+| Sources below the mean grow by 2% an interval | *Model:* late starters had 8% of the others' rate before, and 86% after. Kept. |
+| No window, since heartbeats report a queue within 100 ms | **Wrong.** On 48 machines, 3.4 s into the rebuild, a few sources were unreachable from North and 20 nodes were evicted for up to 0.8 s. We infer that those sources had outgrown their share, which the link's shaper then cut. |
+| A window of the round trip plus 40 ms | The link's rate is unchanged, and five further starts on 48 machines evicted nothing. Kept. |
+| Inside a site, the round trip to the current targets only, to see a full port | One target gives intervals without a sample, which count as a queue. Rates collapsed. |
+| Inside a site, the link's threshold | The copy's own CPU use raised the variation, and the threshold with it. A disk group of photos had a p99 of 415 ms, and one node was evicted for 0.4 s. Capped at 3 ms, JSON had 255 ms and no eviction; photos were not repeated. |
+| An idle source loses 6% an interval, and keeps its small probing step | At the end of two JSON rebuilds, 7 to 11 sources sent 10 MB/s together. It now loses 2%, and the step keeps growing. That is checked only in the model. |
+
+### Placement
+
+The tails of 20 to 30 s looked like slow machines, and we first tuned the rate inside the site. Counting copies per node showed 512, 512, 438, 323, 263 and 0. Two nodes had been evicted a moment before
+the others, so their volumes had three or four stale copies in North. Once all were empty, the tie went to the lowest disk. It now goes to the least loaded one, and 24 nodes had 325 to 350 copies each.
+
+A node that returns over 2 s after half of its site still gets nothing until rebalancing. Displacing a replacement that has not begun to copy would fix that, but the controller does not know which have.
+
+### Compression inside a site
+
+8 GB of JSON on the slice, uncompressed inside the site: the link's part ended after about 15 s, and the second copies after 35 s, with the uneven placement above. `0ede9cc` was unfinished at 300 s.
+Chunks are now always compressed, because the tunnels cost more per byte than zstd. That gain was not measured alone.
+
+## On 48 machines
+
+[docs/rebuild.md](../docs/rebuild.md#measurements) has the table. Its photo and outage rows are of `7364fb4`, before the window and the 3 ms cap, and include the two evictions above. The JSON rows have both changes.
+A 10 s outage took 4.2 s on the slice, from 26 s. The 40 s link cut and the cut with a power loss were not repeated on the new code.
+
+## What is left
+
+**Counter p99.** The old pacers held it near 1.0 to 1.7 times at a sixth to a tenth of the speed. The new ones give 1.6 to 2 times at the link's rate.
+
+| Experiment | p50; p99 in ms | Healthy |
+|---|---|---|
+| The control at 85% of the link, without second copies | 29; 92 | 25; 80 |
+| A rebuild with second copies held to 0.5 MB/s | 34; 133 | 24; 66 |
+| A whole rebuild, ten minutes later | 39 to 43; 121 to 153 | 25; 44 |
+| JSON on 48 machines | 70; 383 | 27; 102 |
+| The same with the bulk threads at `SCHED_IDLE`, on 18 targets | 61; 260, and about a third slower | 27; 101 |
+
+The event loop is not the cause: a profile of a target's loop showed it 35% busy, with no repair function among its large items. The machines are 50 to 85% busy, and a round trip inside North grows from 2 to 5 to 10 ms.
+`SCHED_IDLE` halved the loops' delay, but the runs differ in too much, and it leaves a rebuild almost nothing on a saturated machine. It was not adopted. Slowing the rebuild by the counters' own latency was not tried.
+
+**Compressible records.** The link was idle most of the time, and the targets took in 1,340 MB/s of chunks at most, or 170 MB/s of records a node. Twice the link's rate needs 210. Forwarding a chunk unchanged to the second copy would
+save the second export, about 4 of the 15 CPU seconds per GB. It needs both copies to stage the same snapshot, and was not built.
