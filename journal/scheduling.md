@@ -82,7 +82,7 @@ The two changes were not measured apart. Staging large values outside the commit
 ## The counter limit
 
 The limit began at 1.25 times the backlog, so a node that the host paused for half a second refused counters that it would have served in time.
-It now begins at 2 s of work at the recent peak rate. The price is a longer backlog at the start of a real surge.
+It was changed to begin at 2 s of work at the recent peak rate, and later at 1 s. The price is a longer backlog at the start of a real surge.
 
 ## CPU of the client path
 
