@@ -196,7 +196,9 @@ class BackupFollower {
     wire::RepositoryCatalog catalog = repository_.get_catalog();
     for (const v1::GetRoutesResponse::Keyspace& keyspace : routes->keyspaces())
       (*catalog.mutable_volume_counts())[keyspace.name()] = keyspace.owners_size();
-    RepositoryBase& base = *catalog.add_bases() = plan_base(catalog, options_.partition_count);
+    const Result<RepositoryBase> plan = plan_base(catalog, pending_.next_token(), options_.partition_count);
+    if (!plan) return tl::unexpected(plan.error());
+    RepositoryBase& base = *catalog.add_bases() = *plan;
     base.set_first_segment(segment_index_);
     base.set_feed_segment(pending_.feed_segment());
     observer_.report_notice("starting a new base");

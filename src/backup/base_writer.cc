@@ -1,11 +1,14 @@
 #include "backup/base_writer.h"
 
+#include <absl/strings/escaping.h>
+
 #include <atomic>
 #include <future>
 #include <map>
 
 #include "common/key_range.h"
 #include "common/keys.h"
+#include "twinstore/wire/change.pb.h"
 
 namespace twinstore {
 namespace {
@@ -132,12 +135,18 @@ class PartitionWriter {
 
 }  // namespace
 
-RepositoryBase plan_base(const wire::RepositoryCatalog& catalog, uint32_t partition_count) {
+Result<RepositoryBase> plan_base(const wire::RepositoryCatalog& catalog, const std::string& feed_token,
+                                 uint32_t partition_count) {
+  wire::ChangePosition position;
+  if (std::string bytes; !absl::WebSafeBase64Unescape(feed_token, &bytes) || !position.ParseFromString(bytes))
+    return make_error(ErrorCode::kDataLoss, "the change feed's token is invalid");
   RepositoryBase base;
+  int64_t total_volume_count = 0;
   const std::map<std::string, uint32_t> volume_counts(catalog.volume_counts().begin(),
                                                       catalog.volume_counts().end());
   for (const auto& [keyspace, volume_count] : volume_counts) {
     if (!KeyRange::from_prefix(catalog.prefix()).overlaps_keyspace(keyspace)) continue;
+    total_volume_count += volume_count;
     const uint32_t count = find_key_tag(catalog.prefix()) ? 1 : std::min(partition_count, volume_count);
     for (uint32_t index = 0; index <= count; ++index) {
       RepositoryBase::Partition& partition = *base.add_partitions();
@@ -147,7 +156,10 @@ RepositoryBase plan_base(const wire::RepositoryCatalog& catalog, uint32_t partit
       partition.set_count(partition.has_outcomes() ? 1 : count);
     }
   }
-  return base;
+  if (total_volume_count >= position.indexes_size()) return base;
+  return make_error(ErrorCode::kUnavailable,
+                    "the change feed has {} volumes, but the node that listed the keyspaces knows only {}",
+                    position.indexes_size(), total_volume_count);
 }
 
 Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase base, const BaseSource& source,

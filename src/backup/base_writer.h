@@ -8,8 +8,10 @@
 namespace twinstore {
 
 // The partitions of a new base: up to `partition_count` for each keyspace's records, and one for its
-// outcomes.
-RepositoryBase plan_base(const wire::RepositoryCatalog& catalog, uint32_t partition_count);
+// outcomes. Fails with kUnavailable if the feed at `feed_token` has a keyspace that `catalog` lacks, because
+// neither the base nor the later changes would hold that keyspace's records.
+Result<RepositoryBase> plan_base(const wire::RepositoryCatalog& catalog, const std::string& feed_token,
+                                 uint32_t partition_count);
 
 struct BaseSource {
   const ClientFactory& create_client;

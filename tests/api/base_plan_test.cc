@@ -1,0 +1,37 @@
+#include <gtest/gtest.h>
+
+#include "backup/base_writer.h"
+#include "node/change_position.h"
+
+namespace twinstore {
+namespace {
+
+TEST(BasePlanTest, NeedsEveryKeyspaceOfTheFeed) {
+  wire::MapUpdate update;
+  update.set_revision(1);
+  update.set_is_complete(true);
+  for (const auto& [name, first_volume] : {std::pair{"north", 1}, {"archive", 5}}) {
+    wire::KeyspaceInfo& keyspace = *update.mutable_settings()->add_keyspaces();
+    keyspace.set_name(name);
+    keyspace.set_first_volume(first_volume);
+    keyspace.set_volume_count(4);
+  }
+  ClusterMap map;
+  ASSERT_TRUE(map.apply(update));
+  v1::ReadChangesRequest request;
+  request.set_includes_outcomes(true);
+  const std::string token = ChangePosition::parse_request(map, request).value().format_token();
+
+  // As a node lists them whose map is from before "archive" was added.
+  wire::RepositoryCatalog catalog;
+  (*catalog.mutable_volume_counts())["north"] = 4;
+  const Result<RepositoryBase> incomplete = plan_base(catalog, token, 2);
+  ASSERT_FALSE(incomplete);
+  EXPECT_EQ(incomplete.error().code, ErrorCode::kUnavailable);
+
+  (*catalog.mutable_volume_counts())["archive"] = 4;
+  EXPECT_EQ(plan_base(catalog, token, 2).value().partitions_size(), 6);
+}
+
+}  // namespace
+}  // namespace twinstore
