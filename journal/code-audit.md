@@ -1,7 +1,7 @@
 # Code audit
 
 Model-written, by a model that wrote none of the audited code. The method was reading, and a failing test for each
-suspected fault. It covers the code of 7 January 2027. A [second](#second-review), a [third](#third-review) and a [fourth review](#fourth-review) cover the later changes.
+suspected fault. It covers the code of 7 January 2027. A [second](#second-review), a [third](#third-review), a [fourth](#fourth-review) and a [fifth review](#fifth-review) cover the later changes.
 
 Read in full: `src/transaction`, `src/replication`, `src/storage`, and the implementation files of `src/controller/etcd`.
 Read in part: `src/node`, `src/controller`, `src/net`, `src/common`, `src/client`, `src/disk`, `src/cluster` and
@@ -280,3 +280,50 @@ The duplicate search found only similar declarations. None of the following was 
 - The index of the membership's last enlargement is lost if the added member never receives its grant. It matters only for an image made during the regrowth after a forced recovery.
 - A client that connects for each request, such as a health check, is still ranked with the storm's sources, and may wait out the 3 s.
 - `start_policy.cc` now holds many interacting rules, and only scripted cases test them. A model checker or a simulator of etcd's members is the next step.
+
+## Fifth review
+
+Model-written, by a model that wrote none of the reviewed code. It covers the changes from 0ede9cc to 0.2.0. The method was reading; nothing was run under a
+thread sanitizer or with real power loss. The commit protocol has [its own review](commit-log-review.md).
+
+Read in full: the value files and their reclamation, export and ingestion, the migration, the outcome filter, the disk log, `src/backup`, the change feed's server and
+coordinator, restores and their guard, token scopes, the scan coordinator, and the repair path with its bulk thread. Read as a diff: the etcd supervisor and the replica.
+Not read: request admission, the controller's planners, status, the HTTP server, `src/cli`, the client libraries and the dashboard.
+
+### Faults found and fixed
+
+| Fault | Fix | Test |
+|---|---|---|
+| **An undo gave a wrong answer after a restore.** A job is undone, and a restore returns to a moment before the undo. A second undo reported `already_reverted` and exited with 0, although the job's values were back. | A restore's write cancels earlier undos of the record, which is then `changed`. | `test_undo_lists_the_writes_that_a_restore_brought_back`; it failed before |
+| **A base could omit a keyspace.** Its keyspaces came from `GetRoutes`, which a node answers from its own map. If that node had missed a new keyspace while another served the feed, the keyspace's earlier records were in neither the base nor the later changes. | A base is planned only if it has as many volumes as the feed's token. | `BasePlanTest`; the scenario was not run on a cluster |
+| **Retention could delete the only restorable base.** A base is restorable only once the feed has reached its version. If the feed expired just before, that base still replaced the older ones. | Retention counts back from the newest restorable moment. | None of its own; the existing expiry tests pass |
+| **A stalled S3 transfer ended `backup follow`.** Amazon S3 reports it as `RequestTimeout` with status 400 (aws-sdk-go pull request 411). | It is retried, and so is status 408. | `S3RetryTest`; it failed before |
+| **A resend after a restore could get a false `already_exists`,** when the guard's lookup of the earlier outcome was refused. | The reply is that refusal, which clients retry. | `RestoreGuardTest` |
+| **A page token selected an idle scan cursor by an unkeyed hash of its range.** With a colliding range and another scan's ids, a token with prefixes could have continued that scan. | The range itself is compared. | None; no collision was constructed |
+
+### Assumptions checked
+
+| Assumption | Verdict |
+|---|---|
+| No hole is punched under a read, a snapshot, an export or a verification. | Holds. Each takes a pin before it reads a reference, and the reclaimer waits for all pins from before its search ended. A reference in the cell cache is erased under the write mutex, which the reclaimer takes in between. |
+| No crash returns to a state that refers to a hole. | Holds. A flush separates the search from the punch. After a damaged MANIFEST the value's checksum fails, and the volume is not copied. |
+| A value is durable before its reference. | Holds. The file and, if it is new, its directory are synced before the write or the ingestion. |
+| A copy cannot skip a key range. | Holds. A replica has one fetcher, its header advances only to durable keys, and a restart deletes everything from its start key on. |
+| The outcome filter never reports a stored outcome as absent. | Holds. It is kept only in memory and matches everything until it is built. Ingestion and removal discard it, also during a rebuild. Restored outcomes are ordinary writes, and the migration adds no key. |
+| Ingestion beside unflushed writes keeps level 0 of RocksDB 7.8 in order. | Holds for leveled compaction, by pull requests 5958, 10922 and 12257; the source of 7.8 was not reread. Do not call `CompactFiles` with output level 0, and do not change the compaction style. |
+| A zero GCM nonce is safe. | Holds. Each object's key is derived from 128 bits of `RAND_bytes`, the repository's id and the object's name. |
+| A lazy sync acknowledges nothing early. | Holds. A callback is in the last group of its records, and runs after that frame's sync. |
+| The bulk thread shares no unguarded state. | Holds. It shares three atomics per sender and the locked host cache, and stops before the node is destroyed. |
+
+### Design
+
+The includes between the directories of `src` have no cycle. A search for functions and peer fields without a user found none that is new, except the fields that only format 2 wrote.
+The change server and the scan planner each repeated a keyspace lookup, and now use the shared one.
+
+### What remains
+
+- `CellDatabase` (530 lines) serves reads and writes, and also holds the RocksDB calls of ingestion, reclamation and migration. It should be split.
+- One long snapshot, such as a base's, delays the reclamation of all value files of its disks.
+- An undo recognizes a restore by its transaction ids. After a manual put of the job's value it still reports `already_reverted`.
+- Two undos that run at once with different batches can subtract an add twice.
+- A killed writer leaves a `.tmp` file in a backup directory, which nothing removes.
