@@ -127,6 +127,10 @@ def damage_single_files(lab: Lab) -> None:
     lab.destroy_site(other_site)
 
 
+def is_writable(volume: Json) -> bool:
+    return bool(volume.get("healthyCopies") and volume.get("isActivated") and volume.get("writeDomainCount", 0) > 1)
+
+
 def probe_available_volumes(lab: Lab) -> None:
     """Inserts and reads new records in each volume that status lists with working copies in two disk groups."""
     volumes = lab.get_status()["volumes"]
@@ -136,8 +140,9 @@ def probe_available_volumes(lab: Lab) -> None:
         keyspace, transaction_id = lab.random.choice(KEYSPACES), make_transaction_id()
         key = f"{keyspace}/audit/r/{transaction_id}"
         candidates = [volume for volume in volumes if volume["keyspace"] == keyspace]
-        volume = candidates[hash_key(key) % len(candidates)]
-        if volume.get("healthyCopies") and volume.get("isActivated") and volume.get("writeDomainCount", 0) > 1:
+        # docs/architecture.md: a transaction also needs the volume that its id hashes to.
+        volume, id_volume = (candidates[hash_key(text) % len(candidates)] for text in (key, transaction_id))
+        if is_writable(volume) and is_writable(id_volume):
             request = {"transactionId": transaction_id, "mutations": [make_put(key, transaction_id)]}
             try:
                 client.retry_request("Commit", request, get_time() + 5)

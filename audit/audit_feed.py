@@ -156,14 +156,14 @@ def list_in_sync_disks(call: Call, volume_id: int) -> set[str]:
     }
 
 
-def check_expiry(history: History, pages: list[Call], expiry: Call) -> Iterator[str]:
+def check_expiry(history: History, pages: list[Call], expiry: Call) -> Iterator[Violation]:
     """An expiry must be final, and each copy that was in sync at the position must have been replaced or rebuilt."""
     description = f"ReadChanges {expiry.id} at {expiry.start:.3f} got '{expiry.response['message']}'"
     if any(page.request == expiry.request for page in pages if page.start > expiry.end):
-        yield f"{description}, and a later request with that token succeeded"
+        yield "change-feed", f"{description}, and a later request with that token succeeded"
         return
     if not (match := re.search(r"volume (\d+)", expiry.response["message"])):
-        yield f"{description}, which names no volume"
+        yield "change-feed", f"{description}, which names no volume"
         return
     position_time = pages[-1].start - FEED_LAG_S
     statuses = [call for call in history.calls if call.method == "GetStatus" and call.response.get("volumes")]
@@ -184,7 +184,7 @@ def check_expiry(history: History, pages: list[Call], expiry: Call) -> Iterator[
                 "site:" + disk["site"],
             )
             if disk["name"] in kept_disks and not any(target in damaged for target in targets):
-                yield f"{description}, although {disk['name']} kept its copy"
+                yield "feed-retention", f"{description}, although {disk['name']} kept its copy"
 
 
 def check_feeds(history: History, transactions: dict[str, Transaction]) -> Iterator[Violation]:
@@ -195,4 +195,4 @@ def check_feeds(history: History, transactions: dict[str, Transaction]) -> Itera
     first_expiries = {(call.scan_id, call.request["token"]): call for call in history.calls[::-1] if is_expiry(call)}
     for (feed_id, _), call in first_expiries.items():
         if not feed_id.endswith(REPLAY_SUFFIX):
-            yield from (("feed-retention", evidence) for evidence in check_expiry(history, feeds[feed_id], call))
+            yield from check_expiry(history, feeds[feed_id], call)

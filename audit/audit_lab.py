@@ -56,6 +56,7 @@ class Lab:
         # Measurements that a scenario adds to its verdict.
         self.figures: Json = {}
         self.is_loss_accepted = False
+        self.has_short_logs = False
         self._client = Client(cluster, cluster.urls)
         self._open_windows: list[Window] = []
         self.disks: list[Json] = self.wait_until_healthy()["disks"]

@@ -28,6 +28,7 @@ MAX_FILLER_COUNT = 2048
 
 def set_disk_capacity(lab: Lab, capacity_mib: int) -> None:
     """Edits each node's topology, and restarts the cluster."""
+    lab.has_short_logs = True
     for path in lab.directory.glob("*-0?/topology.toml"):
         text = re.sub(r"(?m)^(capacity|log_retention)_mib = .*\n", "", path.read_text())
         path.write_text(

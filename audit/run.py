@@ -68,7 +68,7 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
     verdict = check_history(read_history(history_path)) if lab else Verdict({}, {})
     if lab and lab.is_loss_accepted:
         verdict.violations = {name: lines for name, lines in verdict.violations.items() if name in SERVICE_PROMISES}
-    if is_storage_small:
+    if is_storage_small or (lab and lab.has_short_logs):
         # A log of 4 MiB holds only seconds of the load.
         verdict.violations.pop("feed-retention", None)
     if assertions := list_failed_assertions(directory):

@@ -264,7 +264,7 @@ class AuditTest(unittest.TestCase):
 
     def test_feed_expiry_is_not_final(self) -> None:
         self.expire_page(5)
-        self.assert_violated("feed-retention")
+        self.assert_violated("change-feed")
 
     def test_feed_expires_although_copy_is_kept(self) -> None:
         feed = next(iter(list_feeds(self.history).values()))
