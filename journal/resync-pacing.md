@@ -1,5 +1,7 @@
 # Pacing resynchronization
 
+The pacers described here were replaced; see [bulk-transfer.md](bulk-transfer.md). Commit `0ede9cc` has them.
+
 ## Problem
 
 A rebuild should take the link capacity that live traffic leaves, add little to counter latency, and always finish.

@@ -19,6 +19,8 @@ constexpr size_t kCellBytesPerHeaderByte = 4;
 constexpr size_t kMinLoadBytes = 32 << 10;
 constexpr size_t kMaxLoadBytes = 4 << 20;
 constexpr size_t kMaxEarlyBytes = 1 << 20;
+// A snapshot's position is made durable after this many bytes of chunks. That flushes the disk's memtables.
+constexpr size_t kStagingFlushBytes = 16 << 20;
 // The loader pauses while the store is this many batches behind.
 constexpr size_t kMaxUnfinishedWrites = 4;
 
@@ -259,6 +261,7 @@ void Replica::ingest_chunk(wire::FetchReply& reply, WorkClass work_class,
                            std::function<void(IngestResult)> done) {
   wire::ReplicaHeader::Staging& staging = *header_.mutable_staging();
   staging.set_consistent_index(std::max(staging.consistent_index(), reply.newest_index()));
+  unflushed_chunk_bytes_ += reply.chunk().size();
   disk_.store.ingest_cells({volume_, header_.generation() + 1}, std::move(*reply.mutable_chunk()), work_class,
                            std::move(done));
 }
@@ -272,6 +275,9 @@ void Replica::advance_staging(std::string durable_key, uint64_t remaining_bytes)
   header_.mutable_staging()->set_next_key(std::move(durable_key));
   header_.mutable_staging()->set_remaining_bytes(remaining_bytes);
   write_checkpoint(nullptr);
+  if (unflushed_chunk_bytes_ < kStagingFlushBytes) return;
+  unflushed_chunk_bytes_ = 0;
+  disk_.store.flush([] {});
 }
 
 void Replica::discard_staging() {

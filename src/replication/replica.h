@@ -127,6 +127,8 @@ class Replica {
   bool has_gap_ = false;
   // Fetched entries and installed snapshots that are not durable yet.
   int volatile_repair_count_ = 0;
+  // Received since the staging's position was last flushed.
+  size_t unflushed_chunk_bytes_ = 0;
 
   LogIndex checkpoint_index_ = 0;
   size_t header_bytes_ = 0;

@@ -12,8 +12,8 @@
 namespace twinstore {
 namespace {
 
-// The files of one ingestion hold as many bytes as all before them, within these bounds. An interruption
-// then loses at most half of a copy, and a large copy has large files.
+// The files of one ingestion hold a quarter as many bytes as all before them, within these bounds. An
+// interruption then loses at most a fifth of a copy, and a large copy has large files.
 constexpr uint64_t kMinIngestionBytes = uint64_t{4} << 20;
 constexpr uint64_t kMaxIngestionBytes = uint64_t{64} << 20;
 // The file has a buffer of its own.
@@ -107,7 +107,7 @@ Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
   TWINSTORE_TRY_IO(written);
   if (!read) return reject_chunk(read.error().message);
   if (!range.is_last &&
-      files_->contents.byte_count < std::clamp(ingested_bytes_, kMinIngestionBytes, kMaxIngestionBytes)) {
+      files_->contents.byte_count < std::clamp(ingested_bytes_ / 4, kMinIngestionBytes, kMaxIngestionBytes)) {
     return Outcome::kBuffered;
   }
   return finish_files();

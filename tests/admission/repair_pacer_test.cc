@@ -57,6 +57,7 @@ class SimulatedLink {
 
   Measurement measure(Duration duration) {
     std::vector<double> sent_bytes;
+    sent_bytes.reserve(pacers_.size());
     for (const RepairPacer& pacer : pacers_)
       sent_bytes.push_back(-static_cast<double>(pacer.get_link_sender().get_sent_bytes()));
     std::vector<Duration> queues;
