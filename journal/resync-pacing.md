@@ -287,7 +287,7 @@ the rebuild, which is 1.33x of the lower. One transaction in a hundred has a pho
 
 ### The last measurements
 
-They were spoiled. From the minute that commit 1e07f7d was built, the hypervisor withheld up to 20 of the machine's 32 cores, with pauses of under a minute. The healthy p99 rose as high as 330 ms. [docs/rebuild.md](../docs/rebuild.md#standard-scale) lists
+They were spoiled. From the minute that commit 1e07f7d was built, the hypervisor withheld up to 20 of the machine's 32 cores, with pauses of under a minute. The healthy p99 rose as high as 330 ms. [The table below](#standard-scale) lists
 those runs; one more with two copies was stopped 30 s into its rebuild, at a p50 of 293 ms. The runs with `halved-link`, and the one without pacing at one copy, were dropped to wait for a quiet interval. The last quiet run, of 4833c89 with 1,200 MB and one copy,
 gave 1.18x and 93%. The 3 Mb/s run shared the machine with the others, on three cores of its own.
 
@@ -302,3 +302,81 @@ halved link, where 140 Mb/s would not fit. Without pacing, p50 was 126 ms and p9
 A target node that restarted was replaced for good, because only a disk that had once been in sync counted as expected back.
 `drill resync --scenario target-crash` sent 382 MB for 269 MB stored. The map now records the epoch in which a partial copy began,
 and the oldest partial copy displaces its replacement: 250 MB for 262 MB.
+
+## Results of the window pacer (moved from the manual on 2027-01-08)
+
+Each row is one run with modelled SSDs and a 4 ms round trip, on AMD EPYC virtual cores. Every history was correct. Bold figures miss their bound.
+
+### Standard scale
+
+Data 1/10,000, compression 200, 200 Mb/s and 2,000 tx/s, with 8 nodes on 22 of 32 cores. The lab keeps about 12 of them busy. With fewer, or when the
+hypervisor withholds them (steal), the drill measures the scheduler.
+
+```sh
+twinstore-lab drill rebuild-storm --scenario constant-link --disk-mode modelled --phase-duration 12 --copies-per-site 2
+twinstore-lab drill rebuild-storm --scenario halved-link --disk-mode modelled --phase-duration 20 --copies-per-site 2
+```
+
+The latest runs without steal are of commit 33af998, where a keyspace failed back at two thirds. The first row is of a build with the same pacing, a few commits earlier.
+
+| Run | Copies | Healthy p99 ms | Rebuild p99 ms | Ratio | Spare link used | Full redundancy | Failed counters |
+|---|---|---|---|---|---|---|---|
+| `constant-link` | 2 | 33.8 | 38.8 | 1.15 | 92% | 207 s | 0 |
+| `constant-link` | 1 | 30.6 | 36.2 | 1.18 | 95% | 200 s | 0 |
+| `halved-link`, first half | 2 | 33.5 | 41.2 | 1.23 | 96% | | 0 |
+| `halved-link`, second half | 2 | 76.4 | 87.0 | 1.14 | 87% | 426 s | 0 |
+| `constant-link` with `--extra-topology 'control.resync_pacing = "off"'` | 2 | 33.1 | p50 is 284 | | 95% | 258 s | 116,300 of 516,838 |
+
+The runs of commit 1e07f7d had 19 cores of a contended host, except the last. They show what a shortage of CPU does: the rebuild yields and still finishes, and admission control refuses some counters.
+
+| `constant-link` | Steal, cores | Healthy p99 ms | Rebuild p50 / p99 ms | Spare link used | Full redundancy | Failed counters |
+|---|---|---|---|---|---|---|
+| Two copies | 3.0 | 61 | 24 / **682** | **72%** | 260 s | **0.5%** |
+| Two copies | 3.0 | 49 | 29 / **593** | **60%** | 304 s | **0.2%** |
+| Two copies | 5.1 | 330 | 32 / **1,410** | **62%** | 294 s | **1.0%** |
+| One copy | 3.5 | 33 | 20 / **784** | **81%** | 229 s | **0.5%** |
+| One copy | 10.6 | 63 | 128 / **failed** | **39%** | 438 s | **8.1%** |
+| Two copies, pacing off | 7.7 | 849 | 427 / failed | 89% | 258 s | 37% |
+| Two copies, 400 MB, 4 nodes, on a machine of 8 cores | 0 | 39 | 21 / **54** | **51%** | 68 s | 0 |
+
+### Strict proportion
+
+At compression 1 a rebuild takes over six hours, so neither run is a whole rebuild at that proportion. Both are of commit 1e07f7d, with 4 nodes and one copy per site.
+
+| Link and load of data scale | What ran | Steal, cores | Healthy p99 ms | Rebuild p99 ms | Spare link used | Failed counters |
+|---|---|---|---|---|---|---|
+| 1/100: 100 Mb/s, 20 tx/s | A whole rebuild in 368 s, but of 4 GB instead of 300 GB | 0.3 of 8 | 18.2 | 19.4 (1.06x) | 97% | 0 of 7,494 |
+| 1/3,333: 3 Mb/s, 0.6 tx/s | The first 30 minutes of 9 GB, about a twentieth | 6.4 of 32 | 147 | **185 (1.26x)** | 96% | 0 of 1,102 |
+
+```sh
+twinstore-lab drill rebuild-storm --scenario constant-link --disk-mode modelled --copies-per-site 1 --nodes-per-site 2 --disk-groups 2 \
+  --log-retention-mib 32 --data-mb 4000 --link-mbit 100 --rate 20 --connections 38 --phase-duration 360
+twinstore-lab drill rebuild-storm --scenario partial --disk-mode modelled --copies-per-site 1 --nodes-per-site 2 --disk-groups 2 \
+  --log-retention-mib 32 --data-mb 9000 --link-mbit 3 --rate 0.6 --phase-duration 200 --duration 1800 --wait-timeout 2400 --connections 8
+```
+
+Photos and heartbeats do not shrink with the scale. At 3 Mb/s heartbeats take a quarter of the link, and a 600 KB photo needs 2.2 s of the 3 s timeout. One transaction in a
+hundred has a photo, so in both runs p99 depends on a handful of photos.
+
+### Bytes resent
+
+Commit 1e07f7d, 2,000 tx/s on 8 cores, with at most 0.5 cores of steal:
+
+```sh
+twinstore-lab drill resync --data-mb 400 --nodes-per-site 3 --disk-groups 3 --disks-per-node 1 --disk-mode modelled --phase-duration 4
+```
+
+| Scenario | One copy per site | Two copies per site |
+|---|---|---|
+| `short-outage`: sent / changed | 1.11 | 1.14 |
+| `target-crash`: sent / stored | 1.04 | 1.03 |
+| `source-crash`: sent / stored | 1.00 | 0.99 |
+| `disk`, `disk-group`: link bytes | not bounded | 0 of 217 and 220 MB copied |
+
+### Misses
+
+- **No standard run of commit 1e07f7d met the bounds,** and none had its cores to itself. `halved-link` has not run on it.
+- **`halved-link` with one copy per site has not passed.** Its only run at 3 GB (4d8e4dc) gave 1.36x and 1.13x. The changes aimed at that first half came later.
+- **Pacing off has not run with one copy per site** at this scale.
+- **When CPU is short, the rebuild yields, and misses the bound on link use.** p99 may still exceed 1.25x.
+- **The 3 Mb/s run misses the bound on p99,** against a baseline of only 143 transactions. Two large photos in a row can still cause timeouts there.
