@@ -52,7 +52,7 @@ A limit on the count of requests cannot be fair when they differ 1,000-fold in c
 The window's growth is linear in the signal, so noise with the baseline's mean cancels and needs no filter.
 
 - A light-traffic allowance of 16 extra requests was 140% of the baseline in the `overload` outage, where p99 was 2.5 times normal. It is now 8. That run is the only comparison.
-- At 2 tx/s, an allowance in requests alone permitted seconds: batch work gave counters a p50 of 211 ms. With a bound of 50 ms, and the lower target latency, it was 35 ms.
+- At 2 tx/s, an allowance in requests alone permitted seconds: batch work gave counters a p50 of 211 ms. With a bound of 50 ms, and the lower target latency, it was 35 ms on all cores.
 - With a time constant of 2 s, the baseline after a reroute stopped rising as soon as batch work resumed, just short of the new latency. The simulator refused 32 of 800 batch calls; with 400 ms, none.
   A slow upward drift would also have cured that, but absorbs real harm without bound. Pausing all background work periodically, like BBR's ProbeRTT, was not built.
 
