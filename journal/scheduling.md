@@ -82,7 +82,58 @@ The two changes were not measured apart. Staging large values outside the commit
 ## The counter limit
 
 The limit began at 1.25 times the backlog, so a node that the host paused for half a second refused counters that it would have served in time.
-It was changed to begin at 2 s of work at the recent peak rate, and later at 1 s. The price is a longer backlog at the start of a real surge.
+It now begins at 1 s of work at the recent peak rate. With 2 s, the backlog at the start of a surge could outlast the clients' timeouts; the unit test's pause was shortened from 700 to 500 ms with that choice.
+
+Goodput in `retry-storm --scenario cpu --phase-duration 6`, with four nodes on one core. No run passed. The generator was often starved: one storm phase of 9 s took 24 s.
+The runs of 0ede9cc were simultaneous, on other cores.
+
+| Variant | Surge | Storm | 0ede9cc: surge | Storm |
+|---|---|---|---|---|
+| From 2 s | 77% | 15% | 98% | 11% |
+| **From 1 s** | 6% | 49% | 77% | 26% |
+| The same | 79%; 84% | 74%; 95% from one address | | |
+| The same, and refusing requests with little time left while overloaded | 96%; 67% | 6%; 12% from one address | | |
+
+The last variant showed no gain and was dropped. **The surge may have regressed:** 0ede9cc had under 10 silent timeouts in it, and these builds 288 to 1,843, or 19,988 when the generator stalled.
+The errors suggest that requests wait for a connection in their client and then miss their deadline in the node. 0ede9cc shrank its limit faster, and down to 100 ms of work. This needs a quiet machine.
+
+## A busy survivor
+
+`overload --scenario cpu`, beside 0ede9cc on other cores at the same time. Counter p99 in ms for normal load, outage and rebuild:
+
+| Variant | This build | 0ede9cc |
+|---|---|---|
+| Before the changes below | 18, 109, and 7% refused | 39, 47, 95 |
+| The same, with a stall under normal load | Failures, 180, and 7% refused | 724, 168, 143 |
+| After | 445, 858, 161 | 131, 593, 357 |
+| After | 61, 120, 70 | 67, 85, 118 |
+| After, without a run beside it | 166, 60, 191; 34, **630**, 45 | |
+
+In the last four runs no counter failed or got a busy reply, and 26 to 96% of the batch work completed in the outage. Three met the bound of twice the normal p99, two of them because that was high.
+One run of `--scenario disk --phase-duration 6` failed: it measured a capacity of 405 tx/s, and the cluster then served the whole overload without shedding.
+
+A trace showed a limit cycle. The windows fell to their minimum, the baseline learned the backlog that was still draining (6 to 8 ms against about 3), and they reopened.
+Reports ran while batch reads waited, and the full cores sent 296 Mb/s to the returning site, against 87 with 0ede9cc. Three changes followed, not measured apart: the baseline waits 300 ms before it learns,
+each window yields to the queues before it, and repairs yield while batch work is at its minimum.
+
+## Beside light traffic
+
+`bench/background_work.py backup import batch --duration-s 6`, three runs of each build at the same time, on all cores. The share of the idle rate at 2 and at 200 tx/s:
+
+| Job | 0ede9cc | Now | Counter p99 at 200 tx/s: 0ede9cc | Now |
+|---|---|---|---|---|
+| Backup | 41 to 62%; 51 to 77% | 81 to 104%; 102 to 132% | 13 to 20 ms | 11 to 37 ms |
+| Import | 21 to 30%; 57 to 84% | 80 to 112%; 72 to 94% | 18 to 26 ms | 123 to 168 ms |
+| Batch renewals | 26 to 49%; 28 to 65% | 60 to 104%; 63 to 113% | 48 to 73 ms | 84 to 158 ms |
+
+The idle backup itself slowed, from between 91 and 139 a minute to between 60 and 74. Admission explains a tenth: 0.79 s against 0.71 s with it off, in four alternating runs. The rest was not traced.
+
+When the link's round trip rose from 4 to 60 ms beside 100 tx/s, 0ede9cc refused 150 of 350 batch jobs and reports, and this build none. It also completed all of them through a site loss, a link cut and a hung disk.
+
+## The simulated link
+
+The simulator's link was one unbounded FIFO, in which heartbeats waited behind all data, so a 300 ms burst evicted a site. TCP keeps what exceeds the link's buffer at the sender.
+The shedding tests therefore bound that wait at 100 ms, like the lab's link. Other tests keep the unbounded queue.
 
 ## CPU of the client path
 
