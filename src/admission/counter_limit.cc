@@ -10,8 +10,7 @@ namespace {
 // The cluster is saturated while some queue's delay has lately exceeded this for most of the time.
 constexpr Duration kSaturationDelay = 20ms;
 // A read and its commit can each wait this long within the default timeout.
-// The limit starts from this much work, and falls slower than the backlog of a pause or a failover
-// drains.
+// The limit starts from this much work, and falls slower than the backlog of a pause drains.
 constexpr Duration kMaxBacklog = 1s;
 // The requests that wait out a failover all fit in the highest limit.
 constexpr double kMaxLimit = 4096;
@@ -58,8 +57,9 @@ void CounterLimit::adjust(Duration elapsed) {
   update_average(finished_per_second_, rate, elapsed, kFastTimeConstant);
   load_.get_own_load().set_is_refusing_counters(is_refusing());
 
-  // A large write's backlog ends by itself.
-  const bool has_long_queue = load_.get_cluster_delay() > kSaturationDelay && !load_.is_turn_claimed();
+  // The backlog of a large write or a failover ends by itself, and the rate during it is not the capacity.
+  const bool has_long_queue = load_.get_cluster_delay() > kSaturationDelay && !load_.is_turn_claimed() &&
+                              !load_.has_failover_backlog();
   update_average(saturation_, has_long_queue ? 1 : 0, elapsed, kFastTimeConstant);
   const double target = std::max(kMinLimit, count_finished(kTargetLatency));
   const double factor = std::exp(divide_durations(elapsed, kSlowTimeConstant));

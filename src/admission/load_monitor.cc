@@ -5,14 +5,17 @@ namespace {
 
 // More than one turn of the event loop sends to a peer.
 constexpr size_t kMinBacklogBytes = size_t{64} << 10;
+// A failover takes up to a second, and its backlog as long again.
+constexpr Duration kFailoverBacklogDuration = 2s;
 
 }  // namespace
 
 Duration LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
   const Time now = runtime_.now();
   const Duration elapsed = now - std::exchange(sample_time_, now);
-  std::erase_if(
+  const size_t lost_peer_count = std::erase_if(
       peers_, [&](const auto& entry) { return now - entry.second.report_time > timing_.suspicion_timeout; });
+  if (lost_peer_count > 0) failover_end_time_ = now + kFailoverBacklogDuration;
   local_delays_ = {.cpu = runtime_.get_load().queueing_delay};
   sample_disks(disks);
   for (auto& [id, peer] : peers_) {

@@ -48,6 +48,8 @@ class LoadMonitor {
   }
   // Whether any node holds or awaits the turn for a large write.
   [[nodiscard]] bool is_turn_claimed() const { return cluster_load_.turn_claim() != 0; }
+  // Whether a peer was lost so recently that requests from its failover may still be queued.
+  [[nodiscard]] bool has_failover_backlog() const { return runtime_.now() < failover_end_time_; }
   // Whether this node's NodeLoad.turn_claim precedes those of all other nodes.
   [[nodiscard]] bool has_earliest_claim() const;
   // The time in which every peer hears a change of this node's load, and answers.
@@ -70,6 +72,7 @@ class LoadMonitor {
   const Transport& transport_;
   const ClusterMap& map_;
   Time sample_time_ = runtime_.now();
+  Time failover_end_time_ = Time::min();
   Delays local_delays_;
   std::map<DiskId, RollingMinimum> sync_latencies_;
   wire::NodeLoad own_load_;

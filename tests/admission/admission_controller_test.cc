@@ -52,6 +52,7 @@ class AdmissionTest : public testing::TestWithParam<Duration> {
     });
     repeat_task(timing.heartbeat_interval, [this] {
       for (auto [sender, receiver] : {std::pair(&first, &second), {&second, &first}}) {
+        if (sender == &first && is_first_silent) continue;
         wire::Heartbeat heartbeat;
         *heartbeat.mutable_load() = sender->load.get_own_load();
         receiver->load.handle_heartbeat(sender->id, heartbeat);
@@ -136,6 +137,7 @@ class AdmissionTest : public testing::TestWithParam<Duration> {
   std::function<Duration()> get_counter_latency = [] { return 20ms; };
   double mean_counter_ms = 0;
   int refused_counter_count = 0;
+  bool is_first_silent = false;
   double counter_credit = 0;
   bool uses_queue = false;
   double capacity_per_second = 0;
@@ -262,6 +264,28 @@ TEST_P(AdmissionTest, AdmitsCountersThatWaitForFailover) {
   set_queueing(600, 1000, 100ms);
   runtime.run_for(5s);
   EXPECT_EQ(refused_counter_count, 0);
+}
+
+TEST_P(AdmissionTest, AdmitsCountersWhileTheTakeoverOfALostPeerKeepsQueuesLong) {
+  set_queueing(250, 1000, 0ms);
+  runtime.run_for(5s);
+  is_first_silent = true;
+  set_queueing(250, 0, 0ms);
+  runtime.run_for(timing.suspicion_timeout);
+  set_queueing(250, 0, 100ms);
+  runtime.run_for(600ms);
+  set_queueing(250, 1000, 100ms);
+  runtime.run_for(5s);
+  EXPECT_EQ(refused_counter_count, 0);
+}
+
+TEST_P(AdmissionTest, LimitsCountersInAnOverloadThatOutlastsAFailover) {
+  set_queueing(400, 1000, 0ms);
+  runtime.run_for(1s);
+  is_first_silent = true;
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(timing.suspicion_timeout + 8s);
+  EXPECT_LE(queued_counters.size(), 350);
 }
 
 TEST_P(AdmissionTest, AdmitsCountersThroughRepeatedPausesOfAStarvedHost) {
