@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <mutex>
 
 #include "net/host_cache.h"
 #include "net/peer_connection.h"
@@ -14,6 +13,8 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kMeanRedialDelay = 100ms;
+// No TLS record starts with this byte.
+constexpr std::string_view kSecondaryPreamble = "B";
 constexpr Duration kLogInterval = 10s;
 // A refused process dials again well within this time.
 constexpr Duration kMaxRefusalGap = 3s;
@@ -44,12 +45,6 @@ struct Peer {
   Channel& get_channel(Lane lane) { return channels[static_cast<size_t>(lane)]; }
 };
 
-// The process of each peer that the main transport hears. The secondary transports hear no other.
-struct AdmittedProcesses {
-  std::mutex mutex;
-  std::map<PeerId, uint64_t> process_ids;
-};
-
 class TlsPeerTransport final : public PeerTransport, private PeerConnection::Owner {
  public:
   TlsPeerTransport(EventLoop& loop, std::shared_ptr<TlsContext> tls, PeerTransportOptions options)
@@ -63,14 +58,11 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     return listener_.listen(options_.listen_address).map([this] { handle_tick(); });
   }
 
-  std::unique_ptr<PeerTransport> create_secondary(EventLoop& loop, std::shared_ptr<TlsContext> tls,
-                                                  char preamble) override {
+  std::unique_ptr<PeerTransport> create_secondary(EventLoop& loop, std::shared_ptr<TlsContext> tls) override {
     PeerTransportOptions options = options_;
-    options.preamble = preamble;
+    options.preamble = kSecondaryPreamble;
     auto secondary = std::make_unique<TlsPeerTransport>(loop, std::move(tls), std::move(options));
-    secondary->process_id_ = process_id_;
-    secondary->admitted_ = admitted_;
-    secondaries_.push_back(secondary.get());
+    secondary_ = secondary.get();
     secondary->handle_tick();
     return secondary;
   }
@@ -158,13 +150,12 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
 
   // The listener reports a connection only once its first bytes have arrived.
   void route_connection(AcceptedSocket socket) {
-    for (TlsPeerTransport* secondary : secondaries_) {
-      if (!socket.consume_preamble(secondary->options_.preamble)) continue;
-      return secondary->loop_.post([secondary, moved = std::make_shared<AcceptedSocket>(std::move(socket))] {
-        secondary->accept_connection(std::move(*moved));
-      });
-    }
-    accept_connection(std::move(socket));
+    if (secondary_ == nullptr || !socket.consume_preamble(kSecondaryPreamble))
+      return accept_connection(std::move(socket));
+    secondary_->loop_.post(
+        [secondary = secondary_, moved = std::make_shared<AcceptedSocket>(std::move(socket))] {
+          secondary->accept_connection(std::move(*moved));
+        });
   }
 
   void accept_connection(AcceptedSocket socket) {
@@ -230,12 +221,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
         if (connection != nullptr && connection->is_ready()) established.insert(connection);
       }
     }
-    const std::lock_guard lock(admitted_->mutex);
-    uint64_t& admitted_id = admitted_->process_ids[peer];
-    const bool is_main = options_.preamble.empty();
-    if (is_main ? std::ranges::none_of(established, &PeerConnection::is_peer_active)
-                : admitted_id == 0 || admitted_id == process_id) {
-      if (is_main) admitted_id = process_id;
+    if (std::ranges::none_of(established, &PeerConnection::is_peer_active)) {
       for (PeerConnection* connection : established) drop_connection(*connection);
       state.process_id = process_id;
       return true;
@@ -292,10 +278,9 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   EventLoop& loop_;
   std::shared_ptr<TlsContext> tls_;
   PeerTransportOptions options_;
-  uint64_t process_id_ = loop_.generate_random();
+  const uint64_t process_id_ = loop_.generate_random();
   PeerHandler* handler_ = nullptr;
-  std::vector<TlsPeerTransport*> secondaries_;
-  std::shared_ptr<AdmittedProcesses> admitted_ = std::make_shared<AdmittedProcesses>();
+  TlsPeerTransport* secondary_ = nullptr;
   HandshakeQueue handshake_queue_;
   TcpListener listener_;
   // A closed connection stays here until the next tick, so none is destroyed inside its own callback.

@@ -35,10 +35,9 @@ class PeerTransport : public Transport {
                                                       PeerTransportOptions options);
 
   // Returns a transport for another thread's `loop`, which exchanges messages with the peers' secondary
-  // transports of the same `preamble`. It shares this one's port, and must exist whenever this one's loop
-  // runs.
-  virtual std::unique_ptr<PeerTransport> create_secondary(EventLoop& loop, std::shared_ptr<TlsContext> tls,
-                                                          char preamble) = 0;
+  // transports. It shares this one's port, and must exist whenever this one's loop runs.
+  virtual std::unique_ptr<PeerTransport> create_secondary(EventLoop& loop,
+                                                          std::shared_ptr<TlsContext> tls) = 0;
 
   // Messages that arrive while the handler is null are dropped.
   virtual void set_handler(PeerHandler* handler) = 0;

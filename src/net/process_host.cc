@@ -60,17 +60,14 @@ Result<std::unique_ptr<ProcessHost>> ProcessHost::start(const ProcessConfig& con
   });
   if (!transport) return tl::unexpected(transport.error());
   host->transport_ = std::move(*transport);
-  if (node != nullptr) {
-    for (auto [role, thread] :
-         {std::pair(kBulkThread, &host->bulk_thread_), {kDataThread, &host->data_thread_}}) {
-      auto created = PeerThread::create(role, *host->transport_, host->tls_files_);
-      if (!created) return tl::unexpected(created.error());
-      *thread = std::move(*created);
-    }
-    host->data_lane_.emplace(process.id, loop, *host->transport_, *host->data_thread_);
+  for (const ProcessSpec* peer : config.topology.list_processes()) {
+    host->transport_->set_peer_address(peer->id, peer->peer_address);
   }
-  for (const ProcessSpec* peer : config.topology.list_processes())
-    host->get_transport().set_peer_address(peer->id, peer->peer_address);
+  if (node != nullptr) {
+    auto bulk_thread = BulkThread::create(*host->transport_, host->tls_files_);
+    if (!bulk_thread) return tl::unexpected(bulk_thread.error());
+    host->bulk_thread_ = std::move(*bulk_thread);
+  }
 
   auto state_file = open_state_file(config.directory / kStateFileName);
   if (!state_file) return tl::unexpected(state_file.error());
@@ -93,13 +90,11 @@ void ProcessHost::reload_certificates() {
   }
   transport_->close_revoked_connections();
   if (bulk_thread_) bulk_thread_->reload_certificates();
-  if (data_thread_) data_thread_->reload_certificates();
   spdlog::info("reloaded {} and {}", tls_files_.certificate_file.string(), tls_files_.crl_file.string());
 }
 
 void ProcessHost::run(PeerHandler& handler, Duration shutdown_timeout) {
   transport_->set_handler(&handler);
-  if (data_lane_) data_lane_->start(handler);
   loop_.run();
   transport_->set_handler(nullptr);
   spdlog::info("stopping");
@@ -109,7 +104,6 @@ void ProcessHost::run(PeerHandler& handler, Duration shutdown_timeout) {
     std::_Exit(EXIT_SUCCESS);
   }).detach();
   if (bulk_thread_) bulk_thread_->stop();
-  if (data_thread_) data_thread_->stop();
 }
 
 }  // namespace twinstore

@@ -5,7 +5,7 @@
 
 #include "common/process_config.h"
 #include "common/state_file.h"
-#include "net/data_lane.h"
+#include "net/bulk_thread.h"
 #include "net/descriptor_budget.h"
 #include "net/event_loop.h"
 #include "net/peer_transport.h"
@@ -20,9 +20,9 @@ class ProcessHost {
   static Result<std::unique_ptr<ProcessHost>> start(const ProcessConfig& config);
 
   EventLoop& get_loop() { return loop_; }
-  Transport& get_transport() { return data_lane_ ? *data_lane_ : static_cast<Transport&>(*transport_); }
+  PeerTransport& get_transport() { return *transport_; }
   // Only a node has one. run() stops it before returning.
-  PeerThread& get_bulk_thread() { return *bulk_thread_; }
+  BulkThread& get_bulk_thread() { return *bulk_thread_; }
   StateFile& get_state_file() { return *state_file_; }
   [[nodiscard]] const DescriptorBudget& get_descriptor_budget() const { return descriptor_budget_; }
   // Loads the process's credentials for `role`, and reloads them on SIGHUP.
@@ -41,9 +41,7 @@ class ProcessHost {
   EventLoop loop_;
   std::vector<std::shared_ptr<TlsContext>> tls_contexts_;
   std::unique_ptr<PeerTransport> transport_;
-  std::optional<DataLane> data_lane_;
-  std::unique_ptr<PeerThread> data_thread_;
-  std::unique_ptr<PeerThread> bulk_thread_;
+  std::unique_ptr<BulkThread> bulk_thread_;
   std::unique_ptr<StateFile> state_file_;
 };
 
