@@ -74,6 +74,14 @@ A node that returns over 2 s after half of its site still gets nothing until reb
 8 GB of JSON on the slice, uncompressed inside the site: the link's part ended after about 15 s, and the second copies after 35 s, with the uneven placement above. `0ede9cc` was unfinished at 300 s.
 Chunks are now always compressed, because the tunnels cost more per byte than zstd. That gain was not measured alone.
 
+### Resuming
+
+`drill resync --scenario target-crash` sent 561 MB for 416 stored. Ingested files fill no memtable, so the header with the position was flushed only every 128 MiB, and each ingestion was as large as all before it.
+With a flush every 16 MiB and ingestions of a quarter, four runs at 500 tx/s sent 1.05 to 1.11 times the stored bytes. The smaller files have not run on separate machines. In one of those runs 14% of the counters failed,
+with no eviction, while a simulator run and a build saturated the host. Two further seeds without that load failed none; the cause is not proven.
+
+On a lab link of 200 Mb/s with 2 ms of jitter, nodes paused 10% of the time, and 500 tx/s, a rebuild used 88% of the spare capacity, at a p99 of 106 against 57 ms.
+
 ## On 48 machines
 
 [docs/rebuild.md](../docs/rebuild.md#measurements) has the table. Its photo and outage rows are of `7364fb4`, before the window and the 3 ms cap, and include the two evictions above. The JSON rows have both changes.

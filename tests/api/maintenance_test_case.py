@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import secrets
 import socket
 import subprocess
 import time
@@ -61,7 +62,9 @@ class MaintenanceTestCase(LabTestCase):
     def write_records(self, name: str, value_bytes: int = 10) -> str:
         """Writes to every volume, and returns what read_records() must return."""
         keys = [f"{keyspace}/{name}/{index:03}" for keyspace in ("north", "south", "state") for index in range(200)]
-        rows = "".join(f"{key},{name.ljust(value_bytes, '.')}\n" for key in keys)
+        # Repairs compress their data, and a test that slows the link needs them to last.
+        padding_length = max(0, value_bytes - len(name))
+        rows = "".join(f"{key},{name}{secrets.token_urlsafe(padding_length)[:padding_length]}\n" for key in keys)
         (self.directory / "input.csv").write_text("key,value\n" + rows)
         self.run_command("import input.csv")
         records = self.read_records(name)
