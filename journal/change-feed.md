@@ -12,6 +12,13 @@ Mirroring copies a bad batch job to both sites, and the only undo was a full res
 | The commit logs | They hold whole transactions, but are trimmed within milliseconds. |
 | **The volumes' retained logs** | Chosen. They are kept for resynchronization anyway, and any copy can serve them. |
 
+## Expiry
+
+The audit saw "token has expired" for tokens that succeeded seconds later. The coordinator asked only the owner and the in-sync members; after a blackout that could be one copy rebuilt from a snapshot, while the
+copy with the entries was syncing or stale. It now asks every copy in the map once one lacks the entry, records the answers by disk (a count is wrong if the configuration changes during a page), and reports expiry only if
+all lack it. Otherwise it returns `unavailable`. The cost: a token that has really expired is reported late while a copy is down, and a continuous backup starts its new base that much later.
+`ChangeFeedExpiryTest` reproduces the false expiry.
+
 ## Order
 
 The first design delivered whole transactions in version order, with a timestamp as the token. It was dropped on paper:

@@ -28,6 +28,12 @@ Error make_expired_error(VolumeId volume, std::string_view reason) {
                       reason)};
 }
 
+Error make_unavailable_error(const ClusterMap& map, VolumeId volume, DiskId disk) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("the next changes of volume {} may be on disk {}, which cannot serve them now", volume,
+                      map.get_disk(disk).name())};
+}
+
 }  // namespace
 
 void ChangeCoordinator::read_changes(RequestContext request, v1::ReadChangesRequest body,
@@ -61,12 +67,16 @@ void ChangeCoordinator::read_changes(RequestContext request, v1::ReadChangesRequ
   advance_page(pages_.emplace(++next_page_id_, std::move(page)).first);
 }
 
-std::vector<DiskId> ChangeCoordinator::list_copies(VolumeId volume) const {
+std::vector<DiskId> ChangeCoordinator::list_copies(VolumeId volume, const Read& read) const {
   const wire::VolumeConfig& config = context_.map.get_volume(volume).config();
   std::vector<DiskId> disks;
   for (const wire::Member& member : config.members()) {
     if (member.is_in_sync() || member.disk() == config.owner())
       disks.insert(member.disk() == config.owner() ? disks.begin() : disks.end(), member.disk());
+  }
+  if (read.trimmed_disks.empty()) return disks;
+  for (const DiskId disk : get_copy_disks(context_.map.get_volume(volume))) {
+    if (std::ranges::find(disks, disk) == disks.end()) disks.push_back(disk);
   }
   return disks;
 }
@@ -76,14 +86,15 @@ void ChangeCoordinator::send_read(PageMap::iterator entry, size_t turn, Read rea
   const ChangePosition::Cursor& cursor = page.get_cursor(turn);
   read.timeout_time = context_.runtime.now() + kReadTimeout;
   page.reserved_bytes += read.max_bytes;
+  const std::vector<DiskId> disks = list_copies(cursor.volume, read);
+  if (!disks.empty()) read.disk = disks[page.is_opening() ? 0 : read.copy_index % disks.size()];
   page.active_reads[turn] = read;
-  const std::vector<DiskId> disks = list_copies(cursor.volume);
   if (disks.empty()) return;
   wire::PeerMessage message;
   message.set_required_revision(context_.map.get_volume(cursor.volume).config().revision());
   wire::ChangeRead& request = *message.mutable_change_read();
   request.set_volume(cursor.volume);
-  request.set_disk(disks[page.is_opening() ? 0 : read.copy_index % disks.size()]);
+  request.set_disk(read.disk);
   request.set_call_id(make_call_id(entry->first, turn, read.copy_index));
   request.set_is_opening(page.is_opening());
   request.set_epoch(cursor.last_read.epoch);
@@ -93,8 +104,7 @@ void ChangeCoordinator::send_read(PageMap::iterator entry, size_t turn, Read rea
   request.set_max_bytes(read.max_bytes);
   request.set_priority(static_cast<uint32_t>(page.request.priority));
   message.set_work_class(request.priority());
-  const DiskId disk = request.disk();
-  context_.send_to_disk(disk, Lane::kBulk, std::move(message));
+  context_.send_to_disk(read.disk, Lane::kBulk, std::move(message));
 }
 
 void ChangeCoordinator::handle_reply(wire::ChangeReadReply& reply) {
@@ -127,14 +137,18 @@ void ChangeCoordinator::handle_reply(wire::ChangeReadReply& reply) {
 Result<> ChangeCoordinator::try_next_copy(Page& page, size_t turn, bool is_trimmed) const {
   Read read = page.active_reads.extract(turn).mapped();
   page.reserved_bytes -= read.max_bytes;
-  read.trimmed_count += is_trimmed ? 1 : 0;
+  if (is_trimmed) read.trimmed_disks.insert(read.disk);
   const VolumeId volume = page.get_cursor(turn).volume;
-  if (++read.copy_index < list_copies(volume).size() || page.is_opening()) {
-    page.waiting_reads[turn] = read;
-  } else if (read.trimmed_count == read.copy_index) {
-    return tl::unexpected(make_expired_error(volume, "no longer keeps the next changes in its log"));
+  if (++read.copy_index < list_copies(volume, read).size() || page.is_opening()) {
+    page.waiting_reads[turn] = std::move(read);
+    return {};
   }
-  return {};
+  if (read.trimmed_disks.empty()) return {};
+  for (const DiskId disk : get_copy_disks(context_.map.get_volume(volume))) {
+    if (!read.trimmed_disks.contains(disk))
+      return tl::unexpected(make_unavailable_error(context_.map, volume, disk));
+  }
+  return tl::unexpected(make_expired_error(volume, "no longer keeps the next changes in its log"));
 }
 
 void ChangeCoordinator::add_changes(Page& page, size_t turn, wire::ChangeReadReply& reply) {
@@ -202,13 +216,20 @@ void ChangeCoordinator::tick() {
       for (const auto& [turn, read] : page.active_reads) {
         if (now >= read.timeout_time) overdue_turns.push_back(turn);
       }
-      // Only a trimmed copy can fail a page.
-      for (const size_t turn : overdue_turns) std::ignore = try_next_copy(page, turn, false);
-      advance_page(entry);
+      Result<> queued;
+      for (const size_t turn : overdue_turns) {
+        if (queued) queued = try_next_copy(page, turn, false);
+      }
+      queued ? advance_page(entry) : fail_page(entry, std::move(queued.error()));
     } else if (page.is_opening()) {
       fail_page(entry, {ErrorCode::kUnavailable,
                         fmt::format("volume {} did not answer before the deadline",
                                     page.get_cursor(page.active_reads.begin()->first).volume)});
+    } else if (const auto active = std::ranges::find_if(
+                   page.active_reads, [](const auto& item) { return !item.second.trimmed_disks.empty(); });
+               active != page.active_reads.end() && page.change_bytes == 0) {
+      fail_page(entry, make_unavailable_error(context_.map, page.get_cursor(active->first).volume,
+                                              active->second.disk));
     } else {
       finish_page(entry);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/request_context.h"
 #include "node/change_position.h"
@@ -21,9 +22,10 @@ class ChangeCoordinator {
  private:
   struct Read {
     size_t max_bytes = 0;
-    // The copies that were asked before, and how many of them have trimmed the entry.
+    // The number of copies that were asked before `disk`, and those of them that lack the next entry.
     size_t copy_index = 0;
-    size_t trimmed_count = 0;
+    std::set<DiskId> trimmed_disks;
+    DiskId disk = 0;
     Time timeout_time{};
   };
   // By turn: the distance from the position's next cursor.
@@ -49,10 +51,11 @@ class ChangeCoordinator {
   };
   using PageMap = std::map<uint32_t, Page>;
 
-  // The owner first.
-  [[nodiscard]] std::vector<DiskId> list_copies(VolumeId volume) const;
+  // The owner, then the in-sync members. Once a copy lacks the next entry of `read`, all other copies follow.
+  [[nodiscard]] std::vector<DiskId> list_copies(VolumeId volume, const Read& read) const;
   void send_read(PageMap::iterator entry, size_t turn, Read read);
   // Ends an active read that brought no changes, and queues it for the next copy if one is left.
+  // Fails with kAborted if every copy lacks the next entry, and with kUnavailable if only some are known to.
   Result<> try_next_copy(Page& page, size_t turn, bool is_trimmed) const;
   static void add_changes(Page& page, size_t turn, wire::ChangeReadReply& reply);
   // Starts the reads that fit the page, and replies if there is none.

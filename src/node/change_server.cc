@@ -86,6 +86,9 @@ void ChangeServer::handle_read(NodeId sender, const wire::ChangeRead& read) {
     return send_status(sender, read, wire::ChangeReadReply::STATUS_DIVERGED);
   if (!replica.is_base_usable() || (read.is_opening() ? !copy->is_serving() : applied.index < read.index()))
     return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
+  // A stale copy of an earlier epoch may hold entries that a salvage has discarded.
+  if (applied.epoch < read.epoch() && !copy->is_serving())
+    return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
   const Epoch epoch = get_epoch_at(replica.get_lineage(), read.index());
   if (!read.is_opening() && read.index() != 0 && epoch != 0 && epoch != read.epoch())
     return send_status(sender, read, wire::ChangeReadReply::STATUS_DIVERGED);

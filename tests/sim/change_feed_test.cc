@@ -154,5 +154,67 @@ TEST_P(ChangeFeedTest, IsExactOrExpiresUnderRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangeFeedTest, testing::Range<uint64_t>(1, 21));
 
+class ChangeFeedExpiryTest : public ScenarioTest {
+ protected:
+  Result<v1::ReadChangesResponse> read_page() {
+    return get_scenario().wait_for_call<v1::ReadChangesResponse>(
+        [&](auto done) { reader_->read_changes(request_, {}, std::move(done)); });
+  }
+
+  // Leaves the change after the token in the southern member's log only.
+  void rebuild_northern_copy_after_write() {
+    start_cluster(1);
+    reader_ = &get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth));
+    ASSERT_TRUE(put_text("before"));
+    run_for(1s);
+    request_.set_prefix("north/");
+    request_.set_token(read_page().value().next_token());
+    ASSERT_TRUE(put_text("after"));
+    run_for(1s);
+    rebuild_copy(get_owner());
+  }
+
+  void rebuild_copy(DiskId disk) {
+    cut_power({disk});
+    ASSERT_TRUE(wait_until([&] { return !is_in_sync(disk); }));
+    get_cluster().get_disk(disk).restore_image({});
+    restart({disk});
+    run_for(5s);
+    ASSERT_TRUE(wait_for_full_redundancy());
+  }
+
+  void expect_change() {
+    const auto page = read_page();
+    ASSERT_TRUE(page) << page.error().message;
+    ASSERT_EQ(page->changes_size(), 1);
+    EXPECT_EQ(page->changes(0).record().value().text(), "after");
+  }
+
+  Client* reader_ = nullptr;
+  v1::ReadChangesRequest request_;
+};
+
+TEST_F(ChangeFeedExpiryTest, IsUnavailableWhileAnEvictedCopyMayHaveTheEntries) {
+  rebuild_northern_copy_after_write();
+  const DiskId member = get_south_member();
+  cut_power(get_cluster().list_nodes(kSouth));
+  ASSERT_TRUE(wait_until([&] { return !is_in_sync(member) && is_activated(); }));
+  const auto page = read_page();
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.error().code, ErrorCode::kUnavailable) << page.error().message;
+  restart(get_cluster().list_nodes(kSouth));
+  ASSERT_TRUE(wait_for_full_redundancy());
+  expect_change();
+}
+
+TEST_F(ChangeFeedExpiryTest, ExpiresOnceEveryCopyLacksTheEntries) {
+  rebuild_northern_copy_after_write();
+  expect_change();
+  rebuild_copy(get_south_member());
+  const auto page = read_page();
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.error().code, ErrorCode::kAborted) << page.error().message;
+}
+
 }  // namespace
 }  // namespace twinstore::sim
