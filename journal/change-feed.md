@@ -17,7 +17,8 @@ Mirroring copies a bad batch job to both sites, and the only undo was a full res
 The audit saw "token has expired" for tokens that succeeded seconds later. The coordinator asked only the owner and the in-sync members; after a blackout that could be one copy rebuilt from a snapshot, while the
 copy with the entries was syncing or stale. It now asks every copy in the map once one lacks the entry, records the answers by disk (a count is wrong if the configuration changes during a page), and reports expiry only if
 all lack it. Otherwise it returns `unavailable`. The cost: a token that has really expired is reported late while a copy is down, and a continuous backup starts its new base that much later.
-`ChangeFeedExpiryTest` reproduces the false expiry.
+`ChangeFeedExpiryTest` reproduces the false expiry. The audit's `random-commit-logs` (seed 802) still fails. Its two expiries were real, but it counts the pages that such a token gets during a blackout, without that volume's changes,
+as successes; and it replays an expired token after destroying a site without declaring its disks lost, which now stays `unavailable`.
 
 ## Order
 

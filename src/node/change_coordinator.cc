@@ -22,6 +22,13 @@ uint64_t make_call_id(uint32_t page_id, size_t turn, size_t copy_index) {
   return uint64_t{page_id} << 32 | turn << 8 | copy_index % 256;
 }
 
+// The disks that may hold log entries of `volume`: all its copies, except those that were declared lost.
+std::set<DiskId> list_candidate_disks(const ClusterMap& map, VolumeId volume) {
+  std::set<DiskId> disks = get_copy_disks(map.get_volume(volume));
+  std::erase_if(disks, [&](DiskId id) { return is_fenced(map.get_disk(id), map.get_disk(id).uuid()); });
+  return disks;
+}
+
 Error make_expired_error(VolumeId volume, std::string_view reason) {
   return {ErrorCode::kAborted,
           fmt::format("token has expired: volume {} {}; start a new feed, and then scan the records", volume,
@@ -75,7 +82,7 @@ std::vector<DiskId> ChangeCoordinator::list_copies(VolumeId volume, const Read& 
       disks.insert(member.disk() == config.owner() ? disks.begin() : disks.end(), member.disk());
   }
   if (read.trimmed_disks.empty()) return disks;
-  for (const DiskId disk : get_copy_disks(context_.map.get_volume(volume))) {
+  for (const DiskId disk : list_candidate_disks(context_.map, volume)) {
     if (std::ranges::find(disks, disk) == disks.end()) disks.push_back(disk);
   }
   return disks;
@@ -144,7 +151,7 @@ Result<> ChangeCoordinator::try_next_copy(Page& page, size_t turn, bool is_trimm
     return {};
   }
   if (read.trimmed_disks.empty()) return {};
-  for (const DiskId disk : get_copy_disks(context_.map.get_volume(volume))) {
+  for (const DiskId disk : list_candidate_disks(context_.map, volume)) {
     if (!read.trimmed_disks.contains(disk))
       return tl::unexpected(make_unavailable_error(context_.map, volume, disk));
   }

@@ -207,6 +207,20 @@ TEST_F(ChangeFeedExpiryTest, IsUnavailableWhileAnEvictedCopyMayHaveTheEntries) {
   expect_change();
 }
 
+TEST_F(ChangeFeedExpiryTest, ExpiresOnceTheEvictedCopyIsDeclaredLost) {
+  rebuild_northern_copy_after_write();
+  const DiskId member = get_south_member();
+  cut_power(get_cluster().list_nodes(kSouth));
+  ASSERT_TRUE(wait_until([&] { return !is_in_sync(member) && is_activated(); }));
+  run_for(5s);
+  for (const DiskId disk : get_cluster().list_nodes(kSouth)) ASSERT_TRUE(declare_disk_lost(disk));
+  run_for(1s);
+  const auto page = read_page();
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.error().code, ErrorCode::kAborted) << page.error().message;
+  end_without_recovery();
+}
+
 TEST_F(ChangeFeedExpiryTest, ExpiresOnceEveryCopyLacksTheEntries) {
   rebuild_northern_copy_after_write();
   expect_change();
