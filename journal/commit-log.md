@@ -32,3 +32,38 @@ Compared on paper unless there are numbers.
 | `SalvageTest` | Adds were doubled, and an old value returned. The log still held records from a salvaged volume's gap, and the takeover replayed them over newer writes. | The volume remembers what it had applied before the gap, and such a record changes only keys with a lower version. [Replaced](commit-log-review.md). |
 | Reading | Two volumes could wait for each other's logged decision of format 2 attempts with partial participant lists. | Answers include decisions that are known and not yet logged. |
 | `C8dSlowClock`, after an unrelated change of timing | An add that began after another was acknowledged could overtake its decision, and get a lower timestamp from a slow clock. A snapshot between the two showed it alone. Logged prepares allowed the same. | While a snapshot of the key is pinned and not closed, an add waits for those that have voted. Always waiting would slow the ledger. Delaying the reply until the owner knows the timestamp misses clients that learn of the commit through another key. |
+
+## On 48 machines (2027-01-08)
+
+48 nodes with 4 cores each, 576 disk directories, 4,096 volumes, two copies per site, a link of 4 ms and 10 Gb/s. The three controller machines and four generators are separate.
+One cluster of machines ran `0ede9cc` and then `95d013c`, each on empty disks, with steps of 10 to 15 s. Latencies are of whole transactions (a read and a commit), as the range of the four generators.
+
+| Offered tx/s | `0ede9cc`: committed; p50; p99 | `95d013c` |
+|---|---|---|
+| 2,000 | all; 39 to 40 ms; 168 to 240 ms | all; 23 to 25 ms; 83 to 180 ms |
+| 20,000 | 98.4%; 155 to 161 ms; 849 ms or failed | all; 80 to 86 ms; 197 to 207 ms |
+| 30,000 | 24,600; 238 to 311 ms | 29,900; 124 to 140 ms; 387 to 808 ms |
+| 40,000 | 25,700 | 36,000 |
+
+Earlier steps of `95d013c` on the same machines were worse: p99 of 350 to 840 ms at 20,000 with a few refusals, and 30,000 committed of 40,000. It committed about 40,000 of 60,000.
+One North machine was much slower than the rest, and North's generators had the higher p99.
+The targets are **missed**, and the bare message pattern (67 to 97 ms at 20,000) shows that these machines alone exceed 50 ms.
+At 20,000 the loops were 82 to 89% busy, the tunnels took 1.7 cores of each node, and the disk threads 0.2. Some disks were evicted as hung at the highest rates.
+
+### Loss of a site
+
+`SIGKILL` of North's 24 nodes under 2,000 transactions and 2,000 lookups a second. Every history was valid.
+
+| Build | Longest gap of a volume, s | Failed counter transactions |
+|---|---|---|
+| `0ede9cc` | 0.96; 1.18; 0.90 | 293; 0; 0 |
+| `95d013c` | 0.92; 0.91 (21 nodes, then 3) | 4; 0 |
+| With the change below | 0.94; 0.96; 2.44; 0.77; 0.80 | 0; 0; 83; 0; 0 |
+
+Five earlier losses on other machines, with 50 to 101 GB stored in some, had failed 79, 220, 0, 0 and 565.
+
+The counter limit was refusing the failover's backlog: it took the rate during the stall for the node's capacity. Queues now do not count as saturation for 2 s after a peer is lost.
+Busy replies to counters fell from 59 and 89 to between 0 and 19.
+
+The goal of 0.5 s is **missed** here by both builds. In one logged loss, the decision came 0.45 s after the kill (the node timeout, since three nodes lived), and etcd took another 0.09 s. A South node's loop was 55 to 60% busy before a loss,
+and 72 to 88% for 0.7 s after it, with a flat profile (kernel 33%, Twinstore 30%, TLS 13%). **The run of 2.44 s is unexplained.** Its median latency was 0.95 s for the 6 s after the loss, so the backlog drained slowly; a slow South machine or the generator would do that.
