@@ -118,7 +118,7 @@ class LoadGenerator:
         return best
 
     def confirm_rate(self, rate: float, duration_s: float) -> Figures:
-        """Lower `rate` by SEARCH_RESOLUTION until a step of `duration_s` has p99 under the limit; return its figures."""
+        """Lower `rate` by SEARCH_RESOLUTION until a step of `duration_s` meets the p99 limit; return its figures."""
         while rate >= MIN_RATE:
             figures = self.run_step("confirm", rate, duration_s)
             if figures["p99_ms"] < P99_LIMIT_MS:

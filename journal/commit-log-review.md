@@ -43,3 +43,12 @@ Those tests were tightened. A fourth, which let a log's replacement be log-only,
 - A scan is not strictly serializable across keys while clocks differ by more than a client's round trip: it may hold a transaction without one that was acknowledged before that began, if both overlap the scan. Logged prepares allowed the same. Found by reading.
 - Records beyond 12 MiB a log that were in flight when a site was cut off are released to one site. The other site's stale log copy holds them only until it catches up.
 - While one volume's counters are slow, admission refuses lower classes for all volumes. The L11 tests turn admission off.
+
+## 153,600 seeds
+
+Seeds 100,001 and up, in ranges of 3,000 on 55 machines, at `ba256d3`. Two failed, and both are now in `failed_seeds.txt`.
+
+- **107925.** A transaction waited for a lock while its volumes' write sets shrank to one disk. They voted without a durability, and the reply had none. The record was in two disk groups through the commit log.
+  An owner now refuses such a vote, and a repeated vote keeps its first durability.
+- **223312.** A clock was 32 minutes ahead. A scan's first page raised an owner's clock without logging it, every node lost power, and the next write got a version below one that the scan had shown. The scan's records were right.
+  Barrier replies now carry the log's highest version. Two scenario tests written for this passed without the fix, so they were dropped; the seed fails without it.

@@ -10,7 +10,7 @@ namespace twinstore {
 // What the record volumes of one node share.
 struct RecordVolumeServices {
   RecordVolumeServices(const NodeContext& node, HybridClock& clock)
-      : clock(clock), outbox(node), barrier(node), snapshot_leases(node.runtime) {}
+      : clock(clock), outbox(node), barrier(node, clock), snapshot_leases(node.runtime) {}
 
   HybridClock& clock;
   AppliedOutbox outbox;

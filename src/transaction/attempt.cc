@@ -47,6 +47,11 @@ void Attempt::finish_check() {
       settle_durability(*refusal->mutable_earlier_outcome(), owner_.durability);
     return refuse(std::move(*refusal));
   }
+  if (!lock_.mutations().empty() || lock_.stores_outcome()) {
+    durability_ = owner_.mirror.get_durability();
+    // The write set has shrunk to one failure domain since the Lock arrived.
+    if (durability_ == v1::DURABILITY_UNSPECIFIED) return refuse({});
+  }
   stage_ = Stage::kVoted;
   has_voted = true;
   timestamp_ = owner_.clock.generate_timestamp();
@@ -58,8 +63,7 @@ void Attempt::finish_check() {
 void Attempt::send_approval() const {
   wire::Vote vote;
   vote.set_timestamp(timestamp_);
-  if (!lock_.mutations().empty() || lock_.stores_outcome())
-    vote.set_durability(owner_.mirror.get_durability());
+  vote.set_durability(durability_);
   *vote.mutable_results() = records_.get_results();
   send_vote(std::move(vote));
 }

@@ -59,6 +59,8 @@ class Attempt final : public LockRequest {
   Stage stage_ = Stage::kWaitingForCredit;
   // Of the vote.
   Timestamp timestamp_ = 0;
+  // Of the vote; unspecified if it writes nothing.
+  v1::Durability durability_ = v1::DURABILITY_UNSPECIFIED;
   bool is_wounded_ = false;
   bool is_contended_ = false;
   // When it arrived, and later when it voted.

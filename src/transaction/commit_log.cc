@@ -164,6 +164,7 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
   wire::BarrierReply& reply = *message.mutable_barrier_reply();
   reply.set_log(id_);
   reply.set_call_id(request.call_id());
+  reply.set_max_version(state_.get_max_version());
   for (const auto& [timestamp, delivery] : deliveries_) {
     for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
       if (!std::ranges::binary_search(request.volumes(), part.volume())) continue;

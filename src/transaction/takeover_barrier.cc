@@ -20,6 +20,8 @@ void TakeoverBarrier::send_request(uint64_t call_id, const Round& round, VolumeI
 void TakeoverBarrier::handle_reply(wire::BarrierReply& reply) {
   const auto entry = rounds_.find(reply.call_id());
   if (entry == rounds_.end() || entry->second.logs.erase(reply.log()) == 0) return;
+  // A scan may have raised the previous owner's clock without logging it (L12).
+  clock_.observe(reply.max_version());
   Round& round = entry->second;
   for (int index = 0; index < reply.commits_size(); ++index) {
     if (const auto takeover = round.volumes.find(reply.volumes(index)); takeover != round.volumes.end())

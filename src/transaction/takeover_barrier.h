@@ -3,6 +3,7 @@
 #include <map>
 
 #include "transaction/attempt_id.h"
+#include "transaction/hybrid_clock.h"
 #include "transaction/owner_call.h"
 
 namespace twinstore {
@@ -15,8 +16,8 @@ class TakeoverBarrier {
   // Receives the volume's parts of all unreleased records.
   using Callback = std::function<void(std::vector<wire::Commit>)>;
 
-  explicit TakeoverBarrier(const NodeContext& context)
-      : context_(context), next_call_id_(context.runtime.generate_random()) {}
+  TakeoverBarrier(const NodeContext& context, HybridClock& clock)
+      : context_(context), clock_(clock), next_call_id_(context.runtime.generate_random()) {}
 
   // The map names this node as the owner. `done` never runs inline, nor after the volume's tenure has ended.
   void add_volume(VolumeId volume, Callback done);
@@ -42,6 +43,7 @@ class TakeoverBarrier {
   void finish_round(Round round) const;
 
   const NodeContext& context_;
+  HybridClock& clock_;
   uint64_t next_call_id_;
   // It starts at the next tick.
   Round next_round_;
