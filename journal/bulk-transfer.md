@@ -104,3 +104,18 @@ The event loop is not the cause: a profile of a target's loop showed it 35% busy
 
 **Compressible records.** The link was idle most of the time, and the targets took in 1,340 MB/s of chunks at most, or 170 MB/s of records a node. Twice the link's rate needs 210. Forwarding a chunk unchanged to the second copy would
 save the second export, about 4 of the 15 CPU seconds per GB. It needs both copies to stage the same snapshot, and was not built.
+
+## The 101 GB run, repeated at `ba256d3`
+
+Other machines than in the first run, with the same sizes; one North machine was much slower than the rest. No control was run beside it. The history was valid, and no counter transaction failed.
+
+| | |
+|---|---|
+| Link | 1,246 to 1,268 MB/s from 15 s to 81 s |
+| North has caught up (`WINNER_CLEARED`) | 87.8 s |
+| Full redundancy | 117.7 s. The last 232 volumes took 29 s, with no traffic on the link; a node was declared slow at 106 s. |
+| Counter p50; p99 | Healthy 28; 250 ms. In each 30 s: 63; 330, 97; 636, 100; 689, 29; 449 |
+| Estimate | 25 to 60% too low until 65 s, because it did not foresee the tail |
+| Evictions | Up to three `DISKS_DOWN` events after the site's own, the last at 31 s. Counters also got busy replies near 96 s. |
+
+So the link is full, and the two misses stand: p99 is 1.3 to 2.8 times the healthy one, and a slow target machine sets the end.
