@@ -62,8 +62,9 @@ def find_failing_test(test_filter: str, job_count: int) -> str | None:
     tests = run_command("build/release/bin/sim_test", "--gtest_fail_fast", f"--gtest_filter={test_filter}")
     if tests.returncode == 0:
         return None
-    failed_names = re.findall(r"\[  FAILED  \] ([\w/]+\.[\w/]+)", tests.stdout)
-    return failed_names[0] if failed_names else "an abort in " + re.findall(r"\[ RUN +\] (\S+)", tests.stdout)[-1]
+    failed_names: list[str] = re.findall(r"\[  FAILED  \] ([\w/]+\.[\w/]+)", tests.stdout)
+    started_names: list[str] = re.findall(r"\[ RUN +\] (\S+)", tests.stdout)
+    return failed_names[0] if failed_names else "an abort in " + started_names[-1]
 
 
 def find_failure(test_filter: str | None, seed_count: int, job_count: int) -> str | None:

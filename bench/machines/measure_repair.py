@@ -35,7 +35,8 @@ class Cluster:
         url = f"{self.url}/twinstore.v1.{method}"
         http_request = urllib.request.Request(url, json.dumps(request).encode(), self.headers)
         with urllib.request.urlopen(http_request, context=self.tls, timeout=5) as response:
-            return json.load(response)
+            reply: dict[str, Any] = json.load(response)
+        return reply
 
     def get_status(self) -> dict[str, Any]:
         return self.call_method("AdminService/GetStatus", {"omitVolumes": True})
