@@ -6,7 +6,7 @@ import re
 import time
 import uuid
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from audit_client import Client, Cluster
@@ -22,6 +22,8 @@ REPLAY_SUFFIX = ".replay"
 EXPIRY_RETRY_S = 8
 # docs/change-feed.md: a reader that has caught up is about 2 s behind.
 FEED_LAG_S = 3
+# After this long without a page, the feed waits for a disk that must be declared lost.
+BLOCKED_S = 5
 
 
 def is_expiry(call: Call) -> bool:
@@ -50,9 +52,14 @@ class FeedReader:
     def follow_feed(self, client: Client) -> None:
         self.read_page(client)
 
-    def read_until(self, client: Client, version: int, deadline: float) -> None:
+    def read_until(self, client: Client, version: int, deadline: float, declare_lost: Callable[[], None]) -> None:
+        last_page_time = get_time()
         while not is_expiry(call := self.read_page(client)):
-            if int(call.response.get("completeVersion", 0)) >= version:
+            if call.result == OK:
+                last_page_time = call.end
+            elif call.result == "unavailable" and call.end > last_page_time + BLOCKED_S:
+                declare_lost()
+            if get_complete_version(call) >= version:
                 return
             if get_time() > deadline:
                 raise TimeoutError(f"the feed of {self.prefix} did not reach {version}: {str(call.response)[:200]}")
@@ -76,7 +83,7 @@ def list_feeds(history: History) -> dict[str, list[Call]]:
     return feeds
 
 
-def drain_feeds(cluster: Cluster) -> None:
+def drain_feeds(cluster: Cluster, declare_lost: Callable[[], None] = lambda: None) -> None:
     """Reads each feed until it has the last transaction, and the first feed once more from its start."""
     history = read_history(cluster.recorder.path)
     last_version = max(entry.version for entry in group_transactions(history).values() if entry.is_committed)
@@ -88,7 +95,7 @@ def drain_feeds(cluster: Cluster) -> None:
     client.is_read_back = True
     deadline = get_time() + READ_BACK_TIMEOUT_S
     for reader in readers:
-        reader.read_until(client, last_version, deadline)
+        reader.read_until(client, last_version, deadline, declare_lost)
     client.close_connections()
 
 
@@ -124,7 +131,7 @@ def check_feed(pages: list[Call], first_page: Call, transactions: dict[str, Tran
     last_changes: dict[str, Json] = {}
     complete_versions = [0]
     for index, page in enumerate(pages):
-        complete_versions.append(max(complete_versions[-1], int(page.response.get("completeVersion", 0))))
+        complete_versions.append(max(complete_versions[-1], get_complete_version(page)))
         for change in page.response.get("changes", []):
             key, description = change["record"]["key"], f"page {page.id}: {change}"
             identity = (change.get("transactionId", ""), key)
@@ -156,16 +163,24 @@ def list_in_sync_disks(call: Call, volume_id: int) -> set[str]:
     }
 
 
-def check_expiry(history: History, pages: list[Call], expiry: Call) -> Iterator[Violation]:
-    """An expiry must be final, and each copy that was in sync at the position must have been replaced or rebuilt."""
+def get_complete_version(page: Call) -> int:
+    return int(page.response.get("completeVersion", 0))
+
+
+def check_expiry(history: History, pages: list[Call], expiry: Call, later_version: float) -> Iterator[Violation]:
+    """An expiry must be final, and each copy that was in sync at the position must have been replaced or rebuilt.
+
+    `later_version` is that of a transaction that began after the expiry.
+    """
     description = f"ReadChanges {expiry.id} at {expiry.start:.3f} got '{expiry.response['message']}'"
-    if any(page.request == expiry.request for page in pages if page.start > expiry.end):
-        yield "change-feed", f"{description}, and a later request with that token succeeded"
+    furthest_page = max(pages, key=get_complete_version)
+    if get_complete_version(furthest_page) >= later_version:
+        yield "change-feed", f"{description}, and the feed then continued"
         return
     if not (match := re.search(r"volume (\d+)", expiry.response["message"])):
         yield "change-feed", f"{description}, which names no volume"
         return
-    position_time = pages[-1].start - FEED_LAG_S
+    position_time = furthest_page.start - FEED_LAG_S
     statuses = [call for call in history.calls if call.method == "GetStatus" and call.response.get("volumes")]
     before = [call for call in statuses if call.end < position_time][-1:]
     after = [call for call in statuses if call.start > expiry.end + EXPIRY_RETRY_S / 2][:1]
@@ -195,4 +210,7 @@ def check_feeds(history: History, transactions: dict[str, Transaction]) -> Itera
     first_expiries = {(call.scan_id, call.request["token"]): call for call in history.calls[::-1] if is_expiry(call)}
     for (feed_id, _), call in first_expiries.items():
         if not feed_id.endswith(REPLAY_SUFFIX):
-            yield from check_expiry(history, feeds[feed_id], call)
+            versions = (
+                entry.version for entry in transactions.values() if entry.is_committed and entry.start > call.end
+            )
+            yield from check_expiry(history, feeds[feed_id], call, min(versions, default=math.inf))

@@ -57,6 +57,7 @@ class Lab:
         self.figures: Json = {}
         self.is_loss_accepted = False
         self.has_short_logs = False
+        self._destroyed_site = ""
         self._client = Client(cluster, cluster.urls)
         self._open_windows: list[Window] = []
         self.disks: list[Json] = self.wait_until_healthy()["disks"]
@@ -174,4 +175,11 @@ class Lab:
         self.wait_until_healthy()
         self.start_fault("power-loss", f"site:{site}")
         self.run_fault_command("wipe", f"site:{site}")
+        self._destroyed_site = site
         time.sleep(FAULT_DURATION_S)
+
+    def declare_destroyed_site_lost(self) -> None:
+        """The operator's step for a feed whose position only the destroyed site's logs might have."""
+        if self._destroyed_site:
+            self.run_confirmed_command("disk", "declare-lost", self._destroyed_site)
+            self.figures["declared_lost"], self._destroyed_site = self._destroyed_site, ""

@@ -336,6 +336,15 @@ def check_outcomes(transactions: dict[str, Transaction]) -> Iterator[Violation]:
     def get_outcome(call: Call) -> tuple[object, ...]:
         return call.response["outcome"], call.response.get("version", "0"), call.response.get("results", [])
 
+    def has_concurrent_write(reply: Call) -> bool:
+        """docs/api.md: a conflict is the record at the reply, so such a write may have restored the condition."""
+        keys = {record["key"] for record in reply.response.get("conflicts", [])}
+        return any(
+            other.is_committed and other.start < reply.end and reply.start < other.outcome_reports[0].end
+            for other in transactions.values()
+            if any(mutation["key"] in keys for mutation in other.request["mutations"])
+        )
+
     for transaction in transactions.values():
         outcomes = [get_outcome(report) for report in transaction.outcome_reports]
         if any(outcome != outcomes[0] for outcome in outcomes):
@@ -352,5 +361,10 @@ def check_outcomes(transactions: dict[str, Transaction]) -> Iterator[Violation]:
             conflicts = reply.response.get("conflicts", [])
             is_only_attempt = sum(call.start < reply.end for call in transaction.attempts) == 1
             is_justified = any(record.get("version", "0") != conditions[record["key"]] for record in conflicts)
-            if is_only_attempt and not transaction.is_committed and not is_justified:
+            if (
+                is_only_attempt
+                and not transaction.is_committed
+                and not is_justified
+                and not has_concurrent_write(reply)
+            ):
                 yield "serializable", f"transaction {transaction.id} failed {conditions} with conflicts {conflicts}"

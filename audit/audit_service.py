@@ -167,6 +167,16 @@ def check_durability(history: History, transactions: dict[str, Transaction]) -> 
     for transaction in transactions.values():
         if not transaction.is_committed:
             continue
+        labels = [reply.response.get("durability") for reply in transaction.outcome_reports]
+        end = transaction.outcome_reports[0].end
+        # docs/api.md: a later report may be weaker if a site failed just after the commit.
+        if len(set(labels)) > 1 and not any(
+            (window.is_single_site or window.is_outage)
+            and window.start - STATUS_GRACE_S < end
+            and transaction.start < window.end
+            for window in history.windows
+        ):
+            yield "durability-label", f"transaction {transaction.id} has durabilities {labels} without a site failure"
         for reply in transaction.outcome_reports:
             label = reply.response.get("durability")
             if label not in ("DURABILITY_TWO_SITES", "DURABILITY_TWO_DISK_GROUPS"):

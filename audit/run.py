@@ -55,7 +55,7 @@ def run_scenario(name: str, copies_per_site: int, seed: int, directory: Path, op
                 errors.append(str(error))
             lab.wait_for_commits()
         read_back(cluster)
-        drain_feeds(cluster)
+        drain_feeds(cluster, lab.declare_destroyed_site_lost)
     except (RuntimeError, TimeoutError) as error:
         errors.append(str(error))
     finally:

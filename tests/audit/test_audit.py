@@ -192,6 +192,13 @@ class AuditTest(unittest.TestCase):
             transaction.replies[0].response["durability"] = "DURABILITY_TWO_SITES"
         self.assert_violated("durability-label")
 
+    def test_resend_changes_durability(self) -> None:
+        transaction = self.committed[0]
+        response = transaction.replies[0].response | {"durability": "DURABILITY_TWO_DISK_GROUPS"}
+        self.append_call("Commit", transaction.request, response)
+        self.history.windows.clear()
+        self.assert_violated("durability-label")
+
     def test_gap_over_30_seconds(self) -> None:
         middle = self.history.calls[len(self.history.calls) // 2].start
         for call in self.history.calls:
