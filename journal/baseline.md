@@ -11,7 +11,7 @@ The fourteen 8-node scenarios passed on its ancestor cbaf0df. Their gaps were 0.
 | 48 nodes, 2 copies, dedicated machine | 3ce6d93 | 150 / 643 / 565 | 0.83 | 13 |
 | The same, after the hold of a returning site was reverted | b9ff629 | 139 / 731 / 1,621 | 1.66 | 13 |
 
-The two 8-node runs shared one busy machine. [docs/performance.md](../docs/performance.md) has the throughput of cbaf0df.
+The two 8-node runs shared one busy machine. [performance-0.1.md](performance-0.1.md) has the throughput of cbaf0df.
 
 ## Full-topology runs that failed
 

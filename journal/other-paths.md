@@ -1,6 +1,6 @@
 # Data growth and other paths
 
-Current figures and commands are in [docs/performance-paths.md](../docs/performance-paths.md). "Old" is commit bee2b94. Old and new
+The figures and commands are in [performance-0.1.md](performance-0.1.md). "Old" is commit bee2b94. Old and new
 alternated on one 8-core virtual machine, unless stated otherwise.
 
 ## Blob garbage collection: the worst gap

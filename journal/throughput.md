@@ -1,7 +1,7 @@
 # Throughput
 
 The goal is twice the rate of PostgreSQL with a synchronous standby, on the same cores. It is just met with two copies, and missed with four; the current figures are in
-[docs/performance.md](../docs/performance.md). The transaction reads 3 records and writes 6 of 300 bytes, with two copies.
+[performance-0.1.md](performance-0.1.md). The transaction reads 3 records and writes 6 of 300 bytes, with two copies.
 
 ## Roofline
 
@@ -160,7 +160,7 @@ of 38 ms, and the 8% less CPU, did not reproduce. In three rounds of the rate se
 
 ## Against the baseline
 
-`3ce6d93` (tag `baseline`) and `be9f93e` ran alternately under the same, newer harness, with the options of the first row of docs/performance.md. The searches started at different rates.
+`3ce6d93` (tag `baseline`) and `be9f93e` ran alternately under the same, newer harness, with the options of the first row of performance-0.1.md. The searches started at different rates.
 
 | Commit | Highest rate with p99 under 50 ms | CPU, us |
 |---|---|---|

@@ -1,11 +1,106 @@
-# Data growth and other paths
+# Performance of 0.1.0
+
+The figures before the commit log. `bench/compare` then had tuned cases; use it at `0ede9cc`. [performance-0.2.md](performance-0.2.md) has the later runs.
+
+**With two copies, Twinstore reaches twice the rate of PostgreSQL with a synchronous standby, with no margin. With the default four copies it reaches 1.5 times.**
+It is far ahead on contended keys. The second part covers data growth, photos, JSON, scans, restarts and hard disks.
+
+## Highest rate with p99 under 50 ms
+
+Three alternating runs each, in tx/s. Ratios compare medians.
+
+| Case | Target | Twinstore | PostgreSQL | Ratio | Result |
+|---|---|---|---|---|---|
+| Uniform keys, two copies, no link | 2x | 43,007; 43,007; 43,007 | 20,816; 20,816; 20,816 | 2.07 | Met, narrowly |
+| The same: CPU per transaction, us | 0.5x | 401; 402; 396 | 668; 657; 619 | 0.61 | **Missed** |
+| With a 4 ms link | 2x | 34,218; 36,548; 36,548 | 18,173; 18,378; 18,378 | 1.99 | **Missed**, narrowly |
+| The same: CPU per transaction, us | 0.5x | 408; 414; 401 | 686; 673; 668 | 0.61 | **Missed** |
+| Four copies, no link; three standbys | 2x | 22,366; 24,058; 13,319 | 11,758; 15,343; 15,179 | 1.47 | **Missed** |
+| The same against etcd, which has three members and 200,000 keys | 5x | | etcd: 4,796; 3,717; 4,796 | 4.7 | **Missed** |
+| Zipf 0.9 keys, 4 ms link | 2x | 3,857; 3,895; 4,134 | 642; 603; 616 | 6.3 | Met |
+| One statewide ledger, 4 ms link | 10x | 25,237; 23,671; 23,672 | 129; 148; 148 | 160 | Met |
+
+![p99 latency against the offered rate](throughput.svg)
+
+- Equal figures are the same step of a seeded search, whose resolution is 7%. The first row's ratio is therefore between 1.94 and 2.2, and Twinstore's p99 there was 46 to 49 ms.
+- **The steps last 3 to 5 s.** For 45 s at 35,000 tx/s, or 1.7 times PostgreSQL's rate, p99 was 55, 41 and 43 ms and nothing failed. PostgreSQL has no such run.
+- The tag `baseline` reached 20,882, 20,882 and 22,269 tx/s at 708 to 747 us in the first case, with 10 nodes a site and no pinning.
+- Four copies across a link were not measured.
+
+## Latency at 2,000 tx/s
+
+Commit latency in ms, with uniform keys, two copies and a 4 ms link.
+
+| System | p50 | p99 | CPU per transaction, us |
+|---|---|---|---|
+| Twinstore, 4 nodes | 5.64; 5.52; 5.42 | 7.52; 7.60; 7.37 | 1,437; 1,378; 1,338 |
+| The same at the tag `baseline` | 6.95; 5.69; 5.86 | 12.0; 8.23; 9.94 | 2,134; 1,678; 1,753 |
+| PostgreSQL | 5.81; 5.86; 5.75 | 7.45; 7.98; 7.37 | 857; 871; 835 |
+
+Both targets are **missed**: p50 is 1.33 times a round trip plus a 0.14 ms sync (target 1.25), and p99 equals PostgreSQL's instead of being below it.
+
+## Other targets
+
+| Target | Figures |
+|---|---|
+| Service gaps, false failovers, and throughput on 48 machines | [scale.md](../docs/scale.md); on one machine, [lab.md](../docs/lab.md) and [disks.md](../docs/disks.md) |
+| Planned move under 50 ms | [maintenance.md](../docs/maintenance.md) |
+| Ten times the data | The second part |
+
+## Bottlenecks
+
+[journal/throughput.md](throughput.md) has the roofline, the profile and what was tried.
+
+| Miss | Cause |
+|---|---|
+| CPU | Six independent keys cost about 36 messages, 12 log appends and 14 RocksDB puts. Messages batch only near saturation. Sockets and TLS take over a third of the event loops' time, and no other part over a tenth. |
+| Four copies | Each copy inserts, flushes and compacts every record. Two more copies add about 400 us, against 150 us for two more standbys. |
+| Latency | A commit waits for the slowest of up to four syncs. On the shared device each takes about 0.35 ms, and two thread hand-offs. |
+
+Most transactions touch most nodes, so the slowest event loop sets the latency; stolen time on one core delays all.
+
+PostgreSQL holds a hot key's lock for one link round trip per write, which bounds its ledger at 250 tx/s. Twinstore's adds commute, and its puts are
+[pipelined](../docs/architecture.md). A transaction with a condition on the hot key gains nothing from that.
+
+## Method
+
+[workload.md](../docs/workload.md) describes the transaction, the rate search and the checks. The systems ran
+alternately on one machine, with real syncs and TLS.
+
+| | |
+|---|---|
+| Versions | Twinstore `1e07f7d`, PostgreSQL 18.6, etcd 3.4.23 |
+| Machine | An otherwise idle virtual machine on a shared host: 32 AMD EPYC cores and one virtual disk with ext4. Servers get 20 cores, the generator 8 and the link 4. |
+| Interrupts | The core that takes the disk's interrupts is one of the link's, for every system, so that CPU time is not counted. On a server core it ruins Twinstore's p99. |
+| CPU steal | At most 0.4 cores in the reported steps, except in these runs of Twinstore: 1.8 in the first with a link, 4.1 in the third with four copies, 2.4 and 2.5 in the last two with the ledger, and 1.0 in the first of 45 s and the first of `baseline`. |
+
+```sh
+bench/compare uniform --step-s 5    # and link
+bench/compare four-copies --step-s 4
+bench/compare zipf --step-s 3       # and ledger and latency
+bench/run.py etcd --quick --step-s 3 --measure max --start-rate 4500
+gnuplot journal/throughput.gnuplot
+```
+
+| Case | Nodes per site | Owners | Keys |
+|---|---|---|---|
+| `uniform`, `four-copies` | 7, with [`--event-loop-cpu`](../docs/deployment.md) | Both sites | 2 million |
+| `link` | 10 | North | 2 million |
+| `ledger` | 10 | North | 200,000 |
+| `zipf`, `latency` | 2 | North | 200,000 |
+
+Twinstore's settings are the best found on this benchmark, not the defaults. Without pinning, the first case reached 37,600 tx/s on an earlier commit.
+The data fits in the caches, and every run uses seed 1. Twinstore flushes and compacts during the steps; PostgreSQL makes no checkpoint.
+With contended keys PostgreSQL has a pool of 16 connections.
+
+## Data growth and other paths
 
 The figures are of commit `1e07f7d` unless stated, on a virtual machine with 8 AMD EPYC cores and one virtual disk, which ran the cluster and the client together.
 Such disks write 1.3 to 1.9 GB/s, and take 0.15 to 0.2 ms for a synchronous 4 KiB write. Unless a section says otherwise, the cluster has four nodes
 with one real disk each, one copy per site and no link delay. Every answer was checked. Semicolons separate runs.
-[journal/other-paths.md](../journal/other-paths.md) has the figures of earlier designs.
+[journal/other-paths.md](other-paths.md) has the figures of earlier designs.
 
-## Ten times the data
+### Ten times the data
 
 **p99 stays within about 2x, and memory grows by a fifth.** CPU steal is a larger effect than the data's size: the smaller size had more of it in every round. Against that size's best 10 s,
 whose p99 was 9.9 ms, the ratios are 2.2, 1.7 and 1.3.
@@ -14,7 +109,7 @@ whose p99 was 9.9 ms, the ratios are 2.2, 1.7 and 1.3.
 bench/data_growth.py --warm-up-s 10 --duration-s 40
 ```
 
-The load is the [benchmark transaction](workload.md#compare-with-postgresql-and-etcd) at 1,000 tx/s, after the preload's compactions have ended.
+The load is the [benchmark transaction](../docs/workload.md) at 1,000 tx/s, after the preload's compactions have ended.
 Each node has a 2 MiB block cache and 8 MiB of write buffers, so flushes and compactions run throughout. The script allocates memory until 300 MiB is left for the
 page cache. The host may still cache the virtual disk.
 
@@ -31,7 +126,7 @@ page cache. The host may still cache the virtual disk.
 
 The step rewrites only 2% of the larger data set, so it may understate the compaction of the lowest level.
 
-### Photos
+#### Photos
 
 ```sh
 bench/paths.py --paths photos-1gb photos-5gb restart --codecs protobuf \
@@ -46,21 +141,21 @@ Eight clients put 100 KB photos. The write buffer is one disk's default share on
 | p99, ms | 13; 30; 11 | 11; 36; 14 |
 | Device bytes per photo byte; two logs and two stored copies make 4 | 5.7; 5.5; 5.6 | 4.2; 4.2; 4.2 |
 
-### Extrapolation to 30 TB
+#### Extrapolation to 30 TB
 
 These are estimates. They assume 208 GB a disk, 12 disks a node, default settings, 90% of the bytes in photos of 140 KB on average, and 10% in 300-byte records.
 A disk then has about 620 table files, and 750 to 3,000 value files with 1.3 million photos.
 
 | | Estimate | Basis |
 |---|---|---|
-| Memory of a node | Under 1 GB, and the [buffers for traffic](deployment.md#sizing) | 0.5 GB of cache and write buffers, and 2 to 4 bytes a photo. |
+| Memory of a node | Under 1 GB, and the [buffers for traffic](../docs/deployment.md) | 0.5 GB of cache and write buffers, and 2 to 4 bytes a photo. |
 | Indexes and filters of a node | 2.4 GB on disk | About 330 KB a table. They are cached in 4 KiB partitions, so a cold read takes up to three device reads. With hard disks, set `cache_mib` to hold them all. |
 | Open files of a node | At most 98,000, and the connections | Up to 8,192 a disk |
 | Restart | 1 to 2 s if the disks open in parallel, 5 s if their work adds up | 1.1 s, and at most 73 us a file with cached inodes. Tables are opened on demand. Cold inodes on a hard disk take longer, and missed writes must be fetched. |
 | Rebuild of one disk | 20 minutes or more | 208 GB at 180 MB/s onto one disk. Pacing for live traffic lengthens it. |
-| Rebuild of a site | About 7 hours | 30 TB at 1,230 MB/s ([rebuild.md](rebuild.md#measurements)). Each source disk reads 4 MB/s, a quarter of a hard disk's rate for random photos. |
+| Rebuild of a site | About 7 hours | 30 TB at 1,230 MB/s ([rebuild.md](../docs/rebuild.md)). Each source disk reads 4 MB/s, a quarter of a hard disk's rate for random photos. |
 
-## Photos, JSON and scans
+### Photos, JSON and scans
 
 ```sh
 bench/paths.py
@@ -97,7 +192,7 @@ Reads mostly hit the page cache. Steal averaged 0.07 cores.
 | Parallel puts | 325 to 475 MB/s: four writes on one device | 1.6 to 3.1x | Not isolated |
 | Scan | 3 million records/s: one hop | 9x | Pages are requested one at a time, and each record is allocated and copied at several stages. |
 
-## 4,095 volumes
+### 4,095 volumes
 
 ```sh
 bench/paths.py --paths wide-100 status restart --codecs protobuf --lab-arguments '--nodes-per-site 4 --disks-per-node 4 --volumes 1365'
@@ -115,7 +210,7 @@ The three keyspaces have 1,365 volumes each, and hold almost no data. `status` i
 In three of four rounds, one `status` call reported a degraded cluster, and the script stopped. In a separate run of 210 calls, one did so:
 it reported `NO_CONTROLLER_QUORUM` during the handover of leadership 2 s after the cluster's creation.
 
-## Modelled hard disks
+### Modelled hard disks
 
 A modelled hard disk serves one operation at a time, with 8 ms for a read or a sync, and 180 MB/s. It has no page cache.
 

@@ -1,4 +1,4 @@
-# Draws the search steps of the first row of docs/performance.md. Run it from the repository root.
+# Draws the search steps of the first row of performance-0.1.md. Run it from the repository root.
 $twinstore << END
 33000 36
 42900 46
@@ -30,7 +30,7 @@ $postgresql << END
 20697 11
 END
 set terminal svg size 640,360 background "white"
-set output "docs/images/throughput.svg"
+set output "journal/throughput.svg"
 set title "Uniform keys, two copies, no link (steps with infinite p99 are omitted)"
 set xlabel "Offered tx/s"
 set ylabel "p99, ms"
