@@ -62,3 +62,11 @@ For each: was the old test wrong for the new design, and is the new one as stric
 | Test | Change | Reason |
 |---|---|---|
 | `ChangeFeedTest` (later) | One more transaction after the recovery. | In one seed the position expired after the load had stopped, which the test allows. It then read an empty list of keys, and threw. Nobody else has checked this change. |
+
+## After the full run of 2027-01-08
+
+These had no second review.
+
+- `SalvageTest.KeepsEveryWriteThatAWorkingDiskHolds` no longer combines commit logs that never catch up with volume snapshots that advance. Logs are repaired first (L15), and four stuck logs took a disk's three fetch slots.
+- `test_connections_opened_at_once_are_all_answered` lost 2 of 2,000 connections once, after their handshakes. The likely cause is that the client wrote a loop turn later, when the node could close them as idle. It now writes in the handshake's callback. The assertion is unchanged.
+- `write_records` has incompressible padding, which is now the same in each call.

@@ -1,9 +1,10 @@
 """A lab test case with the steps that the runbooks of docs/maintenance.md share."""
 
+import base64
 import json
 import os
+import random
 import re
-import secrets
 import socket
 import subprocess
 import time
@@ -64,7 +65,9 @@ class MaintenanceTestCase(LabTestCase):
         keys = [f"{keyspace}/{name}/{index:03}" for keyspace in ("north", "south", "state") for index in range(200)]
         # Repairs compress their data, and a test that slows the link needs them to last.
         padding_length = max(0, value_bytes - len(name))
-        rows = "".join(f"{key},{name}{secrets.token_urlsafe(padding_length)[:padding_length]}\n" for key in keys)
+        generator = random.Random(name)  # A repeated call writes the same records.
+        paddings = (base64.b64encode(generator.randbytes(padding_length)).decode()[:padding_length] for _ in keys)
+        rows = "".join(f"{key},{name}{padding}\n" for key, padding in zip(keys, paddings, strict=True))
         (self.directory / "input.csv").write_text("key,value\n" + rows)
         self.run_command("import input.csv")
         records = self.read_records(name)

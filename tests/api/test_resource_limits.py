@@ -88,11 +88,19 @@ class DescriptorLimitTest(NodeTestCase):
             self.assertNotIn("Too many open files", path.read_text(errors="replace"), path)
 
     def test_connections_opened_at_once_are_all_answered(self) -> None:
+        class HealthProtocol(asyncio.StreamReaderProtocol):
+            # A later turn of this busy event loop could come after the node has closed the connection as idle.
+            def connection_made(self, transport: asyncio.Transport) -> None:
+                super().connection_made(transport)
+                transport.write(b"GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+
         async def request_health() -> bytes:
-            reader, writer = await asyncio.open_connection(*self.address, ssl=self.tls, ssl_handshake_timeout=240)
-            writer.write(b"GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+            reader = asyncio.StreamReader()
+            transport, _ = await asyncio.get_running_loop().create_connection(
+                lambda: HealthProtocol(reader), *self.address, ssl=self.tls, ssl_handshake_timeout=240
+            )
             line = await reader.readline()
-            writer.close()
+            transport.close()
             return line
 
         async def request_all() -> Counter[str]:

@@ -99,12 +99,12 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
   }
 
   // No volume closes its gap. A snapshot stops within the keys that only the gap writes.
-  FaultId limit_resynchronization() {
-    const auto is_dropped = [this](const wire::PeerMessage& message) {
+  FaultId limit_resynchronization(bool repairs_commit_logs) {
+    const auto is_dropped = [this, repairs_commit_logs](const wire::PeerMessage& message) {
       const std::string& key = message.fetch().snapshot().start_key();
       const size_t separator = key.find('/');
       const bool is_beyond_limit = separator != std::string::npos && key.substr(separator + 1) > "15";
-      if (is_commit_log(message.fetch().volume())) return !do_commit_logs_catch_up();
+      if (is_commit_log(message.fetch().volume())) return !repairs_commit_logs;
       if (!message.has_fetch() || (needs_snapshots() && !is_beyond_limit)) return false;
       stopped_volumes.insert(message.fetch().volume());
       return true;
@@ -158,7 +158,8 @@ TEST_P(SalvageTest, KeepsEveryWriteThatAWorkingDiskHolds) {
   write_keys("gap", kKeyCount / 4);
   world.run_for(3s);
 
-  const FaultId resynchronization = limit_resynchronization();
+  // Logs that never finish would keep the fetch slots from the volumes' snapshots (L15).
+  const FaultId resynchronization = limit_resynchronization(do_commit_logs_catch_up() || needs_snapshots());
   for (const NodeId node : cluster.list_nodes(kNorth)) cluster.start(node);
   scenario.require_progress(kFailoverTimeout, v1::DURABILITY_TWO_SITES);
   const uint64_t gap_end_micros = client.get_runtime().get_wall_micros();
@@ -226,7 +227,7 @@ TEST_P(SalvageTest, AppliesCommitLogRecordsThatLieInTheGap) {
   write_keys("gap", kKeyCount * 3 / 4);
   world.run_for(3s);
 
-  const FaultId resynchronization = limit_resynchronization();
+  const FaultId resynchronization = limit_resynchronization(do_commit_logs_catch_up());
   for (const NodeId node : cluster.list_nodes(kNorth)) cluster.start(node);
   scenario.require_progress(kFailoverTimeout, v1::DURABILITY_TWO_SITES);
   write_keys("after", kKeyCount * 3 / 4);
