@@ -18,7 +18,7 @@ The 60 s steps were a bisection with one step for each fresh cluster, alternatin
 | `0ede9cc` | 15,000 for 15 s | 65 / 155 | 884 | 7.7 |
 | `a472998` | The same | 4% dropped | 879 | 9.4 |
 
-`0ede9cc` had earlier reached 18,800 to 21,400 tx/s in 6 s steps, in a separate session. The only side-by-side search was void: steal of 7 to 17 cores left
+`0ede9cc` had earlier reached 18,800 to 21,400 tx/s in 6 s steps, in a separate run. The only side-by-side search was void: steal of 7 to 17 cores left
 9,400 tx/s for it and under 600 for `a472998`. The commit log therefore shows no gain here, and may be a loss.
 
 ## Profile
