@@ -182,7 +182,7 @@ def check_expiry(history: History, pages: list[Call], expiry: Call, later_versio
         return
     position_time = furthest_page.start - FEED_LAG_S
     statuses = [call for call in history.calls if call.method == "GetStatus" and call.response.get("volumes")]
-    before = [call for call in statuses if call.end < position_time][-1:]
+    before = [call for call in statuses if call.end < position_time][-1:] or statuses[:1]
     after = [call for call in statuses if call.start > expiry.end + EXPIRY_RETRY_S / 2][:1]
     damaged = " ".join(
         window.description

@@ -54,7 +54,7 @@ with a load average of 8 to 120. Ten runs on A used the earlier audit unchanged.
 | B: 35d069a | 16 of 19 | 1,047,297 | 357,001 | 1,206,580 | 4.3 s | `accept-loss` 2, `rejoin` 1, `random-damage` 2, `random-volumes` 2 **failed**, `random-commit-logs` 1 **failed**, `full-disks` 2 **failed**, `backup` 2, `slow-survivor` 2, `random-volumes` 2, `overload` 2, `restore` 2, `scans` 2, `random-moves` 2, `limits` 2, `lost-majority` 2, `controllers` 2, `random-pipeline` 1, `command` 2, `library` 2 |
 | C: 839bbe2 | 9 of 24 | 959,259 | 298,260 | 1,114,446 | 2.4 s | `alerts` 2 **failed**, `removal` 2, `drain` 2, `maintenance` 2, `revocation` 2, `import` 2, `repeated-keys` 2, `random-rollbacks` 2 **failed**, `detection` 2 **failed**, `random-controllers` 1 **failed**, `random` 1 **failed**, `random` 2 **failed**, `full-disks` 2 **failed**, `random-durability` 1 **failed**, `random-commit-logs` 2 **failed**, `blackout` 1 **failed**, `sites` 2, `link` 1 **failed**, `disks` 1 **failed**, `groups` 2, `wide` 1 **failed**, `site-then-group` 2 **failed**, `nodes` 2 **failed**, `accept-loss` 1 |
 | D: 7106247 | 9 of 9 | 294,009 | 84,435 | 334,105 | 3.2 s | `alerts` 2, `random-commit-logs` 1, `wide` 1, `random` 2, `sites` 1, `blackout` 2, `stale-site` 2, `disk-sequence` 2, `random-durability` 2 |
-| F: b533dcb | 10 of 10 | 288,343 | 91,281 | 338,895 | 3.0 s | `blackout` 2, `random` 2, `one-group` 2, `stale-site` 2, `site-then-group` 1, `sites` 2, `disk-sequence` 2, `random-commit-logs` 2, `alerts` 1, `link` 2 |
+| F: b533dcb | 12 of 12 | 370,758 | 120,384 | 441,495 | 3.0 s | `blackout` 2, `random` 2, `one-group` 2, `stale-site` 2, `site-then-group` 1, `sites` 2, `disk-sequence` 2, `random-commit-logs` 2, `alerts` 1, `link` 2, `witness` 1, `disks` 2 |
 
 Gaps are upper bounds. They exclude the intervals in which the documentation allows an outage: a blackout, a lost controller quorum, a double fault, full disks, and the overlapping faults of `random`.
 `detection` measured 0.22 s for a hung disk, 0.50 s for a paused node and 0.45 s for a site without power, on C.
@@ -72,12 +72,16 @@ over a 4 ms link. A power loss there discards the kernel's unsynced writes, etcd
 6. The witness loses power, and then a South machine with a controller.
 7. North loses power for good. The read-back uses South alone, and four moments of the continuous backup are restored into another cluster.
 
+A shorter run on F had these steps: North loses power; every machine does; North does, and South 5 s later; South loses power for good, and is declared lost before the read-back.
+
 | Commit | Copies per site | Passed | Calls | Commits | Feed changes | Restored records | Longest gap |
 |---|---|---|---|---|---|---|---|
 | D | 1 | yes | 210,271 | 63,231 | 348,574 | 213,693 | 4.4 s |
 | D | 2 | yes | 202,408 | 61,237 | 388,447 | 140,416 | 7.3 s |
+| F | 1 | yes | 95,086 | 29,958 | 193,362 | 119,963 | 4.3 s |
+| F | 2 | yes | 94,944 | 29,561 | 189,828 | 106,080 | 3.9 s |
 
-Both gaps follow the restart of step 5. With one copy per site, the feed that was read again from its start waited until North was declared lost.
+Each of these gaps follows a restart of every machine. On D with one copy per site, the feed that was read again from its start waited until North was declared lost.
 
 ## Promises
 
@@ -103,20 +107,20 @@ commit logs were absent from the ten unchanged runs.
 | A scan is one snapshot; a search page is one snapshot of its range, and skips no key (`consistent-scan`) | api.md | Over 98,000 scans, 38,000 of them search pages. All. Expiry after 60 s: B | Held |
 | The feed has each change once, in key order, by `completeVersion`, from any node and across failovers (`change-feed`) | change-feed.md | All | Held |
 | A feed's token lasts while a copy has the entries (`feed-retention`) | change-feed.md | Violated on A, B and C; not on D or F | **Fixed**; finding 1 |
-| A continuous backup restores exactly the transactions up to a version, survives being killed, and waits out failovers (`restored-moment`) | continuous-backup.md | `continuous-backup`: A. Separate machines: D | Held |
+| A continuous backup restores exactly the transactions up to a version, survives being killed, and waits out failovers (`restored-moment`) | continuous-backup.md | `continuous-backup`: A. Separate machines: D, F | Held |
 | An undo reverts a job once, and keeps later writes | continuous-backup.md | `continuous-backup`, repeated across a site failure: A | Held |
 | Status counts only working copies of volumes and commit logs, and no volume survives more than its weakest commit log (`honest-status`) | requirements, monitoring.md | Polls from 4 s after each fault. All | Held; the documented 400 ms was not measured |
 | Status says whether counters are served (`counter-status`) | monitoring.md | Never `SERVED` while a volume failed every write for 4 s, nor `STOPPED` while all committed. All | Held; finding 5 |
 | A slow node is named within 5 s (`slow-node`) | lab.md | `slow-nodes`, network and event loop: A | Held |
-| A last copy, and the recovery, reach the webhook | monitoring.md | `alerts`: C, D | Held |
+| A last copy, and the recovery, reach the webhook | monitoring.md | `alerts`: C, D, F | Held |
 | A token stays within its prefixes, also with another's page or feed token, and expires | deployment.md | `tokens`, before and after a site's loss: A | Held |
-| A stale site serves no old data | guarantees.md | `stale-site`: A, F. Step 4: D | Held |
-| Overlapping faults cost only time, also with a disk group destroyed, such as a commit log owner's during a blackout | guarantees.md | `random`: A, C, D, F. `random-commit-logs`: A to D | Held |
+| A stale site serves no old data | guarantees.md | `stale-site`: A, D, F. Step 4: D | Held |
+| Overlapping faults cost only time, also with a disk group destroyed, such as a commit log owner's during a blackout | guarantees.md | `random`: A, C, D, F. `random-commit-logs`: A to F | Held |
 | Emptied, corrupted and rolled-back disks, nodes and sites are repaired without an operator | guarantees.md | `disks`, `groups`, `nodes`, `sites`, `blackout`, `rejoin`, `random-damage`; see the runs | Held |
 | Other volumes serve while one has no working copy | runbooks.md | `random-volumes`: B | **Withdrawn in part**; finding 2 |
 | Guided recovery keeps the writes from before the failure | maintenance.md | `accept-loss`: B, C; the rest of its history is not checked | Held |
 | Full disks refuse puts by name, serve reads and deletions, and lose nothing | disks.md | `full-disks`: B, C | Held |
-| The witness may be absent or return empty; the quorum returns after crashes; no map forks; `controller recover` works | controllers.md | `witness`: A. `controllers`, `lost-majority`: B. `random-controllers`, `random-rollbacks`: C | Held |
+| The witness may be absent or return empty; the quorum returns after crashes; no map forks; `controller recover` works | controllers.md | `witness`: A, F. `controllers`, `lost-majority`: B. `random-controllers`, `random-rollbacks`: C | Held |
 | Exit codes and client errors tell "nothing applied" from "unknown" | cli.md, clients.md | `command`, `library`: B | Held for the command and Python |
 | A backup is one snapshot, resumes, detects damage, and restores in each mode | backup.md | `backup`, `restore`: B | Held; at most 50 MB |
 | Import applies nothing twice, and reads what export wrote | cli.md | `import`, `repeated-keys`: C | Held |
