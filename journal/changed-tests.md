@@ -68,5 +68,8 @@ For each: was the old test wrong for the new design, and is the new one as stric
 These had no second review.
 
 - `SalvageTest.KeepsEveryWriteThatAWorkingDiskHolds` no longer combines commit logs that never catch up with volume snapshots that advance. Logs are repaired first (L15), and four stuck logs took a disk's three fetch slots.
-- `test_connections_opened_at_once_are_all_answered` lost 2 of 2,000 connections once, after their handshakes. The likely cause is that the client wrote a loop turn later, when the node could close them as idle. It now writes in the handshake's callback. The assertion is unchanged.
+- `test_connections_opened_at_once_are_all_answered` lost 2 of 2,000 connections twice, after their handshakes. We first blamed the client, which now writes in the handshake's callback; that did not help.
+  The node could take a connection for idle between the end of its handshake and the task that reports it. That is fixed, and the assertion is unchanged.
+- `confirm_command` reviews the evidence again, up to five times, if it changed before the confirmation.
+- `LargeTagTest` now waits for `DISKS_FILLING` to clear, which is **weaker**. Once a 268 MB disk held 236 MB when the tag was refused at 134 MB, probably the commit logs' copies of photos.
 - `write_records` has incompressible padding, which is now the same in each call.

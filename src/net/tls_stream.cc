@@ -232,7 +232,10 @@ void TlsStream::continue_handshake() {
   is_established_ = status == 1;
   request_flush();
   if (!is_established_) return wait_readable();
+  // Until the observer knows of the handshake, it must not take the connection for idle.
+  is_input_queued_ = true;
   loop_.post([self = shared_from_this()] {
+    self->is_input_queued_ = false;
     if (self->observer_) self->observer_->handle_handshake();
     if (self->observer_) self->read_input();
   });

@@ -79,10 +79,17 @@ class MaintenanceTestCase(LabTestCase):
 
     def confirm_command(self, line: str) -> str:
         """Returns the evidence."""
-        evidence = self.run_command(line, exit_code=2)
         self.assertIn("does not match", self.run_command(f"{line} --confirm 0", exit_code=1))
-        self.run_command(f"{line} --confirm {re.findall(r'--confirm (.+)', evidence)[0]}")
-        return evidence
+        for _ in range(5):
+            evidence = self.run_command(line, exit_code=2)
+            try:
+                self.run_command(f"{line} --confirm {re.findall(r'--confirm (.+)', evidence)[0]}")
+                return evidence
+            except AssertionError as error:
+                # A report that arrives between the two commands changes the evidence.
+                if "does not match the current evidence" not in str(error):
+                    raise
+        self.fail(f"the evidence of `{line}` kept changing")
 
     def start_node(self, name: str, *options: str) -> subprocess.Popen[bytes]:
         command = ["twinstore", "node", "run", "--config", str(self.lab_directory / name / "config.toml"), *options]

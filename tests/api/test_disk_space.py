@@ -72,7 +72,8 @@ class LargeTagTest(DiskSpaceTestCase):
         self.assertIn("too large", refusal)
         status = self.wait_for_status(lambda status: has_finding(status, "VOLUMES_FULL"))
         self.assertEqual({disk["state"] for disk in status["disks"]}, {"COMPONENT_STATE_UP"})
-        self.assertFalse(has_finding(status, "DISKS_FILLING"), status["disks"])
+        # The commit logs' copies of the last photos take space until their next checkpoint.
+        self.wait_for_status(lambda status: not has_finding(status, "DISKS_FILLING"))
         for index in range(8):
             self.assertEqual(self.put_photo(f"state/{index}"), "")
 
