@@ -1,7 +1,10 @@
 #include "client/transaction.h"
 
 #include <algorithm>
+#include <map>
 #include <memory>
+
+#include "common/keys.h"
 
 namespace twinstore {
 namespace {
@@ -62,29 +65,43 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
     if (auto built = transaction_.build_mutations(*round_.records, request); !built) {
       return done_(tl::unexpected(std::move(built.error())));
     }
-    v1::GetTransactionRequest lookup;
-    lookup.set_transaction_id(request.transaction_id());
+    lookup_keys_.clear();
+    for (const v1::Mutation& mutation : request.mutations())
+      lookup_keys_.try_emplace(std::string(get_keyspace_name(mutation.key())), mutation.key());
+    for (const std::string& key : transaction_.keys)
+      lookup_keys_.try_emplace(std::string(get_keyspace_name(key)), key);
+    const TransactionRound sent_round = round_;
     // A commit without mutations stores nothing, so a later run could not skip its id.
     if (!request.mutations().empty()) {
-      lookup.set_key(request.mutations(0).key());
       if (is_rerunnable_) client_.get_round_cache().add_round(transaction_.id, round_);
       ++round_.number;
     }
-    client_.commit(
-        request, get_call_options(),
-        [self = shared_from_this(), lookup = std::move(lookup)](Result<v1::CommitResponse> result) {
-          if (!result && result.error().code == ErrorCode::kAlreadyExists)
-            return self->look_up_earlier_round(lookup);
-          if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED) return self->schedule_round();
-          self->done_(std::move(result));
-        });
+    client_.commit(request, get_call_options(),
+                   [self = shared_from_this(), sent_round,
+                    round_id = request.transaction_id()](Result<v1::CommitResponse> result) {
+                     if (!result && result.error().code == ErrorCode::kAlreadyExists)
+                       return self->look_up_earlier_round(round_id);
+                     if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED)
+                       return self->schedule_round();
+                     if (!result && !self->is_rerunnable_ && is_outcome_unknown(result.error())) {
+                       // Only this error reveals the generated id.
+                       self->client_.get_round_cache().add_round(self->transaction_.id, sent_round);
+                       result.error().message +=
+                           "; run the transaction again with the id " + self->transaction_.id;
+                     }
+                     self->done_(std::move(result));
+                   });
   }
 
   // An earlier run with the same id has reached this round, with other mutations.
-  void look_up_earlier_round(const v1::GetTransactionRequest& lookup) {
+  void look_up_earlier_round(const std::string& round_id) {
+    v1::GetTransactionRequest lookup;
+    lookup.set_transaction_id(round_id);
+    lookup.set_key(lookup_keys_.extract(lookup_keys_.begin()).mapped());
     client_.get_transaction(
-        lookup, get_call_options(),
-        [self = shared_from_this(), round_id = lookup.transaction_id()](Result<v1::CommitResponse> result) {
+        lookup, get_call_options(), [self = shared_from_this(), round_id](Result<v1::CommitResponse> result) {
+          if (result && result->outcome() == v1::OUTCOME_NOT_FOUND && !self->lookup_keys_.empty())
+            return self->look_up_earlier_round(round_id);
           if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED) return self->start_round();
           if (result && result->outcome() == v1::OUTCOME_COMMITTED) {
             return self->done_(make_error(
@@ -120,6 +137,8 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   const bool is_rerunnable_;
   int round_count_ = 0;
   TransactionRound round_;
+  // A key in each keyspace of the current round. An earlier run's outcome may be in any of them.
+  std::map<std::string, std::string> lookup_keys_;
 };
 
 }  // namespace

@@ -11,7 +11,8 @@ namespace twinstore {
 // A read-modify-write transaction.
 struct Transaction {
   // Round N commits with the transaction id "<id>.<N>". If an earlier run with this id committed, a run with
-  // the same mutations returns that commit, and any other fails with kAlreadyExists. Empty: a random id.
+  // the same mutations returns that commit, and any other fails with kAlreadyExists. Empty: a random id,
+  // with which the message of an unknown outcome ends.
   std::string id;
   // The keys to read; at least one. The commit is conditional on the version of each.
   std::vector<std::string> keys;

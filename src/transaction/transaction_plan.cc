@@ -66,6 +66,11 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
   plan.mutable_parts(0)->set_is_first_mutated(true);
   for (const v1::Mutation& mutation : request.mutations())
     get_part(find_outcome_volume(map, mutation.key(), request.transaction_id())).set_stores_outcome(true);
+  // A rerun of a transaction helper reads the same keys, but may mutate other keyspaces.
+  if (request.resend_may_change_conditions()) {
+    for (const v1::Condition& condition : request.conditions())
+      get_part(find_outcome_volume(map, condition.key(), request.transaction_id())).set_stores_outcome(true);
+  }
   for (wire::Lock& part : *plan.mutable_parts()) {
     if (!part.mutations().empty() || part.stores_outcome()) part.set_transaction_id(request.transaction_id());
   }

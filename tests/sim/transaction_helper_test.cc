@@ -40,7 +40,43 @@ class TransactionRerunTest : public ScenarioTest {
     return get_scenario().wait_for_call<v1::CommitResponse>(
         [&](auto done) { run_transaction(client, {"id", {kKey}, build_mutations}, {}, std::move(done)); });
   }
+
+  // A new client reads kKey, and puts the keys that `list_keys` returns for the round.
+  Result<v1::CommitResponse> run_puts(
+      const std::function<std::vector<std::string>(v1::CommitRequest&)>& list_keys) {
+    const auto build_mutations = [&](const v1::GetResponse&, v1::CommitRequest& request) -> Result<> {
+      for (const std::string& key : list_keys(request))
+        *request.add_mutations() = make_put("", key, "text").mutations(0);
+      return {};
+    };
+    return get_scenario().wait_for_call<v1::CommitResponse>([&](auto done) {
+      run_transaction(get_cluster().add_client(kSouth), {"id", {kKey}, build_mutations}, {}, std::move(done));
+    });
+  }
 };
+
+TEST_F(TransactionRerunTest, RerunSkipsAFailedRoundThatMutatedAnotherKeyspace) {
+  start_cluster(1);
+  int round_count = 0;
+  const auto list_keys = [&](v1::CommitRequest& request) -> std::vector<std::string> {
+    if (++round_count > 1) return {"south/fee"};
+    request.mutable_conditions(0)->set_version(1);
+    return {"state/fee"};
+  };
+  const uint64_t version = run_puts(list_keys).value().version();
+  EXPECT_EQ(run_puts(list_keys).value().version(), version);
+}
+
+TEST_F(TransactionRerunTest, RerunThatMutatesOtherKeyspacesFindsTheEarlierCommit) {
+  start_cluster(1);
+  using Keys = std::vector<std::string>;
+  ASSERT_TRUE(run_puts([](const auto&) { return Keys{kKey}; }));
+  for (const Keys& keys : {Keys{"state/index", kKey}, Keys{"south/fee"}}) {
+    const Result<v1::CommitResponse> rerun = run_puts([&](const auto&) { return keys; });
+    ASSERT_FALSE(rerun);
+    EXPECT_EQ(rerun.error().code, ErrorCode::kAlreadyExists);
+  }
+}
 
 TEST_F(TransactionRerunTest, OnlyTheSameMutationsReturnTheEarlierCommit) {
   start_cluster(1);
