@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/busy_retry.h"
 #include "common/check.h"
 
 namespace twinstore {
 namespace {
 
 constexpr size_t kMaxAttemptsInFlight = 4;
+constexpr size_t kMaxRefusalMessageCount = 3;
 constexpr Duration kFirstCheckDelay = 100ms;
 constexpr Duration kCheckInterval = 40ms;
 constexpr Duration kMinHedgeDelay = 300ms;
@@ -199,13 +201,13 @@ void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
   if (!response && call->last_error.message.find(endpoint.url) == std::string::npos) {
     call->last_error.message = fmt::format("{}: {}", endpoint.url, call->last_error.message);
   }
-  if (call->last_error.code == ErrorCode::kUnavailable) {
-    call->unavailable_message = call->last_error.message;
-  } else if (call->last_error.code == ErrorCode::kDeadlineExceeded && !call->unavailable_message.empty()) {
-    // The last attempt may have only a millisecond, and its timeout must not hide why the others failed.
-    call->last_error.message += "; an earlier attempt failed: " + call->unavailable_message;
+  if (call->last_error.code == ErrorCode::kResourceExhausted) call->busy_error = call->last_error;
+  if (is_outcome_unknown(call->last_error)) {
+    call->ambiguous_error = call->last_error;
+  } else if (call->refusal_messages.size() < kMaxRefusalMessageCount &&
+             std::ranges::count(call->refusal_messages, call->last_error.message) == 0) {
+    call->refusal_messages.push_back(call->last_error.message);
   }
-  if (is_outcome_unknown(call->last_error)) call->ambiguous_error = call->last_error;
   plan_retry(*call, endpoint, call->last_error);
   if (call->request.is_read_only && call->next_attempt_time == Time::max()) return fail_call(*call);
   advance_call(call);
@@ -249,10 +251,17 @@ void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& err
 
 void CallDispatcher::fail_call(Call& call) {
   Error error = std::move(call.last_error);
+  // The last attempt had only the rest of the timeout, so its failure must not hide why the others failed.
+  const bool should_name_refusals = is_transient(error);
+  if (should_name_refusals && call.request.is_read_only && call.busy_error) error = *call.busy_error;
   if (call.ambiguous_error && !call.request.is_read_only) {
     const std::string later_error = is_outcome_unknown(error) ? "" : "; then " + error.message;
     error = {call.ambiguous_error->code,
              fmt::format("the outcome is unknown: {}{}", call.ambiguous_error->message, later_error)};
+  }
+  for (const std::string& message : call.refusal_messages) {
+    if (should_name_refusals && error.message.find(message) == std::string::npos)
+      error.message += "; an earlier attempt failed: " + message;
   }
   std::exchange(call.done, nullptr)(tl::unexpected(std::move(error)));
 }

@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "client/client.h"
 #include "client/endpoint_table.h"
@@ -58,7 +59,9 @@ class CallDispatcher {
     Error last_error;
     // The latest failure after which the request may have been applied.
     std::optional<Error> ambiguous_error;
-    std::string unavailable_message;
+    std::optional<Error> busy_error;
+    // The first distinct messages of refused attempts.
+    std::vector<std::string> refusal_messages;
     // Only the latest timer is current.
     uint32_t timer_generation = 0;
   };

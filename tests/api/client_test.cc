@@ -216,6 +216,38 @@ TEST_F(ClientTest, HonoursRetryAfter) {
   EXPECT_EQ(last_latency, 1ms);
 }
 
+TEST_F(ClientTest, RefusalOfAShortLastAttemptNamesTheEarlierCause) {
+  set_both_sites({.error = Error{ErrorCode::kUnavailable, "cannot write its read log"}});
+  runtime.schedule(2s, [&] { set_both_sites({.error = Error{ErrorCode::kUnavailable, "no time is left"}}); });
+  EXPECT_THAT(commit().error().message, testing::HasSubstr("cannot write its read log"));
+}
+
+TEST_F(ClientTest, BusyReadWhoseRetryTimesOutFailsAsBusy) {
+  set_both_sites({.error = Error{ErrorCode::kResourceExhausted, "busy", 1500}});
+  runtime.schedule(10ms, [&] { set_both_sites({.latency = 2s}); });
+  Result<v1::ScanResponse> page;
+  client->scan({}, {}, store_result(page));
+  runtime.advance_time(4s);
+  EXPECT_EQ(calls.size(), 2);
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(ClientTest, UnknownOutcomeOfATransactionNamesItsGeneratedId) {
+  std::string round_id;
+  const auto build_mutations = [&](const v1::GetResponse&, v1::CommitRequest& round) -> Result<> {
+    round_id = round.transaction_id();
+    *round.mutable_mutations() = request.mutations();
+    set_both_sites({.is_silent = true});
+    return {};
+  };
+  Result<v1::CommitResponse> result;
+  run_transaction(*client, {"", {"north/key"}, build_mutations}, {}, store_result(result));
+  runtime.advance_time(4s);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message + ".1", testing::EndsWith(" " + round_id));
+}
+
 TEST_F(ClientTest, RefusedConnectionsApplyNothing) {
   set_both_sites({.is_refusing_connections = true});
   EXPECT_EQ(commit().error().code, ErrorCode::kUnavailable);
