@@ -1,6 +1,8 @@
 """The Python and TypeScript clients and the example application, on a lab cluster."""
 
 import dataclasses
+import http.client
+import multiprocessing
 import shutil
 import subprocess
 import sys
@@ -77,6 +79,49 @@ class PythonClientTest(LabTestCase):
 
         results = [self.client.run_transaction(["state/once"], increment_count, transaction_id="once") for _ in "12"]
         self.assertEqual((results[1].version, self.get_value("state/once")), (results[0].version, 1))
+
+    def test_rerun_skips_a_failed_round_that_mutated_another_keyspace(self) -> None:
+        self.client.commit([Put("state/moved", "north")])
+
+        def add_fee(records: list[Record]) -> list[Add]:
+            if records[0].value == "north":
+                self.client.commit([Put("state/moved", "south")])
+            return [Add(f"{records[0].value}/moved-fee", 1)]
+
+        for client in (self.client, self.enterContext(Client(self.config, timeout=30))):
+            client.run_transaction(["state/moved"], add_fee, transaction_id="moved")
+        self.assertEqual(self.get_value("south/moved-fee"), 1)
+
+    def test_rerun_that_mutates_other_keyspaces_finds_the_earlier_commit(self) -> None:
+        self.client.run_transaction(["north/permit"], lambda _: [Put("north/permit", 1)], transaction_id="permit")
+        for mutations in ([Delete("state/permit"), Put("north/permit", 1)], [Put("south/permit", 1)]):
+            with self.assertRaisesRegex(TwinstoreError, "already_exists.*permit.1 at version"):
+                self.client.run_transaction(
+                    ["north/permit"], mock.Mock(return_value=mutations), transaction_id="permit"
+                )
+
+    def test_forked_child_opens_its_own_connection(self) -> None:
+        # Without hedges the parent has exactly one connection.
+        self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 60))
+        client = self.enterContext(
+            Client(dataclasses.replace(self.config, sites={"north": self.config.sites["north"][:1]}), timeout=30)
+        )
+        client.commit([Put("north/fork", 1)])
+        send_request = http.client.HTTPSConnection.request
+
+        def find_first_connection() -> http.client.HTTPSConnection:
+            with mock.patch("http.client.HTTPSConnection.request", autospec=True, side_effect=send_request) as request:
+                self.assertEqual(client.get(["north/fork"])[0].value, 1)
+            return request.call_args_list[0].args[0]
+
+        parent_connection = find_first_connection()
+        child = multiprocessing.get_context("fork").Process(
+            target=lambda: self.assertIsNot(find_first_connection(), parent_connection)
+        )
+        child.start()
+        child.join()
+        self.assertEqual(child.exitcode, 0)
+        self.assertEqual(client.get(["north/fork"])[0].value, 1)
 
     def test_scan_reads_every_page(self) -> None:
         keys = [f"south/scan/{index:02}" for index in range(25)]

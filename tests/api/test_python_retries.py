@@ -1,5 +1,7 @@
 """The Python client's retry rules, against a mock connection pool."""
 
+import pickle
+import threading
 import unittest
 from unittest import mock
 
@@ -38,6 +40,63 @@ class RetryTest(unittest.TestCase):
         with self.assertRaisesRegex(TwinstoreError, "an earlier attempt failed: .*revoked") as raised:
             self.client.call_admin("AddKeyspace")
         self.assertEqual(raised.exception.code, "deadline_exceeded")
+
+    def test_refusal_of_a_short_last_attempt_names_the_earlier_cause(self) -> None:
+        self.send_request.side_effect = [
+            TwinstoreError("unavailable", "cannot write its read log"),
+            *[TwinstoreError("unavailable", "no answer before the deadline")] * 100,
+        ]
+        with self.assertRaisesRegex(TwinstoreError, "cannot write its read log"):
+            self.client.get(["north/a"], timeout=2)
+
+    def test_busy_read_whose_retry_times_out_fails_as_busy(self) -> None:
+        self.send_request.side_effect = [
+            TwinstoreError("resource_exhausted", "busy", 0.01),
+            *[TwinstoreError("deadline_exceeded", "")] * 100,
+        ]
+        with self.assertRaises(TwinstoreError) as raised:
+            self.client.get(["north/a"], timeout=2)
+        self.assertEqual((raised.exception.code, raised.exception.retry_after_seconds), ("resource_exhausted", 0.01))
+
+    def test_busy_commit_is_not_resent_just_before_its_deadline(self) -> None:
+        self.enterContext(mock.patch("random.uniform", return_value=1))
+        self.send_request.side_effect = [TwinstoreError("resource_exhausted", "", 4.6), TwinstoreError("internal", "")]
+        with self.assertRaises(TwinstoreError) as raised:
+            self.client.commit([Add("north/sum", 1)], timeout=5)
+        self.assertFalse(raised.exception.is_outcome_unknown)
+
+    def test_call_after_a_timeout_avoids_the_silent_node(self) -> None:
+        is_finished = threading.Event()
+        self.addCleanup(is_finished.set)
+
+        def answer_in_south(url: str, *_: object) -> dict[str, object]:
+            if url == "https://north":
+                is_finished.wait()
+            return {"url": url}
+
+        self.send_request.side_effect = answer_in_south
+        # A changing admin call is never hedged.
+        client = Client(CONFIG, timeout=2)
+        with self.assertRaisesRegex(TwinstoreError, "deadline_exceeded"):
+            client.call_admin("AddKeyspace")
+        self.assertEqual(client.call_admin("AddKeyspace"), {"url": "https://south"})
+
+    def test_rerun_with_the_id_of_the_error_repeats_the_request(self) -> None:
+        for transaction_id in (None, "receipt"):
+            self.send_request.side_effect = [{"records": []}, *[TwinstoreError("internal", "")] * 2]
+            bodies = []
+            rerun_id = transaction_id
+            for _ in range(2):
+                with self.assertRaises(TwinstoreError) as raised:
+                    self.client.run_transaction([], lambda _: [Add("north/sum", 1)], transaction_id=rerun_id)
+                rerun_id = raised.exception.transaction_id
+                bodies.append(self.send_request.call_args.args[3])
+            self.assertEqual(bodies[0], bodies[1])
+
+    def test_error_can_leave_a_process_pool(self) -> None:
+        error = self.commit_with_errors(TwinstoreError("resource_exhausted", "busy", 61))
+        copy = pickle.loads(pickle.dumps(error))
+        self.assertEqual((str(copy), vars(copy)), (str(error), vars(error)))
 
     def test_retry_after_beyond_the_timeout_ends_the_call(self) -> None:
         self.assertFalse(self.commit_with_errors(TwinstoreError("resource_exhausted", "", 61)).is_outcome_unknown)

@@ -33,7 +33,7 @@ CHANGE_POLL_SECONDS = 0.5
 
 
 class Client:
-    """A thread-safe, blocking client. Each call fails over and retries for `timeout` seconds.
+    """A thread-safe and fork-safe, blocking client. Each call fails over and retries for `timeout` seconds.
 
     A failed call raises TwinstoreError, whose `is_outcome_unknown` says whether it may have been applied.
     """
@@ -165,29 +165,48 @@ class Client:
 
         `build_mutations` runs once per round, so it must have no side effects. Round N commits with the id
         "<transaction_id>.<N>". The client's timeout covers all rounds. If an earlier run with this id committed, a
-        run with the same mutations returns that commit, and any other raises "already_exists".
+        run with the same mutations returns that commit, and any other raises "already_exists". To settle an unknown
+        outcome, run it again with the error's `transaction_id`.
         """
         run_id = transaction_id or uuid.uuid4().hex
+        try:
+            return self._run_rounds(run_id, keys, build_mutations, is_id_generated=not transaction_id)
+        except TwinstoreError as error:
+            if error.code != "already_exists":
+                error.transaction_id = run_id
+            raise
+
+    def _run_rounds(
+        self,
+        run_id: str,
+        keys: Sequence[str],
+        build_mutations: Callable[[list[Record]], Sequence[Mutation]],
+        *,
+        is_id_generated: bool,
+    ) -> CommitResult:
         deadline = time.monotonic() + self._timeout
         cached_round = self._round_cache.find_round(run_id, keys)
         round_number = cached_round.number if cached_round else 1
         for round_count in itertools.count(1):
             current_round = cached_round or Round(round_number, tuple(self._read_round(keys, deadline)))
             cached_round = None
-            mutations = build_mutations(list(current_round.records))
+            mutations = list(build_mutations(list(current_round.records)))
             round_id = f"{run_id}.{round_number}"
             # A commit without mutations stores nothing, so a later run could not skip its id.
             round_number += bool(mutations)
-            if mutations and transaction_id:
+            if mutations and not is_id_generated:
                 self._round_cache.add_round(run_id, current_round)
             conditions = {record.key: record.version for record in current_round.records}
             request = encode_commit_request(round_id, conditions, mutations) | {"resendMayChangeConditions": True}
             try:
                 result = self._send_commit(request, deadline - time.monotonic())
             except TwinstoreError as error:
+                # Only an error reveals a generated id.
+                if mutations and is_id_generated:
+                    self._round_cache.add_round(run_id, current_round)
                 if error.code != "already_exists":
                     raise
-                self._check_earlier_round_failed(round_id, mutations[0].key, deadline)
+                self._check_earlier_round_failed(round_id, [*(mutation.key for mutation in mutations), *keys], deadline)
                 continue
             if result.is_committed:
                 return result
@@ -205,11 +224,18 @@ class Client:
                 raise TwinstoreError("unavailable", error.message) from error
             raise
 
-    def _check_earlier_round_failed(self, round_id: str, mutation_key: str, deadline: float) -> None:
+    def _check_earlier_round_failed(self, round_id: str, keys: list[str], deadline: float) -> None:
         """Raises unless a condition failed in the round that an earlier run sent with other mutations."""
         cause = "not found"
+        # That round has a keyspace in common with this one, but it may be any.
+        first_keys: dict[str, str] = {}
+        for key in keys:
+            first_keys.setdefault(key.partition("/")[0], key)
+        lookups = (
+            self.get_transaction(round_id, key, timeout=deadline - time.monotonic()) for key in first_keys.values()
+        )
         try:
-            result = self.get_transaction(round_id, mutation_key, timeout=deadline - time.monotonic())
+            result = next(filter(None, lookups), None)
         except TwinstoreError as error:
             # This is the stored outcome of a failed add.
             if error.code == "invalid_argument":

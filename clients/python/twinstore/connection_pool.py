@@ -8,9 +8,11 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
 from .errors import AMBIGUOUS_CODES, TwinstoreError
+from .process_local import ProcessLocal
 from .records import JsonObject
 
 MAX_IDLE_CONNECTIONS_PER_NODE = 16
@@ -29,6 +31,12 @@ def decode_response(response: http.client.HTTPResponse, body: bytes) -> JsonObje
     raise TwinstoreError(document["code"], document.get("message", ""), delay)
 
 
+@dataclass
+class IdleConnections:
+    lock: threading.Lock = field(default_factory=threading.Lock)
+    by_url: dict[str, list[http.client.HTTPSConnection]] = field(default_factory=lambda: defaultdict(list))
+
+
 class ConnectionPool:
     """Thread-safe. Calls `on_slow_node` with the URL of a node whose response says that it is slow."""
 
@@ -38,14 +46,14 @@ class ConnectionPool:
         if crl_file:
             self._context.load_verify_locations(crl_file)
             self._context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
-        self._lock = threading.Lock()
-        self._idle: dict[str, list[http.client.HTTPSConnection]] = defaultdict(list)
+        self._idle = ProcessLocal(IdleConnections)
         self._is_closed = False
 
     def close(self) -> None:
-        with self._lock:
+        idle = self._idle.get_value()
+        with idle.lock:
             self._is_closed = True
-            for connections in self._idle.values():
+            for connections in idle.by_url.values():
                 while connections:
                     connections.pop().close()
 
@@ -73,9 +81,10 @@ class ConnectionPool:
             raise TwinstoreError("unknown", f"{url}: HTTP status {response.status} without a Connect body") from error
 
     def _take_connection(self, url: str, deadline: float) -> http.client.HTTPSConnection:
-        with self._lock:
-            while self._idle[url]:
-                connection = self._idle[url].pop()
+        idle = self._idle.get_value()
+        with idle.lock:
+            while idle.by_url[url]:
+                connection = idle.by_url[url].pop()
                 # An idle connection is readable only if the node has closed it.
                 poller = select.poll()
                 poller.register(connection.sock, select.POLLIN)
@@ -88,8 +97,9 @@ class ConnectionPool:
         return connection
 
     def _release_connection(self, url: str, connection: http.client.HTTPSConnection) -> None:
-        with self._lock:
-            if connection.sock and not self._is_closed and len(self._idle[url]) < MAX_IDLE_CONNECTIONS_PER_NODE:
-                self._idle[url].append(connection)
+        idle = self._idle.get_value()
+        with idle.lock:
+            if connection.sock and not self._is_closed and len(idle.by_url[url]) < MAX_IDLE_CONNECTIONS_PER_NODE:
+                idle.by_url[url].append(connection)
             else:
                 connection.close()

@@ -7,12 +7,15 @@ import random
 import threading
 import time
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
 from .connection_pool import ConnectionPool
-from .errors import TwinstoreError
+from .errors import TwinstoreError, combine_errors
+from .process_local import ProcessLocal
 from .records import JsonObject
+from .worker_pool import WORKER_POOL
 
 Priority = Literal["counter", "batch", "report"]
 
@@ -20,6 +23,10 @@ MIN_HEDGE_DELAY_SECONDS = 0.3
 HEDGE_BYTES_PER_SECOND = 10e6
 SUSPICION_SECONDS = 5
 MAX_ATTEMPTS_IN_FLIGHT = 3
+# A retry with less time left would probably just turn a refusal into an unknown outcome.
+MIN_RETRY_TIMEOUT_SECONDS = 0.05
+# A busy node answers slowly, so a retry after its refusal needs this fraction of the call's timeout.
+BUSY_RETRY_TIMEOUT_FRACTION = 0.1
 RETRY_RATIO = 0.1
 MAX_RETRY_TOKENS = 20.0
 
@@ -89,7 +96,7 @@ class Dispatcher:
             "Twinstore-Office": config.office,
         }
         self._headers = {name: value for name, value in headers.items() if value}
-        self._lock = threading.Lock()
+        self._lock = ProcessLocal(threading.Lock)
         self._retry_tokens = MAX_RETRY_TOKENS
         self._mean_latency = 0.0
 
@@ -100,14 +107,14 @@ class Dispatcher:
         body = json.dumps(request, ensure_ascii=False).encode()
         deadline = time.monotonic() + timeout
         replies: queue.SimpleQueue[tuple[Attempt, JsonObject | TwinstoreError]] = queue.SimpleQueue()
-        with self._lock:
+        with self._lock.get_value():
             self._retry_tokens = min(self._retry_tokens + RETRY_RATIO, MAX_RETRY_TOKENS)
-            hedge_delay = max(MIN_HEDGE_DELAY_SECONDS, 4 * self._mean_latency) + len(body) / HEDGE_BYTES_PER_SECOND
+            # Half of the timeout remains for the other site, however slow earlier calls were.
+            hedge_delay = max(MIN_HEDGE_DELAY_SECONDS, min(4 * self._mean_latency, timeout / 2))
+        hedge_delay += len(body) / HEDGE_BYTES_PER_SECOND
         in_flight: list[Attempt] = []
-        error = TwinstoreError("unavailable", "the timeout elapsed before the request was sent")
-        unavailable_error: TwinstoreError | None = None
+        errors: list[TwinstoreError] = []
         is_ambiguous = is_stopped = False
-        failure_count = 0
         next_attempt_time = -math.inf
 
         def run_attempt(attempt: Attempt) -> None:
@@ -122,7 +129,7 @@ class Dispatcher:
                 # The first hedge is failover, which the budget never blocks.
                 if len(in_flight) < 2 or (len(in_flight) < MAX_ATTEMPTS_IN_FLIGHT and self._take_retry_token()):
                     in_flight.append(self._select_node(in_flight))
-                    threading.Thread(target=run_attempt, args=(in_flight[-1],), daemon=True).start()
+                    WORKER_POOL.get_value().start_task(partial(run_attempt, in_flight[-1]))
                 next_attempt_time = now + hedge_delay * len(in_flight) if is_idempotent else math.inf
             try:
                 attempt, reply = replies.get(timeout=min(next_attempt_time, deadline) - now)
@@ -132,27 +139,24 @@ class Dispatcher:
             if not isinstance(reply, TwinstoreError):
                 self._record_success(attempt, in_flight)
                 return reply
-            error = reply
-            if error.code == "unavailable":
-                unavailable_error = error
-            is_ambiguous = is_ambiguous or error.is_outcome_unknown
-            failure_count += 1
-            delay = self._plan_retry(attempt, error, failure_count, is_idempotent)
+            errors.append(reply)
+            is_ambiguous = is_ambiguous or reply.is_outcome_unknown
+            delay = self._plan_retry(attempt, reply, len(errors), is_idempotent)
             is_stopped = is_stopped or delay == math.inf
             # A write whose outcome is unknown is resent outside the budget.
-            needs_token = error.code == "resource_exhausted" and (is_read_only or not is_ambiguous)
-            if is_stopped or (needs_token and not self._take_retry_token()):
-                delay = math.inf
+            needs_token = reply.code == "resource_exhausted" and (is_read_only or not is_ambiguous)
+            min_timeout = max(MIN_RETRY_TIMEOUT_SECONDS, BUSY_RETRY_TIMEOUT_FRACTION * timeout if needs_token else 0)
             next_attempt_time = time.monotonic() + delay
+            is_too_late = next_attempt_time > deadline - min_timeout
+            if is_stopped or is_too_late or (needs_token and not self._take_retry_token()):
+                next_attempt_time = math.inf
 
+        # Otherwise the next call would select the same silent nodes.
+        for attempt in in_flight:
+            self._suspect_node(attempt)
         if in_flight:
-            error = TwinstoreError("deadline_exceeded", f"{in_flight[0].url} did not reply within {timeout:g} s")
-        # The last attempt may have only a millisecond, and its timeout must not hide why the others failed.
-        if error.code == "deadline_exceeded" and unavailable_error:
-            error = TwinstoreError(error.code, f"{error.message}; an earlier attempt failed: {unavailable_error}")
-        if is_ambiguous and not is_read_only and not error.is_outcome_unknown:
-            error = TwinstoreError("unknown", f"an earlier attempt may have been applied; then {error}")
-        raise error
+            errors.append(TwinstoreError("deadline_exceeded", f"{in_flight[0].url} did not reply within {timeout:g} s"))
+        raise combine_errors(errors, is_read_only=is_read_only)
 
     def _plan_retry(self, attempt: Attempt, error: TwinstoreError, failure_count: int, is_idempotent: bool) -> float:
         """Returns the seconds until the next attempt; infinite for none."""
@@ -167,7 +171,7 @@ class Dispatcher:
 
     def _select_node(self, in_flight: list[Attempt]) -> Attempt:
         now = time.monotonic()
-        with self._lock:
+        with self._lock.get_value():
             site = min(
                 self._sites,
                 key=lambda site: (sum(attempt.site is site for attempt in in_flight), max(site.suspect_until, now)),
@@ -179,23 +183,23 @@ class Dispatcher:
         for overtaken in in_flight:
             if overtaken.start_time < attempt.start_time:
                 self._suspect_node(overtaken)
-        with self._lock:
+        with self._lock.get_value():
             attempt.site.suspect_until = -math.inf
             self._mean_latency += (time.monotonic() - attempt.start_time - self._mean_latency) / 16
 
     def _suspect_node(self, attempt: Attempt) -> None:
-        with self._lock:
+        with self._lock.get_value():
             attempt.site.suspect_until = time.monotonic() + SUSPICION_SECONDS
             attempt.site.node_index = attempt.site.urls.index(attempt.url) + 1
 
     def _leave_node(self, url: str) -> None:
-        with self._lock:
+        with self._lock.get_value():
             for site in self._sites:
                 if site.urls[site.node_index % len(site.urls)] == url:
                     site.node_index += random.randrange(1, max(2, len(site.urls)))
 
     def _take_retry_token(self) -> bool:
-        with self._lock:
+        with self._lock.get_value():
             if self._retry_tokens < 1:
                 return False
             self._retry_tokens -= 1

@@ -1,6 +1,8 @@
 """The error that every failed call raises."""
 
 AMBIGUOUS_CODES = frozenset({"unknown", "deadline_exceeded", "internal", "data_loss"})
+TRANSIENT_CODES = frozenset({"unknown", "deadline_exceeded", "unavailable", "resource_exhausted"})
+MAX_EARLIER_CAUSE_COUNT = 3
 
 
 class TwinstoreError(Exception):
@@ -11,10 +13,34 @@ class TwinstoreError(Exception):
         self.code = code
         self.message = message
         self.retry_after_seconds = retry_after_seconds
-        # Set by Client.commit: the id with which to resend or to look up the outcome.
+        # The `transaction_id` with which to repeat Client.commit or Client.run_transaction. After the latter's
+        # "already_exists", which a repetition cannot change, it is the id of the earlier commit.
         self.transaction_id: str | None = None
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """Lets a process pool return the error to its parent."""
+        return type(self), (self.code, self.message), self.__dict__
 
     @property
     def is_outcome_unknown(self) -> bool:
         """False if the call certainly applied nothing."""
         return self.code in AMBIGUOUS_CODES
+
+
+def combine_errors(errors: list[TwinstoreError], *, is_read_only: bool) -> TwinstoreError:
+    """Returns the error of a call whose attempts failed with `errors`, in that order."""
+    if not errors:
+        return TwinstoreError("unavailable", "the timeout elapsed before the request was sent")
+    error = errors[-1]
+    # The last attempt had only the rest of the timeout, so its failure must not hide why the others failed.
+    if error.code in TRANSIENT_CODES:
+        busy_errors = [failure for failure in errors if failure.code == "resource_exhausted"]
+        if busy_errors and is_read_only:
+            error = busy_errors[-1]
+        causes = dict.fromkeys(failure.message for failure in errors if not failure.is_outcome_unknown)
+        causes.pop(error.message, None)
+        suffix = "".join(f"; an earlier attempt failed: {cause}" for cause in list(causes)[:MAX_EARLIER_CAUSE_COUNT])
+        error = TwinstoreError(error.code, error.message + suffix, error.retry_after_seconds) if suffix else error
+    if not is_read_only and not error.is_outcome_unknown and any(failure.is_outcome_unknown for failure in errors):
+        return TwinstoreError("unknown", f"an earlier attempt may have been applied; then {error}")
+    return error

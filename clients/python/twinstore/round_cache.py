@@ -4,6 +4,7 @@ import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from .process_local import ProcessLocal
 from .records import Record
 
 MAX_ROUND_COUNT = 1024
@@ -26,13 +27,13 @@ class RoundCache:
     """Thread-safe. A rerun builds on a cached round, so an unchanged transaction repeats its request."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = ProcessLocal(threading.Lock)
         # Oldest first.
         self._rounds: dict[str, Round] = {}
         self._total_size = 0
 
     def add_round(self, transaction_id: str, sent_round: Round) -> None:
-        with self._lock:
+        with self._lock.get_value():
             if earlier := self._rounds.pop(transaction_id, None):
                 self._total_size -= earlier.compute_size()
             self._rounds[transaction_id] = sent_round
@@ -41,6 +42,6 @@ class RoundCache:
                 self._total_size -= self._rounds.pop(next(iter(self._rounds))).compute_size()
 
     def find_round(self, transaction_id: str, keys: Sequence[str]) -> Round | None:
-        with self._lock:
+        with self._lock.get_value():
             cached = self._rounds.get(transaction_id)
         return cached if cached and [record.key for record in cached.records] == list(keys) else None
