@@ -1,12 +1,20 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { create, type DescMessage, type DescMethodUnary, type MessageInitShape, type MessageShape, toBinary } from "@bufbuild/protobuf";
+import {
+  create,
+  type DescMessage,
+  type DescMethodUnary,
+  fromBinary,
+  type MessageInitShape,
+  type MessageShape,
+  toBinary,
+} from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 
 import type { ClientConfig } from "./config.js";
 import { Dispatcher } from "./dispatcher.js";
-import { createRefusal, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
+import { createRefusal, getRetryAfterMs, isOutcomeUnknown, setTransactionId } from "./errors.js";
 import {
   type CommitRequestSchema,
   type CommitResponse,
@@ -67,7 +75,12 @@ export class Client {
    * Yields the records of one snapshot in key order, and fetches pages of `range.limit` as needed. Leaving the loop
    * early releases the snapshot.
    */
-  async *scan(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
+  scan(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
+    // The caller may change `range` before the first page, or between pages.
+    return this.scanRecords({ ...range });
+  }
+
+  private async *scanRecords(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
     let pageToken = "";
     do {
       const page = await this.scanPage({ ...range, pageToken });
@@ -124,8 +137,8 @@ export class Client {
         await sleep(Math.max(getRetryAfterMs(error), CHANGE_POLL_MS));
         continue;
       }
-      yield page;
       token = page.nextToken;
+      yield page;
       if (page.isCaughtUp) await sleep(CHANGE_POLL_MS);
     }
   }
@@ -134,38 +147,57 @@ export class Client {
    * Reads `keys`, commits `buildMutations(records)` if none has changed, and otherwise starts again.
    * `buildMutations` runs once per round, so it must have no side effects. Round N commits with the id
    * "<transactionId>.<N>". The client's timeout covers all rounds. If an earlier run with this id committed, a run
-   * with the same mutations returns that commit, and any other throws Code.AlreadyExists.
+   * with the same mutations returns that commit, and any other throws Code.AlreadyExists. An absent or empty id is
+   * replaced by a random one. To settle an unknown outcome, run it again with getTransactionId(error).
    */
   async runTransaction(
     keys: string[],
     buildMutations: (records: Record[]) => Mutations | Promise<Mutations>,
     transactionId?: string,
   ): Promise<CommitResponse> {
-    const runId = transactionId ?? randomUUID();
+    const runId = transactionId || randomUUID();
+    try {
+      return await this.runRounds(runId, [...keys], buildMutations, !transactionId);
+    } catch (error) {
+      setTransactionId(error, runId);
+      throw error;
+    }
+  }
+
+  private async runRounds(
+    runId: string,
+    keys: string[],
+    buildMutations: (records: Record[]) => Mutations | Promise<Mutations>,
+    isIdGenerated: boolean,
+  ): Promise<CommitResponse> {
     const deadline = performance.now() + this.timeoutMs;
     let cachedRound = this.roundCache.findRound(runId, keys);
     let roundNumber = cachedRound?.number ?? 1;
     for (let roundCount = 1; ; roundCount++) {
       const round = cachedRound ?? { number: roundNumber, records: await this.readRound(keys, deadline) };
       cachedRound = undefined;
+      // The function may change the records that it receives, and may reuse its result for a concurrent run.
+      const mutations = buildMutations(structuredClone(round.records));
       const request = {
         transactionId: `${runId}.${roundNumber}`,
         resendMayChangeConditions: true,
         conditions: round.records.map(({ key, version }) => ({ key, version })),
-        // The function may change the records that it receives.
-        mutations: await buildMutations(structuredClone(round.records)),
+        mutations: Array.isArray(mutations) ? mutations : await mutations,
       };
+      const requestKeys = [...request.mutations.map(({ key }) => key ?? ""), ...keys];
       // A commit without mutations stores nothing, so a later run could not skip its id.
       if (request.mutations.length > 0) {
         roundNumber++;
-        if (transactionId !== undefined) this.roundCache.addRound(runId, round);
+        if (!isIdGenerated) this.roundCache.addRound(runId, round);
       }
       try {
         const response = await this.commit(request, deadline - performance.now());
         if (response.outcome === Outcome.COMMITTED) return response;
       } catch (error) {
+        // Only an error reveals a generated id.
+        if (isIdGenerated && roundNumber > round.number) this.roundCache.addRound(runId, round);
         if (!(error instanceof ConnectError) || error.code !== Code.AlreadyExists) throw error;
-        const earlier = await this.lookUpEarlierRound(request.transactionId, request.mutations[0].key ?? "", deadline);
+        const earlier = await this.lookUpEarlierRound(request.transactionId, requestKeys, deadline);
         if (earlier.outcome !== Outcome.COMMITTED) continue;
         const message = `an earlier run committed other mutations as ${request.transactionId} at version ${earlier.version}`;
         throw createRefusal(`${message}; this run applied nothing`, Code.AlreadyExists);
@@ -185,11 +217,18 @@ export class Client {
   }
 
   /** Returns the outcome of a round that an earlier run with the same id has reached, with other mutations. */
-  private async lookUpEarlierRound(roundId: string, mutationKey: string, deadline: number): Promise<CommitResponse> {
+  private async lookUpEarlierRound(roundId: string, keys: string[], deadline: number): Promise<CommitResponse> {
     let cause = "not found";
+    // That round has a keyspace in common with this one, but it may be any.
+    const keyspaces = new Set<string>();
     try {
-      const response = await this.getTransaction(roundId, mutationKey, deadline - performance.now());
-      if (response.outcome !== Outcome.NOT_FOUND) return response;
+      for (const key of keys) {
+        const [keyspace] = key.split("/", 1);
+        if (keyspaces.has(keyspace)) continue;
+        keyspaces.add(keyspace);
+        const response = await this.getTransaction(roundId, key, deadline - performance.now());
+        if (response.outcome !== Outcome.NOT_FOUND) return response;
+      }
     } catch (error) {
       // This is the stored outcome of a failed add.
       if (!(error instanceof ConnectError) || error.code === Code.InvalidArgument) throw error;
@@ -205,14 +244,19 @@ export class Client {
     timeoutMs = this.timeoutMs,
   ): Promise<MessageShape<Output>> {
     const isReadOnly = /^(Get|List|Read|Scan$)/.test(method.name);
-    const requestBytes = toBinary(method.input, create(method.input, request)).length;
+    // Every attempt sends this copy, because the caller may change `request` or its buffers during the call.
+    const body = toBinary(method.input, create(method.input, request));
+    const message = fromBinary(method.input, body);
     return await this.dispatcher.dispatchCall({
-      send: async (transport, options) =>
-        (await transport.unary(method, options.signal, options.timeoutMs, options.headers, request)).message,
+      send: async (transport, options) => {
+        const response = await transport.unary(method, options.signal, options.timeoutMs, options.headers, message);
+        options.onHeader?.(response.header);
+        return response.message;
+      },
       timeoutMs,
       isReadOnly,
       isIdempotent: isReadOnly || method.parent === RecordService,
-      requestBytes,
+      requestBytes: body.length,
     });
   }
 }

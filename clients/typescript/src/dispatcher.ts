@@ -3,17 +3,26 @@
 import { readFileSync } from "node:fs";
 import { Agent } from "node:https";
 
+import { configureTextEncoding, getTextEncoding } from "@bufbuild/protobuf/wire";
 import { type CallOptions, Code, ConnectError, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 
 import type { ClientConfig } from "./config.js";
-import { classifyError, createRefusal, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
+import { classifyError, combineErrors, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
 
 const minHedgeDelayMs = 300;
 const suspicionMs = 5000;
 const maxAttemptsInFlight = 3;
+/** A retry with less time left would probably just turn a refusal into an unknown outcome. */
+const minRetryTimeoutMs = 50;
+/** A busy node answers slowly, so a retry after its refusal needs this fraction of the call's timeout. */
+const busyRetryTimeoutFraction = 0.1;
 const retryRatio = 0.1;
 const maxRetryTokens = 20;
+
+// The default decoder of @bufbuild/protobuf drops a string's leading U+FEFF, and a transport has no option for it.
+const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
+configureTextEncoding({ ...getTextEncoding(), decodeUtf8: (bytes) => textDecoder.decode(bytes) });
 
 interface Site {
   transports: Transport[];
@@ -75,15 +84,14 @@ export class Dispatcher {
   dispatchCall<Response>(call: Call<Response>): Promise<Response> {
     this.retryTokens = Math.min(this.retryTokens + retryRatio, maxRetryTokens);
     const deadline = performance.now() + call.timeoutMs;
-    const hedgeDelayMs = Math.max(minHedgeDelayMs, 4 * this.meanLatencyMs) + (call.requestBytes ?? 0) / 10_000;
+    // Half of the timeout remains for the other site, however slow earlier calls were.
+    const maxLatencyMs = Math.min(4 * this.meanLatencyMs, call.timeoutMs / 2);
+    const hedgeDelayMs = Math.max(minHedgeDelayMs, maxLatencyMs) + (call.requestBytes ?? 0) / 10_000;
     const inFlight = new Set<Attempt>();
     const cancellation = new AbortController();
-    let lastError = createRefusal("the timeout elapsed before the request was sent", Code.Unavailable);
-    // The last attempt may have only a millisecond, and its timeout must not hide why the others failed.
-    let unavailableError: ConnectError | undefined;
+    const errors: ConnectError[] = [];
     let isAmbiguous = false;
     let isStopped = false;
-    let failureCount = 0;
     let timer: NodeJS.Timeout | undefined;
 
     return new Promise<Response>((resolve, reject) => {
@@ -93,26 +101,22 @@ export class Dispatcher {
         if (!isStopped && performance.now() + delayMs < deadline) {
           timer = setTimeout(startAttempt, delayMs);
         } else if (inFlight.size === 0) {
-          const isMisleading = isAmbiguous && !call.isReadOnly && !isOutcomeUnknown(lastError);
-          const message = `an earlier attempt may have been applied; then ${lastError.message}`;
-          reject(isMisleading ? new ConnectError(message, Code.Unknown) : lastError);
+          reject(combineErrors(errors, call.isReadOnly));
         }
       };
       const handleFailure = (attempt: Attempt, reason: unknown): void => {
         if (cancellation.signal.aborted) return;
         inFlight.delete(attempt);
-        lastError = classifyError(reason);
-        if (lastError.code === Code.Unavailable) unavailableError = lastError;
-        if (lastError.code === Code.DeadlineExceeded && unavailableError) {
-          const message = `${lastError.rawMessage}; an earlier attempt failed: ${unavailableError.rawMessage}`;
-          lastError = new ConnectError(message, lastError.code, lastError.metadata, undefined, lastError);
-        }
-        isAmbiguous ||= isOutcomeUnknown(lastError);
-        const delayMs = this.planRetry(attempt, lastError, ++failureCount, call.isIdempotent);
+        const error = classifyError(reason);
+        errors.push(error);
+        isAmbiguous ||= isOutcomeUnknown(error);
+        const delayMs = this.planRetry(attempt, error, errors.length, call.isIdempotent);
         isStopped ||= delayMs === Infinity;
         // A write whose outcome is unknown is resent outside the budget.
-        const needsToken = lastError.code === Code.ResourceExhausted && (call.isReadOnly || !isAmbiguous);
-        scheduleAttempt(needsToken && !this.takeRetryToken() ? Infinity : delayMs);
+        const needsToken = error.code === Code.ResourceExhausted && (call.isReadOnly || !isAmbiguous);
+        const minTimeoutMs = Math.max(minRetryTimeoutMs, needsToken ? busyRetryTimeoutFraction * call.timeoutMs : 0);
+        const isTooLate = performance.now() + delayMs > deadline - minTimeoutMs;
+        scheduleAttempt(isTooLate || (needsToken && !this.takeRetryToken()) ? Infinity : delayMs);
       };
       const startAttempt = (): void => {
         const timeoutMs = Math.floor(deadline - performance.now());

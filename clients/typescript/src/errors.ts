@@ -4,6 +4,9 @@ import { Code, ConnectError } from "@connectrpc/connect";
 
 /** A proxy or the Connect library can report any code for a request that a node has applied, but never this header. */
 const notAppliedHeader = "twinstore-not-applied";
+const transientCodes = [Code.Unknown, Code.DeadlineExceeded, Code.Unavailable, Code.ResourceExhausted];
+const maxEarlierCauseCount = 3;
+const transactionIds = new WeakMap<ConnectError, string>();
 
 /** An error for a call that certainly applied nothing. */
 export function createRefusal(message: string, code: Code, cause?: unknown): ConnectError {
@@ -32,4 +35,28 @@ export function classifyError(reason: unknown): ConnectError {
     return error;
   }
   return new ConnectError(error.rawMessage, Code.Unknown, undefined, undefined, error);
+}
+
+/** Returns the error of a call whose attempts failed with `errors`, in that order. */
+export function combineErrors(errors: ConnectError[], isReadOnly: boolean): ConnectError {
+  let error = errors.at(-1) ?? createRefusal("the timeout elapsed before the request was sent", Code.Unavailable);
+  // The last attempt had only the rest of the timeout, so its failure must not hide why the others failed.
+  if (transientCodes.includes(error.code)) {
+    if (isReadOnly) error = errors.filter(({ code }) => code === Code.ResourceExhausted).at(-1) ?? error;
+    const causes = new Set(errors.filter((failure) => !isOutcomeUnknown(failure)).map(({ rawMessage }) => rawMessage));
+    causes.delete(error.rawMessage);
+    const message = [error.rawMessage, ...[...causes].slice(0, maxEarlierCauseCount)].join("; an earlier attempt failed: ");
+    if (causes.size > 0) error = new ConnectError(message, error.code, error.metadata, undefined, error);
+  }
+  if (isReadOnly || isOutcomeUnknown(error) || !errors.some(isOutcomeUnknown)) return error;
+  return new ConnectError(`an earlier attempt may have been applied; then ${error.message}`, Code.Unknown);
+}
+
+/** The transactionId with which to repeat the runTransaction call that threw `error`. */
+export function getTransactionId(error: unknown): string | undefined {
+  return error instanceof ConnectError ? transactionIds.get(error) : undefined;
+}
+
+export function setTransactionId(error: unknown, transactionId: string): void {
+  if (error instanceof ConnectError) transactionIds.set(error, transactionId);
 }

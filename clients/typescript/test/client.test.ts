@@ -8,12 +8,21 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 
-import { Code, ConnectError, createClient } from "@connectrpc/connect";
+import { Code, ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 
-import { Dispatcher } from "../src/dispatcher.js";
+import { type Call, Dispatcher } from "../src/dispatcher.js";
 import { createRefusal } from "../src/errors.js";
-import { AdminService, Client, Durability, isOutcomeUnknown, Outcome, readClientConfig, RecordService } from "../src/index.js";
+import {
+  AdminService,
+  Client,
+  Durability,
+  getTransactionId,
+  isOutcomeUnknown,
+  Outcome,
+  readClientConfig,
+  RecordService,
+} from "../src/index.js";
 
 const labDirectory = process.env.TWINSTORE_LAB_DIRECTORY ?? assert.fail("TWINSTORE_LAB_DIRECTORY is not set");
 const config = { ...readClientConfig(`${labDirectory}/client.json`), home_site: "north" };
@@ -90,6 +99,87 @@ void test("calls leave a node that says it is slow", async () => {
   const first = await findTransport({});
   assert.equal(await findTransport({ "twinstore-slow-node": "true" }), first);
   assert.notEqual(await findTransport({}), first);
+  dispatcher.close();
+});
+
+void test("a call passes its response's headers to the dispatcher", async (context) => {
+  const header = new Headers({ "twinstore-slow-node": "true" });
+  const transport = { unary: () => Promise.resolve({ header, message: {} }) } as unknown as Transport;
+  const onHeader = context.mock.fn<(headers: Headers) => void>();
+  context.mock.method(Dispatcher.prototype, "dispatchCall", (call: Call<unknown>) => call.send(transport, { onHeader }));
+  await client.get(["north/a"]);
+  assert.equal(onHeader.mock.calls[0]?.arguments[0], header);
+});
+
+void test("a late attempt sends the request as it was at the call", async (context) => {
+  const dispatcher = new Dispatcher(config);
+  context.after(() => dispatcher.close());
+  const dispatchCall = dispatcher.dispatchCall.bind(dispatcher);
+  context.mock.method(Dispatcher.prototype, "dispatchCall", (call: Call<unknown>) => Promise.resolve(call).then(dispatchCall));
+  const key = "north/typescript/reused/a";
+  const data = Uint8Array.of(1);
+  const request = {
+    transactionId: "typescript-reused",
+    mutations: [{ key, operation: { case: "put" as const, value: { kind: { case: "data" as const, value: data } } } }],
+  };
+  const response = client.commit(request);
+  request.mutations[0].key = "north/typescript/reused/b";
+  data[0] = 2;
+  await response;
+  const range = { prefix: "north/typescript/reused/" };
+  const records = client.scan(range);
+  range.prefix = "south/typescript/reused/";
+  const scanned = [];
+  for await (const record of records) scanned.push([record.key, ...(record.value?.kind.value as Uint8Array)]);
+  assert.deepEqual(scanned, [[key, 1]]);
+});
+
+void test("each transaction with an empty id applies", async () => {
+  const key = "state/typescript/empty-id";
+  for (let index = 0; index < 2; index++) await client.runTransaction([key], () => makeAddRequest("", key).mutations, "");
+  assert.equal(await getValue(key), 10n);
+});
+
+void test("a rerun with the generated id of an unknown outcome applies once", async (context) => {
+  const key = "state/typescript/generated-id";
+  const buildMutations = () => makeAddRequest("", key).mutations;
+  const commit = client.commit.bind(client);
+  context.mock.method(client, "commit").mock.mockImplementationOnce(async (request: Parameters<typeof commit>[0]) => {
+    await commit(request);
+    throw new ConnectError("the reply was lost");
+  });
+  const error = await client.runTransaction([key], buildMutations).catch((reason: unknown) => reason);
+  await client.runTransaction([key], buildMutations, getTransactionId(error));
+  assert.equal(await getValue(key), 5n);
+});
+
+void test("a rerun whose first mutation is in another keyspace finds the earlier commit", async () => {
+  const runAdds = (keys: string[]) =>
+    client.runTransaction(["north/typescript/permit"], () => keys.flatMap((key) => makeAddRequest("", key).mutations), "typescript-permit");
+  await runAdds(["north/typescript/permit"]);
+  await assert.rejects(runAdds(["state/typescript/permit", "north/typescript/permit"]), { code: Code.AlreadyExists });
+});
+
+void test("text keeps its leading byte order mark", async () => {
+  const key = "north/typescript/byte-order-mark";
+  await client.commit({
+    transactionId: key,
+    mutations: [{ key, operation: { case: "put", value: { kind: { case: "text", value: "\uFEFFtext" } } } }],
+  });
+  assert.equal(await getValue(key), "\uFEFFtext");
+});
+
+void test("the failure of a read's short last attempt hides no earlier refusal", async () => {
+  const dispatcher = new Dispatcher(config);
+  const failWith = (first: ConnectError, later: ConnectError) => {
+    const errors = [first];
+    const send = () => Promise.reject(errors.shift() ?? later);
+    return dispatcher.dispatchCall({ send, timeoutMs: 1000, isReadOnly: true, isIdempotent: true });
+  };
+  await assert.rejects(failWith(createRefusal("busy", Code.ResourceExhausted), new ConnectError("", Code.DeadlineExceeded)), {
+    code: Code.ResourceExhausted,
+  });
+  await assert.rejects(failWith(createRefusal("read log", Code.Unavailable), createRefusal("late", Code.Unavailable)), /read log/);
   dispatcher.close();
 });
 
