@@ -75,6 +75,9 @@ class Disk {
   // Ends the four faults above.
   void heal();
 
+  // The store then flushes only on request, like a real one that receives few writes.
+  void disable_background_flush() { has_background_flush_ = false; }
+
   // These destroy data, and fail the open store.
   void wipe() { restore_image({}); }
   void restore_image(DiskImage image);
@@ -105,6 +108,7 @@ class Disk {
 
   bool is_failed_ = false;
   bool is_full_ = false;
+  bool has_background_flush_ = true;
   uint32_t used_percent_ = 0;
   std::map<VolumeId, uint32_t> volume_percents_;
   bool has_altered_cell_ = false;

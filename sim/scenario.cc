@@ -87,6 +87,36 @@ void Scenario::require_progress(Duration timeout, v1::Durability durability) {
       timeout);
 }
 
+void Scenario::advance_epochs(Epoch epoch_count) {
+  const ClusterMap& map = cluster_.get_map();
+  Client& administrator = cluster_.add_client(kSouth);
+  const auto set_draining = [&](SiteId site, bool is_draining) {
+    v1::SetDrainingRequest request;
+    request.set_site(map.get_settings().site_names(site));
+    request.set_is_draining(is_draining);
+    const auto start_call = [&](auto done) {
+      administrator.call_admin<v1::ChangeResponse>("SetDraining", request, {}, done);
+    };
+    require_by_polling(
+        "SetDraining did not succeed",
+        [&] { return wait_for_call<v1::ChangeResponse>(start_call).has_value(); }, kFailoverTimeout);
+  };
+  for (Epoch count = 0; count < epoch_count && !get_world().get_violation(); ++count) {
+    const SiteId site = count % 2;
+    const auto is_drained = [&] {
+      for (const auto& [id, volume] : map.get_all_volumes()) {
+        const wire::VolumeConfig& config = volume.config();
+        if (volume.activated_epoch() != config.epoch() || map.get_disk_site(config.owner()) == site)
+          return false;
+      }
+      return true;
+    };
+    set_draining(site, true);
+    require("a drained site kept a volume", is_drained, kRecoveryTimeout);
+    set_draining(site, false);
+  }
+}
+
 void Scenario::heal_cluster() {
   cluster_.heal();
   if (!operator_) operator_.emplace(cluster_);

@@ -49,6 +49,8 @@ class Scenario {
   bool require_by_polling(std::string_view failure, const std::function<bool()>& condition, Duration timeout);
   // One transaction that writes every volume commits, with `durability` or better.
   void require_progress(Duration timeout, v1::Durability durability = v1::DURABILITY_TWO_DISK_GROUPS);
+  // Drains the sites in turn, until every volume and commit log has had `epoch_count` further epochs.
+  void advance_epochs(Epoch epoch_count);
   // Heals every fault, and starts a LossOperator.
   void heal_cluster();
   // Calls heal_cluster(). Requires progress, full redundancy, HEALTH_OK and identical replicas.

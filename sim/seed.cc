@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "replication/lineage.h"
 #include "sim/fault_injector.h"
 #include "sim/scenario.h"
 #include "sim/workload.h"
@@ -91,6 +92,16 @@ void inject_lasting_fault(Cluster& cluster, Random& random) {
   }
 }
 
+// No disk flushes while the volumes have more epochs than a pruned lineage has rows.
+void restart_after_quiet_epochs(Scenario& scenario, Random& random) {
+  TWINSTORE_PROBE("sim.restart_after_quiet_epochs");
+  Cluster& cluster = scenario.get_cluster();
+  for (Disk& disk : cluster.get_disks()) disk.disable_background_flush();
+  scenario.advance_epochs(kMinLineageRowCount + random.draw_integer(1, 20));
+  for (const NodeId node : cluster.list_nodes()) cluster.cut_power(node);
+  scenario.require_recovery();
+}
+
 }  // namespace
 
 SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
@@ -120,6 +131,8 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
     if (!world.get_violation() && random.draw_chance(0.25)) {
       inject_lasting_fault(cluster, random);
       scenario.require_progress(kFailoverTimeout);
+    } else if (!world.get_violation() && random.draw_chance(0.04)) {
+      restart_after_quiet_epochs(scenario, random);
     }
     scenario.require_valid_history();
   }

@@ -254,7 +254,7 @@ void SimulatedStore::trim_logs() {
 
 void SimulatedStore::schedule_background_flush() {
   run_io(options_.flush_interval, [this] {
-    if (unflushed_writes_.empty()) return schedule_background_flush();
+    if (unflushed_writes_.empty() || !disk_.has_background_flush_) return schedule_background_flush();
     flush([this] { schedule_background_flush(); });
   });
 }

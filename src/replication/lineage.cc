@@ -3,12 +3,19 @@
 #include <algorithm>
 
 namespace twinstore {
+namespace {
+
+// Returns -1 for an index before the first row.
+int find_row(const wire::Lineage& lineage, LogIndex index) {
+  const auto& indexes = lineage.first_indexes();
+  return static_cast<int>(std::ranges::upper_bound(indexes, index) - indexes.begin()) - 1;
+}
+
+}  // namespace
 
 Epoch get_epoch_at(const wire::Lineage& lineage, LogIndex index) {
-  for (int row = lineage.epochs_size() - 1; row >= 0; --row) {
-    if (lineage.first_indexes(row) <= index) return lineage.epochs(row);
-  }
-  return 0;
+  const int row = find_row(lineage, index);
+  return row < 0 ? 0 : lineage.epochs(row);
 }
 
 std::optional<LogRun> clip_run(const wire::Lineage& lineage, LogRun run) {
@@ -31,12 +38,25 @@ wire::Lineage extend_lineage(wire::Lineage lineage, LogIndex last_index, Epoch e
 }
 
 void prune_lineage(wire::Lineage& lineage, LogIndex commit_index) {
-  constexpr int kRetainedRows = 128;
-  const auto committed_rows = static_cast<int>(
-      std::ranges::upper_bound(lineage.first_indexes(), commit_index) - lineage.first_indexes().begin());
-  if (committed_rows <= kRetainedRows) return;
-  lineage.mutable_epochs()->ExtractSubrange(0, committed_rows - kRetainedRows, nullptr);
-  lineage.mutable_first_indexes()->ExtractSubrange(0, committed_rows - kRetainedRows, nullptr);
+  const int pruned_count = find_row(lineage, commit_index) + 1 - kMinLineageRowCount;
+  if (pruned_count <= 0) return;
+  lineage.mutable_epochs()->ExtractSubrange(0, pruned_count, nullptr);
+  lineage.mutable_first_indexes()->ExtractSubrange(0, pruned_count, nullptr);
+}
+
+void prepend_ancestors(wire::Lineage& lineage, const wire::Lineage& source, LogIndex min_index) {
+  if (lineage.epochs().empty() || lineage.first_indexes(0) <= min_index) return;
+  const auto shared = std::ranges::lower_bound(source.epochs(), lineage.epochs(0));
+  if (shared == source.epochs().end() || *shared != lineage.epochs(0)) return;
+  const int shared_row = static_cast<int>(shared - source.epochs().begin());
+  lineage.set_first_indexes(0, std::min(lineage.first_indexes(0), source.first_indexes(shared_row)));
+  wire::Lineage result;
+  for (int row = std::max(find_row(source, min_index), 0); row < shared_row; ++row) {
+    result.add_epochs(source.epochs(row));
+    result.add_first_indexes(source.first_indexes(row));
+  }
+  result.MergeFrom(lineage);
+  lineage = std::move(result);
 }
 
 }  // namespace twinstore

@@ -28,8 +28,14 @@ std::optional<LogRun> clip_run(const wire::Lineage& lineage, LogRun run);
 // The history that keeps the entries through `last_index` and continues in `epoch`.
 wire::Lineage extend_lineage(wire::Lineage lineage, LogIndex last_index, Epoch epoch);
 
-// Bounds the lineage's size by dropping rows that lie many committed epochs in the past. A copy that
-// is still within those rows needs a snapshot.
+inline constexpr int kMinLineageRowCount = 128;
+
+// Drops all but the last kMinLineageRowCount committed rows. Every copy must be in sync, so that each can
+// keep the earlier rows that it needs with prepend_ancestors().
 void prune_lineage(wire::Lineage& lineage, LogIndex commit_index);
+
+// Extends `lineage` back to `min_index` with the rows of `source`, if that has the first epoch of `lineage`.
+// An epoch has one start, so all histories that contain it agree on the earlier rows.
+void prepend_ancestors(wire::Lineage& lineage, const wire::Lineage& source, LogIndex min_index);
 
 }  // namespace twinstore

@@ -27,11 +27,13 @@ Mirror::Mirror(const NodeContext& context, Replica& replica, Task on_local_sync)
 }
 
 void Mirror::start_epoch() {
-  config_ = context_.map.get_volume(replica_.get_volume()).config();
+  const wire::VolumeInfo& volume = context_.map.get_volume(replica_.get_volume());
+  config_ = volume.config();
   durability_ = get_write_durability(context_.map, config_);
   wire::Lineage lineage =
       extend_lineage(replica_.get_lineage(), replica_.get_contiguous_index(), config_.epoch());
-  if (std::ranges::all_of(config_.members(), &wire::Member::is_in_sync))
+  if (std::ranges::count_if(config_.members(), &wire::Member::is_in_sync) ==
+      std::ssize(get_copy_disks(volume)))
     prune_lineage(lineage, get_commit_index());
   replica_.adopt_lineage(std::move(lineage));
   epoch_start_index_ = append_locally({}).index;

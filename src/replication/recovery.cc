@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "replication/lineage_reconstruction.h"
 #include "replication/recovery_evidence.h"
 #include "replication/write_set.h"
 
@@ -95,7 +96,8 @@ void Recovery::start_salvage(const wire::VolumeInfo& volume, const wire::SealRep
   if (replica_.has_volatile_repair() || replica_.get_last().epoch >= volume.salvage_epoch()) {
     replies_.erase(replica_.get_disk().id);
   } else if (volume.salvage_disk() == replica_.get_disk().id && !may_copy_return) {
-    salvage_.emplace(context_, replica_, fetcher_, replies_, winner.lineage());
+    salvage_.emplace(context_, replica_, fetcher_, replies_,
+                     reconstruct_pruned_rows(winner.lineage(), replies_));
   }
 }
 
@@ -114,6 +116,11 @@ bool Recovery::would_waste_snapshot() const {
 }
 
 void Recovery::update_sources() {
+  // Each further reply may determine more rows.
+  if (wire::Lineage lineage = reconstruct_pruned_rows(replica_.get_lineage(), replies_);
+      lineage.first_indexes(0) < replica_.get_lineage().first_indexes(0)) {
+    replica_.adopt_lineage(std::move(lineage));
+  }
   if (would_waste_snapshot()) return TWINSTORE_PROBE("recovery.keep_unfinished_snapshot");
   const DiskId self = replica_.get_disk().id;
   std::vector<DiskId> sources;

@@ -81,7 +81,17 @@ bool Replica::has_entries_after(LogIndex index) const {
   return index >= last_synced_index_;
 }
 
+LogIndex Replica::get_oldest_needed_index() const {
+  // A crash may still bring back the base that a snapshot or a salvage has replaced.
+  if (has_volatile_repair()) return 0;
+  // The log keeps every entry after the durable base, which may be much older than the applied index.
+  LogIndex index = applied_.index;
+  for (const LogRun& run : get_valid_runs()) index = std::min(index, run.first - 1);
+  return index;
+}
+
 void Replica::adopt_lineage(wire::Lineage lineage) {
+  prepend_ancestors(lineage, lineage_, get_oldest_needed_index());
   lineage_ = std::move(lineage);
   disk_.store.write_metadata(volume_, lineage_.SerializeAsString());
   while (!unapplied_.empty() && unapplied_.back().epoch != get_epoch_at(lineage_, unapplied_.back().index)) {

@@ -44,7 +44,7 @@ class Replica {
   // Whether the log holds every entry after `index`, through the last one.
   [[nodiscard]] bool has_entries_after(LogIndex index) const;
 
-  // Switches to the history of the current owner.
+  // Switches to the history of the current owner, and keeps the earlier rows that this copy's data needs.
   void adopt_lineage(wire::Lineage lineage);
   // `entries` are consecutive and in the lineage. `on_synced` also waits for all earlier appends.
   void append(std::vector<LogEntry> entries, Task on_synced);
@@ -97,6 +97,8 @@ class Replica {
   void load_entries();
   void discard_staging();
   [[nodiscard]] std::vector<LogRun> get_valid_runs() const;
+  // The lineage must cover this index, for the base that a restart finds and for the retained entries.
+  [[nodiscard]] LogIndex get_oldest_needed_index() const;
   // The stored entries that directly follow the contiguous ones.
   [[nodiscard]] std::optional<LogRun> find_next_run() const;
   [[nodiscard]] std::string make_header();

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "replication/lineage_reconstruction.h"
+
 namespace twinstore {
 namespace {
 
@@ -40,6 +42,67 @@ TEST(Lineage, PruningKeepsUncommittedAndRecentEpochs) {
   EXPECT_EQ(get_epoch_at(lineage, 72), 0);
   EXPECT_EQ(get_epoch_at(lineage, 73), 73);
   EXPECT_EQ(get_epoch_at(lineage, 300), 300);
+}
+
+TEST(Lineage, TakesAncestorsOnlyFromAHistoryThatHasItsFirstEpoch) {
+  wire::Lineage lineage = extend_lineage({}, 20, 4);
+  prepend_ancestors(lineage, extend_lineage(make_lineage(), 15, 5), 0);
+  EXPECT_EQ(get_epoch_at(lineage, 20), 0);
+  prepend_ancestors(lineage, make_lineage(), 12);
+  EXPECT_EQ(get_epoch_at(lineage, 10), 0);
+  EXPECT_EQ(get_epoch_at(lineage, 12), 3);
+  EXPECT_EQ(get_epoch_at(lineage, 21), 4);
+}
+
+// The pruned lineage begins with epoch 7 at index 11, and has one entry per epoch.
+class LineageReconstructionTest : public testing::Test {
+ protected:
+  LineageReconstructionTest() {
+    for (int row = 0; row < kMinLineageRowCount; ++row) pruned_ = extend_lineage(pruned_, 10 + row, 7 + row);
+  }
+
+  // The copy's base is entry 5/3. After `runs`, its log has `row_count` rows of the pruned lineage.
+  void add_copy(std::vector<LogRun> runs, int row_count = kMinLineageRowCount) {
+    wire::SealReply& reply = replies_[replies_.size()];
+    reply.set_applied_epoch(5);
+    reply.set_applied_index(3);
+    for (int row = 0; row < row_count; ++row)
+      runs.push_back({pruned_.epochs(row), pruned_.first_indexes(row), pruned_.first_indexes(row)});
+    for (const LogRun& run : runs) {
+      wire::EntryRun& stored = *reply.add_runs();
+      stored.set_epoch(run.epoch);
+      stored.set_first(run.first);
+      stored.set_last(run.last);
+    }
+  }
+
+  Epoch reconstruct_epoch_at(LogIndex index) {
+    return get_epoch_at(reconstruct_pruned_rows(pruned_, replies_), index);
+  }
+
+  wire::Lineage pruned_;
+  std::map<DiskId, wire::SealReply> replies_;
+};
+
+TEST_F(LineageReconstructionTest, PrefersAnEpochWhoseOwnerServed) {
+  add_copy({{5, 4, 10}, {6, 9, 10}});
+  EXPECT_EQ(reconstruct_epoch_at(9), 6);
+  EXPECT_EQ(reconstruct_epoch_at(8), 5);
+  EXPECT_EQ(reconstruct_epoch_at(3), 5);
+}
+
+TEST_F(LineageReconstructionTest, LeavesAnAmbiguousIndexToAnotherCopy) {
+  add_copy({{5, 4, 10}, {6, 10, 10}});
+  EXPECT_EQ(reconstruct_epoch_at(10), 0);
+  add_copy({{5, 4, 10}});
+  EXPECT_EQ(reconstruct_epoch_at(10), 5);
+}
+
+TEST_F(LineageReconstructionTest, IgnoresACopyThatWasNotInSyncAtThePruning) {
+  add_copy({{5, 4, 10}}, 3);
+  EXPECT_EQ(reconstruct_epoch_at(10), 0);
+  add_copy({{5, 4, 9}, {6, 10, 10}});
+  EXPECT_EQ(reconstruct_epoch_at(10), 6);
 }
 
 }  // namespace
