@@ -191,6 +191,10 @@ def generate_archive(root: Path, archive: Path) -> None:
         "backupTransactionCount": backup_transaction_count,
         "transactions": transactions,
     }
+    write_archive(root, archive, history, "backup")
+
+
+def write_archive(root: Path, archive: Path, history: Json, *names: str) -> None:
     (root / "history.json").write_text(json.dumps(history))
     # The reserve holds incompressible bytes, and is safe to delete.
     options = [
@@ -202,7 +206,7 @@ def generate_archive(root: Path, archive: Path) -> None:
         "--group=0",
         "--numeric-owner",
     ]
-    command = ["tar", "-cJf", str(archive), *options, "-C", str(root), "cluster", "backup", "history.json"]
+    command = ["tar", "-cJf", str(archive), *options, "-C", str(root), "cluster", *names, "history.json"]
     subprocess.run(command, check=True, env={**os.environ, "XZ_OPT": "-9"})
 
 

@@ -9,8 +9,6 @@ from pathlib import Path
 
 from archived_cluster import CONTROLLERS, NODES, ArchivedCluster, Json
 
-ARCHIVE = Path(__file__).with_name("format-2.tar.xz")
-
 
 def is_committed(transaction: Json) -> bool:
     return bool(transaction.get("response", {}).get("outcome") == "OUTCOME_COMMITTED")
@@ -39,9 +37,11 @@ def describe_value(value: Json | None) -> str:
 
 
 class ReleasedDataTest(unittest.TestCase):
+    archive = Path(__file__).with_name("format-2.tar.xz")
+
     def setUp(self) -> None:
         self.root = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="twinstore-upgrade-")))
-        subprocess.run(["tar", "-xf", ARCHIVE, "--no-same-owner", "-C", self.root], check=True)
+        subprocess.run(["tar", "-xf", self.archive, "--no-same-owner", "-C", self.root], check=True)
         self.history: Json = json.loads((self.root / "history.json").read_text())
         self.transactions: list[Json] = self.history["transactions"]
         self.cluster = self.enterContext(ArchivedCluster(self.root / "cluster"))
@@ -115,6 +115,21 @@ class ReleasedDataTest(unittest.TestCase):
         self.cluster.run_command("backup", "verify", self.root / "backup")
         self.cluster.run_command("backup", "restore", self.root / "backup", "--existing", "replace")
         self.check_records(self.transactions[: self.history["backupTransactionCount"]])
+
+
+class Format3DataTest(ReleasedDataTest):
+    archive = Path(__file__).with_name("format-3.tar.xz")
+
+    def test_repository_restores_its_moments(self) -> None:
+        self.cluster.start_processes()
+        self.cluster.wait_until_healthy()
+        location = (self.root / "repository", "--key-file", self.root / "backup.key")
+        self.cluster.run_command("backup", "verify", *location)
+        for count in (self.history["repositoryTransactionCount"], self.history["backupTransactionCount"]):
+            transactions = self.transactions[:count]
+            version = transactions[-1]["response"]["version"]
+            self.cluster.run_command("backup", "restore", *location, "--at", version, "--existing", "replace")
+            self.check_records(transactions)
 
 
 if __name__ == "__main__":
