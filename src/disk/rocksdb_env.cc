@@ -22,6 +22,8 @@ using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 using rocksdb::Slice;
 
+thread_local bool are_reads_refused = false;
+
 // A full disk is a plain I/O error, so that RocksDB does not try to resume by itself.
 template <typename T>
 IOStatus convert_result(const Result<T>& result) {
@@ -62,6 +64,7 @@ class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* result, char* scratch,
                 IODebugContext*) const override {
+    if (are_reads_refused) return IOStatus::Busy();
     IOStatus status = read_slice(*file_, offset, {scratch, size}, result);
     // After a short read within a table, the readahead of RocksDB 7.8 fails an assertion.
     if (status.ok() && result->size() < size && offset + result->size() < file_->get_size()) {
@@ -240,6 +243,10 @@ class DiskEnv final : public rocksdb::EnvWrapper {
 };
 
 }  // namespace
+
+ScopedReadRefusal::ScopedReadRefusal() { are_reads_refused = true; }
+
+ScopedReadRefusal::~ScopedReadRefusal() { are_reads_refused = false; }
 
 void disable_perf_counters() { rocksdb::SetPerfLevel(rocksdb::kDisable); }
 

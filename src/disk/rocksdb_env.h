@@ -27,4 +27,14 @@ std::unique_ptr<rocksdb::Env> create_rocksdb_env(Disk& disk, const std::shared_p
 // Applies to the calling thread. By default RocksDB counts every key comparison in thread-local storage.
 void disable_perf_counters();
 
+// While it exists, this thread's reads of tables fail instead of blocking. ReadOptions::read_tier is not
+// enough: RocksDB 7.8 ignores it for the partitions of an index.
+class ScopedReadRefusal {
+ public:
+  ScopedReadRefusal();
+  ScopedReadRefusal(const ScopedReadRefusal&) = delete;
+  ScopedReadRefusal& operator=(const ScopedReadRefusal&) = delete;
+  ~ScopedReadRefusal();
+};
+
 }  // namespace twinstore

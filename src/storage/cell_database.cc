@@ -236,12 +236,18 @@ rocksdb::Status CellDatabase::read_stored(CellSpace space, std::string_view key,
   const CellCache::SpaceVersion version = cell_cache_->begin_read(space);
   stored = cell_cache_->find_cell(version, key);
   if (stored) return rocksdb::Status::OK();
-  if (!allows_io && mutex_monitor_->may_be_held()) return rocksdb::Status::Incomplete();
   disable_perf_counters();
   rocksdb::ReadOptions options;
   options.read_tier = allows_io ? rocksdb::kReadAllTier : rocksdb::kBlockCacheTier;
-  rocksdb::Status status =
-      database_->Get(options, encode_space_key(kCellKeyTag, space, key), &stored.emplace());
+  rocksdb::Status status;
+  const auto read_cell = [&] {
+    status = database_->Get(options, encode_space_key(kCellKeyTag, space, key), &stored.emplace());
+  };
+  if (allows_io) {
+    read_cell();
+  } else if (const ScopedReadRefusal refusal; !mutex_monitor_->try_run_as_reader(read_cell)) {
+    return rocksdb::Status::Incomplete();
+  }
   if (status.IsNotFound()) {
     stored.reset();
     return rocksdb::Status::OK();
@@ -432,7 +438,12 @@ Result<> CellDatabase::ingest_files(CellSpace space, const IngestedFiles& files)
   }
   const std::lock_guard lock(write_mutex_);
   if (files.values) values_.add_values(space, *files.values, files.values->get_size(), files.key_hashes);
-  if (!files.tables.empty()) TWINSTORE_TRY_IO(check_status(database_->IngestExternalFiles({argument})));
+  if (!files.tables.empty()) {
+    // To choose a level, RocksDB reads the neighbouring tables while it holds its mutex.
+    rocksdb::Status status;
+    mutex_monitor_->run_as_holder([&] { status = database_->IngestExternalFiles({argument}); });
+    TWINSTORE_TRY_IO(check_status(status));
+  }
   cell_cache_->apply_batch({.space = space, .dropped_generation = space.generation});
   expiring_keys_->remove_filters(space.volume, space.generation);
   return add_bypassed_bytes(files.byte_count);

@@ -3,15 +3,24 @@
 #include <rocksdb/listener.h>
 
 #include <atomic>
+#include <thread>
 
 namespace twinstore {
 
-// Tells when a thread of low priority may hold RocksDB's mutex. A read takes that mutex after every flush
-// and compaction, so the event loop would wait until the holder gets a core. A flush or compaction takes it
-// only before and after it writes its tables. Thread-safe.
+// Tells when RocksDB's mutex may be held by a thread of low priority, or across disk I/O. A read takes that
+// mutex after every flush and compaction, so the event loop would wait for the holder. A flush or compaction
+// takes it only before and after it writes its tables. Thread-safe.
 class MutexMonitor final : public rocksdb::EventListener {
  public:
-  [[nodiscard]] bool may_be_held() const { return holder_count_ != 0; }
+  // Runs `read` and returns true, unless the mutex may be held. No thread becomes a holder meanwhile.
+  template <typename Read>
+  bool try_run_as_reader(const Read& read) {
+    ++reader_count_;
+    const bool is_free = holder_count_ == 0;
+    if (is_free) read();
+    --reader_count_;
+    return is_free;
+  }
 
   // Runs `work`, which may take the mutex. Calls must not be nested.
   template <typename Work>
@@ -40,10 +49,13 @@ class MutexMonitor final : public rocksdb::EventListener {
     if (role == Role::kNone || role == next) return;
     role = next;
     holder_count_ += next == Role::kHolder ? 1 : -1;
+    // Later readers see the holder, so this waits for one read in memory.
+    while (next == Role::kHolder && reader_count_ != 0) std::this_thread::yield();
   }
 
   static inline thread_local Role role = Role::kNone;
   std::atomic<int> holder_count_ = 0;
+  std::atomic<int> reader_count_ = 0;
 };
 
 }  // namespace twinstore

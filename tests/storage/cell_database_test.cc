@@ -6,6 +6,7 @@
 #include <rocksdb/cache.h>
 #include <xxhash.h>
 
+#include <future>
 #include <thread>
 
 #include "storage/cell_recovery.h"
@@ -74,6 +75,24 @@ class CellDatabaseTest : public testing::Test {
   std::map<std::string, std::string> expected_;
   uint64_t seed_ = 0;
 };
+
+TEST_F(CellDatabaseTest, CacheOnlyReadDoesNotWaitForAnUncachedIndex) {
+  constexpr int kKeyCount = 60'000;
+  const std::string key = make_key(kKeyCount / 2);
+  write_cells(0, kKeyCount, 100);
+  ASSERT_TRUE(database_.flush());
+  ASSERT_TRUE(database_.compact_range(get_space_range(kCellKeyTag, kSpace)));
+  options_.block_cache->EraseUnRefEntries();
+  // This opens the table, and caches the filter partition of `key` without its index partition.
+  ASSERT_EQ(database_.read(kSpace, key + "-absent").value(), std::nullopt);
+  disk_.set_faults({.is_hung = true});
+  CellValue value;
+  auto is_cached = std::async(std::launch::async, [&] { return database_.try_read(kSpace, key, value); });
+  EXPECT_EQ(is_cached.wait_for(20s), std::future_status::ready);
+  disk_.set_faults({});
+  EXPECT_FALSE(is_cached.get());
+  EXPECT_EQ(database_.read(kSpace, key).value(), expected_[key]);
+}
 
 TEST_F(CellDatabaseTest, ScanReportsDamageAtStartOfTable) {
   write_two_tables_in_one_level();

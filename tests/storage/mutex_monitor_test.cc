@@ -10,20 +10,24 @@
 namespace twinstore {
 namespace {
 
+bool may_be_held(MutexMonitor& monitor) {
+  return !monitor.try_run_as_reader([] {});
+}
+
 // Records what the monitor says while a job installs its result, and while it merges cells.
 class JobObserver final : public rocksdb::EventListener, public rocksdb::CompactionFilter {
  public:
-  explicit JobObserver(const MutexMonitor& monitor) : monitor_(monitor) {}
+  explicit JobObserver(MutexMonitor& monitor) : monitor_(monitor) {}
 
   [[nodiscard]] const char* Name() const override { return "JobObserver"; }
   void OnFlushCompleted(rocksdb::DB*, const rocksdb::FlushJobInfo&) override {
-    was_held_after_flush = monitor_.may_be_held();
+    was_held_after_flush = may_be_held(monitor_);
   }
   void OnCompactionCompleted(rocksdb::DB*, const rocksdb::CompactionJobInfo&) override {
-    was_held_after_compaction = monitor_.may_be_held();
+    was_held_after_compaction = may_be_held(monitor_);
   }
   bool Filter(int, const rocksdb::Slice&, const rocksdb::Slice&, std::string*, bool*) const override {
-    if (!monitor_.may_be_held()) was_free_during_merge = true;
+    if (!may_be_held(monitor_)) was_free_during_merge = true;
     return false;
   }
 
@@ -32,8 +36,22 @@ class JobObserver final : public rocksdb::EventListener, public rocksdb::Compact
   mutable std::atomic<bool> was_free_during_merge = false;
 
  private:
-  const MutexMonitor& monitor_;
+  MutexMonitor& monitor_;
 };
+
+TEST(MutexMonitorTest, JobThatStartsDuringAReadWaitsForIt) {
+  MutexMonitor monitor;
+  std::atomic<bool> has_job_run = false;
+  std::jthread job;
+  EXPECT_TRUE(monitor.try_run_as_reader([&] {
+    job = std::jthread([&] { monitor.run_as_holder([&] { has_job_run = true; }); });
+    while (!has_job_run && !may_be_held(monitor)) std::this_thread::yield();
+    std::this_thread::sleep_for(20ms);
+    EXPECT_FALSE(has_job_run);
+  }));
+  job.join();
+  EXPECT_TRUE(has_job_run);
+}
 
 TEST(MutexMonitorTest, CoversTheInstallationOfResultsButNotTheMerge) {
   const TemporaryDirectory directory;
@@ -59,7 +77,7 @@ TEST(MutexMonitorTest, CoversTheInstallationOfResultsButNotTheMerge) {
   EXPECT_TRUE(observer->was_held_after_flush);
   EXPECT_TRUE(observer->was_held_after_compaction);
   EXPECT_TRUE(observer->was_free_during_merge);
-  EXPECT_FALSE(monitor->may_be_held());
+  EXPECT_FALSE(may_be_held(*monitor));
 }
 
 }  // namespace
