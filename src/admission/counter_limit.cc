@@ -12,6 +12,8 @@ constexpr Duration kSaturationDelay = 20ms;
 // A read and its commit can each wait this long within the default timeout.
 // The limit starts from this much work, and falls slower than the backlog of a pause drains.
 constexpr Duration kMaxBacklog = 1s;
+// A backlog of counters that large writes and failovers explain for longer than this is an overload.
+constexpr Duration kMaxExemptDuration = 2s;
 // The requests that wait out a failover all fit in the highest limit.
 constexpr double kMaxLimit = 4096;
 constexpr double kMinLimit = 32;
@@ -57,11 +59,14 @@ void CounterLimit::adjust(Duration elapsed) {
   update_average(finished_per_second_, rate, elapsed, kFastTimeConstant);
   load_.get_own_load().set_is_refusing_counters(is_refusing());
 
-  // The backlog of a large write or a failover ends by itself, and the rate during it is not the capacity.
-  const bool has_long_queue = load_.get_cluster_delay() > kSaturationDelay && !load_.is_turn_claimed() &&
-                              !load_.has_failover_backlog();
-  update_average(saturation_, has_long_queue ? 1 : 0, elapsed, kFastTimeConstant);
   const double target = std::max(kMinLimit, count_finished(kTargetLatency));
+  if (active_count_ <= target && !is_refusing()) exempt_duration_ = {};
+  const bool has_long_queue = load_.get_cluster_delay() > kSaturationDelay;
+  // The backlog of a large write or a failover ends by itself, and the rate during it is not the capacity.
+  const bool is_exempt = has_long_queue && exempt_duration_ < kMaxExemptDuration &&
+                         (load_.is_turn_claimed() || load_.has_failover_backlog());
+  if (is_exempt) exempt_duration_ += elapsed;
+  update_average(saturation_, has_long_queue && !is_exempt ? 1 : 0, elapsed, kFastTimeConstant);
   const double factor = std::exp(divide_durations(elapsed, kSlowTimeConstant));
   peak_per_second_ = std::max(peak_per_second_ / factor, finished_per_second_);
   if (saturation_ > 0.5 && active_count_ > target) {

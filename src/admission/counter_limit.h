@@ -41,6 +41,8 @@ class CounterLimit {
   double peak_per_second_ = 0;
   // The recent fraction of the time in which a queue was long.
   double saturation_ = 0;
+  // For how long the current backlog of counters has not counted as saturation.
+  Duration exempt_duration_{};
   std::optional<Time> refusal_time_;
 };
 

@@ -288,6 +288,43 @@ TEST_P(AdmissionTest, LimitsCountersInAnOverloadThatOutlastsAFailover) {
   EXPECT_LE(queued_counters.size(), 350);
 }
 
+TEST_P(AdmissionTest, LimitsCountersWhileALargeWriteWaitsInTheirBacklog) {
+  ClientGroup uploads{.is_commit = true, .operation_count = 4096, .service_time = 30s};
+  start_clients(uploads, 1);
+  set_queueing(400, 1000, 0ms);
+  runtime.run_for(2s);
+  set_queueing(1700, 1000, 100ms);
+  runtime.run_for(8s);
+  ASSERT_TRUE(second.load.is_turn_claimed());
+  for (int step = 0; step < 100; ++step) {
+    runtime.run_for(100ms);
+    ASSERT_LE(queued_counters.size(), 350);
+  }
+}
+
+TEST_P(AdmissionTest, LimitsCountersWhileAPeerIsLostRepeatedly) {
+  set_queueing(1700, 1000, 100ms);
+  for (const Time end_time = runtime.now() + 20s; runtime.now() < end_time;) {
+    is_first_silent = false;
+    runtime.run_for(timing.heartbeat_interval);
+    is_first_silent = true;
+    runtime.run_for(timing.suspicion_timeout + 200ms);
+  }
+  EXPECT_LE(queued_counters.size(), 350);
+}
+
+TEST_P(AdmissionTest, AdmitsCountersBehindEachOfManyLargeWrites) {
+  ClientGroup uploads{.is_commit = true, .operation_count = 4096, .service_time = 1400ms};
+  start_clients(uploads, 4);
+  for (int round = 0; round < 10; ++round) {
+    set_queueing(250, 1000, 0ms);
+    runtime.run_for(3s);
+    set_queueing(250, 0, 200ms);
+    runtime.run_for(1400ms);
+  }
+  EXPECT_EQ(refused_counter_count, 0);
+}
+
 TEST_P(AdmissionTest, AdmitsCountersThroughRepeatedPausesOfAStarvedHost) {
   for (int round = 0; round < 10; ++round) {
     set_queueing(400, 1000, 50ms);
