@@ -16,6 +16,10 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kSegmentInterval = 2s;
 constexpr Duration kReportInterval = 5s;
 constexpr Duration kRetryDelay = 2s;
+// A check for lost objects lists the newest base and the segments since, so it pauses longer the more there
+// are.
+constexpr Duration kMinCheckInterval = 5s;
+constexpr Duration kCheckIntervalPerObject = 1ms;
 // Changes are saved without a controller, so a call to one must not delay them much.
 constexpr Duration kAdminTimeout = 1s;
 
@@ -25,6 +29,36 @@ bool should_retry(const Error& error) { return is_transient(error) || error.code
 template <typename Value>
 bool is_ready(const std::future<Value>& future) {
   return future.valid() && future.wait_for(0s) == std::future_status::ready;
+}
+
+struct ObjectCheck {
+  // Set if objects were lost. A base with a lower first_segment cannot restore the newest moment.
+  std::optional<uint64_t> first_usable_segment;
+  uint64_t segment_end = 0;
+  uint64_t object_count = 0;
+};
+
+// Looks for lost objects among those of the newest complete base, and all later ones.
+Result<ObjectCheck> check_objects(const Repository& repository, const wire::RepositoryCatalog& catalog) {
+  RepositoryBase base;
+  for (const RepositoryBase& candidate : catalog.bases()) {
+    if (candidate.version() != 0 || &candidate == &catalog.bases(0)) base = candidate;
+  }
+  ObjectCheck check;
+  for (int partition = 0; partition < base.partitions_size(); ++partition) {
+    const Result<IndexSet> chunks = repository.list_chunks(base, partition);
+    if (!chunks) return tl::unexpected(chunks.error());
+    check.object_count += chunks->get_end();
+    if (chunks->find_missing_index(0) < base.partitions(partition).chunk_count())
+      check.first_usable_segment = base.first_segment() + 1;
+  }
+  return repository.list_segments(base.first_segment()).map([&](const IndexSet& segments) {
+    check.segment_end = segments.get_end();
+    check.object_count += segments.get_end() - base.first_segment();
+    if (const uint64_t start = segments.find_last_run_start(); start > base.first_segment())
+      check.first_usable_segment = start;
+    return check;
+  });
 }
 
 class BackupFollower {
@@ -44,6 +78,7 @@ class BackupFollower {
     if (!routes) return tl::unexpected(routes.error());
     wire::RepositoryCatalog catalog = repository_.get_catalog();
     if (!catalog.repository_id().empty()) {
+      if (Result<> reloaded = repository_.reload_catalog(); !reloaded) return reloaded;
       if (catalog.cluster_id() == routes->cluster_id() && catalog.prefix() == options_.prefix)
         return read_last_segment();
       return make_error(ErrorCode::kInvalidArgument,
@@ -54,7 +89,7 @@ class BackupFollower {
     catalog.set_prefix(options_.prefix);
     // The cluster checks the prefix and the token before anything is written.
     return read_page().and_then([&] { return send_report(options_.call_options); }).and_then([&] {
-      return repository_.write_catalog(catalog);
+      return write_catalog(catalog);
     });
   }
 
@@ -68,8 +103,10 @@ class BackupFollower {
     const bool is_due = pending_.complete_version() > saved_version_ && Clock::now() >= next_segment_time_;
     if (is_full || is_due || segment_index_ == pending_.feed_segment()) {
       // Only the process that wrote the latest segment may change the catalog.
-      if (Result<> saved = write_segment().and_then([&] { return maintain_bases(); }); !saved)
-        return tl::unexpected(saved.error());
+      const Result<> saved = write_segment().and_then([&] { return advance_check(); }).and_then([&] {
+        return maintain_bases();
+      });
+      if (!saved) return tl::unexpected(saved.error());
     }
     if (Clock::now() >= next_report_time_) {
       next_report_time_ = Clock::now() + kReportInterval;
@@ -84,10 +121,12 @@ class BackupFollower {
 
  private:
   Result<> read_last_segment() {
-    const Result<uint64_t> end = repository_.find_segment_end();
-    if (!end || *end == 0) return end.map([](uint64_t) {});
-    return repository_.read_segment(*end - 1).map([&](wire::ChangeSegment last) {
-      segment_index_ = *end;
+    const Result<ObjectCheck> check = check_objects(repository_, repository_.get_catalog());
+    if (!check) return tl::unexpected(check.error());
+    apply_check(*check);
+    segment_index_ = check->segment_end;
+    if (segment_index_ == 0) return {};
+    return repository_.read_segment(segment_index_ - 1).map([&](wire::ChangeSegment last) {
       pending_ = std::move(last);
       start_next_segment();
     });
@@ -116,9 +155,45 @@ class BackupFollower {
     return write_segment().map([&] {
       pending_.clear_next_token();
       pending_.set_feed_segment(segment_index_);
-      base_stop_.request_stop();
-      base_write_ = {};
+      stop_base();
     });
+  }
+
+  void stop_base() {
+    base_stop_.request_stop();
+    base_write_ = {};
+  }
+
+  // Whether the segments lead from `base` to the newest one.
+  [[nodiscard]] bool is_base_usable(const RepositoryBase& base) const {
+    return base.feed_segment() == pending_.feed_segment() && base.first_segment() >= first_usable_segment_;
+  }
+
+  Result<> advance_check() {
+    if (is_ready(check_)) return check_.get().map([&](const ObjectCheck& check) { apply_check(check); });
+    if (!check_.valid() && Clock::now() >= next_check_time_)
+      check_ =
+          std::async(std::launch::async, check_objects, std::cref(repository_), repository_.get_catalog());
+    return {};
+  }
+
+  void apply_check(const ObjectCheck& check) {
+    next_check_time_ =
+        Clock::now() + kMinCheckInterval + static_cast<int64_t>(check.object_count) * kCheckIntervalPerObject;
+    if (!check.first_usable_segment || *check.first_usable_segment <= first_usable_segment_) return;
+    first_usable_segment_ = *check.first_usable_segment;
+    observer_.report_notice(fmt::format(
+        "{} has lost objects. The newest moments are not restorable until a new base is complete.",
+        repository_.get_location()));
+    if (repository_.get_catalog().bases().rbegin()->first_segment() < first_usable_segment_) stop_base();
+    const Result<std::vector<Timeline>> timelines = list_timelines(repository_);
+    restorable_version_ = timelines ? std::min(restorable_version_, timelines->back().last_version) : 0;
+  }
+
+  Result<> write_catalog(const wire::RepositoryCatalog& catalog) {
+    Result<> written = repository_.write_catalog(catalog);
+    if (!written) needs_restart_ = true;
+    return written;
   }
 
   Result<> write_segment() {
@@ -144,8 +219,7 @@ class BackupFollower {
     saved_version_ = pending_.complete_version();
     const bool has_base =
         std::ranges::any_of(repository_.get_catalog().bases(), [&](const RepositoryBase& base) {
-          return base.feed_segment() == pending_.feed_segment() && base.version() != 0 &&
-                 base.version() <= saved_version_;
+          return is_base_usable(base) && base.version() != 0 && base.version() <= saved_version_;
         });
     if (!has_base) return;
     if (restorable_version_ == 0) next_report_time_ = {};
@@ -158,13 +232,13 @@ class BackupFollower {
       if (Result<> deleted = deletion_.get(); !deleted) return deleted;
       catalog.clear_expired_bases();
       catalog.set_first_segment(catalog.bases(0).first_segment() - 1);
-      return repository_.write_catalog(catalog);
+      return write_catalog(catalog);
     }
     if (is_ready(base_write_)) {
       const Result<RepositoryBase> base = base_write_.get();
       if (!base) return tl::unexpected(base.error());
       *catalog.mutable_bases()->rbegin() = *base;
-      return repository_.write_catalog(catalog).map([&] {
+      return write_catalog(catalog).map([&] {
         observer_.report_notice(fmt::format("finished a base of {} records as of {}", base->record_count(),
                                             format_moment(base->version())));
       });
@@ -177,7 +251,7 @@ class BackupFollower {
 
   Result<> start_base_if_due() {
     const auto& bases = repository_.get_catalog().bases();
-    const bool has_base = !bases.empty() && bases.rbegin()->feed_segment() == pending_.feed_segment();
+    const bool has_base = !bases.empty() && is_base_usable(*bases.rbegin());
     const bool is_complete = has_base && bases.rbegin()->version() != 0;
     if (is_complete && saved_version_ < bases.rbegin()->version() + options_.base_interval / 1us) return {};
     if (!has_base || is_complete) {
@@ -202,15 +276,17 @@ class BackupFollower {
     base.set_first_segment(segment_index_);
     base.set_feed_segment(pending_.feed_segment());
     observer_.report_notice("starting a new base");
-    return repository_.write_catalog(catalog);
+    return write_catalog(catalog);
   }
 
   Result<> start_deletion_if_due() {
+    // A check in progress would take the deleted objects for lost ones.
+    if (check_.valid()) return {};
     wire::RepositoryCatalog catalog = repository_.get_catalog();
     const Timestamp retention = options_.retention / 1us;
     // A base whose feed expired before it reached the base's version must not replace an older one.
     if (expire_bases(catalog, restorable_version_ - std::min(restorable_version_, retention))) {
-      if (Result<> written = repository_.write_catalog(catalog); !written) return written;
+      if (Result<> written = write_catalog(catalog); !written) return written;
     }
     if (!catalog.expired_bases().empty())
       deletion_ = std::async(std::launch::async, delete_expired_objects, std::cref(repository_), catalog);
@@ -236,6 +312,8 @@ class BackupFollower {
   wire::ChangeSegment pending_;
   size_t pending_bytes_ = 0;
   uint64_t segment_index_ = 0;
+  // See ObjectCheck.
+  uint64_t first_usable_segment_ = 0;
   bool is_caught_up_ = false;
   bool needs_restart_ = false;
   Timestamp start_version_ = 0;
@@ -243,11 +321,13 @@ class BackupFollower {
   Timestamp restorable_version_ = 0;
   Clock::time_point next_segment_time_;
   Clock::time_point next_report_time_;
+  Clock::time_point next_check_time_;
 
   std::stop_source base_stop_;
   // Last, because destroying them waits for their threads.
   std::future<Result<RepositoryBase>> base_write_;
   std::future<Result<>> deletion_;
+  std::future<Result<ObjectCheck>> check_;
 };
 
 }  // namespace

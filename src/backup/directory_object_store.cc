@@ -1,3 +1,5 @@
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "backup/object_store.h"
@@ -8,26 +10,76 @@ namespace {
 
 namespace fs = std::filesystem;
 
+Result<> ensure_directory(const fs::path& path) {
+  const Result<> created = create_private_directory(path);
+  return created || created.error().code == ErrorCode::kAlreadyExists ? Result<>() : created;
+}
+
 class DirectoryObjectStore final : public ObjectStore {
  public:
-  explicit DirectoryObjectStore(fs::path root) : root_(std::move(root)) {}
+  explicit DirectoryObjectStore(const fs::path& location) : location_(location), root_(location) {}
+  // Owns `descriptor`, which is of the directory.
+  DirectoryObjectStore(fs::path location, int descriptor)
+      : location_(std::move(location)),
+        root_(fmt::format("/proc/self/fd/{}", descriptor)),
+        descriptor_(descriptor) {}
+  DirectoryObjectStore(const DirectoryObjectStore&) = delete;
+  DirectoryObjectStore& operator=(const DirectoryObjectStore&) = delete;
+  ~DirectoryObjectStore() override {
+    if (descriptor_ >= 0) close(descriptor_);
+  }
+
+  Result<> create_location() override { return ensure_directory(location_); }
+
+  Result<std::unique_ptr<ObjectStore>> pin_location() override {
+    const int descriptor = open(root_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor >= 0) return std::make_unique<DirectoryObjectStore>(location_, descriptor);
+    return make_error(ErrorCode::kUnavailable, "cannot open {}: {}", location_.string(), get_errno_message());
+  }
+
+  Result<std::vector<std::string>> list_names(const std::string& prefix,
+                                              const std::string& start_after) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    const size_t root_length = (root_ / "").native().size();
+    for (fs::recursive_directory_iterator entry(root_, error); !error && entry != end(entry);
+         entry.increment(error)) {
+      std::string name = entry->path().native().substr(root_length);
+      if (name.starts_with(prefix) && name > start_after) {
+        names.push_back(std::move(name));
+      } else if (!prefix.starts_with(name) && !start_after.starts_with(name)) {
+        entry.disable_recursion_pending();
+      }
+    }
+    if (!error) return names;
+    return make_error(ErrorCode::kInternal, "cannot list {}: {}", location_.string(), error.message());
+  }
 
   Result<std::string> read_object(const std::string& name) override {
-    return read_file(root_ / name, kMaxObjectBytes);
+    return translate_error(read_file(root_ / name, kMaxObjectBytes));
   }
 
   Result<> create_object(const std::string& name, std::string_view bytes) override {
-    return create_parents(name).and_then([&] { return create_file_atomically(root_ / name, bytes); });
+    return translate_error(
+        create_parents(name).and_then([&] { return create_file_atomically(root_ / name, bytes); }));
   }
 
-  Result<> replace_object(const std::string& name, std::string_view bytes) override {
-    return create_parents(name).and_then([&] { return write_file_atomically(root_ / name, bytes); });
+  Result<> replace_object(const std::string& name, std::string_view expected_bytes,
+                          std::string_view bytes) override {
+    const Result<std::shared_ptr<void>> lock = translate_error(lock_directory(root_));
+    if (!lock) return tl::unexpected(lock.error());
+    return read_object(name).and_then([&](const std::string& stored_bytes) -> Result<> {
+      if (stored_bytes == expected_bytes) return translate_error(write_file_atomically(root_ / name, bytes));
+      return make_error(ErrorCode::kAborted, "{} has changed since it was read", (location_ / name).string());
+    });
   }
 
   Result<> remove_object(const std::string& name) override {
     const fs::path path = root_ / name;
-    if (unlink(path.c_str()) != 0 && errno != ENOENT)
-      return make_error(ErrorCode::kInternal, "cannot remove {}: {}", path.string(), get_errno_message());
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) {
+      return make_error(ErrorCode::kInternal, "cannot remove {}/{}: {}", location_.native(), name,
+                        get_errno_message());
+    }
     // It fails unless the directory is empty.
     rmdir(path.parent_path().c_str());
     return {};
@@ -36,16 +88,22 @@ class DirectoryObjectStore final : public ObjectStore {
  private:
   [[nodiscard]] Result<> create_parents(const std::string& name) const {
     fs::path directory = root_;
-    for (const fs::path& component : fs::path(name)) {
-      if (Result<> created = create_private_directory(directory);
-          !created && created.error().code != ErrorCode::kAlreadyExists)
-        return created;
-      directory /= component;
+    for (const fs::path& component : fs::path(name).parent_path()) {
+      if (Result<> created = ensure_directory(directory /= component); !created) return created;
     }
     return {};
   }
 
-  fs::path root_;
+  // Makes the error's message name `location_` instead of `root_`.
+  template <typename Value>
+  [[nodiscard]] Result<Value> translate_error(Result<Value> result) const {
+    if (!result) absl::StrReplaceAll({{root_.native(), location_.native()}}, &result.error().message);
+    return result;
+  }
+
+  const fs::path location_;
+  const fs::path root_;
+  const int descriptor_ = -1;
 };
 
 }  // namespace

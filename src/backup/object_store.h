@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/result.h"
 
@@ -14,18 +15,29 @@ class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
+  // Creates the location if it is missing. No other method does.
+  virtual Result<> create_location() = 0;
+  // Returns a store whose calls all reach what is at the location now, whatever is mounted there later.
+  virtual Result<std::unique_ptr<ObjectStore>> pin_location() = 0;
+
+  // The names that start with `prefix` and sort after `start_after`, in any order. They may include names
+  // that are not of objects.
+  virtual Result<std::vector<std::string>> list_names(const std::string& prefix,
+                                                      const std::string& start_after) = 0;
   // Fails with kNotFound if there is none.
   virtual Result<std::string> read_object(const std::string& name) = 0;
   // Fails with kAlreadyExists, and changes nothing, if another object has the name.
   virtual Result<> create_object(const std::string& name, std::string_view bytes) = 0;
-  virtual Result<> replace_object(const std::string& name, std::string_view bytes) = 0;
+  // Fails with kAborted, and changes nothing, unless the object holds `expected_bytes`.
+  virtual Result<> replace_object(const std::string& name, std::string_view expected_bytes,
+                                  std::string_view bytes) = 0;
   // Succeeds if there is none.
   virtual Result<> remove_object(const std::string& name) = 0;
 };
 
 inline constexpr size_t kMaxObjectBytes = size_t{256} << 20;
 
-// The first write creates `path`, whose parent must exist.
+// create_location() needs the parent of `path` to exist.
 std::unique_ptr<ObjectStore> open_directory_store(const std::string& path);
 // `location` is BUCKET or BUCKET/PATH. The endpoint and credentials come from the AWS_* environment
 // variables.

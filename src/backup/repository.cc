@@ -1,5 +1,6 @@
 #include "backup/repository.h"
 
+#include <absl/strings/numbers.h>
 #include <xxhash.h>
 
 #include <deque>
@@ -12,16 +13,21 @@ namespace twinstore {
 namespace {
 
 constexpr const char* kCatalogName = "catalog";
+constexpr const char* kSegmentPrefix = "changes-";
 constexpr std::string_view kS3Scheme = "s3://";
 constexpr uint64_t kSegmentsPerDirectory = 10'000;
 constexpr size_t kReadAheadSegmentCount = 8;
 
 std::string get_segment_name(uint64_t index) {
-  return fmt::format("changes-{:06}/{:010}", index / kSegmentsPerDirectory, index);
+  return fmt::format("{}{:06}/{:010}", kSegmentPrefix, index / kSegmentsPerDirectory, index);
+}
+
+std::string get_chunk_prefix(const RepositoryBase& base, int partition) {
+  return fmt::format("base-{:010}/{:04}-", base.first_segment(), partition);
 }
 
 std::string get_chunk_name(const RepositoryBase& base, int partition, uint64_t index) {
-  return fmt::format("base-{:010}/{:04}-{:08}", base.first_segment(), partition, index);
+  return fmt::format("{}{:08}", get_chunk_prefix(base, partition), index);
 }
 
 }  // namespace
@@ -47,9 +53,9 @@ Result<Repository> Repository::open(const std::string& location, const std::file
                                                    : open_directory_store(location);
   if (!store) return tl::unexpected(store.error());
   Repository repository(location, std::move(*store), std::move(*cipher));
-  auto catalog = repository.read_message<wire::RepositoryCatalog>(kCatalogName);
-  if (!catalog && catalog.error().code != ErrorCode::kNotFound) return tl::unexpected(catalog.error());
-  if (catalog) repository.catalog_ = std::move(*catalog);
+  const Result<> loaded = repository.store_->read_object(kCatalogName)
+                              .and_then(std::bind_front(&Repository::load_catalog, &repository));
+  if (!loaded && loaded.error().code != ErrorCode::kNotFound) return tl::unexpected(loaded.error());
   repository.id_ = repository.catalog_.repository_id();
   return repository;
 }
@@ -62,55 +68,93 @@ Result<Repository> Repository::open_existing(const std::string& location,
 }
 
 template <typename Message>
-Result<Message> Repository::read_message(const std::string& name) const {
-  const Result<std::string> object = store_->read_object(name);
-  if (!object) return tl::unexpected(object.error());
-  const Result<std::string> bytes = cipher_.decrypt_object(id_ + name, *object);
+Result<Message> Repository::decode_message(const std::string& name, std::string_view object) const {
+  const Result<std::string> bytes = cipher_.decrypt_object(name == kCatalogName ? name : id_ + name, object);
   if (Message message; bytes && message.ParseFromString(*bytes)) return message;
   return make_error(ErrorCode::kDataLoss, "{}/{} {}", location_, name,
                     bytes ? "is not a valid message" : bytes.error().message);
 }
 
+template <typename Message>
+Result<Message> Repository::read_message(const std::string& name) const {
+  Result<std::string> object = store_->read_object(name);
+  // The whole backup may be missing for a while.
+  if (!object && object.error().code == ErrorCode::kNotFound)
+    object = pin_store().and_then([&](const PinnedStore& pinned) { return pinned.store->read_object(name); });
+  return object.and_then([&](const std::string& bytes) { return decode_message<Message>(name, bytes); });
+}
+
+Result<Repository::PinnedStore> Repository::pin_store() const {
+  Result<std::unique_ptr<ObjectStore>> store = store_->pin_location();
+  if (!store) return tl::unexpected(store.error());
+  Result<std::string> object = (*store)->read_object(kCatalogName);
+  if (!object && object.error().code == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} no longer holds a catalog; its file system may be unmounted", location_);
+  }
+  if (!object) return tl::unexpected(object.error());
+  const auto catalog = decode_message<wire::RepositoryCatalog>(kCatalogName, *object);
+  if (!catalog) return tl::unexpected(catalog.error());
+  if (catalog->repository_id() == id_) return PinnedStore{std::move(*store), std::move(*object)};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} now holds backup {} instead of {}; a file system may have been mounted or unmounted",
+                    location_, catalog->repository_id(), id_);
+}
+
 Result<> Repository::create_message(const std::string& name, const google::protobuf::Message& message) const {
+  const std::string object = cipher_.encrypt_object(id_ + name, message.SerializeAsString());
   Result<> created =
-      store_->create_object(name, cipher_.encrypt_object(id_ + name, message.SerializeAsString()));
+      id_.empty() ? store_->create_location().and_then([&] { return store_->create_object(name, object); })
+                  : pin_store().and_then(
+                        [&](const PinnedStore& pinned) { return pinned.store->create_object(name, object); });
   if (created || created.error().code != ErrorCode::kAlreadyExists) return created;
   return make_error(ErrorCode::kAlreadyExists, "another process is writing to {}: {} exists", location_,
                     name);
 }
 
-Result<> Repository::write_catalog(wire::RepositoryCatalog catalog) {
-  const bool is_new = id_.empty();
-  if (is_new) catalog.set_repository_id(generate_random_hex(16));
-  const Result<> written =
-      is_new ? create_message(kCatalogName, catalog)
-             : store_->replace_object(kCatalogName,
-                                      cipher_.encrypt_object(kCatalogName, catalog.SerializeAsString()));
-  return written.map([&] {
-    if (is_new) id_ = catalog.repository_id();
-    catalog_ = std::move(catalog);
-  });
+Result<> Repository::load_catalog(std::string object) {
+  return decode_message<wire::RepositoryCatalog>(kCatalogName, object)
+      .map([&](wire::RepositoryCatalog catalog) {
+        catalog_ = std::move(catalog);
+        catalog_object_ = std::move(object);
+      });
 }
 
-Result<uint64_t> Repository::find_end(uint64_t first,
-                                      const std::function<std::string(uint64_t)>& get_name) const {
-  const auto is_missing = [&](uint64_t index) -> Result<bool> {
-    const Result<std::string> object = store_->read_object(get_name(index));
-    if (object || object.error().code == ErrorCode::kNotFound) return !object;
-    return tl::unexpected(object.error());
-  };
-  // The names have no gaps, so the end is found without a listing.
-  for (uint64_t step = 1;; first += step, step *= 2) {
-    const Result<bool> is_beyond = is_missing(first + step - 1);
-    if (!is_beyond) return tl::unexpected(is_beyond.error());
-    if (!*is_beyond) continue;
-    Result<uint64_t> end = find_first_index(first, first + step - 1, is_missing);
-    if (!end) return end;
-    const Result<bool> is_end = is_missing(*end + 1);
-    if (!is_end) return tl::unexpected(is_end.error());
-    // A lost object must not hide the later ones. A writer may also have added both meanwhile.
-    return *is_end ? end : find_end(*end + 1, get_name);
+Result<> Repository::reload_catalog() {
+  return pin_store().and_then(
+      [&](PinnedStore pinned) { return load_catalog(std::move(pinned.catalog_object)); });
+}
+
+Result<> Repository::write_catalog(wire::RepositoryCatalog catalog) {
+  if (id_.empty()) {
+    catalog.set_repository_id(generate_random_hex(16));
+    return create_message(kCatalogName, catalog).and_then([&] {
+      id_ = catalog.repository_id();
+      return reload_catalog();
+    });
   }
+  std::string object = cipher_.encrypt_object(kCatalogName, catalog.SerializeAsString());
+  Result<> replaced = pin_store().and_then([&](const PinnedStore& pinned) {
+    return pinned.store->replace_object(kCatalogName, catalog_object_, object);
+  });
+  if (replaced) return load_catalog(std::move(object));
+  if (replaced.error().code == ErrorCode::kAborted) replaced.error().code = ErrorCode::kUnavailable;
+  return replaced;
+}
+
+Result<IndexSet> Repository::list_indexes(const std::string& prefix, uint64_t first,
+                                          const std::function<std::string(uint64_t)>& get_name) const {
+  const Result<std::vector<std::string>> names = pin_store().and_then([&](const PinnedStore& pinned) {
+    return pinned.store->list_names(prefix, first == 0 ? "" : get_name(first - 1));
+  });
+  if (!names) return tl::unexpected(names.error());
+  std::vector<uint64_t> indexes;
+  for (const std::string& name : *names) {
+    const std::string digits = name.substr(name.find_last_of("/-") + 1);
+    if (uint64_t index = 0; absl::SimpleAtoi(digits, &index) && name == get_name(index))
+      indexes.push_back(index);
+  }
+  return IndexSet(first, std::move(indexes));
 }
 
 Result<wire::ChangeSegment> Repository::read_segment(uint64_t index) const {
@@ -122,12 +166,24 @@ Result<> Repository::create_segment(uint64_t index, const wire::ChangeSegment& s
 }
 
 Result<> Repository::remove_segment(uint64_t index) const {
-  return store_->remove_object(get_segment_name(index));
+  return pin_store().and_then(
+      [&](const PinnedStore& pinned) { return pinned.store->remove_object(get_segment_name(index)); });
 }
 
-Result<uint64_t> Repository::find_segment_end() const {
-  return find_end(catalog_.bases().empty() ? 0 : catalog_.bases().rbegin()->first_segment(),
-                  get_segment_name);
+Result<IndexSet> Repository::list_segments(uint64_t first) const {
+  return list_indexes(kSegmentPrefix, first, get_segment_name);
+}
+
+Result<> Repository::check_segments() const {
+  if (catalog_.bases().empty()) return {};
+  const uint64_t first = catalog_.bases(0).first_segment();
+  return list_segments(first).and_then([&](const IndexSet& segments) -> Result<> {
+    const uint64_t missing_index = segments.find_missing_index(first);
+    if (missing_index == segments.get_end()) return {};
+    return make_error(ErrorCode::kDataLoss,
+                      "{}/{} is missing, so no moment from there to the next base is restorable", location_,
+                      get_segment_name(missing_index));
+  });
 }
 
 Result<> Repository::read_segments(
@@ -160,11 +216,18 @@ Result<> Repository::create_chunk(const RepositoryBase& base, int partition, uin
 }
 
 Result<> Repository::remove_chunk(const RepositoryBase& base, int partition, uint64_t index) const {
-  return store_->remove_object(get_chunk_name(base, partition, index));
+  return pin_store().and_then([&](const PinnedStore& pinned) {
+    return pinned.store->remove_object(get_chunk_name(base, partition, index));
+  });
+}
+
+Result<IndexSet> Repository::list_chunks(const RepositoryBase& base, int partition) const {
+  return list_indexes(get_chunk_prefix(base, partition), 0,
+                      [&](uint64_t index) { return get_chunk_name(base, partition, index); });
 }
 
 Result<uint64_t> Repository::count_chunks(const RepositoryBase& base, int partition) const {
-  return find_end(0, [&](uint64_t index) { return get_chunk_name(base, partition, index); });
+  return list_chunks(base, partition).map(&IndexSet::get_end);
 }
 
 }  // namespace twinstore

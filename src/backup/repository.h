@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "backup/index_set.h"
 #include "backup/object_cipher.h"
 #include "backup/object_store.h"
 #include "common/ids.h"
@@ -15,6 +16,9 @@ using RepositoryBase = wire::RepositoryCatalog::Base;
 inline constexpr size_t kTargetObjectBytes = size_t{16} << 20;
 
 // The objects of one continuous backup (docs/continuous-backup.md). The const methods are thread-safe.
+//
+// Every write first checks that the location still holds this backup. It fails with kUnavailable while the
+// location holds none, and with kFailedPrecondition if it holds another.
 class Repository {
  public:
   // `location` is a directory or an s3:// URL. If it has no catalog, the catalog's id is empty.
@@ -24,15 +28,19 @@ class Repository {
 
   [[nodiscard]] const std::string& get_location() const { return location_; }
   [[nodiscard]] const wire::RepositoryCatalog& get_catalog() const { return catalog_; }
-  // The first call creates the repository, and chooses its id.
+  Result<> reload_catalog();
+  // The first call creates the repository, and chooses its id. A later one fails with kUnavailable if the
+  // stored catalog is not get_catalog(). Call reload_catalog() after any failure.
   Result<> write_catalog(wire::RepositoryCatalog catalog);
 
   // A read fails with kNotFound if the object is missing, and a creation with kAlreadyExists if it is not.
   [[nodiscard]] Result<wire::ChangeSegment> read_segment(uint64_t index) const;
   [[nodiscard]] Result<> create_segment(uint64_t index, const wire::ChangeSegment& segment) const;
   [[nodiscard]] Result<> remove_segment(uint64_t index) const;
-  // The index after the last segment.
-  [[nodiscard]] Result<uint64_t> find_segment_end() const;
+  // The stored segments from the index `first` on.
+  [[nodiscard]] Result<IndexSet> list_segments(uint64_t first) const;
+  // Fails with kDataLoss if a segment between the oldest base and the last segment is missing.
+  [[nodiscard]] Result<> check_segments() const;
   // Reads [first, end) of one feed in order, with read-ahead. Fails unless each continues the one before.
   Result<> read_segments(uint64_t first, uint64_t end,
                          const std::function<Result<>(wire::ChangeSegment&)>& handle_segment) const;
@@ -42,19 +50,31 @@ class Repository {
   [[nodiscard]] Result<> create_chunk(const RepositoryBase& base, int partition, uint64_t index,
                                       const wire::BaseChunk& chunk) const;
   [[nodiscard]] Result<> remove_chunk(const RepositoryBase& base, int partition, uint64_t index) const;
+  [[nodiscard]] Result<IndexSet> list_chunks(const RepositoryBase& base, int partition) const;
   // The number of chunks that the partition has so far.
   [[nodiscard]] Result<uint64_t> count_chunks(const RepositoryBase& base, int partition) const;
 
  private:
+  // A store that holds this backup.
+  struct PinnedStore {
+    std::unique_ptr<ObjectStore> store;
+    std::string catalog_object;
+  };
+
   Repository(std::string location, std::unique_ptr<ObjectStore> store, ObjectCipher cipher)
       : location_(std::move(location)), store_(std::move(store)), cipher_(std::move(cipher)) {}
 
   template <typename Message>
+  Result<Message> decode_message(const std::string& name, std::string_view object) const;
+  template <typename Message>
   Result<Message> read_message(const std::string& name) const;
+  [[nodiscard]] Result<PinnedStore> pin_store() const;
+  Result<> load_catalog(std::string object);
   [[nodiscard]] Result<> create_message(const std::string& name,
                                         const google::protobuf::Message& message) const;
-  [[nodiscard]] Result<uint64_t> find_end(uint64_t first,
-                                          const std::function<std::string(uint64_t)>& get_name) const;
+  // Every result of `get_name` starts with `prefix`.
+  [[nodiscard]] Result<IndexSet> list_indexes(const std::string& prefix, uint64_t first,
+                                              const std::function<std::string(uint64_t)>& get_name) const;
 
   std::string location_;
   std::unique_ptr<ObjectStore> store_;
@@ -62,6 +82,8 @@ class Repository {
   // Apart from `catalog_`, which may be replaced while other threads write objects.
   std::string id_;
   wire::RepositoryCatalog catalog_;
+  // `catalog_` as it is stored.
+  std::string catalog_object_;
 };
 
 uint64_t hash_change_token(const std::string& token);

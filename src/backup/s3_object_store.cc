@@ -6,6 +6,7 @@
 #include <curl/curl.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <array>
 #include <thread>
 #include <vector>
@@ -24,6 +25,9 @@ constexpr long kStallTimeoutSeconds = 30;
 struct S3Settings {
   // Ends with '/'.
   std::string base_url;
+  std::string bucket_url;
+  // The location's path in the bucket. Empty, or ends with '/'.
+  std::string key_prefix;
   std::string access_key_id;
   std::string secret_access_key;
   std::string session_token;
@@ -34,15 +38,31 @@ struct S3Settings {
 struct S3Response {
   long status = 0;
   std::string body;
+  std::string etag;
+
+  // The texts of the XML elements of `body` that are named `name`.
+  [[nodiscard]] std::vector<std::string> list_elements(std::string_view name) const {
+    const std::string tag = fmt::format("<{}>", name);
+    std::vector<std::string> texts;
+    for (size_t start = body.find(tag); start != std::string::npos; start = body.find(tag, start)) {
+      start += tag.size();
+      texts.push_back(body.substr(start, body.find('<', start) - start));
+    }
+    return texts;
+  }
 
   // As "NoSuchKey", from the XML of an error.
   [[nodiscard]] std::string get_error_code() const {
-    constexpr std::string_view kTag = "<Code>";
-    const size_t start = body.find(kTag);
-    if (start == std::string::npos) return {};
-    return body.substr(start + kTag.size(), body.find('<', start + 1) - start - kTag.size());
+    const std::vector<std::string> codes = list_elements("Code");
+    return codes.empty() ? "" : codes.front();
   }
 };
+
+std::string escape_url_component(const std::string& text) {
+  const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(nullptr, text.c_str(), 0),
+                                                            curl_free);
+  return escaped.get();
+}
 
 std::string get_environment(const char* name, const char* default_value = "") {
   const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets variables.
@@ -66,41 +86,87 @@ class S3ObjectStore final : public ObjectStore {
  public:
   explicit S3ObjectStore(S3Settings settings) : settings_(std::move(settings)) {}
 
-  Result<std::string> read_object(const std::string& name) override { return call("GET", name); }
+  Result<> create_location() override { return {}; }
 
-  Result<> create_object(const std::string& name, std::string_view bytes) override {
-    const Result<std::string> created = call("PUT", name, bytes, "If-None-Match: *");
-    if (created) return {};
-    // An attempt whose reply was lost may have created it.
-    if (created.error().code == ErrorCode::kAlreadyExists && read_object(name).value_or("") == bytes)
-      return {};
-    return tl::unexpected(created.error());
+  Result<std::unique_ptr<ObjectStore>> pin_location() override {
+    return std::make_unique<S3ObjectStore>(settings_);
   }
 
-  Result<> replace_object(const std::string& name, std::string_view bytes) override {
-    return call("PUT", name, bytes).map([](const std::string&) {});
+  Result<std::vector<std::string>> list_names(const std::string& prefix,
+                                              const std::string& start_after) override {
+    std::vector<std::string> names;
+    const int path_depth = static_cast<int>(std::ranges::count(settings_.key_prefix, '/'));
+    for (std::string continuation;;) {
+      // The signature needs the parameters in alphabetical order.
+      const Result<S3Response> page = call(
+          "GET", fmt::format("{}?{}list-type=2&prefix={}&start-after={}", settings_.bucket_url, continuation,
+                             escape_url_component(settings_.key_prefix + prefix),
+                             escape_url_component(settings_.key_prefix + std::max(prefix, start_after))));
+      if (!page) return tl::unexpected(page.error());
+      for (const std::string& key : page->list_elements("Key")) {
+        // XML may escape characters of the location's path, but none of a name.
+        const std::vector<std::string> parts = absl::StrSplit(key, absl::MaxSplits('/', path_depth));
+        names.push_back(parts.back());
+      }
+      const std::vector<std::string> tokens = page->list_elements("NextContinuationToken");
+      if (tokens.empty() || tokens.front().empty()) return names;
+      continuation = fmt::format("continuation-token={}&", escape_url_component(tokens.front()));
+    }
+  }
+
+  Result<std::string> read_object(const std::string& name) override {
+    return call("GET", settings_.base_url + name).map([](S3Response response) {
+      return std::move(response.body);
+    });
+  }
+
+  Result<> create_object(const std::string& name, std::string_view bytes) override {
+    return put_object(name, bytes, "If-None-Match: *");
+  }
+
+  Result<> replace_object(const std::string& name, std::string_view expected_bytes,
+                          std::string_view bytes) override {
+    const Result<S3Response> stored = call("GET", settings_.base_url + name);
+    if (!stored) return tl::unexpected(stored.error());
+    if (stored->body == expected_bytes) {
+      Result<> replaced = put_object(name, bytes, "If-Match: " + stored->etag);
+      if (replaced || replaced.error().code != ErrorCode::kAlreadyExists) return replaced;
+    }
+    return make_error(ErrorCode::kAborted, "{}{} has changed since it was read", settings_.base_url, name);
   }
 
   Result<> remove_object(const std::string& name) override {
-    const Result<std::string> removed = call("DELETE", name);
+    const Result<S3Response> removed = call("DELETE", settings_.base_url + name);
     if (removed || removed.error().code == ErrorCode::kNotFound) return {};
     return tl::unexpected(removed.error());
   }
 
  private:
+  // Fails with kAlreadyExists if `condition_header` does not hold.
+  Result<> put_object(const std::string& name, std::string_view bytes, const std::string& condition_header) {
+    const Result<S3Response> written =
+        call("PUT", settings_.base_url + name, bytes, condition_header.c_str());
+    if (written) return {};
+    // An attempt whose reply was lost may have written it.
+    if (written.error().code == ErrorCode::kAlreadyExists && read_object(name).value_or("") == bytes)
+      return {};
+    return tl::unexpected(written.error());
+  }
+
   // Repeats the request after a failure that may be transient.
-  Result<std::string> call(const char* method, const std::string& name, std::string_view payload = {},
-                           const char* extra_header = nullptr) const {
+  Result<S3Response> call(const char* method, const std::string& url, std::string_view payload = {},
+                          const char* extra_header = nullptr) const {
     for (int attempt_index = 0;; ++attempt_index) {
-      Result<std::string> body = send_request(method, name, payload, extra_header);
-      if (body || body.error().code != ErrorCode::kUnavailable || attempt_index + 1 == kMaxAttemptCount)
-        return body;
+      Result<S3Response> response = send_request(method, url, payload, extra_header);
+      if (response || response.error().code != ErrorCode::kUnavailable ||
+          attempt_index + 1 == kMaxAttemptCount)
+        return response;
       std::this_thread::sleep_for(kFirstRetryDelay * (1 << attempt_index));
     }
   }
 
-  Result<std::string> send_request(const char* method, const std::string& name, std::string_view payload,
-                                   const char* extra_header) const {
+  Result<S3Response> send_request(const char* method, const std::string& url, std::string_view payload,
+                                  const char* extra_header) const {
     // A handle keeps its connection.
     thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> owner(curl_easy_init(),
                                                                                  curl_easy_cleanup);
@@ -113,7 +179,6 @@ class S3ObjectStore final : public ObjectStore {
     std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
     for (const std::string& line : lines) headers.reset(curl_slist_append(headers.release(), line.c_str()));
 
-    const std::string url = settings_.base_url + name;
     S3Response response;
     curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
     curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
@@ -136,7 +201,10 @@ class S3ObjectStore final : public ObjectStore {
     if (const CURLcode code = curl_easy_perform(handle); code != CURLE_OK)
       return make_error(ErrorCode::kUnavailable, "{} {}: {}", method, url, curl_easy_strerror(code));
     curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
-    if (response.status / 100 == 2) return std::move(response.body);
+    if (curl_header* etag = nullptr;
+        curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK)
+      response.etag = etag->value;
+    if (response.status / 100 == 2) return response;
     return make_error(classify_failure(response), "{} {}: status {}, code {}", method, url, response.status,
                       quote_text(response.get_error_code()));
   }
@@ -175,10 +243,10 @@ Result<std::unique_ptr<ObjectStore>> open_s3_store(const std::string& location) 
   if (components.empty())
     return make_error(ErrorCode::kInvalidArgument, "expected s3://BUCKET or s3://BUCKET/PATH");
   curl_global_init(CURL_GLOBAL_DEFAULT);
+  settings.bucket_url = settings.base_url + escape_url_component(components.front());
   for (const std::string& component : components) {
-    const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(nullptr, component.c_str(), 0),
-                                                              curl_free);
-    settings.base_url.append(escaped.get()).push_back('/');
+    settings.base_url += escape_url_component(component) + '/';
+    if (&component != &components.front()) settings.key_prefix += component + '/';
   }
   return std::make_unique<S3ObjectStore>(std::move(settings));
 }

@@ -18,19 +18,20 @@ Result<Timeline> make_timeline(const Repository& repository, const RepositoryBas
 }  // namespace
 
 Result<std::vector<Timeline>> list_timelines(const Repository& repository) {
-  const Result<uint64_t> end = repository.find_segment_end();
-  if (!end) return tl::unexpected(end.error());
+  const Result<IndexSet> segments = repository.list_segments(repository.get_catalog().first_segment());
+  if (!segments) return tl::unexpected(segments.error());
   std::vector<Timeline> timelines;
   for (const RepositoryBase& base : repository.get_catalog().bases()) {
-    if (base.version() == 0 ||
-        (!timelines.empty() && timelines.back().base->feed_segment() == base.feed_segment()))
+    if (base.version() == 0 || (!timelines.empty() && base.first_segment() <= timelines.back().segment_end))
       continue;
+    const uint64_t end = segments->find_missing_index(base.first_segment());
+    if (end == base.first_segment()) continue;
     const auto is_later_feed = [&](uint64_t index) {
       return repository.read_segment(index).map(
           [&](const wire::ChangeSegment& segment) { return segment.feed_segment() != base.feed_segment(); });
     };
     Result<Timeline> timeline =
-        find_first_index(base.first_segment(), *end, is_later_feed).and_then([&](uint64_t feed_end) {
+        find_first_index(base.first_segment(), end, is_later_feed).and_then([&](uint64_t feed_end) {
           return make_timeline(repository, base, feed_end);
         });
     if (!timeline) return tl::unexpected(timeline.error());

@@ -20,7 +20,7 @@ struct Timeline {
   google::protobuf::RepeatedPtrField<v1::Restore> restores;
 };
 
-// The longest timeline of each feed that has one, oldest first. Fails if there is none.
+// The longest timelines, oldest first. Each ends with its feed, or at a lost segment. Fails if there is none.
 Result<std::vector<Timeline>> list_timelines(const Repository& repository);
 
 // The shortest timeline that has `version`. Its last_version is `version`.

@@ -6,6 +6,13 @@
 
 namespace twinstore {
 
+Result<Repository> RepositoryArguments::open_existing() const {
+  Result<Repository> repository = Repository::open_existing(location, key_file);
+  if (const Result<> checked = repository ? repository->check_segments() : Result<>(); !checked)
+    fmt::print(stderr, "Warning: {}\n", checked.error().message);
+  return repository;
+}
+
 CLI::App& get_backup_group(CLI::App& app) {
   return get_command_group(app, "backup", "Create, verify and restore backups, and undo a job");
 }

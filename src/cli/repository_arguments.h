@@ -14,9 +14,8 @@ struct RepositoryArguments {
   std::string key_file;
   std::string work_directory = ".";
 
-  [[nodiscard]] Result<Repository> open_existing() const {
-    return Repository::open_existing(location, key_file);
-  }
+  // Warns on stderr of a lost segment.
+  [[nodiscard]] Result<Repository> open_existing() const;
 };
 
 CLI::App& get_backup_group(CLI::App& app);

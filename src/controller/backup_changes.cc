@@ -25,7 +25,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   }
   v1::ContinuousBackup& backup = is_new ? *backups.Add() : *found;
   backup.set_name(request.name());
-  backup.set_restorable_version(std::max(backup.restorable_version(), request.restorable_version()));
+  // It falls if the backup has lost objects.
+  if (request.restorable_version() != 0) backup.set_restorable_version(request.restorable_version());
   backup.set_saved_version(request.saved_version());
   if (is_new) change.event_code = "BACKUP_ADDED";
   change.description = "Track continuous backup " + request.name();

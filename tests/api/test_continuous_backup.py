@@ -3,6 +3,7 @@
 import datetime
 import json
 import os
+import subprocess
 import unittest
 
 from backup_test_case import BackupTestCase, wait_until
@@ -229,10 +230,36 @@ class ContinuousBackupTest(BackupTestCase):
         self.stop_follower(follower)
         segments[3].unlink()
         self.assertIn(segments[3].name, self.run_backup("verify lost", 1))
-        # A longer gap looks like the end. It is filled with other pages, which the old segments do not continue.
         segments[4].unlink()
-        self.assertEqual(self.start_follower("lost north/lost/ --name lost").wait(), 1)
-        self.assertIn("does not continue", self.run_backup("verify lost", 1))
+        self.assertIn(segments[3].name, self.run_backup("verify lost", 1))
+
+        # A new base makes later moments restorable, after a loss before the follower's start or during its run.
+        follower = self.start_follower("lost north/lost/ --name lost")
+        self.wait_for_backup("lost", self.client.commit([Put("north/lost/a", 1)]).version)
+        newest_base = max((self.directory / "lost").glob("base-*"))
+        (newest_base / "0000-00000000").unlink()
+        wait_until(lambda: max((self.directory / "lost").glob("base-*")) > newest_base, "a new base has started")
+        self.assertIsNone(follower.poll())
+        self.assertFalse(segments[3].exists())
+        self.assertIn(segments[3].name, self.run_backup("verify lost", 1))
+
+    def test_follower_waits_while_its_location_is_missing(self) -> None:
+        mount_point, file_system = self.directory / "mount", self.directory / "file-system"
+        file_system.mkdir()
+        mount_point.symlink_to(file_system)
+        command = (
+            f"twinstore backup follow mount/main north/mount/ --name mount --key-file key --config {self.config_path}"
+        )
+        follower = self.enterContext(subprocess.Popen(command.split(), cwd=self.directory, stderr=subprocess.PIPE))
+        self.addCleanup(follower.kill)
+        self.wait_for_backup("mount/main")
+        mount_point.unlink()
+        version = self.client.commit([Put("north/mount/a", 1)]).version
+        self.assertTrue(any(b"retrying" in line and b"mount/main" in line for line in follower.stderr or ()))
+        mount_point.symlink_to(file_system)
+        self.wait_for_backup("mount/main", version)
+        self.assertEqual(len(self.list_periods("mount/main")), 1)
+        self.run_backup("verify mount/main")
 
 
 class ExpiryTest(BackupTestCase):

@@ -1,0 +1,107 @@
+#include "backup/repository.h"
+
+#include <gmock/gmock.h>
+
+#include "backup/timeline.h"
+#include "tests/support/temporary_directory.h"
+
+namespace twinstore {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A rename of the location stands for a mount or an unmount.
+class RepositoryTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(ObjectCipher::create_key_file(key_file_)); }
+
+  Repository open_repository() { return Repository::open(location_, key_file_).value(); }
+
+  Repository create_repository() {
+    Repository repository = open_repository();
+    EXPECT_TRUE(repository.write_catalog({}));
+    return repository;
+  }
+
+  // The version of the base, like that of a segment, equals the segment's index.
+  static Result<> add_base(Repository& repository, uint64_t first_segment) {
+    wire::RepositoryCatalog catalog = repository.get_catalog();
+    RepositoryBase& base = *catalog.add_bases();
+    base.set_first_segment(first_segment);
+    base.set_version(first_segment);
+    return repository.write_catalog(catalog);
+  }
+
+  static void add_segments(const Repository& repository, uint64_t first, uint64_t end) {
+    wire::ChangeSegment segment;
+    segment.set_first_token_hash(hash_change_token(""));
+    for (uint64_t index = first; index < end; ++index) {
+      segment.set_complete_version(index);
+      ASSERT_TRUE(repository.create_segment(index, segment));
+    }
+  }
+
+  TemporaryDirectory directory_;
+  const fs::path key_file_ = directory_.get_path() / "key";
+  const fs::path location_ = directory_.get_path() / "backup";
+  const fs::path unmounted_path_ = directory_.get_path() / "unmounted";
+};
+
+TEST_F(RepositoryTest, WritesNothingWhileTheLocationIsMissingOrEmpty) {
+  Repository repository = create_repository();
+  fs::rename(location_, unmounted_path_);
+  for (const bool has_mount_point : {false, true}) {
+    if (has_mount_point) fs::create_directory(location_);
+    for (const Result<>& result : {repository.create_segment(0, {}), repository.create_chunk({}, 0, 0, {}),
+                                   repository.remove_segment(0), add_base(repository, 1)}) {
+      ASSERT_FALSE(result);
+      EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+    }
+    EXPECT_FALSE(repository.count_chunks({}, 0));
+    EXPECT_TRUE(has_mount_point ? fs::is_empty(location_) : !fs::exists(location_));
+  }
+  fs::rename(unmounted_path_, location_);
+  EXPECT_TRUE(add_base(repository, 1));
+}
+
+TEST_F(RepositoryTest, ChangesNothingInAnotherBackup) {
+  Repository hidden = create_repository();
+  fs::rename(location_, unmounted_path_);
+  const Repository mounted = create_repository();
+  add_segments(mounted, 5, 6);
+  EXPECT_FALSE(hidden.create_segment(0, {}));
+  EXPECT_FALSE(hidden.remove_segment(5));
+  EXPECT_FALSE(add_base(hidden, 1));
+  EXPECT_TRUE(open_repository().read_segment(5));
+}
+
+TEST_F(RepositoryTest, DoesNotReplaceACatalogThatItHasNotRead) {
+  Repository outdated = create_repository();
+  Repository current = open_repository();
+  ASSERT_TRUE(add_base(current, 1));
+  EXPECT_FALSE(add_base(outdated, 2));
+  EXPECT_EQ(open_repository().get_catalog().bases(0).first_segment(), 1);
+}
+
+TEST_F(RepositoryTest, GapOfAnyLengthFailsVerificationAndEndsAPeriod) {
+  for (const uint64_t gap_end : {9, 10, 25'000}) {
+    fs::remove_all(location_);
+    Repository repository = create_repository();
+    ASSERT_TRUE(add_base(repository, 1));
+    add_segments(repository, 0, 7);
+    ASSERT_TRUE(repository.check_segments());
+    add_segments(repository, gap_end, gap_end + 4);
+    const Result<> verified = repository.check_segments();
+    ASSERT_FALSE(verified);
+    EXPECT_THAT(verified.error().message, testing::HasSubstr("0000000007"));
+
+    ASSERT_TRUE(add_base(repository, gap_end + 1));
+    const std::vector<Timeline> timelines = list_timelines(repository).value();
+    ASSERT_EQ(timelines.size(), 2);
+    EXPECT_EQ(timelines[0].last_version, 6);
+    EXPECT_EQ(timelines[1].last_version, gap_end + 3);
+  }
+}
+
+}  // namespace
+}  // namespace twinstore
