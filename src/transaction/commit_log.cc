@@ -7,8 +7,6 @@ namespace twinstore {
 namespace {
 
 constexpr Duration kResendInterval = 1s;
-// Beside its space, a log keeps this much for volumes that hold it in one site only.
-constexpr size_t kMaxRetainedBytes = 12 << 20;
 
 CommitLogSpace::Charge get_charge(const wire::CommitRecord& record) {
   return {estimate_record_bytes(record), record.is_deferrable()};
@@ -123,12 +121,8 @@ bool CommitLog::retain_record(Delivery& delivery, VolumeId volume) {
       (part->mutations().empty() && !part->stores_outcome())) {
     return false;
   }
-  if (!delivery.is_retained && retained_bytes_ + delivery.charge.bytes <= kMaxRetainedBytes) {
-    delivery.is_retained = true;
-    retained_bytes_ += delivery.charge.bytes;
-    space_.remove_bytes(delivery.charge.bytes);
-  }
-  return delivery.is_retained || mirror_.get_durability() == v1::DURABILITY_TWO_SITES;
+  if (!std::exchange(delivery.is_retained, true)) space_.add_retained_bytes(delivery.charge.bytes);
+  return true;
 }
 
 void CommitLog::handle_applied(const wire::Applied& applied) {
@@ -187,11 +181,8 @@ void CommitLog::tick() {
   for (auto& [timestamp, delivery] : deliveries_) {
     if (delivery.waiting_volumes.empty()) {
       release.add_timestamps(timestamp);
-      if (delivery.is_retained) {
-        retained_bytes_ -= delivery.charge.bytes;
-      } else {
-        space_.remove_bytes(delivery.charge.bytes);
-      }
+      space_.remove_bytes(delivery.charge.bytes);
+      if (delivery.is_retained) space_.remove_retained_bytes(delivery.charge.bytes);
     }
     if (now < delivery.resend_time) continue;
     delivery.resend_time = now + kResendInterval;

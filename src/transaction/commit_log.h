@@ -34,7 +34,7 @@ class CommitLog final : private CommitLogState::Observer {
   void tick();
 
   [[nodiscard]] VolumeId get_id() const { return id_; }
-  // It holds the records that are appended and not released, except retained ones.
+  // It holds the records that are appended and not released.
   [[nodiscard]] CommitLogSpace& get_space() { return space_; }
   [[nodiscard]] const CommitLogSpace& get_space() const { return space_; }
 
@@ -47,7 +47,7 @@ class CommitLog final : private CommitLogState::Observer {
     absl::InlinedVector<VolumeId, 8> waiting_volumes;
     Time resend_time{};
     CommitLogSpace::Charge charge;
-    // It is counted in `retained_bytes_` instead of the log's space.
+    // It is counted in the space's retained bytes.
     bool is_retained = false;
   };
 
@@ -81,7 +81,6 @@ class CommitLog final : private CommitLogState::Observer {
   // The parts that their volumes have not reported as committed. A volume's first is its floor.
   absl::btree_set<std::pair<VolumeId, Timestamp>> unapplied_;
   CommitLogSpace space_{node_.commit_limits};
-  size_t retained_bytes_ = 0;
 };
 
 }  // namespace twinstore

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 
 #include "common/commit_limits.h"
@@ -21,7 +22,8 @@ class CommitLogSpace {
   explicit CommitLogSpace(const CommitLimits& limits) : limits_(limits) {}
 
   [[nodiscard]] bool has_room(Charge charge) const {
-    return bytes_ == 0 || bytes_ + charge.bytes <= limits_.get_budget(charge.is_deferrable).log_bytes;
+    const size_t used_bytes = bytes_ - std::min(retained_bytes_, kRetentionReserveBytes);
+    return used_bytes == 0 || used_bytes + charge.bytes <= limits_.get_budget(charge.is_deferrable).log_bytes;
   }
   [[nodiscard]] bool has_volume_room(VolumeId volume, Charge charge) const {
     const auto entry = volume_bytes_.find(volume);
@@ -31,6 +33,9 @@ class CommitLogSpace {
 
   void add_bytes(size_t bytes) { bytes_ += bytes; }
   void remove_bytes(size_t bytes) { bytes_ -= bytes; }
+  // Retained bytes are the part of the added ones that waits for a volume's second site (L10).
+  void add_retained_bytes(size_t bytes) { retained_bytes_ += bytes; }
+  void remove_retained_bytes(size_t bytes) { retained_bytes_ -= bytes; }
   void charge_volume(VolumeId volume, Charge charge) {
     volume_bytes_[volume][charge.is_deferrable] += charge.bytes;
   }
@@ -39,8 +44,12 @@ class CommitLogSpace {
   }
 
  private:
+  // Retained bytes take room from new transactions only beyond this.
+  static constexpr size_t kRetentionReserveBytes = 12 << 20;
+
   const CommitLimits& limits_;
   size_t bytes_ = 0;
+  size_t retained_bytes_ = 0;
   // By `is_deferrable`, so that counters never wait for a volume's bulk writes here.
   absl::flat_hash_map<VolumeId, std::array<size_t, 2>> volume_bytes_;
 };

@@ -156,6 +156,15 @@ TEST_F(CommitLogDurability, L10LargeWritesInOneSiteDoNotDisplaceATwoSiteRecord) 
   EXPECT_EQ(read_value().text(), "both");
 }
 
+TEST_F(CommitLogDurability, L10TwoSiteRecordIsKeptWhateverItsSize) {
+  v1::CommitRequest request = make_insert("both");
+  for (const char* key : {"north/a", "north/b"}) add_put(request, key, std::string(7 << 20, '.'));
+  commit_and_lose_south(request);
+  start_south_with_a_gap();
+  destroy_north_and_accept_the_loss();
+  EXPECT_EQ(read_value().text(), "both");
+}
+
 TEST_F(CommitLogDurability, L10RecordIsNotKeptForASingleSiteVolumeThatOnlyCheckedACondition) {
   const VolumeId log = get_commit_log(coordinator);
   drop_messages(Message::kApplied);
