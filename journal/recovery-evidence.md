@@ -52,4 +52,19 @@ The first version passed on real clusters, but `SalvageTest`, which also cuts No
 | An ordinary recovery that could never finish replaced that snapshot with a sibling's base, which was one entry ahead. | A copy with an unfinished snapshot fetches only if the copies add up. The salvage merges such a base instead of installing it. |
 | The set of attempts prepared before a gap was in memory, so after a restart their adds counted twice. | They are marked in the checkpoint. |
 
-Not recovered: a transaction whose prepare lies in the gap, since the decision holds no keys.
+## Records that no entry holds
+
+A commit log's unreleased record was logged in the gap, after it, or never. The salvage applied it at the gap if it had voted before, which is wrong for the third kind:
+later adds carry sums without its delta, and an unfinished snapshot has its keys' earlier values. So a put could be lost as well as an add.
+Reading for this found a second loss: an unfinished snapshot of a commit log is all state and no cells, and the salvage read only cells.
+
+| Option | Verdict |
+|---|---|
+| Adds of a new epoch wait for undecided ones | Two adds of the old epoch still overtake each other, and one blocked log would stall a hot key. |
+| Each sum lists the adds that it overtook | Linear in a hot key's undecided adds, on the commit path. Does nothing for snapshots. |
+| The commit log records each volume's report | A lost report then doubles the add. |
+| The lineage lists the undecided attempts | A new owner does not know them yet when its epoch starts. |
+| **The salvage asks for the state at the gap's end** | Chosen. It lists exactly the records that the lost entries applied. |
+
+A joining member's stream starts after the owner's commit index, so the epoch-start entry holds the applied records at that index, about 25 bytes per commit log. A snapshot has its own checkpoint.
+A snapshot that lies beyond a second gap is left for that gap. The vote's epoch remains the rule for a copy that received the entries before an epoch start and not the start itself.

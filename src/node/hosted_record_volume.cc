@@ -7,6 +7,7 @@ void HostedRecordVolume::apply_map() {
   const Tenure tenure = get_tenure(get_node().map, volume);
   if (tenure != tenure_) unreleased_commits_.reset();
   gap_filler_.reset();
+  affected_adds_.reset();
   HostedVolume::apply_map();
   if (!get_replication().is_owner() || std::exchange(tenure_, tenure) == tenure) return;
   // The barrier runs while the former owner's leases expire (L13).
@@ -30,15 +31,24 @@ void HostedRecordVolume::take_over_if_ready() {
   if (owner_ && unreleased_commits_) owner_->take_over(*std::exchange(unreleased_commits_, std::nullopt));
 }
 
-bool HostedRecordVolume::try_fill_gap(Epoch next_epoch) {
+bool HostedRecordVolume::try_fill_gap(const GapEnd& end) {
   if (!unreleased_commits_) return false;
   if (!gap_filler_) {
     gap_filler_ = std::make_unique<GapFiller>(get_state(), get_replication().get_replica().get_cells(),
-                                              *unreleased_commits_, next_epoch);
+                                              *unreleased_commits_, end);
   }
   if (!gap_filler_->try_apply()) return false;
   gap_filler_.reset();
   return true;
+}
+
+std::optional<uint64_t> HostedRecordVolume::find_max_affected_version(uint64_t version) {
+  if (!unreleased_commits_) return std::nullopt;
+  if (!affected_adds_) {
+    affected_adds_.emplace(get_replication().get_replica().get_cells(),
+                           get_state().select_missing_commits(*unreleased_commits_), version);
+  }
+  return affected_adds_->find_max_timestamp();
 }
 
 bool HostedRecordVolume::try_handle_message(NodeId sender, wire::PeerMessage& message) {

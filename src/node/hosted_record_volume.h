@@ -19,12 +19,12 @@ struct RecordVolumeServices {
 };
 
 // A copy of a keyspace's volume. Its owner serves reads and locks records.
-class HostedRecordVolume final : public HostedVolume {
+class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHandler {
  public:
   HostedRecordVolume(const NodeContext& context, RecordVolumeServices& services, LocalDisk disk,
                      const StoredVolume& stored)
       : HostedVolume(context, disk, stored, std::make_unique<VolumeState>()), services_(services) {
-    get_state().set_gap_handler(std::bind_front(&HostedRecordVolume::try_fill_gap, this));
+    get_state().set_gap_handler(this);
   }
 
   [[nodiscard]] bool is_serving() const override { return owner_ && owner_->is_open(); }
@@ -42,7 +42,8 @@ class HostedRecordVolume final : public HostedVolume {
   void handle_ownership(Mirror* mirror) override;
   bool try_handle_message(NodeId sender, wire::PeerMessage& message) override;
   void take_over_if_ready();
-  bool try_fill_gap(Epoch next_epoch);
+  bool try_fill_gap(const GapEnd& end) override;
+  std::optional<uint64_t> find_max_affected_version(uint64_t version) override;
   [[nodiscard]] VolumeState& get_state() const { return static_cast<VolumeState&>(get_state_machine()); }
 
   RecordVolumeServices& services_;
@@ -51,6 +52,7 @@ class HostedRecordVolume final : public HostedVolume {
   // That tenure's barrier has passed, and its mirror does not serve yet.
   std::optional<std::vector<wire::Commit>> unreleased_commits_;
   std::unique_ptr<GapFiller> gap_filler_;
+  std::optional<AffectedAddFinder> affected_adds_;
   std::unique_ptr<VolumeOwner> owner_;
   Lifetime lifetime_;
 };

@@ -8,7 +8,7 @@ namespace twinstore {
 
 // The payload of a log entry. It refers to the bytes that it was decoded from.
 struct EntryBody {
-  // Input of the state machine; empty in an epoch-start entry.
+  // Input of the state machine.
   std::string_view command;
   // The owner's commit index when it created the entry.
   LogIndex commit_index = 0;

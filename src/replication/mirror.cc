@@ -32,11 +32,13 @@ void Mirror::start_epoch() {
   durability_ = get_write_durability(context_.map, config_);
   wire::Lineage lineage =
       extend_lineage(replica_.get_lineage(), replica_.get_contiguous_index(), config_.epoch());
-  if (std::ranges::count_if(config_.members(), &wire::Member::is_in_sync) ==
-      std::ssize(get_copy_disks(volume)))
-    prune_lineage(lineage, get_commit_index());
+  const auto in_sync_count = std::ranges::count_if(config_.members(), &wire::Member::is_in_sync);
+  if (in_sync_count == std::ssize(get_copy_disks(volume))) prune_lineage(lineage, get_commit_index());
   replica_.adopt_lineage(std::move(lineage));
-  epoch_start_index_ = append_locally({}).index;
+  // A syncing member's gap may end here, and a salvage then needs the state (L10).
+  const bool has_syncing_member = in_sync_count < config_.members_size();
+  epoch_start_index_ =
+      append_locally(has_syncing_member ? replica_.get_state_machine().make_epoch_command() : "").index;
 
   followers_.clear();
   for (const wire::Member& member : config_.members()) {

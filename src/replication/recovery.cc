@@ -55,8 +55,8 @@ void Recovery::tick() {
 }
 
 void Recovery::handle_reply(const wire::SealReply& reply) {
-  if (reply.has_staged_cells()) {
-    if (salvage_) salvage_->handle_staged_cells(reply.disk(), reply.staged_cells());
+  if (reply.has_salvage_read()) {
+    if (salvage_) salvage_->handle_read(reply.disk(), reply.salvage_read());
     return;
   }
   replies_[reply.disk()] = reply;

@@ -348,9 +348,24 @@ void Replica::open_lost_period() {
   salvage.mutable_lost_period()->clear_end_micros();
 }
 
-bool Replica::try_fill_gap(LogIndex next_index) {
+bool Replica::try_fill_gap(const GapEnd& end) {
   open_lost_period();
-  return state_machine_.try_fill_gap(get_epoch_at(lineage_, next_index));
+  return state_machine_.try_fill_gap(end);
+}
+
+void Replica::put_salvaged_cell(const wire::Cell& cell) {
+  header_.set_max_salvaged_version(
+      std::max(header_.max_salvaged_version(), ByteReader(cell.value()).read_integer<uint64_t>()));
+  cells_.put(cell.key(), cell.value());
+}
+
+bool Replica::try_extend_lost_period() {
+  const uint64_t end = header_.salvage().lost_period().end_micros();
+  if (end == 0) return true;
+  const std::optional<uint64_t> version = state_machine_.find_max_affected_version(end);
+  if (version && *version >= end)
+    header_.mutable_salvage()->mutable_lost_period()->set_end_micros(*version + 1);
+  return version.has_value();
 }
 
 void Replica::skip_lost_entries(LogIndex last_index) {
@@ -374,6 +389,8 @@ void Replica::finish_salvage(bool is_tail_lost, Task on_durable) {
   disk_.store.append(volume_, {}, lifetime_.bind([this, position, on_durable = std::move(on_durable)] {
     applied_ = position;
     header_.clear_consistent_index();
+    // A snapshot omits the cells above the state's version, and no log entry writes these.
+    state_machine_.raise_max_version(header_.max_salvaged_version());
     write_checkpoint(nullptr);
     disk_.store.flush(lifetime_.bind([this, on_durable] {
       --volatile_repair_count_;

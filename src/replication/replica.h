@@ -79,8 +79,12 @@ class Replica {
 
   // Adopts `lineage` for a salvage that ends in `epoch`.
   void start_salvage(wire::Lineage lineage, Epoch epoch);
-  // See StateMachine::try_fill_gap(). What the salvage has beyond the gap begins at `next_index`.
-  bool try_fill_gap(LogIndex next_index);
+  // See StateMachine::try_fill_gap().
+  bool try_fill_gap(const GapEnd& end);
+  // Copies a cell of another base or of an unfinished snapshot over this base.
+  void put_salvaged_cell(const wire::Cell& cell);
+  // See StateMachine::find_max_affected_version(). Repeat the call until it returns true.
+  bool try_extend_lost_period();
   // Moves the base to `last_index` without the entries up to there.
   void skip_lost_entries(LogIndex last_index);
   // Moves the base to a position in the salvage's epoch that no log holds. Every other copy therefore needs a

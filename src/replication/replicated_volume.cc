@@ -1,7 +1,7 @@
 #include "replication/replicated_volume.h"
 
 #include "common/check.h"
-#include "replication/staged_cells.h"
+#include "replication/salvage_source.h"
 
 namespace twinstore {
 namespace {
@@ -103,11 +103,11 @@ void ReplicatedVolume::handle_seal(NodeId sender, const wire::Seal& seal) {
   reply.set_epoch(epoch_);
   reply.set_disk(replica_.get_disk().id);
   reply.set_incarnation(replica_.get_disk().incarnation);
-  if (seal.has_staged_cells()) {
-    return read_staged_cells(
-        replica_, seal.staged_cells(),
-        [&transport = context_.transport, sender, message](wire::StagedCells page) mutable {
-          *message.mutable_seal_reply()->mutable_staged_cells() = std::move(page);
+  if (seal.has_salvage_read()) {
+    return serve_salvage_read(
+        replica_, seal.salvage_read(),
+        [&transport = context_.transport, sender, message](wire::SalvageRead read) mutable {
+          *message.mutable_seal_reply()->mutable_salvage_read() = std::move(read);
           transport.send(sender, Lane::kBulk, std::move(message));
         });
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -17,7 +18,7 @@ class Salvage {
   Salvage(const NodeContext& context, Replica& replica, GapFetcher& fetcher,
           const std::map<DiskId, wire::SealReply>& replies, const wire::Lineage& lineage);
 
-  void handle_staged_cells(DiskId disk, const wire::StagedCells& page);
+  void handle_read(DiskId disk, const wire::SalvageRead& reply);
   void tick();
 
   // The replica's last position is then durably in the volume's `salvage_epoch`.
@@ -26,21 +27,34 @@ class Salvage {
   [[nodiscard]] const std::vector<DiskId>& get_sources() const { return sources_; }
 
  private:
+  struct PendingRead {
+    DiskId disk = 0;
+    wire::SalvageRead request;
+  };
+
   // Entries that no copy holds. Unfinished snapshots from after its start have some of their writes.
   struct Gap {
     // Of the first entry after it, if there is one.
     std::optional<LogIndex> next_index;
-    // The snapshots that remain to be copied over the base, by index.
-    std::set<std::pair<LogIndex, DiskId>> snapshots;
+    // The state and then the cells of each snapshot, oldest first. Then the starts of the epochs after the
+    // gap, until one has a state.
+    std::deque<PendingRead> reads;
+    // The state machine is applying the lost commands up to here.
+    std::optional<GapEnd> pending_end;
+    // It has applied them for the whole gap.
     bool is_filled = false;
-    std::string next_key;
     Time resend_time{};
   };
 
   [[nodiscard]] bool is_lost(DiskId disk) const;
   void close_next_gap();
-  bool try_fill_gap();
-  void request_staged_cells();
+  void open_gap(std::optional<LogIndex> next_index, const std::set<std::pair<LogIndex, DiskId>>& snapshots);
+  // A copy that is not lost, and whose log has the entry at `index`, with the entries from there on.
+  [[nodiscard]] std::optional<std::pair<DiskId, LogRun>> find_entry(LogIndex index) const;
+  void advance_gap();
+  void send_read();
+  void handle_state(const wire::SalvageRead& reply);
+  void handle_cells(const wire::SalvageRead& page);
   void cross_gap();
 
   const NodeContext& context_;

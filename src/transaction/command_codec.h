@@ -8,7 +8,7 @@
 // The input of a volume's state machine is a sequence of commands: each a kind, a size and a message.
 namespace twinstore {
 
-// Each names a message type in `wire`. The last two, CommitRecord and Release, are those of commit logs.
+// Each names a message type in `wire`. CommitRecord and Release are those of commit logs.
 enum class CommandKind : uint8_t {
   kFormat2Prepare = 1,
   kFormat2Decision,
@@ -16,7 +16,9 @@ enum class CommandKind : uint8_t {
   kSnapshotStep,
   kCommit,
   kRecord,
-  kRelease
+  kRelease,
+  // A VolumeCheckpoint with the applied records only. It changes nothing.
+  kAppliedRecords
 };
 
 inline void append_command(std::string& commands, CommandKind kind,

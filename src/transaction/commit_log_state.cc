@@ -23,8 +23,9 @@ void CommitLogState::apply(std::string_view command, CellBuffer& /*cells*/) {
     }
     TWINSTORE_CHECK(kind == CommandKind::kRecord);
     const Timestamp timestamp = read_timestamp(message);
-    TWINSTORE_CHECK(timestamp > max_timestamp_);
-    max_timestamp_ = timestamp;
+    // A salvage may have taken the record from a snapshot already.
+    TWINSTORE_CHECK(timestamp > max_timestamp_ || observer_ == nullptr);
+    max_timestamp_ = std::max(max_timestamp_, timestamp);
     records_.emplace_hint(records_.end(), timestamp, message);
     if (observer_ != nullptr) observer_->commit_next_record();
   });
@@ -38,13 +39,23 @@ std::string CommitLogState::save() const {
 }
 
 void CommitLogState::restore(const std::string& state) {
-  auto checkpoint = parse_stored<wire::CommitLogCheckpoint>(state);
   records_.clear();
+  max_timestamp_ = 0;
+  merge_state(state);
+}
+
+bool CommitLogState::try_fill_gap(const GapEnd& end) {
+  if (end.state) merge_state(*end.state);
+  return true;
+}
+
+void CommitLogState::merge_state(const std::string& state) {
+  auto checkpoint = parse_stored<wire::CommitLogCheckpoint>(state);
   for (std::string& record : *checkpoint.mutable_unreleased()) {
     const Timestamp timestamp = read_timestamp(record);
     records_.emplace(timestamp, std::move(record));
   }
-  max_timestamp_ = checkpoint.max_timestamp();
+  max_timestamp_ = std::max(max_timestamp_, checkpoint.max_timestamp());
 }
 
 }  // namespace twinstore

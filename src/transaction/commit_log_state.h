@@ -23,6 +23,7 @@ class CommitLogState final : public StateMachine {
   void apply(std::string_view command, CellBuffer& cells) override;
   [[nodiscard]] std::string save() const override;
   void restore(const std::string& state) override;
+  bool try_fill_gap(const GapEnd& end) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
 
   void set_observer(Observer* observer) { observer_ = observer; }
@@ -30,6 +31,8 @@ class CommitLogState final : public StateMachine {
   [[nodiscard]] const auto& get_records() const { return records_; }
 
  private:
+  void merge_state(const std::string& state);
+
   absl::btree_map<Timestamp, std::string> records_;
   Timestamp max_timestamp_ = 0;
   Observer* observer_ = nullptr;

@@ -1,15 +1,22 @@
 #include "transaction/gap_filler.h"
 
 #include "common/check.h"
+#include "common/stored_message.h"
 #include "transaction/record_operation.h"
 
 namespace twinstore {
 
 GapFiller::GapFiller(VolumeState& state, CellBuffer& cells, std::vector<wire::Commit> commits,
-                     Epoch next_epoch)
+                     const GapEnd& end)
     : state_(state), cells_(cells), commits_(state.select_missing_commits(std::move(commits))) {
-  // One that voted earlier and was logged after the gap does no harm, because its entry holds values.
-  std::erase_if(commits_, [&](const wire::Commit& commit) { return commit.vote_epoch() >= next_epoch; });
+  const auto later_state = parse_stored<wire::VolumeCheckpoint>(end.state.value_or(""));
+  AppliedRecords applied;
+  applied.restore(later_state);
+  // Without a state, the epoch of its vote is the only evidence of where a record was logged.
+  std::erase_if(commits_, [&](const wire::Commit& commit) {
+    return end.state ? !applied.contains(commit.log(), commit.timestamp())
+                     : commit.vote_epoch() >= end.next_epoch;
+  });
   for (const wire::Commit& commit : commits_) {
     for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
       if (!mutation.is_add()) continue;
@@ -31,6 +38,23 @@ bool GapFiller::try_apply() {
     state_.apply_commit(commit, cells_);
   }
   return true;
+}
+
+AffectedAddFinder::AffectedAddFinder(CellBuffer& cells, const std::vector<wire::Commit>& commits,
+                                     Timestamp gap_end) {
+  for (const wire::Commit& commit : commits) {
+    for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
+      if (!mutation.is_add()) continue;
+      ++load_count_;
+      cells.read_head(mutation.key, WorkClass::kCounter,
+                      lifetime_.bind([this, gap_end,
+                                      timestamp = commit.timestamp()](const std::optional<CellHead>& head) {
+                        --load_count_;
+                        if (!head || ByteReader(head->get_bytes()).read_integer<Timestamp>() < gap_end)
+                          max_timestamp_ = std::max(max_timestamp_, timestamp);
+                      }));
+    }
+  }
 }
 
 }  // namespace twinstore

@@ -7,10 +7,11 @@ namespace twinstore {
 
 // Applies the unreleased records whose entries a salvage has to skip (L10). They must take effect at the gap:
 // the entries after it overwrite or delete their keys, include their adds, and count them as applied.
+// Other records must not: later adds and snapshots would overwrite them.
 class GapFiller {
  public:
-  // `commits` is the result of the takeover barrier. The entries after the gap begin in `next_epoch`.
-  GapFiller(VolumeState& state, CellBuffer& cells, std::vector<wire::Commit> commits, Epoch next_epoch);
+  // `commits` is the result of the takeover barrier.
+  GapFiller(VolumeState& state, CellBuffer& cells, std::vector<wire::Commit> commits, const GapEnd& end);
 
   // Returns false, and applies nothing, while the records that they add to are being read.
   bool try_apply();
@@ -21,6 +22,25 @@ class GapFiller {
   RecordView records_{cells_};
   std::vector<wire::Commit> commits_;
   int load_count_ = 0;
+};
+
+// A commit log holds only an add's delta. After a salvage, the takeover adds it to a record that may lack the
+// gap's writes, unless an entry after the gap wrote that record.
+class AffectedAddFinder {
+ public:
+  // `commits` are those that the takeover will replay.
+  AffectedAddFinder(CellBuffer& cells, const std::vector<wire::Commit>& commits, Timestamp gap_end);
+
+  // Of the adds whose records are older than `gap_end`; 0 if there is none. Empty while records are being
+  // read.
+  [[nodiscard]] std::optional<Timestamp> find_max_timestamp() const {
+    return load_count_ == 0 ? std::optional(max_timestamp_) : std::nullopt;
+  }
+
+ private:
+  int load_count_ = 0;
+  Timestamp max_timestamp_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinstore

@@ -14,6 +14,7 @@ void VolumeState::apply(std::string_view command, CellBuffer& cells) {
   // Reused, so that its buffers are allocated once per entry.
   wire::Commit parsed;
   visit_commands(command, [&](CommandKind kind, std::string_view message) {
+    if (kind == CommandKind::kAppliedRecords) return;
     if (kind == CommandKind::kSnapshotStep) {
       apply_snapshot_step(parse_stored<wire::SnapshotStep>(message), cells);
     } else if (kind != CommandKind::kCommit) {
@@ -65,6 +66,22 @@ std::string VolumeState::save() const {
   applied_.save(checkpoint);
   format2_.save(checkpoint);
   return checkpoint.SerializeAsString();
+}
+
+std::string VolumeState::make_epoch_command() const {
+  wire::VolumeCheckpoint records;
+  applied_.save(records);
+  std::string command;
+  append_command(command, CommandKind::kAppliedRecords, records);
+  return command;
+}
+
+std::optional<std::string> VolumeState::parse_epoch_command(std::string_view command) const {
+  std::optional<std::string> state;
+  visit_commands(command, [&](CommandKind kind, std::string_view message) {
+    if (kind == CommandKind::kAppliedRecords) state = message;
+  });
+  return state;
 }
 
 void VolumeState::restore(const std::string& state) {

@@ -19,14 +19,28 @@ class VolumeState final : public StateMachine {
     virtual void handle_applied_commit() = 0;
   };
 
+  // Implements the steps of a salvage that need the commit logs' records.
+  class GapHandler {
+   public:
+    virtual ~GapHandler() = default;
+    virtual bool try_fill_gap(const GapEnd& end) = 0;
+    virtual std::optional<uint64_t> find_max_affected_version(uint64_t version) = 0;
+  };
+
   void apply(std::string_view command, CellBuffer& cells) override;
   [[nodiscard]] std::string save() const override;
   void restore(const std::string& state) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
-  bool try_fill_gap(Epoch next_epoch) override { return fill_gap_(next_epoch); }
+  void raise_max_version(uint64_t version) override { max_timestamp_ = std::max(max_timestamp_, version); }
+  [[nodiscard]] std::string make_epoch_command() const override;
+  [[nodiscard]] std::optional<std::string> parse_epoch_command(std::string_view command) const override;
+  bool try_fill_gap(const GapEnd& end) override { return gap_handler_->try_fill_gap(end); }
+  std::optional<uint64_t> find_max_affected_version(uint64_t version) override {
+    return gap_handler_->find_max_affected_version(version);
+  }
 
   void apply_commit(const wire::Commit& commit, CellBuffer& cells);
-  void set_gap_handler(std::function<bool(Epoch)> fill_gap) { fill_gap_ = std::move(fill_gap); }
+  void set_gap_handler(GapHandler* handler) { gap_handler_ = handler; }
   void set_observer(Observer* observer) { observer_ = observer; }
 
   // Local to this copy, and not saved.
@@ -51,7 +65,7 @@ class VolumeState final : public StateMachine {
   SnapshotSet snapshots_;
   uint64_t applied_step_count_ = 0;
   Observer* observer_ = nullptr;
-  std::function<bool(Epoch)> fill_gap_;
+  GapHandler* gap_handler_ = nullptr;
 };
 
 }  // namespace twinstore

@@ -3,6 +3,7 @@
 
 #include "sim/requests.h"
 #include "sim/scenario.h"
+#include "tests/sim/decision_selector.h"
 
 namespace twinstore::sim {
 namespace {
@@ -14,9 +15,10 @@ constexpr std::array kKeyspaces = {"north", "south", "state"};
 // its commit logs catch up.
 class SalvageTest : public testing::TestWithParam<uint64_t> {
  protected:
-  SalvageTest()
+  explicit SalvageTest(Duration scrub_interval = ClusterOptions().scrub_interval)
       : scenario({.seed = GetParam(),
                   .copies_per_site = 1 + static_cast<uint32_t>(GetParam() % 2),
+                  .scrub_interval = scrub_interval,
                   .disk = {.flush_interval = 100ms,
                            .trim_probability = needs_snapshots() ? 1.0 : 0.0,
                            .short_read_probability = 0.8,
@@ -98,6 +100,22 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
     retry_call<v1::ChangeResponse>(call);
   }
 
+  FaultId drop_messages(std::function<bool(const wire::PeerMessage&)> selector) {
+    return cluster.get_network().add_fault({.sources = cluster.list_peers(),
+                                            .targets = cluster.list_peers(),
+                                            .selector = std::move(selector),
+                                            .loss_probability = 1});
+  }
+
+  // Commits `request` to the keyspace `south`. Its owner never receives the decision, and keeps the locks.
+  v1::CommitResponse commit_undelivered(const v1::CommitRequest& request) {
+    drop_messages(make_decision_selector(request.transaction_id()));
+    std::vector<NodeId> nodes = cluster.list_nodes(kSouth);
+    std::erase(nodes, cluster.get_map().find_owner_node(2));
+    Client& other_client = cluster.add_client(kSouth, nodes);
+    return retry_call<v1::CommitResponse>([&](auto done) { other_client.commit(request, {}, done); });
+  }
+
   // No volume closes its gap. A snapshot stops within the keys that only the gap writes.
   FaultId limit_resynchronization(bool repairs_commit_logs) {
     const auto is_dropped = [this, repairs_commit_logs](const wire::PeerMessage& message) {
@@ -114,6 +132,14 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
                                             .is_symmetric = false,
                                             .selector = is_dropped,
                                             .loss_probability = 1});
+  }
+
+  FaultId start_north_with_gaps() {
+    const FaultId resynchronization = limit_resynchronization(true);
+    stopped_volumes.clear();
+    for (const NodeId node : cluster.list_nodes(kNorth)) cluster.start(node);
+    wait_until([&] { return stopped_volumes.size() == 3; });
+    return resynchronization;
   }
 
   void lose_south(FaultId resynchronization) {
@@ -260,7 +286,111 @@ TEST_P(SalvageTest, AppliesCommitLogRecordsThatLieInTheGap) {
   check_records();
 }
 
+// The snapshot of a scrub would make later adds wait for an undelivered one.
+class UndeliveredRecordTest : public SalvageTest {
+ protected:
+  UndeliveredRecordTest() : SalvageTest(24h) {}
+};
+
+// No volume ever logs this transaction, so the later sums and the unfinished snapshots lack its writes.
+TEST_P(UndeliveredRecordTest, SalvageAppliesRecordsThatStayUndeliveredThroughTheOutage) {
+  write_keys("before", 0);
+  const auto add_to_totals = [this](const std::string& transaction_id, int delta) {
+    commit_in_keyspaces(transaction_id, [&](v1::CommitRequest& request, const std::string& prefix) {
+      for (const char* name : {"00-total", "busy-total"}) add_increment(request, prefix + name, delta);
+    });
+  };
+  add_to_totals("first", 1);
+  world.run_for(300ms);
+  v1::CommitRequest undelivered;
+  undelivered.set_transaction_id("undelivered");
+  for (const char* key : {"south/00-total", "south/busy-total"}) add_increment(undelivered, key, 10);
+  add_put(undelivered, "south/01", "undelivered");
+  ASSERT_EQ(commit_undelivered(undelivered).durability(), v1::DURABILITY_TWO_SITES);
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.cut_power(node);
+  write_keys("gap", kKeyCount * 3 / 4);
+  world.run_for(3s);
+
+  const FaultId resynchronization = limit_resynchronization(do_commit_logs_catch_up());
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.start(node);
+  scenario.require_progress(kFailoverTimeout, v1::DURABILITY_TWO_SITES);
+  wait_until([&] { return stopped_volumes.size() == 3; });
+  commit_in_keyspaces("later", [](v1::CommitRequest& request, const std::string& prefix) {
+    add_increment(request, prefix + "busy-total", 100);
+  });
+  world.run_for(300ms);
+  ASSERT_NO_FATAL_FAILURE(lose_south(resynchronization));
+
+  EXPECT_EQ(read_value("south/00-total").integer(), 11);
+  EXPECT_EQ(read_value("south/busy-total").integer(), 111);
+  EXPECT_EQ(read_value("south/01").text(), "undelivered");
+}
+
+// North's commit logs have the state of their snapshots, and never finish them.
+TEST_P(UndeliveredRecordTest, SalvageAppliesRecordsThatOnlyAnUnfinishedSnapshotOfACommitLogHolds) {
+  write_keys("before", 0);
+  world.run_for(300ms);
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.cut_power(node);
+  write_keys("gap", kKeyCount * 3 / 4);
+  std::set<VolumeId> stopped_logs;
+  const FaultId fetches = drop_messages([&](const wire::PeerMessage& message) {
+    const wire::Fetch& fetch = message.fetch();
+    if (!is_commit_log(fetch.volume())) return message.has_fetch();
+    if (!fetch.snapshot().needs_state()) stopped_logs.insert(fetch.volume());
+    return !fetch.snapshot().needs_state();
+  });
+  v1::CommitRequest staged;
+  staged.set_transaction_id("staged");
+  add_put(staged, "south/01", "staged");
+  commit_undelivered(staged);
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.start(node);
+  wait_until([&] { return stopped_logs.size() == cluster.get_map().get_commit_logs().size(); });
+  world.run_for(3s);
+  ASSERT_NO_FATAL_FAILURE(lose_south(fetches));
+  EXPECT_EQ(read_value("south/01").text(), "staged");
+}
+
+// The takeover adds the delta to a total that lacks the gap's add.
+TEST_P(UndeliveredRecordTest, LostPeriodCoversAnAddThatIsReplayedOnAnOutdatedTotal) {
+  write_keys("before", 0);
+  world.run_for(300ms);
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.cut_power(node);
+  write_keys("gap", kKeyCount * 3 / 4);
+  commit_in_keyspaces(
+      "gap", [](auto& request, const std::string& prefix) { add_increment(request, prefix + "total", 100); });
+  world.run_for(3s);
+  const FaultId resynchronization = start_north_with_gaps();
+  write_keys("after", kKeyCount * 3 / 4);
+  world.run_for(1s);
+  v1::CommitRequest undelivered;
+  undelivered.set_transaction_id("undelivered");
+  add_increment(undelivered, "south/total", 1);
+  const Timestamp version = commit_undelivered(undelivered).version();
+  ASSERT_NO_FATAL_FAILURE(lose_south(resynchronization));
+
+  const int64_t total = read_value("south/total").integer();
+  world.run_for(1s);
+  EXPECT_TRUE(total == 101 || version < cluster.get_map().get_volume(2).lost_period().end_micros()) << total;
+}
+
+// No entry follows the unfinished snapshots, so their cells are newer than every applied command.
+TEST_P(UndeliveredRecordTest, RebuiltCopiesHaveTheCellsOfAnUnfinishedSnapshot) {
+  write_keys("before", 0);
+  world.run_for(300ms);
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.cut_power(node);
+  write_keys("gap", 0);
+  world.run_for(3s);
+  const FaultId resynchronization = start_north_with_gaps();
+  ASSERT_NO_FATAL_FAILURE(lose_south(resynchronization));
+  for (const NodeId node : cluster.list_nodes(kSouth)) cluster.get_disk(node).wipe();
+  cluster.heal();
+  wait_until([&] { return cluster.is_fully_redundant(); });
+  world.run_for(5s);
+  EXPECT_EQ(cluster.find_unsettled_replica(), std::nullopt);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SalvageTest, testing::Range<uint64_t>(0, 64));
+INSTANTIATE_TEST_SUITE_P(Seeds, UndeliveredRecordTest, testing::Range<uint64_t>(0, 32));
 
 }  // namespace
 }  // namespace twinstore::sim
