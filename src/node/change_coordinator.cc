@@ -128,6 +128,7 @@ void ChangeCoordinator::handle_reply(wire::ChangeReadReply& reply) {
   } else if (reply.status() == wire::ChangeReadReply::STATUS_TOO_LARGE) {
     page.reserved_bytes -= std::exchange(active->second.max_bytes, reply.needed_bytes());
     page.waiting_reads.insert(page.active_reads.extract(active));
+    page.has_more = true;
   } else if (reply.status() == wire::ChangeReadReply::STATUS_DIVERGED) {
     return fail_page(entry, make_expired_error(page.get_cursor(turn).volume, "has another history"));
   } else if (page.is_opening()) {
@@ -150,7 +151,10 @@ Result<> ChangeCoordinator::try_next_copy(Page& page, size_t turn, bool is_trimm
     page.waiting_reads[turn] = std::move(read);
     return {};
   }
-  if (read.trimmed_disks.empty()) return {};
+  if (read.trimmed_disks.empty()) {
+    page.unread_volume = volume;
+    return {};
+  }
   for (const DiskId disk : list_candidate_disks(context_.map, volume)) {
     if (!read.trimmed_disks.contains(disk))
       return tl::unexpected(make_unavailable_error(context_.map, volume, disk));
@@ -165,7 +169,7 @@ void ChangeCoordinator::add_changes(Page& page, size_t turn, wire::ChangeReadRep
   cursor.closed_timestamp = std::max(cursor.closed_timestamp, reply.closed_timestamp());
   if (page.is_opening())
     page.position.start_version = std::max(page.position.start_version, reply.max_timestamp());
-  if (reply.has_more()) page.response.set_is_caught_up(false);
+  page.has_more |= reply.has_more();
   for (v1::Change& change : *reply.mutable_changes()) {
     page.change_bytes += change.ByteSizeLong();
     *page.response.add_changes() = std::move(change);
@@ -187,6 +191,15 @@ void ChangeCoordinator::advance_page(PageMap::iterator entry) {
 
 void ChangeCoordinator::finish_page(PageMap::iterator entry) {
   Page page = std::move(pages_.extract(entry).mapped());
+  if (!page.active_reads.empty())
+    page.unread_volume = page.get_cursor(page.active_reads.begin()->first).volume;
+  // The error sends the client to another node, which may reach the volume.
+  if (page.unread_volume && page.change_bytes == 0 && !page.has_more) {
+    return page.done(make_error(ErrorCode::kUnavailable,
+                                "no copy of volume {} can serve its changes to this node now",
+                                *page.unread_volume));
+  }
+  if (page.unread_volume || page.has_more) page.response.set_is_caught_up(false);
   ChangePosition& position = page.position;
   position.next_bytes = 0;
   page.waiting_reads.merge(page.active_reads);

@@ -41,6 +41,10 @@ class ChangeCoordinator {
     size_t change_bytes = 0;
     // The most that the active reads may add.
     size_t reserved_bytes = 0;
+    // A copy has further entries that can be read now.
+    bool has_more = false;
+    // A volume of which no copy answered.
+    std::optional<VolumeId> unread_volume;
     v1::ReadChangesResponse response;
     MemoryBudget::Reservation memory;
 

@@ -80,21 +80,25 @@ void ChangeServer::handle_read(NodeId sender, const wire::ChangeRead& read) {
   if (copy->is_serving()) close_timestamp_if_due(read.volume(), *copy);
   const Replica& replica = copy->get_replication().get_replica();
   const LogPosition applied = replica.get_applied();
-  // A copy of a later epoch, and the serving owner of the same one, has applied all that any reader has seen.
-  if (applied.index < read.index() && replica.is_base_usable() &&
-      (applied.epoch > read.epoch() || (applied.epoch == read.epoch() && copy->is_serving())))
+  // A copy of a later epoch has applied all that any reader has seen. The owner of the same one has created
+  // all of it, but a successor may have committed entries that it has not applied.
+  if (replica.is_base_usable() && ((applied.epoch > read.epoch() && applied.index < read.index()) ||
+                                   (applied.epoch == read.epoch() && copy->is_serving() &&
+                                    replica.get_contiguous_index() < read.index())))
     return send_status(sender, read, wire::ChangeReadReply::STATUS_DIVERGED);
   if (!replica.is_base_usable() || (read.is_opening() ? !copy->is_serving() : applied.index < read.index()))
     return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
-  // A stale copy of an earlier epoch may hold entries that a salvage has discarded.
-  if (applied.epoch < read.epoch() && !copy->is_serving())
+  const bool is_current_owner =
+      copy->is_serving() && context_.leases.has_leases(context_.map.get_volume(read.volume()).config());
+  // A stale copy or deposed owner of an earlier epoch may hold entries that a salvage has discarded.
+  if (applied.epoch < read.epoch() && !is_current_owner)
     return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
   const Epoch epoch = get_epoch_at(replica.get_lineage(), read.index());
   if (!read.is_opening() && read.index() != 0 && epoch != 0 && epoch != read.epoch())
     return send_status(sender, read, wire::ChangeReadReply::STATUS_DIVERGED);
   if (!read.is_opening() && applied.index > read.index()) return read_entries(sender, read, replica);
-  // Another copy than the owner cannot tell that nothing follows.
-  if (!copy->is_serving()) return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
+  // Another copy or a deposed owner cannot tell that nothing follows.
+  if (!is_current_owner) return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
   wire::ChangeReadReply reply;
   reply.set_epoch(applied.epoch);
   reply.set_index(applied.index);

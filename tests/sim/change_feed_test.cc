@@ -221,6 +221,52 @@ TEST_F(ChangeFeedExpiryTest, ExpiresOnceTheEvictedCopyIsDeclaredLost) {
   end_without_recovery();
 }
 
+TEST_F(ChangeFeedExpiryTest, DeposedOwnerAcceptsATokenAtAnEntryThatItsSuccessorCommitted) {
+  start_cluster(1);
+  const NodeId former_owner = get_owner();
+  reader_ = &get_cluster().add_client(kSouth, get_cluster().list_nodes(kSouth));
+  request_.set_prefix("north/");
+  request_.set_token(read_page().value().next_token());
+  run_for(1s);
+  const FaultId hold = hold_selected_messages(
+      [](const Message& message) { return message.has_append_ack() && message.append_ack().volume() == 1; });
+  ASSERT_TRUE(put_text("after"));
+  wait_for_volume_logs();
+  isolate(former_owner);
+  get_network().remove_fault(hold);
+  ASSERT_TRUE(wait_until([&] { return get_owner() != former_owner && is_activated(); }));
+  // A page ends with an epoch.
+  while (true) {
+    const v1::ReadChangesResponse page = read_page().value();
+    request_.set_token(page.next_token());
+    if (!page.changes().empty()) break;
+  }
+  reader_ = &get_cluster().add_client(kNorth, {former_owner});
+  const auto page = read_page();
+  EXPECT_TRUE(page || page.error().code != ErrorCode::kAborted) << page.error().message;
+}
+
+TEST_F(ChangeFeedExpiryTest, CutOffNodeNeverReportsThatItIsCaughtUp) {
+  start_cluster(1);
+  request_.set_prefix("north/");
+  for (const bool is_owner : {false, true}) {
+    const NodeId node = is_owner ? get_owner() : get_south_member();
+    reader_ = &get_cluster().add_client(kNorth, {node});
+    request_.clear_token();
+    request_.set_token(read_page().value().next_token());
+    const FaultId fault = isolate(node);
+    ASSERT_TRUE(put_text(fmt::format("without-{}", node)));
+    // The first page may hold entries from before the cut.
+    if (const auto page = read_page()) request_.set_token(page->next_token());
+    const auto page = read_page();
+    ASSERT_FALSE(page) << page->is_caught_up();
+    EXPECT_EQ(page.error().code, ErrorCode::kUnavailable) << page.error().message;
+    get_network().remove_fault(fault);
+    run_for(5s);
+    ASSERT_TRUE(wait_for_full_redundancy());
+  }
+}
+
 TEST_F(ChangeFeedExpiryTest, ExpiresOnceEveryCopyLacksTheEntries) {
   rebuild_northern_copy_after_write();
   expect_change();
