@@ -13,6 +13,8 @@ struct DiskOptions {
   Duration read_latency = 100us;
   // How long a read below counter priority waits in the queue first.
   Duration background_read_delay{};
+  // How long the export of a snapshot chunk takes beyond an ordinary read.
+  Duration export_delay{};
   // The time until a batch is visible.
   Duration write_latency = 200us;
   // The store flushes by itself about this often.

@@ -34,6 +34,11 @@ ExportedCells create_chunk(const Cells& cells, const CellExport& request) {
 void SimulatedStore::export_cells(CellExport request, WorkClass /*work_class*/,
                                   std::function<void(ExportedCells)> done) {
   request.max_bytes = std::min(request.max_bytes, options_.max_page_bytes);
+  if (options_.export_delay > 0ns && request.max_bytes > 0 && !is_commit_log(request.space.volume)) {
+    done = [this, done = std::move(done)](const ExportedCells& cells) {
+      run_io(options_.export_delay, [done, cells] { done(cells); });
+    };
+  }
   run_read([this, request = std::move(
                       request)] { return create_chunk(visible_cells_.get_cells(request.space), request); },
            std::move(done));

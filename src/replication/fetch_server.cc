@@ -9,6 +9,7 @@ namespace {
 
 // A longer reply to an urgent fetch is paced across the link, so that it cannot delay heartbeats.
 constexpr size_t kMaxUnpacedReplyBytes = 16 << 10;
+constexpr Duration kPendingNoticeInterval = kFetchTimeout / 5;
 
 }  // namespace
 
@@ -30,7 +31,19 @@ wire::FetchReply copy_reply_head(const wire::FetchReply& reply) {
   return head;
 }
 
-void FetchServer::send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply) const {
+void FetchServer::tick() {
+  const Time now = context_.runtime.now();
+  for (auto& [id, read] : active_reads_) {
+    // A hung disk lets the fetch time out, so that the requester tries another source.
+    if (now < read.notice_time || replica_.get_disk().store.get_health().stall >= kFetchTimeout) continue;
+    read.notice_time = now + kPendingNoticeInterval;
+    context_.transport.send(read.requester, Lane::kData,
+                            make_fetch_reply(read.fetch, wire::FetchReply::STATUS_PENDING));
+  }
+}
+
+void FetchServer::send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply) {
+  active_reads_.erase(fetch.fetch_id());
   if (reply.fetch_reply().status() != wire::FetchReply::STATUS_OK) {
     context_.transport.send(requester, Lane::kData, make_fetch_reply(fetch, reply.fetch_reply().status()));
   } else if (fetch.is_urgent() && (!context_.map.are_in_different_sites(context_.node, requester) ||
@@ -43,6 +56,7 @@ void FetchServer::send_reply(NodeId requester, const wire::Fetch& fetch, wire::P
 
 void FetchServer::handle_fetch(NodeId requester, const wire::Fetch& fetch) {
   const WorkClass work_class = fetch.is_urgent() ? WorkClass::kCounter : WorkClass::kResync;
+  active_reads_[fetch.fetch_id()] = {requester, fetch, context_.runtime.now() + kPendingNoticeInterval};
   if (fetch.has_entries()) {
     serve_entries(requester, fetch, work_class);
   } else if (replica_.get_applied().index < fetch.snapshot().minimum_index()) {

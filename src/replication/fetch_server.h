@@ -14,14 +14,24 @@ class FetchServer {
   FetchServer(const NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
 
   void handle_fetch(NodeId requester, const wire::Fetch& fetch);
+  // Tells the requesters of unfinished reads to keep waiting.
+  void tick();
 
  private:
+  struct ActiveRead {
+    NodeId requester = 0;
+    wire::Fetch fetch;
+    Time notice_time{};
+  };
+
   void serve_entries(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
   void serve_chunk(NodeId requester, const wire::Fetch& fetch, WorkClass work_class);
-  void send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply) const;
+  void send_reply(NodeId requester, const wire::Fetch& fetch, wire::PeerMessage reply);
 
   const NodeContext& context_;
   Replica& replica_;
+  // By fetch id.
+  std::map<uint64_t, ActiveRead> active_reads_;
   Lifetime lifetime_;
 };
 

@@ -145,6 +145,7 @@ void ReplicatedVolume::tick() {
   }
   if (recovery_) recovery_->tick();
   fetcher_.tick();
+  fetch_server_.tick();
   if (mirror_) mirror_->tick();
   advance_ownership();
 }
