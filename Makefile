@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BIN := build/release/bin
 
-.PHONY: all clients package packages demo test unit-test lint format clean
+.PHONY: all clients package packages demo test unit-test known-issues lint format clean
 
 all: packages
 	cmake --preset release
@@ -26,13 +26,18 @@ demo: all
 	$(BIN)/twinstore-lab demo
 
 test: lint unit-test
+	$(MAKE) known-issues
 
 # Without SeaweedFS, the test of backups to S3 is skipped.
 build/seaweedfs:
 	if command -v micromamba >/dev/null; then micromamba create -q -y -p $(CURDIR)/$@ -c conda-forge seaweedfs; fi
 
 unit-test: all clients build/seaweedfs
-	ctest --test-dir build/release -j $(JOBS) --output-on-failure
+	ctest --test-dir build/release -j $(JOBS) --output-on-failure --label-exclude known-issue
+
+# Expected failures, which CTest lists as skipped. They saturate CPUs and disks, so no other test runs beside them.
+known-issues: all clients
+	ctest --test-dir build/release -j $(JOBS) --output-on-failure --label-regex known-issue
 
 lint: all clients
 	scripts/lint
