@@ -1,0 +1,19 @@
+# A rolling restart aborts a scan that keeps reading pages
+
+Model-written. Found by a model that tested transactions and scans. Line numbers are those of commit d791b1c.
+
+**Open.** Its expected failure is `tests/known_issues/transactions/rolling_restart_aborts_scan.py`. No fix has been merged.
+
+**Promises:** A16, O5.
+
+**Steps:** open a partitioned batch scan. For each node in turn: suspend, kill, start, resume, wait for `HEALTH_OK`, and read one page. The scan is idle for about 3 s at a time.
+
+**Got:** `aborted` after the fifth of six nodes: "volume 1 has lost it".
+
+**Expected:** every page. api.md lists no such loss, and rolling restarts "fail no request". Only backup.md mentions it.
+
+**Repeated:** 3 of 3. Control (suspend and resume, no restart): passes.
+
+**Cause:** replicated snapshots exist only in memory (`volume_state.cc:61-76`), and a restarted copy does not get them back. `suspend` does not consider the last holder of a leased snapshot.
+
+**Same mistake (by reading):** drains that move all copies of a volume. A scan opened while a site was down does not survive the next failover, despite `isFailoverReady`.

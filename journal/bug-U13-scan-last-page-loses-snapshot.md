@@ -1,0 +1,17 @@
+# The resend of a lost last page is aborted after 5 s
+
+Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+
+**Open.** Its expected failure is `tests/known_issues/clients/scan-last-page-loses-snapshot.py`. No fix has been merged.
+
+**Promises:** A16 (lost only after 60 idle seconds), K1.
+
+**Steps:** `twinstore export` reads three pages. A proxy stalls the last reply for 8 s and closes the connection, once.
+
+**Expected:** the resend succeeds, well within the command's 60 s timeout.
+
+**Got:** exit 1, "the scan's snapshot has expired", after 20,000 of 29,999 records. The whole export must be repeated.
+
+**Repeats:** 2 of 2. Control (the same fault on page two): complete.
+
+**Cause:** `src/transaction/scan_coordinator.cc:22,283` shortens the lease to 5 s when the last page is produced, whatever the request's timeout.

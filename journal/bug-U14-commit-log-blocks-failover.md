@@ -1,0 +1,17 @@
+# One unavailable commit log blocks an unrelated failover
+
+Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
+
+**Open.** Its expected failure is `tests/known_issues/known/commit_log_blocks_failover.py`. No fix has been merged.
+
+**Promises:** B8, B11 (G18 admits it).
+
+**Steps:** Fail one commit log's four disks. Then fail the owner disk of a volume that shares no disk with it.
+
+**Got:** No Get of that volume succeeds for 35 s.
+
+**Expected:** Failover to its three healthy copies.
+
+**Repeated:** 3 of 3. Control: exit 0.
+
+**Cause:** `src/transaction/takeover_barrier.cc:57` waits for every log.
