@@ -201,6 +201,7 @@ class BackupFollower {
                                                                    options_.call_options);
     if (!list) return tl::unexpected(list.error());
     *pending_.mutable_restores() = list->restores();
+    pending_.set_creation_micros(list->creation_micros());
     if (Result<> created = repository_.create_segment(segment_index_, pending_); !created) {
       needs_restart_ = true;
       return created;

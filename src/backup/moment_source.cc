@@ -30,6 +30,7 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
   source.description.set_source_cluster_id(catalog.cluster_id());
   source.description.set_source_version(timeline->last_version);
   *source.description.mutable_source_restores() = timeline->restores;
+  source.description.set_source_creation_micros(timeline->creation_micros);
   if (Result<> narrowed = narrow_range(source.description, selection); !narrowed)
     return tl::unexpected(narrowed.error());
 

@@ -11,7 +11,8 @@ namespace {
 Result<Timeline> make_timeline(const Repository& repository, const RepositoryBase& base,
                                uint64_t segment_end) {
   return repository.read_segment(segment_end - 1).map([&](const wire::ChangeSegment& last) {
-    return Timeline{&base, segment_end, last.complete_version(), last.next_token(), last.restores()};
+    return Timeline{&base,           segment_end,           last.complete_version(), last.next_token(),
+                    last.restores(), last.creation_micros()};
   });
 }
 

@@ -18,6 +18,7 @@ struct Timeline {
   // Of the last segment.
   std::string next_token;
   google::protobuf::RepeatedPtrField<v1::Restore> restores;
+  uint64_t creation_micros = 0;
 };
 
 // The longest timelines, oldest first. Each ends with its feed, or at a lost segment. Fails if there is none.

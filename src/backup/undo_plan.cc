@@ -6,6 +6,7 @@
 #include "backup/change_index.h"
 #include "client/backup.h"
 #include "client/importer.h"
+#include "common/restore_identity.h"
 
 namespace twinstore {
 namespace {

@@ -11,9 +11,6 @@ namespace twinstore {
 // The number of records between two progress reports of a pass over a backup.
 inline constexpr uint64_t kProgressRecordCount = 256;
 
-// Starts the id of each transaction that restores records.
-inline constexpr const char* kRestoreIdPrefix = "restore-";
-
 // The callbacks run on any thread, one at a time. Neither gets record contents.
 struct BackupObserver {
   // Something that the operator must see.

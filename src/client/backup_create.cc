@@ -57,11 +57,6 @@ class BackupWriter {
          !request.page_token().empty() && !has_failed(); ++index) {
       Result<wire::BackupChunk> chunk = scan_chunk(**client, options, request);
       if (!chunk) return tl::unexpected(chunk.error());
-      // The snapshot of the outcomes is later than that of the records.
-      auto& records = *chunk->mutable_records();
-      const auto later = std::ranges::remove_if(
-          records, [&](const v1::Record& record) { return record.version() > initial.snapshot_micros(); });
-      records.erase(later.begin(), later.end());
       chunk->set_backup_id(initial.backup_id());
       chunk->set_partition(partition);
       chunk->set_index(index);
@@ -172,7 +167,10 @@ Result<> add_partitions(BlockingClient& client, CallOptions options, const v1::S
       return tl::unexpected(opened.error());
   }
   return client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options)
-      .map([&](const v1::ListRestoresResponse& list) { *manifest.mutable_restores() = list.restores(); });
+      .map([&](const v1::ListRestoresResponse& list) {
+        *manifest.mutable_restores() = list.restores();
+        manifest.set_creation_micros(list.creation_micros());
+      });
 }
 
 wire::BackupManifest make_manifest(const v1::GetRoutesResponse& routes, const v1::ScanRequest& range) {

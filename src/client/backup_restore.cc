@@ -169,19 +169,21 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
                                      ExistingRecords existing, const RestoreCounts& comparison,
                                      const BackupObserver& observer) {
   RestoreSession session(client, options, describe_restore(source, existing, comparison));
-  const Result<v1::ScanRequest> scan = session.begin_restore();
-  if (!scan) return tl::unexpected(scan.error());
+  if (Result<> begun = session.begin_restore(); !begun) return tl::unexpected(begun.error());
+  const v1::ScanRequest scan = make_range_scan(source.description);
   const Result<> has_outcomes =
-      visit_keyspaces(client, options, KeyRange::from_bounds(*scan), [&](const std::string& keyspace) {
+      visit_keyspaces(client, options, KeyRange::from_bounds(scan), [&](const std::string& keyspace) {
         observer.report_progress("restoring the transaction outcomes of keyspace " + keyspace);
         return session.restore_outcomes(keyspace, std::bind_front(source.read_outcomes, keyspace));
       });
   if (!has_outcomes) return tl::unexpected(has_outcomes.error());
+  if (Result<> begun = session.begin_records(); !begun) return tl::unexpected(begun.error());
 
-  Importer importer(client, options, kRestoreIdPrefix, existing == ExistingRecords::kReplace,
+  Importer importer(client, options, session.get_id_prefix(), existing == ExistingRecords::kReplace,
                     observer.report_progress);
   uint64_t row_count = 0;
   const auto write_record = [&](v1::Record record, bool is_conflict) -> Result<> {
+    if (existing == ExistingRecords::kKeep) session.record_difference(record.key(), is_conflict);
     if (!is_conflict || existing == ExistingRecords::kReplace)
       return importer.add_row(++row_count, std::move(record));
     if (existing == ExistingRecords::kKeep) return {};
@@ -189,7 +191,7 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
                       quote_text(record.key()));
   };
   Result<RestoreCounts> counts =
-      merge_backup(client, options, source, *scan, "restored", observer, write_record);
+      merge_backup(client, options, source, scan, "restored", observer, write_record);
   if (!counts) return counts;
   if (Result<> finished = importer.finish_import(); !finished) return tl::unexpected(finished.error());
   const uint64_t conflict_count = importer.get_counts().conflict_count;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/importer.h"
+#include "common/restore_identity.h"
 
 namespace twinstore {
 
@@ -15,19 +16,35 @@ class RestoreSession {
   RestoreSession(BlockingClient& client, CallOptions options, v1::Restore restore)
       : client_(client), options_(options), restore_(std::move(restore)) {}
 
-  // Returns the request for the first page of the records that the restore must compare with.
-  Result<v1::ScanRequest> begin_restore();
-  // Stores the outcomes that the cluster lacks. Call it before writing records.
+  // Call these in this order. Compare and write records only between begin_records() and finish_restore().
+  Result<> begin_restore();
+  // Stores the outcomes that the cluster lacks. Call it for each keyspace in the range.
   Result<> restore_outcomes(const std::string& keyspace, const OutcomeSource& read_outcomes);
+  Result<> begin_records();
+  // With keeps_existing: notes a key whose record differs from the backup's, and is either written or kept.
+  void record_difference(std::string_view key, bool is_kept);
   Result<> finish_restore(const ImportCounts& counts);
 
+  // Starts the id of each transaction that writes the restore's records.
+  [[nodiscard]] std::string get_id_prefix() const { return make_restore_id_prefix(restore_.id()); }
+
  private:
-  // Returns once every running node knows the change.
+  // Sets `cluster_` and `source_`.
+  Result<> identify_clusters();
+  Result<> announce_restore();
+  // Whether `stored`, the cluster's cell, already holds the outcome in `restored`, the backup's.
+  [[nodiscard]] bool has_outcome(const v1::Record& stored, const v1::Record& restored) const;
+  // Returns once every running node, and every owner in the range's keyspaces, knows the change.
   Result<> change_map(std::string_view method, const google::protobuf::Message& request);
 
   BlockingClient& client_;
   CallOptions options_;
   v1::Restore restore_;
+  ClusterIdentity cluster_;
+  ClusterIdentity source_;
+  // Each stops growing once it exceeds kMaxKeyHashCount.
+  v1::KeyHashes written_keys_;
+  v1::KeyHashes kept_keys_;
 };
 
 }  // namespace twinstore

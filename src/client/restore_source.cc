@@ -32,6 +32,7 @@ Result<RestoreSource> open_backup_source(const BackupDirectory& directory, const
   description.set_source_cluster_id(manifest->cluster_id());
   description.set_source_version(manifest->snapshot_micros());
   *description.mutable_source_restores() = manifest->restores();
+  description.set_source_creation_micros(manifest->creation_micros());
   if (Result<> narrowed = narrow_range(description, selection); !narrowed)
     return tl::unexpected(narrowed.error());
   for (const wire::BackupManifest::Keyspace& keyspace : manifest->keyspaces())

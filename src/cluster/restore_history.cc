@@ -1,67 +1,202 @@
 #include "cluster/restore_history.h"
 
 #include <ranges>
-
-#include "cluster/timestamp_samples.h"
-#include "common/key_range.h"
+#include <set>
 
 namespace twinstore {
 namespace {
 
-struct Write {
-  // Where it was committed. Versions of different clusters are not comparable.
-  const std::string& cluster_id;
-  Timestamp version;
-  std::string_view key;
-  bool is_delete;
-};
-
-// Follows the ancestry of the key's record backwards, from its state in `cluster_id` at `version`.
-WriteState trace_write(const Write& write, const std::string& cluster_id,
-                       const google::protobuf::RepeatedPtrField<v1::Restore>& restores, Timestamp version) {
-  const bool is_local = write.cluster_id == cluster_id;
-  for (const v1::Restore& restore : std::views::reverse(restores)) {
-    if (is_local && write.version > version) return WriteState::kReverted;
-    if (restore.begin_version() > version || !KeyRange::from_bounds(restore).contains(write.key)) continue;
-    const bool is_overwritten = !restore.keeps_existing() || write.is_delete;
-    if (is_local && write.version > restore.begin_version()) {
-      return is_overwritten && write.version <= restore.end_version() ? WriteState::kUncertain
-                                                                      : WriteState::kInEffect;
-    }
-    const bool is_own_backup = restore.source_cluster_id() == cluster_id;
-    if (is_own_backup && !is_overwritten) continue;
-    if (restore.end_version() == 0 || restore.end_version() > version) return WriteState::kUncertain;
-    if (is_own_backup) {
-      version = restore.source_version();
-      continue;
-    }
-    const WriteState source_state =
-        trace_write(write, restore.source_cluster_id(), restore.source_restores(), restore.source_version());
-    if (is_overwritten || source_state != WriteState::kReverted) return source_state;
+// `targets` are the clusters into which `restores` were nested, and end with the one that lists them.
+void append_entries(const RestoreList& restores, std::vector<ClusterIdentity>& targets,
+                    std::vector<RestoreEntry>& entries) {
+  for (const v1::Restore& restore : restores) {
+    RestoreEntry entry{
+        .restore = restore, .cluster = targets.back(), .range = KeyRange::from_bounds(restore)};
+    entry.restore.clear_source_restores();
+    if (!restore.cluster_id().empty()) entry.cluster = {restore.cluster_id(), restore.creation_micros()};
+    entry.source = get_source_cluster(restore, entry.cluster);
+    // Release 0.2.0 identified a cluster by its id alone.
+    if (entry.source != entry.cluster) entry.source = get_source_cluster(restore, targets.front());
+    targets.push_back(entry.source);
+    append_entries(restore.source_restores(), targets, entries);
+    targets.pop_back();
+    entries.push_back(std::move(entry));
   }
-  return is_local && write.version <= version ? WriteState::kInEffect : WriteState::kReverted;
 }
+
+// Follows the ancestry of one record backwards through the restores, to find whether it includes one write.
+class WriteTracer {
+ public:
+  struct Write {
+    ClusterIdentity cluster;
+    Timestamp version;
+    std::string_view key;
+    bool is_delete;
+  };
+
+  WriteTracer(const std::vector<RestoreEntry>& entries, Write write) : write_(std::move(write)) {
+    for (const RestoreEntry& entry : entries) {
+      if (!entry.range.contains(write_.key)) continue;
+      (entry.restore.is_summary() ? summaries_ : entries_).push_back(&entry);
+    }
+    states_.resize(entries_.size());
+  }
+
+  // The state in `cluster` at `version`, given only the restores before `end_index`.
+  WriteState trace_write(const ClusterIdentity& cluster, Timestamp version, size_t end_index = SIZE_MAX) {
+    const bool is_local = write_.cluster == cluster;
+    if (is_local && write_.version > version) return WriteState::kReverted;
+    size_t count = std::min(end_index, entries_.size());
+    while (count > 0 && (entries_[count - 1]->cluster != cluster ||
+                         entries_[count - 1]->restore.begin_version() > version))
+      --count;
+    const Timestamp begin_version = count == 0 ? 0 : entries_[count - 1]->restore.begin_version();
+    if (has_summary(cluster, std::max(begin_version + 1, is_local ? write_.version : 0), version))
+      return WriteState::kUncertain;
+    if (count == 0) return is_local ? WriteState::kInEffect : WriteState::kReverted;
+
+    const v1::Restore& restore = entries_[count - 1]->restore;
+    const Timestamp end_version = restore.end_version() == 0 ? UINT64_MAX : restore.end_version();
+    if (is_local && write_.version > begin_version)
+      return write_.version <= end_version && may_overwrite(restore) ? WriteState::kUncertain
+                                                                     : WriteState::kInEffect;
+    const RestoreStates states = get_restore_states(count - 1);
+    return restore.end_version() != 0 && end_version <= version ? states.after : states.during;
+  }
+
+ private:
+  struct RestoreStates {
+    WriteState during = WriteState::kUncertain;
+    WriteState after = WriteState::kUncertain;
+  };
+
+  [[nodiscard]] bool has_summary(const ClusterIdentity& cluster, Timestamp first_version,
+                                 Timestamp last_version) const {
+    return std::ranges::any_of(summaries_, [&](const RestoreEntry* summary) {
+      return summary->cluster == cluster && summary->restore.begin_version() < last_version &&
+             summary->restore.end_version() >= first_version;
+    });
+  }
+
+  [[nodiscard]] bool contains_key(const v1::KeyHashes& keys) const {
+    return std::ranges::count(keys.hashes(), hash_restored_key(write_.key)) > 0;
+  }
+
+  [[nodiscard]] bool may_overwrite(const v1::Restore& restore) const {
+    return !restore.keeps_existing() ||
+           (write_.is_delete && (!restore.has_written_keys() || contains_key(restore.written_keys())));
+  }
+
+  RestoreStates get_restore_states(size_t index) {
+    std::optional<RestoreStates>& states = states_[index];
+    if (states) return *states;
+    // Ends a cycle of sources, which only a malformed history has.
+    states.emplace();
+    return states.emplace(trace_restore(index));
+  }
+
+  RestoreStates trace_restore(size_t index) {
+    using enum WriteState;
+    const RestoreEntry& entry = *entries_[index];
+    const v1::Restore& restore = entry.restore;
+    const WriteState source =
+        trace_write(entry.source, restore.source_version(), entry.source == entry.cluster ? index : SIZE_MAX);
+    if (!restore.keeps_existing()) return {.after = source};
+
+    // The record is either the source's or the existing one.
+    const WriteState existing = trace_write(entry.cluster, restore.begin_version(), index);
+    if (existing == source || (existing == kInEffect && !may_overwrite(restore))) return {existing, existing};
+    if (contains_key(restore.kept_keys())) return {existing, existing};
+    // A record that was neither written nor kept equals the source's.
+    if (contains_key(restore.written_keys()) || (restore.has_kept_keys() && source == kInEffect))
+      return {.after = existing == kUncertain && source == kReverted ? kUncertain : source};
+    return {};
+  }
+
+  const Write write_;
+  // Those that contain the key.
+  std::vector<const RestoreEntry*> entries_;
+  std::vector<const RestoreEntry*> summaries_;
+  // For each of `entries_`, once it has been traced.
+  std::vector<std::optional<RestoreStates>> states_;
+};
 
 }  // namespace
 
-bool is_restore_relevant(const wire::ClusterSettings& settings, const v1::Restore& restore) {
-  return std::max(restore.begin_version(), restore.end_version()) >= get_expiry_timestamp(settings);
+ClusterIdentity get_cluster_identity(const wire::ClusterSettings& settings) {
+  return {settings.cluster_id(), settings.creation_micros()};
 }
 
 v1::ListRestoresResponse list_restores(const ClusterMap& map) {
   v1::ListRestoresResponse response;
-  for (const v1::Restore& restore : map.get_settings().restores()) {
-    if (is_restore_relevant(map.get_settings(), restore)) *response.add_restores() = restore;
-  }
+  *response.mutable_restores() = map.get_settings().restores();
+  response.set_creation_micros(map.get_settings().creation_micros());
   return response;
 }
 
-WriteState get_write_state(const wire::ClusterSettings& settings, const v1::CommitResponse& outcome,
-                           std::string_view key, bool is_delete) {
-  const std::string& origin =
-      outcome.origin_cluster_id().empty() ? settings.cluster_id() : outcome.origin_cluster_id();
-  return trace_write({origin, outcome.version(), key, is_delete}, settings.cluster_id(), settings.restores(),
-                     UINT64_MAX);
+std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const ClusterIdentity& cluster) {
+  std::vector<ClusterIdentity> targets{cluster};
+  std::vector<RestoreEntry> entries;
+  append_entries(restores, targets, entries);
+  return entries;
+}
+
+v1::Restore encode_restore(const RestoreEntry& entry, const ClusterIdentity& cluster) {
+  v1::Restore restore = entry.restore;
+  restore.set_cluster_id(entry.cluster == cluster ? "" : entry.cluster.id);
+  restore.set_creation_micros(entry.cluster == cluster ? 0 : entry.cluster.creation_micros);
+  restore.set_source_creation_micros(entry.source.creation_micros);
+  if (entry.source == entry.cluster) restore.clear_source_creation_micros();
+  return restore;
+}
+
+RestoreHistory::RestoreHistory(const wire::ClusterSettings& settings)
+    : cluster_(get_cluster_identity(settings)), entries_(decode_restores(settings.restores(), cluster_)) {
+  std::ranges::stable_sort(entries_, {},
+                           [](const RestoreEntry& entry) { return entry.restore.begin_version(); });
+  for (const wire::KeyspaceInfo& keyspace : settings.keyspaces())
+    keyspace_ranges_.push_back(KeyRange::from_prefix(keyspace.name() + '/'));
+}
+
+WriteState RestoreHistory::get_write_state(const wire::StoredOutcome& outcome, std::string_view key,
+                                           std::optional<bool> is_delete) const {
+  if (!is_delete && outcome.writes().has_delete() != outcome.writes().has_put_or_add())
+    is_delete = outcome.writes().has_delete();
+  if (!is_delete) {
+    const WriteState state = get_write_state(outcome, key, true);
+    return state == get_write_state(outcome, key, false) ? state : WriteState::kUncertain;
+  }
+  return WriteTracer(entries_,
+                     {get_origin_cluster(outcome, cluster_), outcome.response().version(), key, *is_delete})
+      .trace_write(cluster_, UINT64_MAX);
+}
+
+bool RestoreHistory::is_reverted_for_all_keys(const wire::StoredOutcome& outcome) const {
+  // The state is the same for all keys from one of these to the next.
+  std::set<std::string_view> bounds;
+  for (const KeyRange& range : keyspace_ranges_) bounds.insert(range.start);
+  for (const RestoreEntry& entry : entries_) bounds.insert({entry.range.start, entry.range.end});
+  return std::ranges::all_of(bounds, [&](std::string_view key) {
+    return std::ranges::none_of(keyspace_ranges_,
+                                [&](const KeyRange& range) { return range.contains(key); }) ||
+           get_write_state(outcome, key, std::nullopt) == WriteState::kReverted;
+  });
+}
+
+const v1::Restore* RestoreHistory::find_latest_restore(std::string_view key) const {
+  for (const RestoreEntry& entry : std::views::reverse(entries_)) {
+    if (entry.range.contains(key) && entry.cluster == cluster_ && !entry.restore.is_summary())
+      return &entry.restore;
+  }
+  return nullptr;
+}
+
+const v1::Restore* RestoreHistory::find_transaction_restore(std::string_view transaction_id) const {
+  for (const RestoreEntry& entry : entries_) {
+    if (is_restore_transaction(entry.restore, transaction_id) && entry.cluster == cluster_)
+      return &entry.restore;
+  }
+  return nullptr;
 }
 
 }  // namespace twinstore

@@ -2,25 +2,62 @@
 
 // What the restores in the cluster map did to earlier transactions.
 
+#include <optional>
+#include <vector>
+
 #include "cluster/cluster_map.h"
-#include "twinstore/v1/record.pb.h"
+#include "common/key_range.h"
+#include "common/restore_identity.h"
 
 namespace twinstore {
 
-// Whether an outcome that `restore` affects may still have to be kept.
-bool is_restore_relevant(const wire::ClusterSettings& settings, const v1::Restore& restore);
+using RestoreList = google::protobuf::RepeatedPtrField<v1::Restore>;
+
+ClusterIdentity get_cluster_identity(const wire::ClusterSettings& settings);
 v1::ListRestoresResponse list_restores(const ClusterMap& map);
 
+// A restore, independent of the cluster that lists it.
+struct RestoreEntry {
+  // Without source_restores.
+  v1::Restore restore;
+  ClusterIdentity cluster;
+  ClusterIdentity source;
+  KeyRange range;
+};
+
+// The restores that `cluster` lists, including those that release 0.2.0 nested in source_restores.
+std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const ClusterIdentity& cluster);
+// `entry` as `cluster` lists it.
+v1::Restore encode_restore(const RestoreEntry& entry, const ClusterIdentity& cluster);
+
 enum class WriteState : uint8_t {
-  // The records derive from a state that includes the write.
+  // The record derives from a state that includes the write.
   kInEffect,
   kReverted,
-  // The write was concurrent with a restore, or a restore that may revert it is unfinished.
+  // The write was concurrent with a restore, or one that may revert it is unfinished or not fully recorded.
   kUncertain,
 };
 
-// The state of the write to `key` by the committed transaction with `outcome`.
-WriteState get_write_state(const wire::ClusterSettings& settings, const v1::CommitResponse& outcome,
-                           std::string_view key, bool is_delete);
+class RestoreHistory {
+ public:
+  explicit RestoreHistory(const wire::ClusterSettings& settings);
+
+  // The state of the write to `key` by the committed transaction with `outcome`. Without `is_delete`, the
+  // write may be of any kind that the transaction has.
+  [[nodiscard]] WriteState get_write_state(const wire::StoredOutcome& outcome, std::string_view key,
+                                           std::optional<bool> is_delete) const;
+  // Whether the committed transaction with `outcome` is reverted whichever keys it wrote.
+  [[nodiscard]] bool is_reverted_for_all_keys(const wire::StoredOutcome& outcome) const;
+
+  // These return a restore in this cluster, or null.
+  [[nodiscard]] const v1::Restore* find_latest_restore(std::string_view key) const;
+  [[nodiscard]] const v1::Restore* find_transaction_restore(std::string_view transaction_id) const;
+
+ private:
+  ClusterIdentity cluster_;
+  // In order of begin_version.
+  std::vector<RestoreEntry> entries_;
+  std::vector<KeyRange> keyspace_ranges_;
+};
 
 }  // namespace twinstore

@@ -2,30 +2,18 @@
 
 #include <algorithm>
 
-#include "cluster/restore_history.h"
-#include "common/key_range.h"
 #include "common/text.h"
 #include "controller/admin_checks.h"
+#include "controller/restore_log.h"
 
 namespace twinstore {
 namespace {
 
-// Of all restores in the map. One by prefix takes about 150 bytes.
-constexpr size_t kMaxHistoryBytes = size_t{128} << 10;
-// Far below the nesting that a protobuf parser accepts.
-constexpr int kMaxSourceDepth = 16;
-
-int get_source_depth(const v1::Restore& restore) {
-  int depth = 0;
-  for (const v1::Restore& source : restore.source_restores())
-    depth = std::max(depth, get_source_depth(source));
-  return depth + 1;
-}
-
-bool is_same_source(const v1::Restore& left, const v1::Restore& right) {
-  return KeyRange::from_bounds(left) == KeyRange::from_bounds(right) &&
-         left.source_cluster_id() == right.source_cluster_id() &&
-         left.source_version() == right.source_version() && left.keeps_existing() == right.keeps_existing();
+v1::Restore* find_own_restore(wire::ClusterSettings& settings, const std::string& id) {
+  for (v1::Restore& restore : *settings.mutable_restores()) {
+    if (restore.id() == id && restore.cluster_id().empty() && !restore.is_summary()) return &restore;
+  }
+  return nullptr;
 }
 
 std::string describe_keys(const v1::Restore& restore) {
@@ -42,9 +30,15 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   v1::Restore restore = request.restore();
   restore.clear_end_version();
   if (auto valid = validate_name("restore.id", restore.id()); !valid) return tl::unexpected(valid.error());
-  if (get_source_depth(restore) > kMaxSourceDepth) {
-    return make_error(ErrorCode::kInvalidArgument, "restore.sourceRestores has more than {} levels",
-                      kMaxSourceDepth);
+  wire::ClusterSettings settings = map.get_settings();
+  if (v1::Restore* begun = find_own_restore(settings, restore.id())) {
+    begun->set_lacks_outcomes(begun->lacks_outcomes() && restore.lacks_outcomes());
+    AdminChange change{
+        .event_code = "RESTORE_CONTINUED",
+        .description = fmt::format("Continue the restore of {} with its {}", describe_keys(*begun),
+                                   begun->lacks_outcomes() ? "outcomes" : "records")};
+    *change.update.mutable_settings() = std::move(settings);
+    return change;
   }
   AdminChange change{.event_code = "RESTORE_STARTED",
                      .description = fmt::format("Restore {} to version {} of {}, {} existing records",
@@ -53,40 +47,27 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                                                     ? "another keyspace"
                                                     : "cluster " + quote_text(restore.source_cluster_id()),
                                                 restore.keeps_existing() ? "keeping" : "replacing")};
-  const wire::ClusterSettings& settings = map.get_settings();
-  v1::ListRestoresResponse history;
-  const auto add_restore = [&](const v1::Restore& earlier) {
-    // This run continues an interrupted one.
-    const bool is_superseded = earlier.end_version() == 0 && is_same_source(earlier, restore);
-    if (!is_superseded && is_restore_relevant(settings, earlier)) *history.add_restores() = earlier;
-  };
-  if (restore.source_cluster_id() == settings.cluster_id()) {
-    // A cluster that was created again under its old id has forgotten them.
-    for (const v1::Restore& earlier : restore.source_restores()) {
-      if (std::ranges::count(settings.restores(), earlier.id(), &v1::Restore::id) == 0) add_restore(earlier);
-    }
-    restore.clear_source_restores();
-  }
-  std::ranges::for_each(settings.restores(), add_restore);
-  *history.add_restores() = std::move(restore);
-  if (history.ByteSizeLong() > kMaxHistoryBytes) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the descriptions of the last day's {} restores would exceed the limit of {} bytes",
-                      history.restores_size(), kMaxHistoryBytes);
-  }
-  (*change.update.mutable_settings() = settings).mutable_restores()->Swap(history.mutable_restores());
-  return change;
+  return record_restore(*change.update.mutable_settings() = std::move(settings), std::move(restore)).map([&] {
+    return change;
+  });
 }
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                                 const v1::FinishRestoreRequest& request) {
   AdminChange change{.event_code = "RESTORE_FINISHED"};
-  auto& restores = *(*change.update.mutable_settings() = map.get_settings()).mutable_restores();
-  const auto restore = std::ranges::find(restores, request.id(), &v1::Restore::id);
-  if (restore == restores.end()) {
+  v1::Restore* restore =
+      find_own_restore(*change.update.mutable_settings() = map.get_settings(), request.id());
+  if (restore == nullptr) {
     return make_error(ErrorCode::kNotFound, "there is no restore with id {}; a later run has replaced it",
                       quote_text(request.id()));
   }
+  if (std::max(request.written_keys().hashes_size(), request.kept_keys().hashes_size()) > kMaxKeyHashCount) {
+    return make_error(ErrorCode::kInvalidArgument, "writtenKeys or keptKeys has more than {} hashes",
+                      kMaxKeyHashCount);
+  }
+  if (request.has_written_keys()) *restore->mutable_written_keys() = request.written_keys();
+  if (request.has_kept_keys()) *restore->mutable_kept_keys() = request.kept_keys();
+  restore->clear_lacks_outcomes();
   restore->set_end_version(std::max({request.end_version(), restore->begin_version(), uint64_t{1}}));
   change.description = fmt::format("Finish the restore of {}: {} records changed", describe_keys(*restore),
                                    request.changed_record_count());

@@ -94,8 +94,10 @@ class Node final : public PeerHandler, private RecordBackend {
   VolumeHost volumes_;
   ReadCoordinator reads_;
   CommitRouter commits_;
-  RestoreGuard restore_guard_{context_.map, clock_, std::bind_front(&CommitRouter::commit, &commits_),
-                              std::bind_front(&ReadCoordinator::get_transaction, &reads_)};
+  RestoreGuard restore_guard_{context_.map,
+                              {std::bind_front(&CommitRouter::commit, &commits_),
+                               std::bind_front(&ReadCoordinator::read_outcomes, &reads_),
+                               std::bind_front(&ReadCoordinator::report_outcome, &reads_)}};
   ScanCoordinator scans_;
   ChangeServer change_server_{context_, clock_, volumes_};
   ChangeCoordinator changes_{context_};

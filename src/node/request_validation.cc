@@ -49,6 +49,9 @@ Result<> validate_operation(const v1::Mutation& mutation) {
 
 Result<> validate_transaction_id(std::string_view id, bool is_required) {
   if (is_required && id.empty()) return make_error(ErrorCode::kInvalidArgument, "transactionId is required");
+  // See make_slot_id().
+  if (id.find('\0') != std::string_view::npos)
+    return make_error(ErrorCode::kInvalidArgument, "transactionId contains U+0000, which is reserved");
   if (id.size() <= kMaxTransactionIdBytes) return {};
   return make_error(ErrorCode::kInvalidArgument, "transactionId has {} bytes; the limit is {}", id.size(),
                     kMaxTransactionIdBytes);

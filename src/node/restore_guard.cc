@@ -1,146 +1,271 @@
 #include "node/restore_guard.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
 
+#include "cluster/timestamp_samples.h"
+#include "common/keys.h"
 #include "common/text.h"
 #include "transaction/outcome_location.h"
-#include "twinstore/wire/transaction.pb.h"
+#include "transaction/transaction_plan.h"
 
 namespace twinstore {
 namespace {
 
-std::string make_run_id(const std::string& transaction_id, int run_index) {
-  return run_index == 0 ? transaction_id : fmt::format("{}{}{}", transaction_id, '\0', run_index);
-}
+// A further round follows only if a concurrent request has changed the id's chain.
+constexpr int kMaxRoundCount = 8;
+constexpr uint32_t kConflictRetryMs = 50;
 
-bool is_committed(const Result<v1::CommitResponse>& result) {
-  return result && result->outcome() == v1::OUTCOME_COMMITTED;
+// The outcome that answers a request; null if there is none.
+using Verdict = Result<const wire::StoredOutcome*>;
+
+bool is_committed(const wire::StoredOutcome& outcome) {
+  return outcome.response().outcome() == v1::OUTCOME_COMMITTED;
 }
 
 tl::unexpected<Error> make_uncertain_error(const std::string& transaction_id, const std::string& key) {
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "transactionId {} committed, but its write to {} is within a restore that is unfinished "
-                    "or ran at the same time; finish the restore, or check the records",
-                    quote_text(transaction_id), quote_text(key));
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "transactionId {} committed, but its write to {} is within a restore that is unfinished, ran "
+      "at the same time, or is not recorded per key; finish the restore, or check the records",
+      quote_text(transaction_id), quote_text(key));
+}
+
+Error make_conflict_error() {
+  return {ErrorCode::kResourceExhausted, "a concurrent request is using the same transactionId",
+          kConflictRetryMs};
+}
+
+// Judges a committed transaction that mutated the keys of `request`. Returns null if it is reverted.
+Verdict judge_writes(const RestoreHistory& history, const v1::CommitRequest& request,
+                     const wire::StoredOutcome& outcome) {
+  const std::string* reverted_key = nullptr;
+  const std::string* kept_key = nullptr;
+  for (const v1::Mutation& mutation : request.mutations()) {
+    const WriteState state = history.get_write_state(outcome, mutation.key(), mutation.has_delete_());
+    if (state == WriteState::kUncertain)
+      return make_uncertain_error(request.transaction_id(), mutation.key());
+    (state == WriteState::kReverted ? reverted_key : kept_key) = &mutation.key();
+  }
+  if (reverted_key == nullptr) return &outcome;
+  if (kept_key == nullptr) return nullptr;
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "transactionId {} committed, but after a restore its write to {} is in effect and its write "
+      "to {} may not be; check the records",
+      quote_text(request.transaction_id()), quote_text(*kept_key), quote_text(*reverted_key));
+}
+
+// Combines the verdicts on all outcomes in `chains`: a commit in effect comes before a refusal of a commit,
+// that before a stored failure, and that before another request's use of the id.
+Verdict choose_verdict(const std::vector<OutcomeChain>& chains,
+                       const std::function<Verdict(const wire::StoredOutcome&)>& judge_outcome) {
+  const auto get_rank = [](const Verdict& verdict) {
+    if (!verdict) return verdict.error().code == ErrorCode::kAlreadyExists ? 1 : 3;
+    if (*verdict == nullptr) return 0;
+    return is_committed(**verdict) ? 4 : 2;
+  };
+  Verdict best = nullptr;
+  for (const OutcomeChain& chain : chains) {
+    for (const OutcomeChain::Slot& slot : std::views::reverse(chain.slots)) {
+      if (is_placeholder(slot.outcome)) continue;
+      if (Verdict verdict = judge_outcome(slot.outcome); get_rank(verdict) > get_rank(best))
+        best = std::move(verdict);
+    }
+  }
+  return best;
+}
+
+Verdict judge_commit(const RestoreHistory& history, const v1::CommitRequest& request,
+                     const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains) {
+  return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+    if (is_outcome_of(plan, outcome))
+      return is_committed(outcome) ? judge_writes(history, request, outcome) : &outcome;
+    if (is_committed(outcome) && (outcome.writes().keys_hash() == plan.writes().keys_hash()
+                                      ? judge_writes(history, request, outcome).value_or(&outcome) == nullptr
+                                      : history.is_reverted_for_all_keys(outcome)))
+      return nullptr;
+    return tl::unexpected(make_used_id_error(request.transaction_id()));
+  });
+}
+
+// One query for each keyspace in which `plan` stores its outcome.
+std::vector<OutcomeQuery> list_outcome_queries(const ClusterMap& map, const v1::CommitRequest& request,
+                                               const wire::TransactionPlan& plan) {
+  std::set<VolumeId> volumes;
+  for (const wire::Lock& part : plan.parts()) {
+    if (part.stores_outcome()) volumes.insert(part.volume());
+  }
+  std::vector<OutcomeQuery> queries;
+  const auto add_query = [&](const auto& operation) {
+    if (volumes.erase(find_outcome_volume(map, operation.key(), request.transaction_id())) > 0)
+      queries.push_back({operation.key(), request.transaction_id(), queries.empty()});
+  };
+  std::ranges::for_each(request.mutations(), add_query);
+  std::ranges::for_each(request.conditions(), add_query);
+  return queries;
+}
+
+// Appends the `outcomes` that `chain` lacks, and returns whether there was one.
+bool append_outcomes(OutcomeChain& chain, const std::vector<wire::StoredOutcome>& outcomes) {
+  const size_t slot_count = chain.slots.size();
+  for (const wire::StoredOutcome& outcome : outcomes) {
+    const auto is_same = [&](const OutcomeChain::Slot& slot) {
+      return is_same_execution(slot.outcome, outcome);
+    };
+    if (std::ranges::none_of(chain.slots, is_same)) chain.slots.push_back({outcome});
+  }
+  return chain.slots.size() > slot_count;
 }
 
 }  // namespace
 
-RestoreGuard::RestoreGuard(const ClusterMap& map, HybridClock& clock, Call<v1::CommitRequest> commit,
-                           Call<v1::GetTransactionRequest> get_transaction)
-    : map_(map), clock_(clock), commit_(std::move(commit)), get_transaction_(std::move(get_transaction)) {}
+void RestoreGuard::PendingCommit::report_error(Error error) const {
+  if (has_committed) error = {ErrorCode::kUnknown, error.message + "; resend the same request"};
+  done(tl::unexpected(std::move(error)));
+}
 
-bool RestoreGuard::has_relevant_restore() const {
-  return std::ranges::any_of(map_.get_settings().restores(), [this](const v1::Restore& restore) {
-    return is_restore_relevant(map_.get_settings(), restore);
-  });
+const RestoreHistory& RestoreGuard::get_history() {
+  if (std::exchange(history_map_hash_, map_.get_hash()) != map_.get_hash())
+    history_ = RestoreHistory(map_.get_settings());
+  return history_;
+}
+
+Result<> RestoreGuard::check_outcomes_restored(const std::string& transaction_id, const std::string& key) {
+  const v1::Restore* latest = get_history().find_latest_restore(key);
+  // The backup's outcomes are older than begin_version, and expire no later.
+  if (latest == nullptr || !latest->lacks_outcomes() ||
+      latest->begin_version() < get_expiry_timestamp(map_.get_settings()))
+    return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "{} is within an unfinished restore whose backup may hold the outcome of transactionId {}; "
+      "finish the restore, and resend the same request",
+      quote_text(key), quote_text(transaction_id));
+}
+
+Result<> RestoreGuard::check_unfinished_restores(const v1::CommitRequest& request) {
+  if (std::ranges::count(map_.get_settings().restores(), Timestamp{0}, &v1::Restore::end_version) == 0)
+    return {};
+  const v1::Restore* sender = get_history().find_transaction_restore(request.transaction_id());
+  for (const v1::Mutation& mutation : request.mutations()) {
+    if (sender != nullptr && get_history().find_latest_restore(mutation.key()) != sender) {
+      return make_error(ErrorCode::kFailedPrecondition, "a later restore of {} has replaced this one",
+                        quote_text(mutation.key()));
+    }
+    if (Result<> restored = check_outcomes_restored(request.transaction_id(), mutation.key()); !restored)
+      return restored;
+  }
+  return {};
 }
 
 void RestoreGuard::commit(RequestContext context, v1::CommitRequest request,
                           Completion<v1::CommitResponse> done) {
-  if (request.mutations().empty() || !has_relevant_restore())
-    return commit_(context, std::move(request), std::move(done));
-  start_run(std::make_shared<PendingCommit>(PendingCommit{context, std::move(request), std::move(done)}));
+  run_in_slot(std::make_shared<PendingCommit>(PendingCommit{context, std::move(request), std::move(done)}),
+              0);
 }
 
-void RestoreGuard::start_run(const std::shared_ptr<PendingCommit>& pending) {
+void RestoreGuard::run_in_slot(const CommitPointer& pending, size_t slot_index) {
+  if (const Result<> allowed = check_unfinished_restores(pending->request); !allowed)
+    return pending->done(tl::unexpected(allowed.error()));
+  const auto handle_result = [this, pending](Result<v1::CommitResponse> result, bool is_stored) {
+    // A restore's own transactions are concurrent with it, and it does not revert them.
+    if (!is_stored || pending->request.mutations().empty() ||
+        get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
+      return pending->done(std::move(result));
+    pending->has_committed |= result && result->outcome() == v1::OUTCOME_COMMITTED;
+    resolve_used_id(pending);
+  };
+  if (slot_index == 0) return backend_.commit(pending->context, pending->request, handle_result);
   v1::CommitRequest request = pending->request;
-  request.set_transaction_id(make_run_id(request.transaction_id(), pending->run_index));
-  commit_(pending->context, std::move(request),
-          [this, pending, start_timestamp = clock_.generate_timestamp()](Result<v1::CommitResponse> result) {
-            if (!result && result.error().code == ErrorCode::kAlreadyExists)
-              return handle_reused_id(pending, std::move(result.error()));
-            // A commit of this call has a version above the clock at its start.
-            if (!is_committed(result) ||
-                (result->version() > start_timestamp && result->origin_cluster_id().empty()))
-              return pending->done(std::move(result));
-            handle_earlier_commit(pending, *result, result);
-          });
+  request.set_transaction_id(make_slot_id(request.transaction_id(), slot_index));
+  backend_.commit(pending->context, request, handle_result);
 }
 
-void RestoreGuard::handle_reused_id(const std::shared_ptr<PendingCommit>& pending, Error error) {
-  v1::GetTransactionRequest query;
-  query.set_transaction_id(make_run_id(pending->request.transaction_id(), pending->run_index));
-  query.set_key(pending->request.mutations(0).key());
-  get_transaction_(pending->context, std::move(query),
-                   [this, pending, error = std::move(error)](const Result<v1::CommitResponse>& outcome) {
-                     if (is_committed(outcome))
-                       return handle_earlier_commit(pending, *outcome, tl::unexpected(error));
-                     // Without the outcome, it is unknown whether a restore has freed the id.
-                     const bool is_lookup_refused =
-                         !outcome && (outcome.error().code == ErrorCode::kUnavailable ||
-                                      outcome.error().code == ErrorCode::kResourceExhausted);
-                     pending->done(tl::unexpected(is_lookup_refused ? outcome.error() : error));
-                   });
+void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
+  if (++pending->round_count > kMaxRoundCount) return pending->report_error(make_conflict_error());
+  wire::TransactionPlan plan = make_transaction_plan(map_, pending->request, 0);
+  const std::vector<OutcomeQuery> queries = list_outcome_queries(map_, pending->request, plan);
+  read_chains(backend_, pending->context, queries,
+              [this, pending, plan = std::move(plan)](Result<std::vector<OutcomeChain>> chains) {
+                if (!chains) return pending->report_error(chains.error());
+                const Verdict verdict = judge_commit(get_history(), pending->request, plan, *chains);
+                if (!verdict) return pending->done(tl::unexpected(verdict.error()));
+                if (*verdict == nullptr) return run_after_chains(pending, *chains);
+                backend_.report_outcome(pending->context, **verdict, pending->done);
+              });
 }
 
-void RestoreGuard::handle_earlier_commit(const std::shared_ptr<PendingCommit>& pending,
-                                         const v1::CommitResponse& outcome,
-                                         Result<v1::CommitResponse> result) {
-  const std::string& id = pending->request.transaction_id();
-  const std::string* reverted_key = nullptr;
-  const std::string* kept_key = nullptr;
-  for (const v1::Mutation& mutation : pending->request.mutations()) {
-    const WriteState state =
-        get_write_state(map_.get_settings(), outcome, mutation.key(), mutation.has_delete_());
-    if (state == WriteState::kUncertain) return pending->done(make_uncertain_error(id, mutation.key()));
-    (state == WriteState::kReverted ? reverted_key : kept_key) = &mutation.key();
-  }
-  if (reverted_key == nullptr) return pending->done(std::move(result));
-  if (kept_key != nullptr) {
-    return pending->done(make_error(ErrorCode::kFailedPrecondition,
-                                    "transactionId {} committed, but after a restore its write to {} is in "
-                                    "effect and its write to {} may not be; check the records",
-                                    quote_text(id), quote_text(*kept_key), quote_text(*reverted_key)));
-  }
-  ++pending->run_index;
-  start_run(pending);
+void RestoreGuard::run_after_chains(const CommitPointer& pending, const std::vector<OutcomeChain>& chains) {
+  const size_t slot_count = chains.front().slots.size();
+  write_chains(backend_, pending->context, chains,
+               [this, pending, slot_count](const Result<bool>& is_written) {
+                 if (!is_written) return pending->report_error(is_written.error());
+                 if (!*is_written) return resolve_used_id(pending);
+                 run_in_slot(pending, slot_count);
+               });
 }
 
 void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionRequest request,
                                    Completion<v1::CommitResponse> done) {
-  if (!has_relevant_restore()) return get_transaction_(context, std::move(request), std::move(done));
-  look_up_run(context, request, 0, std::move(done));
-}
-
-void RestoreGuard::look_up_run(RequestContext context, const v1::GetTransactionRequest& request,
-                               int run_index, Completion<v1::CommitResponse> done) {
-  v1::GetTransactionRequest query = request;
-  query.set_transaction_id(make_run_id(request.transaction_id(), run_index));
-  get_transaction_(
-      context, std::move(query), [=, this, done = std::move(done)](Result<v1::CommitResponse> outcome) {
-        const WriteState state = is_committed(outcome)
-                                     ? get_write_state(map_.get_settings(), *outcome, request.key(), false)
-                                     : WriteState::kInEffect;
-        if (state == WriteState::kInEffect) return done(std::move(outcome));
-        if (state == WriteState::kUncertain)
-          return done(make_uncertain_error(request.transaction_id(), request.key()));
-        look_up_run(context, request, run_index + 1, done);
-      });
+  const OutcomeQuery query{std::move(*request.mutable_key()), std::move(*request.mutable_transaction_id()),
+                           true};
+  const auto judge_outcome = [this, query](const wire::StoredOutcome& outcome) -> Verdict {
+    if (!is_committed(outcome)) return &outcome;
+    const WriteState state = get_history().get_write_state(outcome, query.key, std::nullopt);
+    if (state == WriteState::kUncertain) return make_uncertain_error(query.transaction_id, query.key);
+    return state == WriteState::kInEffect ? &outcome : nullptr;
+  };
+  read_chains(backend_, context, {query},
+              [=, this, done = std::move(done)](const Result<std::vector<OutcomeChain>>& chains) {
+                if (!chains) return done(tl::unexpected(chains.error()));
+                const Verdict verdict =
+                    check_outcomes_restored(query.transaction_id, query.key).and_then([&] {
+                      return choose_verdict(*chains, judge_outcome);
+                    });
+                if (!verdict) return done(tl::unexpected(verdict.error()));
+                if (*verdict != nullptr) return backend_.report_outcome(context, **verdict, done);
+                v1::CommitResponse not_found;
+                not_found.set_outcome(v1::OUTCOME_NOT_FOUND);
+                done(std::move(not_found));
+              });
 }
 
 void RestoreGuard::put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,
                                 Completion<v1::PutOutcomesResponse> done) {
-  v1::CommitRequest commit;
-  commit.set_transaction_id(fmt::format("{}outcomes.{}", '\0', clock_.generate_timestamp()));
-  for (const v1::PutOutcomesRequest::Outcome& entry : request.outcomes()) {
+  const ClusterIdentity cluster = get_cluster_identity(map_.get_settings());
+  std::map<std::string, std::vector<wire::StoredOutcome>> outcomes_by_id;
+  std::vector<OutcomeQuery> queries;
+  for (int index = 0; index < request.outcomes_size(); ++index) {
     wire::StoredOutcome outcome;
-    if (!outcome.ParseFromString(entry.value())) {
-      return done(make_error(ErrorCode::kInvalidArgument, "outcomes[{}].value is not a stored outcome",
-                             commit.mutations_size()));
-    }
-    if (outcome.response().outcome() == v1::OUTCOME_COMMITTED) {
-      std::string& origin = *outcome.mutable_response()->mutable_origin_cluster_id();
-      if (origin.empty()) origin = request.source_cluster_id();
-      if (origin == map_.get_settings().cluster_id()) origin.clear();
-    }
-    v1::Mutation& mutation = *commit.add_mutations();
-    mutation.set_key(make_outcome_mutation_key(request.keyspace(), entry.transaction_id()));
-    mutation.mutable_put()->set_data(outcome.SerializeAsString());
+    if (!outcome.ParseFromString(request.outcomes(index).value()))
+      return done(
+          make_error(ErrorCode::kInvalidArgument, "outcomes[{}].value is not a stored outcome", index));
+    if (is_placeholder(outcome)) continue;
+    convert_outcome(outcome, get_source_cluster(request, cluster), cluster);
+    const auto [entry, is_new] =
+        outcomes_by_id.try_emplace(get_slot_transaction_id(request.outcomes(index).transaction_id()));
+    if (is_new) queries.push_back({request.keyspace() + '/', entry->first});
+    entry->second.push_back(std::move(outcome));
   }
-  commit_(context, std::move(commit), [done = std::move(done)](const Result<v1::CommitResponse>& result) {
-    done(result.map([](const v1::CommitResponse&) { return v1::PutOutcomesResponse(); }));
-  });
+  auto finish_call = [done = std::move(done)](const Result<bool>& is_written) {
+    if (!is_written) return done(tl::unexpected(is_written.error()));
+    if (*is_written) return done(v1::PutOutcomesResponse());
+    done(tl::unexpected(make_conflict_error()));
+  };
+  read_chains(backend_, context, queries,
+              [this, context, outcomes_by_id = std::move(outcomes_by_id),
+               finish_call = std::move(finish_call)](Result<std::vector<OutcomeChain>> chains) {
+                if (!chains) return finish_call(tl::unexpected(chains.error()));
+                std::vector<OutcomeChain> extended;
+                for (OutcomeChain& chain : *chains) {
+                  if (append_outcomes(chain, outcomes_by_id.at(chain.query.transaction_id)))
+                    extended.push_back(std::move(chain));
+                }
+                write_chains(backend_, context, extended, finish_call);
+              });
 }
 
 }  // namespace twinstore

@@ -3,49 +3,56 @@
 #include <memory>
 
 #include "cluster/restore_history.h"
-#include "common/request_context.h"
-#include "transaction/hybrid_clock.h"
+#include "node/outcome_chain.h"
 
 namespace twinstore {
 
-// Keeps stored outcomes true after a restore. An outcome outlives the writes that a restore reverts, so a
-// resend of such a transaction runs again, under its id with the next run number appended.
+// Keeps stored outcomes true after a restore. A resend gets its outcome if all its writes are in effect, runs
+// again in a new slot of its id's chain if none is, and is refused otherwise.
+//
+// An outcome is judged only after reading it. The reply carries its owner's map revision, and a restore
+// writes nothing until the owners in its keyspaces know of it, so the map then has every restore that
+// matters.
 class RestoreGuard {
  public:
-  template <typename Request>
-  using Call = std::function<void(RequestContext, Request, Completion<v1::CommitResponse>)>;
-
-  RestoreGuard(const ClusterMap& map, HybridClock& clock, Call<v1::CommitRequest> commit,
-               Call<v1::GetTransactionRequest> get_transaction);
+  RestoreGuard(const ClusterMap& map, OutcomeBackend backend)
+      : map_(map), backend_(std::move(backend)), history_(map.get_settings()) {}
 
   void commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done);
   void get_transaction(RequestContext context, v1::GetTransactionRequest request,
                        Completion<v1::CommitResponse> done);
+  // Appends each outcome to its id's chain, unless it is there already.
   void put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,
                     Completion<v1::PutOutcomesResponse> done);
 
  private:
   struct PendingCommit {
+    void report_error(Error error) const;
+
     RequestContext context;
     v1::CommitRequest request;
     Completion<v1::CommitResponse> done;
-    int run_index = 0;
+    int round_count = 0;
+    // The request has committed, perhaps within this call, so "nothing applied" cannot be promised.
+    bool has_committed = false;
   };
+  using CommitPointer = std::shared_ptr<PendingCommit>;
 
-  [[nodiscard]] bool has_relevant_restore() const;
-  void start_run(const std::shared_ptr<PendingCommit>& pending);
-  // The id has the outcome of another request, such as a read-modify-write from before the restore.
-  void handle_reused_id(const std::shared_ptr<PendingCommit>& pending, Error error);
-  // Passes on `result` if the writes of `outcome` are in effect, and starts the next run if none is.
-  void handle_earlier_commit(const std::shared_ptr<PendingCommit>& pending, const v1::CommitResponse& outcome,
-                             Result<v1::CommitResponse> result);
-  void look_up_run(RequestContext context, const v1::GetTransactionRequest& request, int run_index,
-                   Completion<v1::CommitResponse> done);
+  const RestoreHistory& get_history();
+  // Fails while a restore of `key` has yet to store its backup's outcomes.
+  Result<> check_outcomes_restored(const std::string& transaction_id, const std::string& key);
+  // Fails if an unfinished restore forbids `request` to run now.
+  Result<> check_unfinished_restores(const v1::CommitRequest& request);
+  void run_in_slot(const CommitPointer& pending, size_t slot_index);
+  // Answers a request whose id has stored outcomes, or runs it in the first slot after them.
+  void resolve_used_id(const CommitPointer& pending);
+  void run_after_chains(const CommitPointer& pending, const std::vector<OutcomeChain>& chains);
 
   const ClusterMap& map_;
-  HybridClock& clock_;
-  Call<v1::CommitRequest> commit_;
-  Call<v1::GetTransactionRequest> get_transaction_;
+  const OutcomeBackend backend_;
+  RestoreHistory history_;
+  // The hash of the map that `history_` is from.
+  std::optional<uint64_t> history_map_hash_;
 };
 
 }  // namespace twinstore

@@ -224,6 +224,7 @@ void CommitCoordinator::append_record(Transaction& transaction) {
         std::move(transaction.response);
     response.set_outcome(v1::OUTCOME_COMMITTED);
     response.set_version(transaction.timestamp);
+    *record->mutable_outcome()->mutable_writes() = transaction.plan->writes();
     std::ranges::sort(response.mutable_results()->pointer_begin(), response.mutable_results()->pointer_end(),
                       {}, [](const v1::AddResult* result) -> const std::string& { return result->key(); });
   }
@@ -273,14 +274,8 @@ void CommitCoordinator::retry_attempt(TransactionPointer transaction, const Erro
 void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vote& vote) {
   const wire::TransactionPlan& plan = *transaction->plan;
   if (vote.has_earlier_outcome()) {
-    const uint64_t hash = vote.earlier_outcome().request_hash();
-    if (hash != plan.request_hash() && hash != plan.format2_hash()) {
-      return transaction->done(make_failed_result(
-          {ErrorCode::kAlreadyExists,
-           fmt::format("transactionId \"{}\" was already used for a different request, which may have "
-                       "committed; GetTransaction returns its outcome",
-                       plan.parts(0).transaction_id())}));
-    }
+    if (!is_outcome_of(plan, vote.earlier_outcome()))
+      return transaction->done(make_failed_result(make_used_id_error(plan.parts(0).transaction_id())));
     wire::CommitResult result;
     *result.mutable_outcome() = std::move(*vote.mutable_earlier_outcome());
     return transaction->done(std::move(result));

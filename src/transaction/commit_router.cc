@@ -6,10 +6,9 @@
 
 namespace twinstore {
 
-void CommitRouter::commit(RequestContext request, v1::CommitRequest body,
-                          Completion<v1::CommitResponse> done) {
+void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body, CommitCompletion done) {
   if (body.mutations().empty() && body.conditions().empty())
-    return done(make_error(ErrorCode::kInvalidArgument, "conditions and mutations are both empty"));
+    return done(make_error(ErrorCode::kInvalidArgument, "conditions and mutations are both empty"), false);
   start_call({.request = request,
               .plan = std::make_shared<const wire::TransactionPlan>(
                   make_transaction_plan(context_.map, body, clock_.generate_timestamp())),
@@ -89,10 +88,12 @@ void CommitRouter::handle_result(wire::CommitResult& result) {
   const auto entry = calls_.extract(result.call_id());
   if (entry.empty()) return;
   PendingCommit& commit = entry.mapped();
-  if (result.has_response()) return commit.done(std::move(*result.mutable_response()));
+  if (result.has_response()) return commit.done(std::move(*result.mutable_response()), false);
   if (result.has_outcome()) {
     return reads_.report_outcome(commit.request, std::move(*result.mutable_outcome()),
-                                 std::move(commit.done));
+                                 [done = std::move(commit.done)](Result<v1::CommitResponse> response) {
+                                   done(std::move(response), true);
+                                 });
   }
   fail_commit(commit, {static_cast<ErrorCode>(result.failure().code()), result.failure().message(),
                        result.failure().retry_after_ms()});
@@ -103,7 +104,8 @@ void CommitRouter::fail_commit(const PendingCommit& commit, Error error) {
       error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kResourceExhausted;
   if (commit.has_unknown_call && is_refusal)
     error = {ErrorCode::kUnknown, error.message + "; resend the same request"};
-  commit.done(tl::unexpected(std::move(error)));
+  const bool is_stored = error.code == ErrorCode::kAlreadyExists;
+  commit.done(tl::unexpected(std::move(error)), is_stored);
 }
 
 void CommitRouter::tick() {
@@ -124,9 +126,10 @@ void CommitRouter::tick() {
   }
   for (PendingCommit& commit : unanswered) {
     if (is_due(commit.request, now)) {
-      commit.done(make_error(ErrorCode::kDeadlineExceeded,
-                             "commit log {} did not answer before the deadline; resend the same request",
-                             commit.log));
+      commit.done(
+          make_error(ErrorCode::kDeadlineExceeded,
+                     "commit log {} did not answer before the deadline; resend the same request", commit.log),
+          false);
       continue;
     }
     TWINSTORE_PROBE("router.resend_commit");

@@ -7,6 +7,9 @@
 
 namespace twinstore {
 
+// `is_stored` tells that the result rests on a stored outcome of the transaction id.
+using CommitCompletion = std::function<void(Result<v1::CommitResponse> result, bool is_stored)>;
+
 // Takes a node's client commits to a commit log: its own, or another node's while it has none (L14). When
 // that log changes owner it resends them, which their transaction ids make safe.
 class CommitRouter {
@@ -23,7 +26,7 @@ class CommitRouter {
         next_call_id_(context.runtime.generate_random()) {}
 
   // `done` runs by the deadline, possibly inline.
-  void commit(RequestContext request, v1::CommitRequest body, Completion<v1::CommitResponse> done);
+  void commit(RequestContext request, const v1::CommitRequest& body, CommitCompletion done);
   void handle_result(wire::CommitResult& result);
   // Also call after a map change.
   void tick();
@@ -32,7 +35,7 @@ class CommitRouter {
   struct PendingCommit {
     RequestContext request;
     SharedPlan plan;
-    Completion<v1::CommitResponse> done;
+    CommitCompletion done;
     // An earlier call ended without a result, so "nothing applied" cannot be promised (L5).
     bool has_unknown_call = false;
     VolumeId log = 0;

@@ -23,23 +23,32 @@ void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completio
   start(std::move(read));
 }
 
-void ReadCoordinator::get_transaction(RequestContext request, const v1::GetTransactionRequest& query,
-                                      Completion<v1::CommitResponse> done) {
+void ReadCoordinator::read_outcomes(RequestContext request, const std::vector<OutcomeQuery>& queries,
+                                    Completion<std::vector<OutcomeCell>> done) {
   PendingRead read{.request = request};
-  // Disk format 2 stored an outcome in the volume of the first mutation.
-  for (const VolumeId volume : {find_outcome_volume(context_.map, query.key(), query.transaction_id()),
-                                context_.map.find_key_volume(query.key())}) {
-    read.parts[volume].indexes.push_back(read.response.records_size());
-    read.response.add_records()->set_key(make_outcome_key(query.transaction_id()));
+  // For each query, the number of records that are read.
+  std::vector<int> record_counts;
+  for (const OutcomeQuery& query : queries) {
+    record_counts.push_back(0);
+    const auto add_record = [&](VolumeId volume) {
+      read.parts[volume].indexes.push_back(read.response.records_size());
+      read.response.add_records()->set_key(make_outcome_key(query.transaction_id));
+      ++record_counts.back();
+    };
+    const VolumeId volume = find_outcome_volume(context_.map, query.key, query.transaction_id);
+    add_record(volume);
+    if (query.includes_format2 && context_.map.find_key_volume(query.key) != volume)
+      add_record(context_.map.find_key_volume(query.key));
   }
-  read.done = [this, request, done = std::move(done)](Result<v1::GetResponse> response) {
+  read.done = [record_counts, done = std::move(done)](const Result<v1::GetResponse>& response) {
     if (!response) return done(tl::unexpected(response.error()));
-    for (const v1::Record& record : response->records()) {
-      if (auto outcome = decode_outcome(record)) return report_outcome(request, std::move(*outcome), done);
+    std::vector<OutcomeCell> cells;
+    auto record = response->records().begin();
+    for (const int count : record_counts) {
+      cells.push_back({record->version(), decode_outcome(record[record->version() == 0 ? count - 1 : 0])});
+      record += count;
     }
-    v1::CommitResponse not_found;
-    not_found.set_outcome(v1::OUTCOME_NOT_FOUND);
-    done(std::move(not_found));
+    done(std::move(cells));
   };
   start(std::move(read));
 }
@@ -50,7 +59,10 @@ void ReadCoordinator::report_outcome(RequestContext request, wire::StoredOutcome
   v1::CommitResponse& response = *outcome.mutable_response();
   if (response.outcome() == v1::OUTCOME_COMMITTED) return done(std::move(response));
   v1::GetRequest keys;
-  for (const v1::Record& conflict : response.conflicts()) keys.add_keys(conflict.key());
+  for (const v1::Record& conflict : response.conflicts()) {
+    // A condition on an outcome cell has no record to report.
+    if (conflict.key() >= kFirstRecordKey) keys.add_keys(conflict.key());
+  }
   auto report_conflicts = [this, request, outcome,
                            done = std::move(done)](Result<v1::GetResponse> current) mutable {
     auto& conflicts = *outcome.mutable_response()->mutable_conflicts();

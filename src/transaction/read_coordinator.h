@@ -7,6 +7,20 @@
 
 namespace twinstore {
 
+struct OutcomeQuery {
+  // Any key of the outcome's keyspace.
+  std::string key;
+  std::string transaction_id;
+  // Also looks in the volume of `key`, where disk format 2 stored the outcome if `key` was mutated first.
+  bool includes_format2 = false;
+};
+
+struct OutcomeCell {
+  // For a condition on the cell in find_outcome_volume(); 0 if there is none.
+  Timestamp version = 0;
+  std::optional<wire::StoredOutcome> outcome;
+};
+
 // Collects the records of client reads from their volumes' owners. Completions run by the deadline, and
 // possibly inline.
 class ReadCoordinator {
@@ -15,8 +29,9 @@ class ReadCoordinator {
       : context_(context), next_id_(context.runtime.generate_random()) {}
 
   void get(RequestContext request, v1::GetRequest keys, Completion<v1::GetResponse> done);
-  void get_transaction(RequestContext request, const v1::GetTransactionRequest& query,
-                       Completion<v1::CommitResponse> done);
+  // Returns one cell for each query.
+  void read_outcomes(RequestContext request, const std::vector<OutcomeQuery>& queries,
+                     Completion<std::vector<OutcomeCell>> done);
   // Turns a stored outcome into its reply, reading the current records of its conflicts.
   void report_outcome(RequestContext request, wire::StoredOutcome outcome,
                       Completion<v1::CommitResponse> done);

@@ -23,6 +23,23 @@ size_t estimate_part_bytes(const auto& parts) {
   return bytes;
 }
 
+// Calls `visit` with the volume of a condition or mutation, and with the operation under its cell's key.
+template <typename Operation>
+void locate_operation(const ClusterMap& map, const Operation& operation, const auto& visit) {
+  const auto id = parse_outcome_mutation_key(operation.key());
+  if (!id) return visit(map.find_key_volume(operation.key()), operation);
+  Operation cell = operation;
+  cell.set_key(make_outcome_key(*id));
+  visit(find_outcome_volume(map, operation.key(), *id), cell);
+}
+
+void add_write(wire::WriteSummary& writes, const v1::Mutation& mutation) {
+  const bool is_delete = mutation.has_delete_();
+  writes.set_keys_hash(writes.keys_hash() + hash_operations(mutation.key(), is_delete ? 1 : 0));
+  writes.set_has_delete(writes.has_delete() || is_delete);
+  writes.set_has_put_or_add(writes.has_put_or_add() || !is_delete);
+}
+
 }  // namespace
 
 wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::CommitRequest& request,
@@ -45,17 +62,15 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
           hash_operations(std::string_view(operations).substr(offset), plan.request_hash()));
   };
   for (const v1::Mutation& mutation : request.mutations()) {
-    if (const auto id = parse_outcome_mutation_key(mutation.key())) {
-      v1::Mutation cell = mutation;
-      cell.set_key(make_outcome_key(*id));
-      add_operation(*get_part(find_outcome_volume(map, mutation.key(), *id)).mutable_mutations(), cell, true);
-    } else {
-      add_operation(*get_part(map.find_key_volume(mutation.key())).mutable_mutations(), mutation, true);
-    }
+    locate_operation(map, mutation, [&](VolumeId volume, const v1::Mutation& located) {
+      add_operation(*get_part(volume).mutable_mutations(), located, true);
+    });
+    add_write(*plan.mutable_writes(), mutation);
   }
   for (const v1::Condition& condition : request.conditions()) {
-    add_operation(*get_part(map.find_key_volume(condition.key())).mutable_conditions(), condition,
-                  !request.resend_may_change_conditions());
+    locate_operation(map, condition, [&](VolumeId volume, const v1::Condition& located) {
+      add_operation(*get_part(volume).mutable_conditions(), located, !request.resend_may_change_conditions());
+    });
   }
   if (request.mutations().empty() || request.transaction_id().empty()) return plan;
 
@@ -75,6 +90,17 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
     if (!part.mutations().empty() || part.stores_outcome()) part.set_transaction_id(request.transaction_id());
   }
   return plan;
+}
+
+bool is_outcome_of(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome) {
+  return outcome.request_hash() == plan.request_hash() || outcome.request_hash() == plan.format2_hash();
+}
+
+Error make_used_id_error(std::string_view transaction_id) {
+  return {ErrorCode::kAlreadyExists,
+          fmt::format("transactionId \"{}\" was already used for a different request, which may have "
+                      "committed; GetTransaction returns its outcome",
+                      transaction_id)};
 }
 
 size_t estimate_record_bytes(const wire::TransactionPlan& plan) { return estimate_part_bytes(plan.parts()); }

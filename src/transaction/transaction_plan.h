@@ -10,6 +10,10 @@ namespace twinstore {
 wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::CommitRequest& request,
                                             Timestamp age);
 
+// Whether `outcome` was stored by the request of `plan`, and not by another with its transaction id.
+bool is_outcome_of(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome);
+Error make_used_id_error(std::string_view transaction_id);
+
 // An upper bound on what the transaction adds to a commit log's state, or to its reply to a barrier.
 size_t estimate_record_bytes(const wire::TransactionPlan& plan);
 size_t estimate_record_bytes(const wire::CommitRecord& record);

@@ -1,4 +1,4 @@
-add_twinstore_test(api twinstore_backup twinstore_client twinstore_node)
+add_twinstore_test(api twinstore_backup twinstore_client twinstore_controller twinstore_node)
 
 # Each of these drives the programs and client libraries as a user would; most start a lab cluster.
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)

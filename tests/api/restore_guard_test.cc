@@ -1,67 +1,267 @@
-#include "node/restore_guard.h"
+#include <array>
+#include <random>
 
-#include <gtest/gtest.h>
-
-#include "tests/api/manual_runtime.h"
+#include "tests/api/restore_model.h"
 
 namespace twinstore {
 namespace {
 
-// Commits under an id whose first run has the outcome of another request, after a restore of all keys to
-// version 100. `lookup` is the result of looking that outcome up.
-Result<v1::CommitResponse> commit_with_reused_id(const Result<v1::CommitResponse>& lookup) {
-  wire::MapUpdate update;
-  update.set_revision(1);
-  update.set_is_complete(true);
-  update.mutable_settings()->set_cluster_id("registry");
-  v1::Restore& restore = *update.mutable_settings()->add_restores();
-  restore.set_source_cluster_id("registry");
-  restore.set_source_version(100);
-  restore.set_begin_version(200);
-  restore.set_end_version(300);
-  ClusterMap map;
-  EXPECT_TRUE(map.apply(update));
-  ManualRuntime runtime;
-  HybridClock clock(runtime);
-  const auto commit = [&](RequestContext, const v1::CommitRequest& request,
-                          const Completion<v1::CommitResponse>& done) {
-    if (request.transaction_id() == "renewal")
-      return done(make_error(ErrorCode::kAlreadyExists, "id is used"));
-    v1::CommitResponse response;
-    response.set_outcome(v1::OUTCOME_COMMITTED);
-    response.set_version(clock.generate_timestamp());
-    done(response);
-  };
-  RestoreGuard guard(map, clock, commit,
-                     [&](RequestContext, const v1::GetTransactionRequest&,
-                         const Completion<v1::CommitResponse>& done) { done(lookup); });
+using Progress = RestoreModel::Progress;
+
+constexpr Timestamp kFirstVersion = 1'000'000;
+
+// A key that starts with '-' is deleted.
+v1::CommitRequest make_request(const std::string& transaction_id, const std::vector<std::string>& keys,
+                               int value = 1) {
   v1::CommitRequest request;
-  request.set_transaction_id("renewal");
-  request.add_mutations()->set_key("north/a");
-  Result<v1::CommitResponse> result = make_error(ErrorCode::kInternal, "no reply");
-  guard.commit({}, request, [&](Result<v1::CommitResponse> reply) { result = std::move(reply); });
-  return result;
+  request.set_transaction_id(transaction_id);
+  for (const std::string& key : keys) {
+    v1::Mutation& mutation = *request.add_mutations();
+    mutation.set_key(key.substr(key.starts_with('-') ? 1 : 0));
+    mutation.mutable_put()->set_integer(value);
+    if (key.starts_with('-')) mutation.mutable_delete_();
+  }
+  return request;
 }
 
-v1::CommitResponse make_outcome(Timestamp version) {
-  v1::CommitResponse outcome;
-  outcome.set_outcome(v1::OUTCOME_COMMITTED);
-  outcome.set_version(version);
-  return outcome;
+std::optional<ErrorCode> get_error_code(const Result<v1::CommitResponse>& result) {
+  return result ? std::nullopt : std::optional(result.error().code);
 }
 
-TEST(RestoreGuardTest, IdIsReusableOnlyIfItsWritesWereReverted) {
-  EXPECT_TRUE(commit_with_reused_id(make_outcome(150)));
-  const Result<v1::CommitResponse> result = commit_with_reused_id(make_outcome(50));
-  ASSERT_FALSE(result);
-  EXPECT_EQ(result.error().code, ErrorCode::kAlreadyExists);
+class RestoreGuardTest : public testing::Test {
+ protected:
+  RestoreModel cluster_{{"registry", 1}, kFirstVersion};
+  RestoreModel other_{{"other", 2}, 2 * kFirstVersion};
+  const v1::CommitRequest payment_ = make_request("payment", {"north/a"});
+};
+
+TEST_F(RestoreGuardTest, IdIsReusableOnlyIfItsWritesWereReverted) {
+  ASSERT_TRUE(cluster_.commit(make_request("saved", {"north/a"})));
+  const auto backup = cluster_.create_backup();
+  ASSERT_TRUE(cluster_.commit(payment_));
+  ASSERT_TRUE(cluster_.commit(make_request("intact", {"north/b"})));
+  cluster_.restore_backup(backup, "north/a");
+  EXPECT_TRUE(cluster_.commit(make_request("payment", {"north/a"}, 2)));
+  for (const char* id : {"saved", "intact"})
+    EXPECT_EQ(get_error_code(cluster_.commit(make_request(id, {"north/a"}, 2))), ErrorCode::kAlreadyExists);
+  cluster_.restore_backup(backup, "");
+  EXPECT_TRUE(cluster_.commit(make_request("intact", {"north/a"}, 2)));
 }
 
-TEST(RestoreGuardTest, RefusedLookupOfAReusedIdCanBeRetried) {
+TEST_F(RestoreGuardTest, RefusedLookupOfAReusedIdCanBeRetried) {
+  ASSERT_TRUE(cluster_.commit(payment_));
   for (const ErrorCode code : {ErrorCode::kUnavailable, ErrorCode::kResourceExhausted}) {
-    const Result<v1::CommitResponse> result = commit_with_reused_id(make_error(code, "lookup was refused"));
-    ASSERT_FALSE(result);
-    EXPECT_EQ(result.error().code, code);
+    cluster_.read_error = {code, "lookup was refused"};
+    EXPECT_EQ(get_error_code(cluster_.commit(make_request("payment", {"north/a"}, 2))), code);
+    // This request has committed, so it must not be told that nothing was applied.
+    EXPECT_EQ(get_error_code(cluster_.commit(payment_)), ErrorCode::kUnknown);
+  }
+}
+
+TEST_F(RestoreGuardTest, RestoreKeepsTheOutcomeOfAConcurrentCommit) {
+  const v1::CommitRequest archived = make_request("payment", {"north/b"});
+  const Timestamp archived_version = other_.commit(archived).value().version();
+  Timestamp version = 0;
+  cluster_.interleave_read = [&] { version = cluster_.commit(payment_).value().version(); };
+  cluster_.restore_backup(other_.create_backup(), "north/b");
+  EXPECT_EQ(cluster_.commit(payment_).value().version(), version);
+  EXPECT_EQ(cluster_.commit(archived).value().version(), archived_version);
+}
+
+TEST_F(RestoreGuardTest, ConcurrentResendsOfARevertedTransactionRunOnce) {
+  const auto backup = cluster_.create_backup();
+  ASSERT_TRUE(cluster_.commit(payment_));
+  cluster_.restore_backup(backup, "");
+  Timestamp version = 0;
+  cluster_.interleave_read = [&] { version = cluster_.commit(payment_).value().version(); };
+  const Timestamp resend_version = cluster_.commit(payment_).value().version();
+  EXPECT_EQ(resend_version, version);
+  EXPECT_EQ(cluster_.execution_count, 2);
+}
+
+TEST_F(RestoreGuardTest, RestoreMayResendItsBatchesUntilALaterOneBegins) {
+  const auto backup = cluster_.create_backup();
+  const std::string prefix =
+      make_restore_id_prefix(cluster_.restore_backup(backup, "", false, Progress::kOutcomesStored));
+  for (int count = 0; count < 2; ++count)
+    EXPECT_TRUE(cluster_.commit(make_request(prefix + "1", {"north/a"})));
+  cluster_.restore_backup(backup, "north/a");
+  EXPECT_EQ(get_error_code(cluster_.commit(make_request(prefix + "2", {"north/a"}))),
+            ErrorCode::kFailedPrecondition);
+  EXPECT_TRUE(cluster_.commit(make_request(prefix + "3", {"north/b"})));
+}
+
+TEST_F(RestoreGuardTest, SourceHistoryIsStoredOnce) {
+  for (int index = 0; index < 30; ++index)
+    other_.restore_backup(other_.create_backup(), fmt::format("south/{}", index));
+  const auto backup = other_.create_backup();
+  for (int index = 0; index < 190; ++index) cluster_.restore_backup(backup, fmt::format("north/{}/", index));
+  EXPECT_EQ(cluster_.get_settings().restores_size(), 30 + 190);
+}
+
+TEST_F(RestoreGuardTest, SummarizedRestoreRefusesResendsAndUnfinishedOneStays) {
+  const auto backup = cluster_.create_backup();
+  ASSERT_TRUE(cluster_.commit(payment_));
+  const std::string unfinished_id = cluster_.restore_backup(backup, "south/", false, Progress::kBegun);
+  cluster_.restore_backup(backup, "north/a");
+  cluster_.advance_hours(30);
+  for (int index = 0; index < 200; ++index)
+    cluster_.restore_backup(backup, fmt::format("north/{}/{}", index, std::string(900, 'x')));
+  EXPECT_LT(cluster_.get_settings().restores_size(), 150);
+  EXPECT_EQ(std::ranges::count(cluster_.get_settings().restores(), unfinished_id, &v1::Restore::id), 1);
+  EXPECT_EQ(get_error_code(cluster_.commit(payment_)), ErrorCode::kFailedPrecondition);
+  for (int count = 0; count < 2; ++count) EXPECT_TRUE(cluster_.commit(make_request("later", {"north/a"})));
+  EXPECT_EQ(cluster_.execution_count, 2);
+}
+
+TEST_F(RestoreGuardTest, NestedHistoryOfReleasedMapsIsRead) {
+  RestoreModel source({"other", 0}, 2 * kFirstVersion);
+  const auto empty_backup = source.create_backup();
+  const v1::CommitRequest intact = make_request("intact", {"north/b"});
+  ASSERT_TRUE(source.commit(payment_) && source.commit(intact));
+  source.restore_backup(empty_backup, "north/a");
+  const auto backup = source.create_backup();
+  cluster_.restore_backup(backup, "");
+  RestoreList& restores = *cluster_.get_settings().mutable_restores();
+  restores.DeleteSubrange(0, 1);
+  *restores[0].mutable_source_restores() = backup.description.source_restores();
+  restores[0].clear_source_creation_micros();
+  cluster_.publish_map();
+  // The next restore converts the history.
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(cluster_.get_transaction("payment", "north/a").value().outcome(), v1::OUTCOME_NOT_FOUND);
+    EXPECT_EQ(cluster_.get_transaction("intact", "north/b").value().outcome(), v1::OUTCOME_COMMITTED);
+    cluster_.restore_backup(cluster_.create_backup(), "south/");
+  }
+}
+
+// Random commits, resends, backups, restores and expiry in three clusters, two of which have one id.
+class ResendScenario {
+ public:
+  // Only odd seeds interrupt restores. With the others, no answer is unknown.
+  explicit ResendScenario(uint32_t seed) : random_(seed), has_interruptions_(seed % 2 == 1) {
+    for (int index = 0; index < 8; ++index) {
+      std::vector<std::string> keys;
+      std::ranges::sample(kKeys, std::back_inserter(keys), static_cast<int>(1 + draw_index(2)), random_);
+      for (std::string& key : keys) key.insert(0, draw_index(3) == 0 ? "-" : "");
+      v1::CommitRequest& request =
+          requests_.emplace_back(make_request(fmt::format("id{}", index % 6), keys, index));
+      request.add_conditions()->set_key(kKeys.at(draw_index(kKeys.size())));
+      request.set_resend_may_change_conditions(draw_index(2) == 0);
+    }
+  }
+
+  void run_step() {
+    RestoreModel& cluster = clusters_.at(draw_index(2) == 0 ? 0 : draw_index(clusters_.size()));
+    const size_t action = draw_index(20);
+    if (action < 11) return send_request(cluster, requests_[draw_index(requests_.size())]);
+    if (action < 14 || backups_.empty()) return backups_.push_back(cluster.create_backup());
+    if (action < 18) {
+      cluster.restore_backup(backups_[draw_index(backups_.size())],
+                             kPrefixes.at(draw_index(kPrefixes.size())), draw_index(3) == 0,
+                             has_interruptions_ && draw_index(3) == 0 ? static_cast<Progress>(draw_index(3))
+                                                                      : Progress::kFinished);
+      return;
+    }
+    const int hour_count = static_cast<int>(draw_index(20));
+    hour_ += hour_count;
+    for (RestoreModel& aging : clusters_) {
+      aging.advance_hours(hour_count);
+      aging.compact_cells([&] { return draw_index(2) == 0; });
+    }
+  }
+
+ private:
+  struct Execution {
+    const v1::CommitRequest* request;
+    int hour;
+  };
+  static constexpr std::array kKeys{"north/a", "north/b", "south/a"};
+  static constexpr std::array kPrefixes{"", "", "north/", "north/a", "south/"};
+
+  size_t draw_index(size_t count) { return random_() % count; }
+
+  int count_writes_in_effect(RestoreModel& cluster, Timestamp version) const {
+    return static_cast<int>(std::ranges::count_if(
+        executions_.at(version).request->mutations(), [&](const v1::Mutation& mutation) {
+          return cluster.state.records[mutation.key()].ancestry.contains(version);
+        }));
+  }
+
+  // Whether `key` has the write of an execution under `transaction_id` from the last 24 hours.
+  bool has_recent_write(RestoreModel& cluster, const std::string& transaction_id,
+                        const std::string& key) const {
+    return std::ranges::any_of(cluster.state.records[key].ancestry, [&](const auto& entry) {
+      const Execution& execution = executions_.at(entry.first);
+      return execution.request->transaction_id() == transaction_id && execution.hour + 24 >= hour_;
+    });
+  }
+
+  void check_lookup(RestoreModel& cluster, const std::string& transaction_id, const std::string& key) const {
+    const Result<v1::CommitResponse> lookup = cluster.get_transaction(transaction_id, key);
+    if (!lookup) {
+      EXPECT_EQ(lookup.error().code, ErrorCode::kFailedPrecondition);
+    } else if (lookup->outcome() == v1::OUTCOME_NOT_FOUND) {
+      EXPECT_FALSE(has_recent_write(cluster, transaction_id, key));
+    } else if (std::ranges::count(executions_.at(lookup->version()).request->mutations(), key,
+                                  &v1::Mutation::key) > 0) {
+      EXPECT_TRUE(cluster.state.records[key].ancestry.contains(lookup->version()));
+    }
+  }
+
+  void send_request(RestoreModel& cluster, const v1::CommitRequest& request) {
+    check_lookup(cluster, request.transaction_id(), request.mutations(0).key());
+    bool is_id_in_effect = false;
+    for (const v1::Mutation& mutation : request.mutations()) {
+      for (const char* key : kKeys) {
+        is_id_in_effect |= get_keyspace_name(key) == get_keyspace_name(mutation.key()) &&
+                           has_recent_write(cluster, request.transaction_id(), key);
+      }
+    }
+    const int execution_count = cluster.execution_count;
+    const Result<v1::CommitResponse> result = cluster.commit(request);
+    if (cluster.execution_count > execution_count) {
+      EXPECT_FALSE(is_id_in_effect) << request.transaction_id() << " applied twice";
+      executions_[result.value().version()] = {&request, hour_};
+    } else if (result) {
+      EXPECT_EQ(count_writes_in_effect(cluster, result->version()), request.mutations_size())
+          << request.transaction_id() << " was acknowledged without its writes";
+    } else {
+      check_refusal(cluster, request, result.error());
+    }
+  }
+
+  void check_refusal(RestoreModel& cluster, const v1::CommitRequest& request, const Error& error) const {
+    const auto is_cause = [&](const auto& entry) {
+      const v1::CommitRequest& executed = *entry.second.request;
+      if (executed.transaction_id() != request.transaction_id()) return false;
+      if (error.code == ErrorCode::kAlreadyExists) return &executed != &request;
+      const int count = count_writes_in_effect(cluster, entry.first);
+      return error.code == ErrorCode::kFailedPrecondition && count > 0 && count < executed.mutations_size();
+    };
+    EXPECT_TRUE((has_interruptions_ && error.code == ErrorCode::kFailedPrecondition) ||
+                std::ranges::any_of(executions_, is_cause))
+        << error.message;
+  }
+
+  std::mt19937 random_;
+  const bool has_interruptions_;
+  std::array<RestoreModel, 3> clusters_{RestoreModel({"registry", 1}, 2 * kFirstVersion),
+                                        RestoreModel({"registry", 2}, kFirstVersion),
+                                        RestoreModel({"other", 3}, 3 * kFirstVersion)};
+  std::vector<v1::CommitRequest> requests_;
+  std::vector<RestoreModel::Backup> backups_;
+  std::map<Timestamp, Execution> executions_;
+  int hour_ = 0;
+};
+
+TEST(RestoreModelTest, AnswersMatchTheAncestryOfTheRecords) {
+  for (uint32_t seed = 0; seed < 1000; ++seed) {
+    ResendScenario scenario(seed);
+    for (int step = 0; step < 120; ++step) {
+      scenario.run_step();
+      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
+    }
   }
 }
 

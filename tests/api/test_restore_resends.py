@@ -135,6 +135,31 @@ class RestoreResendTest(LabTestCase):
         self.add("kept-7", 7, "north/kept/sum")
         self.assertEqual(self.get_integer("north/kept/sum"), 107)
 
+    def test_keep_reverts_only_the_deletes_of_written_keys(self) -> None:
+        def delete_record(name: str) -> None:
+            request = {"transactionId": f"lift-{name}", "mutations": [{"key": f"north/hold/{name}", "delete": {}}]}
+            self.run_command("commit -", stdin=json.dumps(request))
+
+        self.add("hold-saved", 1, "north/hold/saved")
+        self.run_command("backup create hold north/hold/")
+        delete_record("saved")
+        delete_record("later")
+        self.add("hold-later", 2, "north/hold/later")
+        self.run_command("backup restore hold --existing keep")
+        self.assertEqual(self.get_outcome("lift-saved", "north/hold/saved"), "OUTCOME_NOT_FOUND")
+        delete_record("saved")
+        delete_record("later")
+        self.run_command("get north/hold/saved", exit_code=2)
+        self.assertEqual(self.get_integer("north/hold/later"), 2)
+
+    def test_both_clusters_used_one_id(self) -> None:
+        self.add("common-100", 3, "north/local", cluster=self.new_cluster)
+        self.create_backup_between_adds("common")
+        self.run_command(f"backup restore common {self.new_cluster}")
+        self.check_resends("common", self.new_cluster)
+        self.add("common-100", 3, "north/local", cluster=self.new_cluster)
+        self.assertEqual(self.get_integer("north/local", self.new_cluster), 3)
+
     def test_format_2(self) -> None:
         self.create_backup_between_adds("old")
         self.convert_to_format_2(self.directory / "old")

@@ -12,14 +12,33 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file twinstore/v1/restore.proto.
  */
 export const file_twinstore_v1_restore: GenFile = /*@__PURE__*/
-  fileDesc("Chp0d2luc3RvcmUvdjEvcmVzdG9yZS5wcm90bxIMdHdpbnN0b3JlLnYxIvABCgdSZXN0b3JlEgoKAmlkGAEgASgJEg4KBnByZWZpeBgCIAEoCRIRCglzdGFydF9rZXkYAyABKAkSDwoHZW5kX2tleRgEIAEoCRIZChFzb3VyY2VfY2x1c3Rlcl9pZBgFIAEoCRIWCg5zb3VyY2VfdmVyc2lvbhgGIAEoBBIuCg9zb3VyY2VfcmVzdG9yZXMYByADKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRIWCg5rZWVwc19leGlzdGluZxgIIAEoCBIVCg1iZWdpbl92ZXJzaW9uGAkgASgEEhMKC2VuZF92ZXJzaW9uGAogASgEIlEKE0JlZ2luUmVzdG9yZVJlcXVlc3QSJgoHcmVzdG9yZRgBIAEoCzIVLnR3aW5zdG9yZS52MS5SZXN0b3JlEhIKCmlzX2RyeV9ydW4YAiABKAgiaQoURmluaXNoUmVzdG9yZVJlcXVlc3QSCgoCaWQYASABKAkSEwoLZW5kX3ZlcnNpb24YAiABKAQSHAoUY2hhbmdlZF9yZWNvcmRfY291bnQYAyABKAQSEgoKaXNfZHJ5X3J1bhgEIAEoCCIVChNMaXN0UmVzdG9yZXNSZXF1ZXN0Ij8KFExpc3RSZXN0b3Jlc1Jlc3BvbnNlEicKCHJlc3RvcmVzGAEgAygLMhUudHdpbnN0b3JlLnYxLlJlc3RvcmUirwEKElB1dE91dGNvbWVzUmVxdWVzdBIQCghrZXlzcGFjZRgBIAEoCRIZChFzb3VyY2VfY2x1c3Rlcl9pZBgCIAEoCRI6CghvdXRjb21lcxgDIAMoCzIoLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1JlcXVlc3QuT3V0Y29tZRowCgdPdXRjb21lEhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEg0KBXZhbHVlGAIgASgMIhUKE1B1dE91dGNvbWVzUmVzcG9uc2UifQoQQ29udGludW91c0JhY2t1cBIMCgRuYW1lGAEgASgJEhoKEnJlc3RvcmFibGVfdmVyc2lvbhgCIAEoBBIVCg1zYXZlZF92ZXJzaW9uGAMgASgEEhgKC2FnZV9zZWNvbmRzGAQgASgESACIAQFCDgoMX2FnZV9zZWNvbmRzImoKE1JlcG9ydEJhY2t1cFJlcXVlc3QSDAoEbmFtZRgBIAEoCRIaChJyZXN0b3JhYmxlX3ZlcnNpb24YAiABKAQSFQoNc2F2ZWRfdmVyc2lvbhgDIAEoBBISCgppc19kcnlfcnVuGAQgASgIIjcKE0ZvcmdldEJhY2t1cFJlcXVlc3QSDAoEbmFtZRgBIAEoCRISCgppc19kcnlfcnVuGAIgASgIItIBChRBdWRpdFRyYW5zZmVyUmVxdWVzdBI1CgRraW5kGAEgASgOMicudHdpbnN0b3JlLnYxLkF1ZGl0VHJhbnNmZXJSZXF1ZXN0LktpbmQSDwoHc3ViamVjdBgCIAEoCRISCgppc19kcnlfcnVuGAMgASgIIl4KBEtpbmQSFAoQS0lORF9VTlNQRUNJRklFRBAAEg8KC0tJTkRfRVhQT1JUEAESDwoLS0lORF9JTVBPUlQQAhIPCgtLSU5EX0JBQ0tVUBADEg0KCUtJTkRfVU5ETxAEMmQKDlJlc3RvcmVTZXJ2aWNlElIKC1B1dE91dGNvbWVzEiAudHdpbnN0b3JlLnYxLlB1dE91dGNvbWVzUmVxdWVzdBohLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1Jlc3BvbnNlYgZwcm90bzM");
+  fileDesc("Chp0d2luc3RvcmUvdjEvcmVzdG9yZS5wcm90bxIMdHdpbnN0b3JlLnYxIhsKCUtleUhhc2hlcxIOCgZoYXNoZXMYASADKAYi5AMKB1Jlc3RvcmUSCgoCaWQYASABKAkSDgoGcHJlZml4GAIgASgJEhEKCXN0YXJ0X2tleRgDIAEoCRIPCgdlbmRfa2V5GAQgASgJEhkKEXNvdXJjZV9jbHVzdGVyX2lkGAUgASgJEhYKDnNvdXJjZV92ZXJzaW9uGAYgASgEEi4KD3NvdXJjZV9yZXN0b3JlcxgHIAMoCzIVLnR3aW5zdG9yZS52MS5SZXN0b3JlEhYKDmtlZXBzX2V4aXN0aW5nGAggASgIEhUKDWJlZ2luX3ZlcnNpb24YCSABKAQSEwoLZW5kX3ZlcnNpb24YCiABKAQSIwoWc291cmNlX2NyZWF0aW9uX21pY3JvcxgLIAEoBEgAiAEBEhIKCmNsdXN0ZXJfaWQYDCABKAkSFwoPY3JlYXRpb25fbWljcm9zGA0gASgEEhYKDmxhY2tzX291dGNvbWVzGA4gASgIEi0KDHdyaXR0ZW5fa2V5cxgPIAEoCzIXLnR3aW5zdG9yZS52MS5LZXlIYXNoZXMSKgoJa2VwdF9rZXlzGBAgASgLMhcudHdpbnN0b3JlLnYxLktleUhhc2hlcxISCgppc19zdW1tYXJ5GBEgASgIQhkKF19zb3VyY2VfY3JlYXRpb25fbWljcm9zIlEKE0JlZ2luUmVzdG9yZVJlcXVlc3QSJgoHcmVzdG9yZRgBIAEoCzIVLnR3aW5zdG9yZS52MS5SZXN0b3JlEhIKCmlzX2RyeV9ydW4YAiABKAgixAEKFEZpbmlzaFJlc3RvcmVSZXF1ZXN0EgoKAmlkGAEgASgJEhMKC2VuZF92ZXJzaW9uGAIgASgEEhwKFGNoYW5nZWRfcmVjb3JkX2NvdW50GAMgASgEEhIKCmlzX2RyeV9ydW4YBCABKAgSLQoMd3JpdHRlbl9rZXlzGAUgASgLMhcudHdpbnN0b3JlLnYxLktleUhhc2hlcxIqCglrZXB0X2tleXMYBiABKAsyFy50d2luc3RvcmUudjEuS2V5SGFzaGVzIhUKE0xpc3RSZXN0b3Jlc1JlcXVlc3QiWAoUTGlzdFJlc3RvcmVzUmVzcG9uc2USJwoIcmVzdG9yZXMYASADKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRIXCg9jcmVhdGlvbl9taWNyb3MYAiABKAQi7wEKElB1dE91dGNvbWVzUmVxdWVzdBIQCghrZXlzcGFjZRgBIAEoCRIZChFzb3VyY2VfY2x1c3Rlcl9pZBgCIAEoCRI6CghvdXRjb21lcxgDIAMoCzIoLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1JlcXVlc3QuT3V0Y29tZRIjChZzb3VyY2VfY3JlYXRpb25fbWljcm9zGAQgASgESACIAQEaMAoHT3V0Y29tZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRINCgV2YWx1ZRgCIAEoDEIZChdfc291cmNlX2NyZWF0aW9uX21pY3JvcyIVChNQdXRPdXRjb21lc1Jlc3BvbnNlIn0KEENvbnRpbnVvdXNCYWNrdXASDAoEbmFtZRgBIAEoCRIaChJyZXN0b3JhYmxlX3ZlcnNpb24YAiABKAQSFQoNc2F2ZWRfdmVyc2lvbhgDIAEoBBIYCgthZ2Vfc2Vjb25kcxgEIAEoBEgAiAEBQg4KDF9hZ2Vfc2Vjb25kcyJqChNSZXBvcnRCYWNrdXBSZXF1ZXN0EgwKBG5hbWUYASABKAkSGgoScmVzdG9yYWJsZV92ZXJzaW9uGAIgASgEEhUKDXNhdmVkX3ZlcnNpb24YAyABKAQSEgoKaXNfZHJ5X3J1bhgEIAEoCCI3ChNGb3JnZXRCYWNrdXBSZXF1ZXN0EgwKBG5hbWUYASABKAkSEgoKaXNfZHJ5X3J1bhgCIAEoCCLSAQoUQXVkaXRUcmFuc2ZlclJlcXVlc3QSNQoEa2luZBgBIAEoDjInLnR3aW5zdG9yZS52MS5BdWRpdFRyYW5zZmVyUmVxdWVzdC5LaW5kEg8KB3N1YmplY3QYAiABKAkSEgoKaXNfZHJ5X3J1bhgDIAEoCCJeCgRLaW5kEhQKEEtJTkRfVU5TUEVDSUZJRUQQABIPCgtLSU5EX0VYUE9SVBABEg8KC0tJTkRfSU1QT1JUEAISDwoLS0lORF9CQUNLVVAQAxINCglLSU5EX1VORE8QBDJkCg5SZXN0b3JlU2VydmljZRJSCgtQdXRPdXRjb21lcxIgLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1JlcXVlc3QaIS50d2luc3RvcmUudjEuUHV0T3V0Y29tZXNSZXNwb25zZWIGcHJvdG8z");
+
+/**
+ * A set of keys, each as its XXH64.
+ *
+ * @generated from message twinstore.v1.KeyHashes
+ */
+export type KeyHashes = Message<"twinstore.v1.KeyHashes"> & {
+  /**
+   * @generated from field: repeated fixed64 hashes = 1;
+   */
+  hashes: bigint[];
+};
+
+/**
+ * Describes the message twinstore.v1.KeyHashes.
+ * Use `create(KeyHashesSchema)` to create a new message.
+ */
+export const KeyHashesSchema: GenMessage<KeyHashes> = /*@__PURE__*/
+  messageDesc(file_twinstore_v1_restore, 0);
 
 /**
  * @generated from message twinstore.v1.Restore
  */
 export type Restore = Message<"twinstore.v1.Restore"> & {
   /**
-   * Random per run.
+   * Random per run. The ids of its transactions start with "restore-", this id and "-".
    *
    * @generated from field: string id = 1;
    */
@@ -57,7 +76,7 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
   sourceVersion: bigint;
 
   /**
-   * The source's own restores before that version, oldest first.
+   * In BeginRestore: the source's ListRestores, from that version or later.
    *
    * @generated from field: repeated twinstore.v1.Restore source_restores = 7;
    */
@@ -83,6 +102,52 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
    * @generated from field: uint64 end_version = 10;
    */
   endVersion: bigint;
+
+  /**
+   * The source's ListRestoresResponse.creation_micros; 0 if the backup lacks it. Absent for the cluster's own backup.
+   *
+   * @generated from field: optional uint64 source_creation_micros = 11;
+   */
+  sourceCreationMicros?: bigint;
+
+  /**
+   * Set if it ran in another cluster, whose backup was restored here. Its versions are that cluster's.
+   *
+   * @generated from field: string cluster_id = 12;
+   */
+  clusterId: string;
+
+  /**
+   * @generated from field: uint64 creation_micros = 13;
+   */
+  creationMicros: bigint;
+
+  /**
+   * It has not stored all of the source's outcomes, and has written no record.
+   *
+   * @generated from field: bool lacks_outcomes = 14;
+   */
+  lacksOutcomes: boolean;
+
+  /**
+   * With `keeps_existing`: the keys that it wrote, and those whose records differed from the source's and were
+   * kept. Absent if unknown or too many.
+   *
+   * @generated from field: twinstore.v1.KeyHashes written_keys = 15;
+   */
+  writtenKeys?: KeyHashes;
+
+  /**
+   * @generated from field: twinstore.v1.KeyHashes kept_keys = 16;
+   */
+  keptKeys?: KeyHashes;
+
+  /**
+   * It stands for restores whose descriptions were dropped. They lie within its keys and versions.
+   *
+   * @generated from field: bool is_summary = 17;
+   */
+  isSummary: boolean;
 };
 
 /**
@@ -90,9 +155,11 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
  * Use `create(RestoreSchema)` to create a new message.
  */
 export const RestoreSchema: GenMessage<Restore> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 0);
+  messageDesc(file_twinstore_v1_restore, 1);
 
 /**
+ * Repeated with the same id, it only updates `lacks_outcomes`.
+ *
  * @generated from message twinstore.v1.BeginRestoreRequest
  */
 export type BeginRestoreRequest = Message<"twinstore.v1.BeginRestoreRequest"> & {
@@ -112,7 +179,7 @@ export type BeginRestoreRequest = Message<"twinstore.v1.BeginRestoreRequest"> & 
  * Use `create(BeginRestoreRequestSchema)` to create a new message.
  */
 export const BeginRestoreRequestSchema: GenMessage<BeginRestoreRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 1);
+  messageDesc(file_twinstore_v1_restore, 2);
 
 /**
  * @generated from message twinstore.v1.FinishRestoreRequest
@@ -139,6 +206,18 @@ export type FinishRestoreRequest = Message<"twinstore.v1.FinishRestoreRequest"> 
    * @generated from field: bool is_dry_run = 4;
    */
   isDryRun: boolean;
+
+  /**
+   * As in Restore.
+   *
+   * @generated from field: twinstore.v1.KeyHashes written_keys = 5;
+   */
+  writtenKeys?: KeyHashes;
+
+  /**
+   * @generated from field: twinstore.v1.KeyHashes kept_keys = 6;
+   */
+  keptKeys?: KeyHashes;
 };
 
 /**
@@ -146,7 +225,7 @@ export type FinishRestoreRequest = Message<"twinstore.v1.FinishRestoreRequest"> 
  * Use `create(FinishRestoreRequestSchema)` to create a new message.
  */
 export const FinishRestoreRequestSchema: GenMessage<FinishRestoreRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 2);
+  messageDesc(file_twinstore_v1_restore, 3);
 
 /**
  * @generated from message twinstore.v1.ListRestoresRequest
@@ -159,18 +238,25 @@ export type ListRestoresRequest = Message<"twinstore.v1.ListRestoresRequest"> & 
  * Use `create(ListRestoresRequestSchema)` to create a new message.
  */
 export const ListRestoresRequestSchema: GenMessage<ListRestoresRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 3);
+  messageDesc(file_twinstore_v1_restore, 4);
 
 /**
  * @generated from message twinstore.v1.ListRestoresResponse
  */
 export type ListRestoresResponse = Message<"twinstore.v1.ListRestoresResponse"> & {
   /**
-   * Oldest first. A restore is listed at least as long as the outcomes that it affects are kept.
+   * Oldest first.
    *
    * @generated from field: repeated twinstore.v1.Restore restores = 1;
    */
   restores: Restore[];
+
+  /**
+   * Tells apart clusters that were created from one directory, and so have one id.
+   *
+   * @generated from field: uint64 creation_micros = 2;
+   */
+  creationMicros: bigint;
 };
 
 /**
@@ -178,7 +264,7 @@ export type ListRestoresResponse = Message<"twinstore.v1.ListRestoresResponse"> 
  * Use `create(ListRestoresResponseSchema)` to create a new message.
  */
 export const ListRestoresResponseSchema: GenMessage<ListRestoresResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 4);
+  messageDesc(file_twinstore_v1_restore, 5);
 
 /**
  * @generated from message twinstore.v1.PutOutcomesRequest
@@ -198,6 +284,13 @@ export type PutOutcomesRequest = Message<"twinstore.v1.PutOutcomesRequest"> & {
    * @generated from field: repeated twinstore.v1.PutOutcomesRequest.Outcome outcomes = 3;
    */
   outcomes: PutOutcomesRequest_Outcome[];
+
+  /**
+   * The source's ListRestoresResponse.creation_micros. If absent, a source with this cluster's id is this cluster.
+   *
+   * @generated from field: optional uint64 source_creation_micros = 4;
+   */
+  sourceCreationMicros?: bigint;
 };
 
 /**
@@ -205,7 +298,7 @@ export type PutOutcomesRequest = Message<"twinstore.v1.PutOutcomesRequest"> & {
  * Use `create(PutOutcomesRequestSchema)` to create a new message.
  */
 export const PutOutcomesRequestSchema: GenMessage<PutOutcomesRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 5);
+  messageDesc(file_twinstore_v1_restore, 6);
 
 /**
  * @generated from message twinstore.v1.PutOutcomesRequest.Outcome
@@ -229,7 +322,7 @@ export type PutOutcomesRequest_Outcome = Message<"twinstore.v1.PutOutcomesReques
  * Use `create(PutOutcomesRequest_OutcomeSchema)` to create a new message.
  */
 export const PutOutcomesRequest_OutcomeSchema: GenMessage<PutOutcomesRequest_Outcome> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 5, 0);
+  messageDesc(file_twinstore_v1_restore, 6, 0);
 
 /**
  * @generated from message twinstore.v1.PutOutcomesResponse
@@ -242,7 +335,7 @@ export type PutOutcomesResponse = Message<"twinstore.v1.PutOutcomesResponse"> & 
  * Use `create(PutOutcomesResponseSchema)` to create a new message.
  */
 export const PutOutcomesResponseSchema: GenMessage<PutOutcomesResponse> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 6);
+  messageDesc(file_twinstore_v1_restore, 7);
 
 /**
  * @generated from message twinstore.v1.ContinuousBackup
@@ -280,7 +373,7 @@ export type ContinuousBackup = Message<"twinstore.v1.ContinuousBackup"> & {
  * Use `create(ContinuousBackupSchema)` to create a new message.
  */
 export const ContinuousBackupSchema: GenMessage<ContinuousBackup> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 7);
+  messageDesc(file_twinstore_v1_restore, 8);
 
 /**
  * Adds the backup to the status, or updates it.
@@ -314,7 +407,7 @@ export type ReportBackupRequest = Message<"twinstore.v1.ReportBackupRequest"> & 
  * Use `create(ReportBackupRequestSchema)` to create a new message.
  */
 export const ReportBackupRequestSchema: GenMessage<ReportBackupRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 8);
+  messageDesc(file_twinstore_v1_restore, 9);
 
 /**
  * @generated from message twinstore.v1.ForgetBackupRequest
@@ -336,7 +429,7 @@ export type ForgetBackupRequest = Message<"twinstore.v1.ForgetBackupRequest"> & 
  * Use `create(ForgetBackupRequestSchema)` to create a new message.
  */
 export const ForgetBackupRequestSchema: GenMessage<ForgetBackupRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 9);
+  messageDesc(file_twinstore_v1_restore, 10);
 
 /**
  * Adds an audit event. Any token may call it.
@@ -367,7 +460,7 @@ export type AuditTransferRequest = Message<"twinstore.v1.AuditTransferRequest"> 
  * Use `create(AuditTransferRequestSchema)` to create a new message.
  */
 export const AuditTransferRequestSchema: GenMessage<AuditTransferRequest> = /*@__PURE__*/
-  messageDesc(file_twinstore_v1_restore, 10);
+  messageDesc(file_twinstore_v1_restore, 11);
 
 /**
  * @generated from enum twinstore.v1.AuditTransferRequest.Kind
@@ -403,7 +496,7 @@ export enum AuditTransferRequest_Kind {
  * Describes the enum twinstore.v1.AuditTransferRequest.Kind.
  */
 export const AuditTransferRequest_KindSchema: GenEnum<AuditTransferRequest_Kind> = /*@__PURE__*/
-  enumDesc(file_twinstore_v1_restore, 10, 0);
+  enumDesc(file_twinstore_v1_restore, 11, 0);
 
 /**
  * Needs an admin token.
@@ -412,7 +505,7 @@ export const AuditTransferRequest_KindSchema: GenEnum<AuditTransferRequest_Kind>
  */
 export const RestoreService: GenService<{
   /**
-   * Stores the outcomes of a backup's transactions. Repeating the request changes nothing.
+   * Stores the outcomes of a backup's transactions. It overwrites none, and repeating it changes nothing.
    *
    * @generated from rpc twinstore.v1.RestoreService.PutOutcomes
    */

@@ -1,0 +1,49 @@
+#pragma once
+
+// How the `restore` command and the cluster identify clusters, outcomes, keys and a restore's transactions.
+
+#include <string>
+#include <string_view>
+
+#include "twinstore/v1/restore.pb.h"
+#include "twinstore/wire/outcome.pb.h"
+
+namespace twinstore {
+
+// Applications may use this prefix too; see is_restore_transaction().
+inline constexpr std::string_view kRestoreIdPrefix = "restore-";
+// The size limit of a v1::KeyHashes.
+inline constexpr int kMaxKeyHashCount = 100;
+
+// Versions of different clusters are not comparable, even if the clusters have one id.
+struct ClusterIdentity {
+  std::string id;
+  uint64_t creation_micros = 0;
+
+  bool operator==(const ClusterIdentity&) const = default;
+};
+
+// The source of `message`, which is a Restore or a PutOutcomesRequest in `cluster`.
+ClusterIdentity get_source_cluster(const auto& message, const ClusterIdentity& cluster) {
+  if (!message.has_source_creation_micros() && message.source_cluster_id() == cluster.id) return cluster;
+  return {message.source_cluster_id(), message.source_creation_micros()};
+}
+
+// Where the transaction of `outcome`, which is stored in `cluster`, committed.
+ClusterIdentity get_origin_cluster(const wire::StoredOutcome& outcome, const ClusterIdentity& cluster);
+// Converts an outcome that is stored in `source` for storage in `target`.
+void convert_outcome(wire::StoredOutcome& outcome, const ClusterIdentity& source,
+                     const ClusterIdentity& target);
+// Whether two outcomes of one transaction id in one cluster are from the same execution.
+bool is_same_execution(const wire::StoredOutcome& left, const wire::StoredOutcome& right);
+// A placeholder fills an outcome cell, and is the outcome of no request.
+wire::StoredOutcome make_placeholder_outcome();
+bool is_placeholder(const wire::StoredOutcome& outcome);
+
+// Starts the id of each transaction of the restore with `restore_id`.
+std::string make_restore_id_prefix(std::string_view restore_id);
+bool is_restore_transaction(const v1::Restore& restore, std::string_view transaction_id);
+// For v1::KeyHashes.
+uint64_t hash_restored_key(std::string_view key);
+
+}  // namespace twinstore

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cluster/restore_history.h"
+
+namespace twinstore {
+
+// Adds `restore` and its source's restores to those in `settings`, each once. Beyond a size limit, the oldest
+// are replaced by a summary, so that no restore is ever taken not to have happened.
+Result<> record_restore(wire::ClusterSettings& settings, v1::Restore restore);
+
+}  // namespace twinstore
