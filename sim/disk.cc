@@ -60,6 +60,21 @@ void Disk::hang() {
   if (!is_hung()) hang_start_time_ = world_.now();
 }
 
+DiskUsage Disk::measure_usage() const {
+  DiskUsage usage;
+  for (const auto& [id, volume] : get_visible_cells().get_volumes()) {
+    uint64_t& bytes = usage.volume_bytes[id];
+    for (const auto& [generation, cells] : volume->generations) {
+      for (const auto& [key, value] : cells) bytes += key.size() + value.size();
+    }
+    usage.used_bytes += bytes;
+  }
+  for (const auto& [id, log] : image_.logs) {
+    for (const auto& [position, payload] : log.entries) usage.used_bytes += payload->size();
+  }
+  return usage;
+}
+
 void Disk::heal() {
   is_failed_ = false;
   is_full_ = false;

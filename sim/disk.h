@@ -76,6 +76,10 @@ class Disk {
   void set_volume_percent(VolumeId volume, uint32_t percent) { volume_percents_[volume] = percent; }
   // Ends the four faults above.
   void heal();
+  // Makes the disk report the size of its log entries and cells, and fail at a sync beyond `capacity_bytes`.
+  void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  // The disk must be open.
+  [[nodiscard]] DiskUsage measure_usage() const;
 
   // The store then flushes only on request, like a real one that receives few writes.
   void disable_background_flush() { has_background_flush_ = false; }
@@ -111,6 +115,7 @@ class Disk {
   bool is_failed_ = false;
   bool is_full_ = false;
   bool has_background_flush_ = true;
+  std::optional<uint64_t> capacity_bytes_;
   uint32_t used_percent_ = 0;
   std::map<VolumeId, uint32_t> volume_percents_;
   bool has_altered_cell_ = false;

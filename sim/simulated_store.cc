@@ -62,6 +62,17 @@ DiskHealth SimulatedStore::get_health() const {
       .capacity_bytes = kCapacityBytes};
   for (const auto& [volume, percent] : disk_.volume_percents_)
     health.large_volumes[volume] = kCapacityBytes / 100 * percent;
+  if (disk_.capacity_bytes_ && !error_) {
+    DiskUsage usage = disk_.measure_usage();
+    for (const auto& [space, ingestion] : ingestions_) {
+      for (const auto& [key, value] : ingestion.cells) usage.used_bytes += key.size() + value.size();
+    }
+    health.usage = std::make_shared<const DiskUsage>(std::move(usage));
+    health.used_bytes = health.usage->used_bytes;
+    health.capacity_bytes = *disk_.capacity_bytes_;
+  } else if (health.used_bytes != 0) {
+    health.usage = std::make_shared<const DiskUsage>(DiskUsage{health.used_bytes, health.large_volumes});
+  }
   if (sync_start_time_) health.stall = world_.now() - *sync_start_time_;
   if (probe_start_time_) health.stall = std::max(health.stall, world_.now() - *probe_start_time_);
   health.evidence_age = world_.now() - evidence_time_;
@@ -124,7 +135,8 @@ void SimulatedStore::start_sync() {
 }
 
 void SimulatedStore::finish_sync(size_t write_count) {
-  if (disk_.is_full_) return fail("no space left on device");
+  if (disk_.is_full_ || (disk_.capacity_bytes_ && disk_.measure_usage().used_bytes > *disk_.capacity_bytes_))
+    return fail("no space left on device");
   ++disk_.image_.write_counter;
   for (; write_count > 0; --write_count) {
     LogWrite& write = log_writes_.front();

@@ -4,6 +4,16 @@
 #include <limits>
 
 namespace twinstore {
+namespace {
+
+// Below the fraction of a disk at which its volumes refuse writes.
+constexpr double kMaxSnapshotFraction = 0.93;
+// Replaced copies return their space with a delay, so a shorter wait is not reported.
+constexpr Duration kSpaceWaitReportDelay = 15s;
+// A copy that has not asked for this long has left its disk.
+constexpr Duration kSpaceWaitExpiry = 2s;
+
+}  // namespace
 
 class FetchScheduler::Permit final : public ResyncPermit {
  public:
@@ -20,6 +30,10 @@ class FetchScheduler::Permit final : public ResyncPermit {
   void record_progress(size_t reply_bytes, int64_t progress_bytes) override {
     scheduler_.fetched_bytes_ += reply_bytes;
     path_.progress.add_bytes(progress_bytes, start_time_, scheduler_.runtime_.now());
+  }
+
+  bool check_space(uint64_t used_bytes, uint64_t capacity_bytes) override {
+    return scheduler_.check_space(*demand_, used_bytes, capacity_bytes);
   }
 
  private:
@@ -66,6 +80,21 @@ bool FetchScheduler::has_free_slot(const ResyncDemand& demand) const {
   return node_count < kMaxNodeFetchCount && disk_count < kMaxDiskFetchCount;
 }
 
+// A chunk is fetched only if its whole snapshot still fits, so concurrent snapshots cannot block each other.
+bool FetchScheduler::check_space(const ResyncDemand& demand, uint64_t used_bytes, uint64_t capacity_bytes) {
+  if (demand.missing_entry_count || is_commit_log(demand.volume)) return true;
+  if (static_cast<double>(used_bytes + demand.remaining_bytes) <=
+      kMaxSnapshotFraction * static_cast<double>(capacity_bytes)) {
+    space_waits_.erase(demand.target);
+    return true;
+  }
+  const Time now = runtime_.now();
+  SpaceWait& wait = space_waits_[demand.target];
+  if (wait.volume == 0 || now - wait.check_time > kSpaceWaitExpiry) wait = {demand.volume, now, now};
+  if (wait.volume == demand.volume) wait.check_time = now;
+  return false;
+}
+
 void FetchScheduler::grant_permits() {
   are_grants_scheduled_ = false;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
@@ -98,6 +127,15 @@ wire::RepairReport FetchScheduler::make_report() const {
     } else if (rate > 0) {
       copy.set_remaining_seconds(1 + static_cast<uint64_t>(static_cast<double>(queued_bytes[index]) / rate));
     }
+  }
+  for (const auto& [disk, wait] : space_waits_) {
+    if (wait.check_time - wait.start_time < kSpaceWaitReportDelay ||
+        runtime_.now() - wait.check_time > kSpaceWaitExpiry) {
+      continue;
+    }
+    wire::RepairReport::Copy& copy = *report.add_out_of_space_copies();
+    copy.set_volume(wait.volume);
+    copy.set_disk(disk);
   }
   return report;
 }

@@ -37,6 +37,13 @@ class FetchScheduler {
     RateMeter progress;
   };
 
+  // A copy whose rest has not fitted on its disk since `start_time`, while no other snapshot advanced there.
+  struct SpaceWait {
+    VolumeId volume = 0;
+    Time start_time{};
+    Time check_time{};
+  };
+
   // Snapshot states first, since they are small and give the sizes. Then by risk. Ties go to the shortest
   // gap, to a copy that failback waits for, and to the lowest volume, so that volumes finish one after
   // another and all disks end at about the same time.
@@ -44,12 +51,14 @@ class FetchScheduler {
 
   static Rank get_rank(const ResyncDemand& demand);
   [[nodiscard]] bool has_free_slot(const ResyncDemand& demand) const;
+  bool check_space(const ResyncDemand& demand, uint64_t used_bytes, uint64_t capacity_bytes);
   void schedule_grants();
   void grant_permits();
 
   Runtime& runtime_;
   std::multimap<Rank, std::pair<ResyncDemand, ResyncPacer::Grant>> waiting_;
   std::array<Path, kResyncPathCount> paths_;
+  std::map<DiskId, SpaceWait> space_waits_;
   bool is_yielding_ = false;
   bool are_grants_scheduled_ = false;
   uint64_t fetched_bytes_ = 0;

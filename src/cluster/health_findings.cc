@@ -116,6 +116,11 @@ void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
   add_name_finding(status, "DISKS_FULL", v1::HEALTH_CRITICAL,
                    "Full disks, whose volumes take only reads and deletions",
                    "Delete records, or add disks to their site.", {full_disks.begin(), full_disks.end()});
+  add_name_finding(status, "COPIES_LACK_ROOM", v1::HEALTH_OK,
+                   "Volumes with a missing copy for which no disk has room",
+                   "Bring back or replace the missing disks, add disks, or delete records.",
+                   list_names(status.volumes(),
+                              [&](const auto& volume) { return map.get_volume(volume.id()).lacks_room(); }));
   const auto list_volumes_of_size = [&](wire::VolumeSize size) {
     return list_names(status.volumes(),
                       [&](const auto& volume) { return map.get_volume(volume.id()).size() == size; });

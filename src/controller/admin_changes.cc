@@ -12,6 +12,7 @@
 #include "controller/hardware_changes.h"
 #include "controller/loss_changes.h"
 #include "controller/restore_changes.h"
+#include "controller/space_ledger.h"
 #include "controller/token_changes.h"
 
 namespace twinstore {
@@ -55,32 +56,38 @@ Result<AdminChange> plan_site_drain(const ClusterMap& map, const ClusterView& vi
 Result<> check_drain_targets(const ClusterMap& map, const ClusterView& view,
                              const std::set<DiskId>& draining) {
   const Placement placement(map);
+  SpaceLedger space(map, view);
   const auto is_staying = [&](DiskId disk) {
     return !draining.contains(disk) && !map.get_disk(disk).is_draining();
   };
-  return check_volumes(
-      map, "would have no independent disk with room for a copy", [&](const wire::VolumeInfo& volume) {
-        std::array<DiskList, 2> site_copies;
-        std::set<SiteId> affected_sites;
-        for (const wire::Member& member : volume.config().members()) {
-          const SiteId site = map.get_disk_site(member.disk());
-          if (is_staying(member.disk())) site_copies[site].push_back(member.disk());
-          if (draining.contains(member.disk())) affected_sites.insert(site);
-        }
-        for (const SiteId site : affected_sites) {
-          while (site_copies[site].size() < map.get_settings().copies_per_site()) {
-            const DiskId target = placement.choose_disk(site, volume.id(), [&](DiskId disk) {
-              const bool is_usable =
-                  view.disks[disk].condition == DiskCondition::kUp && !view.disks[disk].is_filling;
-              return is_usable && is_staying(disk) && placement.is_independent(disk, site_copies[site]) ? 0
-                                                                                                        : -1;
-            });
-            if (target == 0) return true;
-            site_copies[site].push_back(target);
-          }
-        }
-        return false;
-      });
+  return check_volumes(map, "would have no independent disk with room for a copy",
+                       [&](const wire::VolumeInfo& volume) {
+                         std::array<DiskList, 2> site_copies;
+                         std::set<SiteId> affected_sites;
+                         for (const wire::Member& member : volume.config().members()) {
+                           const SiteId site = map.get_disk_site(member.disk());
+                           if (is_staying(member.disk())) site_copies[site].push_back(member.disk());
+                           // The copies of earlier drains in the site need room too.
+                           if (!is_staying(member.disk()) && site == map.get_disk_site(*draining.begin()))
+                             affected_sites.insert(site);
+                         }
+                         for (const SiteId site : affected_sites) {
+                           while (site_copies[site].size() < map.get_settings().copies_per_site()) {
+                             const DiskId target = placement.choose_disk(site, volume.id(), [&](DiskId disk) {
+                               if (view.disks[disk].condition != DiskCondition::kUp || !is_staying(disk) ||
+                                   !placement.is_independent(disk, site_copies[site]) ||
+                                   !space.has_room(disk, volume.id(), kFillingFraction)) {
+                                 return -1;
+                               }
+                               return space.has_room(disk, volume.id(), kRoomFraction) ? 0 : 1;
+                             });
+                             if (target == 0) return true;
+                             space.assign_copy(volume.id(), target);
+                             site_copies[site].push_back(target);
+                           }
+                         }
+                         return false;
+                       });
 }
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,

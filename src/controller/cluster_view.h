@@ -13,6 +13,8 @@ namespace twinstore {
 
 // Fractions of a disk's capacity; see DiskView.
 inline constexpr double kRoomFraction = 0.75;
+// New copies never take a disk beyond this.
+inline constexpr double kMaxCopyFraction = 0.9;
 inline constexpr double kFullFraction = 0.95;
 
 enum class DiskCondition : uint8_t {
@@ -46,6 +48,8 @@ struct DiskView {
   bool is_full = false;
   // Has room for copies that other disks shed.
   bool has_room = true;
+  // A volume whose snapshot has stopped because it does not fit, or 0.
+  VolumeId out_of_space_volume = 0;
   // The node's current report, or null. Valid until the next report arrives.
   const wire::DiskReport* report = nullptr;
 };
@@ -57,6 +61,8 @@ struct ClusterView {
   // More than half of the site's nodes are dead or cut off.
   std::array<bool, 2> is_site_lost{};
   std::array<bool, 2> is_site_impaired{};
+  // A disk of the site has failed or is down for long, so the others hold its copies.
+  std::array<bool, 2> has_lost_disk{};
 };
 
 inline wire::DiskState get_disk_state(DiskCondition condition) {

@@ -187,6 +187,9 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
         continue;
       }
       view.disks[report.id()].report = &report;
+      for (const wire::RepairReport::Copy& copy : record->report.repairs().out_of_space_copies()) {
+        if (copy.disk() == report.id()) view.disks[report.id()].out_of_space_volume = copy.volume();
+      }
       if (!report.is_failed() && report.incarnation() != 0)
         samples.push_back({&report, node.site(), record->receive_time, id, record->get_max_pause()});
     }
@@ -204,6 +207,8 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
     view.disks[id].is_slow |= view.slow_nodes.contains(disk.node());
     apply_timers(disk, now, view.disks[id]);
     detect_reset(disk, map.get_revision() + 1, view.disks[id]);
+    view.has_lost_disk[map.get_disk_site(id)] |= view.disks[id].condition <= DiskCondition::kFailed &&
+                                                 !view.disks[id].is_expected_back && disk.incarnation() != 0;
   }
   assess_sites(map, reachability, view);
   return view;

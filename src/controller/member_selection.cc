@@ -43,12 +43,13 @@ class MemberSelector {
       return std::tuple(!copy.is_in_sync, is_recovering ? staleness : 0, !is_owner, !copy.has_data(),
                         copy.copy_start_epoch, !copy.is_member, copy.is_log_only, staleness, load, copy.disk);
     });
+    is_recovering_ = is_recovering;
     const auto is_working = [&](const Copy& copy) { return copy.is_member && is_in_service(copy.disk); };
     is_paced_ = service == DiskCondition::kUp && !is_recovering &&
                 std::ranges::count_if(copies_, is_working) == volume.config().members_size();
   }
 
-  CopyList select() {
+  MemberSelection select() {
     select_sites();
     if (is_paced_ && !is_log() && !reserve_joins()) {
       TWINSTORE_PROBE("controller.defer_join");
@@ -63,9 +64,10 @@ class MemberSelector {
         copies_, [&](const Copy& copy) { return copy.is_member && !contains_disk(members_, copy.disk); });
     if (is_settled && !has_surplus && !is_join_deferred_ && !is_log()) start_move();
     if (!is_settled) keep_full_copies();
-    if (count_domains() < 2) add_second_domain();
+    const DiskId shed_disk = is_paced_ && !is_log() ? shed_copy() : 0;
+    if (count_domains() < 2 && !add_second_domain(true)) add_second_domain(false);
     if (!is_log()) set_log_only_flags();
-    return std::move(members_);
+    return {std::move(members_), lacks_room_, shed_disk};
   }
 
  private:
@@ -81,20 +83,38 @@ class MemberSelector {
     return std::ranges::count(members_, site, [&](const Copy& copy) { return get_slot(copy.disk).site; });
   }
 
+  [[nodiscard]] bool has_room(DiskId disk, double fraction) const {
+    return context_.space.has_room(disk, volume_.id(), fraction);
+  }
+
+  // Whether `copy` is complete or may become so. A former full copy usually needs only the log.
+  [[nodiscard]] bool can_complete(const Copy& copy) const {
+    if (is_log() || copy.is_in_sync || (is_recovering_ && copy.has_data())) return true;
+    if (copy.is_out_of_space && copy.is_member) return false;
+    if (!copy.is_out_of_space && (copy.is_member ? !copy.is_log_only : copy.last_full_epoch != 0))
+      return true;
+    // A large volume has few disks to choose from.
+    return context_.space.has_room(copy.disk, volume_.id(),
+                                   large_bytes_ == 0 ? kFillingFraction : kMaxCopyFraction,
+                                   copy.last_full_epoch == 0);
+  }
+
+  // Whether `disk` could take a new copy beside `others`, if it had room.
+  [[nodiscard]] bool is_candidate(DiskId disk, const DiskList& others) const {
+    return is_in_service(disk) && (!is_paced_ || get_view(disk).is_stable) &&
+           context_.placement.is_independent(disk, others) && !is_draining(disk);
+  }
+
   // A disk with no copy of the volume that is independent of `others`, or 0. `node` restricts it unless 0.
   [[nodiscard]] DiskId choose_new_disk(SiteId site, const DiskList& others, NodeId node = 0) const {
     return context_.placement.choose_disk(site, volume_.id(), [&](DiskId disk) {
       const DiskView& view = get_view(disk);
       if (node != 0 && get_slot(disk).node != node) return -1;
-      if (!is_in_service(disk) || (is_paced_ && !view.is_stable) ||
-          !context_.placement.is_independent(disk, others) || is_draining(disk) ||
-          contains_disk(copies_, disk) || !has_room_for(view, large_bytes_, kFullFraction)) {
+      if (!is_candidate(disk, others) || contains_disk(copies_, disk) || !can_complete({.disk = disk}))
         return -1;
-      }
       if (view.is_slow && is_log()) return -1;
-      const bool would_fill = view.is_filling || !has_room_for(view, large_bytes_, kFillingFraction);
-      return (view.is_slow ? 4 : 0) + (would_fill ? 2 : 0) +
-             (view.has_room && has_room_for(view, large_bytes_, kRoomFraction) ? 0 : 1);
+      const int space_cost = has_room(disk, kRoomFraction) ? 0 : (has_room(disk, kFillingFraction) ? 1 : 3);
+      return (view.is_slow ? 4 : 0) + space_cost;
     });
   }
 
@@ -130,11 +150,16 @@ class MemberSelector {
 
   void select_site(SiteId site, size_t target_count) {
     DiskList chosen;
+    // Each volume gets one copy in the site before any gets a second.
+    const auto may_take_room = [&] {
+      return chosen.empty() || is_log() || context_.space.has_spare_room(site, volume_.id());
+    };
     const auto add_copies = [&](const auto& is_eligible) {
       for (Copy copy : copies_) {
         if (chosen.size() >= target_count || get_slot(copy.disk).site != site || !is_in_service(copy.disk) ||
             (is_join_deferred_ && !copy.is_member) || !is_eligible(copy) ||
-            !context_.placement.is_independent(copy.disk, chosen)) {
+            !context_.placement.is_independent(copy.disk, chosen) || !can_complete(copy) ||
+            (copy.is_log_only && !may_take_room())) {
           continue;
         }
         copy.is_leaving = false;
@@ -143,7 +168,7 @@ class MemberSelector {
       }
     };
     const auto add_new_disk = [&](NodeId node) {
-      const DiskId disk = may_add_new_disk(site) ? choose_new_disk(site, chosen, node) : 0;
+      const DiskId disk = may_add_new_disk(site) && may_take_room() ? choose_new_disk(site, chosen, node) : 0;
       if (disk == 0) return false;
       members_.push_back({.disk = disk});
       chosen.push_back(disk);
@@ -166,6 +191,10 @@ class MemberSelector {
     add_copies([&](const Copy& copy) { return is_slow(copy.disk) && !is_draining(copy.disk); });
     target_count = copies_per_site_;
     add_copies([](const Copy&) { return true; });
+    lacks_room_ |=
+        chosen.size() < target_count && !is_log() && may_add_new_disk(site) &&
+        std::ranges::any_of(
+            context_.placement.get_site_disks(site), [&](DiskId disk) { return is_candidate(disk, chosen); });
     // A slow disk that no other can replace stays a member, unless its whole site is slow.
     for (const Copy& copy : copies_) {
       if (chosen.empty() || chosen.size() >= target_count) return;
@@ -201,26 +230,55 @@ class MemberSelector {
     }
   }
 
+  // A disk that has taken over the copies of lost ones gives some up before it makes both sites refuse
+  // writes. Each site keeps an in-sync copy. The usage falls late, so the assigned bytes end the shedding.
+  DiskId shed_copy() {
+    if (volume_.activated_epoch() != volume_.config().epoch() ||
+        !std::ranges::all_of(members_, &Copy::is_in_sync))
+      return 0;
+    auto* const shed = std::ranges::find_if(members_, [&](const Copy& member) {
+      const SiteId site = get_slot(member.disk).site;
+      const wire::DiskReport* report = get_view(member.disk).report;
+      return context_.view.has_lost_disk[site] && report != nullptr &&
+             is_filled_above(*report, kMaxCopyFraction) &&
+             context_.space.get_member_fraction(member.disk) > kRoomFraction &&
+             count_site_members(site) > 1 && std::ranges::any_of(members_, [&](const Copy& other) {
+               return get_slot(other.disk).site != site && !get_view(other.disk).is_filling;
+             });
+    });
+    if (shed == members_.end()) return 0;
+    const DiskId disk = shed->disk;
+    members_.erase(shed);
+    return disk;
+  }
+
   // Nothing commits in one disk group (C11), so any working disk of another group is better than none.
-  void add_second_domain() {
-    if (members_.empty()) return;
+  // Unless `needs_room`, that may be a disk that can take only the log.
+  bool add_second_domain(bool needs_room) {
+    if (members_.empty()) return false;
+    const auto get_copy = [&](DiskId disk) {
+      const auto copy = std::ranges::find(copies_, disk, &Copy::disk);
+      return copy == copies_.end() ? Copy{.disk = disk} : *copy;
+    };
     const DiskSlot& first = get_slot(members_.front().disk);
     const auto get_cost = [&](DiskId disk) {
       const bool is_suspect =
           service_ == DiskCondition::kUp && get_view(disk).condition == DiskCondition::kSuspect;
       if (get_slot(disk).group == first.group || (!is_in_service(disk) && !is_suspect)) return -1;
+      if (needs_room && (get_view(disk).is_full || !can_complete(get_copy(disk)))) return -1;
       const auto copy = std::ranges::find(copies_, disk, &Copy::disk);
       const int data_cost = copy == copies_.end() ? (get_view(disk).is_filling || is_draining(disk) ? 3 : 2)
                                                   : (copy->is_member ? 0 : 1);
-      return (is_suspect ? 8 : 0) + (get_slot(disk).node == first.node ? 4 : 0) + data_cost;
+      return (get_view(disk).is_full ? 16 : 0) + (is_suspect ? 8 : 0) +
+             (get_slot(disk).node == first.node ? 4 : 0) + data_cost;
     };
     for (const SiteId site : {first.site, 1 - first.site}) {
       const DiskId disk = context_.placement.choose_disk(site, volume_.id(), get_cost);
       if (disk == 0) continue;
-      const auto copy = std::ranges::find(copies_, disk, &Copy::disk);
-      members_.push_back(copy == copies_.end() ? Copy{.disk = disk} : *copy);
-      return;
+      members_.push_back(get_copy(disk));
+      return true;
     }
+    return false;
   }
 
   // Starts to move one copy off a disk that is draining, filling or overloaded.
@@ -238,9 +296,8 @@ class MemberSelector {
       const DiskId target = choose_new_disk(slot.site, others);
       if (target == 0 || !get_view(target).is_stable) continue;
       const bool is_unbalanced = is_overloaded(slot, get_slot(target));
-      const bool has_room = must_leave ? !get_view(target).is_filling : get_view(target).has_room;
-      if (!has_room || !(must_leave || is_filling || is_unbalanced)) continue;
-      if (!has_room_for(get_view(target), large_bytes_, must_leave ? kFillingFraction : kRoomFraction))
+      if (!has_room(target, must_leave ? kFillingFraction : kRoomFraction) ||
+          !(must_leave || is_filling || is_unbalanced))
         continue;
       TWINSTORE_PROBE("controller.move_copy");
       --context_.copy_move_budget;
@@ -250,7 +307,8 @@ class MemberSelector {
     }
   }
 
-  // A replacement takes only the log while the copy that it replaces is expected back (C13).
+  // A replacement takes only the log while the copy that it replaces is expected back (C13), and so does a
+  // second domain without room.
   void set_log_only_flags() {
     std::array<size_t, 2> covered_counts{};
     for (const Copy& copy : copies_) {
@@ -268,6 +326,10 @@ class MemberSelector {
     }
     const bool is_last_copy = std::ranges::count_if(members_, &Copy::is_in_sync) <= 1;
     for (Copy& member : members_) {
+      if (&member != &members_.front() && !can_complete(member)) {
+        member.is_log_only = lacks_room_ = true;
+        continue;
+      }
       if (!is_replacement(member)) continue;
       const SiteId site = get_slot(member.disk).site;
       size_t& covered_count = covered_counts[site];
@@ -285,13 +347,16 @@ class MemberSelector {
   // The write set works as it is, so nothing forces a disk to join it now.
   bool is_paced_ = false;
   bool is_join_deferred_ = false;
+  // No in-sync member works.
+  bool is_recovering_ = false;
+  bool lacks_room_ = false;
   CopyList members_;
 };
 
 }  // namespace
 
-CopyList select_members(PlanContext& context, const wire::VolumeInfo& volume, const CopyList& copies,
-                        DiskCondition service) {
+MemberSelection select_members(PlanContext& context, const wire::VolumeInfo& volume, const CopyList& copies,
+                               DiskCondition service) {
   return MemberSelector(context, volume, copies, service).select();
 }
 

@@ -43,7 +43,15 @@ bool ReportTable::add_report(const wire::NodeReport& report, bool is_direct, Tim
   record.unreachable_since = std::move(unreachable_since);
   if (is_first || report.process_id() != record.report.process_id()) record.process_start_time = now;
   wire::RepairReport repairs = std::move(*record.report.mutable_repairs());
+  std::map<std::pair<DiskId, Incarnation>, wire::DiskUsage> usages;
+  for (wire::DiskReport& disk : *record.report.mutable_disks()) {
+    if (disk.has_usage()) usages[{disk.id(), disk.incarnation()}] = std::move(*disk.mutable_usage());
+  }
   record.report = report;
+  for (wire::DiskReport& disk : *record.report.mutable_disks()) {
+    const auto usage = usages.find({disk.id(), disk.incarnation()});
+    if (!disk.has_usage() && usage != usages.end()) *disk.mutable_usage() = std::move(usage->second);
+  }
   if (!report.has_repairs()) *record.report.mutable_repairs() = std::move(repairs);
   record.receive_time = now;
   return true;

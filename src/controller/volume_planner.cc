@@ -18,6 +18,16 @@ bool is_reachable(const PlanContext& context, DiskId disk) {
   return context.view.disks[disk].condition >= DiskCondition::kSuspect;
 }
 
+// Whether the syncing member `copy` must stop.
+bool is_out_of_space(const PlanContext& context, const wire::VolumeInfo& volume, const Copy& copy) {
+  const DiskView& view = context.view.disks[copy.disk];
+  if (view.out_of_space_volume == volume.id()) return true;
+  if (is_commit_log(volume.id()) || copy.last_full_epoch != 0) return false;
+  // A large volume is placed up to kMaxCopyFraction, so any growth would restart its copy.
+  return get_large_volume_bytes(context.view, volume) == 0 ? context.space.is_overcommitted(copy.disk)
+                                                           : view.is_full;
+}
+
 // The members and stale copies of `volume`, with the promotions in `report` applied.
 CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
                      const wire::VolumeReport* report) {
@@ -38,6 +48,7 @@ CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
       copy.is_in_sync = is_full;
       copy.is_log_only = member.is_log_only() && !is_full;
       copy.is_leaving = member.is_leaving();
+      copy.is_out_of_space = !is_full && is_out_of_space(context, volume, copy);
     }
     copies.push_back(copy);
   }
@@ -45,7 +56,8 @@ CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
     const wire::DiskInfo& disk = get_next_row(context.map, context.view, stale.disk());
     copies.push_back({.disk = stale.disk(),
                       .last_full_epoch = get_last_full_epoch(disk, volume),
-                      .copy_start_epoch = holds_data(disk, config) ? stale.copy_start_epoch() : 0});
+                      .copy_start_epoch = holds_data(disk, config) ? stale.copy_start_epoch() : 0,
+                      .is_out_of_space = stale.is_out_of_space()});
   }
   return copies;
 }
@@ -134,14 +146,21 @@ bool is_same_config(const wire::VolumeConfig& config, const CopyList& members, D
          });
 }
 
-size_t count_min_site_copies(const PlanContext& context, const wire::VolumeConfig& config) {
-  std::array<size_t, 2> counts{};
+DiskList list_working_in_sync_disks(const PlanContext& context, const wire::VolumeConfig& config) {
+  DiskList disks;
   for (const wire::Member& member : config.members()) {
     const DiskView& view = context.view.disks[member.disk()];
     const bool is_working =
         view.condition >= DiskCondition::kCutOff && view.incarnation == member.incarnation();
-    if (member.is_in_sync() && is_working) ++counts[context.placement.get_slot(member.disk()).site];
+    if (member.is_in_sync() && is_working) disks.push_back(member.disk());
   }
+  return disks;
+}
+
+size_t count_min_site_copies(const PlanContext& context, const wire::VolumeConfig& config) {
+  std::array<size_t, 2> counts{};
+  for (const DiskId disk : list_working_in_sync_disks(context, config))
+    ++counts[context.placement.get_slot(disk).site];
   return std::min(counts[0], counts[1]);
 }
 
@@ -191,9 +210,12 @@ void start_epoch(PlanContext& context, wire::VolumeInfo& row, const CopyList& co
     stale.set_disk(copy.disk);
     stale.set_last_full_epoch(copy.last_full_epoch);
     stale.set_copy_start_epoch(copy.copy_start_epoch);
+    stale.set_is_out_of_space(copy.is_out_of_space);
   }
   context.placement.count_config(row.id(), previous, -1);
   context.placement.count_config(row.id(), config, 1);
+  context.space.count_config(row.id(), previous, -1);
+  context.space.count_config(row.id(), config, 1);
 }
 
 // Holds a copy of the row only once it changes.
@@ -223,15 +245,23 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
                     return config.epoch() >= report->epoch();
                   }));
   }
-  if (!row.get().stale().empty() && row.get().history().empty() &&
-      has_target_copies(context, row.get().config())) {
-    row.edit().clear_stale();
+  if (row.get().stale().empty() || !row.get().history().empty()) return;
+  if (has_target_copies(context, row.get().config())) return row.edit().clear_stale();
+  // Such a copy may take the space without which the volume never reaches its target.
+  const auto is_obstacle = [&](const wire::StaleCopy& stale) {
+    return stale.is_out_of_space() ||
+           (stale.last_full_epoch() == 0 && context.view.disks[stale.disk()].is_filling);
+  };
+  if (std::ranges::any_of(row.get().stale(), is_obstacle) &&
+      context.placement.count_groups(list_working_in_sync_disks(context, row.get().config())) >= 2) {
+    auto& stale = *row.edit().mutable_stale();
+    stale.erase(std::remove_if(stale.begin(), stale.end(), is_obstacle), stale.end());
   }
 }
 
 void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport* report) {
   const wire::VolumeInfo& volume = row.get();
-  const CopyList copies = list_copies(context, volume, report);
+  CopyList copies = list_copies(context, volume, report);
   DiskCondition best_condition = DiskCondition::kDown;
   Epoch best_full_epoch = 0;
   const Copy* owner_copy = nullptr;
@@ -257,11 +287,13 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
     return TWINSTORE_PROBE("controller.wait_for_report");
   const DiskCondition service =
       best_condition == DiskCondition::kCutOff ? best_condition : DiskCondition::kUp;
-  const CopyList members = select_members(context, volume, copies, service);
+  const auto [members, lacks_room, shed_disk] = select_members(context, volume, copies, service);
   if (members.empty()) return;
+  for (Copy& copy : copies) copy.is_out_of_space |= copy.disk == shed_disk;
   const DiskId owner = choose_owner(context, volume, members);
   if (!is_same_config(volume.config(), members, owner) || (report != nullptr && report->needs_new_epoch()))
     start_epoch(context, row.edit(), copies, members, owner);
+  if (lacks_room != row.get().lacks_room()) row.edit().set_lacks_room(lacks_room);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/placement.h"
 #include "controller/cluster_view.h"
+#include "controller/space_ledger.h"
 
 namespace twinstore {
 
@@ -26,6 +27,8 @@ struct PlanContext {
   bool may_rebalance = false;
   // Volumes that stay with the winner site although they could fail back; ascending.
   std::vector<VolumeId> deferred_failbacks{};
+  // Includes the changes planned so far.
+  SpaceLedger space{map, view};
 };
 
 // Returns the next row of `volume`, or nothing if it stays as it is. `report` is the latest report of its

@@ -66,9 +66,4 @@ bool has_large_volume(const ClusterMap& map, const wire::DiskReport& report) {
   });
 }
 
-bool has_room_for(const DiskView& disk, uint64_t bytes, double fraction) {
-  return bytes == 0 || (disk.report != nullptr && disk.report->capacity_bytes() != 0 &&
-                        get_fraction(*disk.report, disk.report->used_bytes() + bytes) <= fraction);
-}
-
 }  // namespace twinstore

@@ -17,7 +17,4 @@ wire::VolumeSize assess_volume_size(const ClusterView& view, const wire::VolumeI
 // Whether the disk is an in-sync member of a volume that takes much of it.
 bool has_large_volume(const ClusterMap& map, const wire::DiskReport& report);
 
-// Whether the disk stays at or below `fraction` of its capacity with `bytes` more. True if `bytes` is 0.
-bool has_room_for(const DiskView& disk, uint64_t bytes, double fraction);
-
 }  // namespace twinstore

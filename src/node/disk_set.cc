@@ -17,6 +17,15 @@ constexpr Duration kMaxReopenDelay = 60s;
 
 uint32_t to_saturated_micros(Duration duration) { return std::min<int64_t>(duration / 1us, UINT32_MAX); }
 
+void add_volume_bytes(const std::map<VolumeId, uint64_t>& volumes,
+                      google::protobuf::RepeatedPtrField<wire::VolumeBytes>& rows) {
+  for (const auto& [volume, bytes] : volumes) {
+    wire::VolumeBytes& row = *rows.Add();
+    row.set_volume(volume);
+    row.set_bytes(bytes);
+  }
+}
+
 }  // namespace
 
 DiskSet::DiskSet(const std::vector<DiskId>& disks, Timing timing, Runtime& runtime, const ClusterMap& map,
@@ -136,13 +145,19 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     disk.set_sync_latency_us(to_saturated_micros(health.sync_latency));
     disk.set_used_bytes(health.used_bytes);
     disk.set_capacity_bytes(health.capacity_bytes);
-    for (const auto& [volume, bytes] : health.large_volumes) {
-      wire::VolumeBytes& large = *disk.add_large_volumes();
-      large.set_volume(volume);
-      large.set_bytes(bytes);
-    }
+    add_volume_bytes(health.large_volumes, *disk.mutable_large_volumes());
     disk.set_quarantined_bytes(health.quarantined_bytes);
     disk.set_last_verification_micros(health.last_verification_micros);
+  }
+}
+
+void DiskSet::add_usage(wire::NodeReport& report) const {
+  for (wire::DiskReport& disk : *report.mutable_disks()) {
+    if (disk.incarnation() == 0) continue;
+    const std::shared_ptr<const DiskUsage> usage = slots_.at(disk.id()).opened.store->get_health().usage;
+    if (!usage) continue;
+    disk.mutable_usage()->set_used_bytes(usage->used_bytes);
+    add_volume_bytes(usage->volume_bytes, *disk.mutable_usage()->mutable_volumes());
   }
 }
 

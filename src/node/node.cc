@@ -252,8 +252,10 @@ void Node::send_report() {
   wire::PeerMessage message;
   wire::NodeReport& report = *message.mutable_node_report() = make_report();
   report.set_sequence(++report_sequence_);
-  if (report_sequence_ % kRepairReportPeriod == 1)
+  if (report_sequence_ % kRepairReportPeriod == 1) {
     *report.mutable_repairs() = pacer_.get_scheduler().make_report();
+    disks_.add_usage(report);
+  }
   for (const PeerId controller : options_.controllers) transport_.send(controller, Lane::kControl, message);
 }
 

@@ -165,6 +165,13 @@ ResyncDemand GapFetcher::make_demand(ResyncPath path) const {
 }
 
 void GapFetcher::send_fetch() {
+  if (const DiskHealth health = replica_.get_disk().store.get_health();
+      permit_ && !permit_->check_space(health.used_bytes, health.capacity_bytes)) {
+    permit_.reset();
+    is_busy_ = false;
+    resume_time_ = context_.runtime.now() + kStallBackoff;
+    return;
+  }
   if (!is_urgent_ && cursor_.step % sources_.size() == 0) {
     std::ranges::stable_sort(sources_, {}, [this](DiskId source) {
       return context_.pacer.get_source_delay(context_.map.get_disk(source).node());

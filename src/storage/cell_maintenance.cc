@@ -77,17 +77,18 @@ void CellMaintenance::update_large_volumes() {
       static_cast<uint64_t>(kMinReportedVolumeFraction * static_cast<double>(capacity_bytes));
   executor_.execute(
       queue_, WorkClass::kBatch,
-      [database = database_, volumes = cells_.list_volumes(),
-       min_bytes]() -> Result<std::map<VolumeId, uint64_t>> {
-        std::map<VolumeId, uint64_t> large_volumes;
-        for (const VolumeId volume : volumes) {
-          if (const uint64_t bytes = database->estimate_volume_bytes(volume); bytes > min_bytes)
-            large_volumes[volume] = bytes;
-        }
-        return large_volumes;
+      [database = database_, volumes = cells_.list_volumes()]() -> Result<DiskUsage> {
+        DiskUsage usage;
+        for (const VolumeId volume : volumes)
+          usage.volume_bytes[volume] = database->estimate_volume_bytes(volume);
+        return usage;
       },
-      [this](std::map<VolumeId, uint64_t> large_volumes) {
-        large_volumes_ = std::move(large_volumes);
+      [this, min_bytes](DiskUsage usage) {
+        large_volumes_ = usage.volume_bytes;
+        std::erase_if(large_volumes_, [&](const auto& entry) { return entry.second <= min_bytes; });
+        // Read last, so that it includes all of `volume_bytes`.
+        usage.used_bytes = get_space_().used_bytes;
+        usage_ = std::make_shared<const DiskUsage>(std::move(usage));
         is_measuring_ = false;
         next_measurement_time_ =
             executor_.get_runtime().now() + (large_volumes_.empty() ? kMaxPause : interval_);

@@ -18,6 +18,7 @@ class CellMaintenance {
   void update_large_volumes();
   // See DiskHealth.
   [[nodiscard]] const std::map<VolumeId, uint64_t>& get_large_volumes() const { return large_volumes_; }
+  [[nodiscard]] const std::shared_ptr<const DiskUsage>& get_usage() const { return usage_; }
   // Returns a blocking task that waits for running work. Close the session first.
   [[nodiscard]] Task create_close_task() const;
 
@@ -36,6 +37,7 @@ class CellMaintenance {
   // Each of the four jobs has at most one task in it.
   WorkQueue queue_;
   std::map<VolumeId, uint64_t> large_volumes_;
+  std::shared_ptr<const DiskUsage> usage_;
   // At the last measurement.
   DiskSpace measured_space_;
   Time next_measurement_time_{};

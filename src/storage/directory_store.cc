@@ -55,6 +55,7 @@ class DirectoryStore final : public DiskStore {
     health.used_bytes = options_.disk->get_used_bytes();
     health.capacity_bytes = get_capacity_bytes();
     health.large_volumes = maintenance_.get_large_volumes();
+    health.usage = maintenance_.get_usage();
     health.quarantined_bytes = quarantined_bytes_;
     health.last_verification_micros = verifier_.get_finish_micros();
     return health;

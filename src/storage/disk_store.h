@@ -127,6 +127,12 @@ struct IngestResult {
 
 inline constexpr double kMinReportedVolumeFraction = 0.2;
 
+// One measurement of a disk and of the cells of each of its volumes.
+struct DiskUsage {
+  uint64_t used_bytes = 0;
+  std::map<VolumeId, uint64_t> volume_bytes;
+};
+
 struct DiskHealth {
   // Set for good after an I/O error or a checksum mismatch.
   std::optional<std::string> error;
@@ -150,6 +156,8 @@ struct DiskHealth {
   uint64_t quarantined_bytes = 0;
   // The stored bytes of each volume that takes more than kMinReportedVolumeFraction of the capacity.
   std::map<VolumeId, uint64_t> large_volumes;
+  // Null before the first measurement.
+  std::shared_ptr<const DiskUsage> usage;
   // Wall time at which the last verification of all files finished; 0 if none has.
   uint64_t last_verification_micros = 0;
 };

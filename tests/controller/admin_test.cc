@@ -53,6 +53,17 @@ TEST_F(ControllerTest, DrainWithoutTargetIsRefusedWithVolumesNamed) {
   EXPECT_THAT(reply.error_message(), testing::ContainsRegex("volumes .*: [123]"));
 }
 
+TEST_F(ControllerTest, DrainIsRefusedUnlessAllItsCopiesFitTogether) {
+  start_cluster({.nodes_per_site = 3, .disks_per_node = 1, .volume_count = 30});
+  v1::SetDrainingRequest request = make_node_drain("n1");
+  request.set_is_dry_run(true);
+  for (const uint64_t used_percent : {50, 70}) {
+    for (auto& [id, disk] : cluster->disks) disk.set_used_bytes(disk.capacity_bytes() * used_percent / 100);
+    cluster->runtime.run_for(1s);
+    EXPECT_EQ(cluster->call_admin("SetDraining", request).has_error_code(), used_percent == 70);
+  }
+}
+
 TEST_F(ControllerTest, OnlyOneSiteCanBeDrained) {
   start_cluster();
   v1::SetDrainingRequest request;
