@@ -3,6 +3,26 @@
 #include <algorithm>
 
 namespace twinstore {
+namespace {
+
+// Whether a voter outside `lost_site` exchanges messages with a quorum of such voters.
+bool has_connected_quorum(const ClusterMap& map, const StatusEvidence& evidence, SiteId lost_site) {
+  std::vector<PeerId> voters;
+  for (const wire::NodeInfo& controller : map.get_settings().controllers()) {
+    if (controller.site() != lost_site && evidence.voting_controllers.contains(controller.id()))
+      voters.push_back(controller.id());
+  }
+  const auto is_cut = [&](PeerId sender, PeerId receiver) {
+    const auto heard = evidence.heard_controllers.find(receiver);
+    return heard != evidence.heard_controllers.end() && !heard->second.contains(sender);
+  };
+  return std::ranges::any_of(voters, [&](PeerId leader) {
+    const auto is_connected = [&](PeerId voter) { return !is_cut(leader, voter) && !is_cut(voter, leader); };
+    return 2 * std::ranges::count_if(voters, is_connected) > map.get_settings().controllers_size();
+  });
+}
+
+}  // namespace
 
 std::vector<std::string> list_storage_obstacles(const ClusterMap& map, SiteId site,
                                                 const std::set<DiskId>& up_disks) {
@@ -61,7 +81,10 @@ void add_failover_readiness(const ClusterMap& map, const StatusEvidence& evidenc
     } else if (2 * voter_count <= status.controllers_size()) {
       site.add_takeover_obstacles(fmt::format("{} of {} controllers would vote, which is no quorum",
                                               voter_count, status.controllers_size()));
+    } else if (!has_connected_quorum(map, evidence, 1 - index)) {
+      site.add_takeover_obstacles("its controllers and the witness do not reach each other");
     }
+    if (evidence.has_map_conflict) site.add_takeover_obstacles("etcd does not hold the latest cluster map");
     is_ready &= site.takeover_obstacles().empty();
   }
   if (!evidence.live_controllers.empty()) status.set_is_failover_ready(is_ready);

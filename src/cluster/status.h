@@ -25,6 +25,8 @@ struct StatusEvidence {
   std::map<PeerId, std::string> live_controllers;
   // Those whose etcd member is a caught-up voter.
   std::set<PeerId> voting_controllers;
+  // By live controller, those whose reports reach it, itself included.
+  std::map<PeerId, std::set<PeerId>> heard_controllers;
   // Nodes and controllers as which two processes are running.
   std::set<PeerId> duplicate_peers;
   // 0 if none is known: the map cannot change, and may be outdated.

@@ -21,7 +21,16 @@ constexpr Duration kTransferInterval = 10s;
 constexpr Duration kMapResendInterval = 500ms;
 constexpr Duration kAdminCallTimeout = 2s;
 constexpr size_t kMaxAdminCallCount = 64;
-constexpr size_t kMaxAuditCallCount = 4;
+constexpr size_t kMaxAuditCallCount = 256;
+constexpr size_t kMaxReadCallCount = 1024;
+constexpr Duration kReadCallTimeout = 1s;
+// Reads share the event loop with failure detection. They take it in slices, and for a quarter of the time.
+constexpr Duration kReadSliceDuration = 20ms;
+constexpr int kReadPauseFactor = 3;
+// A slice that a pause of the process has lengthened must not make the waiting reads expire.
+constexpr Duration kMaxReadPause = 200ms;
+
+bool is_audit_call(const wire::AdminCall& call) { return call.method() == "AuditTransfer"; }
 
 }  // namespace
 
@@ -226,9 +235,13 @@ void Controller::decide() {
   }
   // A routine revision would outdate the prepared one, and might still be committing when that is due.
   const bool is_routine_due = now >= next_plan_time_ && !failover_;
-  if (disks == planned_disks_ && !admin_calls_.empty()) return apply_admin_call(view);
+  if (disks == planned_disks_ && !admin_calls_.empty() && !(is_routine_due && has_applied_call_since_plan_)) {
+    has_applied_call_since_plan_ = true;
+    return apply_admin_call(view);
+  }
   if (disks == planned_disks_ && !is_routine_due) return;
   planned_disks_ = std::move(disks);
+  has_applied_call_since_plan_ = false;
   const Duration calm_time = now - last_disk_change_time_;
   const PlanOptions plan{
       .wall_micros = runtime_.get_wall_micros(),
@@ -304,6 +317,7 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
   const Time now = runtime_.now();
   StatusEvidence evidence{.live_controllers = peers_.get_versions(now),
                           .voting_controllers = peers_.get_voting_controllers(now),
+                          .heard_controllers = peers_.get_heard_controllers(now),
                           .duplicate_peers = transport_.list_duplicate_peers(),
                           .active_controller = is_active() ? options_.id : peers_.find_active_controller(now),
                           .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
@@ -325,27 +339,69 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
     *message.mutable_admin_call() = std::move(call);
     return transport_.send(active, Lane::kControl, std::move(message));
   }
+  // A node sends this before a change, to find a controller that answers.
+  if (call.method() == "Ping") return send_admin_reply(sender, call, std::string());
+  if (call.method() == "GetStatus" || call.method() == "ListEvents" || call.method() == "ListTokens") {
+    if (read_calls_.size() >= kMaxReadCallCount) {
+      return send_admin_reply(sender, call,
+                              make_error(ErrorCode::kResourceExhausted, "{} administrative reads are waiting",
+                                         read_calls_.size()));
+    }
+    read_calls_.push_back({sender, std::move(call), runtime_.now() + kReadCallTimeout});
+    // With more calls, a timer is already set.
+    if (read_calls_.size() == 1) serve_reads();
+    return;
+  }
+  // Any token may add an audit event, which must not take the place of an operator's change.
+  const size_t waiting_count = std::ranges::count_if(admin_calls_, [&](const PendingAdminCall& other) {
+    return is_audit_call(other.call) == is_audit_call(call);
+  });
+  if (waiting_count >= (is_audit_call(call) ? kMaxAuditCallCount : kMaxAdminCallCount)) {
+    return send_admin_reply(
+        sender, call,
+        make_error(ErrorCode::kResourceExhausted, "{} administrative changes are waiting", waiting_count));
+  }
+  admin_calls_.push_back({sender, std::move(call), runtime_.now() + kAdminCallTimeout});
+}
+
+Result<std::string> Controller::make_read_response(const wire::AdminCall& call) const {
   if (call.method() == "GetStatus") {
     const auto serve = [&](const auto& request) { return get_status(request).SerializeAsString(); };
-    return send_admin_reply(sender, call, parse_admin_request<v1::GetStatusRequest>(call).map(serve));
+    return parse_admin_request<v1::GetStatusRequest>(call).map(serve);
   }
   if (call.method() == "ListEvents") {
     const auto serve = [&](const auto& request) {
       return list_events(get_map(), !writer_.is_map_confirmed(), request).SerializeAsString();
     };
-    return send_admin_reply(sender, call, parse_admin_request<v1::ListEventsRequest>(call).map(serve));
+    return parse_admin_request<v1::ListEventsRequest>(call).map(serve);
   }
-  // A node sends this before a change, to find a controller that answers.
-  if (call.method() == "Ping") return send_admin_reply(sender, call, std::string());
-  if (call.method() == "ListTokens")
-    return send_admin_reply(sender, call, list_tokens(get_map()).SerializeAsString());
-  // Any token may add an audit event, which must not keep an operator's change waiting.
-  if (admin_calls_.size() >= (call.method() == "AuditTransfer" ? kMaxAuditCallCount : kMaxAdminCallCount)) {
-    return send_admin_reply(sender, call,
-                            make_error(ErrorCode::kResourceExhausted, "{} administrative changes are waiting",
-                                       admin_calls_.size()));
+  return list_tokens(get_map()).SerializeAsString();
+}
+
+void Controller::serve_reads() {
+  const Time start_time = runtime_.now();
+  if (start_time >= next_read_time_) {
+    const wire::AdminCall first = read_calls_.front().call;
+    const Result<std::string> response = make_read_response(first);
+    const Time end_time = runtime_.now() + kReadSliceDuration;
+    for (PendingAdminCall& pending : std::exchange(read_calls_, {})) {
+      if (pending.call.method() == first.method() && pending.call.request() == first.request() &&
+          runtime_.now() < end_time) {
+        send_admin_reply(pending.sender, pending.call, response);
+      } else if (start_time >= pending.deadline) {
+        send_admin_reply(pending.sender, pending.call,
+                         make_error(ErrorCode::kResourceExhausted,
+                                    "the controller is busy with other administrative reads"));
+      } else {
+        read_calls_.push_back(std::move(pending));
+      }
+    }
+    next_read_time_ =
+        runtime_.now() + std::min(kReadPauseFactor * (runtime_.now() - start_time), kMaxReadPause);
   }
-  admin_calls_.push_back({sender, std::move(call), runtime_.now() + kAdminCallTimeout});
+  if (!read_calls_.empty())
+    runtime_.schedule(std::max(0ns, next_read_time_ - runtime_.now()),
+                      lifetime_.bind([this] { serve_reads(); }));
 }
 
 void Controller::refuse_expired_admin_calls() {
@@ -357,24 +413,47 @@ void Controller::refuse_expired_admin_calls() {
 }
 
 void Controller::apply_admin_call(const ClusterView& view) {
-  const PendingAdminCall pending = std::move(admin_calls_.front());
-  admin_calls_.pop_front();
+  const bool is_audit = is_audit_call(admin_calls_.front().call);
+  wire::MapUpdate update;
+  std::vector<Completion<>> replies;
+  bool is_first = true;
+  for (PendingAdminCall& pending : std::exchange(admin_calls_, {})) {
+    if (!std::exchange(is_first, false) && !(is_audit && is_audit_call(pending.call))) {
+      admin_calls_.push_back(std::move(pending));
+    } else if (Completion<> reply = plan_admin_call(view, pending, update)) {
+      replies.push_back(std::move(reply));
+    }
+  }
+  if (replies.empty()) return;
+  commit(std::move(update), [replies = std::move(replies)](const Result<>& result) {
+    for (const Completion<>& reply : replies) reply(result);
+  });
+}
+
+Completion<> Controller::plan_admin_call(const ClusterView& view, const PendingAdminCall& pending,
+                                         wire::MapUpdate& update) {
   Result<AdminChange> change = plan_admin_change(get_map(), view, pending.call);
-  if (!change) return send_admin_reply(pending.sender, pending.call, tl::unexpected(change.error()));
+  if (!change) {
+    send_admin_reply(pending.sender, pending.call, tl::unexpected(change.error()));
+    return nullptr;
+  }
   v1::ChangeResponse response = std::move(change->response);
   response.set_description(change->description);
-  if (change->is_dry_run) return send_admin_reply(pending.sender, pending.call, response.SerializeAsString());
+  if (change->is_dry_run) {
+    send_admin_reply(pending.sender, pending.call, response.SerializeAsString());
+    return nullptr;
+  }
   response.set_map_revision(get_map().get_revision() + 1);
+  update.MergeFrom(change->update);
   if (!change->event_code.empty())
-    add_event(change->update, change->event_code, change->description)
-        .set_token_name(pending.call.token_name());
-  commit(std::move(change->update), [this, pending, response](const Result<>& result) {
+    add_event(update, change->event_code, change->description).set_token_name(pending.call.token_name());
+  return [this, pending, response](const Result<>& result) {
     if (result) return send_admin_reply(pending.sender, pending.call, response.SerializeAsString());
     const bool is_refused = result.error().code == ErrorCode::kAborted;
     send_admin_reply(pending.sender, pending.call,
                      make_error(is_refused ? ErrorCode::kUnavailable : ErrorCode::kUnknown,
                                 "the change is not confirmed: {}", result.error().message));
-  });
+  };
 }
 
 void Controller::send_admin_reply(PeerId sender, const wire::AdminCall& call, Result<std::string> response) {

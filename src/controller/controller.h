@@ -81,8 +81,16 @@ class Controller : public PeerHandler {
   void transfer_leadership_if_due();
 
   void handle_admin_call(PeerId sender, wire::AdminCall& call);
+  [[nodiscard]] Result<std::string> make_read_response(const wire::AdminCall& call) const;
+  // Answers the oldest read and those equal to it, then pauses in proportion to the time that this took.
+  void serve_reads();
   void refuse_expired_admin_calls();
-  // Checks the oldest waiting change against the latest map, and commits it.
+  // Appends the change of `pending` to `update`, and returns what answers the call after the commit. Returns
+  // null if the call is already answered.
+  Completion<> plan_admin_call(const ClusterView& view, const PendingAdminCall& pending,
+                               wire::MapUpdate& update);
+  // Checks the oldest waiting change against the latest map, and commits it. Waiting audit events share one
+  // revision.
   void apply_admin_call(const ClusterView& view);
   void send_admin_reply(PeerId sender, const wire::AdminCall& call, Result<std::string> response);
 
@@ -116,6 +124,10 @@ class Controller : public PeerHandler {
   // When each node that is behind this controller's map gets the missing updates.
   std::map<NodeId, Time> map_send_times_;
   std::deque<PendingAdminCall> admin_calls_;
+  // A due routine plan goes before the next change.
+  bool has_applied_call_since_plan_ = false;
+  std::deque<PendingAdminCall> read_calls_;
+  Time next_read_time_ = Time::min();
   Lifetime lifetime_;
 };
 

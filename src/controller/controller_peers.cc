@@ -65,6 +65,15 @@ std::set<PeerId> ControllerPeers::get_voting_controllers(Time now) const {
   return controllers;
 }
 
+std::map<PeerId, std::set<PeerId>> ControllerPeers::get_heard_controllers(Time now) const {
+  std::map<PeerId, std::set<PeerId>> heard{{self_, get_live_controllers(now)}};
+  for (const auto& [id, peer] : peers_) {
+    if (const wire::ControllerReport* report = find_current_report(id, now))
+      heard[id].insert(report->heard_controllers().begin(), report->heard_controllers().end());
+  }
+  return heard;
+}
+
 PeerId ControllerPeers::find_active_controller(Time now) const {
   PeerId active = 0;
   for (const auto& [id, peer] : peers_) {

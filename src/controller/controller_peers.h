@@ -24,6 +24,8 @@ class ControllerPeers {
   [[nodiscard]] std::map<PeerId, std::string> get_versions(Time now) const;
   // The other live controllers whose etcd members vote.
   [[nodiscard]] std::set<PeerId> get_voting_controllers(Time now) const;
+  // See StatusEvidence.
+  [[nodiscard]] std::map<PeerId, std::set<PeerId>> get_heard_controllers(Time now) const;
   // Another controller that reports itself active, or 0.
   [[nodiscard]] PeerId find_active_controller(Time now) const;
   // The active controller, if it does not receive `node`'s reports directly; else 0 (C9).

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace twinstore {
 namespace {
 
@@ -44,8 +46,10 @@ void MapWriter::load() {
   is_loading_ = true;
   next_load_time_ = runtime_.now() + kLoadInterval;
   const Revision known = follower_.get_map().get_revision();
-  store_.load(known, lifetime_.bind([this, known, was_leader = store_.is_leader()](
-                                        Result<std::vector<wire::MapUpdate>> updates) {
+  // The follower may have `known` from a peer, so the store must show that it holds that revision too.
+  const Revision base = known == 0 ? 0 : known - 1;
+  store_.load(base, lifetime_.bind([this, known, was_leader = store_.is_leader()](
+                                       Result<std::vector<wire::MapUpdate>> updates) {
     is_loading_ = false;
     load_time_.reset();
     if (!updates) {
@@ -62,6 +66,11 @@ void MapWriter::load() {
       return;
     }
     load_time_ = runtime_.now();
+    const ClusterMap& map = follower_.get_map();
+    is_store_behind_ =
+        (known > 0 && updates->empty()) || std::ranges::any_of(*updates, [&](const wire::MapUpdate& update) {
+          return update.revision() == map.get_revision() && update.hash() != map.get_hash();
+        });
     if (known == 0 && !updates->empty() && updates->front().revision() < follower_.get_persisted_revision()) {
       // The follower refuses the revisions below its persisted one, so it gets only the result.
       ClusterMap latest;
@@ -71,7 +80,8 @@ void MapWriter::load() {
       *updates = {latest.make_complete_update()};
     }
     for (const wire::MapUpdate& update : *updates) follower_.handle_update(0, update);
-    if (!updates->empty() && follower_.get_map().get_revision() >= updates->back().revision())
+    if (!updates->empty() && updates->back().revision() > known &&
+        map.get_revision() >= updates->back().revision())
       refusal_count_ = 0;
     if (!was_leader) return;
     needs_load_ = false;

@@ -23,8 +23,8 @@ class MapWriter {
   // A load or a commit has succeeded recently enough for status to count copies from the map.
   [[nodiscard]] bool is_map_confirmed() const;
   [[nodiscard]] bool can_commit() const { return is_active() && !is_committing_ && !needs_load_; }
-  // The store keeps refusing commits although it holds no later revision.
-  [[nodiscard]] bool has_conflict() const { return refusal_count_ >= kMaxRefusalCount; }
+  // The store lacks the follower's revision, or keeps refusing commits although it holds no later one.
+  [[nodiscard]] bool has_conflict() const { return is_store_behind_ || refusal_count_ >= kMaxRefusalCount; }
 
   // Stores `update` as the next revision and applies it to the follower. Requires can_commit().
   void commit(wire::MapUpdate update, Completion<> done);
@@ -46,6 +46,7 @@ class MapWriter {
   // When the store last answered while this controller led.
   std::optional<Time> confirmation_time_;
   std::optional<Time> load_time_;
+  bool is_store_behind_ = false;
   int refusal_count_ = 0;
   size_t uncompacted_bytes_ = 0;
   Lifetime lifetime_;

@@ -14,6 +14,7 @@ constexpr Duration kRetryInterval = 300ms;
 // GetStatus and ListEvents fall back to the node's own map after this long, even if the client would wait
 // longer.
 constexpr Duration kMaxStatusWait = 2s;
+constexpr Duration kLocalStatusLifetime = 200ms;
 // No controller implements this method. Its refusal shows that the controller is reachable.
 constexpr std::string_view kPingMethod = "Ping";
 
@@ -57,16 +58,25 @@ void AdminForwarder::forward_call(wire::AdminCall call, Time deadline, Completio
   send_to_next_controller(add_call(std::move(ping), deadline, std::move(send_once)));
 }
 
+const std::string& AdminForwarder::get_local_status(const v1::GetStatusRequest& request,
+                                                    const NodeReports& reports) {
+  LocalStatus& status = local_statuses_[request.omit_volumes()];
+  if (runtime_.now() >= status.expiry_time || reports.size() > status.report_count) {
+    StatusEvidence evidence{.is_map_unconfirmed = true};
+    for (const auto& [node, report] : reports) evidence.node_reports[node] = &report;
+    status = {build_status(map_, evidence, request).SerializeAsString(), reports.size(),
+              runtime_.now() + kLocalStatusLifetime};
+  }
+  return status.response;
+}
+
 void AdminForwarder::forward_status_call(wire::AdminCall call, Time deadline, Completion<std::string> done) {
   deadline = std::min(deadline, runtime_.now() + kMaxStatusWait);
   v1::GetStatusRequest request;
   request.ParseFromString(call.request());
   const auto reports = std::make_shared<NodeReports>();
-  const uint64_t call_id = send_with_fallback(std::move(call), deadline, std::move(done), [=, this] {
-    StatusEvidence evidence{.is_map_unconfirmed = true};
-    for (const auto& [node, report] : *reports) evidence.node_reports[node] = &report;
-    return build_status(map_, evidence, request).SerializeAsString();
-  });
+  const uint64_t call_id = send_with_fallback(std::move(call), deadline, std::move(done),
+                                              [=, this] { return get_local_status(request, *reports); });
   // The collection ends just before the deadline, so the reports are recent and the controllers get all the
   // time.
   const Duration delay = deadline - runtime_.now() - kNodeCollectionTimeout * 6 / 5;

@@ -36,6 +36,14 @@ class AdminForwarder {
     PeerId last_controller = 0;
   };
 
+  // The status that this node built last, which concurrent calls share.
+  struct LocalStatus {
+    std::string response;
+    size_t report_count = 0;
+    Time expiry_time = Time::min();
+  };
+
+  const std::string& get_local_status(const v1::GetStatusRequest& request, const NodeReports& reports);
   void forward_status_call(wire::AdminCall call, Time deadline, Completion<std::string> done);
   // `make_local_response` answers if no controller has by `deadline`. Returns the call's id.
   uint64_t send_with_fallback(wire::AdminCall call, Time deadline, Completion<std::string> done,
@@ -53,6 +61,8 @@ class AdminForwarder {
   // The controller that answered last.
   PeerId preferred_controller_ = 0;
   std::map<uint64_t, PendingCall> calls_;
+  // By GetStatusRequest.omit_volumes.
+  std::map<bool, LocalStatus> local_statuses_;
   Lifetime lifetime_;
 };
 

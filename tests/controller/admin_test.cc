@@ -64,6 +64,41 @@ TEST_F(ControllerTest, DrainIsRefusedUnlessAllItsCopiesFitTogether) {
   }
 }
 
+TEST_F(ControllerTest, RepairAdvancesWhileAuditCallsKeepArriving) {
+  start_cluster();
+  v1::AuditTransferRequest request;
+  request.set_kind(v1::AuditTransferRequest::KIND_EXPORT);
+  request.set_is_dry_run(true);
+  for (int index = 0; index < 1000; ++index) {
+    if (index == 10) cluster->restart_node(1);
+    cluster->send_admin_call("AuditTransfer", request);
+    cluster->runtime.run_for(5ms);
+  }
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_OK);
+}
+
+TEST_F(ControllerTest, ConcurrentAuditCallsAllLeaveEvents) {
+  start_cluster();
+  v1::AuditTransferRequest request;
+  request.set_kind(v1::AuditTransferRequest::KIND_EXPORT);
+  for (int index = 0; index < 190; ++index) cluster->send_admin_call("AuditTransfer", request);
+  cluster->runtime.run_for(1s);
+  EXPECT_EQ(std::ranges::count(get_map().get_events(), "TRANSFER_EXPORT", &wire::Event::code), 190);
+}
+
+TEST_F(ControllerTest, StatusNamesTheSiteThatIsCutOffFromTheWitness) {
+  start_cluster();
+  ASSERT_TRUE(cluster->get_status().is_failover_ready());
+  cluster->is_cut = [this](PeerId from, PeerId to) {
+    return std::max(from, to) == ModelCluster::kWitness && cluster->get_site(std::min(from, to)) == 0;
+  };
+  cluster->runtime.run_for(20s);
+  const v1::GetStatusResponse status = cluster->get_status();
+  EXPECT_FALSE(status.is_failover_ready());
+  EXPECT_THAT(status.sites(0).takeover_obstacles(), testing::ElementsAre(testing::HasSubstr("witness")));
+  EXPECT_THAT(status.sites(1).takeover_obstacles(), testing::IsEmpty());
+}
+
 TEST_F(ControllerTest, OnlyOneSiteCanBeDrained) {
   start_cluster();
   v1::SetDrainingRequest request;

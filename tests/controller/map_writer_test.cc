@@ -11,11 +11,11 @@ namespace {
 struct FixedStore : MetadataStore {
   [[nodiscard]] bool is_leader() const override { return true; }
   void transfer_leadership(PeerId) override {}
-  void load(Revision, Completion<std::vector<wire::MapUpdate>> done) override {
-    done(std::vector{make_test_map({})});
-  }
+  void load(Revision, Completion<std::vector<wire::MapUpdate>> done) override { done(updates); }
   void commit(wire::MapUpdate, Completion<>) override {}
   void compact(wire::MapUpdate, Completion<>) override {}
+
+  std::vector<wire::MapUpdate> updates{make_test_map({})};
 };
 
 TEST(MapWriterTest, LoadsOnlyTheMapOfItsOwnCluster) {
@@ -29,6 +29,24 @@ TEST(MapWriterTest, LoadsOnlyTheMapOfItsOwnCluster) {
     writer.tick();
     EXPECT_EQ(follower.get_map().get_revision(), is_foreign ? 0 : 1);
     EXPECT_EQ(writer.can_commit(), !is_foreign);
+  }
+}
+
+TEST(MapWriterTest, ReportsAConflictWithoutACommitIfTheStoreLacksItsRevision) {
+  for (const bool is_forked : {false, true}) {
+    FixedStore store;
+    CallbackTransport transport;
+    ManualRuntime runtime;
+    MemoryStateFile file;
+    MapFollower follower(runtime, transport, file, [](const auto&) {});
+    MapWriter writer(runtime, store, follower, "");
+    writer.tick();
+    EXPECT_FALSE(writer.has_conflict());
+    store.updates.front().set_hash(follower.get_map().get_hash() + 1);
+    if (!is_forked) store.updates.clear();
+    runtime.run_for(2s);
+    writer.tick();
+    EXPECT_TRUE(writer.has_conflict());
   }
 }
 

@@ -179,14 +179,18 @@ Duration ModelCluster::wait_until_settled() {
       250ms);
 }
 
-wire::AdminReply ModelCluster::call_admin(const std::string& method,
-                                          const google::protobuf::Message& request) {
+void ModelCluster::send_admin_call(const std::string& method, const google::protobuf::Message& request) {
   wire::PeerMessage message;
   message.mutable_admin_call()->set_method(method);
   message.mutable_admin_call()->set_request(request.SerializeAsString());
   message.mutable_admin_call()->set_token_name("operator");
-  admin_reply_.reset();
   processes_.at(1)->transport.deliver(kFirstControllerId + 1, message);
+}
+
+wire::AdminReply ModelCluster::call_admin(const std::string& method,
+                                          const google::protobuf::Message& request) {
+  admin_reply_.reset();
+  send_admin_call(method, request);
   wait_until([&] { return admin_reply_.has_value(); });
   return admin_reply_.value();
 }

@@ -27,7 +27,8 @@ class ModelCluster {
 
   // Starts the node again, with new incarnations.
   void restart_node(NodeId node);
-  // Calls AdminService through a standby controller.
+  // These call AdminService through a standby controller. The second waits for the reply.
+  void send_admin_call(const std::string& method, const google::protobuf::Message& request);
   wire::AdminReply call_admin(const std::string& method, const google::protobuf::Message& request);
   [[nodiscard]] SiteId get_site(PeerId peer) const;
 
