@@ -71,6 +71,12 @@ HttpResponse make_method_refusal(const HttpRequest& head, const char* allowed_me
                            {{"allow", allowed_method}});
 }
 
+Error make_prefix_refusal(const Credential& credential, std::string_view operation) {
+  return {ErrorCode::kPermissionDenied,
+          fmt::format("{} needs a token without prefixes, and token {} has some", operation,
+                      quote_text(credential.name()))};
+}
+
 HttpResponder add_slow_node_header(HttpResponder respond) {
   return [respond = std::move(respond)](HttpResponse response) {
     response.headers.emplace_back(kSlowNodeHeader, "true");
@@ -199,6 +205,8 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_
   const auto credential =
       authenticator_.authenticate(head.headers, backend_.get_map(), runtime_.get_wall_micros());
   if (!credential) return tl::unexpected(make_error_response(credential.error()));
+  if (has_prefixes(**credential))
+    return tl::unexpected(make_error_response(make_prefix_refusal(**credential, "/metrics")));
   return [this](const std::string&, HttpResponder respond) {
     wire::AdminCall call;
     call.set_method("GetStatus");
@@ -245,11 +253,8 @@ Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, 
   if (auto allowed = check_role(**credential, route.required_role, route.method->name()); !allowed) {
     return tl::unexpected(std::move(allowed.error()));
   }
-  if (has_prefixes(**credential) && !route.allows_prefixes) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "{} needs a token without prefixes, and token {} has some", route.method->name(),
-                      quote_text((*credential)->name()));
-  }
+  if (has_prefixes(**credential) && !route.allows_prefixes)
+    return tl::unexpected(make_prefix_refusal(**credential, route.method->name()));
   if (auto valid = check_protocol_headers(head.headers); !valid)
     return tl::unexpected(std::move(valid.error()));
   const Result<WorkClass> priority = resolve_priority(head.headers, **credential);

@@ -54,6 +54,7 @@ void RecordSnapshot::read(const wire::ScanRead& read, std::function<void(wire::S
 
 wire::ScanReadReply RecordSnapshot::merge_page(const wire::ScanRead& read, CellPage page) const {
   wire::ScanReadReply reply;
+  if (read.start_key() >= read.end_key()) return reply;
   if (!page.is_last) reply.set_next_key(page.cells.back().first + '\0');
   const auto changes_end = changes_.lower_bound(page.is_last ? read.end_key() : reply.next_key());
   auto change = changes_.lower_bound(read.start_key());

@@ -7,6 +7,7 @@
 
 #include "common/key_range.h"
 #include "common/keys.h"
+#include "common/text.h"
 #include "transaction/record_snapshot.h"
 
 namespace twinstore {
@@ -101,6 +102,11 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
     plan.volumes = find_volumes(map, prefix, KeyRange::from_prefix(prefix));
     plan.start_key = std::max(request.start_key(), std::string(kFirstOutcomeKey));
     plan.end_key = kFirstRecordKey;
+    if (plan.start_key >= plan.end_key) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "startKey is {}; with outcomeKeyspace it must be U+0001 and a transaction id",
+                        quote_text(request.start_key()));
+    }
   }
   plan.range_start_key = plan.start_key;
   plan.is_single_page = request.single_page();

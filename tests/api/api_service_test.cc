@@ -33,6 +33,11 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
       token->set_role(role);
       token->set_highest_priority(role == wire::ROLE_READER ? 1 : 0);
     }
+    wire::TokenInfo& office = *settings.add_tokens();
+    office.set_name("office");
+    office.set_hash(hash_token("office"));
+    office.set_role(wire::ROLE_READER);
+    office.add_prefixes("north/office17/");
     EXPECT_TRUE(map.apply(update));
   }
 
@@ -163,6 +168,25 @@ TEST_F(ApiServiceTest, ChecksProtobufRequestsAtTheLimits) {
   expect_refusal(send_request(request), 400, "keys[7] is not valid UTF-8");
   request.set_keys(7, "north/\xc3\xa9");
   EXPECT_EQ(find_header(send_request(request).headers, "content-type"), "application/proto");
+}
+
+TEST_F(ApiServiceTest, RefusesAnOutcomeScanThatStartsAmongRecords) {
+  for (const char* token : {"Bearer office", "Bearer writer"}) {
+    expect_refusal(
+        call_method("RecordService/Scan", R"({"outcomeKeyspace": "north", "startKey": "north/office17/"})",
+                    {{"authorization", token}}),
+        400, "must be U+0001 and a transaction id");
+  }
+  expect_refusal(call_method("RecordService/Scan", R"({"outcomeKeyspace": "north"})",
+                             {{"authorization", "Bearer office"}}),
+                 403, "not within one prefix");
+}
+
+TEST_F(ApiServiceTest, MetricsRefuseATokenWithPrefixes) {
+  const auto handler = service.accept_request(
+      {.method = "GET", .target = "/metrics", .headers = {{"authorization", "Bearer office"}}});
+  ASSERT_FALSE(handler);
+  expect_refusal(handler.error(), 403, "/metrics needs a token without prefixes");
 }
 
 TEST_F(ApiServiceTest, RefusesInvalidHeaders) {
