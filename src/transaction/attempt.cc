@@ -143,7 +143,7 @@ void Attempt::handle_contention() {
 
 void Attempt::tick(Time now) {
   if (stage_ == Stage::kWaitingForCredit) start();
-  owner_.locks.wound_holders(*this);
+  owner_.locks.recheck_waiter(*this);
   const Tenure log_tenure = get_tenure(owner_.node.map, lock_.log());
   if (stage_ <= Stage::kLocking &&
       (now >= start_time_ + lock_.lock_timeout_ms() * 1ms || log_tenure != queried_tenure_)) {

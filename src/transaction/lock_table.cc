@@ -22,7 +22,7 @@ void LockTable::find_queues(LockRequest& request) {
       continue;
     }
     const auto entry = queues_.try_emplace(to_absl(lock.key)).first;
-    locks[count++] = {entry->first, lock.mode, &entry->second};
+    locks[count++] = {.key = entry->first, .mode = lock.mode, .queue = &entry->second};
   }
   locks.resize(count, {});
 }
@@ -33,93 +33,137 @@ bool LockTable::are_compatible(LockMode mode, const LockRequest::Lock& lock) con
          (mode == LockMode::kAdd && !(needs_add_order_ && needs_add_order_(lock.key)));
 }
 
-bool LockTable::can_grant(const LockRequest& request) const {
-  for (const LockRequest::Lock& lock : request.locks_) {
-    for (const Queue::Entry& waiter : lock.queue->waiters) {
-      if (request.is_brief || waiter.request->rank >= request.rank) break;
-      if (!are_compatible(waiter.mode, lock)) return false;
+bool LockTable::can_grant(const LockRequest& request, const LockRequest::Lock& lock) const {
+  const Queue& queue = *lock.queue;
+  if (queue.waiters && !request.is_brief) {
+    for (size_t mode = 0; mode < Queue::Waiters::kModeCount; ++mode) {
+      const LockRequest::WaiterMap& waiters = queue.waiters->all.at(mode);
+      if (!waiters.empty() && waiters.begin()->first < request.rank &&
+          !are_compatible(static_cast<LockMode>(mode), lock)) {
+        return false;
+      }
     }
-    // Holders are compatible with each other, unless the last is compatible with nothing.
-    if (lock.queue->holders.empty() || are_compatible(lock.queue->holders.back().mode, lock)) continue;
-    const auto is_ordered_add = [](const Queue::Entry& holder) {
-      return holder.mode == LockMode::kAdd && (!holder.request->has_voted || holder.request->is_ordered_);
-    };
-    if (lock.mode == LockMode::kAdd && std::ranges::all_of(lock.queue->holders, is_ordered_add)) continue;
-    if (lock.mode != LockMode::kOverwrite || !can_follow_holders(request, *lock.queue)) return false;
   }
-  return true;
+  // Holders are compatible with each other, unless the last is compatible with nothing.
+  if (queue.holders.empty() || are_compatible(queue.holders.back().mode, lock)) return true;
+  const auto is_ordered_add = [](const Queue::Entry& holder) {
+    return holder.mode == LockMode::kAdd && (!holder.request->has_voted || holder.request->is_ordered_);
+  };
+  if (lock.mode == LockMode::kAdd) return std::ranges::all_of(queue.holders, is_ordered_add);
+  return lock.mode == LockMode::kOverwrite && can_follow_holders(request, queue);
+}
+
+bool LockTable::find_blocked_lock(LockRequest& request) const {
+  for (size_t count = 0; count < request.locks_.size(); ++count) {
+    if (!can_grant(request, request.locks_[request.blocked_index_])) return true;
+    if (++request.blocked_index_ == request.locks_.size()) request.blocked_index_ = 0;
+  }
+  return false;
 }
 
 bool LockTable::can_follow_holders(const LockRequest& request, const Queue& queue) const {
   // A read needs a moment without holders, which a chain of overwrites of higher priority would never leave.
-  const auto is_earlier_read = [&](const Queue::Entry& waiter) {
-    return waiter.request->is_brief && waiter.request->rank.age < request.rank.age;
-  };
+  if (queue.waiters) {
+    const LockRequest::WaiterMap& reads = queue.waiters->blocked.front();
+    if (!reads.empty() && reads.begin()->first.age < request.rank.age) return false;
+  }
   return is_following_allowed_ && queue.holders.size() < kMaxHolderCountToFollow &&
-         std::ranges::all_of(
-             queue.holders, [](const auto& holder) { return holder.request->is_ordered_; }) &&
-         std::ranges::none_of(queue.waiters, is_earlier_read);
+         std::ranges::all_of(queue.holders, [](const auto& holder) { return holder.request->is_ordered_; });
 }
 
 void LockTable::add_holder(LockRequest& request) {
   request.state_ = LockRequest::State::kHolding;
-  for (const LockRequest::Lock& lock : request.locks_) lock.queue->holders.push_back({&request, lock.mode});
+  for (const LockRequest::Lock& lock : request.locks_) {
+    if (lock.mode == LockMode::kOverwrite && !lock.queue->holders.empty()) ++request.followed_key_count_;
+    lock.queue->holders.push_back({&request, lock.mode});
+  }
+}
+
+LockRequest::WaiterMap& LockTable::get_blocked_map(const LockRequest& request) {
+  const LockRequest::Lock& lock = request.locks_[request.blocked_index_];
+  return lock.queue->waiters->blocked.at(request.is_brief ? 0 : 1 + static_cast<size_t>(lock.mode));
+}
+
+void LockTable::add_blocked_entry(LockRequest& request) {
+  request.blocked_entry_ = get_blocked_map(request).emplace(
+      request.is_brief ? LockRank{.age = request.rank.age} : request.rank, &request);
+}
+
+void LockTable::remove_waiter_entries(const LockRequest& request) {
+  for (const LockRequest::Lock& lock : request.locks_) {
+    auto& all = lock.queue->waiters->all;
+    all.at(static_cast<size_t>(lock.mode)).erase(lock.waiter_entry);
+    if (std::ranges::all_of(all, [](const auto& waiters) { return waiters.empty(); }))
+      lock.queue->waiters.reset();
+  }
 }
 
 bool LockTable::acquire(LockRequest& request) {
   find_queues(request);
-  if (can_grant(request)) {
+  request.blocked_index_ = 0;
+  if (!find_blocked_lock(request)) {
     add_holder(request);
     return true;
   }
   request.state_ = LockRequest::State::kWaiting;
-  for (const LockRequest::Lock& lock : request.locks_) {
+  for (LockRequest::Lock& lock : request.locks_) {
     auto& waiters = lock.queue->waiters;
-    waiters.insert(std::ranges::upper_bound(waiters, request.rank, {},
-                                            [](const Queue::Entry& entry) { return entry.request->rank; }),
-                   {&request, lock.mode});
+    if (!waiters) waiters = std::make_unique<Queue::Waiters>();
+    lock.waiter_entry = waiters->all.at(static_cast<size_t>(lock.mode)).emplace(request.rank, &request);
     if (lock.mode != LockMode::kOverwrite || lock.queue->holders.empty()) continue;
     for (const Queue::Entry& holder : lock.queue->holders) holder.request->handle_contention();
     // Further overwrites are likely to queue behind this one.
     request.handle_contention();
   }
-  wound_holders(request);
+  add_blocked_entry(request);
+  for (const LockRequest::Lock& lock : request.locks_) wound_holders(request, lock);
   return false;
 }
 
-void LockTable::wound_holders(const LockRequest& request) const {
-  if (request.state_ != LockRequest::State::kWaiting) return;
-  for (const LockRequest::Lock& lock : request.locks_) {
-    for (const Queue::Entry& holder : lock.queue->holders) {
-      if (request.rank < holder.request->rank && !are_compatible(holder.mode, lock))
-        holder.request->handle_wound();
-    }
+void LockTable::wound_holders(const LockRequest& request, const LockRequest::Lock& lock) const {
+  const auto& holders = lock.queue->holders;
+  if (holders.empty() || are_compatible(holders.back().mode, lock)) return;
+  for (const Queue::Entry& holder : holders) {
+    if (request.rank < holder.request->rank && !are_compatible(holder.mode, lock))
+      holder.request->handle_wound();
   }
+}
+
+void LockTable::recheck_waiter(LockRequest& request) {
+  if (request.state_ != LockRequest::State::kWaiting) return;
+  // In any other mode, no incompatible request of higher rank has passed it, except a brief one.
+  for (const LockRequest::Lock& lock : request.locks_) {
+    if (lock.mode == LockMode::kAdd && !are_compatible(LockMode::kAdd, lock)) wound_holders(request, lock);
+  }
+  grant_waiters(*request.locks_[request.blocked_index_].queue);
+  send_notifications();
 }
 
 void LockTable::release(LockRequest& request) {
   const LockRequest::State state = std::exchange(request.state_, LockRequest::State::kIdle);
   if (state == LockRequest::State::kIdle) return;
   request.watch_token_.reset();
-  if (is_notifying_)
+  if (std::exchange(request.notification_count_, 0) > 0)
     std::erase_if(notifications_, [&](const auto& entry) { return entry.first == &request; });
-  const auto is_own = [&](const Queue::Entry& entry) { return entry.request == &request; };
-  for (const LockRequest::Lock& lock : request.locks_) {
-    if (state == LockRequest::State::kHolding) {
+  if (state == LockRequest::State::kHolding) {
+    for (const LockRequest::Lock& lock : request.locks_) {
       auto& holders = lock.queue->holders;
-      const auto* next = holders.erase(std::ranges::find_if(holders, is_own));
-      if (next == holders.begin() && !holders.empty() && next->mode == LockMode::kOverwrite)
-        notifications_.emplace_back(next->request, &LockRequest::handle_predecessor_release);
-    } else {
-      std::erase_if(lock.queue->waiters, is_own);
+      const auto* next = holders.erase(std::ranges::find(holders, &request, &Queue::Entry::request));
+      if (next == holders.begin() && !holders.empty() && next->mode == LockMode::kOverwrite &&
+          --next->request->followed_key_count_ == 0) {
+        add_notification(*next->request, &LockRequest::handle_predecessor_release);
+      }
     }
+  } else {
+    get_blocked_map(request).erase(request.blocked_entry_);
+    remove_waiter_entries(request);
   }
   for (const LockRequest::Lock& lock : request.locks_) {
     grant_waiters(*lock.queue);
-    if (lock.queue->holders.empty() && lock.queue->waiters.empty())
-      queues_.erase(queues_.find(to_absl(lock.key)));
+    if (lock.queue->holders.empty() && !lock.queue->waiters) queues_.erase(queues_.find(to_absl(lock.key)));
   }
   request.locks_.clear();
+  request.followed_key_count_ = 0;
   send_notifications();
 }
 
@@ -129,10 +173,11 @@ void LockTable::mark_ordered(LockRequest& request) {
   send_notifications();
 }
 
-bool LockTable::has_predecessor(const LockRequest& request) {
-  return std::ranges::any_of(request.locks_, [&](const LockRequest::Lock& lock) {
-    return lock.mode == LockMode::kOverwrite && lock.queue->holders.front().request != &request;
-  });
+bool LockTable::has_predecessor(const LockRequest& request) { return request.followed_key_count_ > 0; }
+
+void LockTable::add_notification(LockRequest& request, void (LockRequest::*handler)()) {
+  ++request.notification_count_;
+  notifications_.emplace_back(&request, handler);
 }
 
 void LockTable::send_notifications() {
@@ -140,6 +185,7 @@ void LockTable::send_notifications() {
   while (!notifications_.empty()) {
     const auto [request, handler] = notifications_.front();
     notifications_.pop_front();
+    --request->notification_count_;
     (request->*handler)();
   }
   is_notifying_ = false;
@@ -159,23 +205,29 @@ HolderWatch LockTable::watch_writers(std::string_view start_key, std::string_vie
 }
 
 void LockTable::grant_waiters(Queue& queue) {
-  for (const bool is_brief : {true, false}) {
-    for (size_t index = 0; index < queue.waiters.size();) {
-      if (!queue.holders.empty() && queue.holders.back().mode >= LockMode::kOverwrite &&
-          !queue.holders.back().request->is_ordered_) {
-        return;
-      }
-      LockRequest& waiter = *queue.waiters[index].request;
-      if (waiter.is_brief != is_brief || !can_grant(waiter)) {
+  absl::InlinedVector<Queue*, 4> changed_queues = {&queue};
+  while (!changed_queues.empty()) {
+    const Queue& changed = *changed_queues.back();
+    changed_queues.pop_back();
+    for (size_t index = 0; changed.waiters && index < changed.waiters->blocked.size();) {
+      LockRequest::WaiterMap& blocked = changed.waiters->blocked.at(index);
+      LockRequest* waiter = blocked.empty() ? nullptr : blocked.begin()->second;
+      if (waiter == nullptr || !can_grant(*waiter, waiter->locks_[waiter->blocked_index_])) {
         ++index;
         continue;
       }
-      for (const LockRequest::Lock& lock : waiter.locks_) {
-        std::erase_if(lock.queue->waiters,
-                      [&](const Queue::Entry& entry) { return entry.request == &waiter; });
+      blocked.erase(blocked.begin());
+      if (find_blocked_lock(*waiter)) {
+        add_blocked_entry(*waiter);
+        continue;
       }
-      add_holder(waiter);
-      notifications_.emplace_back(&waiter, &LockRequest::handle_grant);
+      remove_waiter_entries(*waiter);
+      add_holder(*waiter);
+      add_notification(*waiter, &LockRequest::handle_grant);
+      // An add that needs an order waits for an earlier waiter, but not for a holder that has not voted.
+      for (const LockRequest::Lock& lock : waiter->locks_) {
+        if (lock.mode == LockMode::kAdd && lock.queue->waiters) changed_queues.push_back(lock.queue);
+      }
     }
   }
 }

@@ -8,6 +8,7 @@
 #include <compare>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -36,7 +37,7 @@ class LockRequest {
   virtual ~LockRequest() = default;
 
   // Before acquire(). A key may be added twice.
-  void add_lock(std::string_view key, LockMode mode) { locks_.push_back({key, mode}); }
+  void add_lock(std::string_view key, LockMode mode) { locks_.push_back({.key = key, .mode = mode}); }
 
   // None of these may release another request.
   virtual void handle_grant() = 0;
@@ -44,7 +45,7 @@ class LockRequest {
   virtual void handle_wound() = 0;
   // An overwrite waits for a key of this request, and could proceed if the key's holders were ordered.
   virtual void handle_contention() {}
-  // This request followed other holders of a key, and they have all released it.
+  // This request followed other holders of its keys, and they have all released them.
   virtual void handle_predecessor_release() {}
 
   LockRank rank;
@@ -56,17 +57,26 @@ class LockRequest {
  private:
   friend class LockTable;
   struct Queue;
+  using WaiterMap = std::multimap<LockRank, LockRequest*>;
   struct Lock {
     // The caller keeps the text alive until acquire() returns.
     std::string_view key;
     LockMode mode;
     Queue* queue = nullptr;
+    // While the request waits: its entry in Waiters::all.
+    WaiterMap::iterator waiter_entry;
   };
   enum class State : uint8_t { kIdle, kWaiting, kHolding };
 
   absl::InlinedVector<Lock, 2> locks_;
   State state_ = State::kIdle;
   bool is_ordered_ = false;
+  // While it waits: one lock that cannot be granted, and the entry in that key's Waiters::blocked.
+  size_t blocked_index_ = 0;
+  WaiterMap::iterator blocked_entry_;
+  // The keys that it holds behind another holder.
+  size_t followed_key_count_ = 0;
+  size_t notification_count_ = 0;
   // Set while it holds its locks, once a HolderWatch refers to it.
   std::shared_ptr<bool> watch_token_;
 };
@@ -88,21 +98,29 @@ struct LockRequest::Queue {
     LockRequest* request;
     LockMode mode;
   };
+  struct Waiters {
+    static constexpr size_t kModeCount = 4;
+    // By LockMode.
+    std::array<WaiterMap, kModeCount> all;
+    // Those whose `blocked_index_` names this key: the brief requests by age, then the others by LockMode. If
+    // the key blocks the first of a map, it blocks the rest too.
+    std::array<WaiterMap, 1 + kModeCount> blocked;
+  };
   // In order of grant.
   absl::InlinedVector<Entry, 1> holders;
-  // By rank.
-  std::vector<Entry> waiters;
+  // Null if there are none.
+  std::unique_ptr<Waiters> waiters;
 };
 
 // One volume's record locks, with wound-wait: a request waits for those of lower rank, and wounds holders
-// of higher rank.
+// of higher rank. A waiter is examined again only when the one key that blocks it changes, so the cost of a
+// release does not grow with the requests that go on waiting.
 class LockTable {
  public:
   // Returns true if the locks are held now. Otherwise handle_grant() runs when they are.
   bool acquire(LockRequest& request);
-  // Wounds the holders of higher rank that `request` waits for. Call it repeatedly while the request waits,
-  // because adds that were compatible may come to need an order.
-  void wound_holders(const LockRequest& request) const;
+  // Call it repeatedly while `request` waits, because adds may come to need an order, or cease to.
+  void recheck_waiter(LockRequest& request);
   // Releases the locks or withdraws the request, and grants what can be granted. It may be repeated.
   void release(LockRequest& request);
   // Declares that the holder `request` needs no further lock in any volume, and that every later request gets
@@ -127,10 +145,18 @@ class LockTable {
 
   void find_queues(LockRequest& request);
   [[nodiscard]] bool are_compatible(LockMode mode, const LockRequest::Lock& lock) const;
-  [[nodiscard]] bool can_grant(const LockRequest& request) const;
+  [[nodiscard]] bool can_grant(const LockRequest& request, const LockRequest::Lock& lock) const;
+  // Sets `blocked_index_`, or returns false if every lock can be granted.
+  bool find_blocked_lock(LockRequest& request) const;
   [[nodiscard]] bool can_follow_holders(const LockRequest& request, const Queue& queue) const;
+  // Wounds the holders of higher rank that `lock` waits for.
+  void wound_holders(const LockRequest& request, const LockRequest::Lock& lock) const;
   static void add_holder(LockRequest& request);
+  static LockRequest::WaiterMap& get_blocked_map(const LockRequest& request);
+  static void add_blocked_entry(LockRequest& request);
+  static void remove_waiter_entries(const LockRequest& request);
   void grant_waiters(Queue& queue);
+  void add_notification(LockRequest& request, void (LockRequest::*handler)());
   void send_notifications();
 
   absl::node_hash_map<std::string, Queue> queues_;

@@ -158,5 +158,58 @@ TEST(LockTable, GrantsEveryRandomRequestAndNeverTwoWriters) {
   }
 }
 
+// The table consults the ordering predicate whenever it compares two adds, so its calls count the work.
+TEST(LockTable, WithdrawingAQueueTakesLinearWork) {
+  constexpr size_t kRequestCount = 400;
+  LockTable table;
+  size_t comparison_count = 0;
+  table.set_add_ordering([&](std::string_view) { return ++comparison_count == 0; });
+  std::list<TestRequest> requests;
+  for (Timestamp age = 1; age <= kRequestCount; ++age) {
+    table.acquire(requests.emplace_back(
+        TestRequest(age, {{"ledger", LockMode::kAdd}, {"sequence", LockMode::kExclusive}})));
+  }
+  for (; requests.size() > 2; requests.pop_back()) table.release(requests.back());
+  table.release(requests.front());
+  EXPECT_TRUE(requests.back().is_granted);
+  EXPECT_LE(comparison_count, 10 * kRequestCount);
+}
+
+TEST(LockTable, ReleasingLargeRequestsTakesLinearWork) {
+  constexpr size_t kRequestCount = 8;
+  std::vector<std::string> keys(500);
+  for (size_t index = 0; index < keys.size(); ++index) keys[index] = std::to_string(index);
+  LockTable table;
+  size_t comparison_count = 0;
+  table.set_add_ordering([&](std::string_view) { return ++comparison_count == 0; });
+  std::list<TestRequest> requests;
+  for (Timestamp age = 1; age <= kRequestCount; ++age) {
+    TestRequest& request = requests.emplace_back(TestRequest(age, {{"sequence", LockMode::kExclusive}}));
+    for (const std::string& key : keys) request.add_lock(key, LockMode::kAdd);
+    request.is_granted = table.acquire(request);
+  }
+  for (TestRequest& request : requests) {
+    EXPECT_TRUE(request.is_granted);
+    table.release(request);
+  }
+  EXPECT_LE(comparison_count, 10 * kRequestCount * keys.size());
+}
+
+TEST(LockTable, WaitingAddIsGrantedOnceItNeedsNoOrder) {
+  LockTable table;
+  bool needs_order = true;
+  table.set_add_ordering([&](std::string_view) { return needs_order; });
+  TestRequest holder(1, {{"ledger", LockMode::kAdd}});
+  TestRequest waiter(2, {{"ledger", LockMode::kAdd}});
+  EXPECT_TRUE(table.acquire(holder));
+  holder.has_voted = true;
+  EXPECT_FALSE(table.acquire(waiter));
+  table.recheck_waiter(waiter);
+  EXPECT_FALSE(waiter.is_granted);
+  needs_order = false;
+  table.recheck_waiter(waiter);
+  EXPECT_TRUE(waiter.is_granted);
+}
+
 }  // namespace
 }  // namespace twinstore
