@@ -26,6 +26,11 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
     wire::ClusterSettings& settings = *update.mutable_settings();
     for (const char* site : {"north", "south"}) settings.add_site_names(site);
     settings.add_keyspaces()->set_name("north");
+    wire::TokenInfo& office = *settings.add_tokens();
+    office.set_name("office");
+    office.set_hash(hash_token("office"));
+    office.set_role(wire::ROLE_READER);
+    office.add_prefixes("north/office17/");
     for (const auto& [name, role] : {std::pair{"reader", wire::ROLE_READER}, {"writer", wire::ROLE_WRITER}}) {
       wire::TokenInfo* token = settings.add_tokens();
       token->set_name(name);
@@ -33,11 +38,6 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
       token->set_role(role);
       token->set_highest_priority(role == wire::ROLE_READER ? 1 : 0);
     }
-    wire::TokenInfo& office = *settings.add_tokens();
-    office.set_name("office");
-    office.set_hash(hash_token("office"));
-    office.set_role(wire::ROLE_READER);
-    office.add_prefixes("north/office17/");
     EXPECT_TRUE(map.apply(update));
   }
 
