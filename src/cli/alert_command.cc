@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
 #include <thread>
 
 #include "cli/client_command.h"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr Duration kWebhookTimeout = 10s;
 constexpr Duration kWebhookRetryDelay = 5s;
+// An open connection outlasts what stops new clients, such as an expired certificate.
+constexpr Duration kReconnectInterval = 5s;
 
 struct AlertArguments {
   std::string url;
@@ -65,7 +68,7 @@ Result<int> run_alerts(const ClientArguments& client_arguments, const AlertArgum
   if (!url) return tl::unexpected(url.error());
   const auto tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = arguments.ca_file});
   if (!tls) return tl::unexpected(tls.error());
-  const auto client = client_arguments.create_client();
+  auto client = client_arguments.create_client();
   if (!client) return tl::unexpected(client.error());
 
   EventLoop loop;
@@ -73,21 +76,38 @@ Result<int> run_alerts(const ClientArguments& client_arguments, const AlertArgum
   v1::GetStatusRequest request;
   request.set_omit_volumes(true);
   Time next_post_time = loop.now();
+  // A post runs on its own thread, so that a webhook that does not answer interrupts no sampling.
+  const auto post_alert = [&](const std::string& body) {
+    EventLoop post_loop;
+    const auto webhook = make_http_client(post_loop, *tls, {.max_response_bytes = size_t{1} << 20});
+    return post_body(post_loop, *webhook, *url, body).map([&] {
+      spdlog::info("posted to {}: {}", url->origin, body);
+    });
+  };
+  std::future<Result<>> post;
+  Time reconnect_time = loop.now() + kReconnectInterval;
   while (true) {
-    const auto status = (*client)->call_admin<v1::GetStatusResponse>("GetStatus", request,
-                                                                     client_arguments.get_call_options());
-    policy.add_sample(status, loop.now());
-    if (const auto body = policy.get_pending_body(); body && loop.now() >= next_post_time) {
-      // The loop does not run between posts, so a pooled connection would not notice that it was closed.
-      const auto webhook = make_http_client(loop, *tls, {.max_response_bytes = size_t{1} << 20});
-      if (const Result<> posted = post_body(loop, *webhook, *url, *body); posted) {
-        spdlog::info("posted to {}: {}", url->origin, *body);
+    if (loop.now() >= reconnect_time) {
+      client = client_arguments.create_client();
+      reconnect_time = loop.now() + kReconnectInterval;
+    }
+    const auto status = client.and_then([&](const auto& connected) {
+      return connected->template call_admin<v1::GetStatusResponse>("GetStatus", request,
+                                                                   client_arguments.get_call_options());
+    });
+    if (post.valid() && post.wait_for(0s) == std::future_status::ready) {
+      if (const Result<> posted = post.get(); posted) {
         policy.mark_delivered();
       } else {
         spdlog::error("cannot post to {}: {}; retrying in {} s", url->origin, posted.error().message,
                       kWebhookRetryDelay / 1s);
         next_post_time = loop.now() + kWebhookRetryDelay;
       }
+    }
+    policy.add_sample(status, loop.now());
+    if (!post.valid() && loop.now() >= next_post_time) {
+      if (const auto body = policy.get_pending_body())
+        post = std::async(std::launch::async, post_alert, *body);
     }
     std::this_thread::sleep_for(convert_seconds(arguments.interval_seconds));
   }

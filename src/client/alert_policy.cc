@@ -41,36 +41,54 @@ std::string format_body(const std::string& cluster_id, const v1::GetStatusRespon
 
 }  // namespace
 
-void AlertPolicy::add_sample(const Result<v1::GetStatusResponse>& result, Time now) {
-  const v1::GetStatusResponse status = result ? *result : make_unreachable_status(result.error());
-  if (!status.cluster_id().empty()) cluster_id_ = status.cluster_id();
-  Alert alert{.body = format_body(cluster_id_, status)};
+AlertPolicy::Codes AlertPolicy::list_codes(const v1::GetStatusResponse& status) {
+  Codes codes;
   for (const v1::HealthFinding& finding : status.findings()) {
-    alert.codes.insert(finding.code());
-    alert.has_new_critical_code |= finding.health() == v1::HEALTH_CRITICAL &&
-                                   !(delivered_codes_ && delivered_codes_->contains(finding.code()));
+    if (v1::Health& health = codes[finding.code()]; health != v1::HEALTH_CRITICAL) health = finding.health();
   }
-  if (pending_ && pending_->has_new_critical_code && !alert.has_new_critical_code) return;
-  pending_.reset();
-  if (alert.codes == delivered_codes_) {
-    change_time_.reset();
-    return;
-  }
-  if (!change_time_) change_time_ = now;
-  if (!delivered_codes_ || alert.has_new_critical_code || now - *change_time_ >= hold_time_) {
-    pending_ = std::move(alert);
-  }
+  return codes;
 }
 
-std::optional<std::string> AlertPolicy::get_pending_body() const {
-  return pending_ ? std::optional(pending_->body) : std::nullopt;
+void AlertPolicy::add_sample(const Result<v1::GetStatusResponse>& result, Time now) {
+  const v1::GetStatusResponse& status =
+      status_.emplace(result ? *result : make_unreachable_status(result.error()));
+  if (!status.cluster_id().empty()) cluster_id_ = status.cluster_id();
+  Codes delivered_codes = delivered_codes_.value_or(Codes());
+  for (const v1::HealthFinding& finding : status.findings()) {
+    if (finding.health() == v1::HEALTH_CRITICAL && delivered_codes[finding.code()] != v1::HEALTH_CRITICAL)
+      undelivered_critical_findings_[finding.code()] = finding;
+  }
+  if (list_codes(status) == delivered_codes_) {
+    change_time_.reset();
+  } else if (!change_time_) {
+    change_time_ = now;
+  }
+  is_change_due_ = change_time_ && now - *change_time_ >= hold_time_;
+}
+
+std::optional<std::string> AlertPolicy::get_pending_body() {
+  posted_codes_.reset();
+  if (!status_ || (delivered_codes_ && !is_change_due_ && undelivered_critical_findings_.empty()))
+    return std::nullopt;
+  v1::GetStatusResponse alert;
+  alert.set_health(undelivered_critical_findings_.empty() ? status_->health() : v1::HEALTH_CRITICAL);
+  Codes current_codes = list_codes(*status_);
+  for (const auto& [code, finding] : undelivered_critical_findings_) {
+    if (current_codes[code] != v1::HEALTH_CRITICAL) *alert.add_findings() = finding;
+  }
+  alert.mutable_findings()->MergeFrom(status_->findings());
+  posted_codes_ = list_codes(alert);
+  return format_body(cluster_id_, alert);
 }
 
 void AlertPolicy::mark_delivered() {
-  if (!pending_) return;
-  delivered_codes_ = std::move(pending_->codes);
-  pending_.reset();
+  if (!posted_codes_) return;
+  for (const auto& [code, health] : *posted_codes_) {
+    if (health == v1::HEALTH_CRITICAL) undelivered_critical_findings_.erase(code);
+  }
+  delivered_codes_ = std::exchange(posted_codes_, std::nullopt);
   change_time_.reset();
+  is_change_due_ = false;
 }
 
 }  // namespace twinstore

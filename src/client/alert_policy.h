@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "common/result.h"
@@ -12,8 +12,8 @@ namespace twinstore {
 
 // Decides when a change of a cluster's health codes is posted to a webhook. It does no I/O.
 //
-// A new critical code is posted at once. Any other change is posted after the codes have differed from the
-// last delivered ones for `hold_time`, so a routine change of configuration posts nothing.
+// A code that becomes critical is posted at once. Any other change is posted after the codes have differed
+// from the last delivered ones for `hold_time`, so a routine change of configuration posts nothing.
 class AlertPolicy {
  public:
   explicit AlertPolicy(Duration hold_time) : hold_time_(hold_time) {}
@@ -21,24 +21,27 @@ class AlertPolicy {
   // An error counts as the code CLUSTER_UNREACHABLE.
   void add_sample(const Result<v1::GetStatusResponse>& status, Time now);
 
-  // The JSON body to post, if any. It stays pending until mark_delivered(). A critical alert is replaced
-  // only by another one, so a webhook that was down still learns of it.
-  [[nodiscard]] std::optional<std::string> get_pending_body() const;
+  // The JSON body to post, if any. It includes every critical finding that has not been delivered, so a
+  // webhook that was down still learns of it.
+  [[nodiscard]] std::optional<std::string> get_pending_body();
+  // The webhook has accepted the latest result of get_pending_body(). Samples may have been added since.
   void mark_delivered();
 
  private:
-  struct Alert {
-    std::set<std::string> codes;
-    std::string body;
-    bool has_new_critical_code = false;
-  };
+  // The health of each code.
+  using Codes = std::map<std::string, v1::Health>;
+
+  static Codes list_codes(const v1::GetStatusResponse& status);
 
   const Duration hold_time_;
   std::string cluster_id_;
+  std::optional<v1::GetStatusResponse> status_;
   // Absent until the first delivery: the first state is always posted, which tests the webhook.
-  std::optional<std::set<std::string>> delivered_codes_;
+  std::optional<Codes> delivered_codes_;
+  std::optional<Codes> posted_codes_;
+  std::map<std::string, v1::HealthFinding> undelivered_critical_findings_;
   std::optional<Time> change_time_;
-  std::optional<Alert> pending_;
+  bool is_change_due_ = false;
 };
 
 }  // namespace twinstore

@@ -57,6 +57,30 @@ TEST_F(AlertPolicyTest, UndeliveredCriticalAlertOutlastsRecovery) {
   EXPECT_NE(deliver_sample(make_status(), 60s).find("VOLUMES_ON_LAST_COPY"), std::string::npos);
 }
 
+TEST_F(AlertPolicyTest, CodeThatBecomesCriticalIsPostedAtOnce) {
+  const v1::GetStatusResponse degraded = make_status("COUNTERS_REFUSED", v1::HEALTH_DEGRADED);
+  EXPECT_EQ(deliver_sample(degraded, 1s), "");
+  EXPECT_NE(deliver_sample(degraded, 11s), "");
+  EXPECT_NE(deliver_sample(make_status("COUNTERS_REFUSED", v1::HEALTH_CRITICAL), 12s).find("critical"),
+            std::string::npos);
+}
+
+TEST_F(AlertPolicyTest, UndeliveredCriticalAlertOutlastsAnother) {
+  policy_.add_sample(critical_, 1s);
+  const std::string body = deliver_sample(make_status("COUNTERS_REFUSED", v1::HEALTH_CRITICAL), 2s);
+  EXPECT_NE(body.find("VOLUMES_ON_LAST_COPY"), std::string::npos);
+  EXPECT_NE(body.find("COUNTERS_REFUSED"), std::string::npos);
+}
+
+TEST_F(AlertPolicyTest, CriticalStateDuringAPostIsPostedNext) {
+  policy_.add_sample(degraded_, 1s);
+  policy_.add_sample(degraded_, 11s);
+  ASSERT_TRUE(policy_.get_pending_body());
+  policy_.add_sample(critical_, 12s);
+  policy_.mark_delivered();
+  EXPECT_NE(deliver_sample(degraded_, 13s).find("VOLUMES_ON_LAST_COPY"), std::string::npos);
+}
+
 TEST_F(AlertPolicyTest, ErrorIsPostedAsUnreachable) {
   const Result<v1::GetStatusResponse> error = make_error(ErrorCode::kUnavailable, "connection refused");
   EXPECT_EQ(deliver_sample(error, 1s), "");
