@@ -58,6 +58,19 @@ class SequentialFile final : public rocksdb::FSSequentialFile {
   uint64_t offset_ = 0;
 };
 
+// RocksDB 7.8 fails an assertion if IDENTITY is corrupt, but replaces an empty one. No data depends on it.
+class IdentityFile final : public rocksdb::FSSequentialFileOwnerWrapper {
+ public:
+  explicit IdentityFile(std::unique_ptr<DiskFile> file)
+      : FSSequentialFileOwnerWrapper(std::make_unique<SequentialFile>(std::move(file))) {}
+
+  IOStatus Read(size_t size, const IOOptions& options, Slice* result, char* scratch,
+                IODebugContext* context) override {
+    const IOStatus status = target()->Read(size, options, result, scratch, context);
+    return status.IsCorruption() ? IOStatus::OK() : status;
+  }
+};
+
 class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
  public:
   explicit RandomAccessFile(std::unique_ptr<DiskFile> file) : file_(std::move(file)) {}
@@ -141,6 +154,7 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
 
   IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
                              std::unique_ptr<rocksdb::FSSequentialFile>* file, IODebugContext*) override {
+    if (path.ends_with("/IDENTITY")) return open_file<IdentityFile>(path, FileAccess::kRead, *file);
     return open_file<SequentialFile>(path, FileAccess::kRead, *file);
   }
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,

@@ -1,5 +1,6 @@
 #include "storage/cell_database.h"
 
+#include <rocksdb/compaction_filter.h>
 #include <rocksdb/db.h>
 
 #include <algorithm>
@@ -377,6 +378,17 @@ std::vector<CellFile> CellDatabase::list_tables() {
   return files;
 }
 
+Result<CellFile> CellDatabase::find_manifest() {
+  std::vector<std::string> names;
+  CellFile manifest;
+  rocksdb::Status status;
+  mutex_monitor_->run_as_holder([&] { status = database_->GetLiveFiles(names, &manifest.size, false); });
+  for (const std::string& name : names) {
+    if (name.starts_with("/MANIFEST-")) manifest.path = directory_ + name;
+  }
+  return convert_status(status).map([&] { return manifest; });
+}
+
 Result<> CellDatabase::verify_blocks() {
   TWINSTORE_TRY_IO(convert_status(database_->VerifyChecksum()));
   // VerifyChecksum() does not read blob files; an iterator does. Deleted cells need not be told apart.
@@ -475,6 +487,23 @@ Result<RangeSize> CellDatabase::measure_range(const EncodedKeyRange& range) {
   TWINSTORE_TRY_IO(check_status(database_->GetApproximateSizes(&keys, 1, &table_bytes)));
   const uint64_t mean_cell_bytes = (total_bytes / (total_count + 1)) + 1;
   return RangeSize{.bytes = estimate_range_bytes(range), .cell_count = table_bytes / mean_cell_bytes};
+}
+
+Result<std::vector<EncodedKeyRange>> CellDatabase::list_expired_ranges() {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  mutex_monitor_->run_as_holder([&] { database_->GetLiveFilesMetaData(&tables); });
+  std::vector<EncodedKeyRange> ranges;
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    const std::string& key = table.smallestkey;
+    if (!is_expiring_key(key)) continue;
+    EncodedKeyRange range{
+        key, std::min(table.largestkey + '\0', get_prefix_range(key.substr(0, kCellKeyPrefixBytes + 1)).end)};
+    const CellIterator first = create_iterator(range);
+    TWINSTORE_TRY_IO(check_status(first.get_status()));
+    if (first.is_valid() && expiry_filter_->Filter(0, first.get_key(), first.get_value(), nullptr, nullptr))
+      ranges.push_back(std::move(range));
+  }
+  return ranges;
 }
 
 Result<> CellDatabase::compact_range(const EncodedKeyRange& range) {

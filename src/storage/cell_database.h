@@ -106,6 +106,7 @@ class CellDatabase {
   [[nodiscard]] double get_compaction_debt() const;
   // Sets the timestamp below which expiring cells may be dropped.
   void set_expiry_timestamp(uint64_t expiry_timestamp) { expiry_timestamp_ = expiry_timestamp; }
+  [[nodiscard]] uint64_t get_expiry_timestamp() const { return expiry_timestamp_; }
 
   const rocksdb::Snapshot* create_snapshot();
   void release_snapshot(const rocksdb::Snapshot* snapshot);
@@ -133,6 +134,8 @@ class CellDatabase {
   Result<ValueIndexSummary> read_value_index(CellSpace space);
   // The table and blob files in use, by ascending number.
   std::vector<CellFile> list_tables();
+  // RocksDB's current MANIFEST, with the size of its complete records.
+  Result<CellFile> find_manifest();
   // Reads all tables and blob files, checking the checksum of each block.
   Result<> verify_blocks();
 
@@ -153,6 +156,8 @@ class CellDatabase {
   DeletionCounts list_deletion_counts();
   Result<> subtract_deletions(const std::string& prefix, uint64_t count);
   Result<RangeSize> measure_range(const EncodedKeyRange& range);
+  // The range of expiring cells in each table that starts with an expired one.
+  Result<std::vector<EncodedKeyRange>> list_expired_ranges();
   // Frees the space of deleted cells. RocksDB alone does so only when later writes cause a compaction.
   Result<> compact_range(const EncodedKeyRange& range);
   // A compaction writes its output before it deletes its input, which may include tables of any range.

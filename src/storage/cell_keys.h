@@ -50,6 +50,11 @@ inline CellSpace decode_space(std::string_view encoded_key) {
   return {reader.read_integer<VolumeId>(), reader.read_integer<uint32_t>()};
 }
 
+inline bool is_expiring_key(std::string_view encoded_key) {
+  return encoded_key.size() > kCellKeyPrefixBytes && encoded_key[0] == kCellKeyTag &&
+         encoded_key[kCellKeyPrefixBytes] == kExpiringKeyPrefix;
+}
+
 // All keys with `prefix`, whose first byte is a tag.
 inline EncodedKeyRange get_prefix_range(const std::string& prefix) {
   std::string end = prefix;

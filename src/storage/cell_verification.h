@@ -12,5 +12,7 @@ std::vector<CellFile> list_cell_files(CellDatabase& database);
 Result<> verify_cell_file(CellDatabase& database, const CellFile& file);
 // Reads everything. Fails with kDataLoss if a file is missing or damaged, and changes nothing.
 Result<> verify_all_cells(CellDatabase& database);
+// Reads RocksDB's CURRENT and MANIFEST from the device, which RocksDB does only when it opens.
+Result<> verify_cell_manifest(CellDatabase& database);
 
 }  // namespace twinstore

@@ -98,7 +98,9 @@ void DiskVerifier::start_pass() {
   if (progress_.segment == 0) progress_.start_micros = executor_.get_runtime().get_wall_micros();
   run_step(
       [&disk = disk_, database = database_] {
-        return verify_manifest(disk).map([&] { return list_cell_files(*database); });
+        return verify_manifest(disk).and_then([&] { return verify_cell_manifest(*database); }).map([&] {
+          return list_cell_files(*database);
+        });
       },
       [this](std::vector<CellFile> cell_files) { plan_pass(std::move(cell_files)); });
 }

@@ -22,7 +22,7 @@ struct VerificationProgress {
 // A missing or damaged file yields no progress, so that a new pass starts. Blocks.
 Result<VerificationProgress> read_verification_progress(Disk& disk);
 
-// Reads the manifest and every log segment, table and value file from the device at least once per
+// Reads the manifests and every log segment, table and value file from the device at least once per
 // `interval`, one file at a time, and fails the disk on a checksum mismatch. Use it on the event loop.
 class DiskVerifier {
  public:

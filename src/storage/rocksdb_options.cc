@@ -32,22 +32,17 @@ class ExpiryFilter final : public rocksdb::CompactionFilter {
 
   bool Filter(int, const rocksdb::Slice& key, const rocksdb::Slice& value, std::string*,
               bool*) const override {
-    if (!is_expiring(key)) return false;
+    if (!is_expiring_key(key.ToStringView())) return false;
     ByteReader reader(value.ToStringView());
     return reader.read_integer<uint64_t>() < expiry_timestamp_ && reader.is_valid();
   }
 
   // Saves reading the large values that cannot expire.
   Decision FilterBlobByKey(int, const rocksdb::Slice& key, std::string*, std::string*) const override {
-    return is_expiring(key) ? Decision::kUndetermined : Decision::kKeep;
+    return is_expiring_key(key.ToStringView()) ? Decision::kUndetermined : Decision::kKeep;
   }
 
  private:
-  static bool is_expiring(const rocksdb::Slice& key) {
-    return key.size() > kCellKeyPrefixBytes && key[0] == kCellKeyTag &&
-           key[kCellKeyPrefixBytes] == kExpiringKeyPrefix;
-  }
-
   const std::atomic<uint64_t>& expiry_timestamp_;
 };
 

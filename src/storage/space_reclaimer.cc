@@ -45,6 +45,7 @@ uint64_t SpaceReclaimer::Garbage::sum_table_bytes() const {
 }
 
 Result<Duration> SpaceReclaimer::reclaim_space(uint64_t used_bytes) {
+  TWINSTORE_TRY_IO(free_expired_cells());
   const auto start_time = SteadyClock::now();
   Duration search_time{};
   if (!ticket_) {
@@ -64,6 +65,17 @@ Result<Duration> SpaceReclaimer::reclaim_space(uint64_t used_bytes) {
   }
   if (!database_.get_read_pins().has_pin_before(*ticket_)) TWINSTORE_TRY_IO(free_garbage());
   return search_time;
+}
+
+Result<> SpaceReclaimer::free_expired_cells() {
+  const uint64_t timestamp = database_.get_expiry_timestamp();
+  if (std::exchange(searched_expiry_timestamp_, timestamp) == timestamp) return {};
+  const Result<std::vector<EncodedKeyRange>> ranges = database_.list_expired_ranges();
+  TWINSTORE_TRY_IO(ranges);
+  const Result<bool> has_room = database_.has_room_to_compact(0);
+  if (!has_room.value_or(false)) return has_room.map([](bool) {});
+  for (const EncodedKeyRange& range : *ranges) TWINSTORE_TRY_IO(database_.compact_range(range));
+  return {};
 }
 
 Result<> SpaceReclaimer::find_value_garbage(CellSpace space) {

@@ -6,7 +6,7 @@ namespace twinstore {
 
 // Returns the space of deleted and overwritten cells to the file system, also on a disk that gets no further
 // writes. It punches holes into value files, which needs no free space, and compacts the tables of ranges
-// that are largely deleted. Not thread-safe.
+// that are largely deleted, or expired. Not thread-safe.
 class SpaceReclaimer {
  public:
   explicit SpaceReclaimer(CellDatabase& database) : database_(database) {}
@@ -46,9 +46,13 @@ class SpaceReclaimer {
   Result<> free_value_garbage(CellSpace space, const FileGarbage& file);
   Result<> free_table_garbage(const std::string& prefix, const TableGarbage& table);
   Result<> free_garbage();
+  // RocksDB alone never compacts a table that no later write overlaps, as with ascending keys.
+  Result<> free_expired_cells();
 
   CellDatabase& database_;
   Garbage garbage_;
+  // The expiry timestamp at the last search for expired cells.
+  uint64_t searched_expiry_timestamp_ = 0;
   // Set once the deletions behind `garbage_` are durable. Only earlier reads can then need it.
   std::optional<ReadPins::Ticket> ticket_;
 };

@@ -11,6 +11,7 @@
 
 #include "storage/cell_recovery.h"
 #include "storage/cell_verification.h"
+#include "storage/space_reclaimer.h"
 #include "tests/storage/store_fixture.h"
 #include "tests/support/temporary_directory.h"
 
@@ -92,6 +93,29 @@ TEST_F(CellDatabaseTest, CacheOnlyReadDoesNotWaitForAnUncachedIndex) {
   disk_.set_faults({});
   EXPECT_FALSE(is_cached.get());
   EXPECT_EQ(database_.read(kSpace, key).value(), expected_[key]);
+}
+
+TEST_F(CellDatabaseTest, ManifestOfSeveralBlocksPassesVerification) {
+  for (int index = 0; database_.find_manifest().value().size < 100'000; ++index) {
+    const auto cells =
+        std::make_shared<CellMap>(CellMap{{make_key(index) + std::string(1000, 'k'), "value"}});
+    write_mutation(StoreBatch{.space = kSpace, .cells = cells});
+    ASSERT_TRUE(database_.flush());
+    ASSERT_TRUE(verify_cell_manifest(database_));
+  }
+}
+
+TEST_F(CellDatabaseTest, ReclaimerDropsExpiredCellsThatNoWriteOverlaps) {
+  const auto cells = std::make_shared<CellMap>();
+  for (int index = 0; index < 100; ++index)
+    (*cells)[kExpiringKeyPrefix + make_key(index)] =
+        encode_integer<uint64_t>(index) + generate_bytes(index, 500);
+  write_mutation(StoreBatch{.space = kSpace, .cells = cells});
+  ASSERT_TRUE(database_.flush());
+  ASSERT_TRUE(database_.compact_range(get_space_range(kCellKeyTag, kSpace)));
+  database_.set_expiry_timestamp(60);
+  ASSERT_TRUE(SpaceReclaimer(database_).reclaim_space(0));
+  EXPECT_EQ(scan_cells().value().cells.size(), 40);
 }
 
 TEST_F(CellDatabaseTest, ScanReportsDamageAtStartOfTable) {

@@ -313,6 +313,27 @@ TEST_F(CorruptionTest, UnreadableVerificationProgressIsNoDamage) {
   wait_for_verification();
 }
 
+TEST_F(CorruptionTest, UnreadableRocksdbIdentityIsNoDamage) {
+  stop_process();
+  make_sector_unreadable(get_disk_path("cells/IDENTITY"), 0);
+  reopen_disk();
+  EXPECT_EQ(disk_.uuid, uuid_);
+  expect_intact_volumes({1, 2, 3});
+}
+
+TEST_F(CorruptionTest, VerifierFindsDamagedRocksdbManifest) {
+  wait_for_verification();
+  for (const fs::directory_entry& entry : fs::directory_iterator(get_disk_path("cells"))) {
+    if (entry.path().filename().string().starts_with("MANIFEST-")) flip_bit(entry.path(), 20);
+  }
+  EXPECT_THAT(wait_for_failure(), HasSubstr("MANIFEST-"));
+}
+
+TEST_F(CorruptionTest, VerifierFindsDamagedCurrentFile) {
+  flip_bit(get_disk_path("cells/CURRENT"), 2);
+  EXPECT_THAT(wait_for_failure(), HasSubstr("CURRENT"));
+}
+
 TEST_F(CorruptionTest, OneReopenFindsDamageInLogAndCells) {
   append_entries(1, 2, 30);
   flip_bit(get_disk_path(kFirstSegment), 100000);
