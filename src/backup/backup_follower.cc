@@ -35,6 +35,7 @@ struct ObjectCheck {
   // Set if objects were lost. A base with a lower first_segment cannot restore the newest moment.
   std::optional<uint64_t> first_usable_segment;
   uint64_t segment_end = 0;
+  uint64_t chunk_count = 0;
   uint64_t object_count = 0;
 };
 
@@ -48,13 +49,13 @@ Result<ObjectCheck> check_objects(const Repository& repository, const wire::Repo
   for (int partition = 0; partition < base.partitions_size(); ++partition) {
     const Result<IndexSet> chunks = repository.list_chunks(base, partition);
     if (!chunks) return tl::unexpected(chunks.error());
-    check.object_count += chunks->get_end();
+    check.chunk_count += chunks->get_end();
     if (chunks->find_missing_index(0) < base.partitions(partition).chunk_count())
       check.first_usable_segment = base.first_segment() + 1;
   }
   return repository.list_segments(base.first_segment()).map([&](const IndexSet& segments) {
     check.segment_end = segments.get_end();
-    check.object_count += segments.get_end() - base.first_segment();
+    check.object_count = check.chunk_count + segments.get_end() - base.first_segment();
     if (const uint64_t start = segments.find_last_run_start(); start > base.first_segment())
       check.first_usable_segment = start;
     return check;
@@ -180,6 +181,7 @@ class BackupFollower {
   void apply_check(const ObjectCheck& check) {
     next_check_time_ =
         Clock::now() + kMinCheckInterval + static_cast<int64_t>(check.object_count) * kCheckIntervalPerObject;
+    if (std::exchange(chunk_count_, check.chunk_count) != check.chunk_count) stall_version_.reset();
     if (!check.first_usable_segment || *check.first_usable_segment <= first_usable_segment_) return;
     first_usable_segment_ = *check.first_usable_segment;
     observer_.report_notice(fmt::format(
@@ -237,7 +239,11 @@ class BackupFollower {
     }
     if (is_ready(base_write_)) {
       const Result<RepositoryBase> base = base_write_.get();
-      if (!base) return tl::unexpected(base.error());
+      if (!base) {
+        stall_version_ = get_reported_saved_version();
+        return tl::unexpected(base.error());
+      }
+      stall_version_.reset();
       *catalog.mutable_bases()->rbegin() = *base;
       return write_catalog(catalog).map([&] {
         observer_.report_notice(fmt::format("finished a base of {} records as of {}", base->record_count(),
@@ -294,11 +300,17 @@ class BackupFollower {
     return {};
   }
 
+  // Changes restore nothing without a base, so they do not count while the first one fails.
+  [[nodiscard]] Timestamp get_reported_saved_version() const {
+    return stall_version_ && restorable_version_ == 0 ? *stall_version_
+                                                      : std::max(saved_version_, start_version_);
+  }
+
   Result<> send_report(CallOptions call_options) {
     v1::ReportBackupRequest request;
     request.set_name(options_.name);
     request.set_restorable_version(restorable_version_);
-    request.set_saved_version(std::max(saved_version_, start_version_));
+    request.set_saved_version(get_reported_saved_version());
     return client_.call_admin<v1::ChangeResponse>("ReportBackup", request, call_options).map([](const auto&) {
     });
   }
@@ -320,6 +332,9 @@ class BackupFollower {
   Timestamp start_version_ = 0;
   Timestamp saved_version_ = 0;
   Timestamp restorable_version_ = 0;
+  // The saved version when a base failed, until it has gained a chunk.
+  std::optional<Timestamp> stall_version_;
+  uint64_t chunk_count_ = 0;
   Clock::time_point next_segment_time_;
   Clock::time_point next_report_time_;
   Clock::time_point next_check_time_;

@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import unittest
+from collections.abc import Iterable
 
 from backup_test_case import BackupTestCase, wait_until
 from twinstore import Add, Change, Delete, Mutation, Put, TwinstoreError
@@ -18,6 +19,13 @@ class ContinuousBackupTest(BackupTestCase):
             if page.complete_version >= version:
                 break
         return changes
+
+    def start_follower_with_pipe(self, arguments: str) -> Iterable[bytes]:
+        """Returns the lines of its standard error."""
+        command = f"twinstore backup follow {arguments} --key-file key --config {self.config_path}"
+        follower = self.enterContext(subprocess.Popen(command.split(), cwd=self.directory, stderr=subprocess.PIPE))
+        self.addCleanup(follower.kill)
+        return follower.stderr or ()
 
     def test_feed_has_the_changes_of_its_prefix(self) -> None:
         token = self.client.read_changes("north/{c1}/").next_token
@@ -215,6 +223,20 @@ class ContinuousBackupTest(BackupTestCase):
         self.assertTrue(has_finding())
         self.run_command("backup forget aged")
 
+    def test_backup_falls_behind_while_its_first_base_fails(self) -> None:
+        location = self.directory / "failing"
+        location.mkdir()
+        (location / "base-0000000001").touch()
+        errors = self.start_follower_with_pipe("failing north/failing/ --name failing")
+        failures = (line for line in errors if b"Not a directory" in line)
+        next(failures)
+        version = self.client.commit([Put("north/failing/a", 1)]).version
+        # Each attempt takes at least 2 s, and a report is sent every 5 s.
+        for _ in range(4):
+            next(failures)
+        backups = {backup["name"]: backup for backup in self.client.call_admin("GetStatus")["backups"]}
+        self.assertLess(int(backups["failing"]["savedVersion"]), version)
+
     def test_second_follower_stops_one(self) -> None:
         followers = [self.start_follower("shared north/shared/ --name shared")]
         self.wait_for_backup("shared")
@@ -247,15 +269,11 @@ class ContinuousBackupTest(BackupTestCase):
         mount_point, file_system = self.directory / "mount", self.directory / "file-system"
         file_system.mkdir()
         mount_point.symlink_to(file_system)
-        command = (
-            f"twinstore backup follow mount/main north/mount/ --name mount --key-file key --config {self.config_path}"
-        )
-        follower = self.enterContext(subprocess.Popen(command.split(), cwd=self.directory, stderr=subprocess.PIPE))
-        self.addCleanup(follower.kill)
+        errors = self.start_follower_with_pipe("mount/main north/mount/ --name mount")
         self.wait_for_backup("mount/main")
         mount_point.unlink()
         version = self.client.commit([Put("north/mount/a", 1)]).version
-        self.assertTrue(any(b"retrying" in line and b"mount/main" in line for line in follower.stderr or ()))
+        self.assertTrue(any(b"retrying" in line and b"mount/main" in line for line in errors))
         mount_point.symlink_to(file_system)
         self.wait_for_backup("mount/main", version)
         self.assertEqual(len(self.list_periods("mount/main")), 1)
