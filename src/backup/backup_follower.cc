@@ -292,7 +292,10 @@ class BackupFollower {
     wire::RepositoryCatalog catalog = repository_.get_catalog();
     const Timestamp retention = options_.retention / 1us;
     // A base whose feed expired before it reached the base's version must not replace an older one.
-    if (expire_bases(catalog, restorable_version_ - std::min(restorable_version_, retention))) {
+    // Neither the cluster's clocks nor this machine's can shorten the retention alone.
+    const Timestamp end =
+        std::min<Timestamp>(restorable_version_, std::chrono::system_clock::now().time_since_epoch() / 1us);
+    if (expire_bases(catalog, end - std::min(end, retention))) {
       if (Result<> written = write_catalog(catalog); !written) return written;
     }
     if (!catalog.expired_bases().empty())

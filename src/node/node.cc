@@ -158,6 +158,8 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
 
 void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   clock_.observe(heartbeat.timestamp());
+  clock_.add_peer_clock(sender,
+                        heartbeat.wall_micros() != 0 ? heartbeat.wall_micros() : heartbeat.timestamp());
   load_.handle_heartbeat(sender, heartbeat);
   if (leases_.handle_heartbeat(sender, heartbeat)) volumes_.advance_new_owners();
   const bool is_echo = heartbeat.echoed_process_id() == leases_.get_process_id();
@@ -215,6 +217,7 @@ void Node::adjust_repair_rates() { pacer_.adjust(load_.must_repairs_yield()); }
 void Node::send_heartbeats() {
   wire::Heartbeat heartbeat;
   heartbeat.set_timestamp(clock_.generate_timestamp());
+  heartbeat.set_wall_micros(runtime_.get_wall_micros());
   *heartbeat.mutable_load() = load_.get_own_load();
   pacer_.fill_heartbeat(heartbeat);
   leases_.send_heartbeats(heartbeat);

@@ -1,25 +1,41 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
+#include <optional>
 
 #include "common/ids.h"
 #include "common/runtime.h"
 
 namespace twinstore {
 
-// A node's source of timestamps. Correctness needs only that they exceed those observed; following the
-// wall clock makes them usable as times.
+// A node's source of timestamps. Correctness needs only that they exceed those observed. They follow the
+// median of the nodes' wall clocks, which makes them usable as times: timestamps never fall, so one clock
+// that was ahead for a moment would otherwise shift them for good.
 class HybridClock {
  public:
   explicit HybridClock(const Runtime& runtime) : runtime_(runtime) {}
 
   // Greater than every timestamp generated or observed so far.
-  Timestamp generate_timestamp() { return latest_ = std::max(latest_ + 1, runtime_.get_wall_micros()); }
+  Timestamp generate_timestamp() { return latest_ = std::max(latest_ + 1, get_agreed_micros()); }
   void observe(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
+  // Call with the wall clock in each heartbeat.
+  void add_peer_clock(NodeId peer, uint64_t wall_micros);
 
  private:
+  struct PeerClock {
+    Time arrival_time{};
+    // Its wall clock minus this node's monotonic clock.
+    int64_t offset_micros = 0;
+  };
+
+  // This node's wall clock if it is near the median, and else the median. 0 until a peer's clock is known.
+  [[nodiscard]] uint64_t get_agreed_micros() const;
+
   const Runtime& runtime_;
   Timestamp latest_ = 0;
+  std::map<NodeId, PeerClock> peer_clocks_;
+  std::optional<int64_t> median_offset_micros_;
 };
 
 }  // namespace twinstore

@@ -15,6 +15,16 @@ class WallClockTest : public ScenarioTest, public testing::WithParamInterface<Du
 
   void step_wall_clock(PeerId peer) { get_cluster().get_machine(peer).set_wall_clock_skew(GetParam()); }
 
+  void expect_version_at_true_time() {
+    for (const char* key : {"north/a", "south/a"}) {
+      const Machine& witness = get_cluster().get_machine(kWitness);
+      const uint64_t start_micros = witness.get_wall_micros();
+      const Timestamp version = get_scenario().put(key, "text", 30s).value().version();
+      EXPECT_GE(version, start_micros - 250ms / 1us);
+      EXPECT_LE(version, witness.get_wall_micros());
+    }
+  }
+
   PendingPage start_page(NodeId node, const std::string& page_token = "", uint32_t partition_count = 0) {
     v1::ScanRequest request;
     request.set_limit(1);
@@ -67,6 +77,24 @@ TEST_P(WallClockTest, DegradedTimeIgnoresAStep) {
   step_wall_clock(kWitness);
   run_for(5s);
   EXPECT_NEAR(get_scenario().get_status().value().volumes(0).degraded_seconds(), 10, 1);
+}
+
+TEST_P(WallClockTest, VersionsIgnoreAStepOfOneNodeOrOneSite) {
+  for (const PeerId peer : get_cluster().list_peers(kSouth)) {
+    step_wall_clock(peer);
+    run_for(3s);
+    expect_version_at_true_time();
+  }
+}
+
+TEST_P(WallClockTest, VersionsIgnoreANodeThatStartsWithAWrongClock) {
+  const std::vector<PeerId> peers = get_cluster().list_peers();
+  cut_power(peers);
+  step_wall_clock(1);
+  run_for(5s);
+  restart(peers);
+  run_for(10s);
+  expect_version_at_true_time();
 }
 
 using OutcomeExpiryTest = ScenarioTest;
