@@ -11,7 +11,7 @@ namespace twinstore {
 // acknowledges received bytes, so that a sender can tell a stalled connection from a quiet one.
 class PeerConnection final : private TlsStream::Observer {
  public:
-  static constexpr uint32_t kProtocolVersion = 3;
+  static constexpr uint32_t kProtocolVersion = 4;
   // handle_tick() is called this many times per PeerTransportOptions::stall_timeout.
   static constexpr int kTicksPerStallTimeout = 10;
 
