@@ -94,8 +94,11 @@ class ReleasedDataTest(unittest.TestCase):
         self.check_records(self.transactions)
         self.cluster.run_command("site", "undrain", "north")
 
-    def test_cluster_and_backup_open_whole(self) -> None:
+    def start_cluster(self) -> None:
         self.cluster.start_processes()
+
+    def test_cluster_and_backup_open_whole(self) -> None:
+        self.start_cluster()
         self.assertEqual(self.cluster.wait_until_healthy()["clusterId"], self.history["clusterId"])
         self.assertIn("office-17", self.cluster.run_command("token", "list"))
         self.assertNotIn("DISKS_RESET", self.cluster.run_command("events"))
@@ -120,8 +123,14 @@ class ReleasedDataTest(unittest.TestCase):
 class Format3DataTest(ReleasedDataTest):
     archive = Path(__file__).with_name("format-3.tar.xz")
 
+    def start_cluster(self) -> None:
+        """The archived map tracks a continuous backup, whose follower ended when the archive was made."""
+        super().start_cluster()
+        self.cluster.wait_for_status(lambda status: "BACKUP_BEHIND" in json.dumps(status) and status["isFailoverReady"])
+        self.cluster.run_command("backup", "forget", "default")
+
     def test_repository_restores_its_moments(self) -> None:
-        self.cluster.start_processes()
+        self.start_cluster()
         self.cluster.wait_until_healthy()
         location = (self.root / "repository", "--key-file", self.root / "backup.key")
         self.cluster.run_command("backup", "verify", *location)
