@@ -70,7 +70,7 @@ DiskHealth SimulatedStore::get_health() const {
     health.usage = std::make_shared<const DiskUsage>(std::move(usage));
     health.used_bytes = health.usage->used_bytes;
     health.capacity_bytes = *disk_.capacity_bytes_;
-  } else if (health.used_bytes != 0) {
+  } else {
     health.usage = std::make_shared<const DiskUsage>(DiskUsage{health.used_bytes, health.large_volumes});
   }
   if (sync_start_time_) health.stall = world_.now() - *sync_start_time_;
