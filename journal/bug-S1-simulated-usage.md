@@ -10,4 +10,6 @@ Model-written. Found by simulator seeds 348 and 478, after placement began to co
 
 **Tests.** Both seeds failed before, pass now with their filling disks, and are in `failed_seeds.txt`. Seeds 1 to 3,000 pass.
 
+**A second bug.** With that change `LargeVolumeStaysOnItsFullDisks` failed. Placement preferred a volume's size in the last usage report to its newer size as a large volume, and moved it to a disk without room. It now takes the larger, and the unchanged test passes.
+
 **Cost.** None.

@@ -19,7 +19,8 @@ int64_t get_stored_bytes(const DiskView& disk, VolumeId volume) {
 int64_t estimate_volume_bytes(const ClusterView& view, const std::vector<int64_t>& copy_counts,
                               const wire::VolumeInfo& volume) {
   std::optional<int64_t> measured_bytes;
-  auto estimated_bytes = static_cast<int64_t>(get_large_volume_bytes(view, volume));
+  const auto large_bytes = static_cast<int64_t>(get_large_volume_bytes(view, volume));
+  int64_t estimated_bytes = 0;
   for (const wire::Member& member : volume.config().members()) {
     const DiskView& disk = view.disks[member.disk()];
     if (disk.report == nullptr || member.is_log_only()) continue;
@@ -33,7 +34,8 @@ int64_t estimate_volume_bytes(const ClusterView& view, const std::vector<int64_t
       estimated_bytes = std::max(estimated_bytes, get_stored_bytes(disk, volume.id()));
     }
   }
-  return measured_bytes.value_or(estimated_bytes);
+  // Every report has the large volumes, but only some have the usage, which can therefore be older.
+  return std::max(large_bytes, measured_bytes.value_or(estimated_bytes));
 }
 
 }  // namespace
