@@ -57,7 +57,9 @@ Result<Duration> SpaceReclaimer::reclaim_space(uint64_t used_bytes) {
 
     const Result<bool> has_room = database_.has_room_to_compact(garbage_.sum_table_bytes());
     TWINSTORE_TRY_IO(has_room);
-    const uint64_t garbage_bytes = garbage_.sum_value_bytes() + (*has_room ? garbage_.sum_table_bytes() : 0);
+    // An estimate from before a flush can omit part of the tombstones, so the next search measures again.
+    if (!*has_room) garbage_.tables.clear();
+    const uint64_t garbage_bytes = garbage_.sum_value_bytes() + garbage_.sum_table_bytes();
     if (garbage_bytes <= used_bytes / kUsedBytesPerGarbageByte) return search_time;
     const ReadPins::Ticket ticket = database_.get_read_pins().get_next_ticket();
     TWINSTORE_TRY_IO(database_.flush());
