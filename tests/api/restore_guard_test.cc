@@ -45,6 +45,8 @@ TEST_F(RestoreGuardTest, IdIsReusableOnlyIfItsWritesWereReverted) {
   for (const char* id : {"saved", "intact"})
     EXPECT_EQ(get_error_code(cluster_.commit(make_request(id, {"north/a"}, 2))), ErrorCode::kAlreadyExists);
   cluster_.restore_backup(backup, "");
+  EXPECT_EQ(get_error_code(cluster_.commit(make_request("saved", {"north/a"}, 2))),
+            ErrorCode::kAlreadyExists);
   EXPECT_TRUE(cluster_.commit(make_request("intact", {"north/a"}, 2)));
 }
 
