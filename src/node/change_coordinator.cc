@@ -120,9 +120,16 @@ void ChangeCoordinator::handle_reply(wire::ChangeReadReply& reply) {
   Page& page = entry->second;
   const size_t turn = static_cast<uint32_t>(reply.call_id()) >> 8;
   const auto active = page.active_reads.find(turn);
-  if (active == page.active_reads.end() ||
-      make_call_id(entry->first, turn, active->second.copy_index) != reply.call_id())
-    return;
+  if (active == page.active_reads.end()) return;
+  if (make_call_id(entry->first, turn, active->second.copy_index) != reply.call_id()) {
+    const auto overdue = active->second.overdue_disks.extract(reply.call_id() % 256);
+    if (overdue.empty() || reply.status() == wire::ChangeReadReply::STATUS_NOT_READY) return;
+    if (reply.status() == wire::ChangeReadReply::STATUS_TRIMMED) {
+      active->second.trimmed_disks.insert(overdue.mapped());
+      return;
+    }
+  }
+  active->second.overdue_disks.erase(reply.call_id() % 256);
   if (reply.status() == wire::ChangeReadReply::STATUS_OK) {
     add_changes(page, turn, reply);
   } else if (reply.status() == wire::ChangeReadReply::STATUS_TOO_LARGE) {
@@ -147,8 +154,21 @@ Result<> ChangeCoordinator::try_next_copy(Page& page, size_t turn, bool is_trimm
   page.reserved_bytes -= read.max_bytes;
   if (is_trimmed) read.trimmed_disks.insert(read.disk);
   const VolumeId volume = page.get_cursor(turn).volume;
-  if (++read.copy_index < list_copies(volume, read).size() || page.is_opening()) {
+  if (read.copy_index + 1 < list_copies(volume, read).size() || page.is_opening()) {
+    ++read.copy_index;
     page.waiting_reads[turn] = std::move(read);
+    return {};
+  }
+  // A reply from a working copy may still be on a slow disk or link.
+  if (std::ranges::any_of(read.overdue_disks, [&](const auto& item) {
+        const wire::DiskInfo* disk = context_.map.find_disk(item.second);
+        return disk != nullptr && disk->state() == wire::DISK_STATE_UP &&
+               context_.leases.get_unreachable_duration(disk->node()) == 0ns;
+      })) {
+    read.timeout_time = context_.runtime.now() + kReadTimeout;
+    read.disk = 0;
+    page.reserved_bytes += read.max_bytes;
+    page.active_reads[turn] = std::move(read);
     return {};
   }
   if (read.trimmed_disks.empty()) {
@@ -233,8 +253,10 @@ void ChangeCoordinator::tick() {
     Page& page = entry->second;
     if (!is_due(page.request, now)) {
       std::vector<size_t> overdue_turns;
-      for (const auto& [turn, read] : page.active_reads) {
-        if (now >= read.timeout_time) overdue_turns.push_back(turn);
+      for (auto& [turn, read] : page.active_reads) {
+        if (now < read.timeout_time) continue;
+        overdue_turns.push_back(turn);
+        if (read.disk != 0 && !page.is_opening()) read.overdue_disks[read.copy_index] = read.disk;
       }
       Result<> queued;
       for (const size_t turn : overdue_turns) {
@@ -245,8 +267,11 @@ void ChangeCoordinator::tick() {
       fail_page(entry, {ErrorCode::kUnavailable,
                         fmt::format("volume {} did not answer before the deadline",
                                     page.get_cursor(page.active_reads.begin()->first).volume)});
-    } else if (const auto active = std::ranges::find_if(
-                   page.active_reads, [](const auto& item) { return !item.second.trimmed_disks.empty(); });
+    } else if (const auto active = std::ranges::find_if(page.active_reads,
+                                                        [](const auto& item) {
+                                                          return item.second.disk != 0 &&
+                                                                 !item.second.trimmed_disks.empty();
+                                                        });
                active != page.active_reads.end() && page.change_bytes == 0) {
       fail_page(entry, make_unavailable_error(context_.map, page.get_cursor(active->first).volume,
                                               active->second.disk));

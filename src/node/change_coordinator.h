@@ -25,6 +25,9 @@ class ChangeCoordinator {
     // The number of copies that were asked before `disk`, and those of them that lack the next entry.
     size_t copy_index = 0;
     std::set<DiskId> trimmed_disks;
+    // By copy index, those that have not answered in time. Their replies still count.
+    std::map<size_t, DiskId> overdue_disks;
+    // 0 if no request is within its timeout.
     DiskId disk = 0;
     Time timeout_time{};
   };

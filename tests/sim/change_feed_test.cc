@@ -267,6 +267,30 @@ TEST_F(ChangeFeedExpiryTest, CutOffNodeNeverReportsThatItIsCaughtUp) {
   }
 }
 
+TEST_F(ChangeFeedExpiryTest, PageWaitsForRepliesThatTakeLongerThanTheReadTimeout) {
+  start_cluster(1);
+  reader_ = &get_cluster().add_client(kNorth);
+  request_.set_prefix("north/");
+  request_.set_token(read_page().value().next_token());
+  ASSERT_TRUE(put_text("after"));
+  run_for(1s);
+  std::vector<NodeId> nodes = get_cluster().list_nodes();
+  std::erase_if(nodes, [&](NodeId node) { return is_member(node); });
+  reader_ = &get_cluster().add_client(kNorth, nodes);
+  std::optional<Result<v1::ReadChangesResponse>> page;
+  const auto read_count = count_messages(&Message::has_change_read);
+  const FaultId replies = hold_messages(Message::kChangeReadReply);
+  reader_->read_changes(request_, {.timeout = 10s}, [&](auto response) { page = std::move(response); });
+  ASSERT_TRUE(wait_until([&] { return *read_count == 2; }));
+  run_for(100ms);
+  drop_messages(Message::kChangeRead);
+  run_for(3s);
+  get_network().remove_fault(replies);
+  ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
+  ASSERT_TRUE(*page) << page->error().message;
+  EXPECT_EQ((*page)->changes_size(), 1);
+}
+
 TEST_F(ChangeFeedExpiryTest, ExpiresOnceEveryCopyLacksTheEntries) {
   rebuild_northern_copy_after_write();
   expect_change();
