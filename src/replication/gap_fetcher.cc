@@ -58,7 +58,7 @@ void GapFetcher::set_goal(std::vector<DiskId> sources, LogIndex last_index, bool
   // A snapshot without cells is cheaper to replace than the log after it is to fetch.
   if (const auto* staging = replica_.find_staging();
       staging != nullptr && get_chunk_position(*staging).key.empty())
-    cursor_.starts_new_snapshot = !replica_.has_entries_after(staging->checkpoint().index());
+    cursor_.starts_new_snapshot = replica_.find_gap_after(staging->checkpoint().index()).has_value();
   is_busy_ = false;
   outstanding_.reset();
   permit_.reset();
@@ -82,6 +82,13 @@ bool GapFetcher::is_snapshot_step() const {
 
 const wire::ReplicaHeader::Staging* GapFetcher::find_continued_staging() const {
   return cursor_.starts_new_snapshot ? nullptr : replica_.find_staging();
+}
+
+std::optional<LogRun> GapFetcher::find_staging_gap() const {
+  const wire::ReplicaHeader::Staging* staging = find_continued_staging();
+  // A recovery has checked that its sources add up.
+  if (staging == nullptr || is_urgent_) return std::nullopt;
+  return replica_.find_gap_after(staging->checkpoint().index());
 }
 
 void GapFetcher::request_next() {
@@ -183,16 +190,22 @@ void GapFetcher::send_fetch() {
   fetch.set_source_disk(get_source());
   fetch.set_target_disk(replica_.get_disk().id);
   fetch.set_fetch_id(context_.runtime.generate_random());
-  fetch.set_max_bytes(is_snapshot_step() ? kChunkFetchBytes : kEntryFetchBytes);
+  fetch.set_max_bytes(kChunkFetchBytes);
   fetch.set_is_urgent(is_urgent_);
   fetch.set_is_last_copy(!is_urgent_ && make_fetch_demand().full_copy_count <= 1);
 
   const std::optional<LogRun> gap = replica_.is_base_usable() ? replica_.find_gap(last_index_) : std::nullopt;
+  const auto request_entries = [&fetch](const LogRun& run) {
+    fetch.set_max_bytes(kEntryFetchBytes);
+    fetch.mutable_entries()->set_epoch(run.epoch);
+    fetch.mutable_entries()->set_first(run.first);
+    fetch.mutable_entries()->set_last(run.last);
+  };
   if (!is_snapshot_step()) {
     if (!gap) return handle_failure();
-    fetch.mutable_entries()->set_epoch(gap->epoch);
-    fetch.mutable_entries()->set_first(gap->first);
-    fetch.mutable_entries()->set_last(gap->last);
+    request_entries(*gap);
+  } else if (const std::optional<LogRun> staging_gap = find_staging_gap()) {
+    request_entries(*staging_gap);
   } else if (const auto* staging = find_continued_staging()) {
     fetch.mutable_snapshot()->set_max_version(staging->checkpoint().max_version());
     fetch.mutable_snapshot()->set_minimum_index(staging->checkpoint().index());
@@ -216,6 +229,7 @@ void GapFetcher::handle_reply(wire::FetchReply& reply) {
   cursor_.is_staging_refused |= reply.status() == wire::FetchReply::STATUS_UNAVAILABLE &&
                                 outstanding_->has_snapshot() && !outstanding_->snapshot().needs_state();
   cursor_.is_log_trimmed |= reply.status() == wire::FetchReply::STATUS_TRIMMED;
+  cursor_.is_staging_gap_trimmed |= reply.status() == wire::FetchReply::STATUS_TRIMMED && is_snapshot_step();
   if (reply.status() != wire::FetchReply::STATUS_OK) return handle_failure();
   if (outstanding_->has_entries()) {
     if (!store_entries(reply)) return handle_failure();
@@ -294,6 +308,7 @@ void GapFetcher::handle_success() {
   permit_.reset();
   is_busy_ = false;
   is_stalled_ = false;
+  cursor_.is_staging_gap_trimmed = false;
   request_next();
 }
 
@@ -304,7 +319,7 @@ void GapFetcher::handle_failure() {
   if (++cursor_.step < 2 * sources_.size()) return;
   // In a recovery the sources do not advance, so they may never reach the index of a snapshot that was
   // begun from a copy that is now lost.
-  cursor_ = {.starts_new_snapshot = is_urgent_ && cursor_.is_staging_refused};
+  cursor_ = {.starts_new_snapshot = is_urgent_ ? cursor_.is_staging_refused : cursor_.is_staging_gap_trimmed};
   if (!std::exchange(is_stalled_, true) && replica_.find_staging() != nullptr) replica_.flush_chunks();
   resume_time_ = context_.runtime.now() + kStallBackoff;
 }

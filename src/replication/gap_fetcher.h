@@ -35,6 +35,8 @@ class GapFetcher {
     bool is_log_trimmed = false;
     // A source could not continue the staged snapshot.
     bool is_staging_refused = false;
+    // A source lacks the entries of find_staging_gap().
+    bool is_staging_gap_trimmed = false;
     bool starts_new_snapshot = false;
     // A source that timed out is not tried first again.
     bool has_timed_out = false;
@@ -61,6 +63,9 @@ class GapFetcher {
   [[nodiscard]] LogIndex get_backlog() const;
   [[nodiscard]] bool is_snapshot_step() const;
   [[nodiscard]] const wire::ReplicaHeader::Staging* find_continued_staging() const;
+  // Missing entries after the staged checkpoint. They come before any further chunk, because chunks omit what
+  // they write, and the last chunk drops the old base.
+  [[nodiscard]] std::optional<LogRun> find_staging_gap() const;
   [[nodiscard]] DiskId get_source() const { return sources_[cursor_.step % sources_.size()]; }
   [[nodiscard]] ResyncDemand make_fetch_demand() const;
   // Without the size of the gap.

@@ -63,7 +63,10 @@ bool Replica::is_complete() const {
 }
 
 std::optional<LogRun> Replica::find_gap(LogIndex last_index) const {
-  const LogIndex first = get_contiguous_index() + 1;
+  return find_gap_at(get_contiguous_index() + 1, last_index);
+}
+
+std::optional<LogRun> Replica::find_gap_at(LogIndex first, LogIndex last_index) const {
   LogRun gap{get_epoch_at(lineage_, first), first, std::max(last_index, last_synced_index_)};
   if (gap.first > gap.last) return std::nullopt;
   for (const LogRun& run : get_valid_runs()) {
@@ -74,11 +77,11 @@ std::optional<LogRun> Replica::find_gap(LogIndex last_index) const {
   return clip_run(lineage_, gap).value_or(gap);
 }
 
-bool Replica::has_entries_after(LogIndex index) const {
+std::optional<LogRun> Replica::find_gap_after(LogIndex index) const {
   for (const LogRun& run : get_valid_runs()) {
     if (run.first <= index + 1) index = std::max(index, run.last);
   }
-  return index >= last_synced_index_;
+  return find_gap_at(index + 1, 0);
 }
 
 LogIndex Replica::get_oldest_needed_index() const {

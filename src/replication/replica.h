@@ -41,8 +41,8 @@ class Replica {
   // entries remain to be applied first.
   [[nodiscard]] std::optional<LogRun> find_gap(LogIndex last_index) const;
 
-  // Whether the log holds every entry after `index`, through the last one.
-  [[nodiscard]] bool has_entries_after(LogIndex index) const;
+  // The first entries that the log lacks between `index` and its last one.
+  [[nodiscard]] std::optional<LogRun> find_gap_after(LogIndex index) const;
 
   // Switches to the history of the current owner, and keeps the earlier rows that this copy's data needs.
   void adopt_lineage(wire::Lineage lineage);
@@ -101,6 +101,7 @@ class Replica {
   void load_entries();
   void discard_staging();
   [[nodiscard]] std::vector<LogRun> get_valid_runs() const;
+  [[nodiscard]] std::optional<LogRun> find_gap_at(LogIndex first, LogIndex last_index) const;
   // The lineage must cover this index, for the base that a restart finds and for the retained entries.
   [[nodiscard]] LogIndex get_oldest_needed_index() const;
   // The stored entries that directly follow the contiguous ones.

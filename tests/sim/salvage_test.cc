@@ -389,6 +389,36 @@ TEST_P(UndeliveredRecordTest, RebuiltCopiesHaveTheCellsOfAnUnfinishedSnapshot) {
   EXPECT_EQ(cluster.find_unsettled_replica(), std::nullopt);
 }
 
+// The resumed snapshot's chunks would omit the keys that North missed in its second outage.
+TEST_P(UndeliveredRecordTest, ResumedSnapshotDoesNotReplaceTheBaseWithoutTheEntriesAfterIt) {
+  write_keys("before", 0);
+  world.run_for(3s);
+  const std::vector<NodeId> north = cluster.list_nodes(kNorth);
+  for (const NodeId node : north) cluster.cut_power(node);
+  write_keys("gap", kKeyCount * 3 / 4);
+  world.run_for(3s);
+  const FaultId first_limit = start_north_with_gaps();
+  world.run_for(1s);
+  for (const NodeId node : north) cluster.cut_power(node);
+  cluster.get_network().remove_fault(first_limit);
+  write_keys("missed", kKeyCount / 2);
+  world.run_for(3s);
+
+  const FaultId new_snapshots = drop_messages([](const wire::PeerMessage& message) {
+    return message.fetch().snapshot().needs_state() && !is_commit_log(message.fetch().volume());
+  });
+  const FaultId entries = drop_messages([](const wire::PeerMessage& message) {
+    return !needs_snapshots() && message.fetch().has_entries() && !is_commit_log(message.fetch().volume());
+  });
+  for (const NodeId node : north) cluster.start(node);
+  world.run_for(20s);
+  for (const NodeId node : cluster.list_nodes(kSouth)) cluster.cut_power(node);
+  cluster.get_network().remove_fault(entries);
+  ASSERT_NO_FATAL_FAILURE(lose_south(new_snapshots));
+  for (int index = 0; index < kKeyCount; ++index)
+    EXPECT_NE(read_value(fmt::format("north/{:02}", index)).text(), "") << index;
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SalvageTest, testing::Range<uint64_t>(0, 64));
 INSTANTIATE_TEST_SUITE_P(Seeds, UndeliveredRecordTest, testing::Range<uint64_t>(0, 32));
 
