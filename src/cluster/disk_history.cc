@@ -7,9 +7,27 @@ namespace {
 
 constexpr int kMaxPeriodCount = 16;
 
+bool contains_revision(const wire::DiskPeriod& period, Revision revision) {
+  return period.first_revision() <= revision && revision < period.end_revision();
+}
+
 void remove_periods(wire::DiskInfo& disk, const auto& predicate) {
   auto& periods = *disk.mutable_earlier_periods();
   periods.erase(std::remove_if(periods.begin(), periods.end(), predicate), periods.end());
+}
+
+// Whether a volume may still need what `disk` stored in `period`.
+bool is_period_needed(const ClusterMap& map, DiskId disk, const wire::DiskPeriod& period) {
+  const auto is_in_period = [&](const wire::VolumeConfig& config) {
+    return contains_revision(period, config.revision());
+  };
+  for (const auto& [id, volume] : map.get_all_volumes()) {
+    if ((is_in_period(volume.config()) || std::ranges::any_of(volume.history(), is_in_period)) &&
+        get_copy_disks(volume).contains(disk)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -17,8 +35,7 @@ void remove_periods(wire::DiskInfo& disk, const auto& predicate) {
 bool holds_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config) {
   return disk.trusted_since_revision() <= config.revision() ||
          std::ranges::any_of(disk.earlier_periods(), [&](const wire::DiskPeriod& period) {
-           return period.uuid() == disk.uuid() && period.first_revision() <= config.revision() &&
-                  config.revision() < period.end_revision();
+           return period.uuid() == disk.uuid() && contains_revision(period, config.revision());
          });
 }
 
@@ -64,8 +81,8 @@ Epoch get_last_full_epoch(const wire::DiskInfo& disk, const wire::VolumeInfo& vo
   return epoch;
 }
 
-void reset_disk(wire::DiskInfo& disk, uint64_t write_counter, const wire::DiskReport& report,
-                Revision revision) {
+void reset_disk(const ClusterMap& map, wire::DiskInfo& disk, uint64_t write_counter,
+                const wire::DiskReport& report, Revision revision) {
   if (is_fenced(disk, disk.uuid())) {
     disk.clear_earlier_periods();
     disk.set_lost_before_revision(revision);
@@ -83,7 +100,12 @@ void reset_disk(wire::DiskInfo& disk, uint64_t write_counter, const wire::DiskRe
       });
   if (is_rolled_back || report.has_missed_incarnation())
     remove_periods(disk, [&](const wire::DiskPeriod& period) { return period.uuid() == report.uuid(); });
-  if (disk.earlier_periods_size() > kMaxPeriodCount) disk.mutable_earlier_periods()->DeleteSubrange(0, 1);
+  int excess_count = disk.earlier_periods_size() - kMaxPeriodCount;
+  remove_periods(disk, [&](const wire::DiskPeriod& period) {
+    if (excess_count <= 0 || is_period_needed(map, disk.id(), period)) return false;
+    --excess_count;
+    return true;
+  });
   disk.set_uuid(report.uuid());
   disk.set_trusted_since_revision(revision);
   disk.set_write_checkpoint(0);

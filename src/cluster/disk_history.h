@@ -28,8 +28,8 @@ Epoch get_last_full_epoch(const wire::DiskInfo& disk, const wire::VolumeInfo& vo
 
 // Registers in `revision` that the disk has opened with another UUID, or behind `write_counter`, which is the
 // highest counter known for its current UUID.
-void reset_disk(wire::DiskInfo& disk, uint64_t write_counter, const wire::DiskReport& report,
-                Revision revision);
+void reset_disk(const ClusterMap& map, wire::DiskInfo& disk, uint64_t write_counter,
+                const wire::DiskReport& report, Revision revision);
 // Marks all kAbsent data as kLost, and fences its UUIDs.
 void fence_absent_data(wire::DiskInfo& disk);
 

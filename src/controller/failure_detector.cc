@@ -124,7 +124,7 @@ void FailureDetector::detect_reset(const wire::DiskInfo& disk, Revision next_rev
                  observed.counter_incarnation == disk.incarnation() ? observed.write_counter : 0);
     const bool is_rolled_back = view.report->write_counter_at_open() < counter;
     if (is_rolled_back || view.report->has_missed_incarnation() || view.report->uuid() != disk.uuid())
-      reset_disk(view.reset_row.emplace(disk), counter, *view.report, next_revision);
+      reset_disk(map_, view.reset_row.emplace(disk), counter, *view.report, next_revision);
   }
 }
 

@@ -83,6 +83,20 @@ TEST_P(DiskReturnCopiesTest, IntactDisksRecoverAfterAStartOnEmptyMountPoints) {
   EXPECT_TRUE(wait_for_full_redundancy());
 }
 
+TEST_P(DiskReturnCopiesTest, IntactDisksRecoverAfterManyStartsOnEmptyMountPoints) {
+  start_cluster(GetParam());
+  ASSERT_TRUE(put_text("x"));
+  const Images intact = unmount_all_disks();
+  for (int count = 0; count < 20; ++count) {
+    run_for(2s);
+    unmount_all_disks();
+  }
+  EXPECT_EQ(get_cluster().get_map().get_disk(get_owner()).earlier_periods_size(), 16);
+  mount_images(intact);
+  get_scenario().require_progress(kRecoveryTimeout);
+  EXPECT_EQ(read_value().text(), "x");
+}
+
 TEST_P(DiskReturnCopiesTest, IntactDisksMayReturnOneAtATime) {
   start_cluster(GetParam());
   ASSERT_TRUE(put_text("x"));
