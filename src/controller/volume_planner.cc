@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "cluster/disk_history.h"
+#include "cluster/outvoted_copy.h"
 #include "controller/member_evidence.h"
 #include "controller/member_selection.h"
 #include "controller/volume_size.h"
@@ -106,8 +107,9 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
   const Copy& best = *std::ranges::min_element(members, {}, [&](const Copy& copy) {
     const bool is_suspect = context.view.disks[copy.disk].condition == DiskCondition::kSuspect;
     const Epoch staleness = copy.is_in_sync ? 0 : ~copy.last_full_epoch;
-    return std::tuple(!copy.is_in_sync, staleness, is_suspect, may_change_site && is_slow(copy),
-                      get_slot(copy).site != site, is_slow(copy), get_slot(copy).node != volume.home_node(),
+    return std::tuple(!copy.is_in_sync, staleness, is_mismatched(volume, copy.disk), is_suspect,
+                      may_change_site && is_slow(copy), get_slot(copy).site != site, is_slow(copy),
+                      get_slot(copy).node != volume.home_node(),
                       copy.is_leaving || context.map.get_disk(copy.disk).is_draining(),
                       get_slot(copy).owned_count);
   });
@@ -117,6 +119,7 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
     const bool is_recovered = volume.activated_epoch() >= volume.config().owner_since_epoch();
     return !is_recovered && best.last_full_epoch > current->last_full_epoch ? best.disk : current->disk;
   }
+  if (is_mismatched(volume, current->disk) && !is_mismatched(volume, best.disk)) return best.disk;
   if (best.disk == current->disk || (is_slow(*current) && !is_slow(best))) return best.disk;
 
   const SiteId current_site = get_slot(*current).site;

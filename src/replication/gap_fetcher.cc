@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "cluster/outvoted_copy.h"
 #include "common/check.h"
 #include "replication/fetch_server.h"
 
@@ -33,7 +34,8 @@ std::vector<DiskId> choose_resync_sources(const ClusterMap& map, VolumeId volume
   for (const wire::Member& member : config.members()) {
     const bool is_local = map.get_disk_site(member.disk()) == map.get_disk_site(target);
     if (member.is_in_sync()) {
-      (is_local ? local : remote).push_back(member.disk());
+      if (!is_outvoted(map.get_volume(volume), member.disk()))
+        (is_local ? local : remote).push_back(member.disk());
     } else if (is_local && !member.is_log_only() &&
                (link_user == nullptr || get_rank(member) < get_rank(*link_user))) {
       link_user = &member;

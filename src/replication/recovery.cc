@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/outvoted_copy.h"
 #include "common/check.h"
 #include "replication/lineage_reconstruction.h"
 #include "replication/recovery_evidence.h"
@@ -130,6 +131,8 @@ void Recovery::update_sources() {
   std::ranges::stable_partition(sources, [&](DiskId disk) {
     return context_.map.get_disk_site(disk) == context_.map.get_disk_site(self);
   });
+  const wire::VolumeInfo& volume = context_.map.get_volume(replica_.get_volume());
+  std::ranges::stable_partition(sources, [&](DiskId disk) { return !is_mismatched(volume, disk); });
   fetcher_.set_goal(std::move(sources), *last_index_, true);
 }
 

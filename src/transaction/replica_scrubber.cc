@@ -37,6 +37,8 @@ ReplicaScrubber::ReplicaScrubber(const NodeContext& context, Duration interval)
 // Each volume has a fixed offset in the interval, which spreads the work and survives a change of owner.
 bool ReplicaScrubber::is_due(const wire::VolumeInfo& volume) const {
   const wire::ScrubResult& last = volume.last_scrub();
+  // A comparison without the stale copies could clear the finding, or lose the majority.
+  if (!last.mismatched_disks().empty() && !volume.stale().empty()) return false;
   // The differing copy may have been replaced.
   if (!last.mismatched_disks().empty() && last.epoch() != volume.config().epoch()) return true;
   const uint64_t period = std::max<int64_t>(1, interval_ / 1s);

@@ -70,6 +70,34 @@ TEST_F(ScrubberTest, NamesDifferingCopyUntilItIsRebuilt) {
   scenario_->require_recovery();
 }
 
+TEST_F(ScrubberTest, OutvotedCopyNeitherServesReadsNorIsCopied) {
+  start_cluster(2);
+  Cluster& cluster = scenario_->get_cluster();
+  const DiskId edited = get_volume().config().owner();
+  const DiskId sibling = get_member_disk(0).get_id() + get_member_disk(1).get_id() - edited;
+  invert_last_bit(cluster.get_disk(edited));
+  ASSERT_TRUE(wait_for_scrub());
+  scenario_->get_world().run_for(1s);
+  EXPECT_EQ(scenario_->get(kKey).value().value().text(), "original");
+
+  cluster.get_disk(sibling).wipe();
+  scenario_->get_world().run_for(10s);
+  ASSERT_TRUE(wait_for_scrub());
+  EXPECT_EQ(get_mismatched_disks(), std::vector{edited});
+}
+
+TEST_F(ScrubberTest, FindingOutlastsTheAbsenceOfTheDifferingCopy) {
+  start_cluster(2);
+  Cluster& cluster = scenario_->get_cluster();
+  Disk& disk = get_member_disk(0);
+  invert_last_bit(disk);
+  ASSERT_TRUE(wait_for_scrub());
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.get_machine(node).pause();
+  scenario_->get_world().run_for(15s);
+  ASSERT_EQ(find_member(get_volume().config(), disk.get_id()), nullptr);
+  EXPECT_EQ(get_mismatched_disks(), std::vector{disk.get_id()});
+}
+
 TEST_F(ScrubberTest, NamesBothCopiesOfPlainMirror) {
   start_cluster(1);
   get_member_disk(1).alter_cell(volume_, kKey, std::nullopt);
