@@ -112,7 +112,8 @@ void FailureDetector::assess_disk(const wire::DiskInfo& disk, const Reachability
   }
 }
 
-void FailureDetector::detect_reset(const wire::DiskInfo& disk, Revision next_revision, DiskView& view) {
+void FailureDetector::detect_reset(const ClusterMap& map, const wire::DiskInfo& disk, Revision next_revision,
+                                   DiskView& view) {
   if (view.report == nullptr || disk.incarnation() == 0) return;
   DiskHistory& observed = histories_.at(disk.id());
   if (view.report->incarnation() == disk.incarnation()) {
@@ -124,7 +125,7 @@ void FailureDetector::detect_reset(const wire::DiskInfo& disk, Revision next_rev
                  observed.counter_incarnation == disk.incarnation() ? observed.write_counter : 0);
     const bool is_rolled_back = view.report->write_counter_at_open() < counter;
     if (is_rolled_back || view.report->has_missed_incarnation() || view.report->uuid() != disk.uuid())
-      reset_disk(map_, view.reset_row.emplace(disk), counter, *view.report, next_revision);
+      reset_disk(map, view.reset_row.emplace(disk), counter, *view.report, next_revision);
   }
 }
 
@@ -206,7 +207,7 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   for (const auto& [id, disk] : map.get_disks()) {
     view.disks[id].is_slow |= view.slow_nodes.contains(disk.node());
     apply_timers(disk, now, view.disks[id]);
-    detect_reset(disk, map.get_revision() + 1, view.disks[id]);
+    detect_reset(map, disk, map.get_revision() + 1, view.disks[id]);
     view.has_lost_disk[map.get_disk_site(id)] |= view.disks[id].condition <= DiskCondition::kFailed &&
                                                  !view.disks[id].is_expected_back && disk.incarnation() != 0;
   }

@@ -51,7 +51,8 @@ class FailureDetector {
   ClusterView assess_cluster(const ClusterMap& map, const ReportTable& reports, Time now,
                              bool presumes_site_failure);
   void assess_disk(const wire::DiskInfo& disk, const Reachability& reachability, DiskView& view) const;
-  void detect_reset(const wire::DiskInfo& disk, Revision next_revision, DiskView& view);
+  void detect_reset(const ClusterMap& map, const wire::DiskInfo& disk, Revision next_revision,
+                    DiskView& view);
   void apply_timers(const wire::DiskInfo& disk, Time now, DiskView& view);
 
   PeerId controller_;
