@@ -107,9 +107,10 @@ TEST_F(ScrubberTest, NamesBothCopiesOfPlainMirror) {
 
 TEST_F(ScrubberTest, DigestsValueLongerThanPage) {
   start_cluster(2, std::string(size_t{1} << 20, 'x'));
-  invert_last_bit(get_member_disk(0));
+  Disk& disk = get_member_disk(0);
+  invert_last_bit(disk);
   ASSERT_TRUE(wait_for_scrub());
-  EXPECT_EQ(get_mismatched_disks(), std::vector{get_member_disk(0).get_id()});
+  EXPECT_EQ(get_mismatched_disks(), std::vector{disk.get_id()});
 }
 
 TEST_F(ScrubberTest, DigestsEveryPage) {
