@@ -60,7 +60,7 @@ std::string_view get_site_name(const Topology& topology, SiteId site) {
 }
 
 void print_evidence(const Topology& topology, const wire::ControlReply& reply) {
-  constexpr std::string_view kRow = "{:<20} {:<10} {:<14} {:>10} {:>10} {:>12}  {}\n";
+  constexpr std::string_view kRow = "{:<20} {:<10} {:<14} {:>10} {:>10} {:>16}  {}\n";
   fmt::print(kRow, "CONTROLLER", "SITE", "MEMBER", "GENERATION", "LOG INDEX", "MAP REVISION", "WINNER");
   std::string reasons;
   for (const ControllerSpec& controller : topology.controllers) {
@@ -101,6 +101,7 @@ constexpr std::array kControlCommands = {
                    wire::ControlRequest::ACTION_RECOVER,
                    "Confirm only if the unreachable controllers and their site's nodes are powered off or\n"
                    "destroyed, not merely cut off. Otherwise both sites serve, and their records diverge.\n"
+                   "If that site served while this site's nodes ran cut off from it, those writes are lost.\n"
                    "Every other etcd member is fenced permanently, and its controller rejoins empty."},
     ControlCommand{"replace", "Replace this controller's etcd member with a copy from the others",
                    wire::ControlRequest::ACTION_REPLACE,

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "cluster/disk_history.h"
+#include "cluster/generation.h"
 #include "cluster/health_findings.h"
 #include "cluster/placement.h"
 #include "common/text.h"
@@ -248,7 +249,14 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   for (const auto& [id, volume] : map.get_all_volumes()) {
     const CopyEvidence evidence(next_map, view, placement, volume);
     if (!has_copy_on(volume, disks) || evidence.has_in_sync_member()) continue;
-    if (evidence.is_covered(CopyState::kWorking) && evidence.has_evidence()) {
+    const bool is_recoverable = evidence.is_covered(CopyState::kWorking) && evidence.has_evidence();
+    if (is_recoverable && is_of_earlier_generation(volume, volume.activated_epoch())) {
+      evidence.describe_volume(
+          "MAY LOSE DATA; it restarts without any write that only the lost disks took before `controller "
+          "recover`",
+          change.response);
+      losing_volumes.insert(id);
+    } else if (is_recoverable) {
       evidence.describe_volume(
           "recovers; it loses writes only if its working copies were rolled back unnoticed", change.response);
     } else if (evidence.is_covered(CopyState::kMayReturn) || !evidence.get_absent_disks().empty()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/generation.h"
 #include "controller/revision_planner.h"
 
 namespace twinstore {
@@ -18,8 +19,8 @@ int get_disk_cost(const PlanContext& context, DiskId disk) {
 
 wire::VolumeInfo& add_volume(const PlanContext& context, VolumeId id, wire::VolumeConfig config,
                              wire::MapUpdate& update) {
-  config.set_epoch(1);
-  config.set_owner_since_epoch(1);
+  config.set_epoch(get_first_epoch(context.map.get_revision() + 1));
+  config.set_owner_since_epoch(config.epoch());
   config.set_revision(context.map.get_revision() + 1);
   for (wire::Member& member : *config.mutable_members()) {
     member.set_incarnation(context.view.disks[member.disk()].incarnation);

@@ -4,6 +4,7 @@
 
 #include "cluster/disk_history.h"
 #include "cluster/evidence_tally.h"
+#include "cluster/generation.h"
 #include "replication/lineage.h"
 #include "replication/write_set.h"
 
@@ -28,8 +29,8 @@ bool is_last_entry_untrusted(const ClusterMap& map, const wire::VolumeInfo& volu
   return config != volume.history().end() && !holds_data(map.get_disk(reply.disk()), *config);
 }
 
-Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeConfig& config,
-                        const std::map<DiskId, wire::SealReply>& replies) {
+Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeInfo& volume,
+                        const wire::VolumeConfig& config, const std::map<DiskId, wire::SealReply>& replies) {
   if (config.owner() == 0) return Evidence::kSufficient;
   if (get_write_durability(map, config) == v1::DURABILITY_UNSPECIFIED) {
     return may_still_serve_reads(map, config, replies) ? Evidence::kMissing : Evidence::kSufficient;
@@ -49,7 +50,18 @@ Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeConfig& config,
       tally.add_awaited_member();
     }
   }
+  if (is_of_earlier_generation(volume, config.epoch())) tally.require_all_members();
   return tally.get_evidence();
+}
+
+// `epoch`, or if a forced recovery lost its configuration, the epoch of the latest one before it.
+Epoch find_known_epoch(const wire::VolumeInfo& volume, Epoch epoch) {
+  if (!is_of_earlier_generation(volume, epoch)) return epoch;
+  Epoch known_epoch = 0;
+  for (const wire::VolumeConfig& config : volume.history()) {
+    if (config.epoch() <= epoch) known_epoch = config.epoch();
+  }
+  return known_epoch;
 }
 
 RecoveryVerdict judge_highest_reply(const ClusterMap& map, const wire::VolumeInfo& volume,
@@ -65,9 +77,10 @@ RecoveryVerdict judge_highest_reply(const ClusterMap& map, const wire::VolumeInf
   if (verdict.winner == nullptr ||
       (verdict.winner->last_epoch() < volume.activated_epoch() && !is_loss_accepted))
     return {};
+  const Epoch first_epoch = find_known_epoch(volume, verdict.winner->last_epoch());
   for (const wire::VolumeConfig& config : volume.history()) {
-    if (config.epoch() < verdict.winner->last_epoch()) continue;
-    const Evidence evidence = weigh_evidence(map, config, replies);
+    if (config.epoch() < first_epoch) continue;
+    const Evidence evidence = weigh_evidence(map, volume, config, replies);
     if (evidence == Evidence::kMissing) return {};
     verdict.uses_single_survivor |= evidence == Evidence::kSingleSurvivor;
   }

@@ -132,6 +132,7 @@ void EtcdClusterTest::deliver_message(PeerId sender, PeerId receiver, wire::Peer
 void EtcdClusterTest::send_node_reports() {
   wire::PeerMessage message;
   message.mutable_node_report()->set_map_revision(node_map.revision());
+  message.mutable_node_report()->set_persisted_map_revision(persisted_node_revision);
   for (const ControllerIndex index : kAllControllers) {
     for (NodeId node = 1; node <= kNodeCount; ++node)
       deliver_message(node, kFirstControllerId + index, message);
@@ -244,7 +245,7 @@ wire::MapUpdate EtcdClusterTest::make_next_update() const {
   wire::MapUpdate update;
   update.set_revision(revision + 1);
   update.set_is_complete(revision == 0);
-  update.set_previous_hash(revision * 1000);
+  update.set_previous_hash(revision == recovered_map.revision() ? recovered_map.hash() : revision * 1000);
   update.set_hash((revision + 1) * 1000);
   return update;
 }

@@ -70,10 +70,14 @@ class EtcdClusterTest : public testing::Test {
   EventLoop loop;
   // The last revision that the test has committed.
   Revision revision = 0;
+  // The map with which the latest forced recovery started.
+  wire::MapUpdate recovered_map;
   // How long each commit_update() took whose outcome is unknown.
   std::vector<Duration> unknown_commit_durations;
   // What every node reports and serves.
   wire::MapUpdate node_map;
+  // What every node reports from its state file.
+  Revision persisted_node_revision = 0;
   // Drops the messages of this supervisor, as if it hung.
   std::optional<ControllerIndex> silent_controller;
 

@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "cluster/generation.h"
 #include "common/files.h"
 #include "controller/etcd/control_socket.h"
 #include "net/tcp_listener.h"
@@ -22,6 +23,26 @@ class RestartTest : public EtcdClusterTest {
     ASSERT_TRUE(wait_for_quorum(indexes));
     for (const ControllerIndex index : indexes) EXPECT_EQ(load_updates(index, 0).back().revision(), revision);
     commit_next(indexes.back());
+  }
+
+  // A new generation on these members continues from the last committed revision, and reuses none after it.
+  void expect_map_is_recovered(const std::vector<ControllerIndex>& indexes) {
+    ASSERT_TRUE(wait_for_quorum(indexes));
+    recovered_map = load_updates(indexes.front(), 0).back();
+    EXPECT_EQ(recovered_map.previous_hash(), make_next_update().previous_hash());
+    EXPECT_GE(recovered_map.revision(), revision + kMinGenerationGap);
+    revision = recovered_map.revision();
+    expect_map_survives(indexes);
+  }
+
+  // Restarts only South's controllers, and returns the one that accepts a forced recovery.
+  ControllerIndex restart_south_alone() {
+    kill_controllers(kAll);
+    start_controllers({kSouth1, kSouth2});
+    expect_stopped({kSouth1, kSouth2}, "2 reachable members hold data");
+    Request request;
+    request.set_action(Request::ACTION_RECOVER);
+    return get_supervisor(kSouth1).handle_control_request(request).refusal().empty() ? kSouth1 : kSouth2;
   }
 
   uint64_t get_member_id(ControllerIndex index) { return get_supervisor(index).make_status().member_id(); }
@@ -376,7 +397,36 @@ TEST_F(RestartTest, EmptiedControllersRecoverTheMapFromNodesInsteadOfBootstrappi
   start_controllers(kAll);
   expect_stopped(kAll, "nodes hold map revision 2");
   ASSERT_EQ(confirm_action(kSouth1, Request::ACTION_RECOVER), "");
-  expect_map_survives(kAll);
+  expect_map_is_recovered(kAll);
+}
+
+TEST_F(RestartTest, ForcedRecoveryWithoutTheLatestMapChangesNothing) {
+  ASSERT_TRUE(wait_for_quorum(kAll));
+  kill_controllers({kSouth1, kSouth2});
+  commit_next(kWitness);
+  persisted_node_revision = revision;
+  const ControllerIndex survivor = restart_south_alone();
+  ASSERT_EQ(confirm_action(survivor, Request::ACTION_RECOVER), "");
+  ASSERT_TRUE(wait_until([&] {
+    const wire::SupervisorStatus status = get_supervisor(survivor).make_status();
+    return status.state().generation() > 1 ||
+           status.reason().find("revision 2 is needed") != std::string::npos;
+  }));
+  ASSERT_EQ(get_supervisor(survivor).make_status().state().generation(), 1);
+  start_controllers({kNorth1, kWitness});
+  expect_map_survives({kNorth1, kSouth1, kSouth2, kWitness});
+}
+
+TEST_F(RestartTest, ForcedRecoveryOnADamagedDatabaseUsesTheMapOfANode) {
+  ASSERT_TRUE(wait_for_quorum(kAll));
+  node_map = load_updates(kWitness, 0).back();
+  const ControllerIndex survivor = restart_south_alone();
+  const std::filesystem::path database = get_etcd_path(survivor) / "member/snap/db";
+  const uintmax_t size = file_size(database);
+  resize_file(database, 8192);
+  resize_file(database, size);
+  ASSERT_EQ(confirm_action(survivor, Request::ACTION_RECOVER), "");
+  expect_map_is_recovered({kSouth1, kSouth2});
 }
 
 TEST_F(RestartTest, ForcedRecoveryFencesTheLostMembers) {
@@ -394,7 +444,7 @@ TEST_F(RestartTest, ForcedRecoveryFencesTheLostMembers) {
   ASSERT_TRUE(confirm_action(kSouth1, Request::ACTION_RECOVER).empty() ||
               confirm_action(kSouth2, Request::ACTION_RECOVER).empty());
   ASSERT_TRUE(wait_until([&] { return get_supervisor(kSouth2).make_status().state().generation() > 1; }));
-  ASSERT_NO_FATAL_FAILURE(expect_map_survives({kSouth1, kSouth2}));
+  ASSERT_NO_FATAL_FAILURE(expect_map_is_recovered({kSouth1, kSouth2}));
 
   // The two survivors are the whole cluster now, and resume without an operator.
   kill_controllers({kSouth1, kSouth2});

@@ -42,13 +42,16 @@ std::string format_cluster_entry(const std::string& name, const std::string& pee
 ChildProcessOptions make_etcd_command(const ProcessConfig& config,
                                       const std::filesystem::path& etcd_directory, const EtcdLaunch& launch) {
   const ControllerSpec& self = get_controller_spec(config);
+  // A forced member would tell each member that dials it that it has been removed.
+  const std::string peer_listen_address =
+      launch.is_forced ? "127.0.0.1:0" : get_etcd_listen_address(config, self.etcd_peer_listen_address);
   std::vector<std::string> arguments = {
       "etcd",
       "--name=" + self.name,
       "--data-dir=" + etcd_directory.string(),
       "--listen-client-urls=https://" + get_etcd_listen_address(config, self.etcd_client_address),
       "--advertise-client-urls=" + get_etcd_client_url(self),
-      "--listen-peer-urls=https://" + get_etcd_listen_address(config, self.etcd_peer_listen_address),
+      "--listen-peer-urls=https://" + peer_listen_address,
       "--initial-advertise-peer-urls=" + get_etcd_peer_url(self),
       "--initial-cluster=" + launch.initial_cluster,
       fmt::format("--initial-cluster-state={}", launch.is_new_cluster ? "new" : "existing"),

@@ -10,6 +10,8 @@ namespace {
 
 // etcd_wal.cc and the start policy rely on the internals of this series. cmake/packaging.cmake repeats it.
 constexpr std::string_view kVersionPrefix = "etcd Version: 3.4.";
+// Enough for the supervisor's state file and for etcd's start.
+constexpr uintmax_t kMinFreeBytes = uintmax_t{1} << 20;
 
 Result<> check_version(const ProcessConfig& config) {
   const std::filesystem::path output_path = config.directory / "etcd.version";
@@ -35,10 +37,20 @@ Result<> check_port(const std::string& address) {
 
 }  // namespace
 
+Result<> check_free_space(const ProcessConfig& config, uintmax_t required_bytes) {
+  const std::filesystem::path directory = get_data_directory(config);
+  std::error_code error;
+  const uintmax_t available_bytes = std::filesystem::space(directory, error).available;
+  if (!error && available_bytes >= required_bytes) return {};
+  return make_error(ErrorCode::kResourceExhausted, "data directory {} needs {} free bytes: {}",
+                    directory.string(), required_bytes, error ? error.message() : "its file system is full");
+}
+
 Result<> check_etcd_environment(const ProcessConfig& config) {
   const ControllerSpec& self = get_controller_spec(config);
   return check_port(get_etcd_listen_address(config, self.etcd_client_address))
       .and_then([&] { return check_port(get_etcd_listen_address(config, self.etcd_peer_listen_address)); })
+      .and_then([&] { return check_free_space(config, kMinFreeBytes); })
       .and_then([&] { return check_version(config); });
 }
 

@@ -97,6 +97,21 @@ Result<wire::MapUpdate> MemberDirectory::read_recovery_map() const {
   return make_error(ErrorCode::kDataLoss, "{} is damaged", path.string());
 }
 
+Result<> MemberDirectory::copy_data() const {
+  remove_copy();
+  std::error_code error;
+  fs::copy(get_etcd_path(), get_copy_path(), fs::copy_options::recursive, error);
+  if (!error) return {};
+  return make_error(ErrorCode::kInternal, "cannot copy the member's data to {}: {}", get_copy_path().string(),
+                    error.message());
+}
+
+void MemberDirectory::remove_copy() const {
+  std::error_code error;
+  fs::remove_all(get_copy_path(), error);
+  if (error) spdlog::warn("cannot remove {}: {}", get_copy_path().string(), error.message());
+}
+
 Result<> MemberDirectory::retire_data() {
   std::error_code error;
   if (fs::exists(get_etcd_path(), error)) {

@@ -14,10 +14,11 @@ namespace twinstore {
 // A controller's data directory. Methods block on the disk unless they say otherwise.
 //
 //   etcd/               the member's data
+//   etcd.copy/          a temporary copy, from which a forced recovery reads the map
 //   etcd.retired/       the data of the member that was replaced last
 //   etcd.fenced-N/      the data that generation N fenced; never deleted
 //   label               the cluster and the controller that the data belongs to
-//   recovery.map        the map that the latest forced recovery read from the former member
+//   recovery.map        the map with which the latest forced recovery started its generation
 //   supervisor.state    a SupervisorState
 class MemberDirectory {
  public:
@@ -30,6 +31,7 @@ class MemberDirectory {
   ~MemberDirectory();
 
   [[nodiscard]] std::filesystem::path get_etcd_path() const { return path_ / "etcd"; }
+  [[nodiscard]] std::filesystem::path get_copy_path() const { return path_ / "etcd.copy"; }
   [[nodiscard]] const wire::SupervisorState& get_state() const { return state_; }
 
   // Changes get_state() only once `state` is durable.
@@ -39,6 +41,9 @@ class MemberDirectory {
 
   // Moves the member's data aside. etcd must not be running.
   Result<> retire_data();
+  // Replaces get_copy_path() with a copy of the member's data. etcd must not be running.
+  Result<> copy_data() const;
+  void remove_copy() const;
 
   Result<> write_recovery_map(const wire::MapUpdate& complete);
   // Has revision 0 if there is none.

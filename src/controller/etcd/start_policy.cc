@@ -236,9 +236,15 @@ Result<> check_restart_confirmation(const StartEvidence& evidence) {
 Result<> check_forced_recovery(const StartEvidence& evidence) {
   const Census census(evidence);
   if (Result<> result = check_quorum_is_lost(census); !result) return result;
-  if (check_restart_confirmation(evidence) && std::ranges::none_of(census.holders, is_stalled)) {
+  const Status& self = evidence.present.at(evidence.self);
+  if (!self.state().is_recovering() && check_restart_confirmation(evidence) &&
+      std::ranges::none_of(census.holders, is_stalled)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the reachable members are a majority; run `twinstore controller confirm-restart`");
+  }
+  if (evidence.reporting_node_count == 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no node reports, so the latest map revision is unknown; start the surviving nodes");
   }
   if (census.holders.empty()) {
     if (evidence.loaded_node_revision > 0 &&
@@ -248,11 +254,13 @@ Result<> check_forced_recovery(const StartEvidence& evidence) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "no reachable controller holds data, and no running node holds the latest map");
   }
-  const Status& self = evidence.present.at(evidence.self);
-  const auto is_behind = [&](const Status* status) { return is_lagging(status, census.holders); };
-  if (has_current_data(evidence, self) && !is_behind(&self)) return {};
+  std::vector<const Status*> sources = census.holders;
+  std::erase_if(sources,
+                [&](const Status* status) { return status != &self && status->needs_replacement(); });
+  const auto is_behind = [&](const Status* status) { return is_lagging(status, sources); };
+  if (sources.empty() || (has_current_data(evidence, self) && !is_behind(&self))) return {};
   return make_error(ErrorCode::kFailedPrecondition, "run this command on the controller with log index {}",
-                    get_progress(*std::ranges::find_if_not(census.holders, is_behind)));
+                    get_progress(*std::ranges::find_if_not(sources, is_behind)));
 }
 
 Result<> check_replacement(const StartEvidence& evidence) {

@@ -34,6 +34,8 @@ constexpr Duration kEnvironmentCheckInterval = 2s;
 constexpr Duration kSubstituteDelay = 500ms;
 // See ChildProcess::poll_exit_code().
 constexpr int kFirstSignalExitCode = 128;
+// etcd's largest allocation is a log segment. With less free space, its exit may be due to ENOSPC.
+constexpr uintmax_t kLogSegmentBytes = 64'000'000;
 
 bool add_admitted_controller(wire::SupervisorState& state, PeerId controller) {
   if (std::ranges::count(state.admitted_controllers(), controller) > 0) return false;
@@ -148,7 +150,10 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
     status.mutable_confirmed_attempts()->Add(confirmed_attempts_.begin(), confirmed_attempts_.end());
   }
   if (!member_) {
-    status.set_reason(decision_.reason);
+    std::string& reason = *status.mutable_reason() = decision_.reason;
+    if (needs_replacement_)
+      reason += "; its data is damaged or outdated, or etcd exited by itself (see etcd.log)";
+    if (!recovery_failure_.empty()) reason += "; " + recovery_failure_;
     status.set_is_join_requested(decision_.action == StartAction::kJoin && now >= next_start_at_);
     return status;
   }
@@ -170,12 +175,14 @@ void EtcdSupervisor::run_tick() {
   is_substitute_leader_ =
       now - leader_controller_seen_at_ > kSubstituteDelay && select_substitute(evidence) == id_;
 
-  if (!member_) {
+  if (map_search_) {
+    advance_map_search(evidence);
+  } else if (!member_) {
     consider_start(evidence);
   } else if (member_->phase != wire::MEMBER_PHASE_VERIFIED) {
     supervise_unverified_member(evidence);
   } else if (directory_->get_state().is_recovering()) {
-    advance_recovery(evidence);
+    advance_recovery();
   } else {
     supervise_verified_member(evidence);
   }
@@ -191,7 +198,9 @@ void EtcdSupervisor::run_tick() {
 
 void EtcdSupervisor::handle_member_exit(int exit_code) {
   // etcd exits by itself if its data is damaged, if it has been removed, or if its machine fails it.
-  needs_replacement_ |= exit_code < kFirstSignalExitCode && check_etcd_environment(config_).has_value();
+  needs_replacement_ |= exit_code < kFirstSignalExitCode &&
+                        check_free_space(config_, kLogSegmentBytes).has_value() &&
+                        check_etcd_environment(config_).has_value();
   stop_member(fmt::format("it exited with code {}; see {}", exit_code, get_etcd_log_path(config_).string()));
 }
 
@@ -232,6 +241,9 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
   StartDecision decision = state.is_recovering()
                                ? StartDecision{StartAction::kResume, "an operator forced a recovery"}
                                : decide_start(evidence);
+  if (state.is_extracting())
+    decision = {StartAction::kWait,
+                "a forced recovery was interrupted; run `twinstore controller recover` again"};
   if (decision.action != StartAction::kWait && now >= next_environment_check_at_) {
     next_environment_check_at_ = now + kEnvironmentCheckInterval;
     environment_ = check_etcd_environment(config_);
@@ -250,9 +262,7 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
     launch.is_new_cluster = true;
     start_member(wire::MEMBER_PHASE_BOOTSTRAPPING, launch);
   } else if (state.is_recovering()) {
-    launch.is_new_cluster = true;
-    launch.is_forced = state.is_extracting();
-    start_member(wire::MEMBER_PHASE_RESUMING, launch);
+    start_recovering_member();
   } else if (decision_.action == StartAction::kResume && now - decided_at_ >= kResumeDelay) {
     restart_member(wire::MEMBER_PHASE_RESUMING, get_resume_term(evidence), wal_.member_id);
   }
@@ -335,6 +345,7 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
     member_->phase = wire::MEMBER_PHASE_VERIFIED;
     first_resumed_at_.reset();
     needs_replacement_ = false;
+    recovery_failure_.clear();
     is_log_trusted_ = true;
   }
 
@@ -349,8 +360,7 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
       add_admitted_controller(state, controller.id);
     }
     store_state(state);
-  } else if (state.is_recovering() && !state.is_extracting() &&
-             summary.revision >= state.required_map_revision()) {
+  } else if (state.is_recovering() && summary.revision >= state.required_map_revision()) {
     state.set_is_recovering(false);
     store_state(state);
     spdlog::warn("forced recovery finished at map revision {}", summary.revision);
@@ -375,7 +385,7 @@ void EtcdSupervisor::handle_message(PeerId sender, wire::PeerMessage& message) {
     adopt_state(message.supervisor_status().state());
   } else if (message.has_join_grant() && is_controller(sender)) {
     handle_grant(message.join_grant());
-  } else if (message.has_map_update() && directory_->get_state().is_recovering()) {
+  } else if (message.has_map_update() && map_search_) {
     restore_missing_map(message.map_update());
   }
 }
@@ -386,6 +396,7 @@ void EtcdSupervisor::adopt_state(const wire::SupervisorState& peer_state) {
   bool has_changed = peer_state.generation() > state.generation();
   if (has_changed && peer_state.generation() > 1) {
     if (member_) stop_member(fmt::format("generation {} fenced it", peer_state.generation()));
+    if (map_search_) end_map_search(make_error(ErrorCode::kAborted, "another controller has recovered"));
     state.Clear();
     state.set_is_fenced(true);
   }
@@ -402,7 +413,7 @@ void EtcdSupervisor::adopt_state(const wire::SupervisorState& peer_state) {
 
 void EtcdSupervisor::handle_grant(const wire::JoinGrant& grant) {
   adopt_state(grant.state());
-  if (member_ || !environment_ || grant.attempt_id() != attempt_id_ ||
+  if (member_ || map_search_ || !environment_ || grant.attempt_id() != attempt_id_ ||
       grant.state().generation() != directory_->get_state().generation()) {
     return;
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/cluster_map.h"
 #include "common/transport.h"
 #include "controller/etcd/etcd_command.h"
 #include "controller/etcd/etcd_wal.h"
@@ -60,6 +61,16 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
     Lifetime lifetime;
   };
 
+  // The first stage of a forced recovery, which finds the latest map. The member is stopped meanwhile.
+  struct MapSearch {
+    // etcd on a copy of the member's data, until it has exited or its map has been read.
+    std::unique_ptr<ChildProcess> process;
+    ClusterMap map;
+    Time deadline;
+    Time next_step_at;
+    Lifetime lifetime;
+  };
+
   void run_tick();
   void supervise_unverified_member(const StartEvidence& evidence);
   void supervise_verified_member(const StartEvidence& evidence);
@@ -78,9 +89,13 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   [[nodiscard]] std::string make_initial_cluster() const;
   // These are in supervisor_recovery.cc, with handle_control_request().
   void force_recovery(const StartEvidence& evidence);
-  void advance_recovery(const StartEvidence& evidence);
-  Result<> finish_extraction(const std::vector<wire::MapUpdate>& updates);
+  void advance_map_search(const StartEvidence& evidence);
+  void extract_map();
   void restore_missing_map(const wire::MapUpdate& packed);
+  void end_map_search(const Result<>& result);
+  Result<> start_generation(const ClusterMap& base);
+  void start_recovering_member();
+  void advance_recovery();
 
   void store_state(const wire::SupervisorState& state);
   [[nodiscard]] bool is_serving() const;
@@ -101,6 +116,9 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   SpaceManager space_;
 
   std::optional<RunningMember> member_;
+  std::optional<MapSearch> map_search_;
+  // Of the latest forced recovery, until the member is in a quorum.
+  std::string recovery_failure_;
   uint64_t attempt_id_;
   // As of the member's last stop.
   EtcdWalSummary wal_;

@@ -1,16 +1,19 @@
 // The operator's commands, and the forced recovery.
 //
-// A forced recovery runs the surviving member alone with --force-new-cluster, reads its map, and seeds a
-// new etcd cluster with it. The forced member itself cannot be kept: etcd truncates its log at the last
-// commit index that reached the disk, its database may be ahead of that, and members that join later would
-// replay the log and diverge from it.
+// A forced recovery runs a copy of the surviving member alone with --force-new-cluster, reads its map, and
+// seeds a new etcd cluster with it. The forced member itself cannot be kept: etcd truncates its log at the
+// last commit index that reached the disk, its database may be ahead of that, and members that join later
+// would replay the log and diverge from it. No member is changed or fenced before a recent enough map is on
+// disk.
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/cluster_map.h"
 #include "cluster/update_codec.h"
+#include "controller/etcd/recovered_map.h"
 #include "controller/etcd/supervisor.h"
 
 namespace twinstore {
@@ -18,6 +21,7 @@ namespace {
 
 constexpr Duration kConfirmationValidity = 30s;
 constexpr Duration kRecoveryStepInterval = 1s;
+constexpr Duration kMapSearchTimeout = 60s;
 
 }  // namespace
 
@@ -55,72 +59,120 @@ wire::ControlReply EtcdSupervisor::handle_control_request(const wire::ControlReq
 }
 
 void EtcdSupervisor::force_recovery(const StartEvidence& evidence) {
-  const bool has_data = has_current_data(evidence, evidence.present.at(id_));
   stop_member("an operator forced a recovery");
-  if (!has_data) {
-    if (const Result<> retired = directory_->retire_data(); !retired)
-      return spdlog::error(retired.error().message);
-  }
-  // The clock orders this generation after one that only unreachable controllers know.
-  wire::SupervisorState state;
-  state.set_generation(
-      std::max(directory_->get_state().generation() + 2, runtime_.get_wall_micros() / 1'000'000));
-  state.add_admitted_controllers(id_);
-  state.set_is_recovering(true);
-  state.set_is_extracting(has_data);
-  state.set_required_map_revision(evidence.highest_node_revision);
-  store_state(state);
+  recovery_failure_.clear();
+  map_search_.emplace().deadline = runtime_.now() + kMapSearchTimeout;
+  if (!has_current_data(evidence, evidence.present.at(id_))) return;
+  auto process = directory_->copy_data().and_then([&] {
+    return ChildProcess::start(make_etcd_command(
+        config_, directory_->get_copy_path(),
+        {.initial_cluster = make_initial_cluster(), .is_new_cluster = true, .is_forced = true}));
+  });
+  if (!process) return end_map_search(tl::unexpected(process.error()));
+  map_search_->process = std::move(*process);
 }
 
-void EtcdSupervisor::advance_recovery(const StartEvidence& evidence) {
-  if (runtime_.now() < member_->next_recovery_step_at) return;
-  member_->next_recovery_step_at = runtime_.now() + kRecoveryStepInterval;
-  if (directory_->get_state().is_extracting()) {
-    store_.load(0, member_->lifetime.bind([this](const Result<std::vector<wire::MapUpdate>>& updates) {
-      const Result<> result =
-          updates.and_then([this](const auto& loaded) { return finish_extraction(loaded); });
-      if (!result) spdlog::error("forced recovery cannot extract the map: {}", result.error().message);
-    }));
-    return;
+void EtcdSupervisor::advance_map_search(const StartEvidence& evidence) {
+  const auto abandon_search = [&](const std::string& cause) {
+    end_map_search(make_error(ErrorCode::kFailedPrecondition, "{}", cause));
+  };
+  MapSearch& search = *map_search_;
+  const Time now = runtime_.now();
+  if (std::ranges::any_of(evidence.present, [](const auto& entry) { return entry.second.has_quorum(); }))
+    return abandon_search("a quorum has returned");
+  if (now >= search.deadline)
+    return abandon_search(fmt::format("no map was read in {} s", kMapSearchTimeout / 1s));
+  if (now < search.next_step_at) return;
+  search.next_step_at = now + kRecoveryStepInterval;
+  if (search.process && !search.process->poll_exit_code()) return extract_map();
+  if (std::exchange(search.process, nullptr)) {
+    spdlog::error("forced recovery cannot read this member's data; see {}",
+                  get_etcd_log_path(config_).string());
+    needs_replacement_ = true;
   }
-  const Result<wire::MapUpdate> extracted = directory_->read_recovery_map();
-  if (!extracted) spdlog::error(extracted.error().message);
-  if (extracted && extracted->revision() > member_->summary.revision) return restore_missing_map(*extracted);
 
   // The lost members may have committed revisions that nodes applied and no survivor holds.
-  spdlog::warn("forced recovery has map revision {}, and needs revision {} from a running node",
-               member_->summary.revision, directory_->get_state().required_map_revision());
-  if (evidence.loaded_node_revision <= member_->summary.revision) return;
+  Revision required_revision = std::max<Revision>(evidence.highest_node_revision, 1);
+  for (const auto& [id, status] : evidence.present) {
+    if (needs_replacement_ && id != id_ && !status.needs_replacement() && has_current_data(evidence, status))
+      required_revision = std::max(required_revision, status.state().map_revision());
+  }
+  if (search.map.get_revision() >= required_revision) return end_map_search(start_generation(search.map));
+  if (evidence.loaded_node_revision < required_revision) {
+    return abandon_search(fmt::format(
+        "map revision {} is needed, and this member and the running nodes hold at most {}; run the "
+        "command on another survivor, or start more controllers",
+        required_revision, std::max(search.map.get_revision(), evidence.loaded_node_revision)));
+  }
   wire::PeerMessage message;
   message.mutable_map_request()->set_revision(0);
   transport_.send(evidence.loaded_node, Lane::kControl, std::move(message));
 }
 
-// May be repeated after a crash at any point. `updates` is then empty if the data was already retired.
-Result<> EtcdSupervisor::finish_extraction(const std::vector<wire::MapUpdate>& updates) {
-  ClusterMap map;
-  for (const wire::MapUpdate& update : updates) {
-    if (Result<> applied = map.apply(update); !applied) return applied;
-  }
-  if (!updates.empty()) {
-    if (Result<> written = directory_->write_recovery_map(map.make_complete_update()); !written)
-      return written;
-  }
-  wire::SupervisorState state = directory_->get_state();
-  state.set_required_map_revision(std::max(state.required_map_revision(), map.get_revision()));
-  store_state(state);
-  stop_member("its map has been extracted");
-  state.set_is_extracting(false);
-  return directory_->retire_data().map([&] { store_state(state); });
+void EtcdSupervisor::extract_map() {
+  store_.load(0, map_search_->lifetime.bind([this](const Result<std::vector<wire::MapUpdate>>& updates) {
+    if (!updates)
+      return spdlog::warn("forced recovery has not read the map yet: {}", updates.error().message);
+    if (!std::exchange(map_search_->process, nullptr)) return;
+    map_search_->next_step_at = {};
+    for (const wire::MapUpdate& update : *updates) {
+      if (const Result<> applied = map_search_->map.apply(update); !applied) return end_map_search(applied);
+    }
+  }));
 }
 
 void EtcdSupervisor::restore_missing_map(const wire::MapUpdate& packed) {
-  if (!member_ || member_->phase != wire::MEMBER_PHASE_VERIFIED || directory_->get_state().is_extracting())
-    return;
+  if (map_search_->process) return;
   const std::optional<wire::MapUpdate> update = unpack_if_compressed(packed);
-  if (!update || !update->is_complete() || update->revision() <= member_->summary.revision) return;
-  store_.restore_map(member_->summary, *update, [](const Result<>& result) {
-    if (!result) spdlog::warn("cannot restore the map from a node: {}", result.error().message);
+  if (!update || !update->is_complete() || update->revision() <= map_search_->map.get_revision()) return;
+  map_search_->next_step_at = {};
+  if (const Result<> applied = map_search_->map.apply(*update); !applied) end_map_search(applied);
+}
+
+void EtcdSupervisor::end_map_search(const Result<>& result) {
+  if (!result) {
+    recovery_failure_ =
+        fmt::format("the forced recovery failed and changed nothing: {}", result.error().message);
+    spdlog::error(recovery_failure_);
+  }
+  map_search_.reset();
+  directory_->remove_copy();
+}
+
+Result<> EtcdSupervisor::start_generation(const ClusterMap& base) {
+  // The clock orders this generation after one that only unreachable controllers know.
+  const uint64_t wall_micros = runtime_.get_wall_micros();
+  wire::SupervisorState state;
+  state.set_generation(std::max(directory_->get_state().generation() + 2, wall_micros / 1'000'000));
+  const wire::MapUpdate recovered = make_recovered_map(base, state.generation(), wall_micros);
+  state.add_admitted_controllers(id_);
+  state.set_is_fenced(true);
+  state.set_is_recovering(true);
+  state.set_required_map_revision(recovered.revision());
+  return directory_->write_recovery_map(recovered).map([&] { store_state(state); });
+}
+
+// May be repeated after a crash at any point.
+void EtcdSupervisor::start_recovering_member() {
+  if (wire::SupervisorState state = directory_->get_state(); state.is_fenced()) {
+    if (const Result<> retired = directory_->retire_data(); !retired)
+      return stop_member(retired.error().message);
+    wal_ = {};
+    state.set_is_fenced(false);
+    store_state(state);
+  }
+  start_member(wire::MEMBER_PHASE_RESUMING,
+               {.initial_cluster = make_initial_cluster(), .is_new_cluster = true});
+}
+
+void EtcdSupervisor::advance_recovery() {
+  if (runtime_.now() < member_->next_recovery_step_at) return;
+  member_->next_recovery_step_at = runtime_.now() + kRecoveryStepInterval;
+  const Result<wire::MapUpdate> recovered = directory_->read_recovery_map();
+  if (!recovered) return spdlog::error(recovered.error().message);
+  if (recovered->revision() <= member_->summary.revision) return;
+  store_.restore_map(member_->summary, *recovered, [](const Result<>& result) {
+    if (!result) spdlog::warn("cannot store the recovered map: {}", result.error().message);
   });
 }
 

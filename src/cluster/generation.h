@@ -1,0 +1,21 @@
+#pragma once
+
+#include "common/ids.h"
+#include "twinstore/wire/cluster.pb.h"
+
+// A forced recovery of the controllers starts a generation, which reuses no revision or epoch.
+namespace twinstore {
+
+// A generation raises the map revision and each volume's epoch by at least this much. Within a generation,
+// the epochs in a volume's history span far less.
+inline constexpr uint64_t kMinGenerationGap = uint64_t{1} << 24;
+
+// Whether a forced recovery followed `epoch`, so that the volume's history may lack its successors.
+inline bool is_of_earlier_generation(const wire::VolumeInfo& volume, Epoch epoch) {
+  return epoch + kMinGenerationGap <= volume.config().epoch();
+}
+
+// For a volume created in `revision`. An earlier generation may have created one with the same id.
+inline Epoch get_first_epoch(Revision revision) { return revision < kMinGenerationGap ? 1 : revision; }
+
+}  // namespace twinstore

@@ -1,0 +1,51 @@
+#include "controller/etcd/recovered_map.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/disk_history.h"
+#include "cluster/generation.h"
+#include "tests/cluster/cluster_fakes.h"
+
+namespace twinstore {
+namespace {
+
+// Volume 1 is in epoch 7, with in-sync disks 1 and 2. Disk 2 has been emptied since.
+ClusterMap make_base_map() {
+  wire::MapUpdate update = make_test_map({});
+  update.set_revision(10);
+  update.mutable_disks(1)->set_trusted_since_revision(10);
+  wire::VolumeInfo& volume = *update.add_volumes();
+  volume.set_id(1);
+  volume.mutable_config()->set_epoch(7);
+  volume.mutable_config()->set_revision(9);
+  for (const DiskId disk : {1, 2}) {
+    wire::Member& member = *volume.mutable_config()->add_members();
+    member.set_disk(disk);
+    member.set_is_in_sync(true);
+  }
+  ClusterMap map;
+  EXPECT_TRUE(map.apply(update));
+  return map;
+}
+
+TEST(RecoveredMap, SkipsTheRevisionsAndEpochsOfTheLostControllersWhateverTheClock) {
+  for (const uint64_t generation : {3, 1'800'000'000}) {
+    ClusterMap map = make_base_map();
+    ASSERT_TRUE(map.apply(make_recovered_map(map, generation, 0)));
+    EXPECT_GT(map.get_revision(), kMinGenerationGap);
+    const wire::VolumeInfo& volume = map.get_volume(1);
+    ASSERT_EQ(volume.history_size(), 1);
+    EXPECT_TRUE(is_of_earlier_generation(volume, volume.history(0).epoch()));
+  }
+}
+
+TEST(RecoveredMap, EmptiedDiskDoesNotBecomeAFullCopy) {
+  ClusterMap map = make_base_map();
+  ASSERT_TRUE(map.apply(make_recovered_map(map, 3, 0)));
+  const wire::VolumeInfo& volume = map.get_volume(1);
+  EXPECT_EQ(get_last_full_epoch(map.get_disk(1), volume), volume.config().epoch());
+  EXPECT_EQ(get_last_full_epoch(map.get_disk(2), volume), 0);
+}
+
+}  // namespace
+}  // namespace twinstore
