@@ -7,4 +7,4 @@ Model-written.
 - **Fix:** `make_recovered_map` raises the revision and every epoch to the generation times 10^6, and by at least 2^24. A lost epoch is then in no lineage by accident.
 - **Tests:** `RecoveredMap.*`, and `expect_map_is_recovered` in `tests/etcd/restart_test.cc`; neither was run without the fix. The reproduction passes, with a degraded cluster: it declares North lost once the volumes wait.
 - **Cost:** revisions and epochs have 16 digits after a recovery. No format changes.
-- **Open:** within one generation, a node accepts a fork that is more than 1,024 revisions old.
+- **Not changed:** a node accepts a map whose 1,024 ancestors do not include its revision, because every node returns that way from a long outage. Within one generation, a fork needs several rolled-back controllers.

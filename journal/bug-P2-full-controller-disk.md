@@ -5,5 +5,5 @@ Model-written.
 - **Found** by a model that tested the operator's tools (`full-controller-disk-discards-member`).
 - **Cause:** etcd exits on ENOSPC, and the supervisor took that for damage.
 - **Fix:** an exit with less than one log segment of free space requests no replacement, and a member neither starts nor is replaced with less than 1 MiB free.
-- **Test:** none in the project yet. The reproduction passes.
+- **Test:** `tests/api/test_controller_disk_space.py`.
 - **Cost:** a damaged member may not be replaced until 64 MB are free.

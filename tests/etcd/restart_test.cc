@@ -107,6 +107,8 @@ TEST_F(RestartTest, MemberRolledBackToAnEarlierTermStartsInTheCurrentTerm) {
   ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
   const uint64_t member_id = get_member_id(kWitness);
   save_image(kWitness);
+  // A long pause for the image elects another leader, which would then require the later entries.
+  ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
   commit_next(kWitness);
   kill_controllers({kWitness});
   restore_image(kWitness);
