@@ -24,8 +24,7 @@ class OutdatedSurvivorTestCase(MaintenanceTestCase):
         self.confirm_command(self.find_recovery_command())
         self.wait_for_status(
             lambda status: all(
-                volume.get("awaitedDisks") and volume.get("ownerSite") == "south"
-                for volume in list_all_volumes(status)
+                volume.get("awaitedDisks") and volume.get("ownerSite") == "south" for volume in list_all_volumes(status)
             )
         )
         self.assertEqual(self.run_program("bash", "-c", f"twinstore get {KEY} --timeout 3 || true"), "")
