@@ -1,18 +1,14 @@
-# Lost disk registers again
+# P1: a disk that was declared lost registered again if its manifest was damaged
 
-Model-written. Found by a model that tested the operator's tools. Line numbers are those of commit d791b1c.
+Model-written. A model that tested the operator's tools found it: `deployment/lost-disk-registers-again`.
 
-**Open.** Its expected failure is `tests/known_issues/deployment/lost-disk-registers-again.py`. No fix has been merged.
+**Cause.** Only the manifest held the UUID, and damage renews the UUID. The fence therefore missed damaged data, also when `disk replace` ran during the reopen.
 
-**O12** ("Data declared lost is never registered again").
+**Fix.** Each UUID that the data has had is the name of an empty file. Data is fenced if one of them is, unless the map knows it under another that is not.
+Data of 0.2.0 with a damaged manifest has no such name; it is refused while the disk's registered UUID is fenced.
 
-Steps: `north-01` loses power and is declared lost. One bit of the first disk's `manifest` is inverted, and the node starts.
+**Rejected.** Fencing incarnations: an empty disk takes over the registered one, so a replacement would be fenced too.
 
-Got: `north-01-d01` is up and gets a copy. `north-01-d02`, whose manifest is intact, stays failed as "declared lost". No wrong record was looked for.
-Expected: both stay failed.
+**Test.** `FencedDataTest`.
 
-Repeated: 1 of 1, so not yet repeated. `--control` has not been run; the second disk is a control within the run.
-
-Cause, by reading: a damaged manifest gives an empty UUID (`identity_files.cc:33`), which `DiskIdentityCheck` does not find among the fenced ones. `write_manifest` (`disk_recovery.cc`) then assigns a new UUID.
-
-By reading, the node then deletes the volumes that the map no longer lists there (`VolumeHost::apply_volume`). `disk replace` (O8) has the same gap, also if it runs while a damaged disk is being reopened under a new UUID.
+**Cost.** One empty file per UUID.

@@ -111,6 +111,18 @@ void reset_disk(const ClusterMap& map, wire::DiskInfo& disk, uint64_t write_coun
   disk.set_write_checkpoint(0);
 }
 
+bool is_data_fenced(const wire::DiskInfo& disk, std::span<const std::string> uuids) {
+  bool has_fenced_uuid = false;
+  for (const std::string& uuid : uuids) {
+    if (is_fenced(disk, uuid)) {
+      has_fenced_uuid = true;
+    } else if (find_last_incarnation(disk, uuid)) {
+      return false;
+    }
+  }
+  return has_fenced_uuid;
+}
+
 void fence_absent_data(wire::DiskInfo& disk) {
   const auto is_absent = [&](const wire::DiskPeriod& period) { return period.uuid() != disk.uuid(); };
   for (const wire::DiskPeriod& period : disk.earlier_periods()) {

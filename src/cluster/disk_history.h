@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "cluster/cluster_map.h"
 
 // A disk's directory can hold different data over time: a node formats an empty mount point, and the
@@ -30,6 +32,9 @@ Epoch get_last_full_epoch(const wire::DiskInfo& disk, const wire::VolumeInfo& vo
 // highest counter known for its current UUID.
 void reset_disk(const ClusterMap& map, wire::DiskInfo& disk, uint64_t write_counter,
                 const wire::DiskReport& report, Revision revision);
+// Whether data that has had each of `uuids` was replaced or declared lost. It was not if the map knows it
+// under a UUID that is not fenced, because fencing a UUID fences all its predecessors.
+bool is_data_fenced(const wire::DiskInfo& disk, std::span<const std::string> uuids);
 // Marks all kAbsent data as kLost, and fences its UUIDs.
 void fence_absent_data(wire::DiskInfo& disk);
 

@@ -1,9 +1,11 @@
 #include "node/disk_identity_check.h"
 
+#include "cluster/disk_history.h"
+
 namespace twinstore {
 
 DiskIdentityCheck::DiskIdentityCheck(const ClusterMap& map, DiskId disk)
-    : label_{map.get_settings().cluster_id(), disk} {
+    : label_{map.get_settings().cluster_id(), disk}, row_(map.get_disk(disk)) {
   for (const auto& [id, row] : map.get_disks()) {
     disk_names_[id] = row.name();
     if (!row.uuid().empty()) disks_by_uuid_[row.uuid()] = id;
@@ -16,7 +18,15 @@ Result<> DiskIdentityCheck::operator()(const DiskIdentity& identity) const {
   if (fenced_uuids_.contains(identity.uuid)) return tl::unexpected(make_fenced_disk_error());
   if (const auto refusal = find_refusal(identity))
     return make_error(ErrorCode::kPermissionDenied, "{}", *refusal);
+  if (holds_fenced_data(identity)) return tl::unexpected(make_fenced_disk_error());
   return {};
+}
+
+bool DiskIdentityCheck::holds_fenced_data(const DiskIdentity& identity) const {
+  if (!identity.has_data) return false;
+  // Disk format 3 with a damaged manifest. It may be any data that this disk has had.
+  if (identity.uuid.empty() && identity.recorded_uuids.empty()) return is_fenced(row_, row_.uuid());
+  return is_data_fenced(row_, identity.recorded_uuids);
 }
 
 std::optional<std::string> DiskIdentityCheck::find_refusal(const DiskIdentity& identity) const {

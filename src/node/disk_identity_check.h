@@ -23,10 +23,12 @@ class DiskIdentityCheck {
   Result<> operator()(const DiskIdentity& identity) const;
 
  private:
+  [[nodiscard]] bool holds_fenced_data(const DiskIdentity& identity) const;
   [[nodiscard]] std::optional<std::string> find_refusal(const DiskIdentity& identity) const;
   [[nodiscard]] std::string describe_other_disk(DiskId disk) const;
 
   DiskLabel label_;
+  wire::DiskInfo row_;
   std::map<DiskId, std::string> disk_names_;
   std::map<std::string, DiskId> disks_by_uuid_;
   std::set<std::string> fenced_uuids_;

@@ -163,7 +163,9 @@ OpenedDisk create_directory_store(Runtime& runtime, DirectoryStoreOptions option
   std::map<VolumeId, StoredVolume> volumes;
   for (const auto& [id, volume] : recovered.catalog.volumes) volumes[id].metadata = volume.metadata;
   for (const auto& [id, header] : recovered.headers) volumes[id].header = header.header;
-  OpenedDisk opened{.uuid = recovered.catalog.uuid, .incarnations = recovered.incarnations};
+  OpenedDisk opened{.uuid = recovered.catalog.uuid,
+                    .recorded_uuids = recovered.recorded_uuids,
+                    .incarnations = recovered.incarnations};
   for (auto& [id, volume] : volumes) {
     volume.id = id;
     opened.volumes.push_back(std::move(volume));

@@ -24,6 +24,8 @@ struct DiskIdentity {
   bool has_data = false;
   // Empty without a readable manifest.
   std::string uuid;
+  // Every UUID that this data has had, as far as disk format 4 has recorded it. No damage erases these.
+  std::vector<std::string> recorded_uuids;
 };
 
 // On whose behalf a disk is opened.

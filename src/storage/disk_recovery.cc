@@ -39,15 +39,17 @@ Result<CellOpenMode> select_open_mode(Disk& disk, const RecoveredLog& log) {
 
 // Deleting a file or replacing the cells would hide the damage from the next recovery, so the manifest
 // with the new UUID is written first.
-Result<> write_manifest(Disk& disk, RecoveredLog& log) {
+Result<> write_manifest(Disk& disk, RecoveredLog& log, const std::string& new_uuid) {
   for (const SegmentId segment : log.replayed_segments) {
     TWINSTORE_TRY_IO(
         disk.open_file(get_segment_path(disk, segment), FileAccess::kRead).and_then([](const auto& file) {
           return file->sync();
         }));
   }
+  if (!log.catalog.uuid.empty()) TWINSTORE_TRY_IO(record_uuid(disk, log.catalog.uuid));
   if (log.catalog.uuid.empty() || !log.damage.empty()) {
-    log.catalog.uuid = to_string(boost::uuids::random_generator()());
+    log.catalog.uuid = new_uuid;
+    TWINSTORE_TRY_IO(record_uuid(disk, log.catalog.uuid));
   }
   if (!log.damage.empty()) {
     spdlog::error("disk {} lost synced data and has the new UUID {}; {} findings, the first: {}",
@@ -85,12 +87,12 @@ Result<std::unique_ptr<DiskFile>> lock_disk(Disk& disk) {
 
 Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const CellDatabaseOptions& options) {
   TWINSTORE_TRY_IO(disk.pin_directory());
-  const auto check_identity = [&] { return read_disk_identity(disk).and_then(claim.check_identity); };
   // Before locking too, so that a slot that names another disk's directory never locks that disk out.
-  TWINSTORE_TRY_IO(check_identity());
+  TWINSTORE_TRY_IO(read_disk_identity(disk).and_then(claim.check_identity));
   auto directory_lock = lock_disk(disk);
   TWINSTORE_TRY_IO(directory_lock);
-  TWINSTORE_TRY_IO(check_identity());
+  Result<DiskIdentity> identity = read_disk_identity(disk);
+  TWINSTORE_TRY_IO(identity.and_then(claim.check_identity));
   const auto file_system_bytes = disk.measure_usage();
   TWINSTORE_TRY_IO(file_system_bytes);
   auto log = recover_log(disk, LogVerification::kSuspectSegments);
@@ -99,6 +101,12 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const Cel
   // A segment whose creation ran out of space holds all that was left.
   for (const std::string& path : log->unused_paths) TWINSTORE_TRY_IO(disk.remove_file(path));
   TWINSTORE_TRY_IO(release_reserve_if_full(disk));
+  const std::string new_uuid = to_string(boost::uuids::random_generator()());
+  if (!identity->has_data) {
+    TWINSTORE_TRY_IO(remove_recorded_uuids(disk, *identity));
+    // Before any data, so that an interrupted format is not mistaken for damaged data of disk format 3.
+    TWINSTORE_TRY_IO(record_uuid(disk, new_uuid));
+  }
   TWINSTORE_TRY_IO(write_label(disk, claim.label));
   auto incarnations = store_incarnation(disk, claim);
   TWINSTORE_TRY_IO(incarnations);
@@ -122,7 +130,7 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const Cel
     database->close();
   }
 
-  TWINSTORE_TRY_IO(write_manifest(disk, *log));
+  TWINSTORE_TRY_IO(write_manifest(disk, *log, new_uuid));
   if (!headers) {
     std::set<VolumeId> volumes;
     for (const auto& [id, volume] : log->catalog.volumes) volumes.insert(id);
@@ -142,7 +150,10 @@ Result<RecoveredDisk> recover_disk(Disk& disk, const DiskClaim& claim, const Cel
   TWINSTORE_TRY_IO(verification);
   const auto quarantined_bytes = disk.measure_directory(get_quarantine_directory(disk));
   TWINSTORE_TRY_IO(quarantined_bytes);
+  identity = read_disk_identity(disk);
+  TWINSTORE_TRY_IO(identity);
   return RecoveredDisk{.directory_lock = std::move(*directory_lock),
+                       .recorded_uuids = std::move(identity->recorded_uuids),
                        .incarnations = std::move(*incarnations),
                        .catalog = std::move(log->catalog),
                        .writer = std::move(*writer),

@@ -11,6 +11,7 @@ namespace twinstore {
 // The files of an open disk. Destroying it releases the directory's lock.
 struct RecoveredDisk {
   std::unique_ptr<DiskFile> directory_lock;
+  std::vector<std::string> recorded_uuids;
   std::vector<Incarnation> incarnations;
   LogCatalog catalog;
   std::shared_ptr<SegmentWriter> writer;

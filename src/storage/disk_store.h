@@ -241,6 +241,8 @@ struct OpenedDisk {
   // Created when an empty directory is formatted. It is renewed, durably and before anything else is
   // changed, when synced data is found damaged, so that the disk is no longer recovery evidence.
   std::string uuid;
+  // See DiskIdentity.
+  std::vector<std::string> recorded_uuids;
   // See add_incarnation(). A copy of the disk lacks those that began after it was made.
   std::vector<Incarnation> incarnations;
   std::vector<StoredVolume> volumes;

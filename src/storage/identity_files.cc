@@ -11,9 +11,19 @@ namespace twinstore {
 namespace {
 
 constexpr std::string_view kIncarnationsMagic = "TWININCA";
+constexpr std::string_view kUuidPrefix = "uuid-";
 
 bool is_missing_or_damaged(const Error& error) {
   return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kDataLoss;
+}
+
+// No damage to the contents of files can erase a name.
+Result<> create_empty_file(Disk& disk, const std::string& name) {
+  const std::string path = disk.get_directory() / name;
+  const Result<bool> exists = disk.has_path(path);
+  TWINSTORE_TRY_IO(exists);
+  if (!*exists) TWINSTORE_TRY_IO(disk.open_file(path, FileAccess::kCreate));
+  return disk.sync_directory(disk.get_directory());
 }
 
 }  // namespace
@@ -26,6 +36,7 @@ Result<DiskIdentity> read_disk_identity(Disk& disk) {
   for (const std::string& name : *names) {
     if (std::smatch match; std::regex_match(name, match, label_pattern))
       identity.labels.push_back({match[1], static_cast<DiskId>(std::stoul(match[2]))});
+    if (name.starts_with(kUuidPrefix)) identity.recorded_uuids.push_back(name.substr(kUuidPrefix.size()));
     const std::filesystem::path path = disk.get_directory() / name;
     identity.has_data |= path == get_manifest_path(disk) || path == get_log_directory(disk) ||
                          path == get_cell_directory(disk);
@@ -39,13 +50,18 @@ Result<DiskIdentity> read_disk_identity(Disk& disk) {
   return identity;
 }
 
-// The label is a file's name, so that no damage to the contents of files can erase it.
 Result<> write_label(Disk& disk, const DiskLabel& label) {
-  const std::string path = disk.get_directory() / format_label(label);
-  const Result<bool> exists = disk.has_path(path);
-  TWINSTORE_TRY_IO(exists);
-  if (!*exists) TWINSTORE_TRY_IO(disk.open_file(path, FileAccess::kCreate));
-  return disk.sync_directory(disk.get_directory());
+  return create_empty_file(disk, format_label(label));
+}
+
+Result<> record_uuid(Disk& disk, const std::string& uuid) {
+  return create_empty_file(disk, std::string(kUuidPrefix) + uuid);
+}
+
+Result<> remove_recorded_uuids(Disk& disk, const DiskIdentity& identity) {
+  for (const std::string& uuid : identity.recorded_uuids)
+    TWINSTORE_TRY_IO(disk.remove_file(disk.get_directory() / (std::string(kUuidPrefix) + uuid)));
+  return {};
 }
 
 Result<std::vector<Incarnation>> store_incarnation(Disk& disk, const DiskClaim& claim) {

@@ -76,6 +76,13 @@ class MigrationTest : public StoreFixture {
     }
   }
 
+  // An earlier build refuses a disk if its manifest or any of its segments has a later version.
+  void expect_current_version() const {
+    EXPECT_EQ(get_envelope_version(read_file(get_disk_path("manifest")).value()), 4);
+    EXPECT_EQ(get_envelope_version(read_file(find_files(get_disk_path("log"), ".segment").back()).value()),
+              4);
+  }
+
   std::string uuid_;
   CellMap cells_;
 };
@@ -84,9 +91,7 @@ TEST_F(MigrationTest, ServesAtOnceAndReplacesBlobFiles) {
   EXPECT_EQ(inspect_disk(get_disk_path("")).value().format_version, 2);
   restart_process();
   expect_all_data();
-  // A build of format 2 refuses a disk if its manifest or any of its segments has another version.
-  EXPECT_EQ(get_envelope_version(read_file(get_disk_path("manifest")).value()), 3);
-  EXPECT_EQ(get_envelope_version(read_file(find_files(get_disk_path("log"), ".segment").back()).value()), 3);
+  expect_current_version();
   wait_until([this] { return !has_blob_files(); });
   expect_all_data();
   EXPECT_LT(get_store().get_health().used_bytes, 11'000'000);
@@ -94,6 +99,14 @@ TEST_F(MigrationTest, ServesAtOnceAndReplacesBlobFiles) {
   EXPECT_THAT(inspect_disk(get_disk_path("")).value().damage, testing::IsEmpty());
   restart_process();
   expect_all_data();
+}
+
+TEST_F(MigrationTest, OpeningRaisesVersion3) {
+  set_envelope_version(get_disk_path("manifest"), 3);
+  for (const auto& path : find_files(get_disk_path("log"), ".segment")) set_envelope_version(path, 3);
+  restart_process();
+  expect_all_data();
+  expect_current_version();
 }
 
 TEST_F(MigrationTest, SurvivesPowerLossAndKeepsConcurrentWrites) {
