@@ -1,17 +1,9 @@
-# One rolled-back etcd member ends failover, while status is healthy
+Model-written.
 
-Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
+# One rolled-back etcd member ended failover
 
-**Open.** Its expected failure is `tests/known_issues/known/resumed_members_lose_revisions.py`. No fix has been merged.
-
-**Promises:** F20, M8.
-
-**Steps:** South's controllers miss a revision, and North's crash. The other three etcd processes restart under running controllers, the witness's on an older image. North's controllers return. Then North loses power.
-
-**Got:** The quorum resumes at the older revision. Status says `HEALTH_OK` and `isFailoverReady`, yet `token create` fails. After North's loss nothing commits for 35 s; `MAP_CONFLICT` shows only then.
-
-**Expected:** Failover.
-
-**Repeated:** 3 of 3. Control: exit 0.
-
-**Cause:** `src/controller/etcd/start_policy.cc:95` trusts the log of a running controller, and `supervisor.cc:343` accepts a lower revision than it had stored. North's members then rejoin on their own data; the logs suggest that the members' states differ.
+- **Found** by a model that tested earlier suspicions: three members resumed at an older revision, and the loss of a site then had no failover.
+- **Cause:** a supervisor trusted its member's log for as long as the supervisor ran, even if the data was exchanged while etcd was stopped.
+- **Fix:** the trust ends if the log is behind an index that the member had applied, if its directory is another inode, or if it changes between the decision to start and the start. The index alone is not enough: it is polled, and an idle cluster may have only one entry after the image.
+- **Test:** `RestartTest.MemberRolledBackUnderItsRunningControllerIsNotTrusted`.
+- **Cost:** one more read of the log at each start. Files that are overwritten in place go unnoticed if they lack only entries of the member's last 250 ms.

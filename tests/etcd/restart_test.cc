@@ -282,6 +282,21 @@ TEST_F(RestartTest, RolledBackMemberDoesNotResumeWithAWitnessThatMissedItsCommit
   expect_map_survives({kNorth1, kSouth1, kSouth2, kWitness});
 }
 
+TEST_F(RestartTest, MemberRolledBackUnderItsRunningControllerIsNotTrusted) {
+  save_image(kWitness);
+  kill_controllers({kNorth1, kNorth2});
+  commit_next(kWitness);
+  // The event loop does not run meanwhile, so the supervisor finds only the result.
+  ASSERT_EQ(kill(get_supervisor(kWitness).get_member_pid(), SIGKILL), 0);
+  rename(get_etcd_path(kWitness), root / "replaced");
+  rename(get_config(kWitness).directory / "image/etcd", get_etcd_path(kWitness));
+  ASSERT_TRUE(wait_until([&] { return get_supervisor(kWitness).get_member_pid() == 0; }));
+  ASSERT_FALSE(get_supervisor(kWitness).make_status().is_log_trusted());
+  expect_stopped({kWitness}, "confirm-restart");
+  start_controllers({kNorth1, kNorth2});
+  expect_map_survives(kAll);
+}
+
 TEST_F(RestartTest, BusyPortIsNotTakenForDamage) {
   const uint64_t member_id = get_member_id(kNorth1);
   kill_controllers({kNorth1});

@@ -18,6 +18,8 @@ struct EtcdWalSummary {
   // The last entry, or the snapshot that replaced it.
   uint64_t log_term = 0;
   uint64_t log_index = 0;
+
+  bool operator==(const EtcdWalSummary&) const = default;
 };
 
 // Ignores a torn or damaged record, and all that follow it. `etcd_directory` is etcd's --data-dir.

@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 constexpr const char* kSupervisorStateFileName = "supervisor.state";
 constexpr const char* kRecoveryMapFileName = "recovery.map";
 constexpr const char* kLabelFileName = "label";
+constexpr const char* kLogDirectoryName = "member/wal";
 constexpr uint32_t kFormatVersion = 1;
 
 Result<> write_state(const fs::path& directory, wire::SupervisorState state) {
@@ -112,7 +113,20 @@ void MemberDirectory::remove_copy() const {
   if (error) spdlog::warn("cannot remove {}: {}", get_copy_path().string(), error.message());
 }
 
+void MemberDirectory::pin_log_directory() {
+  if (DIR* directory = opendir((get_etcd_path() / kLogDirectoryName).c_str()))
+    pinned_log_directory_.reset(directory, closedir);
+}
+
+bool MemberDirectory::is_log_directory_replaced() const {
+  std::error_code error;
+  return pinned_log_directory_ &&
+         !fs::equivalent(fmt::format("/proc/self/fd/{}", dirfd(pinned_log_directory_.get())),
+                         get_etcd_path() / kLogDirectoryName, error);
+}
+
 Result<> MemberDirectory::retire_data() {
+  pinned_log_directory_.reset();
   std::error_code error;
   if (fs::exists(get_etcd_path(), error)) {
     const fs::path target =

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <dirent.h>
+
 #include <filesystem>
 #include <future>
 #include <memory>
@@ -39,6 +41,11 @@ class MemberDirectory {
   // Does not block. Changes get_state() at once, unless the previous write is still running.
   void store_state_in_background(const wire::SupervisorState& state);
 
+  // Remembers the directory that holds the member's log now, until retire_data().
+  void pin_log_directory();
+  // Whether another directory, such as a restored copy, has taken the path of the pinned one.
+  [[nodiscard]] bool is_log_directory_replaced() const;
+
   // Moves the member's data aside. etcd must not be running.
   Result<> retire_data();
   // Replaces get_copy_path() with a copy of the member's data. etcd must not be running.
@@ -55,6 +62,8 @@ class MemberDirectory {
 
   std::filesystem::path path_;
   int lock_descriptor_;
+  // Stays open, so that its inode number is not reused.
+  std::shared_ptr<DIR> pinned_log_directory_;
   wire::SupervisorState state_;
   std::future<void> background_write_;
 };

@@ -307,9 +307,16 @@ void EtcdSupervisor::stop_member(const std::string& cause) {
   backoff_ = was_stable ? kMinBackoff : std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
   next_start_at_ = now + backoff_;
   next_environment_check_at_ = now;
+  const uint64_t known_index = std::max(wal_.commit_index, member_ ? member_->status.applied_index : 0);
   member_.reset();
   attempt_id_ = runtime_.generate_random();
   wal_ = read_etcd_wal(directory_->get_etcd_path());
+  if (is_log_trusted_ && (wal_.log_index < known_index || directory_->is_log_directory_replaced())) {
+    spdlog::warn(
+        "the etcd member's data was replaced or rolled back: its log ends at index {}, and had reached {}",
+        wal_.log_index, known_index);
+    is_log_trusted_ = false;
+  }
   decision_ = {StartAction::kWait, cause};
 }
 
@@ -346,7 +353,7 @@ void EtcdSupervisor::handle_summary(const MapSummary& summary) {
     first_resumed_at_.reset();
     needs_replacement_ = false;
     recovery_failure_.clear();
-    is_log_trusted_ = true;
+    trust_log();
   }
 
   wire::SupervisorState state = directory_->get_state();
@@ -421,13 +428,23 @@ void EtcdSupervisor::handle_grant(const wire::JoinGrant& grant) {
     spdlog::warn(
         "the etcd member needs a replacement: its log is empty, or lacks entries that the leader requires");
   if (grant.has_restart()) {
-    is_log_trusted_ = true;
+    trust_log();
     restart_member(wire::MEMBER_PHASE_JOINING, grant.restart().term(), grant.restart().leader_id());
   }
   if (grant.has_initial_cluster()) replace_member(grant);
 }
 
+void EtcdSupervisor::trust_log() {
+  is_log_trusted_ = true;
+  directory_->pin_log_directory();
+}
+
 void EtcdSupervisor::restart_member(wire::MemberPhase phase, uint64_t term, uint64_t vote) {
+  // The decision to start rests on `wal_`.
+  if (read_etcd_wal(directory_->get_etcd_path()) != wal_) {
+    is_log_trusted_ = false;
+    return stop_member("its log changed while it was stopped");
+  }
   const Result<> raised = raise_etcd_term(directory_->get_etcd_path(), term, vote);
   needs_replacement_ |= !raised && raised.error().code != ErrorCode::kAborted;
   if (!raised) return stop_member(raised.error().message);

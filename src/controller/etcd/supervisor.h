@@ -83,6 +83,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void handle_summary(const MapSummary& summary);
   void adopt_state(const wire::SupervisorState& peer_state);
   void handle_grant(const wire::JoinGrant& grant);
+  void trust_log();
   // Starts the member on its own data, in at least `term`, having voted for the member id `vote`.
   void restart_member(wire::MemberPhase phase, uint64_t term, uint64_t vote);
   void replace_member(const wire::JoinGrant& grant);
