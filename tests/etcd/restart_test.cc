@@ -404,6 +404,21 @@ TEST_F(RestartTest, WitnessRestartsDuringALinkCut) {
   expect_map_survives(kAll);
 }
 
+TEST_F(RestartTest, QuorumReturnsDuringALinkCutAfterTheWitnessAndOthersRestart) {
+  for (const std::vector<ControllerIndex>& indexes :
+       {std::vector{kWitness, kSouth1}, {kWitness, kNorth1, kSouth1}, kAll}) {
+    ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
+    set_link_cut(true);
+    commit_next(kWitness);
+    ASSERT_TRUE(wait_for_quorum(kAll));
+    kill_controllers(indexes);
+    start_controllers(indexes);
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives({kWitness}));
+    set_link_cut(false);
+    ASSERT_NO_FATAL_FAILURE(expect_map_survives(kAll));
+  }
+}
+
 TEST_F(RestartTest, EmptiedControllersRecoverTheMapFromNodesInsteadOfBootstrapping) {
   commit_next(kWitness);
   node_map = load_updates(kWitness, 0).back();

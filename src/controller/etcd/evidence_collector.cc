@@ -17,6 +17,11 @@ void EvidenceCollector::record_status(Time now, const wire::SupervisorStatus& st
   controllers_[status.controller()] = {now, status};
 }
 
+void EvidenceCollector::record_relayed_status(Time now, const wire::SupervisorStatus& status) {
+  if (std::ranges::count(topology_.controllers, status.controller(), &ControllerSpec::id) > 0)
+    relayed_controllers_[status.controller()] = {now, status};
+}
+
 void EvidenceCollector::record_report(Time now, NodeId node, const wire::NodeReport& report) {
   nodes_[node] = {now, report.map_revision()};
   highest_node_revision_ =
@@ -42,6 +47,13 @@ StartEvidence EvidenceCollector::collect_evidence(Time now, const wire::Supervis
       evidence.loaded_node_revision = record.loaded_revision;
       evidence.loaded_node = node;
     }
+  }
+  return evidence;
+}
+
+StartEvidence EvidenceCollector::add_relayed_statuses(Time now, StartEvidence evidence) const {
+  for (const auto& [id, record] : relayed_controllers_) {
+    if (now - record.received_at < kPresenceTimeout) evidence.present.try_emplace(id, record.status);
   }
   return evidence;
 }

@@ -14,8 +14,12 @@ class EvidenceCollector {
   explicit EvidenceCollector(const Topology& topology) : topology_(topology) {}
 
   void record_status(Time now, const wire::SupervisorStatus& status);
+  // For a status that the witness has forwarded.
+  void record_relayed_status(Time now, const wire::SupervisorStatus& status);
   void record_report(Time now, NodeId node, const wire::NodeReport& report);
   [[nodiscard]] StartEvidence collect_evidence(Time now, const wire::SupervisorStatus& self) const;
+  // Adds the controllers that are heard only through the witness. They receive no grant from this one.
+  [[nodiscard]] StartEvidence add_relayed_statuses(Time now, StartEvidence evidence) const;
   // Whether the controller of member `leader_id` says that it leads, and no other names another leader.
   [[nodiscard]] bool is_leader_settled(Time now, uint64_t leader_id, uint64_t own_member_id) const;
 
@@ -31,6 +35,7 @@ class EvidenceCollector {
 
   const Topology& topology_;
   std::map<PeerId, ControllerRecord> controllers_;
+  std::map<PeerId, ControllerRecord> relayed_controllers_;
   std::map<NodeId, NodeRecord> nodes_;
   // Does not expire: the map existed even if that node has stopped since.
   Revision highest_node_revision_ = 0;

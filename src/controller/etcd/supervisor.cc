@@ -178,9 +178,9 @@ void EtcdSupervisor::run_tick() {
   if (map_search_) {
     advance_map_search(evidence);
   } else if (!member_) {
-    consider_start(evidence);
+    consider_start(collector_.add_relayed_statuses(now, evidence));
   } else if (member_->phase != wire::MEMBER_PHASE_VERIFIED) {
-    supervise_unverified_member(evidence);
+    supervise_unverified_member(collector_.add_relayed_statuses(now, evidence));
   } else if (directory_->get_state().is_recovering()) {
     advance_recovery();
   } else {
@@ -390,10 +390,22 @@ void EtcdSupervisor::handle_message(PeerId sender, wire::PeerMessage& message) {
              message.supervisor_status().controller() == sender) {
     collector_.record_status(runtime_.now(), message.supervisor_status());
     adopt_state(message.supervisor_status().state());
+    relay_status(sender, message);
+  } else if (message.has_supervisor_status() && is_controller(sender)) {
+    collector_.record_relayed_status(runtime_.now(), message.supervisor_status());
   } else if (message.has_join_grant() && is_controller(sender)) {
     handle_grant(message.join_grant());
   } else if (message.has_map_update() && map_search_) {
     restore_missing_map(message.map_update());
+  }
+}
+
+// During a link cut, the members resume only if both sites decide from the same evidence as the witness.
+void EtcdSupervisor::relay_status(PeerId sender, const wire::PeerMessage& message) {
+  if (get_controller_spec(config_).site != kWitnessSite || make_status().has_quorum()) return;
+  for (const ControllerSpec& controller : config_.topology.controllers) {
+    if (controller.id != id_ && controller.id != sender)
+      transport_.send(controller.id, Lane::kControl, message);
   }
 }
 

@@ -81,6 +81,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void poll_status();
   void poll_summary();
   void handle_summary(const MapSummary& summary);
+  void relay_status(PeerId sender, const wire::PeerMessage& message);
   void adopt_state(const wire::SupervisorState& peer_state);
   void handle_grant(const wire::JoinGrant& grant);
   void trust_log();
