@@ -51,12 +51,16 @@ Result<int> run_revoke(const SetupArguments& arguments) {
   if (!names) return tl::unexpected(names.error());
   if (arguments.is_dry_run)
     return print_result(arguments, *names, "Dry run: revoke the certificates of " + arguments.revoked_name);
+  const auto directory = std::filesystem::path(arguments.directory) / arguments.revoked_name;
+  std::error_code error;
+  const std::string replacement =
+      exists(directory, error) ? fmt::format("; {} has a new key and certificate", directory.string()) : "";
   return print_result(
       arguments, *names,
-      fmt::format("Revoked the certificates of {0}; {1}/{0} has a new key and certificate.\n"
+      fmt::format("Revoked the certificates of {0}{2}.\n"
                   "Copy {1}/ca/crl.pem to every process's directory and send the process SIGHUP.\n"
                   "Until then that process accepts the revoked certificates.",
-                  arguments.revoked_name, arguments.directory));
+                  arguments.revoked_name, arguments.directory, replacement));
 }
 
 void add_setup_commands(CLI::App& app) {

@@ -231,7 +231,18 @@ Result<std::vector<std::string>> renew_certificates(const fs::path& cluster_dire
                                                     std::vector<std::string> names, int valid_days) {
   Result<CaDirectory> ca = load_ca_directory(cluster_directory);
   if (!ca) return tl::unexpected(ca.error());
-  if (names.empty()) names = list_process_names(ca->topology);
+  if (names.empty()) {
+    names = list_process_names(ca->topology);
+    // The topology keeps a removed node, whose directory may have been deleted.
+    std::erase_if(names, [&](const std::string& name) {
+      std::error_code error;
+      if (ca->topology.find_node(name) == nullptr || fs::exists(cluster_directory / name, error) || error)
+        return false;
+      fmt::print(stderr, "Skipping {}: the directory {} does not exist.\n", name,
+                 (cluster_directory / name).string());
+      return true;
+    });
+  }
 
   FileContents files;
   for (const std::string& name : names) {

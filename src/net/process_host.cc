@@ -90,6 +90,7 @@ void ProcessHost::reload_certificates() {
   }
   transport_->close_revoked_connections();
   if (bulk_thread_) bulk_thread_->reload_certificates();
+  if (reload_handler_) reload_handler_();
   spdlog::info("reloaded {} and {}", tls_files_.certificate_file.string(), tls_files_.crl_file.string());
 }
 

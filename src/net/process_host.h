@@ -27,6 +27,8 @@ class ProcessHost {
   [[nodiscard]] const DescriptorBudget& get_descriptor_budget() const { return descriptor_budget_; }
   // Loads the process's credentials for `role`, and reloads them on SIGHUP.
   Result<std::shared_ptr<TlsContext>> load_tls_context(TlsRole role);
+  // `handler` runs after each reload that accepted the files.
+  void set_reload_handler(Task handler) { reload_handler_ = std::move(handler); }
 
   // Delivers peer messages to `handler` until SIGTERM, SIGINT or EventLoop::stop(). If the process has
   // not exited `shutdown_timeout` later, as when a disk hangs, it exits with code 0 without further cleanup.
@@ -40,6 +42,7 @@ class ProcessHost {
   DescriptorBudget descriptor_budget_;
   EventLoop loop_;
   std::vector<std::shared_ptr<TlsContext>> tls_contexts_;
+  Task reload_handler_;
   std::unique_ptr<PeerTransport> transport_;
   std::unique_ptr<BulkThread> bulk_thread_;
   std::unique_ptr<StateFile> state_file_;

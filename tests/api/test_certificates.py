@@ -3,6 +3,8 @@
 import dataclasses
 import json
 import signal
+import ssl
+import tomllib
 import unittest
 
 from lab_test_case import REPOSITORY
@@ -43,6 +45,18 @@ class RevocationTest(MaintenanceTestCase):
         self.wait_for_disk_state("north-01-d01", "UP")
         self.wait_until_healthy()
         self.assertEqual(self.read_records("before"), expected)
+
+    def test_etcd_presents_a_renewed_certificate_after_the_reload(self) -> None:
+        self.run_command("certificate renew witness --directory lab")
+        self.signal_process("witness", signal.SIGHUP)
+        directory = self.lab_directory / "witness"
+        expected = ssl.PEM_cert_to_DER_cert((directory / "certificate.pem").read_text())
+        controllers = tomllib.loads((directory / "topology.toml").read_text())["controllers"]
+        address = next(row["etcd_client_address"] for row in controllers if row["name"] == "witness")
+        host, port = address.split(":")
+        self.wait_for_status(
+            lambda _: ssl.PEM_cert_to_DER_cert(ssl.get_server_certificate((host, int(port)))) == expected
+        )
 
 
 if __name__ == "__main__":

@@ -145,8 +145,27 @@ TEST_F(MapStoreTest, EtcdRequiresACertificateAndRefusesNodesAndRevokedController
        {controller.ca_file, controller.certificate_file, controller.key_file, controller.crl_file})
     std::filesystem::copy(path, copy);
   ASSERT_TRUE(revoke_certificates(root, get_config(kNorth1).name, false));
+  get_supervisor(kWitness).reload_credentials();
   EXPECT_FALSE(is_accepted(get_tls_files(copy), get_etcd_peer_url(witness)));
   EXPECT_TRUE(is_accepted(controller, get_etcd_peer_url(witness)));
+}
+
+TEST_F(MapStoreTest, EtcdKeepsItsCredentialsIfTheNewOnesAreInvalid) {
+  const TlsFiles witness = get_tls_files(get_config(kWitness).directory);
+  const TlsFiles north = get_tls_files(get_config(kNorth1).directory);
+  const std::string origin = get_etcd_peer_url(get_controller_spec(get_config(kWitness)));
+  const auto is_serving_after_reload = [&] {
+    get_supervisor(kWitness).reload_credentials();
+    return send_request(north, origin, {.method = "GET", .target = "/version"}).has_value();
+  };
+  std::filesystem::copy(north.certificate_file, witness.certificate_file,
+                        std::filesystem::copy_options::overwrite_existing);
+  EXPECT_TRUE(is_serving_after_reload());
+  ASSERT_TRUE(renew_certificates(root, {get_config(kWitness).name}, -1));
+  EXPECT_TRUE(is_serving_after_reload());
+  ASSERT_TRUE(renew_certificates(root, {get_config(kWitness).name}, 30));
+  std::filesystem::resize_file(witness.crl_file, 50);
+  EXPECT_TRUE(is_serving_after_reload());
 }
 
 TEST_F(MapStoreTest, LeadershipMovesAndASubstituteActsForASilentController) {

@@ -65,6 +65,17 @@ TEST_F(ClusterDirectory, RenewalChangesOnlyNamedCertificatesOrNone) {
   EXPECT_TRUE(tls->reload());
 }
 
+TEST_F(ClusterDirectory, RenewalOfAllSkipsANodeWhoseDirectoryWasDeleted) {
+  fs::remove_all(root / "north-01");
+  const auto names = renew_certificates(root, {}, 30);
+  ASSERT_TRUE(names);
+  EXPECT_THAT(*names,
+              testing::AllOf(testing::Contains("south-01"), testing::Not(testing::Contains("north-01"))));
+  EXPECT_FALSE(renew_certificates(root, {"north-01"}, 30));
+  fs::remove(root / "south-01/key.pem");
+  EXPECT_FALSE(renew_certificates(root, {}, 30));
+}
+
 TEST_F(ClusterDirectory, ReloadRefusesExpiredOrMismatchedCertificate) {
   const auto tls = load_tls(TlsRole::kPeer, "north-01");
   const auto* handle = tls->get_native_handle();

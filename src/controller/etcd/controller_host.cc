@@ -33,6 +33,8 @@ Result<std::unique_ptr<ControllerHost>> ControllerHost::start(const std::filesys
       make_http_client(loop, *tls, {.max_connections_per_origin = 32, .max_waiting_requests_per_origin = 64});
   host->supervisor = std::make_unique<EtcdSupervisor>(host->config, std::move(*directory), loop,
                                                       host->process->get_transport(), *host->http);
+  host->process->set_reload_handler(
+      std::bind_front(&EtcdSupervisor::reload_credentials, host->supervisor.get()));
 
   auto control_server = ControlServer::start(
       loop, data_directory, std::bind_front(&EtcdSupervisor::handle_control_request, host->supervisor.get()));

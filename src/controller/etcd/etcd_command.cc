@@ -1,6 +1,7 @@
 #include "controller/etcd/etcd_command.h"
 
 #include "common/address.h"
+#include "controller/etcd/etcd_credentials.h"
 #include "controller/etcd/map_store.h"
 
 namespace twinstore {
@@ -77,7 +78,7 @@ ChildProcessOptions make_etcd_command(const ProcessConfig& config,
       "--logger=zap",
       "--log-outputs=stderr",
   };
-  const TlsFiles tls = get_tls_files(config.directory);
+  const TlsFiles tls = get_etcd_tls_files(config);
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");
     arguments.push_back(prefix + "trusted-ca-file=" + tls.ca_file.string());

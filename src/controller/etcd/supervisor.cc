@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "common/check.h"
+#include "controller/etcd/etcd_credentials.h"
 #include "controller/etcd/etcd_preflight.h"
 
 namespace twinstore {
@@ -78,7 +79,14 @@ EtcdSupervisor::EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<Memb
       attempt_id_(runtime.generate_random()),
       wal_(read_etcd_wal(directory_->get_etcd_path())),
       decided_at_(runtime.now()) {
+  reload_credentials();
   runtime_.post(lifetime_.bind([this] { run_tick(); }));
+}
+
+void EtcdSupervisor::reload_credentials() {
+  const Result<> installed = install_etcd_credentials(config_);
+  has_credentials_ |= installed.has_value();
+  if (!installed) spdlog::error("etcd's certificates were not updated: {}", installed.error().message);
 }
 
 bool EtcdSupervisor::is_serving() const {
@@ -247,6 +255,10 @@ void EtcdSupervisor::consider_start(const StartEvidence& evidence) {
   if (decision.action != StartAction::kWait && now >= next_environment_check_at_) {
     next_environment_check_at_ = now + kEnvironmentCheckInterval;
     environment_ = check_etcd_environment(config_);
+    if (environment_ && !has_credentials_) {
+      environment_ = install_etcd_credentials(config_);
+      has_credentials_ = environment_.has_value();
+    }
     // It counts as stalled, so that other members resume in its place.
     if (!environment_ && decision.action == StartAction::kResume && !first_resumed_at_)
       first_resumed_at_ = now;

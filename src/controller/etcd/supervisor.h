@@ -36,6 +36,9 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   // Give it every peer message. It does not modify them.
   void handle_message(PeerId sender, wire::PeerMessage& message) override;
   wire::ControlReply handle_control_request(const wire::ControlRequest& request);
+  // Gives etcd the current certificate, key and revocation list. It keeps the previous ones if these are
+  // invalid.
+  void reload_credentials();
 
   [[nodiscard]] wire::SupervisorStatus make_status() const;
   // 0 while the member is stopped.
@@ -126,6 +129,8 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   EtcdWalSummary wal_;
   bool needs_replacement_ = false;
   bool is_log_trusted_ = false;
+  // install_etcd_credentials() has succeeded in this process.
+  bool has_credentials_ = false;
   // The latest result of check_etcd_environment().
   Result<> environment_;
   Time next_environment_check_at_{};
