@@ -83,7 +83,7 @@ void Controller::send_controller_report() {
   wire::PeerMessage message;
   *message.mutable_controller_report() = peers_.make_report(get_map(), reports_, runtime_.now());
   message.mutable_controller_report()->set_is_active(is_active());
-  message.mutable_controller_report()->set_is_voting(writer_.is_voting());
+  message.mutable_controller_report()->set_is_voting(can_vote());
   for (const wire::NodeInfo& controller : get_settings().controllers()) {
     if (controller.id() != options_.id) transport_.send(controller.id(), Lane::kControl, message);
   }
@@ -323,7 +323,7 @@ v1::GetStatusResponse Controller::get_status(const v1::GetStatusRequest& request
                           .has_map_conflict = follower_.has_conflict() || writer_.has_conflict(),
                           .is_map_unconfirmed = !writer_.is_map_confirmed(),
                           .degraded_durations = degradation_.get_durations()};
-  if (writer_.is_voting()) evidence.voting_controllers.insert(options_.id);
+  if (can_vote()) evidence.voting_controllers.insert(options_.id);
   for (const auto& [id, node] : get_map().get_nodes()) {
     if (const NodeRecord* record = reports_.find_current_record(id, now))
       evidence.node_reports[id] = &record->report;

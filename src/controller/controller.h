@@ -62,6 +62,7 @@ class Controller : public PeerHandler {
 
   static DiskConditions list_disk_conditions(const ClusterView& view);
   [[nodiscard]] const wire::ClusterSettings& get_settings() const;
+  [[nodiscard]] bool can_vote() const { return writer_.is_voting() && !store_.has_slow_disk(); }
 
   void tick();
   void send_controller_report();

@@ -17,6 +17,8 @@ class MetadataStore {
   // Whether the member beside this controller believes that it leads. Only a hint: commit() is safe
   // with any number of callers.
   [[nodiscard]] virtual bool is_leader() const = 0;
+  // Whether that member's disk is too slow for it to vote within an election.
+  [[nodiscard]] virtual bool has_slow_disk() const { return false; }
   // Asks this member, if it leads, to hand leadership to the member beside `controller`.
   virtual void transfer_leadership(PeerId controller) = 0;
 

@@ -337,6 +337,16 @@ TEST_F(ControllerTest, FailoverIsNotReadyWhileMemberIsLearner) {
   EXPECT_LT(cluster->wait_until_settled(), 1s);
 }
 
+TEST_F(ControllerTest, FailoverIsNotReadyWhileAControllerHasASlowDisk) {
+  start_cluster();
+  for (const PeerId controller : {kFirstControllerId, ModelCluster::kWitness}) {
+    cluster->slow_disk_controllers = {controller};
+    EXPECT_LT(cluster->wait_until([&] { return !cluster->get_status().is_failover_ready(); }), 1s);
+    cluster->slow_disk_controllers.clear();
+    EXPECT_LT(cluster->wait_until_settled(), 1s);
+  }
+}
+
 TEST_F(ControllerTest, RefusedCountersAreNeverHealthyAndLeaveEvents) {
   start_cluster();
   uint64_t refused_count = 1;

@@ -8,6 +8,7 @@ class ModelCluster::Store : public MetadataStore {
  public:
   Store(ModelCluster& cluster, PeerId id) : cluster_(cluster), id_(id) {}
   [[nodiscard]] bool is_leader() const override { return cluster_.leader == id_; }
+  [[nodiscard]] bool has_slow_disk() const override { return cluster_.slow_disk_controllers.contains(id_); }
   void transfer_leadership(PeerId controller) override { cluster_.leader = controller; }
   void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) override {
     if (cluster_.learners.contains(id_))

@@ -38,6 +38,7 @@ class ModelCluster {
   std::set<DiskId> hung_disks;
   std::set<DiskId> idle_disks;
   std::set<PeerId> learners;
+  std::set<PeerId> slow_disk_controllers;
   // Changes a node's report before it is sent.
   std::function<void(wire::NodeReport&)> edit_report = [](wire::NodeReport&) {};
   std::function<bool(PeerId from, PeerId to)> is_cut = [](PeerId, PeerId) { return false; };

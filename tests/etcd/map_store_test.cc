@@ -168,6 +168,16 @@ TEST_F(MapStoreTest, EtcdKeepsItsCredentialsIfTheNewOnesAreInvalid) {
   EXPECT_TRUE(is_serving_after_reload());
 }
 
+TEST_F(MapStoreTest, EtcdReportsItsSyncs) {
+  const ProcessConfig& config = get_config(kWitness);
+  const auto http = make_client(get_tls_files(config.directory));
+  EtcdClient client(*http, get_etcd_client_url(get_controller_spec(config)));
+  const auto totals = await_result<EtcdSyncTotals>([&](auto done) { client.get_sync_totals(done); });
+  ASSERT_TRUE(totals) << totals.error().message;
+  EXPECT_GT(totals->count, 0);
+  EXPECT_GT(totals->seconds, 0);
+}
+
 TEST_F(MapStoreTest, LeadershipMovesAndASubstituteActsForASilentController) {
   ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
   ASSERT_NO_FATAL_FAILURE(move_leadership(kNorth2));

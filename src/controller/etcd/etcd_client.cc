@@ -1,6 +1,9 @@
 #include "controller/etcd/etcd_client.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <boost/json.hpp>
@@ -136,6 +139,26 @@ void EtcdClient::get_leader_progress(Completion<EtcdLeaderProgress> done) {
   };
   send_request(http_, origin_, {.method = "GET", .target = "/debug/vars"}, kMaintenanceTimeout, parse,
                std::move(done));
+}
+
+void EtcdClient::get_sync_totals(Completion<EtcdSyncTotals> done) {
+  const auto parse = [](const HttpResponse& response) -> Result<EtcdSyncTotals> {
+    EtcdSyncTotals totals;
+    int field_count = 0;
+    for (absl::string_view line : absl::StrSplit(response.body, '\n')) {
+      if (!absl::ConsumePrefix(&line, "etcd_disk_wal_fsync_duration_seconds_")) continue;
+      if ((absl::ConsumePrefix(&line, "count ") && absl::SimpleAtod(line, &totals.count)) ||
+          (absl::ConsumePrefix(&line, "sum ") && absl::SimpleAtod(line, &totals.seconds)))
+        ++field_count;
+    }
+    if (field_count == 2) return totals;
+    return make_error(ErrorCode::kUnknown, "etcd /metrics returned HTTP {} without sync durations",
+                      response.status);
+  };
+  http_.send(origin_, {.method = "GET", .target = "/metrics"}, kMaintenanceTimeout,
+             [parse, done = std::move(done)](const Result<HttpResponse>& response) {
+               done(response.and_then(parse));
+             });
 }
 
 void EtcdClient::commit_barrier(Duration timeout, Completion<> done) {

@@ -39,6 +39,12 @@ struct EtcdLeaderProgress {
   std::map<uint64_t, uint64_t> match_indexes;
 };
 
+// The syncs of the write-ahead log since the etcd process started.
+struct EtcdSyncTotals {
+  double count = 0;
+  double seconds = 0;
+};
+
 struct EtcdKeyValue {
   std::string key;
   std::string value;
@@ -76,6 +82,7 @@ class EtcdClient {
   void get_status(Duration timeout, Completion<EtcdMemberStatus> done);
   // Fails with kFailedPrecondition unless this member leads.
   void get_leader_progress(Completion<EtcdLeaderProgress> done);
+  void get_sync_totals(Completion<EtcdSyncTotals> done);
   // Commits a log entry that changes no key. Works during a NOSPACE alarm.
   void commit_barrier(Duration timeout, Completion<> done);
   // Linearizable; in key order.

@@ -61,7 +61,7 @@ ChildProcessOptions make_etcd_command(const ProcessConfig& config,
       // journal/etcd-timing.md has the measurements behind these three.
       "--pre-vote",
       "--heartbeat-interval=50",
-      "--election-timeout=500",
+      fmt::format("--election-timeout={}", kEtcdElectionTimeout / 1ms),
       // etcd's own check refuses a learner while any voter is down. MembershipManager protects the quorum.
       "--strict-reconfig-check=false",
       fmt::format("--max-request-bytes={}", kMaxEtcdRequestBytes),

@@ -5,8 +5,12 @@
 
 #include "common/child_process.h"
 #include "common/process_config.h"
+#include "common/runtime.h"
 
 namespace twinstore {
+
+// etcd waits between this and twice this for the votes of an election.
+inline constexpr Duration kEtcdElectionTimeout = 500ms;
 
 // How etcd starts. A member that has data ignores all but `is_forced`.
 struct EtcdLaunch {

@@ -76,6 +76,7 @@ EtcdSupervisor::EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<Memb
       collector_(config.topology),
       membership_(runtime, transport, client_, config.topology),
       space_(runtime, client_),
+      sync_monitor_(runtime, client_),
       attempt_id_(runtime.generate_random()),
       wal_(read_etcd_wal(directory_->get_etcd_path())),
       decided_at_(runtime.now()) {
@@ -166,6 +167,9 @@ wire::SupervisorStatus EtcdSupervisor::make_status() const {
     return status;
   }
   status.set_phase(member_->phase);
+  if (has_slow_disk())
+    status.set_reason(fmt::format("its disk is too slow for an election: a sync takes over {} ms",
+                                  kEtcdElectionTimeout / 1ms));
   status.set_has_quorum(is_serving() && now < member_->quorum_expires_at);
   status.set_member_id(member_->status.member_id);
   status.set_applied_index(member_->status.applied_index);
@@ -228,6 +232,7 @@ void EtcdSupervisor::supervise_unverified_member(const StartEvidence& evidence) 
 }
 
 void EtcdSupervisor::supervise_verified_member(const StartEvidence& evidence) {
+  sync_monitor_.sample_syncs();
   if (evidence.present.at(id_).has_quorum()) {
     member_->hung_tick_count = 0;
     space_.reclaim_space(member_->status);

@@ -12,6 +12,7 @@
 #include "controller/etcd/member_directory.h"
 #include "controller/etcd/membership_manager.h"
 #include "controller/etcd/space_manager.h"
+#include "controller/etcd/sync_monitor.h"
 #include "controller/metadata_store.h"
 
 namespace twinstore {
@@ -27,6 +28,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
 
   // Also true on one follower while the leader's controller is silent, as when only that process hangs.
   [[nodiscard]] bool is_leader() const override;
+  [[nodiscard]] bool has_slow_disk() const override { return sync_monitor_.is_slow(); }
   // Does nothing unless the target is a voter in the quorum.
   void transfer_leadership(PeerId controller) override;
   void load(Revision known, Completion<std::vector<wire::MapUpdate>> done) override;
@@ -119,6 +121,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   EvidenceCollector collector_;
   MembershipManager membership_;
   SpaceManager space_;
+  SyncMonitor sync_monitor_;
 
   std::optional<RunningMember> member_;
   std::optional<MapSearch> map_search_;
