@@ -18,6 +18,7 @@ namespace ip = boost::asio::ip;
 constexpr Duration kRefreshInterval = 5s;
 // For a host without addresses.
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kCachedLookupTimeout = 500ms;
 
 }  // namespace
 
@@ -54,13 +55,15 @@ void HostCache::store_file() {
     spdlog::warn("a restart will need the name servers: {}", written.error().message);
 }
 
-Result<IpAddresses> HostCache::find_addresses(const std::string& host) { return get_addresses(host, false); }
-
-Result<IpAddresses> HostCache::wait_for_addresses(const std::string& host) {
-  return get_addresses(host, true);
+Result<IpAddresses> HostCache::find_addresses(const std::string& host) {
+  return get_addresses(host, Wait::kNever);
 }
 
-Result<IpAddresses> HostCache::get_addresses(const std::string& host, bool waits) {
+Result<IpAddresses> HostCache::wait_for_addresses(const std::string& host, bool accepts_cached) {
+  return get_addresses(host, accepts_cached ? Wait::kBrieflyIfCached : Wait::kUntilResolved);
+}
+
+Result<IpAddresses> HostCache::get_addresses(const std::string& host, Wait wait) {
   boost::system::error_code parse_error;
   if (const ip::address address = ip::make_address(host, parse_error); !parse_error)
     return IpAddresses{address};
@@ -70,7 +73,12 @@ Result<IpAddresses> HostCache::get_addresses(const std::string& host, bool waits
     entry.is_looking_up = true;
     std::thread([this, host] { run_lookup(host); }).detach();
   }
-  if (waits) lookup_ended_.wait(lock, [&] { return !entry.is_looking_up; });
+  const auto has_ended = [&] { return !entry.is_looking_up; };
+  if (wait == Wait::kBrieflyIfCached && !entry.addresses.empty()) {
+    lookup_ended_.wait_for(lock, kCachedLookupTimeout, has_ended);
+  } else if (wait != Wait::kNever) {
+    lookup_ended_.wait(lock, has_ended);
+  }
   if (!entry.addresses.empty() || entry.is_looking_up) return entry.addresses;
   return make_error(ErrorCode::kUnavailable, "cannot resolve the host: {}", entry.error);
 }

@@ -27,12 +27,14 @@ class HostCache {
   // Does not block. Starts a lookup if the last one is old. Returns no address while the host's first lookup
   // runs, and an error if none has succeeded. `host` may be an IP address.
   Result<IpAddresses> find_addresses(const std::string& host);
-  // The same, after the lookup has ended.
-  Result<IpAddresses> wait_for_addresses(const std::string& host);
+  // The same, after the lookup has ended. With `accepts_cached`, a known host waits for it only briefly.
+  Result<IpAddresses> wait_for_addresses(const std::string& host, bool accepts_cached);
   // Moves `address` behind the host's other addresses, because it did not answer.
   void demote_address(const std::string& host, const boost::asio::ip::address& address);
 
  private:
+  enum class Wait : uint8_t { kNever, kBrieflyIfCached, kUntilResolved };
+
   struct Entry {
     IpAddresses addresses;
     // Of the last lookup.
@@ -42,7 +44,7 @@ class HostCache {
   };
 
   HostCache() = default;
-  Result<IpAddresses> get_addresses(const std::string& host, bool waits);
+  Result<IpAddresses> get_addresses(const std::string& host, Wait wait);
   void run_lookup(const std::string& host);
   void store_file();
 

@@ -45,8 +45,9 @@ Result<std::unique_ptr<ProcessHost>> ProcessHost::start(const ProcessConfig& con
   host->descriptor_budget_ = *descriptor_budget;
   EventLoop& loop = host->loop_;
   loop.handle_signal(SIGHUP, [self = host.get()] { self->reload_certificates(); });
+  // Until run(), the process may block on a name server or a disk, and has acknowledged nothing.
   for (const int signal_number : {SIGTERM, SIGINT})
-    loop.handle_signal(signal_number, [&loop] { loop.stop(); });
+    std::signal(signal_number, [](int) { std::_Exit(EXIT_SUCCESS); });
 
   HostCache::get_instance().use_file(config.directory / "hosts");
   const ProcessSpec& process = config.get_process();
@@ -95,6 +96,8 @@ void ProcessHost::reload_certificates() {
 }
 
 void ProcessHost::run(PeerHandler& handler, Duration shutdown_timeout) {
+  for (const int signal_number : {SIGTERM, SIGINT})
+    loop_.handle_signal(signal_number, [this] { loop_.stop(); });
   transport_->set_handler(&handler);
   loop_.run();
   transport_->set_handler(nullptr);

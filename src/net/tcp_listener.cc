@@ -20,9 +20,15 @@ constexpr Duration kAcceptRetryDelay = 250ms;
 }  // namespace
 
 Result<> TcpListener::listen(const std::string& address) {
+  // The machine may no longer have the cached addresses.
+  return listen_on_host(address, true).or_else([&](const Error&) { return listen_on_host(address, false); });
+}
+
+Result<> TcpListener::listen_on_host(const std::string& address, bool accepts_cached) {
   const Result<Address> parsed = parse_address(address);
   if (!parsed) return tl::unexpected(parsed.error());
-  const Result<IpAddresses> addresses = HostCache::get_instance().wait_for_addresses(parsed->host);
+  const Result<IpAddresses> addresses =
+      HostCache::get_instance().wait_for_addresses(parsed->host, accepts_cached);
   if (!addresses)
     return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, addresses.error().message);
   boost::system::error_code error;

@@ -22,6 +22,7 @@ class TcpListener {
  private:
   using Acceptor = boost::asio::ip::tcp::acceptor;
 
+  Result<> listen_on_host(const std::string& address, bool accepts_cached);
   boost::system::error_code open_acceptor(const boost::asio::ip::tcp::endpoint& endpoint);
   void wait_for_connections(Acceptor& acceptor);
   void accept_connections(Acceptor& acceptor);

@@ -43,13 +43,21 @@ class NameServer:
 
 
 class NameResolutionTest(unittest.TestCase):
+    servers: list[NameServer]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        cls.servers = [NameServer(address, is_answering=False) for address in ("127.0.0.2", "127.0.0.3")]
+
     def setUp(self) -> None:
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="twinstore-dns-")))
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         (self.directory / "resolv.conf").write_text("nameserver 127.0.0.2\nnameserver 127.0.0.3\n")
         subprocess.run(["mount", "--bind", self.directory / "resolv.conf", "/etc/resolv.conf"], check=True)
-        self.servers = [NameServer("127.0.0.2", is_answering=False), NameServer("127.0.0.3", is_answering=True)]
+        self.addCleanup(subprocess.run, ["umount", "/etc/resolv.conf"], check=True)
+        self.servers[0].is_answering = False
+        self.servers[1].is_answering = True
         topology = (REPOSITORY / "deploy/single-machine.toml").read_text()
         topology = re.sub(r'peer_address = "127.0.0.1:(\d+)', r'peer_address = "host-\1.twinstore.test:\1', topology)
         topology_path = self.directory / "topology.toml"
@@ -100,6 +108,23 @@ class NameResolutionTest(unittest.TestCase):
             self.assertLess(time.monotonic(), deadline, "the volumes were not rebuilt")
             time.sleep(0.2)
         self.assertEqual(self.wait_for_command("get", "north/during").split()[-1], '"2"')
+
+    def test_start_neither_waits_for_a_cached_name_nor_ignores_sigterm(self) -> None:
+        self.servers[1].is_answering = False
+        # A lookup now outlasts TIMEOUT_SECONDS.
+        with (self.directory / "resolv.conf").open("a") as file:
+            file.write("nameserver 127.0.0.2\noptions timeout:30 attempts:5\n")
+        (self.directory / "cluster/north-01/hosts").write_text("127.0.0.1 host-7051.twinstore.test\n")
+        self.start_processes("north-02", "north-01")
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while "serves https" not in (self.directory / "cluster/north-01/log").read_text() or not any(
+            path.name != str(self.processes["north-02"].pid)
+            for path in Path(f"/proc/{self.processes['north-02'].pid}/task").iterdir()
+        ):
+            self.assertLess(time.monotonic(), deadline, "north-01 does not serve, or north-02 has no lookup thread")
+            time.sleep(0.2)
+        self.processes["north-02"].terminate()
+        self.assertEqual(self.processes["north-02"].wait(TIMEOUT_SECONDS), 0)
 
     def list_volumes(self) -> list[dict[str, object]]:
         volumes: list[dict[str, object]] = json.loads(self.wait_for_command("volume", "list", "--json"))["volumes"]
