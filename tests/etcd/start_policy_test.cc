@@ -212,17 +212,6 @@ TEST(StartPolicy, UncommittedEntriesOfAnEarlierTermDoNotMatchThoseOfARunningMemb
   EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kResume);
 }
 
-// The witness led during a link cut, and stopped before the others had applied its last entry.
-TEST(StartPolicy, FormerLeaderResumesWithEntriesOfTheCurrentTermOnly) {
-  StartEvidence evidence =
-      make_evidence({kRunningBehind, kRunningBehind, kRunningBehind, kRunningBehind, kRestarted});
-  for (auto& [id, status] : evidence.present) status.set_term(3);
-  evidence.present[kWitnessId].set_log_term(3);
-  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kResume);
-  evidence.present[kWitnessId].set_log_term(2);
-  EXPECT_EQ(decide_action(evidence, kWitnessId), StartAction::kWait);
-}
-
 // Member 3 has logged its own removal, and its etcd exits.
 TEST(StartPolicy, FourMembersResumeWithoutOneThatCannotRun) {
   StartEvidence evidence =

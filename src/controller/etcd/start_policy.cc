@@ -146,15 +146,6 @@ std::vector<const Status*> select_voters(const Census& census) {
   return voters;
 }
 
-// Whether the log of `status` is the latest, and ends in the term of every running member. Its vote then
-// elects no leader that lacks an entry, even if the running members have not applied its last ones.
-bool has_latest_entry(const Status* status, const Census& census) {
-  return !is_lagging(status, census.holders) &&
-         std::ranges::none_of(census.holders, [&](const Status* member) {
-           return is_verified(member) && member->term() > status->log_term();
-         });
-}
-
 Result<> check_quorum_is_lost(const Census& census) {
   if (census.live_count == 0) return {};
   return make_error(ErrorCode::kFailedPrecondition,
@@ -224,7 +215,7 @@ StartDecision decide_start(const StartEvidence& evidence) {
       voters.push_back(status);
     }
   }
-  if (can_elect_stale_leader(voters, census) && !has_latest_entry(&self, census) && !is_confirmed(evidence)) {
+  if (can_elect_stale_leader(voters, census) && !is_confirmed(evidence)) {
     return {StartAction::kWait,
             "a majority lacks log entries that another member holds; restore the network between the "
             "running members, or run `twinstore controller confirm-restart`"};
