@@ -1,3 +1,3 @@
 find_package(CURL REQUIRED)
-add_twinstore_library(backup twinstore_client absl::flat_hash_set absl::time)
+add_twinstore_library(backup twinstore_client twinstore_cluster absl::flat_hash_set absl::time)
 target_link_libraries(twinstore_backup PRIVATE CURL::libcurl OpenSSL::Crypto PkgConfig::zstd PkgConfig::rocksdb)

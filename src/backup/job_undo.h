@@ -16,7 +16,7 @@ struct UndoOptions {
   CallOptions call_options;
 };
 
-// Called once per key that the job wrote. With kNeedsCheck, it corrects an earlier kReverted.
+// Called once per key that the job wrote.
 using UndoHandler = std::function<void(const std::string& key, UndoResult)>;
 
 // Reverts the job's writes record by record, in new transactions. Its adds are subtracted, which keeps later

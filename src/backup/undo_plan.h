@@ -1,36 +1,32 @@
 #pragma once
 
-#include <optional>
-#include <span>
+// The rule of `backup undo`. A record's writes in effect are its history without the writes that an undo has
+// reverted. The job's are reverted only if no other write can depend on them, that is, if from the first on
+// all writes in effect are the job's and none returned its sum, or all are adds that returned no sum. Every
+// other record is listed, unless it is known to hold nothing of the job.
+//
+// The rule needs only stored facts: a change has its kind, an undo's transaction id has the scope that it
+// reverted, and the cluster map has the restores.
 
-#include "common/ids.h"
+#include <optional>
+#include <vector>
+
+#include "cluster/restore_history.h"
+#include "common/job_scope.h"
 #include "twinstore/v1/record.pb.h"
 
 namespace twinstore {
 
 inline constexpr size_t kMaxJobIdPrefixBytes = 64;
 
-// Some of one job's transactions. An undo's transaction id holds the scope that it reverted, so any later
-// undo knows which writes are gone, whatever its own scope.
-struct JobScope {
-  std::string id_prefix;
-  Timestamp after_version = 0;
-  Timestamp last_version = 0;
-
-  // Empty if `transaction_id` is not from format_undo_id().
-  static std::optional<JobScope> parse_undo_id(const std::string& transaction_id);
-  [[nodiscard]] std::string format_undo_id(uint64_t request_hash) const;
-  [[nodiscard]] bool contains(const std::string& transaction_id, Timestamp version) const;
-};
-
 enum class UndoResult : uint8_t {
   // In a dry run: it would be.
   kReverted,
   // Nothing of the job remains in the record.
   kAlreadyReverted,
-  // Another transaction has written it since. It is left as it is.
+  // Another transaction or a restore has written it since, or it has issued numbers. It is left as it is.
   kChanged,
-  // Another transaction overwrote it while the job's adds were being subtracted.
+  // Another transaction wrote it between an undo's plan and its commit.
   kNeedsCheck,
 };
 
@@ -42,28 +38,55 @@ struct UndoPlan {
   Timestamp expected_version = 0;
 };
 
-// Follows one record's changes in order of commit version.
+// Whether `change` commutes with other adds, and so does not depend on the record's value.
+bool is_plain_add(const v1::Change& change);
+
+// Applies the rule to one record, whose changes it receives in order of commit version.
 class UndoPlanner {
  public:
-  explicit UndoPlanner(JobScope job) : job_(std::move(job)) {}
+  // `restores` are those that the cluster lists, and must outlive the planner.
+  UndoPlanner(JobScope job, const std::string& key, const ClusterIdentity& cluster,
+              const std::vector<RestoreEntry>& restores);
 
   void add_step(const v1::Record& before, const v1::Change& change);
-  [[nodiscard]] UndoPlan make_plan() const;
+  // Call it after the last step.
+  [[nodiscard]] UndoPlan make_plan();
 
  private:
   struct Step {
     std::string transaction_id;
     Timestamp version = 0;
-    std::optional<int64_t> delta;
-    // Only for a write of the job.
-    std::optional<v1::Record> before;
+    std::optional<uint64_t> delta;
+    bool is_plain_add = false;
+    bool is_job = false;
+    // Only for a write of the job or an add: the value before it, without the undone writes.
+    v1::Value before;
+    // Set if the step stands for a restore. That writes no record which already has the backup's value, but
+    // replaces its history.
+    const RestoreEntry* restore = nullptr;
+    // It reverts writes from before the job.
+    bool is_undo = false;
     bool is_undone = false;
   };
 
+  void add_restores_before(Timestamp version);
+  // Marks the steps in `scope` as undone. Returns whether they account for all of `undo`, and otherwise
+  // leaves the remainder in its delta.
+  bool apply_undo(const JobScope& scope, Step& undo);
+  // Whether a restore to a moment before the job has finished, and others have only added since.
+  [[nodiscard]] bool is_reverted_by_restore() const;
+  // Whether others have only put or deleted since the job, and the record has its value from before it.
+  [[nodiscard]] bool is_reverted_by_overwrite() const;
+
   JobScope job_;
+  // Those that `steps_` has not reached, latest first.
+  std::vector<Step> restores_;
   // From the job's first write on, without the undos of these steps.
   std::vector<Step> steps_;
   v1::Record current_;
+  // A backup from this version on has the record's whole history.
+  Timestamp latest_version_ = 0;
+  bool needs_check_ = false;
 };
 
 }  // namespace twinstore

@@ -146,6 +146,8 @@ Result<int> run_undo(const Arguments& arguments, const ClientArguments& client_a
   }
   fmt::print(stderr, "{} records {}, {} already reverted, {} left because they changed after the job\n",
              counts[0], names[0], counts[1], counts[2]);
+  if (counts[3] != 0)
+    fmt::print(stderr, "{} records were written by others during an undo, and need a check\n", counts[3]);
   return counts[2] + counts[3] == 0 ? 0 : kExitConditionFailed;
 }
 

@@ -32,6 +32,7 @@ void add_changes(const wire::Commit& commit, const wire::ChangeRead& read, const
     if (is_outcome) continue;
     change.set_transaction_id(commit.transaction_id());
     if (mutations[index].is_add()) change.set_delta(mutations[index].delta);
+    if (mutations[index].kind == RecordOperation::Kind::kAddReturningValue) change.set_returns_value(true);
   }
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/timestamp_samples.h"
+#include "common/job_scope.h"
 #include "common/keys.h"
 #include "common/text.h"
 
@@ -105,6 +107,16 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
     if (auto valid = validate_operation(request.mutations(index)); !valid) {
       return make_error(ErrorCode::kInvalidArgument, "mutations[{}]{}", index, valid.error().message);
     }
+  }
+  if (request.undo_version() == 0 && JobScope::parse_undo_id(request.transaction_id())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "transactionId is {}, whose form is reserved for `backup undo`",
+                      quote_text(request.transaction_id()));
+  }
+  // The cell of kUndoFenceId expires like any outcome.
+  if (request.undo_version() != 0 && request.undo_version() < get_expiry_timestamp(map.get_settings())) {
+    return make_error(ErrorCode::kFailedPrecondition, "undoVersion is {}, which is over a day old",
+                      request.undo_version());
   }
   return validate_distinct_keys(request);
 }

@@ -1,6 +1,7 @@
 #include "transaction/attempt_records.h"
 
 #include "common/check.h"
+#include "transaction/outcome_location.h"
 
 namespace twinstore {
 namespace {
@@ -59,6 +60,7 @@ void AttemptRecords::check(bool reads_outcome, Task done) {
 }
 
 void AttemptRecords::check_condition(const RecordOperation& condition, const RecordHead& head) {
+  if (head.version < condition.version && condition.key == make_outcome_key(kUndoFenceId)) return;
   if (head.version == condition.version || conflict_bytes_ > kMaxConflictBytes) return;
   const size_t bytes = condition.key.size() + head.cell_bytes;
   if (conflict_bytes_ > 0 && conflict_bytes_ + bytes > kMaxConflictBytes) return;

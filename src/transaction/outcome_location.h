@@ -11,6 +11,10 @@ namespace twinstore {
 // 0 if the keyspace has no volumes. Stored data depends on this function.
 VolumeId find_outcome_volume(const ClusterMap& map, std::string_view key, std::string_view transaction_id);
 
+// The outcome cell of this reserved id has the version of its keyspace's latest commit with an undo_version.
+// A condition on it holds for any version up to the condition's.
+inline constexpr std::string_view kUndoFenceId{"\0undo", 5};
+
 // The key of an internal mutation that puts the outcome cell of `transaction_id` in `keyspace`. It is not
 // valid UTF-8, so no client can send it.
 std::string make_outcome_mutation_key(std::string_view keyspace, std::string_view transaction_id);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <xxhash.h>
 
+#include "common/restore_identity.h"
 #include "transaction/outcome_location.h"
 #include "transaction/record_cell.h"
 #include "transaction/record_operation.h"
@@ -31,6 +32,17 @@ void locate_operation(const ClusterMap& map, const Operation& operation, const a
   Operation cell = operation;
   cell.set_key(make_outcome_key(*id));
   visit(find_outcome_volume(map, operation.key(), *id), cell);
+}
+
+void add_undo_fence(Timestamp undo_version, wire::Lock& part) {
+  v1::Condition condition;
+  condition.set_key(make_outcome_key(kUndoFenceId));
+  condition.set_version(undo_version);
+  append_operation(*part.mutable_conditions(), condition);
+  v1::Mutation mutation;
+  mutation.set_key(condition.key());
+  mutation.mutable_put()->set_data(make_placeholder_outcome().SerializeAsString());
+  append_operation(*part.mutable_mutations(), mutation);
 }
 
 void add_write(wire::WriteSummary& writes, const v1::Mutation& mutation) {
@@ -77,6 +89,10 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
   for (const wire::Lock& part : plan.parts()) {
     plan.set_format2_hash(
         hash_operations(part.conditions(), hash_operations(part.mutations(), plan.format2_hash())));
+  }
+  if (request.undo_version() != 0) {
+    add_undo_fence(request.undo_version(),
+                   get_part(find_outcome_volume(map, request.mutations(0).key(), kUndoFenceId)));
   }
   plan.mutable_parts(0)->set_is_first_mutated(true);
   for (const v1::Mutation& mutation : request.mutations())

@@ -6,6 +6,7 @@ import os
 import subprocess
 import unittest
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 
 from backup_test_case import BackupTestCase, wait_until
 from twinstore import Add, Change, Delete, Mutation, Put, TwinstoreError
@@ -156,6 +157,46 @@ class ContinuousBackupTest(BackupTestCase):
         self.assertEqual(self.scan_values("south/redone/"), {sum_key: 15, name_key: "bad"})
         self.assertEqual(self.run_undo("redone redone-", 2), {sum_key: "changed", name_key: "changed"})
 
+    def test_concurrent_undos_subtract_once_and_keep_sequences(self) -> None:
+        sum_key, sequence_key = "south/raced/sum", "south/raced/sequence"
+        self.client.commit([Put(sum_key, 100)])
+        self.start_follower("raced south/raced/ --name raced")
+        self.wait_for_backup("raced")
+        self.client.commit([Add(sum_key, 1000), Add(sequence_key, 1, return_value=True)], transaction_id="raced-1")
+        with ThreadPoolExecutor() as executor:
+            results = list(executor.map(lambda prefix: self.run_undo(f"raced {prefix}", 2), ("raced", "raced-")))
+        self.assertEqual(sorted(result[sum_key] for result in results), ["already_reverted", "reverted"])
+        self.assertEqual(self.scan_values("south/raced/"), {sum_key: 100, sequence_key: 1})
+
+    def test_undo_commits_only_if_it_knows_every_other_undo(self) -> None:
+        def commit_undo(number: int, undo_version: int, exit_code: int) -> str:
+            request = {
+                "transactionId": f"undo:{number:016x}:1:2:fenced-",
+                "undoVersion": undo_version,
+                "mutations": [{"key": "state/fenced/sum", "add": {"delta": -1}}],
+            }
+            return self.run_command("commit -", exit_code, stdin=json.dumps(request))
+
+        version = self.client.commit([Put("state/fenced/sum", 10)]).version
+        self.assertIn("reserved", commit_undo(1, 0, 1))
+        commit_undo(2, version, 0)
+        commit_undo(3, version, 2)
+        commit_undo(4, self.client.get(["state/fenced/sum"])[0].version, 0)
+        self.assertEqual(self.scan_values("state/fenced/"), {"state/fenced/sum": 8})
+        self.run_command("backup create fenced state/fenced/")
+        self.run_command("backup restore fenced")
+
+    def test_undo_does_not_subtract_what_a_restore_reverted(self) -> None:
+        key = "north/compensated/balance"
+        self.start_follower("compensated north/compensated/ --name compensated")
+        self.wait_for_backup("compensated")
+        version = self.client.commit([Put(key, 0)]).version
+        self.client.commit([Add(key, 50)], transaction_id="compensated-1")
+        self.wait_for_backup("compensated", self.client.commit([Add(key, -50)]).version)
+        self.run_backup(f"restore compensated --at {version} --existing replace")
+        self.assertEqual(self.run_undo("compensated compensated-"), {key: "already_reverted"})
+        self.assertEqual(self.scan_values("north/compensated/"), {key: 0})
+
     def test_import_is_a_job(self) -> None:
         self.client.commit([Put("north/imported/0", "good")])
         self.start_follower("imported north/imported/ --name imported")
@@ -286,7 +327,10 @@ class ExpiryTest(BackupTestCase):
     def test_expired_position_is_an_error_and_the_backup_starts_again(self) -> None:
         follower = self.start_follower("repository")
         self.wait_for_backup("repository")
+        version = self.client.commit([Add("north/sum", 1)], transaction_id="before-1").version
+        self.wait_for_backup("repository", version)
         self.stop_follower(follower)
+        self.client.commit([Add("north/sum", 10)], transaction_id="within-1")
         token = self.client.read_changes("north/").next_token
 
         def has_expired() -> bool:
@@ -310,6 +354,14 @@ class ExpiryTest(BackupTestCase):
         self.client.commit([Delete("north/gap"), Delete("north/0")])
         self.run_backup("restore repository")
         self.assertTrue(self.scan_values("") == expected)
+
+        for job in ("before", "within", "after"):
+            self.client.commit([Add("north/sum", 100)], transaction_id=f"{job}-2")
+        for job in ("before", "within"):
+            self.assertIn(f'"{job}-1" committed', self.run_backup(f"undo repository {job}-", 1))
+        self.assertEqual(self.run_undo("repository after-"), {"north/sum": "reverted"})
+        self.run_undo(f"repository within- --after {self.list_periods('repository')[1][0]}")
+        self.assertEqual(self.client.get(["north/sum"])[0].value, 111)
 
 
 class NoControllerTest(BackupTestCase):

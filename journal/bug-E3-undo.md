@@ -1,0 +1,28 @@
+Model-written.
+
+# `backup undo` left wrong values and exited with 0
+
+Found, in nine forms, by a model that tested backup and restore and one that tested earlier suspicions.
+
+**Cause.** The undo inferred what had happened to a record from id prefixes and from its own memory, and subtracted without a condition.
+
+**The rule** (`src/backup/undo_plan.h`). The job's writes to a record are reverted only if, from the first on, all writes in effect are the job's and none returned
+its sum, or all are adds that returned none. Any other record is listed, unless it is known to hold nothing of the job. Every result comes from the history after the commit.
+
+| Symptom | Stored fact that decides it now |
+|---|---|
+| Two concurrent undos subtracted twice. | Each undo writes one cell per keyspace, on the condition that it has read the history up to that cell's version (`undo_version`). |
+| An application's id `restore-…` made a rerun subtract again. An add that a restore had reverted without a write was subtracted. | The restores in the cluster map. The exact form of an undo's id is reserved. |
+| A sequence issued numbers twice. | `Change.returns_value`. For changes that 0.2.0 saved, the results in the outcomes. |
+| Half of a job that spanned a gap was reverted. | The earlier periods' changes, and for the gap itself the outcomes in the next base. If the gap outlasts them, the undo is refused. |
+| A wider undo wrote an undone add back. A put after an undo was `already_reverted`. | The scope in each undo's id; earlier values are computed without the undone writes. |
+| An interrupted undo hid a put that it had damaged. A record that was created and deleted during the undo came back. | The order of the history, so every run lists `needs_check`. The feed is also read before each batch. |
+
+**Failed attempts.** The model refuted two versions: one reverted a job's new write after a restore had brought back an undone one, and one took a backup for later than a restore of the same version.
+A version condition on each subtraction would end the last race, but would never succeed on a ledger that counters add to.
+
+**Remains.** A write that the feed has not shown when a batch commits, about the last 0.1 s, can still be damaged. It is listed as `needs_check`.
+
+**Tests.** `UndoPlanTest`, with a model of jobs, undos, restores, interruptions and expiry over 50,000 seeds (2,000,000 once); the undo tests and `ExpiryTest` in `tests/api/test_continuous_backup.py`.
+
+**Cost.** A second pass over the job's keys, a feed read per batch, and more listed records. Undos in one keyspace take turns. The `undo` command of 0.2.0 is refused.
