@@ -62,6 +62,7 @@ Result<v1::Record> parse_json_row(std::string_view line) {
     return make_error(ErrorCode::kInvalidArgument, "{}; expected one UTF-8 object per line",
                       describe_json_error(line));
   }
+  if (auto unique = check_unique_fields(line, document); !unique) return tl::unexpected(unique.error());
   const auto wrong_shape = [] {
     return make_error(
         ErrorCode::kInvalidArgument,

@@ -1,5 +1,6 @@
 #include "common/json_codec.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
@@ -135,9 +136,8 @@ std::optional<Number> decode_number(const json::value& value) {
     }
     return std::nullopt;
   }
-  // A larger double may have been rounded while it was parsed.
-  if (std::is_integral_v<Number> && value.is_double() && std::abs(value.get_double()) >= 0x1p53)
-    return std::nullopt;
+  // After normalize_integers(), a double is a fraction or is too large.
+  if (std::is_integral_v<Number> && value.is_double()) return std::nullopt;
   json::error_code error;
   number = value.to_number<Number>(error);
   return error ? std::nullopt : std::optional(number);
@@ -248,6 +248,7 @@ struct PunctuationCounts {
   size_t colon_count = 0;
   // An upper bound of the number of values.
   size_t element_count = 0;
+  bool has_fraction_or_exponent = false;
 };
 
 // Returns the index of the quote that closes the string at `start`, or one beyond `text`.
@@ -266,9 +267,61 @@ PunctuationCounts count_punctuation(std::string_view text) {
     const char character = text[index];
     if (character == ':') ++counts.colon_count;
     if (character == ',' || character == '{' || character == '[') ++counts.element_count;
+    if ((character == '.' || character == 'e' || character == 'E') && index > 0 &&
+        absl::ascii_isdigit(text[index - 1]))
+      counts.has_fraction_or_exponent = true;
     if (character == '"') index = find_string_end(text, index);
   }
   return counts;
+}
+
+Result<> check_member_count(const json::value& document, const PunctuationCounts& counts) {
+  if (count_members(document) == counts.colon_count) return {};
+  return make_error(ErrorCode::kInvalidArgument, "a JSON object has two fields with the same name");
+}
+
+// Returns the value of an unsigned JSON number if it is exactly an integer below 2^53. The sender may have
+// rounded a larger floating-point number.
+std::optional<uint64_t> parse_exact_integer(std::string_view number) {
+  constexpr int64_t kMaxExponent = 15;
+  std::string digits(number.substr(0, number.find_first_of("eE")));
+  if (digits.find_first_not_of("0.") == std::string::npos) return 0;
+  int32_t written_exponent = 0;
+  if (digits.size() < number.size() &&
+      !absl::SimpleAtoi(std::string(number.substr(digits.size() + 1)), &written_exponent))
+    return std::nullopt;
+  int64_t exponent = written_exponent;
+  if (const size_t point_index = digits.find('.'); point_index != std::string::npos) {
+    digits.erase(point_index, 1);
+    exponent -= static_cast<int64_t>(digits.size() - point_index);
+  }
+  for (; digits.back() == '0'; digits.pop_back()) ++exponent;
+  if (exponent < 0 || exponent > kMaxExponent) return std::nullopt;
+  digits.append(exponent, '0');
+  uint64_t integer = 0;
+  if (!absl::SimpleAtoi(digits, &integer) || integer >= uint64_t{1} << 53) return std::nullopt;
+  return integer;
+}
+
+// Rewrites numbers such as 5.0 and 1e3 in the valid JSON `text` as integers, because the parser does not
+// round doubles correctly.
+std::string normalize_integers(std::string_view text) {
+  std::string output;
+  for (size_t start = 0, end = 0; start < text.size(); start = end) {
+    std::optional<uint64_t> integer;
+    if (absl::ascii_isdigit(text[start])) {
+      end = std::min(text.find_first_not_of("0123456789.eE+-", start), text.size());
+      integer = parse_exact_integer(text.substr(start, end - start));
+    } else {
+      end = (text[start] == '"' ? find_string_end(text, start) : start) + 1;
+    }
+    if (integer) {
+      output += std::to_string(*integer);
+    } else {
+      output += text.substr(start, end - start);
+    }
+  }
+  return output;
 }
 
 }  // namespace
@@ -300,6 +353,10 @@ std::string describe_json_error(std::string_view text) {
   return fmt::format("invalid JSON at {}column {}: {}", line, column, error.message());
 }
 
+Result<> check_unique_fields(std::string_view text, const json::value& document) {
+  return check_member_count(document, count_punctuation(text));
+}
+
 Result<> decode_json(std::string_view text, Message& message) {
   const PunctuationCounts counts = count_punctuation(text);
   if (auto valid = check_element_count(counts.element_count); !valid) return valid;
@@ -307,12 +364,12 @@ Result<> decode_json(std::string_view text, Message& message) {
     return make_error(ErrorCode::kInvalidArgument, "the JSON body is not valid UTF-8");
   json::error_code error;
   json::monotonic_resource arena;
-  const json::value document = json::parse(text, error, &arena);
+  json::value document = json::parse(text, error, &arena);
+  if (!error && counts.has_fraction_or_exponent)
+    document = json::parse(normalize_integers(text), error, &arena);
   if (error) return make_error(ErrorCode::kInvalidArgument, "{}", describe_json_error(text));
   // The parser keeps the last of two members with one name, which would drop conditions or mutations.
-  if (count_members(document) != counts.colon_count) {
-    return make_error(ErrorCode::kInvalidArgument, "a JSON object has two fields with the same name");
-  }
+  if (auto unique = check_member_count(document, counts); !unique) return unique;
   message.Clear();
   return decode_object(document, message).map_error([](Error failure) {
     const std::string& path = failure.message;

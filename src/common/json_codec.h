@@ -11,6 +11,10 @@
 #include "common/keys.h"
 #include "common/result.h"
 
+namespace boost::json {
+class value;
+}  // namespace boost::json
+
 namespace twinstore {
 
 // Bounds the memory that decoding a request takes. An operation has at most five JSON values and one
@@ -24,6 +28,9 @@ std::string encode_json(const google::protobuf::Message& message);
 // For `text` that the JSON parser has refused: "invalid JSON at line 3, column 7: syntax error". A text of
 // one line gets only the column.
 std::string describe_json_error(std::string_view text);
+
+// Fails if an object in `text` repeats a name. `document`, which is parsed from it, has only the last value.
+Result<> check_unique_fields(std::string_view text, const boost::json::value& document);
 
 // Fails with kInvalidArgument and the path of the field, also for an unknown field.
 Result<> decode_json(std::string_view text, google::protobuf::Message& message);

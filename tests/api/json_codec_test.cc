@@ -52,6 +52,22 @@ TEST(JsonCodecTest, AgreesWithTheProtobufLibrary) {
   expect_same_as_reference<v1::GetStatisticsResponse>(R"({"latencyBoundsMs": [0.5, 2, "Infinity", "NaN"]})");
 }
 
+TEST(JsonCodecTest, IntegerIsExactOrRefused) {
+  const auto decode_integer = [](const std::string& number) -> std::optional<int64_t> {
+    v1::Value value;
+    if (!decode_json(R"({"integer":)" + number + "}", value)) return std::nullopt;
+    return value.integer();
+  };
+  EXPECT_EQ(decode_integer("7997738102630753.0"), 7997738102630753);
+  EXPECT_EQ(decode_integer("-9.007199254740991E+15"), -9007199254740991);
+  EXPECT_EQ(decode_integer("1200e-2"), 12);
+  EXPECT_EQ(decode_integer("0.012e3"), 12);
+  EXPECT_EQ(decode_integer("-0.0"), 0);
+  for (const char* number : {"0.99999999999999999999", "1.5", "1e-400", "9007199254740992.0", "1e19", "01.0"})
+    EXPECT_EQ(decode_integer(number), std::nullopt) << number;
+  expect_same_as_reference<v1::Condition>(R"({"key": "\"1.0", "version": 2.0})");
+}
+
 TEST(JsonCodecTest, IgnoresPunctuationInStrings) {
   expect_same_as_reference<v1::GetRequest>(
       R"({"keys": ["", "\\", "\":", "\\\":{", "\\\\", "{", "\u001f", "\u007f"]})");
