@@ -1,6 +1,7 @@
 // twinstore changes.
 
 #include <absl/strings/ascii.h>
+#include <unistd.h>
 
 #include "cli/client_command.h"
 #include "cli/command.h"
@@ -23,6 +24,11 @@ Result<int> print_changes(ChangesArguments arguments, const ClientArguments& cli
     const Result<std::string> token = read_file(arguments.token_file);
     if (!token && token.error().code != ErrorCode::kNotFound) return tl::unexpected(token.error());
     arguments.request.set_token(std::string(absl::StripAsciiWhitespace(token.value_or(""))));
+    if (token && arguments.request.token().empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--token-file {} is empty; restore it, or delete it to start a new feed now",
+                        arguments.token_file);
+    }
   }
   Result<uint64_t> last_version = UINT64_MAX;
   if (arguments.stops_when_caught_up) {
@@ -38,6 +44,9 @@ Result<int> print_changes(ChangesArguments arguments, const ClientArguments& cli
       fmt::print("{{\"completeVersion\":\"{}\"}}\n", complete_version);
     if (std::fflush(stdout) != 0)
       return make_error(ErrorCode::kInternal, "cannot write the changes: {}", get_errno_message());
+    // The changes must be durable before the token that skips them. A pipe or terminal gives EINVAL.
+    if (!arguments.token_file.empty() && fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL)
+      return make_error(ErrorCode::kInternal, "cannot sync the changes: {}", get_errno_message());
     return (arguments.token_file.empty() ? Result<>()
                                          : write_file_atomically(arguments.token_file, page.next_token()))
         .map([&] { return complete_version < *last_version; });

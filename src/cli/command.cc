@@ -1,5 +1,9 @@
 #include "cli/command.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <system_error>
 #include <vector>
 
 #include "common/version.h"
@@ -10,6 +14,37 @@ namespace {
 std::vector<void (*)(CLI::App&)>& get_registrations() {
   static std::vector<void (*)(CLI::App&)> registrations;
   return registrations;
+}
+
+// Otherwise a file or socket would get the number of a closed standard stream, and receive its output.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    // With these modes, reading standard input and writing standard output still fail.
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY);
+  }
+}
+
+// Exit code 1 says that nothing was applied, so only the commands that read records use it.
+int report_output_error(const CLI::App& command, int error_number) {
+  const std::string& name = command.get_name();
+  const bool is_read_only = name == "get" || name == "scan" || name == "export" || name == "changes";
+  fmt::print(stderr, "twinstore: cannot write standard output: {}{}\n",
+             std::generic_category().message(error_number),
+             is_read_only ? "" : "; the command may have taken effect");
+  return is_read_only ? 1 : 3;
+}
+
+Result<int> run_action(const CLI::App& command, const std::function<Result<int>()>& action) {
+  try {
+    return action().map([&](int exit_code) {
+      if (std::fflush(stdout) != 0) return report_output_error(command, errno);
+      return std::ferror(stdout) == 0 ? exit_code : report_output_error(command, EIO);
+    });
+  } catch (const std::system_error& error) {
+    // fmt::print throws when a write fails.
+    if (std::ferror(stdout) == 0) throw;
+    return report_output_error(command, error.code().value());
+  }
 }
 
 }  // namespace
@@ -24,14 +59,15 @@ CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::s
 }
 
 void set_action(CLI::App& command, std::function<Result<int>()> action) {
-  command.callback([action = std::move(action)] {
-    const Result<int> exit_code = action();
+  command.callback([&command, action = std::move(action)] {
+    const Result<int> exit_code = run_action(command, action);
     if (!exit_code) fmt::print(stderr, "twinstore: {}\n", exit_code.error().message);
     if (exit_code.value_or(1) != 0) throw CLI::RuntimeError(exit_code.value_or(1));
   });
 }
 
 int run_command_line(int argument_count, char** arguments) {
+  reserve_standard_descriptors();
   CLI::App app("Twinstore: a transactional record store mirrored across two sites.", "twinstore");
   app.set_version_flag("--version", "twinstore " + get_version());
   app.require_subcommand(1);

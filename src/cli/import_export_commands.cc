@@ -2,9 +2,12 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <unistd.h>
 
+#include <deque>
 #include <set>
+#include <unordered_map>
 
 #include "cli/client_command.h"
 #include "cli/command.h"
@@ -32,8 +35,10 @@ struct FileArguments {
   }
 };
 
-// Checks every row, and has the cluster check each keyspace. Returns the row count.
-Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& client) {
+// Checks every row, and has the cluster check each keyspace. Returns the row count. With --overwrite, it
+// appends the hash of each row's key to `key_hashes`.
+Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& client,
+                               std::deque<size_t>& key_hashes) {
   std::error_code error;
   if (!std::filesystem::is_regular_file(arguments.path, error)) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file; import reads its input twice",
@@ -44,6 +49,7 @@ Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& c
   std::set<std::string, std::less<>> keyspaces;
   const auto validate_row = [&](uint64_t line_number, const v1::Record& record) -> Result<> {
     progress.print_progress("checked {} rows", ++row_count);
+    if (arguments.should_overwrite) key_hashes.push_back(std::hash<std::string>()(record.key()));
     if (!keyspaces.emplace(get_keyspace_name(record.key())).second) return {};
     v1::GetRequest request;
     request.add_keys(record.key());
@@ -62,12 +68,32 @@ Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& c
   });
 }
 
+using LastLineNumbers = std::unordered_map<std::string, uint64_t>;
+
+// Returns the last line of each key whose hash occurs more than once in `key_hashes`.
+Result<LastLineNumbers> find_repeated_keys(const FileArguments& arguments, std::deque<size_t> key_hashes) {
+  LastLineNumbers last_line_numbers;
+  std::ranges::sort(key_hashes);
+  if (std::ranges::adjacent_find(key_hashes) == key_hashes.end()) return last_line_numbers;
+  const auto add_row = [&](uint64_t line_number, const v1::Record& record) -> Result<> {
+    if (std::ranges::equal_range(key_hashes, std::hash<std::string>()(record.key())).size() > 1)
+      last_line_numbers[record.key()] = line_number;
+    return {};
+  };
+  return read_record_file(arguments.path, arguments.get_format(), add_row).map([&] {
+    return std::move(last_line_numbers);
+  });
+}
+
 Result<int> import_file(const FileArguments& arguments) {
   const auto client = arguments.client->create_client({});
   if (!client) return tl::unexpected(client.error());
-  const Result<uint64_t> row_count = validate_file(arguments, **client);
-  if (!row_count)
-    return make_error(row_count.error().code, "{}\nNothing was imported.", row_count.error().message);
+  std::deque<size_t> key_hashes;
+  const Result<uint64_t> row_count = validate_file(arguments, **client, key_hashes);
+  const Result<LastLineNumbers> repeated_keys =
+      row_count.and_then([&](uint64_t) { return find_repeated_keys(arguments, std::move(key_hashes)); });
+  if (!repeated_keys)
+    return make_error(repeated_keys.error().code, "{}\nNothing was imported.", repeated_keys.error().message);
 
   ProgressPrinter progress;
   const std::string job_id = fmt::format("import-{}-", generate_random_hex(4));
@@ -77,10 +103,16 @@ Result<int> import_file(const FileArguments& arguments) {
   Importer importer(**client, arguments.client->get_call_options(), job_id, arguments.should_overwrite,
                     [&](const std::string& message) { progress.print_progress("{}", message); });
   const ImportCounts& counts = importer.get_counts();
-  const auto import_row = [&](uint64_t line_number, v1::Record record) {
+  const auto import_row = [&](uint64_t line_number, v1::Record record) -> Result<> {
     progress.print_progress("imported {} of {} rows",
                             counts.written_count + counts.unchanged_count + counts.conflict_count,
                             *row_count);
+    // Writing a superseded row would take the record through that value again in every rerun.
+    if (const auto last = repeated_keys->find(record.key());
+        last != repeated_keys->end() && line_number < last->second) {
+      importer.skip_row();
+      return {};
+    }
     return importer.add_row(line_number, std::move(record));
   };
   const Result<> imported =
@@ -136,6 +168,14 @@ Result<uint64_t> write_records(const FileArguments& arguments, v1::ScanRequest r
   return record_count;
 }
 
+// Without --overwrite it fails if the output path has been created during the export. A failure sets errno.
+bool publish_file(const char* temporary_path, const FileArguments& arguments) {
+  const unsigned flags = arguments.should_overwrite ? 0 : RENAME_NOREPLACE;
+  // NFS has no RENAME_NOREPLACE, and FAT has no links.
+  return renameat2(AT_FDCWD, temporary_path, AT_FDCWD, arguments.path.c_str(), flags) == 0 ||
+         (errno == EINVAL && link(temporary_path, arguments.path.c_str()) == 0);
+}
+
 // The output file appears only when it is complete, with mode 0600.
 Result<int> export_records(const FileArguments& arguments, const v1::ScanRequest& request) {
   if (arguments.path.empty())
@@ -157,9 +197,10 @@ Result<int> export_records(const FileArguments& arguments, const v1::ScanRequest
   };
   const Result<uint64_t> record_count = write_records(arguments, request, output);
   if (!record_count) return tl::unexpected(record_count.error());
-  if (fsync(descriptor) != 0 || std::rename(temporary_path.c_str(), arguments.path.c_str()) != 0) {
+  if (fsync(descriptor) != 0 || !publish_file(temporary_path.c_str(), arguments)) {
     return make_error(ErrorCode::kInternal, "cannot write {}: {}", arguments.path, get_errno_message());
   }
+  if (auto synced = sync_parent_directory(arguments.path); !synced) return tl::unexpected(synced.error());
   fmt::print(fmt::runtime(arguments.client->is_json ? "{{\"recordCount\":{}}}\n" : "{} records exported\n"),
              *record_count);
   return 0;

@@ -45,6 +45,8 @@ class Importer {
 
   // A record without a value deletes its key. Blocks while too many batches are unfinished.
   Result<> add_row(uint64_t line_number, v1::Record record);
+  // Counts a row as unchanged.
+  void skip_row() { ++counts_.unchanged_count; }
   // Writes the remaining rows and waits for all batches.
   Result<> finish_import();
   // Of the batches that have been waited for.

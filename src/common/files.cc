@@ -32,15 +32,6 @@ Result<> write_contents(int descriptor, const std::filesystem::path& path, std::
   return {};
 }
 
-Result<> sync_parent_directory(const std::filesystem::path& path) {
-  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
-  const int descriptor = open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return make_file_error("open", parent);
-  const absl::Cleanup close_directory = [&] { close(descriptor); };
-  if (fsync(descriptor) != 0) return make_file_error("sync", parent);
-  return {};
-}
-
 Result<> write_synced_file(const std::filesystem::path& path, std::string_view contents) {
   const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600);
   if (descriptor < 0) return make_file_error("create", path);
@@ -70,6 +61,15 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
   }
   return make_error(ErrorCode::kInvalidArgument, "{} exceeds the limit of {} bytes", path.string(),
                     max_bytes);
+}
+
+Result<> sync_parent_directory(const std::filesystem::path& path) {
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  const int descriptor = open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return make_file_error("open", parent);
+  const absl::Cleanup close_directory = [&] { close(descriptor); };
+  if (fsync(descriptor) != 0) return make_file_error("sync", parent);
+  return {};
 }
 
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents) {

@@ -19,6 +19,8 @@ Result<> write_file_atomically(const std::filesystem::path& path, std::string_vi
 Result<> append_to_file(const std::filesystem::path& path, std::string_view contents);
 // The same, but fails with kAlreadyExists, and changes nothing, if `path` exists.
 Result<> create_file_atomically(const std::filesystem::path& path, std::string_view contents);
+// Makes the creation or renaming of `path` durable.
+Result<> sync_parent_directory(const std::filesystem::path& path);
 // Creates a directory of mode 0700 whose parent exists. Fails with kAlreadyExists if `path` exists.
 Result<> create_private_directory(const std::filesystem::path& path);
 

@@ -1,7 +1,9 @@
 """The record, status, import and export commands, and the curl examples of docs/api.md."""
 
 import json
+import os
 import re
+import subprocess
 import unittest
 
 from lab_test_case import REPOSITORY
@@ -59,6 +61,55 @@ class CommandTest(MaintenanceTestCase):
         (self.directory / "bad.csv").write_text("key,value\nnorth/bad/a,1\nwest/bad/b,2\n")
         self.assertIn("bad.csv:3", self.run_command("import bad.csv", exit_code=1))
         self.run_command("get north/bad/a", exit_code=2)
+
+    def test_repeated_field_stops_import(self) -> None:
+        (self.directory / "fields.jsonl").write_text(
+            '{"key":"north/field/a","key":"north/field/b","value":{"text":""}}'
+        )
+        self.assertIn("same name", self.run_command("import fields.jsonl", exit_code=1))
+
+    def test_import_writes_only_the_last_row_of_a_key(self) -> None:
+        (self.directory / "twice.csv").write_text("key,value\nsouth/twice,valid\nsouth/twice,revoked\n")
+        for counts in ("1 written, 1 unchanged", "0 written, 2 unchanged"):
+            self.assertIn(counts, self.run_command("import twice.csv --overwrite"))
+            self.assertEqual(self.run_command("get south/twice --raw"), "revoked")
+
+    def test_export_keeps_a_file_that_appears_meanwhile(self) -> None:
+        path = self.directory / "contended.jsonl"
+        # The command reads its configuration after it has checked the output path.
+        fifo_path = self.config_path.with_name("client.fifo")
+        os.mkfifo(fifo_path)
+        with subprocess.Popen(
+            ["twinstore", "export", "north/", "--output", path, "--config", fifo_path], stderr=subprocess.PIPE
+        ) as export:
+            with fifo_path.open("w") as fifo:
+                path.write_text("another job")
+                fifo.write(self.config_path.read_text())
+            self.assertIn(b"File exists", export.communicate()[1])
+        self.assertEqual((export.returncode, path.read_text()), (1, "another job"))
+
+    def test_lost_output_is_an_error(self) -> None:
+        for size in (10, 100000):
+            self.run_command("put north/output --file -", stdin="x" * size)
+            for line, exit_code in (
+                ("get north/output --raw >/dev/full", 1),
+                ("get north/output >&-", 1),
+                ("scan north/output >/dev/full", 1),
+                ("put north/output text >/dev/full", 3),
+            ):
+                output = self.run_program("sh", "-c", f"twinstore {line}", exit_code=exit_code)
+                self.assertIn("cannot write standard output", output)
+
+    def test_changes_refuses_an_empty_token_file(self) -> None:
+        (self.directory / "empty.token").touch()
+        self.assertIn("is empty", self.run_command("changes --token-file empty.token --until-now", exit_code=1))
+
+    def test_changes_saves_no_token_unless_its_output_is_synced(self) -> None:
+        source = "#include <errno.h>\nint fdatasync(int descriptor) { errno = EIO; return -(descriptor == 1); }"
+        self.run_program("cc", "-shared", "-fPIC", "-o", "fail_sync.so", "-xc", "-", stdin=source)
+        line = "LD_PRELOAD=./fail_sync.so twinstore changes --token-file sync.token --until-now >changes.jsonl"
+        self.assertIn("cannot sync the changes", self.run_program("sh", "-c", line, exit_code=1))
+        self.assertFalse((self.directory / "sync.token").exists())
 
     def test_a_healthy_status(self) -> None:
         # On a loaded machine a stalled disk rightly degrades the health for a moment.
