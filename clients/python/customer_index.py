@@ -23,14 +23,14 @@ def make_index_prefix(surname: str) -> str:
     return f"state/name/{{{normalized[:TAG_LENGTH]}}}/{normalized}"
 
 
-def make_index_key(customer_id: str, surname: str, given_name: str) -> str:
-    return f"{make_index_prefix(surname)}/{normalize_name(given_name)}/{customer_id}"
+def make_index_key(site: str, customer_id: str, surname: str, given_name: str) -> str:
+    return f"{make_index_prefix(surname)}/{normalize_name(given_name)}/{customer_id}/{site}"
 
 
 def save_customer(client: Client, site: str, customer_id: str, surname: str, given_name: str) -> None:
     """Writes the customer and the index record in one transaction, and deletes the record of a former name."""
     customer_key = f"{site}/{{{customer_id}}}/name"
-    index_key = make_index_key(customer_id, surname, given_name)
+    index_key = make_index_key(site, customer_id, surname, given_name)
 
     def build_mutations(records: list[Record]) -> list[Mutation]:
         mutations: list[Mutation] = [
@@ -39,7 +39,7 @@ def save_customer(client: Client, site: str, customer_id: str, surname: str, giv
             Put(index_key, f"{surname}, {given_name}: {customer_key}"),
         ]
         if isinstance(former_name := records[0].value, str):
-            former_key = make_index_key(customer_id, *json.loads(former_name))
+            former_key = make_index_key(site, customer_id, *json.loads(former_name))
             if former_key != index_key:
                 mutations.append(Delete(former_key))
         return mutations

@@ -47,8 +47,13 @@ def main() -> None:
         except RegistrationError as error:
             sys.exit(str(error))
         except TwinstoreError as error:
-            advice = "Run the same command again." if error.is_outcome_unknown else "Nothing was saved."
-            sys.exit(f"{error}\n{advice}")
+            # An error speaks only for its own run.
+            outcome = (
+                "The outcome is unknown."
+                if error.is_outcome_unknown
+                else "This run saved nothing, but an earlier one may have."
+            )
+            sys.exit(f"{error}\n{outcome} Run the same command again.")
     print(f"vehicle {arguments.vin} has plate {arguments.plate}")
 
 

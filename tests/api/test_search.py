@@ -58,10 +58,13 @@ class SearchTest(LabTestCase):
         self.assertEqual(self.run_program(*command, "find", "oneil"), "O'Neil, Jo: north/{c4}/name\n")
         self.assertEqual(
             self.run_program(*command, "find", "smith", "--limit", "1").splitlines(),
-            ["Smith, Zoë: north/{c1}/name", "more: --start-key state/name/{SMI}/SMITHERS/AL/c2"],
+            ["Smith, Zoë: north/{c1}/name", "more: --start-key state/name/{SMI}/SMITHERS/AL/c2/south"],
         )
         self.run_program(*command, "save", "north", "c1", "Jones", "Zoë")
         self.assertEqual(self.run_program(*command, "find", "smith"), "Smithers, Al: south/{c2}/name\n")
+        for customer in ("north c5 Lee Al", "south c5 Lee Al", "south c5 Kim Al"):
+            self.run_program(*command, "save", *customer.split())
+        self.assertEqual(self.run_program(*command, "find", "lee"), "Lee, Al: north/{c5}/name\n")
         # A scan has at most one partition for each volume that it reads.
         request = {"prefix": "state/name/{SMI}/SMITH", "partitionCount": 256}
         self.assertEqual(len(self.client._call_record_method("Scan", request)["partitionTokens"]), 1)
