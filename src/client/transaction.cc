@@ -45,14 +45,17 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
         self->round_.records = std::make_shared<const v1::GetResponse>(std::move(*response));
         return self->commit_round();
       }
-      // A failed read applies nothing, whatever its code.
-      if (is_outcome_unknown(response.error())) response.error().code = ErrorCode::kUnavailable;
-      self->done_(tl::unexpected(std::move(response.error())));
+      self->fail_read(std::move(response.error()));
     });
   }
 
-  void commit_round() {
-    ++round_count_;
+  // A failed read applies nothing, whatever its code.
+  void fail_read(Error error) {
+    if (is_outcome_unknown(error)) error.code = ErrorCode::kUnavailable;
+    done_(tl::unexpected(std::move(error)));
+  }
+
+  [[nodiscard]] v1::CommitRequest make_round_request() const {
     v1::CommitRequest request;
     // The server stores a failed outcome too, so each round needs its own id.
     request.set_transaction_id(fmt::format("{}.{}", transaction_.id, round_.number));
@@ -62,8 +65,29 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
       condition->set_key(record.key());
       condition->set_version(record.version());
     }
-    if (auto built = transaction_.build_mutations(*round_.records, request); !built) {
-      return done_(tl::unexpected(std::move(built.error())));
+    return request;
+  }
+
+  // A Get of several keys is no snapshot, so `error` ends the transaction only if the versions still hold.
+  void validate_build_error(const Error& error) {
+    if (transaction_.keys.size() == 1) return done_(tl::unexpected(error));
+    client_.commit(make_round_request(), get_call_options(),
+                   [self = shared_from_this(), error](const Result<v1::CommitResponse>& result) {
+                     if (!result) return self->fail_read(result.error());
+                     if (result->outcome() == v1::OUTCOME_CONDITION_FAILED) return self->schedule_round();
+                     self->done_(tl::unexpected(error));
+                   });
+  }
+
+  void commit_round() {
+    ++round_count_;
+    v1::CommitRequest request = make_round_request();
+    if (auto built = transaction_.build_mutations(*round_.records, request); !built)
+      return validate_build_error(built.error());
+    if (request.conditions().empty() && request.mutations().empty()) {
+      v1::CommitResponse response;
+      response.set_outcome(v1::OUTCOME_COMMITTED);
+      return done_(std::move(response));
     }
     lookup_keys_.clear();
     for (const v1::Mutation& mutation : request.mutations())
@@ -82,7 +106,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
                      if (!result && result.error().code == ErrorCode::kAlreadyExists)
                        return self->look_up_earlier_round(round_id);
                      if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED)
-                       return self->schedule_round();
+                       return self->skip_stored_rounds(self->round_.number - 1, 1);
                      if (!result && !self->is_rerunnable_ && is_outcome_unknown(result.error())) {
                        // Only this error reveals the generated id.
                        self->client_.get_round_cache().add_round(self->transaction_.id, sent_round);
@@ -102,7 +126,8 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
         lookup, get_call_options(), [self = shared_from_this(), round_id](Result<v1::CommitResponse> result) {
           if (result && result->outcome() == v1::OUTCOME_NOT_FOUND && !self->lookup_keys_.empty())
             return self->look_up_earlier_round(round_id);
-          if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED) return self->start_round();
+          if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED)
+            return self->skip_stored_rounds(self->round_.number - 1, 1);
           if (result && result->outcome() == v1::OUTCOME_COMMITTED) {
             return self->done_(make_error(
                 ErrorCode::kAlreadyExists,
@@ -115,6 +140,23 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
           self->done_(make_error(ErrorCode::kUnknown,
                                  "an earlier run may have committed; its lookup failed: {}",
                                  result ? "not found" : result.error().message));
+        });
+  }
+
+  // Continues at the last round that has a stored outcome, found by exponential search from `last_number`.
+  // A round is sent only after its predecessor has failed, so no earlier one can have committed.
+  void skip_stored_rounds(int last_number, int step) {
+    if (!is_rerunnable_ || step == 0) return schedule_round();
+    v1::GetTransactionRequest lookup;
+    lookup.set_transaction_id(fmt::format("{}.{}", transaction_.id, last_number + step));
+    lookup.set_key(transaction_.keys.front());
+    client_.get_transaction(
+        lookup, get_call_options(),
+        [self = shared_from_this(), last_number, step](const Result<v1::CommitResponse>& result) {
+          if (!result || result->outcome() == v1::OUTCOME_NOT_FOUND)
+            return self->skip_stored_rounds(last_number, step / 2);
+          self->round_.number = last_number + step;
+          self->skip_stored_rounds(last_number + step, step * 2);
         });
   }
 

@@ -17,7 +17,8 @@ struct Transaction {
   // The keys to read; at least one. The commit is conditional on the version of each.
   std::vector<std::string> keys;
   // Adds mutations to the request, given the records in the order of `keys`. It runs once per round, so it
-  // must have no side effects. An error ends the transaction.
+  // must have no side effects. An error ends the transaction if the records are consistent; otherwise
+  // another round starts. It may remove conditions; a request that is left empty succeeds without a call.
   std::function<Result<>(const v1::GetResponse&, v1::CommitRequest&)> build_mutations;
 };
 

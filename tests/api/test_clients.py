@@ -100,6 +100,27 @@ class PythonClientTest(LabTestCase):
                     ["north/permit"], mock.Mock(return_value=mutations), transaction_id="permit"
                 )
 
+    def test_rerun_skips_to_the_last_stored_round(self) -> None:
+        def add_fee(records: list[Record]) -> list[Add]:
+            if records[0].value != 12:
+                self.client.commit([Add("state/busy", 1)])
+            return [Add("north/busy-fee", 1)]
+
+        first = self.client.run_transaction(["state/busy"], add_fee, transaction_id="busy")
+        build_mutations = mock.Mock(side_effect=add_fee)
+        with Client(self.config, timeout=30) as client:
+            second = client.run_transaction(["state/busy"], build_mutations, transaction_id="busy")
+        self.assertEqual((second.version, build_mutations.call_count), (first.version, 2))
+
+    def test_exception_ends_a_transaction_only_if_its_records_are_current(self) -> None:
+        def raise_value(records: list[Record]) -> list[Put]:
+            if not records[0].version:
+                self.client.commit([Put("north/license", "current")])
+            raise LookupError(records[0].value)
+
+        with self.assertRaisesRegex(LookupError, "current"):
+            self.client.run_transaction(["north/license", "south/license"], raise_value)
+
     def test_forked_child_opens_its_own_connection(self) -> None:
         # Without hedges the parent has exactly one connection.
         self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 60))
@@ -160,6 +181,10 @@ class PythonClientTest(LabTestCase):
             self.run_program(*command, "north", "office17", "VIN1", "7ABC123")
         self.assertIn("another vehicle", self.run_program(*command, "south", "office9", "VIN2", "7ABC123", exit_code=1))
         self.assertEqual(self.get_value("north/ledger/office17"), 4500)
+        refused_path = self.config_path.with_name("refused.json")
+        refused_path.write_text(self.config_path.read_text().replace(self.config.token, "wrong"))
+        rerun = self.run_program(*command[:-1], refused_path, "north", "office17", "VIN1", "7ABC123", exit_code=1)
+        self.assertIn("an earlier one may have", rerun)
 
 
 class FailoverTest(LabTestCase):

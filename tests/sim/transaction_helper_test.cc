@@ -26,6 +26,27 @@ TEST_F(TransactionHelperTest, SecondRunReturnsTheCommitOfTheFirst) {
   EXPECT_EQ(run_helper().value().version(), version);
 }
 
+TEST_F(TransactionHelperTest, ErrorEndsTheTransactionOnlyIfItsRecordsAreCurrent) {
+  start_cluster(1);
+  Client& client = get_cluster().add_client(kSouth);
+  const std::vector<std::string> keys = {kKey, "south/other"};
+  auto stale_records = std::make_shared<v1::GetResponse>();
+  for (const std::string& key : keys) stale_records->add_records()->set_key(key);
+  stale_records->mutable_records(0)->set_version(1);
+  client.get_round_cache().add_round("id", {.records = stale_records});
+  const auto build_mutations = [](const v1::GetResponse& response, v1::CommitRequest& request) -> Result<> {
+    *request.mutable_mutations() = make_put("", kKey, "text").mutations();
+    return make_error(ErrorCode::kNotFound, "version {}", response.records(0).version());
+  };
+  // The second run shows that the first applied nothing.
+  for (const char* id : {"id", "other"}) {
+    const auto result = get_scenario().wait_for_call<v1::CommitResponse>(
+        [&](auto done) { run_transaction(client, {id, keys, build_mutations}, {}, std::move(done)); });
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().message, "version 0");
+  }
+}
+
 class TransactionRerunTest : public ScenarioTest {
  protected:
   using BuildText = std::function<std::string(const std::string& current_text)>;
@@ -76,6 +97,18 @@ TEST_F(TransactionRerunTest, RerunThatMutatesOtherKeyspacesFindsTheEarlierCommit
     ASSERT_FALSE(rerun);
     EXPECT_EQ(rerun.error().code, ErrorCode::kAlreadyExists);
   }
+}
+
+TEST_F(TransactionRerunTest, RerunSkipsToTheLastStoredRound) {
+  start_cluster(1);
+  int round_count = 0;
+  const auto list_keys = [&](v1::CommitRequest& request) -> std::vector<std::string> {
+    if (++round_count <= 12) request.mutable_conditions(0)->set_version(1);
+    return {"south/fee"};
+  };
+  const uint64_t version = run_puts(list_keys).value().version();
+  EXPECT_EQ(run_puts(list_keys).value().version(), version);
+  EXPECT_EQ(round_count, 13 + 2);
 }
 
 TEST_F(TransactionRerunTest, OnlyTheSameMutationsReturnTheEarlierCommit) {

@@ -167,6 +167,8 @@ class Client:
         "<transaction_id>.<N>". The client's timeout covers all rounds. If an earlier run with this id committed, a
         run with the same mutations returns that commit, and any other raises "already_exists". To settle an unknown
         outcome, run it again with the error's `transaction_id`.
+
+        An exception from `build_mutations` is raised if its records are consistent; otherwise another round starts.
         """
         run_id = transaction_id or uuid.uuid4().hex
         try:
@@ -190,7 +192,14 @@ class Client:
         for round_count in itertools.count(1):
             current_round = cached_round or Round(round_number, tuple(self._read_round(keys, deadline)))
             cached_round = None
-            mutations = list(build_mutations(list(current_round.records)))
+            build_error = None
+            try:
+                mutations = list(build_mutations(list(current_round.records)))
+            except Exception as error:
+                if len(keys) == 1:
+                    raise
+                # A Get of several keys is no snapshot, so a commit without mutations validates the records first.
+                mutations, build_error = [], error
             round_id = f"{run_id}.{round_number}"
             # A commit without mutations stores nothing, so a later run could not skip its id.
             round_number += bool(mutations)
@@ -207,13 +216,32 @@ class Client:
                 if error.code != "already_exists":
                     raise
                 self._check_earlier_round_failed(round_id, [*(mutation.key for mutation in mutations), *keys], deadline)
-                continue
-            if result.is_committed:
-                return result
+            else:
+                if result.is_committed:
+                    if build_error is not None:
+                        raise build_error
+                    return result
+            if not is_id_generated:
+                round_number = self._skip_stored_rounds(run_id, round_number, keys[0], deadline)
             time.sleep(random.uniform(0, 0.001 * 2 ** min(round_count, 7)))
             if time.monotonic() >= deadline:
                 break
         raise TwinstoreError("aborted", f"a condition failed in each of {round_count} rounds")
+
+    def _skip_stored_rounds(self, run_id: str, round_number: int, key: str, deadline: float) -> int:
+        """Returns the last round that has a stored outcome, by exponential search, or else `round_number`.
+
+        A round is sent only after its predecessor has failed, so no earlier one can have committed.
+        """
+        last_number, step = round_number - 1, 1
+        while step:
+            result = None
+            with contextlib.suppress(TwinstoreError):
+                result = self.get_transaction(
+                    f"{run_id}.{last_number + step}", key, timeout=deadline - time.monotonic()
+                )
+            last_number, step = (last_number, step // 2) if result is None else (last_number + step, step * 2)
+        return max(last_number, round_number)
 
     def _read_round(self, keys: Sequence[str], deadline: float) -> list[Record]:
         """A failed read applies nothing, whatever its code."""

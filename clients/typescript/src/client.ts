@@ -42,6 +42,15 @@ export interface ClientOptions {
 
 type Mutations = MessageInitShape<typeof MutationSchema>[];
 
+/** Refuses a string with half a surrogate pair, which the UTF-8 encoder would replace with U+FFFD. */
+function checkStrings(value: unknown, path: string): void {
+  if (typeof value === "string" && /\p{Surrogate}/u.test(value)) {
+    throw createRefusal(`${path} has a lone surrogate; expected well-formed Unicode`, Code.InvalidArgument);
+  }
+  if (typeof value !== "object" || value === null || ArrayBuffer.isView(value)) return;
+  for (const [name, member] of Object.entries(value)) checkStrings(member, `${path}.${name}`);
+}
+
 /** Each call fails over and retries until its timeout. It throws a ConnectError; see isOutcomeUnknown. */
 export class Client {
   private readonly dispatcher: Dispatcher;
@@ -73,7 +82,7 @@ export class Client {
 
   /**
    * Yields the records of one snapshot in key order, and fetches pages of `range.limit` as needed. Leaving the loop
-   * early releases the snapshot.
+   * early releases the snapshot. It starts at `range.pageToken`, which may be a partition token.
    */
   scan(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
     // The caller may change `range` before the first page, or between pages.
@@ -81,7 +90,10 @@ export class Client {
   }
 
   private async *scanRecords(range: MessageInitShape<typeof ScanRequestSchema>): AsyncGenerator<Record> {
-    let pageToken = "";
+    if (range.partitionCount) {
+      throw createRefusal("partitionCount returns tokens, not records; request them with callMethod", Code.InvalidArgument);
+    }
+    let pageToken = range.pageToken ?? "";
     do {
       const page = await this.scanPage({ ...range, pageToken });
       pageToken = page.nextPageToken;
@@ -149,6 +161,7 @@ export class Client {
    * "<transactionId>.<N>". The client's timeout covers all rounds. If an earlier run with this id committed, a run
    * with the same mutations returns that commit, and any other throws Code.AlreadyExists. An absent or empty id is
    * replaced by a random one. To settle an unknown outcome, run it again with getTransactionId(error).
+   * An exception from `buildMutations` is thrown if its records are consistent; otherwise another round starts.
    */
   async runTransaction(
     keys: string[],
@@ -177,12 +190,21 @@ export class Client {
       const round = cachedRound ?? { number: roundNumber, records: await this.readRound(keys, deadline) };
       cachedRound = undefined;
       // The function may change the records that it receives, and may reuse its result for a concurrent run.
-      const mutations = buildMutations(structuredClone(round.records));
+      let mutations: Mutations = [];
+      let buildFailure: { error: unknown } | undefined;
+      try {
+        const result = buildMutations(structuredClone(round.records));
+        mutations = Array.isArray(result) ? result : await result;
+      } catch (error) {
+        if (keys.length === 1) throw error;
+        // A Get of several keys is no snapshot, so a commit without mutations validates the records first.
+        buildFailure = { error };
+      }
       const request = {
         transactionId: `${runId}.${roundNumber}`,
         resendMayChangeConditions: true,
         conditions: round.records.map(({ key, version }) => ({ key, version })),
-        mutations: Array.isArray(mutations) ? mutations : await mutations,
+        mutations,
       };
       const requestKeys = [...request.mutations.map(({ key }) => key ?? ""), ...keys];
       // A commit without mutations stores nothing, so a later run could not skip its id.
@@ -190,23 +212,44 @@ export class Client {
         roundNumber++;
         if (!isIdGenerated) this.roundCache.addRound(runId, round);
       }
+      let response: CommitResponse | undefined;
       try {
-        const response = await this.commit(request, deadline - performance.now());
-        if (response.outcome === Outcome.COMMITTED) return response;
+        response = await this.commit(request, deadline - performance.now());
       } catch (error) {
         // Only an error reveals a generated id.
         if (isIdGenerated && roundNumber > round.number) this.roundCache.addRound(runId, round);
         if (!(error instanceof ConnectError) || error.code !== Code.AlreadyExists) throw error;
         const earlier = await this.lookUpEarlierRound(request.transactionId, requestKeys, deadline);
-        if (earlier.outcome !== Outcome.COMMITTED) continue;
-        const message = `an earlier run committed other mutations as ${request.transactionId} at version ${earlier.version}`;
-        throw createRefusal(`${message}; this run applied nothing`, Code.AlreadyExists);
+        if (earlier.outcome === Outcome.COMMITTED) {
+          const message = `an earlier run committed other mutations as ${request.transactionId} at version ${earlier.version}`;
+          throw createRefusal(`${message}; this run applied nothing`, Code.AlreadyExists);
+        }
       }
+      if (response?.outcome === Outcome.COMMITTED) {
+        if (buildFailure) throw buildFailure.error;
+        return response;
+      }
+      if (!isIdGenerated) roundNumber = await this.skipStoredRounds(runId, roundNumber, keys[0], deadline);
       await sleep(Math.random() * 2 ** Math.min(roundCount, 7));
       if (performance.now() >= deadline) {
         throw createRefusal(`a condition failed in each of ${roundCount} rounds`, Code.Aborted);
       }
     }
+  }
+
+  /**
+   * Returns the last round that has a stored outcome, by exponential search, or else `roundNumber`. A round is sent
+   * only after its predecessor has failed, so no earlier one can have committed.
+   */
+  private async skipStoredRounds(runId: string, roundNumber: number, key: string, deadline: number): Promise<number> {
+    let lastNumber = roundNumber - 1;
+    for (let step = 1; step >= 1; ) {
+      const lookup = this.getTransaction(`${runId}.${lastNumber + step}`, key, deadline - performance.now());
+      const isStored = await lookup.then(({ outcome }) => outcome !== Outcome.NOT_FOUND).catch(() => false);
+      if (isStored) lastNumber += step;
+      step *= isStored ? 2 : 0.5;
+    }
+    return Math.max(lastNumber, roundNumber);
   }
 
   /** A failed read applies nothing, whatever its code. */
@@ -245,7 +288,9 @@ export class Client {
   ): Promise<MessageShape<Output>> {
     const isReadOnly = /^(Get|List|Read|Scan$)/.test(method.name);
     // Every attempt sends this copy, because the caller may change `request` or its buffers during the call.
-    const body = toBinary(method.input, create(method.input, request));
+    const original = create(method.input, request);
+    checkStrings(original, "request");
+    const body = toBinary(method.input, original);
     const message = fromBinary(method.input, body);
     return await this.dispatcher.dispatchCall({
       send: async (transport, options) => {

@@ -134,6 +134,53 @@ void test("a late attempt sends the request as it was at the call", async (conte
   assert.deepEqual(scanned, [[key, 1]]);
 });
 
+void test("scans of partition tokens yield each record once", async () => {
+  const prefix = "south/typescript/partition/";
+  const keys = Array.from({ length: 30 }, (_, index) => `${prefix}${index + 10}`);
+  await client.commit({ transactionId: "typescript-partition", mutations: keys.flatMap((key) => makeAddRequest("", key).mutations) });
+  const { partitionTokens } = await client.callMethod(RecordService.method.scan, { prefix, partitionCount: 4 });
+  assert.ok(partitionTokens.length > 1);
+  const scannedKeys = [];
+  for (const pageToken of partitionTokens) {
+    for await (const { key } of client.scan({ prefix, pageToken })) scannedKeys.push(key);
+  }
+  assert.deepEqual(scannedKeys.sort(), keys);
+  await assert.rejects(client.scan({ prefix, partitionCount: 4 }).next(), { code: Code.InvalidArgument });
+});
+
+void test("a lone surrogate is refused", async () => {
+  const key = "state/typescript/\u{20BB7}";
+  await assert.rejects(
+    client.commit(makeAddRequest("typescript-surrogate", key.slice(0, -1))),
+    (error: ConnectError) => error.message.includes("mutations.0.key has a lone surrogate") && !isOutcomeUnknown(error),
+  );
+  await client.commit(makeAddRequest("typescript-surrogate", key));
+  assert.equal(await getValue(key), 5n);
+});
+
+void test("a rerun skips to the last stored round", async (context) => {
+  const key = "state/typescript/skip";
+  let roundCount = 0;
+  const buildMutations = async () => {
+    if (++roundCount <= 12) await client.commit(makeAddRequest(`typescript-conflict-${roundCount}`, key));
+    return makeAddRequest("", "north/typescript/skip").mutations;
+  };
+  const otherClient = new Client(config, { timeoutMs: 30_000 });
+  context.after(() => otherClient.close());
+  const { version } = await client.runTransaction([key], buildMutations, "typescript-skip");
+  assert.equal((await otherClient.runTransaction([key], buildMutations, "typescript-skip")).version, version);
+  assert.equal(roundCount, 13 + 2);
+});
+
+void test("an exception ends a transaction only if its records are current", async () => {
+  const keys = ["north/typescript/license", "south/typescript/license"];
+  const run = client.runTransaction(keys, async ([{ version }]) => {
+    if (version === 0n) await client.commit(makeAddRequest("typescript-license", keys[0]));
+    throw new Error(version === 0n ? "stale" : "current");
+  });
+  await assert.rejects(run, { message: "current" });
+});
+
 void test("each transaction with an empty id applies", async () => {
   const key = "state/typescript/empty-id";
   for (let index = 0; index < 2; index++) await client.runTransaction([key], () => makeAddRequest("", key).mutations, "");
