@@ -1,7 +1,10 @@
 #include "client/blocking_client.h"
 
+#include <unistd.h>
+
 #include <thread>
 
+#include "common/token.h"
 #include "net/event_loop.h"
 #include "net/http_client.h"
 
@@ -12,6 +15,7 @@ struct BlockingClient::State {
   std::unique_ptr<HttpClient> http_client;
   std::unique_ptr<Client> client;
   std::thread thread;
+  pid_t process_id = getpid();
   uint32_t node_affinity = static_cast<uint32_t>(loop.generate_random());
 };
 
@@ -28,12 +32,23 @@ Result<std::unique_ptr<BlockingClient>> BlockingClient::create(ClientConfig conf
 BlockingClient::BlockingClient(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 BlockingClient::~BlockingClient() {
+  if (state_->process_id != getpid()) {
+    // A forked child has no thread to join, and shares its epoll instance and sockets with the parent.
+    std::ignore = state_.release();
+    return;
+  }
   state_->loop.stop();
   state_->thread.join();
 }
 
-void BlockingClient::post(std::function<void(Client&)> task) {
+Result<> BlockingClient::post(std::function<void(Client&)> task) {
+  if (state_->process_id != getpid()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this BlockingClient belongs to process {}; create another after fork()",
+                      state_->process_id);
+  }
   state_->loop.post([this, task = std::move(task)] { task(*state_->client); });
+  return {};
 }
 
 Result<v1::GetResponse> BlockingClient::get(const v1::GetRequest& request, CallOptions options) {
@@ -135,9 +150,22 @@ Result<> BlockingClient::follow_changes(
 }
 
 Result<v1::CommitResponse> BlockingClient::run_transaction(Transaction transaction, CallOptions options) {
-  return wait_for_call<v1::CommitResponse>([&](Client& client, auto done) {
+  static constexpr std::string_view kExceptionMessage = "build_mutations threw an exception";
+  std::exception_ptr exception;
+  transaction.build_mutations = [&exception, build_mutations = std::move(transaction.build_mutations)](
+                                    const v1::GetResponse& records, v1::CommitRequest& request) -> Result<> {
+    try {
+      return build_mutations(records, request);
+    } catch (...) {
+      exception = std::current_exception();
+      return make_error(ErrorCode::kAborted, "{}", kExceptionMessage);
+    }
+  };
+  Result<v1::CommitResponse> result = wait_for_call<v1::CommitResponse>([&](Client& client, auto done) {
     twinstore::run_transaction(client, std::move(transaction), options, done);
   });
+  if (!result && exception && result.error().message == kExceptionMessage) std::rethrow_exception(exception);
+  return result;
 }
 
 Result<v1::GetRoutesResponse> BlockingClient::get_routes(CallOptions options) {
@@ -157,8 +185,10 @@ Result<> BlockingClient::put_outcomes(const v1::PutOutcomesRequest& request, Cal
 }
 
 std::string BlockingClient::generate_transaction_id() {
-  return *wait_for_call<std::string>(
-      [](Client& client, auto done) { done(client.generate_transaction_id()); });
+  const Result<std::string> id =
+      wait_for_call<std::string>([](Client& client, auto done) { done(client.generate_transaction_id()); });
+  // Only a forked child gets an error.
+  return id ? *id : generate_random_hex(16);
 }
 
 }  // namespace twinstore

@@ -15,7 +15,7 @@ inline constexpr uint32_t kBulkPageRecordCount = 10000;
 inline constexpr Duration kChangePollInterval = 500ms;
 
 // A Client on its own event loop thread, with HTTPS connections. Thread-safe; each method blocks until its
-// call ends. See Client for retries and errors.
+// call ends. See Client for retries and errors. In a forked child, calls fail with kInvalidArgument.
 class BlockingClient {
  public:
   static Result<std::unique_ptr<BlockingClient>> create(ClientConfig config, ClientOptions options = {});
@@ -47,7 +47,8 @@ class BlockingClient {
   Result<> follow_changes(v1::ReadChangesRequest request,
                           const std::function<Result<bool>(const v1::ReadChangesResponse&)>& handle_page,
                           CallOptions options = {});
-  // `transaction.build_mutations` runs on the event loop thread, and must not call this client.
+  // `transaction.build_mutations` runs on the event loop thread, and must not call this client. Its
+  // exception is treated as an error that it returns, and is rethrown on the calling thread.
   Result<v1::CommitResponse> run_transaction(Transaction transaction, CallOptions options = {});
 
   Result<v1::GetRoutesResponse> get_routes(CallOptions options = {});
@@ -67,15 +68,16 @@ class BlockingClient {
   struct State;
   explicit BlockingClient(std::unique_ptr<State> state);
 
-  void post(std::function<void(Client&)> task);
+  Result<> post(std::function<void(Client&)> task);
 
   template <typename Response, typename Start>
   Result<Response> wait_for_call(const Start& start) {
     auto promise = std::make_shared<std::promise<Result<Response>>>();
     auto future = promise->get_future();
-    post([&start, promise](Client& client) {
+    const Result<> posted = post([&start, promise](Client& client) {
       start(client, [promise](Result<Response> result) { promise->set_value(std::move(result)); });
     });
+    if (!posted) return tl::unexpected(posted.error());
     return future.get();
   }
 

@@ -180,6 +180,9 @@ Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
   for (const Row& row : rows) transaction.keys.push_back(row.record.key());
   transaction.build_mutations = [&](const v1::GetResponse& stored, v1::CommitRequest& request) -> Result<> {
     counts = {};
+    // Only written rows need a condition. One on a skipped row would let a busy record starve the batch.
+    google::protobuf::RepeatedPtrField<v1::Condition> conditions;
+    conditions.Swap(request.mutable_conditions());
     is_inserting_ =
         std::ranges::all_of(stored.records(), [](const v1::Record& record) { return record.version() == 0; });
     for (size_t index = 0; index < rows.size(); ++index) {
@@ -190,6 +193,7 @@ Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
         counts.add_counts({.conflict_count = 1, .first_conflict_line = rows[index].line_number});
       } else {
         ++counts.written_count;
+        *request.add_conditions() = conditions.at(static_cast<int>(index));
         add_mutation(rows[index].record, request);
       }
     }

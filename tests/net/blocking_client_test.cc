@@ -1,0 +1,115 @@
+// BlockingClient and Importer, against a stub server.
+#include "client/blocking_client.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "client/importer.h"
+#include "net/http_server.h"
+#include "tests/net/cluster_fixture.h"
+
+namespace twinstore {
+namespace {
+
+// The only record that exists. It changes constantly, so every condition on it fails.
+constexpr const char* kBusyKey = "north/busy";
+
+std::string build_response(const std::string& target, const std::string& body) {
+  if (v1::GetRequest request; target.ends_with("/Get") && request.ParseFromString(body)) {
+    v1::GetResponse response;
+    for (const std::string& key : request.keys()) {
+      v1::Record& record = *response.add_records();
+      record.set_key(key);
+      record.set_version(key == kBusyKey ? 1 : 0);
+    }
+    return response.SerializeAsString();
+  }
+  v1::CommitResponse response;
+  if (target.ends_with("/GetTransaction")) response.set_outcome(v1::OUTCOME_NOT_FOUND);
+  if (v1::CommitRequest request; target.ends_with("/Commit") && request.ParseFromString(body)) {
+    const bool has_conflict = std::ranges::count(request.conditions(), kBusyKey, &v1::Condition::key) > 0;
+    response.set_outcome(has_conflict ? v1::OUTCOME_CONDITION_FAILED : v1::OUTCOME_COMMITTED);
+  }
+  return response.SerializeAsString();
+}
+
+class BlockingClientTest : public ClusterFixture, public HttpHandler {
+ public:
+  tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override {
+    return [target = head.target](const std::string& body, const HttpResponder& respond) {
+      respond({200, {}, build_response(target, body)});
+    };
+  }
+  [[nodiscard]] HandlerLoad get_load() const override { return HandlerLoad::kNormal; }
+
+ protected:
+  void SetUp() override {
+    HttpServerOptions options;
+    options.listen_address = "127.0.0.1:0";
+    server = HttpServer::start(loop, load_tls(TlsRole::kHttpServer, "north-01"), options, *this).value();
+    ClientConfig config;
+    config.sites["north"] = {fmt::format("https://127.0.0.1:{}", server->get_port())};
+    config.ca_file = root / "ca/ca.pem";
+    client = BlockingClient::create(config).value();
+    server_thread = std::thread([this] { loop.run(); });
+  }
+
+  void TearDown() override {
+    loop.stop();
+    server_thread.join();
+  }
+
+  const CallOptions call_options{.timeout = 60s};
+  std::unique_ptr<HttpServer> server;
+  std::unique_ptr<BlockingClient> client;
+  std::thread server_thread;
+};
+
+TEST_F(BlockingClientTest, ExceptionOfBuildMutationsReachesTheCaller) {
+  const auto build_mutations = [](const v1::GetResponse&, v1::CommitRequest&) -> Result<> {
+    throw std::out_of_range("no license");
+  };
+  using Keys = std::vector<std::string>;
+  for (const Keys& keys : {Keys{"north/a"}, Keys{"north/a", "north/b"}}) {
+    const Transaction transaction{"", keys, build_mutations};
+    EXPECT_THROW(std::ignore = client->run_transaction(transaction, call_options), std::out_of_range);
+  }
+}
+
+TEST_F(BlockingClientTest, CallInAForkedChildFails) {
+  v1::GetRequest request;
+  request.add_keys("north/a");
+  ASSERT_TRUE(client->get(request, call_options));
+  const pid_t child = fork();
+  if (child == 0) {
+    alarm(60);
+    const Result<v1::GetResponse> response = client->get(request);
+    client.reset();
+    _exit(!response && response.error().code == ErrorCode::kInvalidArgument ? 0 : 1);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  EXPECT_TRUE(client->get(request, call_options));
+}
+
+TEST_F(BlockingClientTest, ImportSkipsTheRowOfABusyRecord) {
+  // With 200 other rows, the busy one shares its batch.
+  for (const uint64_t row_count : {0, 200}) {
+    Importer importer(*client, call_options, "job-", false, [](const std::string&) {});
+    for (uint64_t index = 0; index <= row_count; ++index) {
+      v1::Record record;
+      record.set_key(index == 0 ? kBusyKey : fmt::format("north/{}", index));
+      record.mutable_value()->set_text("text");
+      ASSERT_TRUE(importer.add_row(index + 1, record));
+    }
+    ASSERT_TRUE(importer.finish_import());
+    EXPECT_EQ(importer.get_counts().written_count, row_count);
+    EXPECT_EQ(importer.get_counts().conflict_count, 1);
+  }
+}
+
+}  // namespace
+}  // namespace twinstore
