@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <deque>
 #include <set>
 #include <unordered_map>
@@ -16,6 +17,7 @@
 #include "client/record_file.h"
 #include "common/files.h"
 #include "common/keys.h"
+#include "common/text.h"
 #include "common/token.h"
 
 namespace twinstore {
@@ -35,6 +37,35 @@ struct FileArguments {
   }
 };
 
+void set_termination_handler(void (*handler)(int)) {
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+    // As under nohup, an ignored signal stays ignored.
+    if (std::signal(signal_number, handler) == SIG_IGN) std::signal(signal_number, SIG_IGN);
+  }
+}
+
+void exit_interrupted_import(int /*signal_number*/) {
+  constexpr std::string_view kMessage =
+      "twinstore: interrupted\nThe import may be partial. Run it again; no row is applied twice.\n";
+  std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  _exit(kExitOutcomeUnknown);
+}
+
+// Constant while remove_partial_export() is a signal handler.
+std::string partial_export_path;
+
+void remove_partial_export(int signal_number) {
+  unlink(partial_export_path.c_str());
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+bool is_writable(const v1::GetRoutesResponse& routes, std::string_view key) {
+  return !routes.has_write_scope() ||
+         std::ranges::any_of(routes.write_scope().prefixes(),
+                             [&](const std::string& prefix) { return key.starts_with(prefix); });
+}
+
 // Checks every row, and has the cluster check each keyspace. Returns the row count. With --overwrite, it
 // appends the hash of each row's key to `key_hashes`.
 Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& client,
@@ -45,20 +76,26 @@ Result<uint64_t> validate_file(const FileArguments& arguments, BlockingClient& c
                       arguments.path);
   }
   ProgressPrinter progress;
+  const BusyHandler report_wait = [&](const Error& refusal) {
+    progress.print_progress("waiting: {}", refusal.message);
+    return true;
+  };
+  const CallOptions options = arguments.client->get_call_options();
+  const auto routes = retry_while_busy([&] { return client.get_routes(options); }, report_wait);
+  if (!routes) return tl::unexpected(routes.error());
   uint64_t row_count = 0;
   std::set<std::string, std::less<>> keyspaces;
   const auto validate_row = [&](uint64_t line_number, const v1::Record& record) -> Result<> {
     progress.print_progress("checked {} rows", ++row_count);
+    if (!is_writable(*routes, record.key())) {
+      return make_error(ErrorCode::kPermissionDenied, "{}:{}: the token may not write key {}", arguments.path,
+                        line_number, quote_text(record.key()));
+    }
     if (arguments.should_overwrite) key_hashes.push_back(std::hash<std::string>()(record.key()));
     if (!keyspaces.emplace(get_keyspace_name(record.key())).second) return {};
     v1::GetRequest request;
     request.add_keys(record.key());
-    const auto response =
-        retry_while_busy([&] { return client.get(request, arguments.client->get_call_options()); },
-                         [&](const Error& refusal) {
-                           progress.print_progress("waiting: {}", refusal.message);
-                           return true;
-                         });
+    const auto response = retry_while_busy([&] { return client.get(request, options); }, report_wait);
     if (response) return {};
     return make_error(response.error().code, "{}:{}: {}", arguments.path, line_number,
                       response.error().message);
@@ -97,6 +134,7 @@ Result<int> import_file(const FileArguments& arguments) {
 
   ProgressPrinter progress;
   const std::string job_id = fmt::format("import-{}-", generate_random_hex(4));
+  set_termination_handler(exit_interrupted_import);
   fmt::print(stderr, "The transaction ids start with {}\n", job_id);
   audit_transfer(**client, v1::AuditTransferRequest::KIND_IMPORT,
                  fmt::format("{} rows as {} from {}", *row_count, job_id, arguments.path));
@@ -191,9 +229,12 @@ Result<int> export_records(const FileArguments& arguments, const v1::ScanRequest
   std::FILE* output = descriptor < 0 ? nullptr : fdopen(descriptor, "w");
   if (output == nullptr)
     return make_error(ErrorCode::kInternal, "cannot create {}: {}", arguments.path, get_errno_message());
+  partial_export_path = temporary_path;
+  set_termination_handler(remove_partial_export);
   const absl::Cleanup remove_temporary_file = [&] {
     std::fclose(output);
     unlink(temporary_path.c_str());
+    set_termination_handler(SIG_DFL);
   };
   const Result<uint64_t> record_count = write_records(arguments, request, output);
   if (!record_count) return tl::unexpected(record_count.error());

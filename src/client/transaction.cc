@@ -9,6 +9,10 @@
 namespace twinstore {
 namespace {
 
+// The first conflicts of a run are probably new, and cost no lookup.
+constexpr int kMinRoundCountForSearch = 3;
+constexpr int kMaxSearchStep = 256;
+
 class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
  public:
   TransactionRun(Client& client, Transaction transaction, CallOptions options,
@@ -146,7 +150,9 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   // Continues at the last round that has a stored outcome, found by exponential search from `last_number`.
   // A round is sent only after its predecessor has failed, so no earlier one can have committed.
   void skip_stored_rounds(int last_number, int step) {
-    if (!is_rerunnable_ || step == 0) return schedule_round();
+    if (!is_rerunnable_ || round_count_ < kMinRoundCountForSearch || step == 0 ||
+        client_.get_runtime().now() >= deadline_)
+      return schedule_round();
     v1::GetTransactionRequest lookup;
     lookup.set_transaction_id(fmt::format("{}.{}", transaction_.id, last_number + step));
     lookup.set_key(transaction_.keys.front());
@@ -156,7 +162,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
           if (!result || result->outcome() == v1::OUTCOME_NOT_FOUND)
             return self->skip_stored_rounds(last_number, step / 2);
           self->round_.number = last_number + step;
-          self->skip_stored_rounds(last_number + step, step * 2);
+          self->skip_stored_rounds(last_number + step, std::min(step * 2, kMaxSearchStep));
         });
   }
 

@@ -390,7 +390,13 @@ Result<> ApiService::handle_put_outcomes(RpcCall& call, RpcCall::Message& messag
 
 Result<> ApiService::handle_get_routes(RpcCall& call, RpcCall::Message& /*message*/) {
   if (owners_.revision() != backend_.get_map().get_revision()) owners_ = list_owners(backend_.get_map());
-  call.send_message(std::make_shared<v1::GetRoutesResponse>(owners_));
+  auto routes = std::make_shared<v1::GetRoutesResponse>(owners_);
+  if (!check_role(*call.credential, wire::ROLE_WRITER, "a write")) {
+    routes->mutable_write_scope();
+  } else if (has_prefixes(*call.credential)) {
+    *routes->mutable_write_scope()->mutable_prefixes() = call.credential->prefixes();
+  }
+  call.send_message(std::move(routes));
   return {};
 }
 

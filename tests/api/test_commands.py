@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import signal
 import subprocess
 import unittest
 
@@ -87,6 +88,45 @@ class CommandTest(MaintenanceTestCase):
                 fifo.write(self.config_path.read_text())
             self.assertIn(b"File exists", export.communicate()[1])
         self.assertEqual((export.returncode, path.read_text()), (1, "another job"))
+
+    def test_import_checks_that_the_token_may_write_every_row(self) -> None:
+        (self.directory / "scope.csv").write_text("key,value\nnorth/scope/a/1,x\nnorth/scope/b/1,x\n")
+        config_path = self.config_path.with_name("scope.json")
+        for name, options, line_number in (
+            ("office", "--role writer --prefix north/scope/a/ --read-prefix north/scope/b/", 3),
+            ("viewer", "--role reader", 2),
+        ):
+            token = json.loads(self.run_command(f"token create {name} {options} --json"))["token"]
+            config_path.write_text(json.dumps(json.loads(self.config_path.read_text()) | {"token": token}))
+            # A node accepts a new token once it has the next map.
+            line = f"until twinstore import scope.csv --config {config_path} 2>&1 | grep 'scope.csv:'; do :; done"
+            output = self.run_program("timeout", "30", "bash", "-c", line)
+            self.assertIn(f"scope.csv:{line_number}: the token may not write", output)
+        self.run_command("get north/scope/a/1", exit_code=2)
+
+    def test_terminated_export_leaves_no_file(self) -> None:
+        # The command reads its configuration after it has created its temporary file.
+        fifo_path = self.config_path.with_name("terminated.fifo")
+        os.mkfifo(fifo_path)
+        path = self.directory / "terminated.jsonl"
+        with (
+            subprocess.Popen(["twinstore", "export", "north/", "--output", path, "--config", fifo_path]) as export,
+            fifo_path.open("w"),
+        ):
+            export.terminate()
+            self.assertEqual(export.wait(), -signal.SIGTERM)
+        self.assertEqual(list(self.directory.glob("terminated.jsonl*")), [])
+
+    def test_terminated_import_exits_with_3(self) -> None:
+        path = self.directory / "terminated.csv"
+        path.write_text("key,value\n" + "".join(f"south/terminated/{index},x\n" for index in range(200000)))
+        command = ["twinstore", "import", str(path), "--config", str(self.config_path)]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            assert process.stderr is not None
+            next(line for line in process.stderr if "The transaction ids start" in line)
+            process.terminate()
+            self.assertIn("The import may be partial", process.stderr.read())
+        self.assertEqual(process.returncode, 3)
 
     def test_lost_output_is_an_error(self) -> None:
         for size in (10, 100000):

@@ -108,7 +108,7 @@ TEST_F(TransactionRerunTest, RerunSkipsToTheLastStoredRound) {
   };
   const uint64_t version = run_puts(list_keys).value().version();
   EXPECT_EQ(run_puts(list_keys).value().version(), version);
-  EXPECT_EQ(round_count, 13 + 2);
+  EXPECT_EQ(round_count, 13 + 4);
 }
 
 TEST_F(TransactionRerunTest, OnlyTheSameMutationsReturnTheEarlierCommit) {

@@ -30,6 +30,9 @@ from .round_cache import Round, RoundCache
 MAX_PAGE_PAUSE_SECONDS = 60
 RELEASE_TIMEOUT_SECONDS = 1
 CHANGE_POLL_SECONDS = 0.5
+# The first conflicts of a run are probably new, and cost no lookup.
+MIN_ROUND_COUNT_FOR_SEARCH = 3
+MAX_SEARCH_STEP = 256
 
 
 class Client:
@@ -221,7 +224,7 @@ class Client:
                     if build_error is not None:
                         raise build_error
                     return result
-            if not is_id_generated:
+            if not is_id_generated and round_count >= MIN_ROUND_COUNT_FOR_SEARCH:
                 round_number = self._skip_stored_rounds(run_id, round_number, keys[0], deadline)
             time.sleep(random.uniform(0, 0.001 * 2 ** min(round_count, 7)))
             if time.monotonic() >= deadline:
@@ -234,13 +237,16 @@ class Client:
         A round is sent only after its predecessor has failed, so no earlier one can have committed.
         """
         last_number, step = round_number - 1, 1
-        while step:
+        while step and time.monotonic() < deadline:
             result = None
             with contextlib.suppress(TwinstoreError):
                 result = self.get_transaction(
                     f"{run_id}.{last_number + step}", key, timeout=deadline - time.monotonic()
                 )
-            last_number, step = (last_number, step // 2) if result is None else (last_number + step, step * 2)
+            if result is None:
+                step //= 2
+            else:
+                last_number, step = last_number + step, min(step * 2, MAX_SEARCH_STEP)
         return max(last_number, round_number)
 
     def _read_round(self, keys: Sequence[str], deadline: float) -> list[Record]:

@@ -32,6 +32,9 @@ import { RoundCache } from "./round-cache.js";
 const MAX_PAGE_PAUSE_MS = 60_000;
 const CHANGE_POLL_MS = 500;
 const RELEASE_TIMEOUT_MS = 1000;
+/** The first conflicts of a run are probably new, and cost no lookup. */
+const MIN_ROUND_COUNT_FOR_SEARCH = 3;
+const MAX_SEARCH_STEP = 256;
 
 export interface ClientOptions {
   /** By default the token's highest. */
@@ -229,7 +232,9 @@ export class Client {
         if (buildFailure) throw buildFailure.error;
         return response;
       }
-      if (!isIdGenerated) roundNumber = await this.skipStoredRounds(runId, roundNumber, keys[0], deadline);
+      if (!isIdGenerated && roundCount >= MIN_ROUND_COUNT_FOR_SEARCH) {
+        roundNumber = await this.skipStoredRounds(runId, roundNumber, keys[0], deadline);
+      }
       await sleep(Math.random() * 2 ** Math.min(roundCount, 7));
       if (performance.now() >= deadline) {
         throw createRefusal(`a condition failed in each of ${roundCount} rounds`, Code.Aborted);
@@ -243,11 +248,11 @@ export class Client {
    */
   private async skipStoredRounds(runId: string, roundNumber: number, key: string, deadline: number): Promise<number> {
     let lastNumber = roundNumber - 1;
-    for (let step = 1; step >= 1; ) {
+    for (let step = 1; step >= 1 && performance.now() < deadline; ) {
       const lookup = this.getTransaction(`${runId}.${lastNumber + step}`, key, deadline - performance.now());
       const isStored = await lookup.then(({ outcome }) => outcome !== Outcome.NOT_FOUND).catch(() => false);
       if (isStored) lastNumber += step;
-      step *= isStored ? 2 : 0.5;
+      step = isStored ? Math.min(step * 2, MAX_SEARCH_STEP) : step / 2;
     }
     return Math.max(lastNumber, roundNumber);
   }
