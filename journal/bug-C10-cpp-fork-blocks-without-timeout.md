@@ -1,17 +1,13 @@
-# A `BlockingClient` call in a forked child ignores its timeout
+# A `BlockingClient` call in a forked child blocked forever
 
-Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the clients.
 
-**Open.** Its expected failure is `tests/known_issues/applications/cpp-fork-blocks-without-timeout.py`. No fix has been merged.
+**How it showed.** The call ignored its timeout.
 
-**Promise:** K1. This confirms a lead.
+**Cause.** The child has no event loop thread.
 
-**Steps:** create a client, fork, and commit in the child. Set `TWINSTORE_PREFIX` as for `cpp-callback-exception-aborts`.
+**Fix.** Calls in another process fail at once, with an error that says to create a client. The destructor leaves the parent's sockets alone.
 
-**Expected:** a result or an error within 3 s. No document mentions forks.
+**Tests.** `CallInAForkedChildFails`.
 
-**Got:** still blocked after 15 s.
-
-**Repeats:** 2 of 2. Control (the child creates its own client): commits.
-
-**Cause:** the child has no event loop thread, and `wait_for_call` in `src/client/blocking_client.h` waits without a deadline or a check of the process id.
+**Cost.** One `getpid()` per call.

@@ -1,19 +1,13 @@
-# TypeScript's `scan` returns the whole range for each partition
+# TypeScript's `scan` returned the whole range for each partition
 
-Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the clients.
 
-**Open.** Its expected failure is `tests/known_issues/applications/typescript-scan-ignores-partition-token.py`. No fix has been merged.
+**How it showed.** Four partition tokens gave 12,000 records instead of 3,000, without an error.
 
-**Promises:** A14, K7. No fault is needed.
+**Cause.** `scan` replaced the caller's `pageToken` with an empty one.
 
-**Steps:** get four `partitionTokens`, and pass each as `pageToken` to `client.scan`, whose parameter is a `ScanRequest`.
+**Fix.** It starts at that token. It refuses `partitionCount`, for which it used to yield nothing. C++ already honoured the token, and Python's `scan` takes none.
 
-**Expected:** 3,000 records in all, or an error. By reading, C++'s `BlockingClient::scan` honours the token.
+**Tests.** "scans of partition tokens yield each record once".
 
-**Got:** 12,000 records and no error, so a parallel report counts everything four times.
-
-**Repeats:** 2 of 2. Control (the same tokens through `callMethod`): 3,000.
-
-**Cause:** `clients/typescript/src/client.ts:71-73` overwrites the caller's `pageToken` with an empty one.
-
-**Elsewhere (by reading):** with `partitionCount`, the TypeScript `scan` yields nothing and succeeds.
+**Cost.** None.

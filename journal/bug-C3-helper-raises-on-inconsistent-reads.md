@@ -1,19 +1,13 @@
-# The helper passes on a refusal that rests on half of another transaction
+# The helper passed on an error that rested on half of another transaction
 
-Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the clients.
 
-**Open.** Its expected failure is `tests/known_issues/applications/helper-raises-on-inconsistent-reads.py`. No fix has been merged.
+**How it showed.** A function that expects exactly one of two keys raised in 82 of 694 runs, while another client moved the record atomically.
 
-**Promises:** G10, as the helper's user sees it. K4's commits stay correct. `data-modelling.md` says that a bare `Get` needs validation; `clients.md` does not say that the helper's function sees unvalidated reads. No fault is needed.
+**Cause.** A `Get` of several keys is no snapshot, and only a commit validated it.
 
-**Steps:** one client moves a license between a North and a South key atomically. Another runs the helper on both keys. Its function raises unless exactly one exists, in the way that `register_vehicle.py` raises `RegistrationError`.
+**Fix.** All three helpers send a commit with conditions only before they pass on the error, and start another round if that fails.
 
-**Expected:** no run ends with that error, because no committed state has none or two.
+**Tests.** `ErrorEndsTheTransactionOnlyIfItsRecordsAreCurrent`, and its Python and TypeScript equivalents.
 
-**Got:** 82 of 694 runs, and 32 of 719.
-
-**Repeats:** 2 of 2, in Python. Control (the function returns no mutations, so the reads are validated): 0 of 476.
-
-**Cause:** a `Get` of several keys is no snapshot, and `clients/python/twinstore/client.py:177` lets the function's error out without checking the versions. A conditions-only commit before raising, and a new round if that fails, would fix it.
-
-**Elsewhere (by reading):** `clients/typescript/src/client.ts:156`; `src/client/transaction.cc:62`, where returning an error is the documented way to end a transaction.
+**Cost.** One more call when a function that read several keys fails.

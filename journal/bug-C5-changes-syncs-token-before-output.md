@@ -1,19 +1,13 @@
-# `twinstore changes` syncs its token, but never its output file
+# `twinstore changes` synced its token, but never its output
 
-Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the clients.
 
-**Open.** Its expected failure is `tests/known_issues/applications/changes-syncs-token-before-output.py`. No fix has been merged.
+**How it showed.** `strace` showed no sync of the output file, so a power loss could leave a gap. An empty token file started a new feed.
 
-**Promises:** N10 (a crash repeats at most one page), N1. This confirms a lead by its system calls; **no power loss was injected**.
+**Cause.** The command only flushed standard output, and took an empty token for none.
 
-**Steps:** run `twinstore changes north/ --token-file T --until-now >> FILE` under `strace`.
+**Fix.** It syncs the output before it saves the token, and refuses an empty token file. `export` syncs the directory of its output.
 
-**Expected:** `FILE` is synced before the token that skips its changes.
+**Tests.** `test_changes_saves_no_token_unless_its_output_is_synced` and `test_changes_refuses_an_empty_token_file`. No power loss was injected, and the directory's sync has no test.
 
-**Got:** the token is synced, and `FILE` is not. A power loss of the consumer's machine before writeback would leave a silent gap.
-
-**Repeats:** 2 of 2. The control opens `FILE` with `O_SYNC`, and passes by construction.
-
-**Cause:** `src/cli/changes_command.cc:39-42` calls only `fflush` before `write_file_atomically`.
-
-**Elsewhere:** an empty token file starts a new feed, skips the pending changes and exits 0 (line 25; seen once). By reading, `export` does not sync the directory after its rename (`import_export_commands.cc:160`).
+**Cost.** One sync per page.

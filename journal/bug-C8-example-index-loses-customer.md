@@ -1,17 +1,13 @@
-# `customer_index.py` drops a customer from the index
+# `customer_index.py` dropped a customer from the index
 
-Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the clients.
 
-**Open.** Its expected failure is `tests/known_issues/applications/example-index-loses-customer.py`. No fix has been merged.
+**How it showed.** Renaming South's `c1042` deleted the index record of North's `c1042`, who had the same name.
 
-**Promise:** K13. This confirms a lead.
+**Cause.** The customer's key held the site, but the index key did not.
 
-**Steps:** save John Smith as `c1042` in North and as `c1042` in South. Rename the South one. Search for Smith.
+**Fix.** The index key ends with the site, also in `docs/data-modelling.md`.
 
-**Expected:** the North customer.
+**Tests.** The test of the example in `test_search.py`.
 
-**Got:** nobody.
-
-**Repeats:** 2 of 2. Control (different ids): found.
-
-**Cause:** the customer's key holds the site, but the index key does not (`clients/python/customer_index.py:27`). `docs/data-modelling.md` shows the same key.
+**Cost.** An index that the former example wrote must be rebuilt.

@@ -1,17 +1,13 @@
-# `get` and `scan` exit 0 without their output, or abort, on a full disk
+# Commands exited with 0 without their output
 
-Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the clients.
 
-**Open.** Its expected failure is `tests/known_issues/clients/cli-ignores-output-errors.py`. No fix has been merged.
+**How it showed.** `get` and `scan` to a full disk exited with 0, or aborted.
 
-**Promise:** K14.
+**Cause.** Nothing flushed and checked standard output, or caught the exception of `fmt::print`. A closed standard descriptor was reused for a file.
 
-**Steps:** `twinstore get KEY --raw > /dev/full`, and the same with `scan`.
+**Fix.** Every command checks its output. One that only reads records exits with 1, and any other with 3. Closed standard descriptors are reserved.
 
-**Expected:** exit 1 and a message.
+**Tests.** `test_lost_output_is_an_error`.
 
-**Got:** a 2 KB value or a short scan exits 0 with nothing written. A 100 KB value or 1,000 records ends with SIGABRT, from an uncaught `std::system_error`.
-
-**Repeats:** 2 of 2. Control (`/dev/null`): exit 0.
-
-**Cause:** `src/cli/command.cc:26-41` neither flushes and checks standard output nor catches the exception of `fmt::print` (`record_commands.cc:30,52`, `client_command.cc:82`).
+**Cost.** None.

@@ -1,14 +1,13 @@
-# Four small faults of import and export
+# Small faults of import and export
 
-Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the clients.
 
-**Open.** Its expected failure is `tests/known_issues/clients/import-export-small-faults.py`. No fix has been merged.
+**How it showed.** `export` replaced a file that was created meanwhile. `import` wrote 981 rows before it met one outside its token's prefix, dropped a repeated field, and took a repeated key through its old value in every rerun. SIGTERM gave no exit code 3, and left an export's partial file.
 
-Each repeated 2 of 2; the control passes.
+**Cause.** The output path was checked only at the start. The token was checked with one read per keyspace. The row parser lacked the API's check of field names. Each row of a key was written in turn. No signal was handled.
 
-1. **K16.** A file created during an export is replaced without `--overwrite`. `src/cli/import_export_commands.cc:144` checks only at the start; line 160 renames unconditionally.
-2. **K17.** With a prefix token, line 1002 lies outside the prefix. Expected: nothing written, and that line named. Got: 981 rows written, exit 3, "the batch from line 8" and "Run it again". Line 47 checks only each keyspace's first row.
-3. **K17.** A JSON row with two `key` and two `value` fields imports only the second, with exit 0 (`src/client/record_row.cc:60`). The API's decoder has a check for this.
-4. **K18.** A rerun with `--overwrite` writes both rows of a duplicate key again, so the record passes through its old value (`src/client/importer.cc:73,187`).
+**Fix.** The rename does not replace. `GetRoutes` returns the prefixes that the token may write, and the first pass checks every key against them. Repeated fields are refused. With `--overwrite` only a key's last row is written. Both commands handle SIGHUP, SIGINT and SIGTERM.
 
-**Seen once, not in the script:** SIGTERM ends `import` with 143, not 3, and leaves `export`'s `.partial-` file of records. With standard error closed, `export --output` wrote a progress line into the file and exited 0.
+**Tests.** In `test_commands.py`: `test_export_keeps_a_file_that_appears_meanwhile`, `test_import_checks_that_the_token_may_write_every_row`, `test_repeated_field_stops_import`, `test_import_writes_only_the_last_row_of_a_key` and the two `test_terminated_` tests.
+
+**Cost.** With `--overwrite`, 8 bytes of memory per row, and a third pass if a key repeats.

@@ -162,7 +162,7 @@ void test("a rerun skips to the last stored round", async (context) => {
   const key = "state/typescript/skip";
   let roundCount = 0;
   const buildMutations = async () => {
-    if (++roundCount <= 12) await client.commit(makeAddRequest(`typescript-conflict-${roundCount}`, key));
+    if (++roundCount <= 12) await client.commit(makeAddRequest(`typescript-skip-conflict-${roundCount}`, key));
     return makeAddRequest("", "north/typescript/skip").mutations;
   };
   const otherClient = new Client(config, { timeoutMs: 30_000 });
