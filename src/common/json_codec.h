@@ -12,7 +12,7 @@
 #include "common/result.h"
 
 namespace boost::json {
-class value;
+class value;  // NOLINT(readability-identifier-naming): Boost chose the name.
 }  // namespace boost::json
 
 namespace twinstore {
