@@ -2,8 +2,6 @@
 
 Model-written. Found by a model that tested backup and restore. Line numbers are those of commit d791b1c.
 
-**Open.** Its expected failure is `tests/known_issues/backup/keyspace_add_aborts_backup.py`. No fix has been merged.
-
 **Promises:** R1 (fails only after 60 s busy, or if all snapshot holders restart), A16.
 
 **Steps:** start `backup create` of all keys. Run `keyspace add scratch` while the backup pauses for 12 s (SIGSTOP, standing in for a busy cluster).
@@ -15,3 +13,9 @@ Model-written. Found by a model that tested backup and restore. Line numbers are
 **Cause:** `plan_scan` (`src/transaction/scan_request.cc:93,120-126`) derives a page token's volumes from the current map, so a new cursor asks volumes that never had the snapshot.
 
 **Same mistake (by reading):** a change of node, a resumed backup, and `export` or any scan across keyspaces.
+
+**Fix.** A page token names the snapshot's highest volume. Later pages omit higher ones, which belong to later keyspaces, and a node that lacks that volume answers `unavailable`; it used to omit the keyspace.
+
+**Test.** `KeyspaceAddScanTest.OpenScanContinuesOnItsSnapshot`, paged and partitioned; both fail without the fix.
+
+**Cost.** About 3 bytes per token.

@@ -2,8 +2,6 @@
 
 Model-written. Found by a model that tested transactions and scans. Line numbers are those of commit d791b1c.
 
-**Open.** Its expected failure is `tests/known_issues/transactions/keyspace_add_aborts_scans.py`. No fix has been merged.
-
 **Promises:** A16, A14.
 
 **Steps:** on a healthy cluster, start two batch scans without a prefix: one paged past 10,000 records, and one partitioned. Run `keyspace add`. Request their next pages 2 s later, from another node.
@@ -17,3 +15,9 @@ Model-written. Found by a model that tested transactions and scans. Line numbers
 **Cause:** a page token does not name its volumes. `plan_scan` lists them again from the current map for every page (`scan_request.cc:93`). The new ones have no snapshot, so they answer `STATUS_MISSING` (`scan_cursor.cc:176`), and the coordinator releases the intact snapshot (`scan_coordinator.cc:331`).
 
 **Same mistake (by reading):** `export` and `backup create` of all keyspaces use these scans.
+
+**Fix.** A page token names the snapshot's highest volume. Later pages omit higher ones, which belong to later keyspaces, and a node that lacks that volume answers `unavailable`; it used to omit the keyspace.
+
+**Test.** `KeyspaceAddScanTest.OpenScanContinuesOnItsSnapshot`, paged and partitioned; both fail without the fix.
+
+**Cost.** About 3 bytes per token.

@@ -2,8 +2,6 @@
 
 Model-written. Found by a model that tested transactions and scans. Line numbers are those of commit d791b1c.
 
-**Open.** Its expected failure is `tests/known_issues/transactions/report_shares_old_snapshot.py`. No fix has been merged.
-
 **Promise:** A13.
 
 **Steps:** hang all disks for 8 s while a paged report with a 30 s timeout opens its snapshot. When it returns, start another report with a 1 s timeout on the same node.
@@ -15,3 +13,7 @@ Model-written. Found by a model that tested transactions and scans. Line numbers
 **Repeated:** 3 of 3. Control (no hang): passes.
 
 **Cause:** the sharing period counts from the end of the opening (`scan_coordinator.cc:217-218`), and `share_recent_snapshot` (`:129`) does not compare `start_time` with the new request's timeout.
+
+**Fix.** The sharing period counts from the start of the opening.
+
+**Test.** `PartitionedScanTest.ReportSharesNoSnapshotThatOpenedSlowly` fails without it. **Cost:** a snapshot that took over 1 s to open is not shared.

@@ -2,8 +2,6 @@
 
 Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
 
-**Open.** Its expected failure is `tests/known_issues/clients/scan-last-page-loses-snapshot.py`. No fix has been merged.
-
 **Promises:** A16 (lost only after 60 idle seconds), K1.
 
 **Steps:** `twinstore export` reads three pages. A proxy stalls the last reply for 8 s and closes the connection, once.
@@ -15,3 +13,7 @@ Model-written. Found by a model that tested the clients. Line numbers are those 
 **Repeats:** 2 of 2. Control (the same fault on page two): complete.
 
 **Cause:** `src/transaction/scan_coordinator.cc:22,283` shortens the lease to 5 s when the last page is produced, whatever the request's timeout.
+
+**Fix.** The last page keeps the snapshot for 60 s. After 5 s it no longer counts against other scans, and gives way to 64 newer ones.
+
+**Test.** `PartitionedScanTest.LastPageCanBeRequestedAgainForAMinute` fails without it. **Cost:** up to 64 finished snapshots per volume delay the freeing of overwritten records by a minute.

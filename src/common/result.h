@@ -34,6 +34,8 @@ struct Error {
   uint32_t retry_after_ms = 0;
   // With kResourceExhausted: the cause is a full disk, not load, so retries fail until an operator acts.
   bool is_disk_full = false;
+  // The request names something that this node's cluster map lacks, so a later map may accept it.
+  bool depends_on_map = false;
 };
 
 template <typename T = void>
@@ -46,6 +48,14 @@ using Completion = std::function<void(Result<T>)>;
 template <typename... Args>
 tl::unexpected<Error> make_error(ErrorCode code, fmt::format_string<Args...> format, Args&&... args) {
   return tl::unexpected(Error{code, fmt::format(format, std::forward<Args>(args)...)});
+}
+
+// Like make_error(), for an error that is final only if this node's cluster map is current.
+template <typename... Args>
+tl::unexpected<Error> make_map_error(ErrorCode code, fmt::format_string<Args...> format, Args&&... args) {
+  tl::unexpected<Error> error = make_error(code, format, std::forward<Args>(args)...);
+  error.value().depends_on_map = true;
+  return error;
 }
 
 }  // namespace twinstore

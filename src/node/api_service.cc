@@ -191,19 +191,33 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
 
 void ApiService::start_call(Handler handler, const CallPointer& call, std::string body) {
   call->decode_request(std::move(body), lifetime_.bind([this, handler, call](RpcCall::Message& request) {
-    const Result<> started =
-        runtime_.now() < call->context.deadline
-            ? (this->*handler)(*call, request)
-            : make_error(ErrorCode::kUnavailable, "Connect-Timeout-Ms elapsed before the body arrived");
-    if (!started) call->send_error(started.error());
+    if (runtime_.now() < call->context.deadline) return run_handler(handler, call, request, false);
+    call->send_error({ErrorCode::kUnavailable, "Connect-Timeout-Ms elapsed before the body arrived"});
   }));
+}
+
+void ApiService::run_handler(Handler handler, const CallPointer& call, RpcCall::Message& request,
+                             bool is_map_confirmed) {
+  const Result<> started = (this->*handler)(*call, request);
+  if (started) return;
+  if (is_map_confirmed || !started.error().depends_on_map) return call->send_error(started.error());
+  backend_.confirm_map(
+      call->context, lifetime_.bind([this, handler, call, &request](const Result<>& confirmed) {
+        confirmed ? run_handler(handler, call, request, true) : call->send_error(confirmed.error());
+      }));
+}
+
+Result<std::shared_ptr<const Credential>> ApiService::authenticate(const HttpHeaders& headers) {
+  auto credential = authenticator_.authenticate(headers, backend_.get_map(), runtime_.get_wall_micros());
+  if (!credential && credential.error().depends_on_map && !backend_.is_map_recent())
+    return make_unconfirmed_map_error();
+  return credential;
 }
 
 tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_request(
     const HttpRequest& head) {
   if (head.method != "GET") return tl::unexpected(make_method_refusal(head, "GET"));
-  const auto credential =
-      authenticator_.authenticate(head.headers, backend_.get_map(), runtime_.get_wall_micros());
+  const auto credential = authenticate(head.headers);
   if (!credential) return tl::unexpected(make_error_response(credential.error()));
   if (has_prefixes(**credential))
     return tl::unexpected(make_error_response(make_prefix_refusal(**credential, "/metrics")));
@@ -248,7 +262,7 @@ HttpResponse ApiService::serve_page(const HttpRequest& head, std::string_view pa
 // Every decision that is made from the headers, before the body is buffered.
 Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, const Route& route,
                                                        Codec codec) {
-  auto credential = authenticator_.authenticate(head.headers, backend_.get_map(), runtime_.get_wall_micros());
+  auto credential = authenticate(head.headers);
   if (!credential) return tl::unexpected(std::move(credential.error()));
   if (auto allowed = check_role(**credential, route.required_role, route.method->name()); !allowed) {
     return tl::unexpected(std::move(allowed.error()));

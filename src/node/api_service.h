@@ -49,6 +49,9 @@ class ApiService : public HttpHandler {
   Result<CallPointer> parse_call(const HttpRequest& head, const Route& route, Codec codec);
   Result<CallPointer> admit_call(const HttpRequest& head, const Route& route, CallPointer call);
   void start_call(Handler handler, const CallPointer& call, std::string body);
+  void run_handler(Handler handler, const CallPointer& call, RpcCall::Message& request,
+                   bool is_map_confirmed);
+  Result<std::shared_ptr<const Credential>> authenticate(const HttpHeaders& headers);
   // Answers `call` once the read log has the keys that the reply discloses.
   template <typename Response>
   Completion<Response> make_logged_completion(RpcCall& call);

@@ -42,8 +42,8 @@ Result<std::shared_ptr<const Credential>> Authenticator::authenticate(const Http
   const size_t token_start = std::min(header.find_first_not_of(' ', kScheme.size()), header.size());
   const auto found = credentials_.find(hash_token(header.substr(token_start)));
   if (found == credentials_.end()) {
-    return make_error(ErrorCode::kUnauthenticated,
-                      "the token in the Authorization header is unknown or revoked");
+    return make_map_error(ErrorCode::kUnauthenticated,
+                          "the token in the Authorization header is unknown or revoked");
   }
   const uint64_t expiry_seconds = found->second->expiry_seconds();
   if (expiry_seconds != 0 && wall_micros / 1'000'000 >= expiry_seconds) {

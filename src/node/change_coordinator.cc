@@ -230,6 +230,7 @@ void ChangeCoordinator::finish_page(PageMap::iterator entry) {
     page.response.set_is_caught_up(false);
   }
   position.add_new_volumes(context_.map, page.body);
+  position.limit_complete_version(page.body, context_.leases.get_map_confirmation());
   // An add's record has the highest version so far, so this keeps each key's changes in log order.
   auto& changes = *page.response.mutable_changes();
   std::stable_sort(changes.pointer_begin(), changes.pointer_end(), [](const auto* left, const auto* right) {

@@ -37,7 +37,7 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
                                                      const v1::ReadChangesRequest& request) {
   const std::vector<VolumeId> volumes = list_volumes(map, request);
   if (request.prefix().size() > kMaxKeyBytes || volumes.empty()) {
-    return make_error(
+    return make_map_error(
         ErrorCode::kInvalidArgument,
         "prefix is {}; expected the start of a key of an existing keyspace, of at most {} bytes",
         quote_text(request.prefix()), kMaxKeyBytes);
@@ -74,6 +74,12 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
   return position;
 }
 
+void ChangePosition::limit_complete_version(const v1::ReadChangesRequest& request,
+                                            Timestamp map_confirmation) {
+  if (get_keyspace_name(request.prefix()).empty())
+    max_complete_version = std::max(initial_complete_version, map_confirmation);
+}
+
 void ChangePosition::add_new_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request) {
   const std::vector<VolumeId> volumes = list_volumes(map, request);
   while (cursors.size() < volumes.size())
@@ -81,7 +87,8 @@ void ChangePosition::add_new_volumes(const ClusterMap& map, const v1::ReadChange
 }
 
 Timestamp ChangePosition::get_complete_version() const {
-  return std::ranges::min(cursors, {}, &Cursor::closed_timestamp).closed_timestamp;
+  return std::min(std::ranges::min(cursors, {}, &Cursor::closed_timestamp).closed_timestamp,
+                  max_complete_version);
 }
 
 std::string ChangePosition::format_token() const {

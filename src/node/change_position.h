@@ -23,6 +23,9 @@ struct ChangePosition {
   // A keyspace that is newer than the cursors is read from the start of its logs.
   void add_new_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request);
 
+  // A keyspace within the prefix that the map lacks may have commits above `map_confirmation`.
+  void limit_complete_version(const v1::ReadChangesRequest& request, Timestamp map_confirmation);
+
   [[nodiscard]] Timestamp get_complete_version() const;
   [[nodiscard]] std::string format_token() const;
 
@@ -30,6 +33,7 @@ struct ChangePosition {
   Timestamp start_version = 0;
   // That of the request's token.
   Timestamp initial_complete_version = 0;
+  Timestamp max_complete_version = UINT64_MAX;
   // At least one.
   std::vector<Cursor> cursors;
   // See wire::ChangePosition.

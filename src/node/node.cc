@@ -37,7 +37,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
       volumes_(context_, clock_),
       reads_(context_),
       commits_(context_, clock_, reads_, std::bind_front(&VolumeHost::find_coordinator, &volumes_)),
-      scans_(context_),
+      scans_(context_, clock_),
       scrubber_(context_, options_.scrub_interval),
       statistics_(
           context_, load_, admission_, pacer_, service_, [this] { return make_report(); },
@@ -71,6 +71,22 @@ bool Node::is_suspended() const {
 bool Node::is_slow() const {
   const wire::NodeInfo* node = get_map().find_node(options_.id);
   return node != nullptr && node->is_slow();
+}
+
+bool Node::is_map_recent() {
+  return clock_.generate_timestamp() <= leases_.get_map_confirmation() + options_.timing.lease_duration / 1us;
+}
+
+void Node::confirm_map(RequestContext context, Completion<> done) {
+  wait_for_map_confirmation(context, clock_.generate_timestamp(), std::move(done));
+}
+
+void Node::wait_for_map_confirmation(RequestContext context, Timestamp timestamp, Completion<> done) {
+  if (leases_.get_map_confirmation() >= timestamp) return done({});
+  if (is_due(context, runtime_.now())) return done(make_unconfirmed_map_error());
+  runtime_.schedule(kTickInterval, lifetime_.bind([this, context, timestamp, done = std::move(done)] {
+    wait_for_map_confirmation(context, timestamp, done);
+  }));
 }
 
 void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) {
@@ -158,13 +174,12 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
 
 void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   clock_.observe(heartbeat.timestamp());
-  clock_.add_peer_clock(sender,
-                        heartbeat.wall_micros() != 0 ? heartbeat.wall_micros() : heartbeat.timestamp());
   load_.handle_heartbeat(sender, heartbeat);
   if (leases_.handle_heartbeat(sender, heartbeat)) volumes_.advance_new_owners();
   const bool is_echo = heartbeat.echoed_process_id() == leases_.get_process_id();
-  pacer_.handle_heartbeat(sender, heartbeat,
-                          is_echo ? std::optional(leases_.get_round_trip_time(sender)) : std::nullopt);
+  const auto round_trip_time = is_echo ? std::optional(leases_.get_round_trip_time(sender)) : std::nullopt;
+  clock_.add_peer_clock(sender, heartbeat.wall_micros(), heartbeat.timestamp(), round_trip_time);
+  pacer_.handle_heartbeat(sender, heartbeat, round_trip_time);
   map_follower_.observe_revision(sender, heartbeat.map_revision());
 }
 

@@ -52,6 +52,9 @@ class Node final : public PeerHandler, private RecordBackend {
  private:
   [[nodiscard]] bool is_suspended() const override;
   [[nodiscard]] bool is_slow() const override;
+  [[nodiscard]] bool is_map_recent() override;
+  void confirm_map(RequestContext context, Completion<> done) override;
+  void wait_for_map_confirmation(RequestContext context, Timestamp timestamp, Completion<> done);
   void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) override;
   void commit(RequestContext context, v1::CommitRequest request,
               Completion<v1::CommitResponse> done) override;

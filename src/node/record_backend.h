@@ -15,6 +15,10 @@ class RecordBackend {
 
   // Revision 0 until the node has received a map.
   [[nodiscard]] virtual const ClusterMap& get_map() const = 0;
+  // Whether other nodes have lately confirmed that the map is current.
+  [[nodiscard]] virtual bool is_map_recent() { return true; }
+  // Succeeds once the map is known to hold every keyspace that had a commit before this call.
+  virtual void confirm_map(RequestContext /*context*/, Completion<> done) { done({}); }
   // A suspended or removed node is about to stop. It takes no record calls, so it leaves no orphaned prepare.
   [[nodiscard]] virtual bool is_suspended() const { return false; }
   // A slow node serves every call, and asks clients and load balancers to use another node.

@@ -29,8 +29,13 @@ Result<> validate_key(std::string_view key, const ClusterMap& map) {
   if (map.find_keyspace(keyspace) != nullptr) return {};
   std::vector<std::string_view> names;
   for (const auto& known : map.get_settings().keyspaces()) names.emplace_back(known.name());
-  return make_error(ErrorCode::kInvalidArgument, " names the unknown keyspace {}; the keyspaces are {}",
-                    quote_text(keyspace), fmt::join(names, ", "));
+  return make_map_error(ErrorCode::kInvalidArgument, " names the unknown keyspace {}; the keyspaces are {}",
+                        quote_text(keyspace), fmt::join(names, ", "));
+}
+
+tl::unexpected<Error> prepend_path(std::string_view path, Error error) {
+  error.message.insert(0, path);
+  return tl::unexpected(std::move(error));
 }
 
 // The error message continues the path of `mutation`.
@@ -82,7 +87,7 @@ Result<> validate_request(const v1::GetRequest& request, const ClusterMap& map) 
   if (auto valid = validate_operation_count("keys", request.keys_size()); !valid) return valid;
   for (int index = 0; index < request.keys_size(); ++index) {
     if (auto valid = validate_key(request.keys(index), map); !valid) {
-      return make_error(ErrorCode::kInvalidArgument, "keys[{}]{}", index, valid.error().message);
+      return prepend_path(fmt::format("keys[{}]", index), valid.error());
     }
   }
   return {};
@@ -97,15 +102,15 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
   }
   for (int index = 0; index < request.conditions_size(); ++index) {
     if (auto valid = validate_key(request.conditions(index).key(), map); !valid) {
-      return make_error(ErrorCode::kInvalidArgument, "conditions[{}].key{}", index, valid.error().message);
+      return prepend_path(fmt::format("conditions[{}].key", index), valid.error());
     }
   }
   for (int index = 0; index < request.mutations_size(); ++index) {
     if (auto valid = validate_key(request.mutations(index).key(), map); !valid) {
-      return make_error(ErrorCode::kInvalidArgument, "mutations[{}].key{}", index, valid.error().message);
+      return prepend_path(fmt::format("mutations[{}].key", index), valid.error());
     }
     if (auto valid = validate_operation(request.mutations(index)); !valid) {
-      return make_error(ErrorCode::kInvalidArgument, "mutations[{}]{}", index, valid.error().message);
+      return prepend_path(fmt::format("mutations[{}]", index), valid.error());
     }
   }
   if (request.undo_version() == 0 && JobScope::parse_undo_id(request.transaction_id())) {
@@ -123,8 +128,8 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
 
 Result<> validate_request(const v1::PutOutcomesRequest& request, const ClusterMap& map) {
   if (map.find_keyspace(request.keyspace()) == nullptr) {
-    return make_error(ErrorCode::kInvalidArgument, "keyspace is {}, which does not exist",
-                      quote_text(request.keyspace()));
+    return make_map_error(ErrorCode::kInvalidArgument, "keyspace is {}, which does not exist",
+                          quote_text(request.keyspace()));
   }
   std::string_view previous_id;
   for (const v1::PutOutcomesRequest::Outcome& outcome : request.outcomes()) {
@@ -142,7 +147,7 @@ Result<> validate_request(const v1::PutOutcomesRequest& request, const ClusterMa
 
 Result<> validate_request(const v1::GetTransactionRequest& request, const ClusterMap& map) {
   if (auto valid = validate_key(request.key(), map); !valid) {
-    return make_error(ErrorCode::kInvalidArgument, "key{}", valid.error().message);
+    return prepend_path("key", valid.error());
   }
   return validate_transaction_id(request.transaction_id(), true);
 }

@@ -53,6 +53,7 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
     if (peer.process_id != 0 && now - peer.receive_time < timing_.lease_duration) {
       heartbeat.set_echoed_process_id(peer.process_id);
       heartbeat.set_echoed_send_time(peer.send_time);
+      heartbeat.set_echoed_timestamp(peer.timestamp);
       heartbeat.set_echo_delay_us((now - peer.receive_time) / 1us);
       heartbeat.set_is_grant(is_granting_);
       if (is_granting_) record_issued_grant(peer, now);
@@ -60,6 +61,7 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
     transport_.send(id, Lane::kControl, std::move(message));
   }
   last_send_time_ = now;
+  sent_timestamp_ = base.timestamp();
 }
 
 void LeaseTable::record_issued_grant(Peer& peer, Time now) {
@@ -80,6 +82,7 @@ bool LeaseTable::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbea
     peer.applied_revision = 0;
   peer.send_time = heartbeat.send_time();
   peer.receive_time = now;
+  peer.timestamp = heartbeat.timestamp();
   if (heartbeat.echoed_process_id() == process_id_) handle_echo(peer, heartbeat, now);
   if (heartbeat.map_revision() <= peer.applied_revision) return false;
   peer.applied_revision = heartbeat.map_revision();
@@ -91,6 +94,8 @@ void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time 
   peer.reachable_until = std::max(peer.reachable_until, request_time + timing_.suspicion_timeout);
   peer.round_trip_time = std::max(0ns, now - request_time - heartbeat.echo_delay_us() * 1us);
   peer.round_trip_samples[peer.echo_count++ % kRoundTripSampleCount] = peer.round_trip_time;
+  if (heartbeat.map_revision() <= map_.get_revision())
+    peer.confirmed_timestamp = std::max(peer.confirmed_timestamp, heartbeat.echoed_timestamp());
   if (!heartbeat.is_grant()) return;
   accept_pending_grant(peer);
   peer.pending_grant = {heartbeat.map_revision(), request_time + timing_.lease_duration * 9 / 10};
@@ -149,6 +154,24 @@ std::optional<Time> LeaseTable::find_next_release_time() const {
     }
   }
   return next_time;
+}
+
+// A new volume serves only after the owner of every commit log has applied the map that created it, and a log
+// gets another owner only after one of its members has applied a later map. One log is therefore enough.
+Timestamp LeaseTable::get_map_confirmation() const {
+  Timestamp confirmation = 0;
+  for (const auto& [id, log] : map_.get_commit_logs()) {
+    std::optional<Timestamp> lowest;
+    for (const wire::Member& member : log.config().members()) {
+      const NodeId node = map_.get_disk(member.disk()).node();
+      const auto peer = peers_.find(node);
+      const Timestamp confirmed =
+          node == node_ ? sent_timestamp_ : (peer == peers_.end() ? 0 : peer->second.confirmed_timestamp);
+      lowest = std::min(lowest.value_or(confirmed), confirmed);
+    }
+    confirmation = std::max(confirmation, lowest.value_or(0));
+  }
+  return confirmation;
 }
 
 Duration LeaseTable::get_unreachable_duration(NodeId node) const {

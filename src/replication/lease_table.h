@@ -36,6 +36,10 @@ class LeaseTable {
   // The next expiry of a grant from before the current revision, which may release a volume.
   [[nodiscard]] std::optional<Time> find_next_release_time() const;
 
+  // A timestamp of this node's clock. A keyspace that this node's map lacks had no commit when the clock
+  // reached it, and its commits get higher ones (L16).
+  [[nodiscard]] Timestamp get_map_confirmation() const;
+
   // How long `node` has been unreachable; zero while it is reachable.
   [[nodiscard]] Duration get_unreachable_duration(NodeId node) const;
   // The nodes with which no heartbeat round trip completed within `timeout`.
@@ -66,7 +70,10 @@ class LeaseTable {
     uint64_t process_id = 0;
     uint64_t send_time = 0;
     Time receive_time{};
+    Timestamp timestamp = 0;
 
+    // This node's latest timestamp that the peer had observed while its map was no later than this node's.
+    Timestamp confirmed_timestamp = 0;
     Revision applied_revision = 0;
     Time reachable_until{};
     Duration round_trip_time{};
@@ -93,6 +100,7 @@ class LeaseTable {
   // An earlier process may have granted a full lease just before this one started.
   const Time inherited_grant_expiry_;
   Time last_send_time_;
+  Timestamp sent_timestamp_ = 0;
   bool is_granting_ = false;
   std::map<NodeId, Peer> peers_;
 };

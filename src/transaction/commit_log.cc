@@ -17,6 +17,7 @@ CommitLogSpace::Charge get_charge(const wire::CommitRecord& record) {
 CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, Mirror& mirror,
                      CommitLogState& state, CommitCallback on_commit)
     : node_(node),
+      clock_(clock),
       id_(id),
       mirror_(mirror),
       state_(state),
@@ -158,7 +159,7 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
   wire::BarrierReply& reply = *message.mutable_barrier_reply();
   reply.set_log(id_);
   reply.set_call_id(request.call_id());
-  reply.set_max_version(state_.get_max_version());
+  reply.set_max_version(clock_.generate_timestamp());
   for (const auto& [timestamp, delivery] : deliveries_) {
     for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
       if (!std::ranges::binary_search(request.volumes(), part.volume())) continue;

@@ -68,6 +68,7 @@ class CommitLog final : private CommitLogState::Observer {
   void answer_barrier(NodeId sender, const wire::BarrierRequest& request) const;
 
   const NodeContext& node_;
+  HybridClock& clock_;
   const VolumeId id_;
   const Mirror& mirror_;
   CommitLogState& state_;

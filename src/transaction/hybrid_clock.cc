@@ -5,35 +5,39 @@
 namespace twinstore {
 namespace {
 
-// The median trails by the delay of heartbeats, so a wall clock this near it is the better estimate.
-constexpr Duration kMaxClockDeviation = 250ms;
+// Assumed for a heartbeat without a round trip time.
+constexpr Duration kMaxHeartbeatDelay = 250ms;
 // The clock of a peer that has been silent for this long, while others were not, no longer counts.
 constexpr Duration kPeerClockLifetime = 60s;
 
 }  // namespace
 
-void HybridClock::add_peer_clock(NodeId peer, uint64_t wall_micros) {
+void HybridClock::add_peer_clock(NodeId peer, uint64_t wall_micros, Timestamp timestamp,
+                                 std::optional<Duration> round_trip_time) {
   const Time now = runtime_.now();
   const auto compute_offset = [&](uint64_t micros) { return static_cast<int64_t>(micros) - now / 1us; };
-  peer_clocks_[peer] = {now, compute_offset(wall_micros)};
+  const int64_t own_offset = compute_offset(runtime_.get_wall_micros());
+  // The heartbeat's delay is unknown, so the estimate moves only as far as the heartbeat proves it wrong.
+  PeerClock& peer_clock = peer_clocks_.try_emplace(peer, PeerClock{now, own_offset}).first->second;
+  const int64_t min_offset = compute_offset(wall_micros);
+  peer_clock = {now, std::clamp(peer_clock.offset_micros, min_offset,
+                                min_offset + round_trip_time.value_or(kMaxHeartbeatDelay) / 1us)};
   std::erase_if(peer_clocks_,
                 [&](const auto& entry) { return now - entry.second.arrival_time > kPeerClockLifetime; });
   std::vector<int64_t> offsets;
   offsets.reserve(peer_clocks_.size() + 1);
-  offsets.push_back(compute_offset(runtime_.get_wall_micros()));
+  offsets.push_back(own_offset);
   for (const auto& [id, clock] : peer_clocks_) offsets.push_back(clock.offset_micros);
   std::ranges::sort(offsets);
-  // When half of the clocks step, as those of one site may, the previous median decides. Without one the
-  // earlier clock does, because a timestamp that is too low can still rise.
-  median_offset_micros_ = std::clamp(median_offset_micros_.value_or(INT64_MIN),
-                                     offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
+  // When half of the clocks differ, as those of one site may, the latest time that a node already uses
+  // decides. Without one the earlier clock does, because a timestamp that is too low can still rise.
+  median_offset_micros_ =
+      std::clamp(std::max(median_offset_micros_.value_or(INT64_MIN), compute_offset(timestamp)),
+                 offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
 }
 
 uint64_t HybridClock::get_agreed_micros() const {
-  if (!median_offset_micros_) return 0;
-  const auto own_micros = static_cast<int64_t>(runtime_.get_wall_micros());
-  const int64_t median_micros = runtime_.now() / 1us + *median_offset_micros_;
-  return std::abs(own_micros - median_micros) <= kMaxClockDeviation / 1us ? own_micros : median_micros;
+  return median_offset_micros_ ? runtime_.now() / 1us + *median_offset_micros_ : 0;
 }
 
 }  // namespace twinstore

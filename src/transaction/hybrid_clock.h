@@ -11,7 +11,8 @@ namespace twinstore {
 
 // A node's source of timestamps. Correctness needs only that they exceed those observed. They follow the
 // median of the nodes' wall clocks, which makes them usable as times: timestamps never fall, so one clock
-// that was ahead for a moment would otherwise shift them for good.
+// that was ahead for a moment would otherwise shift them for good. All nodes estimate that median to within
+// a round trip, which is less than a commit takes, so a later transaction has a higher timestamp.
 class HybridClock {
  public:
   explicit HybridClock(const Runtime& runtime) : runtime_(runtime) {}
@@ -19,8 +20,9 @@ class HybridClock {
   // Greater than every timestamp generated or observed so far.
   Timestamp generate_timestamp() { return latest_ = std::max(latest_ + 1, get_agreed_micros()); }
   void observe(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
-  // Call with the wall clock in each heartbeat.
-  void add_peer_clock(NodeId peer, uint64_t wall_micros);
+  // Call with the clocks in each heartbeat, and with its round trip time if it has one.
+  void add_peer_clock(NodeId peer, uint64_t wall_micros, Timestamp timestamp,
+                      std::optional<Duration> round_trip_time);
 
  private:
   struct PeerClock {
@@ -29,7 +31,7 @@ class HybridClock {
     int64_t offset_micros = 0;
   };
 
-  // This node's wall clock if it is near the median, and else the median. 0 until a peer's clock is known.
+  // The median. 0 until a peer's clock is known.
   [[nodiscard]] uint64_t get_agreed_micros() const;
 
   const Runtime& runtime_;

@@ -37,7 +37,13 @@ OwnerSnapshotSet::Snapshot& OwnerSnapshotSet::add_snapshot(SnapshotId id, const 
 
 // First pages and continued scans each keep half of the snapshots, so neither kind can push out the other.
 void OwnerSnapshotSet::evict_snapshot() {
-  Group group = get_index(Group::kFirstPage).empty() ? Group::kOpening : Group::kFirstPage;
+  const auto get_oldest_start_time = [&](Group group, Duration duration) {
+    return get_index(group).empty() ? Time::max() : get_index(group).begin()->first - duration;
+  };
+  Group group = get_oldest_start_time(Group::kOpening, kOpeningTimeout) <
+                        get_oldest_start_time(Group::kFirstPage, kSnapshotLease)
+                    ? Group::kOpening
+                    : Group::kFirstPage;
   if (get_index(Group::kContinued).size() > kMaxSnapshotCount / 2) group = Group::kContinued;
   remove_snapshot(get_index(group).begin()->second);
 }

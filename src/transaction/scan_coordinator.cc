@@ -18,8 +18,6 @@ constexpr int kMaxActiveFirstPageCount = 2;
 constexpr Duration kIdleCursorTimeout = 10s;
 // Reports that start within this time of each other share a snapshot.
 constexpr Duration kSnapshotSharingPeriod = 1s;
-// The last page may be requested again if its reply is lost.
-constexpr Duration kFinalSnapshotLease = 5s;
 
 }  // namespace
 
@@ -27,12 +25,9 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
                            Completion<v1::ScanResponse> done) {
   Result<ScanPlan> plan = plan_scan(context_.map, body);
   if (!plan) return done(tl::unexpected(plan.error()));
-  if (plan->volumes.empty()) return done(v1::ScanResponse());
-  for (const VolumeId volume : plan->volumes) {
-    if (!context_.map.get_volumes().contains(volume)) {
-      return done(make_error(ErrorCode::kUnavailable, "volume {} has not been created yet", volume));
-    }
-  }
+  if (plan->volumes.empty() && (plan->position || !plan->can_gain_volumes)) return done(v1::ScanResponse());
+  if (const Result<> exists = check_volumes_exist(*plan); !exists)
+    return done(tl::unexpected(exists.error()));
   if (body.release_snapshot()) {
     release_scan(*plan);
     return done(v1::ScanResponse());
@@ -64,6 +59,14 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
   advance(entry);
 }
 
+Result<> ScanCoordinator::check_volumes_exist(const ScanPlan& plan) const {
+  for (const VolumeId volume : plan.volumes) {
+    if (!context_.map.get_volumes().contains(volume))
+      return make_error(ErrorCode::kUnavailable, "volume {} has not been created yet", volume);
+  }
+  return {};
+}
+
 void ScanCoordinator::start_queued_scans() {
   const Time now = context_.runtime.now();
   int active_count = 0;
@@ -72,7 +75,7 @@ void ScanCoordinator::start_queued_scans() {
     if (scan.queue_timeout_time) queued_ids.emplace(scan.request.priority, id);
     active_count +=
         static_cast<int>(scan.is_on_owners && scan.is_snapshot_new && scan.plan.volumes.size() > 1 &&
-                         now < scan.snapshot_start_time + kOwnerScanTimeout);
+                         !scan.confirmation_timestamp && now < scan.snapshot_start_time + kOwnerScanTimeout);
   }
   for (const auto& [priority, id] : queued_ids) {
     if (active_count++ >= kMaxActiveFirstPageCount) return;
@@ -131,6 +134,7 @@ bool ScanCoordinator::share_recent_snapshot(uint32_t id, Scan& scan) {
   if (recent == recent_snapshots_.end()) return false;
   scan.position.set_snapshot_id(recent->position.snapshot_id());
   scan.position.set_scan_id(generate_scan_id(id));
+  scan.position.set_last_volume(recent->position.last_volume());
   scan.snapshot_start_time = recent->start_time;
   start_cursor(id, scan);
   return true;
@@ -141,12 +145,14 @@ void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan, bool is_on_owners) 
   scan.position.set_snapshot_id(snapshot);
   scan.position.set_scan_id(snapshot);
   scan.position.clear_owner_instance();
+  scan.position.set_last_volume(scan.plan.volumes.empty() ? 0 : std::ranges::max(scan.plan.volumes));
+  scan.confirmation_timestamp.reset();
   scan.is_on_owners = is_on_owners;
   scan.is_snapshot_new = true;
   scan.snapshot_start_time = context_.runtime.now();
   if (!is_on_owners) {
-    scan.opener =
-        std::make_unique<SnapshotOpener>(context_, snapshot, scan.plan.volumes, scan.request.priority);
+    scan.opener = std::make_unique<SnapshotOpener>(context_, snapshot, scan.plan.volumes,
+                                                   scan.request.priority, scan.plan.partition_count != 0);
   } else if (scan.plan.volumes.size() > 1) {
     scan.owner_opener = std::make_unique<OwnerSnapshotOpener>(context_, snapshot, scan.plan);
   } else {
@@ -201,6 +207,7 @@ void ScanCoordinator::advance(ScanMap::iterator entry) {
         scan.opener ? scan.opener->get_progress() : scan.owner_opener->get_progress();
     if (!is_open) return handle_error(entry, is_open.error());
     if (!*is_open) return;
+    clock_.observe(scan.opener ? scan.opener->get_timestamp() : scan.owner_opener->get_instance());
     if (scan.plan.partition_count != 0) return finish_partitioning(entry);
     handle_open_snapshot(entry->first, scan);
   }
@@ -215,7 +222,7 @@ void ScanCoordinator::handle_open_snapshot(uint32_t id, Scan& scan) {
     scan.position.set_owner_instance(scan.owner_opener->get_instance());
   } else if (scan.request.priority == WorkClass::kReport && !scan.plan.position) {
     recent_snapshots_.push_back({scan.plan.volumes, scan.position, scan.snapshot_start_time,
-                                 context_.runtime.now() + kSnapshotSharingPeriod});
+                                 scan.snapshot_start_time + kSnapshotSharingPeriod});
     // The initial lease now serves all the reports that share the snapshot, so this scan takes its own.
     scan.position.set_scan_id(scan.position.scan_id() - 1);
     scan.is_snapshot_new = false;
@@ -235,8 +242,24 @@ void ScanCoordinator::handle_error(ScanMap::iterator entry, Error error) {
   replace_snapshot(entry, scan.is_verifying ? !is_long(scan) : scan.is_on_owners);
 }
 
+bool ScanCoordinator::confirm_volumes(ScanMap::iterator entry) {
+  Scan& scan = entry->second;
+  if (!scan.plan.can_gain_volumes) return true;
+  if (!scan.confirmation_timestamp) scan.confirmation_timestamp = clock_.generate_timestamp();
+  if (context_.leases.get_map_confirmation() < *scan.confirmation_timestamp) return false;
+  scan.confirmation_timestamp.reset();
+  if (ScanPlan current = scan.plan; !update_volumes(context_.map, current)) return true;
+  replace_snapshot(entry, scan.is_on_owners);
+  return false;
+}
+
 void ScanCoordinator::replace_snapshot(ScanMap::iterator entry, bool is_on_owners) {
   send_lease(entry->second, 0s);
+  if (ScanPlan current = entry->second.plan; update_volumes(context_.map, current)) {
+    if (const Result<> exists = check_volumes_exist(current); !exists)
+      return finish_scan(entry, tl::unexpected(exists.error()));
+    entry->second.plan = std::move(current);
+  }
   // Under a new id, it receives no reply that was meant for the old cursor.
   auto node = scans_.extract(entry);
   node.key() = ++next_id_;
@@ -252,6 +275,7 @@ void ScanCoordinator::replace_snapshot(ScanMap::iterator entry, bool is_on_owner
 
 // If the new snapshot begins with the records of the earlier pages, those pages are also pages of it.
 void ScanCoordinator::finish_verification(ScanMap::iterator entry) {
+  if (!confirm_volumes(entry)) return;
   Scan& scan = entry->second;
   wire::ReturnedRecords current;
   add_returned_page(current, scan.cursor->take_page());
@@ -275,6 +299,7 @@ void ScanCoordinator::finish_page(ScanMap::iterator entry) {
     TWINSTORE_PROBE("scan.fall_back_to_snapshot");
     return replace_snapshot(entry, false);
   }
+  if (is_first_page && !confirm_volumes(entry)) return;
   v1::ScanResponse response = scan.cursor->take_page();
   if (is_first_page) scan.position.set_staleness_ms((now - scan.snapshot_start_time) / 1ms);
   response.set_staleness_ms(scan.position.staleness_ms());
@@ -305,19 +330,20 @@ void ScanCoordinator::finish_page(ScanMap::iterator entry) {
 }
 
 void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
+  if (!confirm_volumes(entry)) return;
   const Scan scan = std::move(scans_.extract(entry).mapped());
   wire::ScanPosition position = scan.position;
   position.set_next_key(scan.plan.start_key);
-  position.set_partition_count(scan.plan.partition_count);
+  position.set_partition_count(std::min<size_t>(scan.plan.partition_count, scan.plan.volumes.size()));
   position.set_staleness_ms((context_.runtime.now() - scan.snapshot_start_time) / 1ms);
   v1::ScanResponse response;
   response.set_staleness_ms(position.staleness_ms());
   response.set_snapshot_version(scan.opener->get_timestamp());
-  for (uint32_t index = 0; index < scan.plan.partition_count; ++index) {
+  for (uint32_t index = 0; index < position.partition_count(); ++index) {
     // Each partition has its own lease, so the snapshot lasts until the slowest has finished.
     position.set_scan_id(scan.position.scan_id() + 1 + index);
     position.set_partition_index(index);
-    broadcast_lease(position, kSnapshotLease);
+    broadcast_lease(position, kSnapshotLease, true);
     response.add_partition_tokens(format_page_token(position));
   }
   broadcast_lease(scan.position, 0s);
@@ -363,6 +389,7 @@ void ScanCoordinator::broadcast_lease(const wire::ScanPosition& position, Durati
   lease.set_duration_ms(duration / 1ms);
   lease.set_is_final(duration < kSnapshotLease);
   lease.set_is_first_page(is_first_page);
+  lease.set_is_partitioned(position.partition_count() != 0);
   context_.broadcast(message);
 }
 
@@ -387,7 +414,9 @@ void ScanCoordinator::tick() {
     const auto entry = next++;
     Scan& scan = entry->second;
     if (scan.done ? is_due(scan.request, now) : now >= scan.timeout_time) {
-      finish_scan(entry, make_scan_busy_error("the page was not ready before the deadline"));
+      finish_scan(entry, scan.confirmation_timestamp
+                             ? make_unconfirmed_map_error()
+                             : make_scan_busy_error("the page was not ready before the deadline"));
       continue;
     }
     if (scan.queue_timeout_time) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "transaction/hybrid_clock.h"
 #include "transaction/owner_snapshot_opener.h"
 #include "transaction/scan_cursor.h"
 #include "transaction/snapshot_opener.h"
@@ -15,8 +16,10 @@ namespace twinstore {
 // be long, it starts again on a replicated snapshot, which survives a failover.
 class ScanCoordinator {
  public:
-  explicit ScanCoordinator(const NodeContext& context)
-      : context_(context), next_id_(static_cast<uint32_t>(context.runtime.generate_random())) {}
+  ScanCoordinator(const NodeContext& context, HybridClock& clock)
+      : context_(context),
+        clock_(clock),
+        next_id_(static_cast<uint32_t>(context.runtime.generate_random())) {}
 
   // `done` runs by the deadline, possibly inline.
   void scan(RequestContext request, const v1::ScanRequest& body, Completion<v1::ScanResponse> done);
@@ -46,6 +49,8 @@ class ScanCoordinator {
     bool has_restarted = false;
     // The cursor is reading the records that earlier pages returned.
     bool is_verifying = false;
+    // Set once a new snapshot has been read, while the map must be confirmed up to it.
+    std::optional<Timestamp> confirmation_timestamp;
     // When this node began to open the snapshot. Not set for a scan that continues from a token.
     Time snapshot_start_time{};
     // Ends the wait for the next page request.
@@ -68,6 +73,7 @@ class ScanCoordinator {
   // Whether pages after the first need a replicated snapshot.
   static bool is_long(const Scan& scan);
   [[nodiscard]] bool can_restart(const Scan& scan) const;
+  [[nodiscard]] Result<> check_volumes_exist(const ScanPlan& plan) const;
   bool share_recent_snapshot(uint32_t id, Scan& scan);
   void start_queued_scans();
   void open_snapshot(uint32_t id, Scan& scan, bool is_on_owners);
@@ -76,6 +82,8 @@ class ScanCoordinator {
   // These may erase the scan.
   void advance(ScanMap::iterator entry);
   void handle_error(ScanMap::iterator entry, Error error);
+  // Whether the snapshot is known to have all volumes of its range. Replaces it if one is missing.
+  bool confirm_volumes(ScanMap::iterator entry);
   void replace_snapshot(ScanMap::iterator entry, bool is_on_owners);
   void finish_verification(ScanMap::iterator entry);
   void finish_page(ScanMap::iterator entry);
@@ -89,6 +97,7 @@ class ScanCoordinator {
   uint64_t generate_scan_id(uint32_t id);
 
   const NodeContext& context_;
+  HybridClock& clock_;
   uint32_t next_id_;
   ScanMap scans_;
   std::deque<RecentSnapshot> recent_snapshots_;

@@ -160,7 +160,13 @@ void ScanCursor::handle_reply(wire::ScanReadReply& reply) {
   if (owner_instance_ == 0) owner_instance_ = reply.instance();
   const Call call = std::move(calls_.extract(entry).mapped());
   if (call.record_index) {
-    TWINSTORE_CHECK(reply.records_size() == 1);
+    // An outcome may have expired since the first read, or two copies may differ.
+    if (reply.records_size() != 1) {
+      status_ = make_error(ErrorCode::kAborted,
+                           "volume {} no longer has a record of the scan's snapshot; start the scan again",
+                           call.read.volume());
+      return;
+    }
     *page_.mutable_records(*call.record_index) = std::move(*reply.mutable_records(0));
     --missing_value_count_;
   } else {

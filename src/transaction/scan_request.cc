@@ -28,6 +28,12 @@ std::vector<VolumeId> find_volumes(const ClusterMap& map, const std::string& pre
   return volumes;
 }
 
+bool can_gain_keyspace(const ClusterMap& map, const KeyRange& range) {
+  const std::string name(get_keyspace_name(range.start));
+  // '0' follows '/'.
+  return !range.is_empty() && (map.find_keyspace(name) == nullptr || range.end > name + '0');
+}
+
 }  // namespace
 
 std::string format_page_token(wire::ScanPosition position) {
@@ -59,6 +65,16 @@ tl::unexpected<Error> make_scan_busy_error(std::string message) {
   return tl::unexpected(Error{ErrorCode::kResourceExhausted, std::move(message), kBusyRetryMs});
 }
 
+tl::unexpected<Error> make_unconfirmed_map_error() {
+  return make_error(ErrorCode::kUnavailable, "this node cannot confirm that its cluster map is current");
+}
+
+bool update_volumes(const ClusterMap& map, ScanPlan& plan) {
+  if (!plan.can_gain_volumes) return false;
+  std::vector<VolumeId> volumes = find_volumes(map, "", {plan.range_start_key, plan.end_key});
+  return std::exchange(plan.volumes, volumes) != volumes;
+}
+
 Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request) {
   for (const auto& [field, text] :
        {std::pair("prefix", &request.prefix()), std::pair("startKey", &request.start_key()),
@@ -83,8 +99,8 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
     return make_error(ErrorCode::kInvalidArgument, "releaseSnapshot needs a pageToken");
   const std::string_view keyspace = get_keyspace_name(request.prefix());
   if (!keyspace.empty() && map.find_keyspace(keyspace) == nullptr) {
-    return make_error(ErrorCode::kInvalidArgument, "prefix names keyspace \"{}\", which does not exist",
-                      keyspace);
+    return make_map_error(ErrorCode::kInvalidArgument, "prefix names keyspace \"{}\", which does not exist",
+                          keyspace);
   }
 
   ScanPlan plan{.start_key = std::max({request.prefix(), request.start_key(), std::string(kFirstRecordKey)}),
@@ -95,8 +111,8 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
   if (!request.outcome_keyspace().empty()) {
     if (!request.prefix().empty() || !request.end_key().empty() ||
         map.find_keyspace(request.outcome_keyspace()) == nullptr) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "outcomeKeyspace must name a keyspace, and excludes prefix and endKey");
+      return make_map_error(ErrorCode::kInvalidArgument,
+                            "outcomeKeyspace must name a keyspace, and excludes prefix and endKey");
     }
     const std::string prefix = request.outcome_keyspace() + '/';
     plan.volumes = find_volumes(map, prefix, KeyRange::from_prefix(prefix));
@@ -109,11 +125,13 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
     }
   }
   plan.range_start_key = plan.start_key;
+  plan.can_gain_volumes =
+      request.outcome_keyspace().empty() && can_gain_keyspace(map, {plan.start_key, plan.end_key});
   plan.is_single_page = request.single_page();
   plan.needs_replicas = request.partition_count() != 0 || !request.outcome_keyspace().empty();
   plan.range_hash =
       XXH64(plan.end_key.data(), plan.end_key.size(), XXH64(plan.start_key.data(), plan.start_key.size(), 0));
-  plan.partition_count = std::min<size_t>(request.partition_count(), plan.volumes.size());
+  plan.partition_count = request.partition_count();
   if (request.page_token().empty()) return plan;
 
   auto position = parse_page_token(request.page_token());
@@ -122,6 +140,11 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
       position->next_key() >= plan.end_key) {
     return make_error(ErrorCode::kInvalidArgument,
                       "pageToken belongs to a scan with another prefix, startKey or endKey");
+  }
+  if (const VolumeId last_volume = position->last_volume(); last_volume != 0) {
+    if (map.find_volume(last_volume) == nullptr)
+      return make_error(ErrorCode::kUnavailable, "pageToken has a keyspace that this node does not know yet");
+    std::erase_if(plan.volumes, [&](VolumeId volume) { return volume > last_volume; });
   }
   if (position->partition_count() != 0) {
     std::vector<VolumeId> volumes;

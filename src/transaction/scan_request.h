@@ -28,8 +28,10 @@ struct ScanPlan {
   uint32_t limit = 0;
   // Those that may hold keys of the range, in order.
   std::vector<VolumeId> volumes;
+  // The range is not within one keyspace, so a new keyspace can add volumes.
+  bool can_gain_volumes = false;
   uint64_t range_hash = 0;
-  // If not 0, the reply has this many partition tokens instead of records.
+  // If not 0, the reply has up to this many partition tokens instead of records.
   uint32_t partition_count = 0;
   bool is_single_page = false;
   // Even the first page reads a replicated snapshot.
@@ -40,6 +42,9 @@ struct ScanPlan {
 
 Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request);
 
+// Sets `plan.volumes` to those of its whole range in `map`. Returns whether they changed.
+bool update_volumes(const ClusterMap& map, ScanPlan& plan);
+
 std::string format_page_token(wire::ScanPosition position);
 Result<wire::ScanPosition> parse_page_token(const std::string& token);
 
@@ -47,5 +52,6 @@ Result<wire::ScanPosition> parse_page_token(const std::string& token);
 void add_returned_page(wire::ReturnedRecords& returned, const v1::ScanResponse& page);
 
 tl::unexpected<Error> make_scan_busy_error(std::string message);
+tl::unexpected<Error> make_unconfirmed_map_error();
 
 }  // namespace twinstore

@@ -43,8 +43,7 @@ void ScanServer::handle_step(NodeId sender, wire::SnapshotStep step) {
   });
   if (is_repeated) return;
   if (steps_.size() >= kMaxWaitingStepCount || owner_.mirror.is_backlogged() ||
-      (step.timestamp() == 0 &&
-       owner_.state.get_snapshots().is_full(static_cast<WorkClass>(step.priority())))) {
+      (step.timestamp() == 0 && owner_.state.get_snapshots().is_full(step))) {
     return send_step_reply(sender, step, true);
   }
   owner_.clock.observe(step.timestamp());

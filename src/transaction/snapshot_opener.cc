@@ -3,8 +3,12 @@
 namespace twinstore {
 
 SnapshotOpener::SnapshotOpener(const NodeContext& context, SnapshotId id, std::vector<VolumeId> volumes,
-                               WorkClass priority)
-    : context_(context), id_(id), volumes_(std::move(volumes)), priority_(priority) {
+                               WorkClass priority, bool is_partitioned)
+    : context_(context),
+      id_(id),
+      volumes_(std::move(volumes)),
+      priority_(priority),
+      is_partitioned_(is_partitioned) {
   start_round();
 }
 
@@ -18,6 +22,7 @@ void SnapshotOpener::send_step(VolumeId volume, OwnerCall& call) {
   message.mutable_snapshot_step()->set_snapshot_id(id_);
   message.mutable_snapshot_step()->set_timestamp(timestamp_);
   message.mutable_snapshot_step()->set_priority(static_cast<uint32_t>(priority_));
+  message.mutable_snapshot_step()->set_is_partitioned(is_partitioned_);
   call.send(context_, volume, std::move(message));
 }
 

@@ -11,8 +11,8 @@ namespace twinstore {
 // they report. It holds every transaction that was acknowledged before the first round.
 class SnapshotOpener {
  public:
-  SnapshotOpener(const NodeContext& context, SnapshotId id, std::vector<VolumeId> volumes,
-                 WorkClass priority);
+  SnapshotOpener(const NodeContext& context, SnapshotId id, std::vector<VolumeId> volumes, WorkClass priority,
+                 bool is_partitioned = false);
 
   void handle_reply(const wire::SnapshotStepReply& reply);
   void tick();
@@ -29,6 +29,7 @@ class SnapshotOpener {
   const SnapshotId id_;
   const std::vector<VolumeId> volumes_;
   const WorkClass priority_;
+  const bool is_partitioned_;
   // 0 in the first round.
   Timestamp timestamp_ = 0;
   Timestamp max_timestamp_ = 0;

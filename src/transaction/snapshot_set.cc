@@ -12,8 +12,12 @@ namespace {
 
 constexpr size_t kMaxSnapshotCount = 128;
 constexpr size_t kCounterReserveCount = 32;
-// Above this many, the snapshots of scans that stopped after their first page are dropped, oldest first.
+// An evictable snapshot is dropped once this many are newer.
 constexpr size_t kEvictionThreshold = 64;
+// Above what is_full() admits. It bounds a copy that replays many pins at once.
+constexpr size_t kMaxPinnedCount = 5 * kMaxSnapshotCount;
+// A scan's last page is safe from eviction for this long.
+constexpr Duration kFinalProtectionPeriod = 5s;
 
 void apply_commit(RecordSnapshot& records, std::string_view mutations, Timestamp commit_timestamp) {
   TWINSTORE_PROBE("snapshot.apply_late_commit");
@@ -31,10 +35,19 @@ void SnapshotLeases::set_lease(const wire::SnapshotLease& lease) {
   Lease& known = leases_[{lease.snapshot_id(), lease.scan_id()}];
   if (known.is_final && !lease.is_final()) return TWINSTORE_PROBE("snapshot.ignore_late_lease");
   if (known.is_continued && lease.is_first_page()) return;
-  known = {.expiry = runtime_.now() + lease.duration_ms() * 1ms,
+  const Time now = runtime_.now();
+  known = {.expiry = now + lease.duration_ms() * 1ms,
            .is_final = lease.is_final(),
-           .is_first_page = lease.is_first_page(),
            .is_continued = !lease.is_first_page()};
+  if (lease.is_final()) known.eviction_time = now + kFinalProtectionPeriod;
+  if (lease.is_first_page())
+    known.use = lease.is_partitioned() ? SnapshotUse::kUnread : SnapshotUse::kEvictable;
+  if (!lease.is_partitioned() || lease.is_first_page() || lease.duration_ms() == 0) return;
+  // A partition is not idle while another is being read.
+  for (auto other = leases_.lower_bound({lease.snapshot_id(), 0});
+       other != leases_.end() && other->first.first == lease.snapshot_id(); ++other) {
+    if (!other->second.is_final) other->second.expiry = now + kSnapshotLease;
+  }
 }
 
 void SnapshotLeases::remove_expired() {
@@ -44,18 +57,24 @@ void SnapshotLeases::remove_expired() {
   });
 }
 
-bool SnapshotLeases::is_leased(SnapshotId snapshot, bool includes_first_pages) const {
-  return std::any_of(leases_.lower_bound({snapshot, 0}), leases_.upper_bound({snapshot, UINT64_MAX}),
-                     [&, now = runtime_.now()](const auto& entry) {
-                       return entry.second.expiry > now &&
-                              (includes_first_pages || !entry.second.is_first_page);
-                     });
+SnapshotUse SnapshotLeases::get_use(SnapshotId snapshot) const {
+  const Time now = runtime_.now();
+  SnapshotUse use = SnapshotUse::kNone;
+  for (auto entry = leases_.lower_bound({snapshot, 0});
+       entry != leases_.end() && entry->first.first == snapshot; ++entry) {
+    const Lease& lease = entry->second;
+    if (now < lease.expiry)
+      use = std::max(use, now < lease.eviction_time ? lease.use : SnapshotUse::kEvictable);
+  }
+  return use;
 }
 
-void SnapshotSet::pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells) {
-  if (!cells.is_exact() || snapshots_.size() >= 2 * kMaxSnapshotCount || snapshots_.contains(id)) return;
+void SnapshotSet::pin(const wire::SnapshotStep& step, Timestamp max_timestamp, const CellBuffer& cells) {
+  const SnapshotId id = step.snapshot_id();
+  if (!cells.is_exact() || snapshots_.size() >= kMaxPinnedCount || snapshots_.contains(id)) return;
   snapshots_[id] = {.records = std::make_unique<RecordSnapshot>(cells, kFirstOutcomeKey, kEndRecordKey),
-                    .pin_timestamp = max_timestamp};
+                    .pin_timestamp = max_timestamp,
+                    .priority = static_cast<WorkClass>(step.priority())};
 }
 
 void SnapshotSet::close(SnapshotId id, Timestamp timestamp) {
@@ -92,15 +111,15 @@ void SnapshotSet::record_outcome(std::string_view key, Timestamp commit_timestam
 void SnapshotSet::release_expired(SnapshotLeases& leases, bool is_catching_up) {
   for (auto& [id, snapshot] : snapshots_) {
     if (!std::exchange(snapshot.has_initial_lease, true) && !is_catching_up) leases.add_initial_lease(id);
+    snapshot.use = leases.get_use(id);
   }
-  std::erase_if(snapshots_, [&](const auto& entry) { return !leases.is_leased(entry.first, true); });
+  std::erase_if(snapshots_, [](const auto& entry) { return entry.second.use == SnapshotUse::kNone; });
   if (snapshots_.size() <= kEvictionThreshold) return;
-  std::set<std::pair<Timestamp, SnapshotId>> evictable;
-  for (const auto& [id, snapshot] : snapshots_) {
-    if (!leases.is_leased(id, false)) evictable.emplace(snapshot.pin_timestamp, id);
-  }
-  for (const auto& [pin_timestamp, id] : evictable) {
-    if (snapshots_.size() > kEvictionThreshold) snapshots_.erase(id);
+  std::set<std::pair<Timestamp, SnapshotId>, std::greater<>> newest_first;
+  for (const auto& [id, snapshot] : snapshots_) newest_first.emplace(snapshot.pin_timestamp, id);
+  for (auto entry = std::next(newest_first.begin(), kEvictionThreshold); entry != newest_first.end();
+       ++entry) {
+    if (snapshots_.at(entry->second).use == SnapshotUse::kEvictable) snapshots_.erase(entry->second);
   }
 }
 
@@ -113,9 +132,21 @@ bool SnapshotSet::has_unclosed_snapshot() const {
   return std::ranges::any_of(snapshots_, [](const auto& entry) { return entry.second.timestamp == 0; });
 }
 
-bool SnapshotSet::is_full(WorkClass priority) const {
-  return snapshots_.size() + (priority == WorkClass::kCounter ? 0 : kCounterReserveCount) >=
-         kMaxSnapshotCount;
+bool SnapshotSet::is_full(const wire::SnapshotStep& pin) const {
+  const auto priority = static_cast<WorkClass>(pin.priority());
+  size_t count = 0;
+  size_t counter_count = 0;
+  for (const auto& [id, snapshot] : snapshots_) {
+    // Unread partitions may be abandoned. They limit only further partitions, and a report's only reports'.
+    const bool is_limiting = snapshot.use == SnapshotUse::kActive ||
+                             (snapshot.use == SnapshotUse::kUnread && pin.is_partitioned() &&
+                              (snapshot.priority != WorkClass::kReport || priority == WorkClass::kReport));
+    if (!is_limiting) continue;
+    ++count;
+    if (snapshot.priority == WorkClass::kCounter) ++counter_count;
+  }
+  if (priority != WorkClass::kCounter) return count + kCounterReserveCount >= kMaxSnapshotCount;
+  return count >= kMaxSnapshotCount && counter_count >= kCounterReserveCount;
 }
 
 }  // namespace twinstore

@@ -14,6 +14,18 @@ inline constexpr Duration kInitialSnapshotLease = 15s;
 inline constexpr Duration kLeaseRenewalInterval = 5s;
 // A client may pause for a minute between pages.
 inline constexpr Duration kSnapshotLease = 60s + kLeaseRenewalInterval;
+// The last page may be requested again if its reply is lost.
+inline constexpr Duration kFinalSnapshotLease = 60s;
+
+// How much a snapshot is needed, in ascending order.
+enum class SnapshotUse : uint8_t {
+  kNone,
+  // Its scans have read only a first page, or have ended. It gives way to newer snapshots.
+  kEvictable,
+  // It has partitions, of which no page has been requested.
+  kUnread,
+  kActive,
+};
 
 // Which snapshots scans still need, on one node.
 class SnapshotLeases {
@@ -24,14 +36,16 @@ class SnapshotLeases {
   void add_initial_lease(SnapshotId snapshot);
   void set_lease(const wire::SnapshotLease& lease);
   void remove_expired();
-  [[nodiscard]] bool is_leased(SnapshotId snapshot, bool includes_first_pages) const;
+  [[nodiscard]] SnapshotUse get_use(SnapshotId snapshot) const;
 
  private:
   struct Lease {
     Time expiry{};
     bool is_final = false;
-    bool is_first_page = false;
-    // Neither is set for an initial lease.
+    SnapshotUse use = SnapshotUse::kActive;
+    // When a final lease becomes evictable.
+    Time eviction_time = Time::max();
+    // Not set for an initial lease.
     bool is_continued = false;
   };
 
@@ -47,7 +61,7 @@ class SnapshotLeases {
 // then. It therefore consists of the records at the pin, plus the later commits up to T (C8).
 class SnapshotSet {
  public:
-  void pin(SnapshotId id, Timestamp max_timestamp, const CellBuffer& cells);
+  void pin(const wire::SnapshotStep& step, Timestamp max_timestamp, const CellBuffer& cells);
   void close(SnapshotId id, Timestamp timestamp);
   void record_commit(std::string_view mutations, Timestamp commit_timestamp);
   // A snapshot has every outcome up to its timestamp, and may have later ones.
@@ -63,11 +77,13 @@ class SnapshotSet {
     // The mutations applied between the pin and the close.
     std::vector<std::pair<std::shared_ptr<const std::string>, Timestamp>> commits;
     bool has_initial_lease = false;
+    WorkClass priority = WorkClass::kCounter;
+    SnapshotUse use = SnapshotUse::kActive;
   };
   // Null if this copy does not have it.
   [[nodiscard]] const Snapshot* find_snapshot(SnapshotId id) const;
   [[nodiscard]] bool has_unclosed_snapshot() const;
-  [[nodiscard]] bool is_full(WorkClass priority) const;
+  [[nodiscard]] bool is_full(const wire::SnapshotStep& pin) const;
 
  private:
   std::map<SnapshotId, Snapshot> snapshots_;

@@ -45,7 +45,7 @@ void VolumeState::apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer
   ++applied_step_count_;
   max_timestamp_ = std::max(max_timestamp_, step.log_timestamp());
   if (step.timestamp() == 0) {
-    snapshots_.pin(step.snapshot_id(), max_timestamp_, cells);
+    snapshots_.pin(step, max_timestamp_, cells);
   } else {
     snapshots_.close(step.snapshot_id(), step.timestamp());
   }

@@ -79,6 +79,43 @@ TEST_F(PartitionedScanTest, SnapshotExpiresAMinuteAfterTheLastPage) {
   EXPECT_EQ(scan_page(page_token).error().code, ErrorCode::kAborted);
 }
 
+TEST_F(PartitionedScanTest, UnreadPartitionLastsWhileAnotherIsRead) {
+  const v1::ScanResponse opened = scan_page("", 2).value();
+  for (std::string token = opened.partition_tokens(0); !token.empty(); run_for(50s))
+    token = scan_page(token).value().next_page_token();
+  EXPECT_TRUE(scan_page(opened.partition_tokens(1)));
+}
+
+TEST_F(PartitionedScanTest, LastPageCanBeRequestedAgainForAMinute) {
+  std::string token = scan_page("").value().next_page_token();
+  for (size_t index = 2; index < keys.size(); ++index) token = scan_page(token).value().next_page_token();
+  ASSERT_EQ(scan_page(token).value().next_page_token(), "");
+  for (const std::string& key : keys) ASSERT_TRUE(put_text("new", key));
+  run_for(55s);
+  const Result<v1::ScanResponse> page = scan_page(token);
+  ASSERT_TRUE(page) << page.error().message;
+  EXPECT_EQ(page->records(0).value().text(), "old");
+}
+
+TEST_F(PartitionedScanTest, ReportSharesNoSnapshotThatOpenedSlowly) {
+  Client& client = get_cluster().add_client(kNorth, {1}, {.route_to_owners = false});
+  const auto read_staleness_ms = [&](Duration timeout) {
+    v1::ScanRequest request;
+    request.set_prefix("north/");
+    request.set_limit(1);
+    return get_scenario()
+        .wait_for_call<v1::ScanResponse>([&](auto done) {
+          client.scan(request, {.priority = WorkClass::kReport, .timeout = timeout}, std::move(done));
+        })
+        .value()
+        .staleness_ms();
+  };
+  const FaultId hold = hold_messages(Message::kSnapshotStepReply);
+  client.get_runtime().schedule(8s, [&] { get_network().remove_fault(hold); });
+  ASSERT_GT(read_staleness_ms(30s), 7000);
+  EXPECT_LE(read_staleness_ms(1s), 2000);
+}
+
 class SnapshotLimitTest : public PartitionedScanTest {
  protected:
   // A scrub would take one of the snapshots that the tests count.
@@ -88,6 +125,25 @@ class SnapshotLimitTest : public PartitionedScanTest {
 TEST_F(SnapshotLimitTest, CountersHaveReservedSnapshots) {
   EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kBatch), 96);
   EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 32);
+  run_for(70s);
+}
+
+TEST_F(SnapshotLimitTest, UnreadPartitionsOfReportsBlockOnlyFurtherOnes) {
+  for (const char* key : {"north/a", "north/b"}) ASSERT_TRUE(put_text("old", key));
+  ASSERT_EQ(fill_snapshot_slots("north/", WorkClass::kReport), 96);
+  EXPECT_TRUE(scan_page(""));
+  EXPECT_TRUE(open_snapshot("north/", WorkClass::kBatch));
+  run_for(70s);
+}
+
+TEST_F(SnapshotLimitTest, OlderScansEvictNoNewFirstPage) {
+  for (const char* key : {"north/a", "north/b", "north/c"}) ASSERT_TRUE(put_text("old", key));
+  for (int index = 0; index < 70; ++index) ASSERT_TRUE(scan_page(scan_page("").value().next_page_token()));
+  const std::string token = scan_page("").value().next_page_token();
+  ASSERT_TRUE(put_text("new", "north/a"));
+  // By then the coordinator has dropped what it had read ahead.
+  run_for(11s);
+  EXPECT_TRUE(scan_page(token));
   run_for(70s);
 }
 
@@ -152,7 +208,7 @@ TEST_F(SnapshotLimitTest, AbandonedFirstPagesGiveWayToOtherScans) {
   for (int index = 0; index < 300; ++index) ASSERT_TRUE(scan_page(""));
   EXPECT_EQ(fill_snapshot_slots("north/", WorkClass::kCounter), 127);
   EXPECT_EQ(scan_page(continued_token).value().records(0).key(), "south/a");
-  EXPECT_EQ(scan_page(evicted_token).error().code, ErrorCode::kResourceExhausted);
+  EXPECT_EQ(scan_page(evicted_token).value().records(0).value().text(), "new");
   run_for(70s);
 }
 

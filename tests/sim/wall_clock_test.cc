@@ -10,7 +10,7 @@ class WallClockTest : public ScenarioTest, public testing::WithParamInterface<Du
 
   void SetUp() override {
     start_cluster(1);
-    for (const char* key : {"north/a", "south/a", "state/a"}) ASSERT_TRUE(put_text("text", key));
+    for (const char* key : {"north/a", "north/b", "south/a", "state/a"}) ASSERT_TRUE(put_text("text", key));
   }
 
   void step_wall_clock(PeerId peer) { get_cluster().get_machine(peer).set_wall_clock_skew(GetParam()); }
@@ -27,6 +27,7 @@ class WallClockTest : public ScenarioTest, public testing::WithParamInterface<Du
 
   PendingPage start_page(NodeId node, const std::string& page_token = "", uint32_t partition_count = 0) {
     v1::ScanRequest request;
+    request.set_prefix(prefix);
     request.set_limit(1);
     request.set_page_token(page_token);
     request.set_partition_count(partition_count);
@@ -42,9 +43,13 @@ class WallClockTest : public ScenarioTest, public testing::WithParamInterface<Du
     TWINSTORE_CHECK(wait_until([&] { return page->has_value(); }));
     return page->value().value();
   }
+
+  // Within one keyspace, no wait for the map's confirmation adds to the staleness.
+  std::string prefix = "north/";
 };
 
 TEST_P(WallClockTest, StalenessIgnoresAStepWhileTheSnapshotOpens) {
+  prefix = "";
   for (const auto& [node, partition_count] : {std::pair(1U, 0U), std::pair(2U, 2U)}) {
     const FaultId hold = hold_messages(Message::kSnapshotStepReply);
     const PendingPage page = start_page(node, "", partition_count);
@@ -96,6 +101,35 @@ TEST_P(WallClockTest, VersionsIgnoreANodeThatStartsWithAWrongClock) {
   run_for(10s);
   expect_version_at_true_time();
 }
+
+// The parameter is the number of nodes, north first, whose wall clocks are ahead.
+class ClockSkewTest : public ScenarioTest, public testing::WithParamInterface<uint32_t> {};
+
+// A snapshot holds the commits up to a version, so it could otherwise hold only the later of two.
+TEST_P(ClockSkewTest, LaterCommitHasAHigherVersion) {
+  start_cluster(1);
+  for (NodeId node = 1; node <= GetParam(); ++node)
+    get_cluster().get_machine(node).set_wall_clock_skew(100ms);
+  run_for(1s);
+  for (const NodeId restarted_node : {0, 2, 5}) {
+    if (restarted_node != 0) {
+      cut_power({restarted_node});
+      restart({restarted_node});
+      run_for(10s);
+    }
+    Timestamp previous_version = 0;
+    for (int index = 0; index < 60; ++index) {
+      const VolumeId volume = 1 + index % 2;
+      const v1::CommitRequest request =
+          make_put(fmt::format("{}-{}", restarted_node, index), volume == 1 ? "north/a" : "south/a", "text");
+      const Timestamp version = wait_for_commit(start_commit(request, get_owner(volume))).value().version();
+      ASSERT_GT(version, previous_version) << index;
+      previous_version = version;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, ClockSkewTest, testing::Values(1, 2, 3, 4, 5));
 
 using OutcomeExpiryTest = ScenarioTest;
 
