@@ -12,6 +12,18 @@ constexpr Duration kPeerClockLifetime = 60s;
 
 }  // namespace
 
+Timestamp HybridClock::generate_timestamp() {
+  const Timestamp slow_micros = slow_offset_micros_ ? get_slow_micros() + *slow_offset_micros_ : 0;
+  observe(std::max({latest_ + 1, get_agreed_micros(), slow_micros}));
+  return latest_;
+}
+
+void HybridClock::observe(Timestamp timestamp) {
+  latest_ = std::max(latest_, timestamp);
+  slow_offset_micros_ =
+      std::max(slow_offset_micros_.value_or(INT64_MIN), static_cast<int64_t>(timestamp) - get_slow_micros());
+}
+
 void HybridClock::add_peer_clock(NodeId peer, uint64_t wall_micros, Timestamp timestamp,
                                  std::optional<Duration> round_trip_time) {
   const Time now = runtime_.now();

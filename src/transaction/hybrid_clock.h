@@ -18,8 +18,8 @@ class HybridClock {
   explicit HybridClock(const Runtime& runtime) : runtime_(runtime) {}
 
   // Greater than every timestamp generated or observed so far.
-  Timestamp generate_timestamp() { return latest_ = std::max(latest_ + 1, get_agreed_micros()); }
-  void observe(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
+  Timestamp generate_timestamp();
+  void observe(Timestamp timestamp);
   // Call with the clocks in each heartbeat, and with its round trip time if it has one.
   void add_peer_clock(NodeId peer, uint64_t wall_micros, Timestamp timestamp,
                       std::optional<Duration> round_trip_time);
@@ -33,9 +33,13 @@ class HybridClock {
 
   // The median. 0 until a peer's clock is known.
   [[nodiscard]] uint64_t get_agreed_micros() const;
+  // While timestamps are ahead of the median they follow this clock, so they still order commits by time.
+  [[nodiscard]] int64_t get_slow_micros() const { return runtime_.now() / 10us; }
 
   const Runtime& runtime_;
   Timestamp latest_ = 0;
+  // The highest difference between an observed timestamp and get_slow_micros() at that time.
+  std::optional<int64_t> slow_offset_micros_;
   std::map<NodeId, PeerClock> peer_clocks_;
   std::optional<int64_t> median_offset_micros_;
 };

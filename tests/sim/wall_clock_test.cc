@@ -102,14 +102,15 @@ TEST_P(WallClockTest, VersionsIgnoreANodeThatStartsWithAWrongClock) {
   expect_version_at_true_time();
 }
 
-// The parameter is the number of nodes, north first, whose wall clocks are ahead.
-class ClockSkewTest : public ScenarioTest, public testing::WithParamInterface<uint32_t> {};
+// The parameters are a number of nodes, north first, and the step of their wall clocks.
+class ClockSkewTest : public ScenarioTest,
+                      public testing::WithParamInterface<std::tuple<uint32_t, Duration>> {};
 
 // A snapshot holds the commits up to a version, so it could otherwise hold only the later of two.
 TEST_P(ClockSkewTest, LaterCommitHasAHigherVersion) {
   start_cluster(1);
-  for (NodeId node = 1; node <= GetParam(); ++node)
-    get_cluster().get_machine(node).set_wall_clock_skew(100ms);
+  const auto [node_count, step] = GetParam();
+  for (NodeId node = 1; node <= node_count; ++node) get_cluster().get_machine(node).set_wall_clock_skew(step);
   run_for(1s);
   for (const NodeId restarted_node : {0, 2, 5}) {
     if (restarted_node != 0) {
@@ -129,7 +130,8 @@ TEST_P(ClockSkewTest, LaterCommitHasAHigherVersion) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(NodeCounts, ClockSkewTest, testing::Values(1, 2, 3, 4, 5));
+INSTANTIATE_TEST_SUITE_P(NodeCounts, ClockSkewTest,
+                         testing::Combine(testing::Values(1, 2, 3, 4, 6), testing::Values(100ms, -600s)));
 
 using OutcomeExpiryTest = ScenarioTest;
 
