@@ -17,3 +17,4 @@ Model-written. Found by a model that tested the clients. Line numbers are those 
 **Fix.** The last page keeps the snapshot for 60 s. After 5 s it no longer counts against other scans, and gives way to 64 newer ones.
 
 **Test.** `PartitionedScanTest.LastPageCanBeRequestedAgainForAMinute` fails without it. **Cost:** up to 64 finished snapshots per volume delay the freeing of overwritten records by a minute.
+`test_interrupted_backup_and_restore_resume` waits for a finished snapshot to expire, so it now waits 62 s instead of 17 s.

@@ -10,6 +10,14 @@ namespace {
 // In reports.
 constexpr uint64_t kRepairReportPeriod = 20;
 
+std::set<NodeId> list_working_peers(const ClusterMap& map, NodeId node) {
+  std::set<NodeId> peers;
+  for (const auto& [id, disk] : map.get_disks()) {
+    if (disk.state() == wire::DISK_STATE_UP && disk.node() != node) peers.insert(disk.node());
+  }
+  return peers;
+}
+
 }  // namespace
 
 Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServices bulk,
@@ -178,13 +186,15 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   if (leases_.handle_heartbeat(sender, heartbeat)) volumes_.advance_new_owners();
   const bool is_echo = heartbeat.echoed_process_id() == leases_.get_process_id();
   const auto round_trip_time = is_echo ? std::optional(leases_.get_round_trip_time(sender)) : std::nullopt;
-  clock_.add_peer_clock(sender, heartbeat.wall_micros(), heartbeat.timestamp(), round_trip_time);
+  if (get_map().get_revision() != 0)
+    clock_.add_peer_clock(sender, heartbeat.wall_micros(), heartbeat.timestamp(), round_trip_time);
   pacer_.handle_heartbeat(sender, heartbeat, round_trip_time);
   map_follower_.observe_revision(sender, heartbeat.map_revision());
 }
 
 void Node::handle_map_update(const wire::MapUpdate& update) {
   clock_.observe(get_latest_sample(get_map().get_settings()));
+  clock_.set_expected_peers(list_working_peers(get_map(), options_.id));
   disks_.attach_registered_disks(volumes_);
   space_guard_.apply_map();
   const bool has_lost_ownership = volumes_.apply_map(update);

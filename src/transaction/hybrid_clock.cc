@@ -41,11 +41,16 @@ void HybridClock::add_peer_clock(NodeId peer, uint64_t wall_micros, Timestamp ti
   offsets.push_back(own_offset);
   for (const auto& [id, clock] : peer_clocks_) offsets.push_back(clock.offset_micros);
   std::ranges::sort(offsets);
+  const size_t unknown_count =
+      std::ranges::count_if(expected_peers_, [&](NodeId id) { return !peer_clocks_.contains(id); });
+  const size_t upper_index = (offsets.size() + unknown_count) / 2;
+  const bool has_majority = upper_index < offsets.size();
+  const int64_t min_median = has_majority ? offsets[offsets.size() - 1 - upper_index] : INT64_MIN;
+  const int64_t max_median = has_majority ? offsets[upper_index] : INT64_MAX;
   // When half of the clocks differ, as those of one site may, the latest time that a node already uses
   // decides. Without one the earlier clock does, because a timestamp that is too low can still rise.
-  median_offset_micros_ =
-      std::clamp(std::max(median_offset_micros_.value_or(INT64_MIN), compute_offset(timestamp)),
-                 offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
+  median_offset_micros_ = std::clamp(
+      std::max(median_offset_micros_.value_or(INT64_MIN), compute_offset(timestamp)), min_median, max_median);
 }
 
 uint64_t HybridClock::get_agreed_micros() const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "common/ids.h"
 #include "common/runtime.h"
@@ -20,6 +21,8 @@ class HybridClock {
   // Greater than every timestamp generated or observed so far.
   Timestamp generate_timestamp();
   void observe(Timestamp timestamp);
+  // The other nodes that the map shows as working. Until one's clock is known, it may be any time.
+  void set_expected_peers(std::set<NodeId> peers) { expected_peers_ = std::move(peers); }
   // Call with the clocks in each heartbeat, and with its round trip time if it has one.
   void add_peer_clock(NodeId peer, uint64_t wall_micros, Timestamp timestamp,
                       std::optional<Duration> round_trip_time);
@@ -40,6 +43,7 @@ class HybridClock {
   Timestamp latest_ = 0;
   // The highest difference between an observed timestamp and get_slow_micros() at that time.
   std::optional<int64_t> slow_offset_micros_;
+  std::set<NodeId> expected_peers_;
   std::map<NodeId, PeerClock> peer_clocks_;
   std::optional<int64_t> median_offset_micros_;
 };

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from lab_test_case import LabTestCase
 
-INITIAL_SNAPSHOT_LEASE_SECONDS = 15
+FINAL_SNAPSHOT_LEASE_SECONDS = 60
 
 
 class BackupTest(LabTestCase):
@@ -100,8 +100,8 @@ class BackupTest(LabTestCase):
         self.assertIn("another cluster or key range", self.run_command("backup create resumed north/", exit_code=1))
         self.run_command("put state/resumed/later not-in-the-snapshot")
         self.assertIn("2000 records", self.run_command("backup create resumed state/resumed/"))
-        # The last pages shortened their leases. tests/sim/partitioned_scan_test.cc covers the expiry of a paused scan.
-        time.sleep(INITIAL_SNAPSHOT_LEASE_SECONDS + 2)
+        # tests/sim/partitioned_scan_test.cc covers the expiry of a paused scan.
+        time.sleep(FINAL_SNAPSHOT_LEASE_SECONDS + 2)
         self.assertIn("2001 records", self.run_command("backup create expired state/resumed/"))
         self.assertIn("2001 records", self.run_command("backup verify expired"))
 

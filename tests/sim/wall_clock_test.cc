@@ -102,6 +102,20 @@ TEST_P(WallClockTest, VersionsIgnoreANodeThatStartsWithAWrongClock) {
   expect_version_at_true_time();
 }
 
+TEST_P(WallClockTest, VersionsIgnoreASiteThatStartsWithWrongClocksBehindACut) {
+  const std::vector<PeerId> south = get_cluster().list_peers(kSouth);
+  cut_power(south);
+  for (const PeerId peer : south) step_wall_clock(peer);
+  run_for(5s);
+  const FaultId hold = get_network().add_fault(
+      {.sources = get_cluster().list_nodes(kNorth), .targets = south, .is_buffering = true});
+  restart(south);
+  run_for(5s);
+  get_network().remove_fault(hold);
+  run_for(5s);
+  expect_version_at_true_time();
+}
+
 // The parameters are a number of nodes, north first, and the step of their wall clocks.
 class ClockSkewTest : public ScenarioTest,
                       public testing::WithParamInterface<std::tuple<uint32_t, Duration>> {};
