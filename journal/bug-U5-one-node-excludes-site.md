@@ -1,18 +1,9 @@
-# One node excludes site
+Model-written.
 
-Model-written. Found by a model that tested failover. Line numbers are those of commit d791b1c.
+# One node of the winner kept the other site out
 
-**Open.** Its expected failure is `tests/known_issues/failover/one_node_excludes_site.py`. No fix has been merged.
-
-**B2, B12.** One node without a route to the other site keeps that whole site out of service.
-
-Steps: cut north-01 from South; only north-01 is evicted. Stop South's nodes for 3 s, and start them.
-
-Got: north-01 returns during the outage. Afterwards all four South nodes stay down while its cut lasts (observed for 45 s), although they reach the other three North nodes. Every commit is `TWO_DISK_GROUPS`. Status says `SITE_DOWN` south and link up, and never names north-01.
-Expected: north-01 is evicted again, and commits reach both sites.
-
-Repeats: 2 of 2. Control (same cut, no outage): `TWO_SITES`.
-
-Cause: with a recorded winner, `reachability.cc:68` treats any cut between the sites as a link cut, which also defeats the rule at lines 130-140. The winner is cleared only once the loser has caught up (`revision_planner.cc:145`).
-
-Same mistake: one such cut during a site's rebuild evicts the whole rebuilding site.
+- **Found** by a model that tested failover: South stayed down after an outage, for as long as one North node had no route to it.
+- **Cause:** with a recorded winner, every cut between the sites counted as a link cut.
+- **Fix:** the winner's nodes are evicted like any others, unless that takes a last current copy or most of the site. To let a site return that way, no cut may have begun or ended for 3 s: a link heals connection by connection, and the last node to reconnect would otherwise be evicted.
+- **Tests:** `ControllerTest.NodeOfTheWinnerDoesNotKeepOutTheOtherSite` and `NodeOfTheWinnerStaysWhileTheLinkHealsConnectionByConnection`.
+- **Cost:** none known.

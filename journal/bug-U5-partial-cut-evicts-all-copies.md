@@ -1,18 +1,9 @@
-# Partial cut evicts all copies
+Model-written.
 
-Model-written. Found by a model that tested failover. Line numbers are those of commit d791b1c.
+# A partial cut evicted every copy of a volume
 
-**Open.** Its expected failure is `tests/known_issues/failover/partial_cut_evicts_all_copies.py`. No fix has been merged.
-
-**B8.** A partial cut of the link evicts every copy of a volume, although each site is intact.
-
-Steps: `copies_per_site = 1`; the two nodes that hold volume 1 lose their route to the other site. With `--two-copies`: five nodes a site, and its four nodes.
-
-Got: those nodes are evicted, and the volume is stopped while the cut lasts. Its keys are unreadable for the 40 s observed. Some unconditional adds to them still commit.
-Expected: a choice that keeps a current copy, such as one site winning.
-
-Repeats: unreadable keys 2 of 2; status showed `COUNTERS_NOT_SERVED` in 6 of 6. Control (all node pairs across the link are cut): no gap over 11 s.
-
-Cause: `remove_worst_nodes` and `select_connected` (`reachability.cc:30-72`) minimize the number of evicted nodes, and know nothing of copies. `kCutOff` applies only when a whole site is out (line 143).
-
-Same mistake, by reading: a cut within a site can evict the node with a last copy instead of its peer.
+- **Found** by a model that tested failover: the volume stopped while the cut lasted, although each site was intact.
+- **Cause:** the vertex cover minimized the number of evicted nodes, and knew nothing of copies.
+- **Fix:** if the cover takes a last current copy that the eviction of the losing site's nodes would keep, it is a link cut. Between nodes with equally many cuts, the holder of a last copy stays.
+- **Tests:** `ControllerTest.PartialLinkCutKeepsACopyOfEveryVolume` and `CutWithinASiteEvictsTheNodeWithoutALastCopy`.
+- **Cost:** commits reach one site until the volume has another copy. A node that is cut from several nodes of its own site is still evicted with a last copy, because keeping it would evict more.

@@ -29,6 +29,9 @@ class Transport {
   // Bytes accepted by send() and not yet written to the network.
   [[nodiscard]] virtual size_t get_queued_bytes(PeerId peer, Lane lane) const = 0;
 
+  // Whether the data lane to `peer` has carried no large message for seconds although the control lane works.
+  [[nodiscard]] virtual bool is_data_lane_stalled(PeerId /*peer*/) const { return false; }
+
   // The peers as which two processes are running. Only the one that connected first is heard.
   [[nodiscard]] virtual std::set<PeerId> list_duplicate_peers() const { return {}; }
 };

@@ -31,11 +31,11 @@ NodeSet remove_worst_nodes(const ReachabilityGraph& graph, Adjacency& adjacency,
   NodeSet removed;
   while (true) {
     NodeId worst = 0;
-    std::tuple<size_t, bool, bool, bool> worst_rank;
+    std::tuple<size_t, bool, bool, bool, bool> worst_rank;
     for (const auto& [id, peers] : adjacency) {
       if (peers.empty() || !is_eligible(id, peers)) continue;
       const auto& node = graph.nodes.at(id);
-      const std::tuple rank(peers.size(), !node.is_reporting, !node.is_in_service,
+      const std::tuple rank(peers.size(), !node.is_reporting, !node.is_in_service, !node.has_last_copy,
                             node.site != graph.favoured_site);
       if (worst != 0 && rank < worst_rank) continue;
       worst = id;
@@ -54,8 +54,23 @@ NodeSet remove_local_cuts(const ReachabilityGraph& graph, Adjacency& adjacency) 
   });
 }
 
-// Returns a subset of `nodes` with no cut inside.
-NodeSet select_connected(const ReachabilityGraph& graph, NodeSet nodes, CutAge minimum_age) {
+// Whether a volume has an in-sync copy on `nodes` without `alternative`, and none on `nodes` without
+// `removed`.
+bool removes_last_copy(const ReachabilityGraph& graph, const NodeSet& nodes, const NodeSet& removed,
+                       const NodeSet& alternative) {
+  return std::ranges::any_of(graph.copy_holders, [&](const ReachabilityGraph::Holders& holders) {
+    const auto keeps_copy = [&](const NodeSet& excluded) {
+      return std::ranges::any_of(
+          holders, [&](NodeId node) { return !excluded.contains(node) && nodes.contains(node); });
+    };
+    return !keeps_copy(removed) && keeps_copy(alternative);
+  });
+}
+
+// Returns a subset of `nodes` with no cut inside. With `keeps_winner`, no cut between the sites excludes a
+// node of a recorded winner.
+NodeSet select_connected(const ReachabilityGraph& graph, NodeSet nodes, CutAge minimum_age,
+                         bool keeps_winner) {
   Adjacency adjacency = build_adjacency(graph, nodes, minimum_age);
   for (const NodeId node : remove_local_cuts(graph, adjacency)) nodes.erase(node);
 
@@ -65,9 +80,10 @@ NodeSet select_connected(const ReachabilityGraph& graph, NodeSet nodes, CutAge m
     if (!peers.empty() && graph.nodes.at(node).site != graph.favoured_site) losing_side.insert(node);
   }
   const NodeSet cover = remove_worst_nodes(graph, adjacency, [](NodeId, const NodeSet&) { return true; });
-  const bool is_link_cut = graph.has_winner || cover.size() >= losing_side.size() ||
+  const bool is_link_cut = (graph.has_winner && keeps_winner) || cover.size() >= losing_side.size() ||
                            2 * count_site_nodes(graph, cover, graph.favoured_site) >
-                               count_site_nodes(graph, nodes, graph.favoured_site);
+                               count_site_nodes(graph, nodes, graph.favoured_site) ||
+                           removes_last_copy(graph, nodes, cover, losing_side);
   for (const NodeId node : is_link_cut ? losing_side : cover) nodes.erase(node);
   return nodes;
 }
@@ -115,7 +131,7 @@ Reachability resolve_cuts(const ReachabilityGraph& graph) {
   connected = select_live_in_service(graph, reporting.size());
   // One confirmed cut releases the decision for all of them, so that a failure takes one revision.
   if (!build_adjacency(graph, connected, CutAge::kConfirmed).empty()) {
-    connected = select_connected(graph, connected, CutAge::kNew);
+    connected = select_connected(graph, connected, CutAge::kNew, /*keeps_winner=*/false);
   }
 
   Adjacency adjacency = build_adjacency(graph, all, CutAge::kNew);
@@ -125,11 +141,13 @@ Reachability resolve_cuts(const ReachabilityGraph& graph) {
         std::ranges::any_of(adjacency[node], [&](NodeId peer) { return connected.contains(peer); });
     if (!graph.nodes.at(node).is_in_service && !is_blocked) returning.insert(node);
   }
-  connected.merge(select_connected(graph, returning, CutAge::kNew));
+  connected.merge(select_connected(graph, returning, CutAge::kNew, /*keeps_winner=*/true));
 
   // A few nodes in service must not keep out a larger set, or the winner, for as long as a cut lasts.
   if (connected.size() < reporting.size()) {
-    const NodeSet alternative = select_connected(graph, reporting, CutAge::kPersistent);
+    // A link heals connection by connection, and the winner's last node to reconnect must stay.
+    const NodeSet alternative =
+        select_connected(graph, reporting, CutAge::kPersistent, /*keeps_winner=*/graph.is_changing);
     const auto rank = [&](const NodeSet& nodes) {
       return std::pair(graph.has_winner && count_site_nodes(graph, nodes, graph.favoured_site) > 0,
                        nodes.size());
@@ -144,7 +162,7 @@ Reachability resolve_cuts(const ReachabilityGraph& graph) {
     if (connected.empty() || count_site_nodes(graph, connected, site) > 0) continue;
     NodeSet site_nodes = reporting;
     std::erase_if(site_nodes, [&](NodeId node) { return graph.nodes.at(node).site != site; });
-    result.cut_off = select_connected(graph, site_nodes, CutAge::kNew);
+    result.cut_off = select_connected(graph, site_nodes, CutAge::kNew, /*keeps_winner=*/true);
   }
   return result;
 }

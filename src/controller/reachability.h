@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <optional>
 #include <set>
@@ -30,9 +32,17 @@ struct ReachabilityGraph {
     bool is_reporting = false;
     // The map has one of its disks up.
     bool is_in_service = false;
+    // No other node has an in-sync copy of one of its volumes.
+    bool has_last_copy = false;
   };
+  using Holders = absl::InlinedVector<NodeId, 6>;
+
   std::map<NodeId, Node> nodes;
   std::vector<Cut> cuts;
+  // A cut has recently begun or ended, so more may follow.
+  bool is_changing = false;
+  // The nodes with an in-sync copy, for each volume and commit log. Empty if no cut can evict a node.
+  std::vector<Holders> copy_holders;
   // The site that keeps serving if the sites cannot reach each other.
   SiteId favoured_site = 0;
   // The map records `favoured_site` as the winner (C5).

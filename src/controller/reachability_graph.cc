@@ -18,7 +18,8 @@ constexpr size_t kMinFailedSiteNodeCount = 3;
 
 using SiteCounts = std::array<size_t, 2>;
 
-// The site that should win a link cut: current copies first, then capacity, then the configured preference.
+// The site that should win a link cut: one that can commit alone, then current copies, then capacity, then
+// the configured preference.
 SiteId choose_favoured_site(const ClusterMap& map) {
   const wire::ClusterSettings& settings = map.get_settings();
   if (settings.has_winner_site()) return settings.winner_site();
@@ -34,15 +35,30 @@ SiteId choose_favoured_site(const ClusterMap& map) {
       (is_commit_log(id) ? log_counts : volume_counts)[site] += has_copy[site] ? 1 : 0;
   }
   std::array<size_t, 2> disk_counts{};
+  std::array<std::set<std::string_view>, 2> groups;
   for (const auto& [id, disk] : map.get_disks()) {
-    if (disk.state() == wire::DISK_STATE_UP) ++disk_counts[map.get_disk_site(id)];
+    if (disk.state() != wire::DISK_STATE_UP) continue;
+    ++disk_counts[map.get_disk_site(id)];
+    groups[map.get_disk_site(id)].insert(disk.group());
   }
   const auto rank = [&](SiteId site) {
     const bool is_drained = settings.has_drained_site() && settings.drained_site() == site;
-    return std::tuple(log_counts[site], volume_counts[site], !is_drained, disk_counts[site],
+    const bool can_write = groups[site].size() >= 2 && 2 * volume_counts[site] > map.get_volumes().size();
+    return std::tuple(log_counts[site], can_write, volume_counts[site], !is_drained, disk_counts[site],
                       settings.preferred_site() == site);
   };
   return rank(1) > rank(0) ? 1 : 0;
+}
+
+void add_copy_holders(const ClusterMap& map, ReachabilityGraph& graph) {
+  for (const auto& [id, volume] : map.get_all_volumes()) {
+    ReachabilityGraph::Holders& holders = graph.copy_holders.emplace_back();
+    for (const wire::Member& member : volume.config().members()) {
+      const wire::DiskInfo& disk = map.get_disk(member.disk());
+      if (member.is_in_sync() && disk.state() != wire::DISK_STATE_FAILED) holders.push_back(disk.node());
+    }
+    if (holders.size() == 1) graph.nodes.at(holders.front()).has_last_copy = true;
+  }
 }
 
 // Whether `node` has been silent since before a peer found it unreachable. The last report of a dead node
@@ -154,11 +170,18 @@ ReachabilityGraph build_reachability_graph(const ClusterMap& map, const ReportTa
   }
   CutCollector collector(graph, reports, timing, eviction_delay);
   for (const auto& [id, node] : graph.nodes) {
-    if (node.is_reporting) collector.add_cuts(id);
+    if (!node.is_reporting) continue;
+    collector.add_cuts(id);
+    graph.is_changing |= now - reports.get_records().at(id).unreachable_change_time < kPersistentCutAge;
   }
   graph.has_winner = map.get_settings().has_winner_site();
   if (graph.cuts.empty()) return graph;
   graph.favoured_site = choose_favoured_site(map);
+  if (std::ranges::any_of(graph.cuts, [&](const Cut& cut) {
+        return graph.nodes.at(cut.target).is_reporting || graph.nodes.at(cut.target).is_in_service;
+      })) {
+    add_copy_holders(map, graph);
+  }
   // Cuts that are older than a site's failure are confirmed first, and look like a link cut.
   if (!graph.has_winner && collector.is_site_silent(graph.favoured_site)) {
     TWINSTORE_PROBE("controller.disfavour_silent_site");

@@ -40,6 +40,7 @@ bool ReportTable::add_report(const wire::NodeReport& report, bool is_direct, Tim
     const auto known = record.unreachable_since.find(node);
     unreachable_since[node] = known == record.unreachable_since.end() ? now : known->second;
   }
+  if (unreachable_since != record.unreachable_since) record.unreachable_change_time = now;
   record.unreachable_since = std::move(unreachable_since);
   if (is_first || report.process_id() != record.report.process_id()) record.process_start_time = now;
   wire::RepairReport repairs = std::move(*record.report.mutable_repairs());

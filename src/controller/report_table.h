@@ -20,6 +20,8 @@ struct NodeRecord {
   Time direct_receive_time{};
   // When each node in report.unreachable_nodes was first listed.
   std::map<NodeId, Time> unreachable_since;
+  // When a node last entered or left that list.
+  Time unreachable_change_time{};
   std::deque<uint64_t> former_process_ids;
   Time former_report_time{};
 

@@ -18,6 +18,12 @@ constexpr std::string_view kSecondaryPreamble = "B";
 constexpr Duration kLogInterval = 10s;
 // A refused process dials again well within this time.
 constexpr Duration kMaxRefusalGap = 3s;
+// Fills a packet, even a jumbo frame.
+constexpr size_t kLaneProbeBytes = 10'000;
+constexpr int kTicksPerLaneProbe = PeerConnection::kTicksPerStallTimeout / 2;
+// After this many ticks without a reply, the lanes to all other peers are probed too.
+constexpr int kSuspectLaneTickCount = 2 * PeerConnection::kTicksPerStallTimeout;
+constexpr int kStalledLaneTickCount = 5 * PeerConnection::kTicksPerStallTimeout;
 
 // The state of one lane to one peer. Both ends share one connection, even if they dial at the same time:
 // TCP's acknowledgements then travel with the replies, which halves the packets (journal/scale.md).
@@ -41,6 +47,8 @@ struct Peer {
   // The first and the latest of a run of refusals of other processes.
   Time first_refusal_time = Time::min();
   Time last_refusal_time = Time::min();
+  // Set from a failure of the data lane until a probe returns: the ticks in which the control lane worked.
+  std::optional<int64_t> probe_tick_count;
 
   Channel& get_channel(Lane lane) { return channels[static_cast<size_t>(lane)]; }
 };
@@ -106,6 +114,11 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   [[nodiscard]] size_t get_queued_bytes(PeerId peer, Lane lane) const override {
     const auto entry = peers_.find(peer);
     return entry == peers_.end() ? 0 : get_queued_bytes(entry->second.channels[static_cast<size_t>(lane)]);
+  }
+
+  [[nodiscard]] bool is_data_lane_stalled(PeerId peer) const override {
+    const auto entry = peers_.find(peer);
+    return entry != peers_.end() && entry->second.probe_tick_count >= kStalledLaneTickCount;
   }
 
   [[nodiscard]] std::set<PeerId> list_duplicate_peers() const override {
@@ -247,14 +260,58 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   }
 
   void deliver_message(PeerId sender, wire::PeerMessage& message) override {
-    if (handler_) handler_->handle_message(sender, message);
+    if (message.has_lane_probe()) {
+      wire::PeerMessage reply;
+      reply.set_lane_probe_reply(message.lane_probe());
+      send(sender, Lane::kData, std::move(reply));
+    } else if (message.has_lane_probe_reply()) {
+      peers_[sender].probe_tick_count.reset();
+    } else if (handler_) {
+      handler_->handle_message(sender, message);
+    }
   }
 
   void handle_failure(PeerConnection& connection, const std::string& reason) override {
     // A peer abandons its dial when this end's succeeds first, which is no fault.
     if (connection.get_peer() != 0 || !connection.has_input_ended())
       log_warning(connection.get_peer(), reason);
+    if (connection.get_lane() == Lane::kData) start_probing(connection.get_peer());
     drop_connection(connection);
+  }
+
+  void start_probing(PeerId peer) {
+    if (peer == 0 || is_controller(peer) || is_controller(options_.id)) return;
+    std::optional<int64_t>& tick_count = peers_[peer].probe_tick_count;
+    tick_count = tick_count.value_or(0);
+  }
+
+  // Heartbeats are small and keep their connection, so they pass a path that drops large packets or new
+  // connections.
+  void probe_data_lanes() {
+    std::vector<PeerId> due_peers;
+    bool is_any_suspect = false;
+    for (auto& [id, peer] : peers_) {
+      const PeerConnection* control = peer.get_channel(Lane::kControl).sender;
+      if (!peer.probe_tick_count || control == nullptr || !control->is_peer_active()) continue;
+      const int64_t tick_count = (*peer.probe_tick_count)++;
+      if (tick_count % kTicksPerLaneProbe == 0) due_peers.push_back(id);
+      is_any_suspect |= tick_count == kSuspectLaneTickCount;
+      if (tick_count == kStalledLaneTickCount) {
+        spdlog::error(
+            "peer {} at {} answers heartbeats, but no message of {} bytes; check the path's MTU and "
+            "firewalls",
+            id, peer.address, kLaneProbeBytes);
+      }
+    }
+    // Otherwise each eviction would move the traffic to a lane whose stall is noticed only then.
+    if (is_any_suspect) {
+      for (const auto& [id, peer] : peers_) start_probing(id);
+    }
+    for (const PeerId peer : due_peers) {
+      wire::PeerMessage probe;
+      probe.mutable_lane_probe()->resize(kLaneProbeBytes);
+      send(peer, Lane::kData, std::move(probe));
+    }
   }
 
   // Logs at most one line per peer and kLogInterval. Peer 0 stands for unidentified connections.
@@ -271,6 +328,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     for (size_t index = 0, count = connections_.size(); index < count; ++index)
       connections_[index]->handle_tick();
     std::erase_if(connections_, [](const auto& connection) { return connection->is_closed(); });
+    probe_data_lanes();
     loop_.schedule(options_.stall_timeout / PeerConnection::kTicksPerStallTimeout,
                    lifetime_.bind([this] { handle_tick(); }));
   }

@@ -12,6 +12,8 @@ namespace {
 
 // Time for the first connection and TLS handshake with a peer.
 constexpr Duration kConnectGracePeriod = 1s;
+// For how long echoes count although the leases in them arrive almost expired.
+constexpr Duration kMaxLatePeriod = 3s;
 
 }  // namespace
 
@@ -44,6 +46,7 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
     } else if (own_delay > 0ns && peer.reachable_until > last_send_time_) {
       peer.reachable_until += own_delay;
     }
+    peer.is_data_lane_stalled = transport_.is_data_lane_stalled(id);
 
     wire::PeerMessage message;
     wire::Heartbeat& heartbeat = *message.mutable_heartbeat() = base;
@@ -91,14 +94,22 @@ bool LeaseTable::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbea
 
 void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time now) {
   const Time request_time(static_cast<int64_t>(heartbeat.echoed_send_time()));
-  peer.reachable_until = std::max(peer.reachable_until, request_time + timing_.suspicion_timeout);
+  const Time lease_expiry = request_time + timing_.lease_duration * 9 / 10;
+  if (now + timing_.heartbeat_interval / 2 < lease_expiry) {
+    peer.late_since.reset();
+  } else if (!peer.late_since) {
+    peer.late_since = now;
+  }
+  // A peer that answers, but lets this node neither read nor write, must be evicted like a silent one.
+  if (!peer.is_data_lane_stalled && now - peer.late_since.value_or(now) < kMaxLatePeriod)
+    peer.reachable_until = std::max(peer.reachable_until, request_time + timing_.suspicion_timeout);
   peer.round_trip_time = std::max(0ns, now - request_time - heartbeat.echo_delay_us() * 1us);
   peer.round_trip_samples[peer.echo_count++ % kRoundTripSampleCount] = peer.round_trip_time;
   if (heartbeat.map_revision() <= map_.get_revision())
     peer.confirmed_timestamp = std::max(peer.confirmed_timestamp, heartbeat.echoed_timestamp());
   if (!heartbeat.is_grant()) return;
   accept_pending_grant(peer);
-  peer.pending_grant = {heartbeat.map_revision(), request_time + timing_.lease_duration * 9 / 10};
+  peer.pending_grant = {heartbeat.map_revision(), lease_expiry};
 }
 
 void LeaseTable::accept_pending_grant(Peer& peer) const {

@@ -76,6 +76,9 @@ class LeaseTable {
     Timestamp confirmed_timestamp = 0;
     Revision applied_revision = 0;
     Time reachable_until{};
+    // Since when every echo has come too late for its lease to be useful.
+    std::optional<Time> late_since;
+    bool is_data_lane_stalled = false;
     Duration round_trip_time{};
     uint64_t echo_count = 0;
     // A ring, indexed by `echo_count`.

@@ -51,6 +51,8 @@ struct CallbackTransport : Transport {
   void set_peer_address(PeerId, const std::string&) override {}
   void send(PeerId peer, Lane, wire::PeerMessage message) override { deliver(peer, std::move(message)); }
   [[nodiscard]] size_t get_queued_bytes(PeerId, Lane) const override { return 0; }
+  [[nodiscard]] bool is_data_lane_stalled(PeerId peer) const override { return stalled_peers.contains(peer); }
+  std::set<PeerId> stalled_peers;
   std::function<void(PeerId, wire::PeerMessage)> deliver = [](PeerId, const wire::PeerMessage&) {};
 };
 

@@ -43,6 +43,82 @@ TEST_F(ControllerTest, LinkCutHasOneWinner) {
   heal_and_settle();
 }
 
+TEST_F(ControllerTest, SiteWithOneDiskGroupLosesALinkCutToADrainedSite) {
+  start_cluster({.nodes_per_site = 2, .disks_per_node = 1});
+  v1::SetDrainingRequest drain;
+  drain.set_is_draining(true);
+  drain.set_site("south");
+  ASSERT_EQ(cluster->call_admin("SetDraining", drain).error_message(), "");
+  cluster->disks[2].set_is_failed(true);
+  cluster->runtime.run_for(5s);
+  cut_link();
+  cluster->runtime.run_for(2s);
+  EXPECT_EQ(cluster->get_status().winner_site(), "south");
+}
+
+TEST_F(ControllerTest, PartialLinkCutKeepsACopyOfEveryVolume) {
+  start_cluster({.copies_per_site = 1});
+  std::set<PeerId> holders;
+  for (const wire::Member& member : get_map().get_volume(1).config().members())
+    holders.insert(get_map().get_disk(member.disk()).node());
+  cluster->is_cut = [&](PeerId from, PeerId to) {
+    return cluster->get_site(from) + cluster->get_site(to) == 1 &&
+           (holders.contains(from) || holders.contains(to));
+  };
+  cluster->runtime.run_for(2s);
+  for (int second = 0; second < 20; ++second) {
+    for (const auto& [id, volume] : get_map().get_all_volumes())
+      ASSERT_TRUE(is_up(volume.config().owner())) << "volume " << id << " after " << second << " s";
+    cluster->runtime.run_for(1s);
+  }
+  heal_and_settle();
+}
+
+TEST_F(ControllerTest, CutWithinASiteEvictsTheNodeWithoutALastCopy) {
+  start_cluster({.copies_per_site = 1, .volume_count = 1});
+  cluster->is_resync_enabled = false;
+  const auto& members = get_map().get_volume(1).config().members();
+  const DiskId north_disk = members[0].disk();
+  const NodeId holder = get_map().get_disk(members[1].disk()).node();
+  cluster->disks[north_disk].set_is_failed(true);
+  cluster->runtime.run_for(1s);
+  for (NodeId peer = 5; peer <= 8; ++peer) {
+    if (peer == holder) continue;
+    cluster->is_cut = [=](PeerId from, PeerId to) {
+      return std::minmax(from, to) == std::minmax(holder, peer);
+    };
+    cluster->runtime.run_for(5s);
+    EXPECT_TRUE(get_evicted_nodes().contains(peer));
+    EXPECT_FALSE(get_evicted_nodes().contains(holder));
+    isolate_peers([](PeerId) { return false; });
+    cluster->runtime.run_for(20s);
+  }
+}
+
+TEST_F(ControllerTest, NodeOfTheWinnerDoesNotKeepOutTheOtherSite) {
+  start_cluster();
+  isolate_peers([](PeerId peer) { return peer >= 5 && peer <= 8; });
+  cluster->runtime.run_for(5s);
+  ASSERT_EQ(cluster->get_status().winner_site(), "north");
+  cluster->is_cut = [](PeerId from, PeerId to) { return from == 1 && to >= 5 && to <= 8; };
+  EXPECT_LT(cluster->wait_until([&] { return get_evicted_nodes() == std::set<NodeId>{1}; }), 5s);
+  EXPECT_EQ(cluster->wait_until([&] { return get_evicted_nodes() != std::set<NodeId>{1}; }), Duration::max());
+  heal_and_settle();
+}
+
+TEST_F(ControllerTest, NodeOfTheWinnerStaysWhileTheLinkHealsConnectionByConnection) {
+  start_cluster();
+  cut_link();
+  cluster->runtime.run_for(5s);
+  cluster->is_cut = [](PeerId from, PeerId to) { return from == 1 && to >= 5 && to <= 8; };
+  cluster->observe_update = [](const wire::MapUpdate& update) {
+    for (const wire::DiskInfo& disk : update.disks())
+      EXPECT_TRUE(disk.node() > 4 || disk.state() == wire::DISK_STATE_UP);
+  };
+  cluster->runtime.run_for(2s);
+  heal_and_settle();
+}
+
 TEST_F(ControllerTest, LoserKeepsVolumesWhoseOnlyCopyItHolds) {
   start_cluster({.copies_per_site = 1});
   cluster->is_resync_enabled = false;

@@ -52,6 +52,8 @@ class StallingProxy {
   [[nodiscard]] std::string get_address() const { return format_loopback_address(listener_.get_port()); }
 
   bool is_cut = false;
+  // A connection stalls for good once this many bytes arrive at once.
+  size_t stalling_bytes = SIZE_MAX;
   int connection_count = 0;
   size_t forwarded_bytes = 0;
 
@@ -61,6 +63,7 @@ class StallingProxy {
       if (is_cut) return;
       std::array<char, 4096> buffer;
       const size_t size = source.read_some(boost::asio::buffer(buffer), error);
+      if (size >= stalling_bytes) return;
       forwarded_bytes += size;
       if (!error) boost::asio::write(destination, boost::asio::buffer(buffer, size), error);
       if (!error) forward_bytes(source, destination);
@@ -152,6 +155,29 @@ TEST_F(PeerTransportTest, UsesThePeersConnectionWhileItsOwnDialStalls) {
   first.send_number(2, 1);
   second.send_number(1, 2);
   EXPECT_TRUE(wait_until([&] { return first.numbers.size() == 1 && second.numbers.size() == 1; }));
+}
+
+TEST_F(PeerTransportTest, DataLaneIsStalledWhileOnlySmallMessagesPass) {
+  StallingProxy proxy(loop, second.transport->get_port());
+  proxy.stalling_bytes = 4096;
+  start_endpoint(first, "north-01", {.id = 1, .stall_timeout = 300ms});
+  first.transport->set_peer_address(2, proxy.get_address());
+  Time next_heartbeat_time{};
+  const auto wait_for_stall = [&](bool is_stalled) {
+    return wait_until([&] {
+      if (loop.now() >= next_heartbeat_time) {
+        first.send_number(2, 1, Lane::kControl);
+        second.send_number(1, 1, Lane::kControl);
+        next_heartbeat_time = loop.now() + 20ms;
+      }
+      return first.transport->is_data_lane_stalled(2) == is_stalled;
+    });
+  };
+  first.send_number(2, 2, Lane::kData, std::string(20000, 'x'));
+  ASSERT_TRUE(wait_for_stall(true));
+  proxy.stalling_bytes = SIZE_MAX;
+  EXPECT_TRUE(wait_for_stall(false));
+  EXPECT_THAT(second.numbers, testing::Not(testing::Contains(0))) << "a probe reached the handler";
 }
 
 TEST_F(PeerTransportTest, RepliesOnTheAcceptedConnectionWithoutAnAddress) {

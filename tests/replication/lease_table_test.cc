@@ -28,6 +28,21 @@ class LeaseTableTest : public testing::Test {
     leases.handle_heartbeat(2, heartbeat);
   }
 
+  // Exchanges heartbeats for `duration`, while node 2's echoes take `round_trip`.
+  void exchange_heartbeats(LeaseTable& table, Duration round_trip, Duration duration) {
+    for (const Time end_time = runtime.now() + duration; runtime.now() < end_time;) {
+      runtime.run_for(Timing().heartbeat_interval);
+      wire::Heartbeat echo;
+      echo.set_echoed_process_id(table.get_process_id());
+      echo.set_echoed_send_time((runtime.now() - round_trip).count());
+      table.handle_heartbeat(2, echo);
+      table.send_heartbeats({});
+    }
+  }
+
+  void set_stalled_peers(std::set<PeerId> peers) { transport_.stalled_peers = std::move(peers); }
+  LeaseTable make_table(Timing timing) { return {1, timing, runtime, transport_, map_}; }
+
  private:
   CallbackTransport transport_;
   ClusterMap map_;
@@ -49,6 +64,26 @@ TEST_F(LeaseTableTest, AnotherProcessOfTheNodeDoesNotReleaseIt) {
   EXPECT_FALSE(leases.are_former_leases_released(volume));
   runtime.run_for(Timing().lease_duration);
   EXPECT_TRUE(leases.are_former_leases_released(volume));
+}
+
+TEST_F(LeaseTableTest, PeerWhoseLeasesKeepArrivingExpiredIsUnreachable) {
+  LeaseTable table = make_table({.suspicion_timeout = 1s});
+  exchange_heartbeats(table, 300ms, 10s);
+  exchange_heartbeats(table, 450ms, 2s);
+  EXPECT_EQ(table.get_unreachable_duration(2), 0ns);
+  exchange_heartbeats(table, 450ms, 3s);
+  EXPECT_GT(table.get_unreachable_duration(2), 0ns);
+  exchange_heartbeats(table, 10ms, 50ms);
+  EXPECT_EQ(table.get_unreachable_duration(2), 0ns);
+}
+
+TEST_F(LeaseTableTest, PeerIsUnreachableWhileItsDataLaneIsStalled) {
+  set_stalled_peers({2});
+  exchange_heartbeats(leases, 10ms, 2s);
+  EXPECT_GT(leases.get_unreachable_duration(2), 0ns);
+  set_stalled_peers({});
+  exchange_heartbeats(leases, 10ms, 100ms);
+  EXPECT_EQ(leases.get_unreachable_duration(2), 0ns);
 }
 
 }  // namespace
