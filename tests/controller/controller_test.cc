@@ -75,11 +75,12 @@ TEST_F(ControllerTest, PartialLinkCutKeepsACopyOfEveryVolume) {
 }
 
 TEST_F(ControllerTest, CutWithinASiteEvictsTheNodeWithoutALastCopy) {
-  start_cluster({.copies_per_site = 1, .volume_count = 1});
+  start_cluster({.copies_per_site = 1, .volume_count = 2});
   cluster->is_resync_enabled = false;
-  const auto& members = get_map().get_volume(1).config().members();
+  const auto& members = get_map().get_volume(2).config().members();
   const DiskId north_disk = members[0].disk();
   const NodeId holder = get_map().get_disk(members[1].disk()).node();
+  ASSERT_GT(holder, 5) << "otherwise the order of ids already keeps it";
   cluster->disks[north_disk].set_is_failed(true);
   cluster->runtime.run_for(1s);
   for (NodeId peer = 5; peer <= 8; ++peer) {
