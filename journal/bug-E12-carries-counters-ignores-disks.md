@@ -15,3 +15,5 @@ Model-written. Found by a model that tested earlier suspicions. Line numbers are
 **Repeated:** 3 of 3. Control: exit 0.
 
 **Cause:** `src/node/statistics_collector.cc:36` has no obstacle for disk throughput.
+
+**Not attempted.** No existing measurement shows the limit: the slow disks serve no reads before the failover, and their small idle probes cannot tell low throughput from a seek. A fix needs a periodic read benchmark of every disk, which competes with counters, and an estimate of the reads that would miss the other site's cache.

@@ -1,16 +1,10 @@
-# Failover needs dns after reconnect
+Model-written.
 
-Model-written. Found by a model that tested the operator's tools. Line numbers are those of commit d791b1c.
+# Without DNS, one broken etcd connection ended failover
 
-**Open.** Its expected failure is `tests/known_issues/deployment/failover-needs-dns-after-reconnect.py`. No fix has been merged.
-
-**F25** (its condition covers only a controller's restart), **B8**. `deployment.md` says that etcd resolves its peers "whenever it connects", but names only restarts as the consequence.
-
-Steps: the peer and etcd addresses are DNS names. The name servers go silent. The witness's etcd packets are dropped for 7 s. 15 s later North is killed. No controller restarts.
-
-Got: no commit in 49 s. Before North's loss, status was correctly degraded and not failover ready.
-Expected: the witness reconnects, and a commit succeeds within 30 s.
-
-Repeated: 1 of 1, so not yet repeated. Control (the name servers answer) passes in 0.5 s, 1 of 1.
-
-Cause, by reading: `get_etcd_peer_url` (`etcd_command.cc`) gives etcd the names, which it resolves at each dial without `HostCache`. A connection that ends during a DNS outage does not return.
+- **Found** by a model that tested the operator's tools: after a 7 s interruption at the witness during a DNS outage, the loss of a site had no failover.
+- **Cause:** etcd resolved its peers' names at every dial, without the controller's cache.
+- **Fix:** if the topology names etcd peers by DNS, the controller runs a CONNECT proxy on loopback that dials only those peers, from `HostCache`. etcd finds it through `HTTPS_PROXY`.
+- **Rejected:** IP addresses in etcd's membership, which would break the check of the certificate's name and need a membership change whenever an address changes.
+- **Tests:** `tests/api/test_name_resolution.py`, `EtcdPeerProxy.DialsOnlyThePeersThatHaveNames`.
+- **Cost:** with DNS names, one more thread and loopback hop, and a controller process that hangs also stops its member's outgoing connections.

@@ -109,6 +109,23 @@ class NameResolutionTest(unittest.TestCase):
             time.sleep(0.2)
         self.assertEqual(self.wait_for_command("get", "north/during").split()[-1], '"2"')
 
+    def test_controller_rejoins_without_any_name_server(self) -> None:
+        self.start_processes(*NODES, *CONTROLLERS)
+        self.wait_for_command("put", "north/before", "1")
+        self.wait_for_command("status")
+        self.servers[1].is_answering = False
+        self.kill_processes("witness")
+        self.start_processes("witness")
+        config_path = str(self.directory / "cluster/witness/config.toml")
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not re.search(
+            r"witness +(leader|follower)", self.wait_for_command("controller", "list", "--config", config_path)
+        ):
+            self.assertLess(time.monotonic(), deadline, "the witness did not rejoin")
+            time.sleep(0.2)
+        self.kill_processes("north-01", "north-02", "north-c1", "north-c2")
+        self.wait_for_command("put", "north/after", "2")
+
     def test_start_neither_waits_for_a_cached_name_nor_ignores_sigterm(self) -> None:
         self.servers[1].is_answering = False
         # A lookup now outlasts TIMEOUT_SECONDS.

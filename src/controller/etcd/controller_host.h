@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "controller/etcd/control_socket.h"
+#include "controller/etcd/peer_proxy.h"
 #include "controller/etcd/supervisor.h"
 #include "net/process_host.h"
 
@@ -20,6 +21,8 @@ struct ControllerHost {
   ProcessConfig config;
   std::unique_ptr<ProcessHost> process;
   std::unique_ptr<HttpClient> http;
+  // May be null.
+  std::unique_ptr<EtcdPeerProxy> proxy;
   std::unique_ptr<EtcdSupervisor> supervisor;
   std::unique_ptr<ControlServer> control_server;
 };

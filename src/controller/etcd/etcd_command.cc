@@ -87,11 +87,16 @@ ChildProcessOptions make_etcd_command(const ProcessConfig& config,
   }
   // etcd reads this file for each connection that it accepts.
   arguments.push_back("--peer-crl-file=" + tls.crl_file.string());
-  // etcd would obey inherited ETCD_* and proxy variables. By default each of its dials would wait 5 s for a
-  // dead name server.
+  // etcd would obey inherited ETCD_* and proxy variables. By default each of its own lookups would wait 5 s
+  // for a dead name server.
+  std::vector<std::string> environment = {"GOMAXPROCS=4", "RES_OPTIONS=timeout:1"};
+  if (launch.proxy_port != 0) {
+    environment.push_back(fmt::format("HTTPS_PROXY=http://127.0.0.1:{}", launch.proxy_port));
+    environment.emplace_back("NO_PROXY=0.0.0.0/0,::/0");
+  }
   return {.arguments = std::move(arguments),
           .log_path = get_etcd_log_path(config),
-          .environment = std::vector<std::string>{"GOMAXPROCS=4", "RES_OPTIONS=timeout:1"}};
+          .environment = std::move(environment)};
 }
 
 void rotate_etcd_log(const std::filesystem::path& log_path) {

@@ -12,7 +12,7 @@ namespace twinstore {
 // etcd waits between this and twice this for the votes of an election.
 inline constexpr Duration kEtcdElectionTimeout = 500ms;
 
-// How etcd starts. A member that has data ignores all but `is_forced`.
+// How etcd starts. A member that has data ignores all but `is_forced` and `proxy_port`.
 struct EtcdLaunch {
   // As made by format_cluster_entry(), separated by commas.
   std::string initial_cluster;
@@ -20,6 +20,8 @@ struct EtcdLaunch {
   uint64_t generation = 1;
   // Removes every other member from the membership in the data.
   bool is_forced = false;
+  // Of the EtcdPeerProxy, or 0.
+  uint16_t proxy_port = 0;
 };
 
 // `config` describes a controller.

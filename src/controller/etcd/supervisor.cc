@@ -65,9 +65,10 @@ PeerId select_substitute(const StartEvidence& evidence) {
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory,
-                               Runtime& runtime, Transport& transport, HttpClient& http)
+                               Runtime& runtime, Transport& transport, HttpClient& http, uint16_t proxy_port)
     : config_(config),
       id_(get_controller_spec(config).id),
+      proxy_port_(proxy_port),
       directory_(std::move(directory)),
       runtime_(runtime),
       transport_(transport),
@@ -297,6 +298,7 @@ std::string EtcdSupervisor::make_initial_cluster() const {
 
 void EtcdSupervisor::start_member(wire::MemberPhase phase, EtcdLaunch launch) {
   launch.generation = std::max<uint64_t>(directory_->get_state().generation(), 1);
+  launch.proxy_port = proxy_port_;
   auto process = ChildProcess::start(make_etcd_command(config_, directory_->get_etcd_path(), launch));
   if (!process) return stop_member(process.error().message);
   spdlog::info("etcd member started as process {} in phase {}", (*process)->get_pid(),

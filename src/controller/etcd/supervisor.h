@@ -23,8 +23,9 @@ namespace twinstore {
 class EtcdSupervisor final : public MetadataStore, public PeerHandler {
  public:
   // `config` describes a controller and outlives the supervisor. `http` presents its certificate.
+  // `proxy_port` is that of the EtcdPeerProxy, if there is one.
   EtcdSupervisor(const ProcessConfig& config, std::unique_ptr<MemberDirectory> directory, Runtime& runtime,
-                 Transport& transport, HttpClient& http);
+                 Transport& transport, HttpClient& http, uint16_t proxy_port = 0);
 
   // Also true on one follower while the leader's controller is silent, as when only that process hangs.
   [[nodiscard]] bool is_leader() const override;
@@ -113,6 +114,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
 
   const ProcessConfig& config_;
   const PeerId id_;
+  const uint16_t proxy_port_;
   std::unique_ptr<MemberDirectory> directory_;
   Runtime& runtime_;
   Transport& transport_;
