@@ -49,7 +49,14 @@ enum class HandlerLoad : uint8_t {
 class HttpHandler {
  public:
   // Receives the body of an accepted request, and calls the responder once, possibly inline.
-  using BodyHandler = std::function<void(std::string body, HttpResponder)>;
+  struct BodyHandler : std::function<void(std::string body, HttpResponder)> {
+    using function::function;
+
+    // Each priority has its own buffer space.
+    WorkClass priority = WorkClass::kCounter;
+    // If set, it is called instead of the handler when the server has no space for the body.
+    std::function<void(const Error&)> record_refusal;
+  };
 
   virtual ~HttpHandler() = default;
 

@@ -58,6 +58,10 @@ class Runtime {
     std::exchange(work, nullptr)();
     post(std::move(done));
   }
+  // The same for `work` that may block for ever, such as file I/O. It delays only other such work.
+  virtual void run_blocking_work(Task work, Task done) {
+    run_in_worker(WorkClass::kCounter, std::move(work), std::move(done));
+  }
 
   [[nodiscard]] virtual LoopLoad get_load() const { return {}; }
 };

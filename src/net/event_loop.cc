@@ -13,6 +13,7 @@
 #include <mutex>
 #include <optional>
 #include <random>
+#include <thread>
 #include <tuple>
 #include <vector>
 
@@ -58,6 +59,15 @@ std::mt19937_64 make_generator() {
   std::seed_seq seed{device(), device(), device(), device()};
   return std::mt19937_64(seed);
 }
+
+// Its thread is detached, because work that hangs must not keep the loop from being destroyed.
+struct BlockingWorker {
+  asio::io_context queue;
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard = asio::make_work_guard(queue);
+  std::mutex mutex;
+  // Null once the loop is destroyed.
+  EventLoop* loop = nullptr;
+};
 
 }  // namespace
 
@@ -221,6 +231,7 @@ struct EventLoop::State {
   // One thread each, started on demand. They would otherwise inherit the CPU of a pinned loop.
   std::optional<asio::thread_pool> counter_worker;
   std::optional<asio::thread_pool> background_worker;
+  std::shared_ptr<BlockingWorker> blocking_worker;
   const std::vector<int> worker_cpus = get_cpu_affinity();
 
   std::list<asio::signal_set> signal_sets;
@@ -237,6 +248,11 @@ EventLoop::~EventLoop() {
   State& state = *state_;
   state.counter_worker.reset();
   state.background_worker.reset();
+  if (state.blocking_worker) {
+    const std::scoped_lock lock(state.blocking_worker->mutex);
+    state.blocking_worker->loop = nullptr;
+    state.blocking_worker->queue.stop();
+  }
   while (!std::ranges::all_of(state.queues, &std::vector<Task>::empty) || !state.running_tasks.empty() ||
          state.find_background_queue() != nullptr || !state.foreign_tasks.empty() || !state.timers.empty()) {
     std::exchange(state.queues, {});
@@ -310,6 +326,23 @@ void EventLoop::run_in_worker(WorkClass work_class, Task work, Task done) {
   asio::post(*worker, [this, work = std::move(work), done = std::move(done)]() mutable {
     std::exchange(work, nullptr)();
     post(std::exchange(done, nullptr));
+  });
+}
+
+void EventLoop::run_blocking_work(Task work, Task done) {
+  std::shared_ptr<BlockingWorker>& worker = state_->blocking_worker;
+  if (!worker) {
+    worker = std::make_shared<BlockingWorker>();
+    worker->loop = this;
+    std::thread([worker, cpus = state_->worker_cpus] {
+      std::ignore = set_cpu_affinity(cpus);
+      worker->queue.run();
+    }).detach();
+  }
+  asio::post(worker->queue, [&shared = *worker, work = std::move(work), done = std::move(done)]() mutable {
+    std::exchange(work, nullptr)();
+    const std::scoped_lock lock(shared.mutex);
+    if (shared.loop != nullptr) shared.loop->post(std::exchange(done, nullptr));
   });
 }
 

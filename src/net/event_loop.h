@@ -44,6 +44,7 @@ class EventLoop final : public Runtime {
   void post_background(WorkClass work_class, Task task) override;
   void schedule(Duration delay, Task task) override;
   void run_in_worker(WorkClass work_class, Task work, Task done) override;
+  void run_blocking_work(Task work, Task done) override;
   [[nodiscard]] LoopLoad get_load() const override;
 
  private:

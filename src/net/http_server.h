@@ -19,7 +19,7 @@ struct HttpServerOptions {
   size_t max_header_bytes = size_t{16} << 10;
   size_t max_body_bytes = kMaxRequestBytes;
   // The sum over all connections of request bodies being received or handled, and of unsent responses
-  // without HttpResponse::memory.
+  // without HttpResponse::memory, for counters. Batch work has a further quarter, and reports an eighth.
   size_t max_buffered_bytes = size_t{512} << 20;
   // Between requests.
   Duration idle_timeout = 300s;

@@ -33,11 +33,6 @@ HttpResponse make_too_large_response(size_t limit) {
   return make_invalid_response(400, fmt::format("the request body exceeds the limit of {} bytes", limit));
 }
 
-HttpResponse make_busy_response(size_t limit) {
-  return make_error_response({ErrorCode::kResourceExhausted,
-                              fmt::format("buffered bodies have reached the limit of {} bytes", limit)});
-}
-
 bool expects_continue(const HttpParser<true>& parser) {
   const std::string_view value = find_header(parser.message.headers, "expect").value_or("");
   return parser.version >= 11 && absl::EqualsIgnoreCase({value.data(), value.size()}, "100-continue");
@@ -86,11 +81,21 @@ bool HttpServerConnection::is_idle(Time now) const {
          now - phase_start_time_ >= server_.options.min_idle_time;
 }
 
-bool HttpServerConnection::has_buffer_space(size_t byte_count) const {
-  const size_t limit = server_.options.max_buffered_bytes;
+std::optional<HttpResponse> HttpServerConnection::reserve_buffer(size_t byte_count) {
+  const size_t divisor = priority_ == WorkClass::kCounter ? 1 : priority_ == WorkClass::kBatch ? 4 : 8;
   const size_t quarter_count = byte_count <= kSmallBodyBytes ? 4 : byte_count <= kLargeBodyBytes ? 3 : 2;
-  return byte_count == 0 ||
-         server_.buffered_bytes - buffered_bytes_ + byte_count <= limit / 4 * quarter_count;
+  const size_t limit = server_.options.max_buffered_bytes / divisor / 4 * quarter_count;
+  if (byte_count == 0 ||
+      server_.buffered_bytes.at(static_cast<size_t>(priority_)) - buffered_bytes_ + byte_count <= limit) {
+    set_buffered_bytes(byte_count);
+    return std::nullopt;
+  }
+  const Error error{
+      ErrorCode::kResourceExhausted,
+      fmt::format("buffered bodies of this priority have reached the limit of {} bytes", limit)};
+  if (body_handler_.record_refusal) body_handler_.record_refusal(error);
+  body_handler_ = nullptr;
+  return make_error_response(error);
 }
 
 // Other methods need no body, and some of them no token.
@@ -99,7 +104,8 @@ size_t HttpServerConnection::get_max_body_bytes() const {
 }
 
 void HttpServerConnection::set_buffered_bytes(size_t byte_count) {
-  server_.buffered_bytes += byte_count - std::exchange(buffered_bytes_, byte_count);
+  server_.buffered_bytes.at(static_cast<size_t>(priority_)) +=
+      byte_count - std::exchange(buffered_bytes_, byte_count);
 }
 
 void HttpServerConnection::handle_handshake() { enter_phase(Phase::kHead, server_.options.progress_timeout); }
@@ -148,12 +154,13 @@ void HttpServerConnection::handle_head() {
   }
   const uint64_t body_size = parser_->content_length().value_or(0);
   if (body_size > get_max_body_bytes()) return refuse_request(make_too_large_response(get_max_body_bytes()));
-  if (!has_buffer_space(body_size)) return refuse_request(make_busy_response(options.max_buffered_bytes));
   auto decision = server_.handler.accept_request(parser_->message);
   if (!decision) return refuse_request(std::move(decision.error()));
 
   body_handler_ = std::move(*decision);
-  set_buffered_bytes(body_size);
+  priority_ = body_handler_.priority;
+  if (std::optional<HttpResponse> refusal = reserve_buffer(body_size))
+    return refuse_request(std::move(*refusal));
   stream_->set_priority(get_transfer_priority(body_size));
   parser_->message.body.reserve(body_size);
   enter_phase(Phase::kBody, options.progress_timeout);
@@ -183,9 +190,8 @@ void HttpServerConnection::handle_body_progress() {
   if (body.size() > get_max_body_bytes())
     return write_response(make_too_large_response(get_max_body_bytes()), false);
   if (body.size() > buffered_bytes_) {
-    if (!has_buffer_space(body.size()))
-      return write_response(make_busy_response(options.max_buffered_bytes), false);
-    set_buffered_bytes(body.size());
+    if (std::optional<HttpResponse> refusal = reserve_buffer(body.size()))
+      return write_response(std::move(*refusal), false);
   }
   if (!parser_->is_done()) return;
 
@@ -224,6 +230,7 @@ void HttpServerConnection::write_response(HttpResponse response, bool is_keep_al
 void HttpServerConnection::handle_drain() {
   if (phase_ < Phase::kResponding) return;
   set_buffered_bytes(0);
+  priority_ = WorkClass::kReport;
   response_memory_.reset();
   stream_->set_priority(TlsStream::Priority::kCounter);
   if (phase_ == Phase::kClosing) return;

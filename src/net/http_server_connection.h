@@ -16,8 +16,8 @@ struct HttpServerState {
   HttpServerOptions options;
   HttpHandler& handler;
   HandshakeQueue& handshake_queue;
-  // Counted against HttpServerOptions::max_buffered_bytes.
-  size_t buffered_bytes = 0;
+  // Counted against HttpServerOptions::max_buffered_bytes, by WorkClass.
+  std::array<size_t, kWorkClassCount> buffered_bytes{};
   // A client waits for room under HttpServerOptions::max_connections.
   bool is_full = false;
   // Owns the connections, least recently active first.
@@ -66,7 +66,8 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   void enter_phase(Phase phase, Duration timeout);
   void set_buffered_bytes(size_t byte_count);
   [[nodiscard]] size_t get_max_body_bytes() const;
-  [[nodiscard]] bool has_buffer_space(size_t byte_count) const;
+  // Returns the response that refuses the request, if its priority has no space for `byte_count`.
+  std::optional<HttpResponse> reserve_buffer(size_t byte_count);
 
   HttpServerState& server_;
   const uint32_t source_hash_;
@@ -79,6 +80,8 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   // HttpResponse::memory of the response being sent.
   std::shared_ptr<void> response_memory_;
   std::string unparsed_;
+  // It changes only while `buffered_bytes_` is 0.
+  WorkClass priority_ = WorkClass::kReport;
   size_t buffered_bytes_ = 0;
   size_t skipped_bytes_ = 0;
   Phase phase_ = Phase::kHead;

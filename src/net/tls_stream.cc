@@ -26,6 +26,9 @@ constexpr size_t kRecordBytes = size_t{16} << 10;
 constexpr size_t kTurnBytes = size_t{256} << 10;
 constexpr size_t kChunkBytes = size_t{64} << 10;
 constexpr size_t kInitialChunkBytes = 4000;
+// A key update of 27 bytes costs as much as many kilobytes of data. A real peer sends one after gigabytes.
+constexpr Duration kKeyUpdateInterval = 1s;
+constexpr int kMaxKeyUpdateBurstCount = 32;
 constexpr const char* kClosedReason = "connection closed by the other end";
 
 TlsSession copy_session(const SSL_SESSION* session) { return {SSL_SESSION_dup(session), SSL_SESSION_free}; }
@@ -68,12 +71,25 @@ void TlsStream::create_ssl() {
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
+  SSL_set_msg_callback_arg(ssl_.get(), this);
+  SSL_set_msg_callback(
+      ssl_.get(), [](int is_write, int, int content_type, const void* data, size_t size, SSL*, void* stream) {
+        if (is_write == 0 && content_type == SSL3_RT_HANDSHAKE && size > 0 &&
+            *static_cast<const uint8_t*>(data) == SSL3_MT_KEY_UPDATE)
+          static_cast<TlsStream*>(stream)->count_key_update();
+      });
+}
+
+void TlsStream::count_key_update() {
+  const Time now = loop_.now();
+  key_update_time_ = std::max(key_update_time_, now) + kKeyUpdateInterval;
+  has_excess_key_updates_ |= key_update_time_ > now + kMaxKeyUpdateBurstCount * kKeyUpdateInterval;
 }
 
 int TlsStream::read_bio(BIO* bio, char* data, int size) {
   TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
   BIO_clear_retry_flags(bio);
-  if (stream.read_budget_ > 0) {
+  if (stream.read_budget_ > 0 && !stream.has_excess_key_updates_) {
     const ssize_t byte_count = recv(stream.socket_.native_handle(), data, size, MSG_DONTWAIT);
     // A short read has drained the socket, which saves the recv() that would return EAGAIN.
     stream.read_budget_ =
@@ -256,6 +272,7 @@ void TlsStream::read_input() {
     std::optional<std::string> failure;
     if (status <= 0 && SSL_get_error(ssl_.get(), status) != SSL_ERROR_WANT_READ)
       failure = describe_failure(status);
+    if (has_excess_key_updates_) failure = "TLS: too many key updates";
     if (size > 0) observer_->handle_data({buffer.data(), size});
     if (!observer_) return;
     if (failure) return fail_stream(*failure);

@@ -98,6 +98,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   static int write_bio(bio_st* bio, const char* data, int size);
 
   void create_ssl();
+  void count_key_update();
   void connect_host(const Address& address, const std::string& local_address);
   void connect_socket(const std::string& host, const std::vector<boost::asio::ip::tcp::endpoint>& endpoints,
                       const std::string& local_address);
@@ -138,6 +139,9 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   size_t read_budget_ = 0;
   // The errno of a failed recv(), or 0 at end of stream.
   std::optional<int> read_error_;
+  // The key updates so far are within the allowed rate once this time has passed.
+  Time key_update_time_{};
+  bool has_excess_key_updates_ = false;
   bool is_established_ = false;
   Priority priority_ = Priority::kCounter;
   bool is_input_queued_ = false;

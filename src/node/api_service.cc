@@ -166,7 +166,12 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
     if (path == "/metrics") return accept_metrics_request(head);
     HttpResponse page = serve_page(head, path);
     if (page.status != 200) return tl::unexpected(std::move(page));
-    return [page = std::move(page)](const std::string&, const HttpResponder& respond) { respond(page); };
+    BodyHandler send_page = [page = std::move(page)](const std::string&, const HttpResponder& respond) {
+      respond(page);
+    };
+    // A page needs no token.
+    send_page.priority = WorkClass::kReport;
+    return send_page;
   }
   if (head.method != "POST") return tl::unexpected(make_method_refusal(head, "POST"));
   const std::string_view content_type = find_header(head.headers, "content-type").value_or("");
@@ -182,11 +187,15 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
   Result<CallPointer> call = parse_call(head, route->second, *codec);
   if (!call) return tl::unexpected(make_error_response(call.error()));
 
-  return [this, handler = route->second.handler, call = std::move(*call)](std::string body,
-                                                                          HttpResponder respond) {
+  BodyHandler handle_body = [this, handler = route->second.handler, call = *call](std::string body,
+                                                                                  HttpResponder respond) {
     call->respond = backend_.is_slow() ? add_slow_node_header(std::move(respond)) : std::move(respond);
     start_call(handler, call, std::move(body));
   };
+  handle_body.priority = (*call)->context.priority;
+  if (AdmissionController::Ticket* ticket = (*call)->ticket.get())
+    handle_body.record_refusal = [ticket](const Error& error) { ticket->record_reply(&error); };
+  return handle_body;
 }
 
 void ApiService::start_call(Handler handler, const CallPointer& call, std::string body) {
@@ -305,8 +314,10 @@ Completion<Response> ApiService::make_logged_completion(RpcCall& call) {
   return [this, call = call.shared_from_this()](Result<Response> result) {
     DisclosedKeys disclosed = result ? list_disclosed_keys(*result) : DisclosedKeys();
     if (disclosed.keys.empty()) return call->make_completion<Response>()(std::move(result));
+    if (const Result<> reserved = call->reserve_reply(result->ByteSizeLong()); !reserved)
+      return call->send_error(reserved.error());
     read_log_.add_entry(call->credential->name(), call->method.name(), std::move(disclosed),
-                        [call, result = std::move(result)](Result<> logged) mutable {
+                        call->context.deadline, [call, result = std::move(result)](Result<> logged) mutable {
                           if (logged) return call->make_completion<Response>()(std::move(result));
                           if (call->has_effects) logged.error().code = ErrorCode::kUnknown;
                           call->send_error(logged.error());

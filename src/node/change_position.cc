@@ -15,6 +15,12 @@ constexpr uint32_t kTokenVersion = 1;
 // Of the changes in one log entry.
 constexpr size_t kMaxEntryBytes = 2 * kMaxRequestBytes;
 
+// A token with this many more volumes than the cluster is parsed, to tell whether it is another cluster's.
+constexpr size_t kExtraVolumeCount = 512;
+
+// A token has three integers of up to 10 bytes for each volume, and a few more, in base64.
+size_t get_max_token_bytes(size_t volume_count) { return 256 + 40 * volume_count; }
+
 // In order of id. Volumes are only ever added, with higher ids.
 std::vector<VolumeId> list_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request) {
   const std::string& prefix = request.prefix();
@@ -49,9 +55,20 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
   std::string bytes;
   wire::ChangePosition token;
   if (!request.token().empty()) {
-    if (!absl::WebSafeBase64Unescape(request.token(), &bytes) || !token.ParseFromString(bytes) ||
-        token.format_version() != kTokenVersion || token.epochs_size() != token.indexes_size() ||
-        token.closed_offsets_size() != token.indexes_size() || token.next_bytes() > kMaxEntryBytes ||
+    // Parsing a long token would block the event loop.
+    const size_t token_bytes = request.token().size();
+    const bool is_too_long = token_bytes > get_max_token_bytes(kMaxVolumeId);
+    size_t known_count = 0;
+    for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) known_count += keyspace.volume_count();
+    if (!is_too_long && token_bytes > get_max_token_bytes(known_count + kExtraVolumeCount)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "token has {} bytes, too many for the {} volumes that this node knows", token_bytes,
+                        known_count);
+    }
+    if (is_too_long || !absl::WebSafeBase64Unescape(request.token(), &bytes) ||
+        !token.ParseFromString(bytes) || token.format_version() != kTokenVersion ||
+        token.epochs_size() != token.indexes_size() || token.closed_offsets_size() != token.indexes_size() ||
+        token.next_bytes() > kMaxEntryBytes ||
         std::cmp_greater_equal(token.next_volume_index(), token.indexes_size())) {
       return make_error(ErrorCode::kInvalidArgument, "token is not a nextToken from ReadChanges");
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,7 +25,7 @@ DisclosedKeys list_disclosed_keys(const v1::CommitResponse& response);
 // Records which token read which keys, as JSON lines (docs/deployment.md).
 class ReadLog {
  public:
-  // It may block, and runs on a worker thread, one call at a time.
+  // It may block, and runs on another thread, one call at a time.
   using Appender = std::function<Result<>(std::string_view lines)>;
 
   // Without an appender the log is off.
@@ -32,8 +33,10 @@ class ReadLog {
       : runtime_(runtime), append_lines_(std::move(append_lines)) {}
 
   [[nodiscard]] bool is_enabled() const { return append_lines_ != nullptr; }
-  // `done` runs once the line is appended, or fails with kUnavailable.
-  void add_entry(std::string token_name, std::string method, DisclosedKeys keys, Completion<> done);
+  // `done` runs once the line is appended. It fails with kUnavailable after an error, at `deadline`, and
+  // while an append hangs.
+  void add_entry(std::string token_name, std::string method, DisclosedKeys keys, Time deadline,
+                 Completion<> done);
 
  private:
   struct Entry {
@@ -43,15 +46,29 @@ class ReadLog {
     DisclosedKeys keys;
   };
 
+  struct WaitingReply {
+    Time deadline;
+    // Null once it has failed.
+    Completion<> done;
+  };
+
   static std::string format_entry(const Entry& entry);
   void start_append();
+  void finish_append(const Result<>& result);
+  [[nodiscard]] bool is_hung() const;
+  void schedule_timeout_check();
+  void fail_late_replies();
 
   Runtime& runtime_;
   const Appender append_lines_;
   // These wait for the next append.
   std::vector<Entry> entries_;
-  std::vector<Completion<>> completions_;
-  bool is_appending_ = false;
+  std::vector<WaitingReply> next_replies_;
+  // These wait for the append in progress.
+  std::vector<WaitingReply> current_replies_;
+  // Set while an append is in progress.
+  std::optional<Time> append_start_time_;
+  bool is_check_scheduled_ = false;
   Lifetime lifetime_;
 };
 

@@ -63,6 +63,13 @@ void RpcCall::run_work(const Task& work) {
   send_error({ErrorCode::kUnavailable, "Connect-Timeout-Ms elapsed before the request could start"});
 }
 
+Result<> RpcCall::reserve_reply(size_t size) {
+  if (size <= kMaxInlineBytes) return {};
+  const size_t bytes = size * (codec_ == Codec::kJson ? kJsonReplyFactor : kProtobufReplyFactor);
+  if (has_effects) memory_.resize(bytes);
+  return memory_.try_resize(bytes);
+}
+
 void RpcCall::send_error(const Error& error) {
   if (ticket) ticket->record_reply(&error);
   memory_.resize(0);
@@ -72,9 +79,7 @@ void RpcCall::send_error(const Error& error) {
 void RpcCall::send_message(std::shared_ptr<Message> message) {
   const size_t size = message->ByteSizeLong();
   if (size <= kMaxInlineBytes) return send_body(encode_message(*message, codec_));
-  const size_t bytes = size * (codec_ == Codec::kJson ? kJsonReplyFactor : kProtobufReplyFactor);
-  if (has_effects) memory_.resize(bytes);
-  if (const Result<> reserved = memory_.try_resize(bytes); !reserved) return send_error(reserved.error());
+  if (const Result<> reserved = reserve_reply(size); !reserved) return send_error(reserved.error());
   const auto body = std::make_shared<std::string>();
   runtime_.run_in_worker(
       context.priority,

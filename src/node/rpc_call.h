@@ -32,6 +32,9 @@ class RpcCall : public std::enable_shared_from_this<RpcCall> {
   // start. Otherwise it answers with a refusal. The request message lives until `work` returns.
   void start_work(size_t operation_count, Task work);
 
+  // Reserves the memory to hold and encode a reply of `size` bytes.
+  Result<> reserve_reply(size_t size);
+
   // Exactly one of these answers the call.
   void send_error(const Error& error);
   void send_message(std::shared_ptr<Message> message);

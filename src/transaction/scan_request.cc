@@ -14,6 +14,8 @@ namespace twinstore {
 namespace {
 
 constexpr uint32_t kTokenVersion = 1;
+// A token has one key and a few integers, in base64.
+constexpr size_t kMaxTokenBytes = 2 * kMaxKeyBytes;
 constexpr uint32_t kBusyRetryMs = 500;
 
 std::vector<VolumeId> find_volumes(const ClusterMap& map, const std::string& prefix, const KeyRange& range) {
@@ -44,8 +46,9 @@ std::string format_page_token(wire::ScanPosition position) {
 Result<wire::ScanPosition> parse_page_token(const std::string& token) {
   std::string bytes;
   wire::ScanPosition position;
-  if (!absl::WebSafeBase64Unescape(token, &bytes) || !position.ParseFromString(bytes) ||
-      position.format_version() != kTokenVersion || position.snapshot_id() == 0) {
+  if (token.size() > kMaxTokenBytes || !absl::WebSafeBase64Unescape(token, &bytes) ||
+      !position.ParseFromString(bytes) || position.format_version() != kTokenVersion ||
+      position.snapshot_id() == 0) {
     return make_error(ErrorCode::kInvalidArgument, "pageToken is not a nextPageToken from Scan");
   }
   return position;

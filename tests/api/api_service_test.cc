@@ -288,6 +288,50 @@ TEST_F(ApiServiceTest, MutatingAdminCallGoesOnceToAControllerThatAnswered) {
   EXPECT_TRUE(is_outcome_unknown(result.error()));
 }
 
+TEST_F(ApiServiceTest, HungReadLogFailsReadsByTheirDeadlines) {
+  ApiService logged{
+      runtime, *this, forwarder, admission, memory, *this, [](std::string_view) { return Result<>(); }};
+  get_result->add_records()->set_key("north/a");
+  std::vector<int> statuses;
+  const auto start_get = [&](const char* timeout_ms) {
+    logged
+        .accept_request({.target = "/twinstore.v1.RecordService/Get",
+                         .headers = {{"authorization", "Bearer writer"},
+                                     {"content-type", "application/json"},
+                                     {"connect-timeout-ms", timeout_ms}}})
+        .value()(kGetBody, [&](const HttpResponse& response) { statuses.push_back(response.status); });
+  };
+  runtime.blocking_work_duration = 1min;
+  start_get("200");
+  start_get("60000");
+  runtime.advance_time(200ms);
+  EXPECT_THAT(statuses, testing::ElementsAre(503));
+  runtime.advance_time(1s);
+  start_get("60000");
+  EXPECT_THAT(statuses, testing::ElementsAre(503, 503, 503));
+
+  runtime.blocking_work_duration = 0s;
+  runtime.advance_time(1min);
+  start_get("200");
+  runtime.advance_time(0s);
+  EXPECT_THAT(statuses, testing::ElementsAre(503, 503, 503, 200));
+}
+
+TEST_F(ApiServiceTest, BodyHasThePriorityOfItsCallAndItsRefusalIsCounted) {
+  const auto accept_get = [&](const std::string& token) {
+    return service
+        .accept_request(
+            {.target = "/twinstore.v1.RecordService/Get",
+             .headers = {{"authorization", "Bearer " + token}, {"content-type", "application/json"}}})
+        .value();
+  };
+  EXPECT_EQ(accept_get("reader").priority, WorkClass::kBatch);
+  EXPECT_EQ(service.accept_request({.method = "GET", .target = "/healthz"}).value().priority,
+            WorkClass::kReport);
+  accept_get("writer").record_refusal({ErrorCode::kResourceExhausted, "no space"});
+  EXPECT_EQ(admission.get_counts(WorkClass::kCounter).refused_count, 1);
+}
+
 TEST(ConnectProtocolTest, ProxyErrorLeavesTheOutcomeUnknown) {
   EXPECT_TRUE(is_outcome_unknown(parse_error_response({.status = 503, .body = "<html>"})));
   EXPECT_EQ(parse_error_response({.status = 429, .headers = {{"retry-after", "2"}}}).retry_after_ms, 2000);

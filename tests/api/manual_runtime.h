@@ -15,6 +15,12 @@ class ManualRuntime final : public Runtime {
   uint64_t generate_random() override { return generator_(); }
   void post(Task task) override { schedule(0s, std::move(task)); }
   void schedule(Duration delay, Task task) override { tasks_.emplace(now_ + delay, std::move(task)); }
+  void run_blocking_work(Task work, Task done) override {
+    schedule(blocking_work_duration, std::move(work));
+    schedule(blocking_work_duration, std::move(done));
+  }
+
+  Duration blocking_work_duration{};
 
   void advance_time(Duration duration) {
     const Time end = now_ + duration;

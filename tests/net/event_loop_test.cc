@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <future>
 #include <thread>
 
 namespace twinstore {
@@ -21,6 +22,16 @@ TEST(EventLoop, RunsPostedTasksThenEndOfTurnTasksThenNextTurn) {
   });
   ASSERT_TRUE(loop.run_until([&] { return order.size() == 4; }, 60s));
   EXPECT_EQ(order, "aben");
+}
+
+TEST(EventLoop, HungBlockingWorkDelaysNeitherWorkersNorDestruction) {
+  std::promise<void> release;
+  EventLoop loop;
+  int done_count = 0;
+  loop.run_blocking_work([] {}, [&] { ++done_count; });
+  loop.run_blocking_work([released = release.get_future().share()] { released.wait(); }, [] { FAIL(); });
+  loop.run_in_worker(WorkClass::kCounter, [] {}, [&] { ++done_count; });
+  EXPECT_TRUE(loop.run_until([&] { return done_count == 2; }, 60s));
 }
 
 TEST(EventLoop, RunsBackgroundTasksAfterCountersAndByClass) {

@@ -1,3 +1,8 @@
+#include <openssl/ssl.h>
+
+#include <csignal>
+#include <future>
+
 #include "net/http_client.h"
 #include "net/http_server.h"
 #include "net/tls_stream.h"
@@ -14,16 +19,22 @@ struct EchoHandler : HttpHandler {
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override {
     if (head.target == "/refuse") return tl::unexpected(HttpResponse{429, {}, "refused"});
     last_head = head;
-    return [this, target = head.target](std::string body, HttpResponder respond) {
+    BodyHandler handle_body = [this, target = head.target](std::string body, HttpResponder respond) {
       if (target == "/hold") return held_responders.push_back(std::move(respond));
       respond({200, {{"x-text", "a\r\nb"}}, std::move(body)});
     };
+    if (head.target == "/report") handle_body.priority = WorkClass::kReport;
+    handle_body.record_refusal = [this](const Error&) { ++refusal_count; };
+    ++accepted_count;
+    return handle_body;
   }
 
   [[nodiscard]] HandlerLoad get_load() const override { return load; }
 
   HandlerLoad load = HandlerLoad::kNormal;
   HttpRequest last_head;
+  int accepted_count = 0;
+  int refusal_count = 0;
   std::vector<HttpResponder> held_responders;
 };
 
@@ -173,6 +184,44 @@ TEST_F(HttpTest, LargeBodiesCannotUseAllBufferSpace) {
   handler.held_responders[0]({200, {}, "done"});
   ASSERT_TRUE(wait_for_suffix(*connection, "done"));
   EXPECT_EQ(send_request("/", std::string(100000, 'b')).value().status, 200);
+}
+
+TEST_F(HttpTest, StalledReportsLeaveTheBufferSpaceOfCounters) {
+  start_server({.max_buffered_bytes = 400000});
+  std::vector<std::unique_ptr<RawConnection>> connections(10);
+  for (auto& connection : connections)
+    connection = send_raw("POST /report HTTP/1.1\r\nContent-Length: 40000\r\n\r\n");
+  ASSERT_TRUE(wait_until([&] { return handler.accepted_count == 10; }));
+  EXPECT_EQ(send_request("/", std::string(200000, 'b')).value().status, 200);
+  EXPECT_EQ(send_request("/report", std::string(40000, 'b')).value().status, 429);
+  EXPECT_EQ(handler.refusal_count, 10);
+}
+
+// Returns the start of the response to a request that follows `update_count` TLS key updates.
+std::string send_key_updates(uint16_t port, int update_count) {
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
+  const std::shared_ptr<BIO> connection(BIO_new_ssl_connect(context.get()), BIO_free_all);
+  BIO_set_conn_hostname(connection.get(), fmt::format("127.0.0.1:{}", port).c_str());
+  if (BIO_do_handshake(connection.get()) != 1) return "the handshake failed";
+  SSL* ssl = nullptr;
+  BIO_get_ssl(connection.get(), &ssl);
+  for (int index = 0; index < update_count; ++index) {
+    if (SSL_key_update(ssl, SSL_KEY_UPDATE_NOT_REQUESTED) != 1 || SSL_do_handshake(ssl) != 1) return "";
+  }
+  BIO_puts(connection.get(), "GET / HTTP/1.1\r\n\r\n");
+  std::string response(12, ' ');
+  response.resize(std::max(0, BIO_read(connection.get(), response.data(), 12)));
+  return response;
+}
+
+TEST_F(HttpTest, ClosesAConnectionThatSendsManyKeyUpdates) {
+  ASSERT_NE(std::signal(SIGPIPE, SIG_IGN), SIG_ERR);
+  for (const auto& [update_count, expected] : {std::pair(20, "HTTP/1.1 200"), std::pair(2000, "")}) {
+    std::future<std::string> response =
+        std::async(std::launch::async, send_key_updates, server->get_port(), update_count);
+    while (response.wait_for(0s) != std::future_status::ready) run_for(1ms);
+    EXPECT_EQ(response.get(), expected);
+  }
 }
 
 TEST_F(HttpTest, ClosesIdleAndSlowConnections) {

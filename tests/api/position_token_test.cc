@@ -1,0 +1,59 @@
+// The tokens of scans and change feeds, which a node parses on its event loop.
+#include <absl/strings/escaping.h>
+#include <gtest/gtest.h>
+
+#include "common/keys.h"
+#include "node/change_position.h"
+#include "transaction/scan_request.h"
+
+namespace twinstore {
+namespace {
+
+// Appends empty protobuf groups with an unknown field number.
+std::string pad_token(const std::string& token, size_t group_count) {
+  std::string bytes;
+  EXPECT_TRUE(absl::WebSafeBase64Unescape(token, &bytes));
+  for (size_t index = 0; index < group_count; ++index) bytes += "\xfb\x07\xfc\x07";
+  return absl::WebSafeBase64Escape(bytes);
+}
+
+TEST(PositionTokenTest, PageTokenHoldsTheLongestKeyButNoMore) {
+  wire::ScanPosition position;
+  position.set_snapshot_id(1);
+  position.set_next_key(std::string(kMaxKeyBytes + 1, 'k'));
+  EXPECT_TRUE(parse_page_token(pad_token(format_page_token(position), 50)));
+  EXPECT_FALSE(parse_page_token(pad_token(format_page_token(position), 1000)));
+  position.set_next_key(std::string(1 << 20, 'k'));
+  EXPECT_FALSE(parse_page_token(format_page_token(position)));
+}
+
+TEST(PositionTokenTest, FeedTokenHoldsEveryVolumeButNoMore) {
+  wire::MapUpdate update;
+  update.set_revision(1);
+  update.set_is_complete(true);
+  for (const char* site : {"north", "south"}) update.mutable_settings()->add_site_names(site);
+  wire::KeyspaceInfo& keyspace = *update.mutable_settings()->add_keyspaces();
+  keyspace.set_name("north");
+  keyspace.set_first_volume(1);
+  keyspace.set_volume_count(4096);
+  ClusterMap map;
+  ASSERT_TRUE(map.apply(update));
+  v1::ReadChangesRequest request;
+  ChangePosition position = ChangePosition::parse_request(map, request).value();
+  for (size_t index = 1; index < position.cursors.size(); ++index) {
+    position.cursors[index].last_read = {UINT64_MAX, UINT64_MAX};
+    position.cursors[index].closed_timestamp = UINT64_MAX;
+  }
+  request.set_token(position.format_token());
+  EXPECT_TRUE(ChangePosition::parse_request(map, request));
+  for (const auto& [group_count, code] :
+       {std::pair(100'000, ErrorCode::kUnavailable), std::pair(1'000'000, ErrorCode::kInvalidArgument)}) {
+    request.set_token(pad_token(position.format_token(), group_count));
+    const Result<ChangePosition> parsed = ChangePosition::parse_request(map, request);
+    ASSERT_FALSE(parsed);
+    EXPECT_EQ(parsed.error().code, code);
+  }
+}
+
+}  // namespace
+}  // namespace twinstore
