@@ -93,10 +93,11 @@ class MemberSelector {
     if (copy.is_out_of_space && copy.is_member) return false;
     if (!copy.is_out_of_space && (copy.is_member ? !copy.is_log_only : copy.last_full_epoch != 0))
       return true;
+    // The data of a copy that the map no longer has is deleted, so it cannot be resumed.
+    const bool is_resumed = copy.last_full_epoch == 0 && contains_disk(copies_, copy.disk);
     // A large volume has few disks to choose from.
     return context_.space.has_room(copy.disk, volume_.id(),
-                                   large_bytes_ == 0 ? kFillingFraction : kMaxCopyFraction,
-                                   copy.last_full_epoch == 0);
+                                   large_bytes_ == 0 ? kFillingFraction : kMaxCopyFraction, is_resumed);
   }
 
   // Whether `disk` could take a new copy beside `others`, if it had room.

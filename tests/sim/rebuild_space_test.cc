@@ -10,7 +10,6 @@ namespace {
 class RebuildSpaceTest : public ScenarioTest {
  protected:
   static constexpr DiskId kDiskCount = 8;
-  static constexpr uint32_t kVolumeCount = 24;
   static constexpr size_t kRecordsPerVolume = 20;
   static constexpr size_t kValueBytes = 20'000;
 
@@ -18,7 +17,7 @@ class RebuildSpaceTest : public ScenarioTest {
     start_cluster({.nodes_per_site = 4,
                    .groups_per_site = 4,
                    .copies_per_site = copies_per_site,
-                   .keyspaces = {{"north", kNorth, kVolumeCount}},
+                   .keyspaces = {{"north", kNorth, volume_count_}},
                    .scrub_interval = 1h,
                    .disk = {.trim_probability = 1, .max_page_bytes = 1}});
     for (size_t index = 0; index < kRecordsPerVolume; ++index) write_volumes(index, kValueBytes);
@@ -32,7 +31,7 @@ class RebuildSpaceTest : public ScenarioTest {
   // Puts record number `record_index` of every volume.
   void write_volumes(size_t record_index, size_t value_bytes) {
     std::set<VolumeId> volumes;
-    for (int tag = 0; volumes.size() < kVolumeCount; ++tag) {
+    for (int tag = 0; volumes.size() < volume_count_; ++tag) {
       const std::string key = fmt::format("north/{{{}}}/{}", tag, record_index);
       if (!volumes.insert(get_cluster().get_map().find_key_volume(key)).second) continue;
       const auto response = get_scenario().put(key, fmt::format("{:x<{}}", ++write_count_, value_bytes));
@@ -90,6 +89,7 @@ class RebuildSpaceTest : public ScenarioTest {
     return std::ranges::count(status.findings(), "COPIES_LACK_ROOM", &v1::HealthFinding::code) > 0;
   }
 
+  uint32_t volume_count_ = 24;
   uint64_t capacity_bytes_ = 0;
   int write_count_ = 0;
 };
@@ -145,6 +145,18 @@ TEST_F(RebuildSpaceTest, StaleCopiesAreReplacedAlthoughNoSnapshotFitsBesideThem)
   restart({1, 2, 3, 4});
   get_scenario().require_recovery();
   EXPECT_EQ(disk.get_open_count(), open_count + 1);
+}
+
+TEST_F(RebuildSpaceTest, SiteCatchesUpAlthoughNoSnapshotFitsOnAnyOfItsDisks) {
+  volume_count_ = 12;
+  start_filled_cluster(2, 83);
+  cut_power({1, 2, 3, 4});
+  run_for(2s);
+  write_volumes(0, kValueBytes);
+  trim_logs();
+  restart({1, 2, 3, 4});
+  get_scenario().require_recovery();
+  EXPECT_EQ(count_volumes_without_copy(kNorth), 0);
 }
 
 }  // namespace
