@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/restore_batch.h"
 #include "cluster/timestamp_samples.h"
 #include "common/keys.h"
 #include "common/text.h"
@@ -151,9 +152,9 @@ Result<> RestoreGuard::check_unfinished_restores(const v1::CommitRequest& reques
     return {};
   const v1::Restore* sender = get_history().find_transaction_restore(request.transaction_id());
   for (const v1::Mutation& mutation : request.mutations()) {
-    if (sender != nullptr && get_history().find_latest_restore(mutation.key()) != sender) {
-      return make_error(ErrorCode::kFailedPrecondition, "a later restore of {} has replaced this one",
-                        quote_text(mutation.key()));
+    if (sender != nullptr) {
+      if (Result<> latest = check_restore_is_latest(get_history(), *sender, mutation.key()); !latest)
+        return latest;
     }
     if (Result<> restored = check_outcomes_restored(request.transaction_id(), mutation.key()); !restored)
       return restored;

@@ -1,7 +1,9 @@
 #include "transaction/attempt.h"
 
+#include "cluster/restore_batch.h"
 #include "cluster/timestamp_samples.h"
 #include "common/check.h"
+#include "common/keys.h"
 
 namespace twinstore {
 namespace {
@@ -9,6 +11,24 @@ namespace {
 constexpr Duration kQueryInterval = 300ms;
 constexpr Duration kOverdueDuration = 1s;
 constexpr Duration kBlockedDuration = 3s;
+
+// A restore reads the records once their owners know of it, and that read waits for locked writes. So it sees
+// every batch of an earlier restore that passes this check while it holds its locks.
+Result<> check_restore_batch(const ClusterMap& map, const wire::Lock& lock) {
+  const auto is_unfinished_sender = [&](const v1::Restore& restore) {
+    return restore.end_version() == 0 && is_restore_transaction(restore, lock.transaction_id());
+  };
+  if (!lock.transaction_id().starts_with(kRestoreIdPrefix) ||
+      std::ranges::none_of(map.get_settings().restores(), is_unfinished_sender))
+    return {};
+  const RestoreHistory history(map.get_settings());
+  const v1::Restore* sender = history.find_transaction_restore(lock.transaction_id());
+  for (const RecordOperation& mutation : decode_operations(lock.mutations())) {
+    if (sender == nullptr || mutation.key < kFirstRecordKey) continue;
+    if (Result<> latest = check_restore_is_latest(history, *sender, mutation.key); !latest) return latest;
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -46,6 +66,11 @@ void Attempt::finish_check() {
     if (refusal->has_earlier_outcome())
       settle_durability(*refusal->mutable_earlier_outcome(), owner_.durability);
     return refuse(std::move(*refusal));
+  }
+  if (const Result<> allowed = check_restore_batch(owner_.node.map, lock_); !allowed) {
+    wire::Vote vote;
+    vote.set_error(allowed.error().message);
+    return refuse(std::move(vote));
   }
   if (!lock_.mutations().empty() || lock_.stores_outcome()) {
     durability_ = owner_.mirror.get_durability();

@@ -5,7 +5,25 @@
 namespace twinstore::sim {
 namespace {
 
-using RestoreTest = ScenarioTest;
+class RestoreTest : public ScenarioTest {
+ protected:
+  // Returns once the owner of kKey knows the restore.
+  void begin_restore(const std::string& id) {
+    v1::BeginRestoreRequest begin;
+    begin.mutable_restore()->set_id(id);
+    begin.mutable_restore()->set_prefix(kKey);
+    begin.mutable_restore()->set_source_cluster_id(get_cluster().get_map().get_settings().cluster_id());
+    Client& admin = get_cluster().add_client(kNorth, {get_owner()});
+    ASSERT_TRUE(
+        get_scenario().wait_for_call<v1::ChangeResponse>([&](const Completion<v1::ChangeResponse>& done) {
+          admin.call_admin("BeginRestore", begin, {}, done);
+        }));
+    ASSERT_TRUE(wait_until([&] {
+      const auto& restores = get_cluster().get_node(get_owner()).get_map().get_settings().restores();
+      return std::ranges::count(restores, id, &v1::Restore::id) == 1;
+    }));
+  }
+};
 
 TEST_F(RestoreTest, NodeThatMissedARestoreDoesNotConfirmAResend) {
   start_cluster(1);
@@ -14,17 +32,7 @@ TEST_F(RestoreTest, NodeThatMissedARestoreDoesNotConfirmAResend) {
   ASSERT_TRUE(is_committed(wait_for_commit(start_commit(request, stale_node))));
 
   const FaultId fault = hold_messages(Message::kMapUpdate, {stale_node});
-  v1::BeginRestoreRequest begin;
-  begin.mutable_restore()->set_id("restore");
-  begin.mutable_restore()->set_prefix(kKey);
-  begin.mutable_restore()->set_source_cluster_id(get_cluster().get_map().get_settings().cluster_id());
-  Client& admin = get_cluster().add_client(kNorth, {get_owner()});
-  ASSERT_TRUE(
-      get_scenario().wait_for_call<v1::ChangeResponse>([&](const Completion<v1::ChangeResponse>& done) {
-        admin.call_admin("BeginRestore", begin, {}, done);
-      }));
-  ASSERT_TRUE(wait_until(
-      [&] { return !get_cluster().get_node(get_owner()).get_map().get_settings().restores().empty(); }));
+  ASSERT_NO_FATAL_FAILURE(begin_restore("restore"));
 
   const PendingCommit resend = start_commit(request, stale_node);
   run_for(200ms);
@@ -32,6 +40,25 @@ TEST_F(RestoreTest, NodeThatMissedARestoreDoesNotConfirmAResend) {
   const Result<v1::CommitResponse> result = wait_for_commit(resend);
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(RestoreTest, BatchInTransitDoesNotCommitAfterALaterRestoreHasBegun) {
+  start_cluster(1);
+  ASSERT_TRUE(put_text("restored"));
+  ASSERT_NO_FATAL_FAILURE(begin_restore("first"));
+  const FaultId fault = hold_messages(Message::kLock, {get_owner()});
+  const PendingCommit batch = start_commit(make_put(make_restore_id_prefix("first") + "1", kKey, "replaced"),
+                                           get_south_member(), 10s);
+  run_for(50ms);
+  ASSERT_NO_FATAL_FAILURE(begin_restore("second"));
+  ASSERT_FALSE(batch->has_value());
+  get_network().remove_fault(fault);
+  const Result<v1::CommitResponse> result = wait_for_commit(batch);
+  ASSERT_FALSE(result);
+  EXPECT_TRUE(result.error().message.starts_with("a later restore")) << result.error().message;
+  EXPECT_EQ(read_value().text(), "restored");
+  EXPECT_TRUE(is_committed(wait_for_commit(
+      start_commit(make_put(make_restore_id_prefix("second") + "1", kKey, "second"), get_south_member()))));
 }
 
 }  // namespace
