@@ -17,9 +17,12 @@ Model-written. Found by a model that tested earlier suspicions. Line numbers are
 **Why the scan protocol cannot fix it.** A snapshot is the commits up to a timestamp. Two writers can talk outside the store, so a cut that no write waits for is right only if timestamps follow real time
 (the SNOW result for read-only transactions). Making writes wait between the rounds would stall every counter in the range behind the slowest owner, at batch priority. That was not built.
 
-**Fix.** The timestamps agree although the wall clocks do not. Each node bounds a peer's clock by a heartbeat's round trip, and uses the median of those estimates, never its own clock.
-If the two middle clocks differ, all nodes follow the latest time in use between them. While timestamps are ahead of the median, after a step back, they advance at a tenth of real time instead of standing still.
-Nodes then differ by at most a round trip, and a commit takes longer than that.
+**Fix.** The timestamps agree although the wall clocks do not. Heartbeats and their round trips bound each peer's clock, and so the median.
+Within those bounds, all nodes follow the latest time in use (Lamport's rule for physical clocks). While timestamps are ahead of the median, after a step back, they advance at a tenth of real time instead of standing still.
+Two nodes then differ by less than a message between them takes.
+
+**Failed attempt.** Each node first kept one estimate per peer, clamped to the round trip, and used their median. Nodes of one site then differed by up to half a round trip of the link, which is more than a commit takes while the other site is down.
+A model that tested the fix found that in 26 of 2,237 scans. `SiteClockSkewTest` fails with that version.
 
 **Test.** `ClockSkewTest.LaterCommitHasAHigherVersion`, for 1 to 6 stepped clocks and across restarts. Without the fix it fails for 1 to 4 clocks that are 100 ms ahead, and for a step back of most clocks. The original script, with one clock 100 ms ahead, passes.
 

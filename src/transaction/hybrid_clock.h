@@ -12,8 +12,8 @@ namespace twinstore {
 
 // A node's source of timestamps. Correctness needs only that they exceed those observed. They follow the
 // median of the nodes' wall clocks, which makes them usable as times: timestamps never fall, so one clock
-// that was ahead for a moment would otherwise shift them for good. All nodes estimate that median to within
-// a round trip, which is less than a commit takes, so a later transaction has a higher timestamp.
+// that was ahead for a moment would otherwise shift them for good. Two nodes differ by less than a message
+// between them takes, so a later transaction has a higher timestamp.
 class HybridClock {
  public:
   explicit HybridClock(const Runtime& runtime) : runtime_(runtime) {}
@@ -30,8 +30,9 @@ class HybridClock {
  private:
   struct PeerClock {
     Time arrival_time{};
-    // Its wall clock minus this node's monotonic clock.
-    int64_t offset_micros = 0;
+    // Bounds of its wall clock minus this node's monotonic clock.
+    int64_t min_offset_micros = 0;
+    int64_t max_offset_micros = 0;
   };
 
   // The median. 0 until a peer's clock is known.

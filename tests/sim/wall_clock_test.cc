@@ -147,6 +147,29 @@ TEST_P(ClockSkewTest, LaterCommitHasAHigherVersion) {
 INSTANTIATE_TEST_SUITE_P(NodeCounts, ClockSkewTest,
                          testing::Combine(testing::Values(1, 2, 3, 4, 6), testing::Values(100ms, -600s)));
 
+using SiteClockSkewTest = ScenarioTest;
+
+// A commit within one site takes much less than a round trip across the link.
+TEST_F(SiteClockSkewTest, LaterCommitHasAHigherVersionWhileTheOtherSiteIsDown) {
+  start_cluster({.copies_per_site = 1, .network = {.link_latency = 30ms}});
+  const std::vector<PeerId> peers = get_cluster().list_peers();
+  cut_power(peers);
+  get_cluster().get_machine(1).set_wall_clock_skew(100ms);
+  restart(peers);
+  run_for(15s);
+  cut_power(get_cluster().list_peers(kSouth));
+  run_for(10s);
+  Timestamp previous_version = 0;
+  for (int index = 0; index < 90; ++index) {
+    const std::string key = std::array{"north/a", "south/a", "state/a"}.at(index % 3);
+    const NodeId node = get_owner(1 + index % 3);
+    const Timestamp version =
+        wait_for_commit(start_commit(make_put(std::to_string(index), key, "text"), node)).value().version();
+    ASSERT_GT(version, previous_version) << index;
+    previous_version = version;
+  }
+}
+
 using OutcomeExpiryTest = ScenarioTest;
 
 TEST_F(OutcomeExpiryTest, OutcomeIsKeptForTheRetentionPeriodAcrossClockStepsAndABlackout) {
