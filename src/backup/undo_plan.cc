@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "backup/change_index.h"
-#include "client/importer.h"
 
 namespace twinstore {
 namespace {
@@ -98,16 +97,6 @@ bool UndoPlanner::is_reverted_by_restore() const {
          std::all_of(steps_.rbegin(), latest, keeps_restored_state);
 }
 
-bool UndoPlanner::is_reverted_by_overwrite() const {
-  bool has_overwrite = false;
-  for (const Step& step : steps_) {
-    if (step.is_undone) continue;
-    if (step.is_job ? has_overwrite : step.delta || step.is_undo || step.restore != nullptr) return false;
-    has_overwrite = !step.is_job;
-  }
-  return has_overwrite && is_same_value(steps_.front().before, current_.value());
-}
-
 UndoPlan UndoPlanner::make_plan() {
   add_restores_before(UINT64_MAX);
   if (needs_check_) return {.result = UndoResult::kNeedsCheck};
@@ -129,10 +118,8 @@ UndoPlan UndoPlanner::make_plan() {
     return !step.is_job && !step.is_undone && !step.is_undo && !step.delta;
   });
   if (first == nullptr && !has_overwrite) return {};
-  if (has_overwrite || !(can_subtract || can_overwrite)) {
-    const bool is_reverted = is_reverted_by_restore() || is_reverted_by_overwrite();
-    return {.result = is_reverted ? UndoResult::kAlreadyReverted : UndoResult::kChanged};
-  }
+  if (has_overwrite || !(can_subtract || can_overwrite))
+    return {.result = is_reverted_by_restore() ? UndoResult::kAlreadyReverted : UndoResult::kChanged};
   // Even a plan that changes no value is committed, so that later undos know of it.
   UndoPlan plan{.result = UndoResult::kReverted};
   plan.mutation.set_key(current_.key());

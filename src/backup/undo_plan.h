@@ -75,8 +75,6 @@ class UndoPlanner {
   bool apply_undo(const JobScope& scope, Step& undo);
   // Whether a restore to a moment before the job has finished, and others have only added since.
   [[nodiscard]] bool is_reverted_by_restore() const;
-  // Whether others have only put or deleted since the job, and the record has its value from before it.
-  [[nodiscard]] bool is_reverted_by_overwrite() const;
 
   JobScope job_;
   // Those that `steps_` has not reached, latest first.

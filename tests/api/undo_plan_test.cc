@@ -96,10 +96,10 @@ class UndoModel {
     return record_.has_value() ? std::optional(record_.value().integer()) : std::nullopt;
   }
 
-  // Whether the record has the value of the writes in effect outside `scope`. An absent record counts as 0.
-  [[nodiscard]] bool is_exact(const JobScope& scope = {}) const {
+  // Whether the record has the value of the writes in effect. An absent record counts as 0.
+  [[nodiscard]] bool is_exact() const {
     v1::Record record;
-    for (const v1::Change& change : list_writes_outside(scope)) apply_change(change, record);
+    for (const v1::Change& change : writes_) apply_change(change, record);
     return record.value().integer() == record_.value().integer();
   }
 
@@ -112,6 +112,10 @@ class UndoModel {
       if (change.returns_value()) values[change.commit_version()] = record.value().integer();
     }
     return values;
+  }
+
+  [[nodiscard]] bool has_write_in_effect(const JobScope& scope) const {
+    return list_writes_outside(scope).size() != writes_.size();
   }
 
   // Whether a put or delete outside `scope` is in effect after a write in it.
@@ -234,14 +238,11 @@ TEST(UndoPlanTest, JobAfterAnInterruptedRestoreIsReverted) {
   EXPECT_EQ(model.get_value(), 101);
 }
 
-TEST(UndoPlanTest, PutOfTheEarlierValueRevertsTheJobOnlyIfNobodyAdded) {
-  for (const bool has_add : {false, true}) {
-    UndoModel model;
-    model.add_delta("job", 50);
-    if (has_add) model.add_delta("counter-1", -50);
-    model.put_value("counter-2", 100);
-    EXPECT_EQ(model.undo_job("job"), has_add ? UndoResult::kChanged : UndoResult::kAlreadyReverted);
-  }
+TEST(UndoPlanTest, PutOfTheEarlierValueIsListed) {
+  UndoModel model;
+  model.add_delta("job", 50);
+  model.put_value("counter", 100);
+  EXPECT_EQ(model.undo_job("job"), UndoResult::kChanged);
 }
 
 TEST(UndoPlanTest, SumThatOverflowsIsNotSubtracted) {
@@ -297,7 +298,8 @@ void run_random_history(uint32_t seed, std::map<UndoResult, int>& result_counts)
       const UndoModel::Run& run =
           runs.emplace_back(model.plan_undo(kPrefixes.at(random() % kPrefixes.size())));
       ++result_counts[run.plan.result];
-      ASSERT_TRUE(run.plan.result != UndoResult::kAlreadyReverted || model.is_exact(run.scope))
+      ASSERT_TRUE(run.plan.result != UndoResult::kAlreadyReverted ||
+                  (model.is_exact() && !model.has_write_in_effect(run.scope)))
           << model.describe_history();
     } else {
       const UndoModel::Run& run = random() % 2 == 0 ? runs.back() : runs[random() % runs.size()];
