@@ -131,13 +131,13 @@ Result<> validate_request(const v1::PutOutcomesRequest& request, const ClusterMa
     return make_map_error(ErrorCode::kInvalidArgument, "keyspace is {}, which does not exist",
                           quote_text(request.keyspace()));
   }
+  // An outcome holds the key of every result, so it may exceed kMaxValueBytes. kMaxRequestBytes bounds it.
   std::string_view previous_id;
   for (const v1::PutOutcomesRequest::Outcome& outcome : request.outcomes()) {
-    if (outcome.transaction_id() <= previous_id || outcome.transaction_id().size() >= kMaxKeyBytes ||
-        outcome.value().size() > kMaxValueBytes) {
+    if (outcome.transaction_id() <= previous_id || outcome.transaction_id().size() >= kMaxKeyBytes) {
       return make_error(
           ErrorCode::kInvalidArgument,
-          "the outcome of {} is too large, or outcomes are not in ascending order of transactionId",
+          "transactionId {} is too long, or outcomes are not in ascending order of transactionId",
           quote_text(outcome.transaction_id()));
     }
     previous_id = outcome.transaction_id();

@@ -5,6 +5,7 @@
 
 #include "common/keys.h"
 #include "common/token.h"
+#include "node/request_validation.h"
 #include "tests/api/manual_runtime.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -187,6 +188,15 @@ TEST_F(ApiServiceTest, MetricsRefuseATokenWithPrefixes) {
       {.method = "GET", .target = "/metrics", .headers = {{"authorization", "Bearer office"}}});
   ASSERT_FALSE(handler);
   expect_refusal(handler.error(), 403, "/metrics needs a token without prefixes");
+}
+
+TEST_F(ApiServiceTest, AcceptsARestoredOutcomeWithTheMaximumOfResults) {
+  v1::PutOutcomesRequest request;
+  request.set_keyspace("north");
+  v1::PutOutcomesRequest::Outcome& outcome = *request.add_outcomes();
+  outcome.set_transaction_id("t");
+  outcome.mutable_value()->resize(kMaxOperationCount * kMaxKeyBytes);
+  EXPECT_TRUE(validate_request(request, map));
 }
 
 TEST_F(ApiServiceTest, RefusesInvalidHeaders) {
