@@ -9,7 +9,8 @@ Model-written. Found by the models that tested transactions (`transactions/lock_
 **Fix.** A waiter is indexed under the one key that blocks it, by mode and rank, and a release stops at the first waiter of each mode that this key still blocks.
 A request counts the keys that it holds behind others, and is notified once. A waiting attempt's tick also grants an add whose ordering has ended; before, that add waited for a release.
 
-**Tests.** `LockTable.WithdrawingAQueueTakesLinearWork` and `ReleasingLargeRequestsTakesLinearWork` count comparisons. `WaitingAddIsGrantedOnceItNeedsNoOrder` covers the tick.
+**Tests.** `LockTable.WithdrawingAQueueTakesLinearWork` and `ReleasingLargeRequestsTakesLinearWork` count comparisons: without the fix 10.7 and 14.0 million, against bounds of 4,000 and 40,000.
+`WaitingAddIsGrantedOnceItNeedsNoOrder` covers the tick, and fails without the fix.
 Both reproductions pass on real processes. Their variants were not run.
 
 **Cost.** One tree node for each key of a waiting request. Throughput was not measured. A release is still linear in the holders of its keys.
