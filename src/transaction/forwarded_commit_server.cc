@@ -3,14 +3,28 @@
 namespace twinstore {
 namespace {
 
-// Longer than any connection holds a message.
 constexpr Duration kResultRetention = 60s;
+
+// A process counts its call ids up from a random number, so their upper half tells it from its predecessors.
+std::pair<NodeId, uint64_t> get_series(std::pair<NodeId, uint64_t> call) {
+  return {call.first, call.second >> 32};
+}
+
+wire::CommitResult make_lost_result() {
+  return make_failed_result({ErrorCode::kUnknown, "the reply was lost; resend the same request"});
+}
 
 }  // namespace
 
 void ForwardedCommitServer::handle_commit(NodeId sender, wire::ForwardedCommit& forwarded) {
   if (Tenure{forwarded.log_tenure()} != get_tenure(context_.map, forwarded.log())) return;
   const CallId call{sender, forwarded.call_id()};
+  // A pause of this process can hold a repeated call in its socket for any time.
+  if (const auto forgotten = last_forgotten_ids_.find(get_series(call));
+      forgotten != last_forgotten_ids_.end() && call.second <= forgotten->second &&
+      !results_.contains(call)) {
+    return send_result(call, make_lost_result());
+  }
   if (const auto [entry, is_new] = results_.try_emplace(call); !is_new) {
     if (entry->second) send_result(call, *entry->second);
     return;
@@ -19,10 +33,7 @@ void ForwardedCommitServer::handle_commit(NodeId sender, wire::ForwardedCommit& 
                                context_.runtime.now() + forwarded.timeout_ms() * 1ms};
   coordinator_.commit(request, SharedPlan(forwarded.release_plan()), [this, call](wire::CommitResult result) {
     // A repeated call could be refused after this one has committed, so it is remembered as unknown.
-    results_[call] =
-        result.has_failure()
-            ? result
-            : make_failed_result({ErrorCode::kUnknown, "the reply was lost; resend the same request"});
+    results_[call] = result.has_failure() ? result : make_lost_result();
     expiries_.emplace_back(context_.runtime.now() + kResultRetention, call);
     send_result(call, std::move(result));
   });
@@ -38,7 +49,10 @@ void ForwardedCommitServer::send_result(CallId call, wire::CommitResult result) 
 void ForwardedCommitServer::tick() {
   for (const Time now = context_.runtime.now(); !expiries_.empty() && expiries_.front().first <= now;
        expiries_.pop_front()) {
-    results_.erase(expiries_.front().second);
+    const CallId call = expiries_.front().second;
+    uint64_t& last_id = last_forgotten_ids_[get_series(call)];
+    last_id = std::max(last_id, call.second);
+    results_.erase(call);
   }
 }
 

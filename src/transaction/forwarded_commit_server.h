@@ -29,6 +29,8 @@ class ForwardedCommitServer {
   std::map<CallId, std::optional<wire::CommitResult>> results_;
   // The finished calls, by the time at which they are forgotten.
   std::deque<std::pair<Time, CallId>> expiries_;
+  // By sender and series of call ids. No call up to that id is started.
+  std::map<std::pair<NodeId, uint64_t>, uint64_t> last_forgotten_ids_;
 };
 
 }  // namespace twinstore

@@ -204,9 +204,14 @@ TEST_F(CommitLogAttempt, L14ForwardedCommitThatWasRefusedIsNotRunAgain) {
   ASSERT_EQ(response.error().code, ErrorCode::kResourceExhausted);
   get_network().remove_fault(decisions);
   run_for(1s);
-  get_cluster().get_node(forwarded->first).handle_message(node, forwarded->second);
-  run_for(1s);
-  EXPECT_EQ(read_unrecorded_value("north/sum").kind_case(), v1::Value::KIND_NOT_SET);
+  // The second duplicate arrives after the log has dropped the result.
+  for (const Duration delay : {0s, 70s}) {
+    run_for(delay);
+    Message duplicate = forwarded->second;
+    get_cluster().get_node(forwarded->first).handle_message(node, duplicate);
+    run_for(1s);
+    EXPECT_EQ(read_unrecorded_value("north/sum").kind_case(), v1::Value::KIND_NOT_SET);
+  }
 }
 
 // Nothing waits for the node, because its log is owned by the others.
