@@ -11,7 +11,3 @@ Model-written. Found by a model that tested backups (`backup/large_outcome_block
 **Test.** `ApiServiceTest.AcceptsARestoredOutcomeWithTheMaximumOfResults`; without the fix, validation refuses its request. The reproduction passes on real processes.
 
 **Cost.** None.
-
-**Still open.** A commit log sends the whole outcome to every keyspace that stores it, and charges it once
-(`transactions/large_outcome_stops_cluster`, `transactions/oversized_barrier_reply_blocks_takeover`). An untried design: for a large outcome, `send_decision` and `answer_barrier`
-give each keyspace only its own results and the names of the others, a resend or lookup merges the cells, and `estimate_record_bytes` counts every copy.

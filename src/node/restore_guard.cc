@@ -10,6 +10,7 @@
 #include "common/keys.h"
 #include "common/text.h"
 #include "transaction/outcome_location.h"
+#include "transaction/split_outcome.h"
 #include "transaction/transaction_plan.h"
 
 namespace twinstore {
@@ -195,7 +196,37 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
                 const Verdict verdict = judge_commit(get_history(), pending->request, plan, *chains);
                 if (!verdict) return pending->done(tl::unexpected(verdict.error()));
                 if (*verdict == nullptr) return run_after_chains(pending, *chains);
-                backend_.report_outcome(pending->context, **verdict, pending->done);
+                report_whole_outcome(
+                    pending->context, pending->request.transaction_id(), **verdict,
+                    [pending, has_committed = is_committed(**verdict)](Result<v1::CommitResponse> response) {
+                      if (!response && has_committed) return pending->report_error(response.error());
+                      pending->done(std::move(response));
+                    });
+              });
+}
+
+void RestoreGuard::report_whole_outcome(const RequestContext& context, const std::string& transaction_id,
+                                        const wire::StoredOutcome& outcome,
+                                        Completion<v1::CommitResponse> done) {
+  if (outcome.result_keyspaces().empty()) return backend_.report_outcome(context, outcome, std::move(done));
+  std::vector<OutcomeQuery> queries;
+  for (const std::string& keyspace : outcome.result_keyspaces()) {
+    // A restore into another cluster may have left the keyspace out.
+    if (map_.find_keyspace(keyspace) != nullptr) queries.push_back({keyspace + '/', transaction_id});
+  }
+  read_chains(backend_, context, queries,
+              [this, context, whole = outcome,
+               done = std::move(done)](const Result<std::vector<OutcomeChain>>& chains) mutable {
+                if (!chains) return done(tl::unexpected(chains.error()));
+                whole.mutable_response()->clear_results();
+                for (const auto& [query, slots] : *chains) {
+                  const auto slot = std::ranges::find_if(slots, [&](const OutcomeChain::Slot& other) {
+                    return is_same_execution(other.outcome, whole);
+                  });
+                  if (slot != slots.end())
+                    add_keyspace_results(slot->outcome, get_keyspace_name(query.key), whole);
+                }
+                backend_.report_outcome(context, std::move(whole), std::move(done));
               });
 }
 
@@ -227,7 +258,8 @@ void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionReq
                       return choose_verdict(*chains, judge_outcome);
                     });
                 if (!verdict) return done(tl::unexpected(verdict.error()));
-                if (*verdict != nullptr) return backend_.report_outcome(context, **verdict, done);
+                if (*verdict != nullptr)
+                  return report_whole_outcome(context, query.transaction_id, **verdict, done);
                 v1::CommitResponse not_found;
                 not_found.set_outcome(v1::OUTCOME_NOT_FOUND);
                 done(std::move(not_found));

@@ -46,6 +46,9 @@ class RestoreGuard {
   void run_in_slot(const CommitPointer& pending, size_t slot_index);
   // Answers a request whose id has stored outcomes, or runs it in the first slot after them.
   void resolve_used_id(const CommitPointer& pending);
+  // Reports the `outcome` of `transaction_id`, with the results that other keyspaces store for it.
+  void report_whole_outcome(const RequestContext& context, const std::string& transaction_id,
+                            const wire::StoredOutcome& outcome, Completion<v1::CommitResponse> done);
   void run_after_chains(const CommitPointer& pending, const std::vector<OutcomeChain>& chains);
 
   const ClusterMap& map_;

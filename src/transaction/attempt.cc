@@ -4,6 +4,7 @@
 #include "cluster/timestamp_samples.h"
 #include "common/check.h"
 #include "common/keys.h"
+#include "transaction/owner_call.h"
 
 namespace twinstore {
 namespace {
@@ -103,7 +104,10 @@ void Attempt::refuse(wire::Vote vote) {
 }
 
 void Attempt::handle_probe(bool stops_waiting) {
-  if (stage_ == Stage::kVoted) return send_approval();
+  // A vote with results can be large.
+  if (stage_ == Stage::kVoted &&
+      (records_.get_results().empty() || has_room_for_resend(owner_.node, coordinator_)))
+    return send_approval();
   if (stops_waiting && stage_ <= Stage::kLocking) refuse({});
 }
 

@@ -78,7 +78,10 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
   }
   std::ranges::sort(transaction->parts, {}, [](const Part& part) { return part.lock->volume(); });
   transaction->missing_vote_count = transaction->parts.size();
-  transaction->charge = {transaction->failure ? 0 : estimate_record_bytes(*transaction->plan),
+  const wire::TransactionPlan& plan = *transaction->plan;
+  transaction->charge = {transaction->failure
+                             ? estimate_record_bytes(plan, make_failed_outcome(*transaction->failure))
+                             : estimate_record_bytes(plan),
                          transaction->request.priority != WorkClass::kCounter};
   const AttemptId id = transaction->attempt;
   try_locking(*(attempts_[id] = std::move(transaction)));

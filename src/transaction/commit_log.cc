@@ -1,6 +1,8 @@
 #include "transaction/commit_log.h"
 
 #include "common/stored_message.h"
+#include "transaction/owner_call.h"
+#include "transaction/split_outcome.h"
 #include "transaction/transaction_plan.h"
 
 namespace twinstore {
@@ -53,7 +55,8 @@ void CommitLog::commit_next_record() {
   TWINSTORE_CHECK(!uncommitted_.empty());
   const wire::CommitRecord& record = *uncommitted_.front();
   durability_.record_commit(record.timestamp());
-  wire::StoredOutcome outcome = make_outcome(start_delivery(std::move(uncommitted_.front())));
+  wire::StoredOutcome outcome =
+      make_outcome(start_delivery(std::move(uncommitted_.front())), record.outcome());
   uncommitted_.pop_front();
   for (; !barriers_.empty() && barriers_.front().timestamp <= record.timestamp(); barriers_.pop_front())
     answer_barrier(barriers_.front().sender, barriers_.front().request);
@@ -69,6 +72,10 @@ const CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
   const v1::Durability voted = delivery.record->outcome().response().durability();
   if (voted != v1::DURABILITY_UNSPECIFIED)
     delivery.durability = combine_durabilities(voted, durability_.get_durability(timestamp));
+  const size_t copy_count =
+      std::ranges::count_if(delivery.record->parts(), &wire::CommitRecord::Part::stores_outcome);
+  if (auto shared = split_outcome(delivery.record->outcome(), copy_count))
+    delivery.shared_outcome = std::make_unique<const wire::StoredOutcome>(std::move(*shared));
   for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
     delivery.waiting_volumes.push_back(part.volume());
     unapplied_.emplace(part.volume(), timestamp);
@@ -77,10 +84,16 @@ const CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
   return delivery;
 }
 
-wire::StoredOutcome CommitLog::make_outcome(const Delivery& delivery) {
-  wire::StoredOutcome outcome = delivery.record->outcome();
+wire::StoredOutcome CommitLog::make_outcome(const Delivery& delivery, wire::StoredOutcome outcome) {
   if (outcome.has_response()) outcome.mutable_response()->set_durability(delivery.durability);
   return outcome;
+}
+
+std::string CommitLog::serialize_outcome(const Delivery& delivery, VolumeId volume) const {
+  if (!delivery.shared_outcome) return make_outcome(delivery, delivery.record->outcome()).SerializeAsString();
+  wire::StoredOutcome outcome = make_outcome(delivery, *delivery.shared_outcome);
+  add_keyspace_results(delivery.record->outcome(), node_.map.find_volume_keyspace(volume)->name(), outcome);
+  return outcome.SerializeAsString();
 }
 
 void CommitLog::send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const {
@@ -97,16 +110,26 @@ void CommitLog::send_decision(const Delivery& delivery, const wire::CommitRecord
       first != unapplied_.end() && first->first == part.volume()) {
     decision.set_floor(first->second);
   }
-  if (part.stores_outcome()) decision.set_outcome(make_outcome(delivery).SerializeAsString());
+  if (part.stores_outcome() && unapplied_.contains({part.volume(), timestamp}))
+    decision.set_outcome(serialize_outcome(delivery, part.volume()));
   message.set_required_revision(mirror_.get_config().revision());
   node_.send_to_owner(part.volume(), std::move(message));
+}
+
+// A decision with results can be large.
+void CommitLog::resend_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const {
+  if (node_.map.find_volume(part.volume()) == nullptr) return;
+  if (!part.stores_outcome() || delivery.record->outcome().response().results().empty() ||
+      has_room_for_resend(node_, node_.map.find_owner_node(part.volume()))) {
+    send_decision(delivery, part);
+  }
 }
 
 bool CommitLog::repeat_decision(AttemptId attempt, VolumeId volume) {
   for (const auto& [timestamp, delivery] : deliveries_) {
     if (AttemptId{delivery.record->attempt_id()} != attempt) continue;
     const auto part = std::ranges::find(delivery.record->parts(), volume, &wire::CommitRecord::Part::volume);
-    if (part != delivery.record->parts().end()) send_decision(delivery, *part);
+    if (part != delivery.record->parts().end()) resend_decision(delivery, *part);
     return true;
   }
   return std::ranges::any_of(uncommitted_,
@@ -170,7 +193,7 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
       commit.set_vote_epoch(part.vote_epoch());
       commit.set_transaction_id(delivery.record->transaction_id());
       commit.set_mutations(part.mutations());
-      if (part.stores_outcome()) commit.set_outcome(make_outcome(delivery).SerializeAsString());
+      if (part.stores_outcome()) commit.set_outcome(serialize_outcome(delivery, part.volume()));
     }
   }
   node_.transport.send(sender, Lane::kData, std::move(message));
@@ -188,7 +211,7 @@ void CommitLog::tick() {
     if (now < delivery.resend_time) continue;
     delivery.resend_time = now + kResendInterval;
     for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
-      if (std::ranges::count(delivery.waiting_volumes, part.volume()) > 0) send_decision(delivery, part);
+      if (std::ranges::count(delivery.waiting_volumes, part.volume()) > 0) resend_decision(delivery, part);
     }
   }
   for (const Timestamp timestamp : release.timestamps()) deliveries_.erase(timestamp);

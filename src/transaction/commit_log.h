@@ -43,6 +43,8 @@ class CommitLog final : private CommitLogState::Observer {
   struct Delivery {
     RecordPointer record;
     v1::Durability durability = v1::DURABILITY_UNSPECIFIED;
+    // From split_outcome(); null if every keyspace stores the whole outcome.
+    std::unique_ptr<const wire::StoredOutcome> shared_outcome;
     // The volumes that do not yet hold it as durably as the reply said.
     absl::InlinedVector<VolumeId, 8> waiting_volumes;
     Time resend_time{};
@@ -61,7 +63,11 @@ class CommitLog final : private CommitLogState::Observer {
   void commit_next_record() override;
   const Delivery& start_delivery(RecordPointer record);
   void send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
-  [[nodiscard]] static wire::StoredOutcome make_outcome(const Delivery& delivery);
+  void resend_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
+  [[nodiscard]] static wire::StoredOutcome make_outcome(const Delivery& delivery,
+                                                        wire::StoredOutcome outcome);
+  // The outcome that `volume` stores.
+  [[nodiscard]] std::string serialize_outcome(const Delivery& delivery, VolumeId volume) const;
   void charge_record(const wire::CommitRecord& record);
   // Returns whether the record must stay although `volume` holds it in one site.
   bool retain_record(Delivery& delivery, VolumeId volume);

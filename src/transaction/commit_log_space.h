@@ -7,6 +7,7 @@
 
 #include "common/commit_limits.h"
 #include "common/ids.h"
+#include "common/keys.h"
 
 namespace twinstore {
 
@@ -23,7 +24,11 @@ class CommitLogSpace {
 
   [[nodiscard]] bool has_room(Charge charge) const {
     const size_t used_bytes = bytes_ - std::min(retained_bytes_, kRetentionReserveBytes);
-    return used_bytes == 0 || used_bytes + charge.bytes <= limits_.get_budget(charge.is_deferrable).log_bytes;
+    if (used_bytes == 0) return true;
+    // With its results a record can exceed the deferrable budget, and must not need an empty log.
+    return used_bytes + charge.bytes <= limits_.counter.log_bytes &&
+           used_bytes + std::min(charge.bytes, kMaxRequestBytes) <=
+               limits_.get_budget(charge.is_deferrable).log_bytes;
   }
   [[nodiscard]] bool has_volume_room(VolumeId volume, Charge charge) const {
     const auto entry = volume_bytes_.find(volume);

@@ -7,7 +7,7 @@ namespace {
 
 size_t estimate_bytes(const wire::Commit& commit) {
   constexpr size_t kOverheadBytes = 256;
-  return kOverheadBytes + commit.mutations().size();
+  return kOverheadBytes + commit.mutations().size() + commit.outcome().size();
 }
 
 }  // namespace

@@ -27,9 +27,11 @@ bool OwnerCall::has_owner_changed(const NodeContext& context, VolumeId volume) c
 }
 
 bool OwnerCall::needs_resend(const NodeContext& context, VolumeId volume, Time now) const {
-  return has_owner_changed(context, volume) ||
-         (now >= resend_time_ &&
-          context.transport.get_queued_bytes(node_, Lane::kData) < kMaxQueuedBytesForResend);
+  return has_owner_changed(context, volume) || (now >= resend_time_ && has_room_for_resend(context, node_));
+}
+
+bool has_room_for_resend(const NodeContext& context, NodeId node) {
+  return context.transport.get_queued_bytes(node, Lane::kData) < kMaxQueuedBytesForResend;
 }
 
 Result<> check_volume_available(const NodeContext& context, VolumeId volume, bool needs_log) {

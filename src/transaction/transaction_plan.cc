@@ -7,12 +7,15 @@
 #include "transaction/outcome_location.h"
 #include "transaction/record_cell.h"
 #include "transaction/record_operation.h"
+#include "transaction/split_outcome.h"
 
 namespace twinstore {
 namespace {
 
 // Covers a transaction id and the fixed-size fields.
 constexpr size_t kPartOverheadBytes = 256;
+// Covers the fixed-size fields of an outcome.
+constexpr size_t kOutcomeOverheadBytes = 64;
 
 uint64_t hash_operations(std::string_view operations, uint64_t seed) {
   return XXH3_64bits_withSeed(operations.data(), operations.size(), seed);
@@ -22,6 +25,14 @@ size_t estimate_part_bytes(const auto& parts) {
   size_t bytes = 0;
   for (const auto& part : parts) bytes += kPartOverheadBytes + part.mutations().size();
   return bytes;
+}
+
+size_t estimate_outcome_bytes(const auto& parts, size_t result_bytes, size_t other_bytes) {
+  // The record itself holds the outcome even if no part stores it.
+  const size_t copy_count = std::max<size_t>(
+      1, std::ranges::count_if(parts, [](const auto& part) { return part.stores_outcome(); }));
+  return copy_count * (kOutcomeOverheadBytes + other_bytes) +
+         estimate_stored_result_bytes(result_bytes, copy_count);
 }
 
 // Calls `visit` with the volume of a condition or mutation, and with the operation under its cell's key.
@@ -78,6 +89,8 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
       add_operation(*get_part(volume).mutable_mutations(), located, true);
     });
     add_write(*plan.mutable_writes(), mutation);
+    if (mutation.add().return_value())
+      plan.set_result_bytes(plan.result_bytes() + estimate_result_bytes(mutation.key()));
   }
   for (const v1::Condition& condition : request.conditions()) {
     locate_operation(map, condition, [&](VolumeId volume, const v1::Condition& located) {
@@ -119,11 +132,21 @@ Error make_used_id_error(std::string_view transaction_id) {
                       transaction_id)};
 }
 
-size_t estimate_record_bytes(const wire::TransactionPlan& plan) { return estimate_part_bytes(plan.parts()); }
+size_t estimate_record_bytes(const wire::TransactionPlan& plan) {
+  return estimate_part_bytes(plan.parts()) + estimate_outcome_bytes(plan.parts(), plan.result_bytes(), 0);
+}
+
+size_t estimate_record_bytes(const wire::TransactionPlan& plan, const wire::StoredOutcome& failure) {
+  return plan.parts_size() * kPartOverheadBytes +
+         estimate_outcome_bytes(plan.parts(), 0, failure.ByteSizeLong());
+}
 
 size_t estimate_record_bytes(const wire::CommitRecord& record) {
+  const wire::StoredOutcome& outcome = record.outcome();
+  const bool is_committed = outcome.response().outcome() == v1::OUTCOME_COMMITTED;
   return estimate_part_bytes(record.parts()) +
-         (record.outcome().response().results().empty() ? 0 : record.outcome().ByteSizeLong());
+         estimate_outcome_bytes(record.parts(), estimate_result_bytes(outcome.response()),
+                                is_committed ? 0 : outcome.ByteSizeLong());
 }
 
 }  // namespace twinstore

@@ -16,6 +16,8 @@ Error make_used_id_error(std::string_view transaction_id);
 
 // An upper bound on what the transaction adds to a commit log's state, or to its reply to a barrier.
 size_t estimate_record_bytes(const wire::TransactionPlan& plan);
+// For the record that stores `failure`, and no mutation.
+size_t estimate_record_bytes(const wire::TransactionPlan& plan, const wire::StoredOutcome& failure);
 size_t estimate_record_bytes(const wire::CommitRecord& record);
 
 }  // namespace twinstore

@@ -87,6 +87,22 @@ TEST_P(CommitLogSpace, L11WritesThatWaitForCreditDoNotFillTheLog) {
   expect_other_volumes_to_commit();
 }
 
+TEST_P(CommitLogSpace, L11ResultsAreChargedBeforeTheirRecordIsAppended) {
+  // The keys take 9 MB in the mutations, and again in the results, which exceeds a volume's limit.
+  v1::CommitRequest request;
+  request.set_transaction_id("results");
+  for (int index = 0; index < 9000; ++index)
+    add_increment(request, fmt::format("south/{:01000}", index), 1, true);
+  const FaultId votes = hold_messages(Message::kVote);
+  const auto lock_count = count_messages(&Message::has_lock);
+  start_single_call(request, coordinator, 10s, GetParam());
+  run_for(100ms);
+  start_single_call(make_large_put("south"), coordinator, 10s, GetParam());
+  run_for(100ms);
+  EXPECT_EQ(*lock_count, 1);
+  get_network().remove_fault(votes);
+}
+
 INSTANTIATE_TEST_SUITE_P(Classes, CommitLogSpace, testing::Values("counter", "batch"));
 
 }  // namespace
