@@ -55,7 +55,8 @@ def make_read(source: str, record: Json, start: float, end: float, **flags: bool
 def list_commit_accesses(source: str, start: float, end: float, call: Call) -> Iterator[Access]:
     if call.response["outcome"] != "OUTCOME_COMMITTED":
         for record in call.response.get("conflicts", []):
-            yield make_read(source, record, start, call.end)
+            # docs/api.md: a conflict lacks its value if the record has come to satisfy the condition.
+            yield make_read(source, record, start, call.end, is_condition="value" not in record)
         return
     for condition in call.request.get("conditions", []):
         yield make_read(source, condition, start, end, is_condition=True, is_atomic=True)
@@ -336,15 +337,6 @@ def check_outcomes(transactions: dict[str, Transaction]) -> Iterator[Violation]:
     def get_outcome(call: Call) -> tuple[object, ...]:
         return call.response["outcome"], call.response.get("version", "0"), call.response.get("results", [])
 
-    def has_concurrent_write(reply: Call) -> bool:
-        """docs/api.md: a conflict is the record at the reply, so such a write may have restored the condition."""
-        keys = {record["key"] for record in reply.response.get("conflicts", [])}
-        return any(
-            other.is_committed and other.start < reply.end and reply.start < other.outcome_reports[0].end
-            for other in transactions.values()
-            if any(mutation["key"] in keys for mutation in other.request["mutations"])
-        )
-
     for transaction in transactions.values():
         outcomes = [get_outcome(report) for report in transaction.outcome_reports]
         if any(outcome != outcomes[0] for outcome in outcomes):
@@ -357,14 +349,8 @@ def check_outcomes(transactions: dict[str, Transaction]) -> Iterator[Violation]:
         if transaction.is_unresolved:
             yield "complete", f"the outcome of transaction {transaction.id} is still unknown"
         conditions = {entry["key"]: entry["version"] for entry in transaction.request.get("conditions", [])}
-        for reply in transaction.replies[:1]:
+        for reply in transaction.outcome_reports:
             conflicts = reply.response.get("conflicts", [])
-            is_only_attempt = sum(call.start < reply.end for call in transaction.attempts) == 1
-            is_justified = any(record.get("version", "0") != conditions[record["key"]] for record in conflicts)
-            if (
-                is_only_attempt
-                and not transaction.is_committed
-                and not is_justified
-                and not has_concurrent_write(reply)
-            ):
+            is_justified = conflicts and all(item.get("version", "0") != conditions[item["key"]] for item in conflicts)
+            if not transaction.is_committed and not is_justified:
                 yield "serializable", f"transaction {transaction.id} failed {conditions} with conflicts {conflicts}"

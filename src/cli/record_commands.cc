@@ -23,7 +23,7 @@ struct WriteArguments {
 
 // Control characters are escaped, so that a record cannot drive the terminal.
 void print_record(const v1::Record& record) {
-  std::string value = "(absent)";
+  std::string value = record.version() == 0 ? "(absent)" : "(changed since)";
   if (record.value().has_text()) value = fmt::format("\"{}\"", absl::Utf8SafeCEscape(record.value().text()));
   if (record.value().has_data()) value = fmt::format("({} bytes)", record.value().data().size());
   if (record.value().has_integer()) value = std::to_string(record.value().integer());

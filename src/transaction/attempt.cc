@@ -91,6 +91,7 @@ void Attempt::send_approval() const {
   vote.set_timestamp(timestamp_);
   vote.set_durability(durability_);
   *vote.mutable_results() = records_.get_results();
+  if (!records_.get_error().empty()) vote.set_error(records_.get_error());
   send_vote(std::move(vote));
 }
 
@@ -123,6 +124,10 @@ void Attempt::handle_decision(wire::Decision& decision) {
   owner_.clock.observe(decision.timestamp());
   if (decision.is_tentative()) return owner_.locks.mark_ordered(*this);
   stage_ = Stage::kCommitted;
+  if (decision.is_failure()) {
+    records_.cancel();
+    lock_.clear_mutations();
+  }
   commit_.set_log(decision.log());
   commit_.set_timestamp(decision.timestamp());
   commit_.set_floor(decision.floor());

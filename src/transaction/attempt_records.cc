@@ -20,7 +20,7 @@ void AttemptRecords::add_locks(LockRequest& request) {
       continue;
     }
     adds_.push_back(mutation);
-    const bool commutes = mutation.kind == RecordOperation::Kind::kAdd;
+    const bool commutes = mutation.kind == RecordOperation::Kind::kAdd && !lock_.locks_adds_exclusively();
     request.add_lock(mutation.key, commutes ? LockMode::kAdd : LockMode::kExclusive);
   }
   if (lock_.stores_outcome()) {
@@ -65,7 +65,10 @@ void AttemptRecords::check_condition(const RecordOperation& condition, const Rec
   const size_t bytes = condition.key.size() + head.cell_bytes;
   if (conflict_bytes_ > 0 && conflict_bytes_ + bytes > kMaxConflictBytes) return;
   conflict_bytes_ += bytes;
-  get_refusal().add_conflicts()->set_key(std::string(condition.key));
+  v1::Record& conflict = *get_refusal().add_conflicts();
+  conflict.set_key(std::string(condition.key));
+  conflict.set_version(head.version);
+  get_refusal().add_condition_versions(condition.version);
 }
 
 void AttemptRecords::finish_load() {
@@ -95,8 +98,12 @@ void AttemptRecords::load_conflicts() {
 void AttemptRecords::check_adds() {
   for (const RecordOperation& add : adds_) {
     if (const Result<> valid = view_.check_add(add.key, add.delta); !valid) {
-      get_refusal().set_error(valid.error().message);
-    } else if (add.kind == RecordOperation::Kind::kAddReturningValue) {
+      // Concurrent adds may abort, or bring the record back into range.
+      if (!lock_.locks_adds_exclusively()) return get_refusal().set_needs_exclusive_adds(true);
+      error_ = valid.error().message;
+      return;
+    }
+    if (add.kind == RecordOperation::Kind::kAddReturningValue) {
       v1::AddResult& result = *results_.Add();
       result.set_key(std::string(add.key));
       result.set_value(view_.compute_sum(add.key, add.delta).value());

@@ -22,9 +22,11 @@ class AttemptRecords {
   // Stops the checks, and ends the adds.
   void cancel();
 
-  // In the fields of a vote; empty if every check has passed.
+  // In the fields of a vote; empty if the attempt keeps its locks.
   std::optional<wire::Vote> take_refusal();
   [[nodiscard]] const auto& get_results() const { return results_; }
+  // Of an add that fails on the record itself, whatever other adds do; otherwise empty.
+  [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
   void check_condition(const RecordOperation& condition, const RecordHead& head);
@@ -42,7 +44,8 @@ class AttemptRecords {
   int pending_load_count_ = 0;
   Task on_checked_;
   google::protobuf::RepeatedPtrField<v1::AddResult> results_;
-  std::unique_ptr<wire::Vote> refusal_;
+  std::string error_;
+ std::unique_ptr<wire::Vote> refusal_;
   size_t conflict_bytes_ = 0;
   Lifetime lifetime_;
 };

@@ -29,8 +29,12 @@ wire::StoredOutcome make_failed_outcome(const wire::Vote& vote) {
     return outcome;
   }
   outcome.mutable_response()->set_outcome(v1::OUTCOME_CONDITION_FAILED);
-  for (int index = 0; index < std::min(vote.conflicts_size(), kMaxStoredConflictCount); ++index)
-    outcome.mutable_response()->add_conflicts()->set_key(vote.conflicts(index).key());
+  for (int index = 0; index < std::min(vote.conflicts_size(), kMaxStoredConflictCount); ++index) {
+    v1::Record& conflict = *outcome.mutable_response()->add_conflicts();
+    conflict.set_key(vote.conflicts(index).key());
+    conflict.set_version(vote.conflicts(index).version());
+    outcome.add_condition_versions(vote.condition_versions(index));
+  }
   return outcome;
 }
 
@@ -68,6 +72,7 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
   transaction->stage = Stage::kWaitingForSpace;
   transaction->is_wounded = false;
   transaction->response.Clear();
+ transaction->failed_add.reset();
   transaction->parts.clear();
   transaction->parts.reserve(transaction->plan->parts_size());
   for (const wire::Lock& lock : transaction->plan->parts()) {
@@ -123,6 +128,7 @@ void CommitCoordinator::try_locking(Transaction& transaction) {
     lock.set_log_tenure(mirror_.get_config().owner_since_epoch());
     lock.set_priority(static_cast<uint32_t>(transaction.request.priority));
     lock.set_age(transaction.plan->age());
+ lock.set_locks_adds_exclusively(transaction.locks_adds_exclusively);
     lock.set_lock_timeout_ms(std::max<int64_t>(0, remaining / 1ms * kLockTimePercent / 100));
     part.call.send(context_, lock.volume(), std::move(message));
   }
@@ -191,6 +197,7 @@ void CommitCoordinator::handle_vote(wire::Vote& vote) {
   transaction.response.set_durability(
       combine_durabilities(transaction.response.durability(), vote.durability()));
   transaction.response.mutable_results()->MergeFrom(vote.results());
+  if (!vote.error().empty() && !transaction.failed_add) transaction.failed_add = std::make_unique<wire::Vote>(std::move(vote));
   if (--transaction.missing_vote_count == 0) append_record(transaction);
 }
 
@@ -212,6 +219,7 @@ void CommitCoordinator::append_record(Transaction& transaction) {
   // A new owner may have passed this log's barrier, and would never learn of the record (L2).
   if (!has_current_owners(transaction)) return tick_transaction(transaction, context_.runtime.now());
   transaction.stage = Stage::kAppended;
+  if (transaction.failed_add) transaction.failure = std::move(transaction.failed_add);
   transaction.timestamp = clock_.generate_timestamp();
   free_reserved_space(transaction);
 
@@ -232,6 +240,7 @@ void CommitCoordinator::append_record(Transaction& transaction) {
                       {}, [](const v1::AddResult* result) -> const std::string& { return result->key(); });
   }
   record->mutable_outcome()->set_request_hash(transaction.plan->request_hash());
+ record->mutable_outcome()->set_condition_mode(transaction.plan->condition_mode());
   record->mutable_parts()->Reserve(static_cast<int>(transaction.parts.size()));
   for (const Part& part : transaction.parts) {
     wire::CommitRecord::Part& logged = *record->add_parts();
@@ -283,7 +292,12 @@ void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vot
     *result.mutable_outcome() = std::move(*vote.mutable_earlier_outcome());
     return transaction->done(std::move(result));
   }
-  if (!vote.conflicts().empty() || !vote.error().empty()) {
+  if (vote.needs_exclusive_adds()) {
+    TWINSTORE_PROBE("coordinator.lock_adds_exclusively");
+    transaction->locks_adds_exclusively = true;
+    return start_attempt(std::move(transaction));
+  }
+  if (!vote.conflicts().empty()) {
     // The check may have failed because an earlier attempt committed. Storing the failure takes the
     // transaction id's locks, so it finds that outcome, or keeps any other attempt from committing (C6).
     transaction->failure = std::make_unique<wire::Vote>(std::move(vote));

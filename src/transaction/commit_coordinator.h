@@ -43,8 +43,9 @@ class CommitCoordinator {
     RequestContext request;
     SharedPlan plan;
     ResultCallback done;
-    // The vote of a failed check. A second attempt takes only the id's locks, and commits it as the outcome.
+    // The vote that is stored as the outcome. After a failed condition, a second attempt takes only the id's locks for that.
     std::unique_ptr<wire::Vote> failure;
+    bool locks_adds_exclusively = false;
 
     // The rest is about the current attempt.
     AttemptId attempt{};
@@ -56,6 +57,8 @@ class CommitCoordinator {
     CommitLogSpace::Charge charge;
     bool is_wounded = false;
     v1::CommitResponse response;
+    // The first vote with an error. It becomes `failure` once every volume has voted.
+    std::unique_ptr<wire::Vote> failed_add;
     Timestamp timestamp = 0;
 
     [[nodiscard]] Part* find_part(VolumeId volume);

@@ -106,6 +106,7 @@ void CommitLog::send_decision(const Delivery& delivery, const wire::CommitRecord
   decision.set_attempt_id(delivery.record->attempt_id());
   decision.set_log(id_);
   decision.set_timestamp(timestamp);
+ decision.set_is_failure(delivery.record->outcome().response().outcome() != v1::OUTCOME_COMMITTED);
   if (const auto first = unapplied_.lower_bound({part.volume(), 0});
       first != unapplied_.end() && first->first == part.volume()) {
     decision.set_floor(first->second);

@@ -10,6 +10,19 @@ namespace {
 // Each volume may reply with up to kMaxRequestBytes before the total is known to be too large.
 constexpr int kMaxActivePartCount = 12;
 
+// Replaces each conflict with its record in `current`, unless that satisfies the condition by now.
+void update_conflicts(wire::StoredOutcome& outcome, v1::GetResponse& current) {
+  google::protobuf::RepeatedPtrField<v1::Record> stored;
+  stored.Swap(outcome.mutable_response()->mutable_conflicts());
+  auto record = current.mutable_records()->begin();
+  for (int index = 0; index < stored.size(); ++index) {
+    if (stored[index].key() < kFirstRecordKey) continue;
+    const bool is_satisfied = index < outcome.condition_versions_size() && record->version() == outcome.condition_versions(index);
+    *outcome.mutable_response()->add_conflicts() = std::move(is_satisfied ? stored[index] : *record);
+    ++record;
+  }
+}
+
 }  // namespace
 
 void ReadCoordinator::get(RequestContext request, v1::GetRequest keys, Completion<v1::GetResponse> done) {
@@ -67,7 +80,7 @@ void ReadCoordinator::report_outcome(RequestContext request, wire::StoredOutcome
                            done = std::move(done)](Result<v1::GetResponse> current) mutable {
     auto& conflicts = *outcome.mutable_response()->mutable_conflicts();
     if (current) {
-      conflicts.Swap(current->mutable_records());
+      update_conflicts(outcome, *current);
       return done(std::move(*outcome.mutable_response()));
     }
     if (current.error().code == ErrorCode::kInvalidArgument && conflicts.size() > 1) {

@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kPartOverheadBytes = 256;
 // Covers the fixed-size fields of an outcome.
 constexpr size_t kOutcomeOverheadBytes = 64;
+// Covers an error of RecordView::check_add(), without its key.
+constexpr size_t kErrorOverheadBytes = 128;
 
 uint64_t hash_operations(std::string_view operations, uint64_t seed) {
   return XXH3_64bits_withSeed(operations.data(), operations.size(), seed);
@@ -56,6 +58,11 @@ void add_undo_fence(Timestamp undo_version, wire::Lock& part) {
   append_operation(*part.mutable_mutations(), mutation);
 }
 
+wire::ConditionMode get_condition_mode(const v1::CommitRequest& request) {
+  if (!request.resend_may_change_conditions()) return wire::CONDITION_MODE_HASHED;
+  return request.conditions().empty() ? wire::CONDITION_MODE_EMPTY : wire::CONDITION_MODE_OMITTED;
+}
+
 void add_write(wire::WriteSummary& writes, const v1::Mutation& mutation) {
   const bool is_delete = mutation.has_delete_();
   writes.set_keys_hash(writes.keys_hash() + hash_operations(mutation.key(), is_delete ? 1 : 0));
@@ -69,6 +76,7 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
                                             Timestamp age) {
   wire::TransactionPlan plan;
   plan.set_age(age);
+  plan.set_condition_mode(get_condition_mode(request));
   absl::flat_hash_map<VolumeId, wire::Lock*> parts;
   parts.reserve(request.mutations_size() + request.conditions_size() + 1);
   const auto get_part = [&](VolumeId volume) -> wire::Lock& {
@@ -89,6 +97,7 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
       add_operation(*get_part(volume).mutable_mutations(), located, true);
     });
     add_write(*plan.mutable_writes(), mutation);
+    if (mutation.has_add()) plan.set_error_bytes(std::max<size_t>(plan.error_bytes(), kErrorOverheadBytes + mutation.key().size()));
     if (mutation.add().return_value())
       plan.set_result_bytes(plan.result_bytes() + estimate_result_bytes(mutation.key()));
   }
@@ -122,6 +131,9 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
 }
 
 bool is_outcome_of(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome) {
+  // Conditions may differ only if both requests allow it.
+  const auto [lower_mode, higher_mode] = std::minmax({plan.condition_mode(), outcome.condition_mode()});
+  if (lower_mode == wire::CONDITION_MODE_HASHED && higher_mode == wire::CONDITION_MODE_OMITTED) return false;
   return outcome.request_hash() == plan.request_hash() || outcome.request_hash() == plan.format2_hash();
 }
 
@@ -133,7 +145,7 @@ Error make_used_id_error(std::string_view transaction_id) {
 }
 
 size_t estimate_record_bytes(const wire::TransactionPlan& plan) {
-  return estimate_part_bytes(plan.parts()) + estimate_outcome_bytes(plan.parts(), plan.result_bytes(), 0);
+  return estimate_part_bytes(plan.parts()) + estimate_outcome_bytes(plan.parts(), plan.result_bytes(), plan.error_bytes());
 }
 
 size_t estimate_record_bytes(const wire::TransactionPlan& plan, const wire::StoredOutcome& failure) {
