@@ -22,6 +22,10 @@ Error make_backlog_error(VolumeId volume) {
   return make_busy_error(fmt::format("volume {} has too many writes in progress", volume));
 }
 
+Error make_locked_error(VolumeId volume) {
+  return make_busy_error(fmt::format("records of volume {} stayed locked by other transactions", volume));
+}
+
 wire::StoredOutcome make_failed_outcome(const wire::Vote& vote) {
   wire::StoredOutcome outcome;
   if (vote.conflicts().empty()) {
@@ -128,6 +132,7 @@ void CommitCoordinator::try_locking(Transaction& transaction) {
     lock.set_log_tenure(mirror_.get_config().owner_since_epoch());
     lock.set_priority(static_cast<uint32_t>(transaction.request.priority));
     lock.set_age(transaction.plan->age());
+ lock.set_is_promoted(transaction.locked_volume != 0);
  lock.set_locks_adds_exclusively(transaction.locks_adds_exclusively);
     lock.set_lock_timeout_ms(std::max<int64_t>(0, remaining / 1ms * kLockTimePercent / 100));
     part.call.send(context_, lock.volume(), std::move(message));
@@ -304,9 +309,8 @@ void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vot
     return start_attempt(std::move(transaction));
   }
   if (vote.is_overloaded()) return transaction->done(make_failed_result(make_backlog_error(vote.volume())));
-  retry_attempt(std::move(transaction),
-                make_busy_error(
-                    fmt::format("records of volume {} stayed locked by other transactions", vote.volume())));
+  if (vote.is_lock_timeout()) transaction->locked_volume = vote.volume();
+  retry_attempt(std::move(transaction), make_locked_error(vote.volume()));
 }
 
 Result<> CommitCoordinator::check_progress(const Transaction& transaction, Time now) const {
@@ -332,6 +336,8 @@ Result<> CommitCoordinator::check_progress(const Transaction& transaction, Time 
     if (part.tenure) continue;
     if (Result<> available = check_volume_available(context_, part.lock->volume(), true); !available)
       return available;
+    if (is_late && part.lock->volume() == transaction.locked_volume)
+      return tl::unexpected(make_locked_error(transaction.locked_volume));
     if (is_late)
       return make_error(ErrorCode::kUnavailable, "volume {} did not answer before the deadline",
                         part.lock->volume());

@@ -46,6 +46,8 @@ class CommitCoordinator {
     // The vote that is stored as the outcome. After a failed condition, a second attempt takes only the id's locks for that.
     std::unique_ptr<wire::Vote> failure;
     bool locks_adds_exclusively = false;
+    // Where an attempt last waited for locks until its timeout; 0 if none has.
+    VolumeId locked_volume = 0;
 
     // The rest is about the current attempt.
     AttemptId attempt{};

@@ -13,6 +13,9 @@ constexpr int kMaxActiveKeyCount = 4;
 // do.
 constexpr size_t kMaxQueuedDataBytes = size_t{1} << 20;
 constexpr size_t kMaxQueuedBulkBytes = size_t{32} << 20;
+// Counters' adds pass a waiting read of a lower priority, and may never leave the key without a holder.
+constexpr Duration kPromotionDelay = 100ms;
+constexpr auto kCounterPriority = static_cast<uint32_t>(WorkClass::kCounter);
 
 }  // namespace
 
@@ -49,11 +52,34 @@ void ReadServer::advance_read(PendingRead& read) {
 
 void ReadServer::lock_key(KeyRead& key) {
   key.add_lock(key.read.request.keys(key.index), LockMode::kShared);
-  if (owner_.locks.acquire(key)) read_key(key);
+  if (owner_.locks.acquire(key)) return read_key(key);
+  if (key.rank.priority == kCounterPriority) return;
+  key.promotion_time = owner_.node.runtime.now() + kPromotionDelay;
+  key.read.promotion_time = std::min(key.read.promotion_time, *key.promotion_time);
+}
+
+void ReadServer::promote_keys(PendingRead& read, Time now) {
+  read.promotion_time = Time::max();
+  read.is_advancing = true;
+  for (KeyRead& key : read.keys) {
+    if (!key.promotion_time) continue;
+    if (now < *key.promotion_time) {
+      read.promotion_time = std::min(read.promotion_time, *key.promotion_time);
+      continue;
+    }
+    TWINSTORE_PROBE("read.promote_key");
+    key.promotion_time.reset();
+    owner_.locks.release(key);
+    key.rank.priority = kCounterPriority;
+    lock_key(key);
+  }
+  read.is_advancing = false;
+  advance_read(read);
 }
 
 void ReadServer::read_key(KeyRead& key) {
   PendingRead& read = key.read;
+ key.promotion_time.reset();
   // A background read can wait long for its disk, and must not block a counter's write meanwhile. The grant
   // has ordered it after the earlier writes, and any later value that it finds is committed.
   if (!key.keeps_lock) owner_.locks.release(key);
@@ -122,6 +148,8 @@ void ReadServer::tick(Time now) {
       read.is_advancing = true;
       for (KeyRead& key : read.keys) owner_.locks.release(key);
       reads_.erase(id);
+    } else if (now >= read.promotion_time) {
+      promote_keys(read, now);
     } else if (read.active_count == 0 && try_reply(read)) {
       reads_.erase(id);
     }

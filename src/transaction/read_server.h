@@ -31,6 +31,8 @@ class ReadServer {
     PendingRead& read;
     const int index;
     bool keeps_lock = false;
+    // Set while it waits for its lock below the priority of counters.
+    std::optional<Time> promotion_time;
   };
 
   struct PendingRead {
@@ -39,6 +41,8 @@ class ReadServer {
     wire::Read request;
     wire::PeerMessage message;
     std::list<KeyRead> keys;
+    // The earliest of the keys' promotion times, or a time before it.
+    Time promotion_time = Time::max();
     LockRank rank;
     // Keys that are waiting for a lock or the disk.
     int active_count = 0;
@@ -52,6 +56,8 @@ class ReadServer {
 
   void lock_key(KeyRead& key);
   void read_key(KeyRead& key);
+  // Lets overdue keys wait in the order of a counter's read. It may finish and erase `read`.
+  void promote_keys(PendingRead& read, Time now);
   // Starts further keys, and replies once none is left.
   void advance_read(PendingRead& read);
   // Returns false if the reply must wait for a lease.
