@@ -103,9 +103,9 @@ void Node::get(RequestContext context, v1::GetRequest request, Completion<v1::Ge
 }
 
 void Node::commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done) {
-  if (const Result<> space = space_guard_.check_commit(request); !space)
-    return done(tl::unexpected(space.error()));
   schedule_deadline_tick(context);
+  if (const Result<> space = space_guard_.check_commit(request); !space)
+    return restore_guard_.refuse_unless_stored(context, std::move(request), space.error(), std::move(done));
   restore_guard_.commit(context, std::move(request), std::move(done));
 }
 

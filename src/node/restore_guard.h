@@ -19,6 +19,9 @@ class RestoreGuard {
       : map_(map), backend_(std::move(backend)), history_(map.get_settings()) {}
 
   void commit(RequestContext context, v1::CommitRequest request, Completion<v1::CommitResponse> done);
+  // Answers a resend with its stored outcome, and a request that would have to run with `refusal`.
+  void refuse_unless_stored(RequestContext context, v1::CommitRequest request, Error refusal,
+                            Completion<v1::CommitResponse> done);
   void get_transaction(RequestContext context, v1::GetTransactionRequest request,
                        Completion<v1::CommitResponse> done);
   // Appends each outcome to its id's chain, unless it is there already.
@@ -35,6 +38,8 @@ class RestoreGuard {
     int round_count = 0;
     // The request has committed, perhaps within this call, so "nothing applied" cannot be promised.
     bool has_committed = false;
+    // Set if the request must not run.
+    std::optional<Error> refusal = std::nullopt;
   };
   using CommitPointer = std::shared_ptr<PendingCommit>;
 

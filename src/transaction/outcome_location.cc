@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "cluster/timestamp_samples.h"
 #include "common/keys.h"
 
 namespace twinstore {
@@ -11,6 +12,11 @@ VolumeId find_outcome_volume(const ClusterMap& map, std::string_view key, std::s
   if (keyspace == nullptr || map.find_volume(keyspace->first_volume()) == nullptr) return 0;
   return keyspace->first_volume() +
          XXH64(transaction_id.data(), transaction_id.size(), 0) % keyspace->volume_count();
+}
+
+bool may_have_format2_outcomes(const ClusterMap& map) {
+  // The first timestamp sample was taken after the upgrade.
+  return map.get_settings().creation_micros() == 0 && get_expiry_timestamp(map.get_settings()) == 0;
 }
 
 std::string make_outcome_mutation_key(std::string_view keyspace, std::string_view transaction_id) {

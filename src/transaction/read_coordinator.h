@@ -11,7 +11,7 @@ struct OutcomeQuery {
   // Any key of the outcome's keyspace.
   std::string key;
   std::string transaction_id;
-  // Also looks in the volume of `key`, where disk format 2 stored the outcome if `key` was mutated first.
+  // Also looks where disk format 2 stored the outcome: in the volume of `key`, and just after an upgrade in all.
   bool includes_format2 = false;
 };
 
@@ -57,6 +57,9 @@ class ReadCoordinator {
     Completion<v1::GetResponse> done;
   };
 
+  // Reads all volumes for the queries that include format 2 and have no outcome in `cells`.
+  void find_format2_outcomes(RequestContext request, const std::vector<OutcomeQuery>& queries,
+                             std::vector<OutcomeCell> cells, Completion<std::vector<OutcomeCell>> done);
   void start(PendingRead read);
   void send_parts(uint64_t id, PendingRead& read, Time now);
   void send_part(uint64_t id, const PendingRead& read, VolumeId volume, Part& part);

@@ -126,6 +126,7 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
   }
   for (wire::Lock& part : *plan.mutable_parts()) {
     if (!part.mutations().empty() || part.stores_outcome()) part.set_transaction_id(request.transaction_id());
+    if (!part.mutations().empty() && may_have_format2_outcomes(map)) part.set_is_first_mutated(true);
   }
   return plan;
 }
