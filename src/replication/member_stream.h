@@ -17,7 +17,11 @@ class MemberStream {
   // Whether the replica has adopted this epoch's lineage and synced its first entries.
   [[nodiscard]] bool has_started() const { return synced_index_ != 0; }
 
+ // The last received entry that the owner's site has synced, if this member confirms such syncs.
+  [[nodiscard]] std::optional<LogPosition> get_remote_position() const;
+
  private:
+  [[nodiscard]] LogIndex get_acknowledged_index() const;
   void send_ack(bool needs_restart);
 
   const NodeContext& context_;
@@ -25,9 +29,13 @@ class MemberStream {
   const Epoch epoch_;
   const NodeId owner_node_;
   const bool is_in_sync_;
+  // It acknowledges an entry only once it knows that the owner has synced it too. As the next owner, it then
+  // knows which records may have been reported as held in both sites (L10).
+  const bool confirms_owner_syncs_;
   // 0 until the owner's lineage arrives.
   LogIndex next_index_ = 0;
   LogIndex synced_index_ = 0;
+ LogIndex owner_synced_index_ = 0;
   LogIndex commit_index_ = 0;
   Time next_completion_ack_time_{};
   Lifetime lifetime_;

@@ -18,11 +18,11 @@ constexpr Duration kIdleCommitDelay = 500ms;
 
 }  // namespace
 
-Mirror::Mirror(const NodeContext& context, Replica& replica, Task on_local_sync)
+Mirror::Mirror(const NodeContext& context, Replica& replica, LogPosition remote_position, Task on_local_sync)
     : context_(context),
       replica_(replica),
       on_local_sync_(std::move(on_local_sync)),
-      first_epoch_(context.map.get_volume(replica.get_volume()).config().epoch()) {
+      first_epoch_(context.map.get_volume(replica.get_volume()).config().epoch()), remote_position_(remote_position) {
   start_epoch();
 }
 
@@ -63,6 +63,7 @@ LogEntry Mirror::append_locally(std::string command) {
       std::make_shared<const std::string>(encode_entry_body(std::move(command), get_commit_index()))};
   replica_.append({entry}, lifetime_.bind([this, index = entry.index] {
     local_synced_index_ = index;
+ if (is_commit_log(replica_.get_volume())) send_sync_notice();
     advance_commit();
     on_local_sync_();
   }));
@@ -125,10 +126,28 @@ void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex las
     append.set_epoch(config_.epoch());
     append.set_first_index(first_index);
     append.set_commit_index(get_commit_index());
+ if (is_commit_log(replica_.get_volume())) append.set_owner_synced_index(local_synced_index_);
     for (LogIndex index = first_index; index <= last_index; ++index) {
       append.add_entries(*replica_.get_unapplied()[index - get_commit_index() - 1].payload);
     }
     if (with_lineage) *append.mutable_lineage() = replica_.get_lineage();
+    context_.transport.send(node, Lane::kData, std::move(message));
+  }
+}
+
+// If it is lost, the next Append or probe repeats the index.
+void Mirror::send_sync_notice() {
+  absl::InlinedVector<Follower, 2> recipients;
+  std::ranges::copy_if(followers_, std::back_inserter(recipients), [&](const Follower& follower) {
+    return context_.map.are_in_different_sites(follower.node, context_.node);
+  });
+  for (auto& [node, message] : address_appends(recipients)) {
+    message.set_required_revision(config_.revision());
+    wire::Append& append = *message.mutable_append();
+    append.set_volume(replica_.get_volume());
+    append.set_epoch(config_.epoch());
+    append.set_owner_synced_index(local_synced_index_);
+    append.set_is_sync_notice(true);
     context_.transport.send(node, Lane::kData, std::move(message));
   }
 }
@@ -159,6 +178,11 @@ void Mirror::advance_commit() {
   LogIndex index = local_synced_index_;
   for (const Follower& follower : followers_) index = std::min(index, follower.synced_index);
   if (index < epoch_start_index_ || durability_ == v1::DURABILITY_UNSPECIFIED) return;
+  if (!is_serving_ && remote_position_.index != 0 && remote_position_.index >= get_commit_index() &&
+      get_epoch_at(replica_.get_lineage(), remote_position_.index) == remote_position_.epoch) {
+    replica_.advance_commit(remote_position_.index);
+    two_site_version_ = replica_.get_state_machine().get_max_version();
+  }
   replica_.advance_commit(index);
   is_serving_ = true;
 }

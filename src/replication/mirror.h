@@ -16,7 +16,8 @@ class Mirror {
  public:
   // The replica is complete, and older epochs are sealed. `on_local_sync` runs
   // after each of the owner's own syncs, which, like an acknowledgement, may commit entries.
-  Mirror(const NodeContext& context, Replica& replica, Task on_local_sync);
+  // The other site has synced the history through `remote_position`, unless the lineage omits that.
+  Mirror(const NodeContext& context, Replica& replica, LogPosition remote_position, Task on_local_sync);
 
   // Begins the epoch that the map now names. Uncommitted entries carry over.
   void start_epoch();
@@ -34,6 +35,8 @@ class Mirror {
   [[nodiscard]] bool is_backlogged() const;
   [[nodiscard]] const wire::VolumeConfig& get_config() const { return config_; }
   [[nodiscard]] v1::Durability get_durability() const { return durability_; }
+  // Both sites have synced the commands of earlier owners up to this version. It may understate.
+  [[nodiscard]] uint64_t get_two_site_version() const { return two_site_version_; }
   void fill_report(wire::VolumeReport& report) const;
 
  private:
@@ -63,13 +66,16 @@ class Mirror {
   // A null `follower` means all of them.
   void restart_stream(Follower* follower);
   void send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage);
-  void advance_commit();
+  void send_sync_notice();
+ void advance_commit();
   [[nodiscard]] LogIndex get_commit_index() const { return replica_.get_applied().index; }
 
   const NodeContext& context_;
   Replica& replica_;
   const Task on_local_sync_;
   const Epoch first_epoch_;
+ const LogPosition remote_position_;
+ uint64_t two_site_version_ = 0;
   wire::VolumeConfig config_;
   v1::Durability durability_ = v1::DURABILITY_UNSPECIFIED;
   std::vector<Follower> followers_;

@@ -240,6 +240,8 @@ void CommitCoordinator::append_record(Transaction& transaction) {
         std::move(transaction.response);
     response.set_outcome(v1::OUTCOME_COMMITTED);
     response.set_version(transaction.timestamp);
+    if (response.durability() != v1::DURABILITY_UNSPECIFIED)
+      response.set_durability(combine_durabilities(response.durability(), mirror_.get_durability()));
     *record->mutable_outcome()->mutable_writes() = transaction.plan->writes();
     std::ranges::sort(response.mutable_results()->pointer_begin(), response.mutable_results()->pointer_end(),
                       {}, [](const v1::AddResult* result) -> const std::string& { return result->key(); });

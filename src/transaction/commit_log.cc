@@ -70,8 +70,9 @@ const CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
   delivery.charge = get_charge(*delivery.record);
   delivery.resend_time = node_.runtime.now() + kResendInterval;
   const v1::Durability voted = delivery.record->outcome().response().durability();
-  if (voted != v1::DURABILITY_UNSPECIFIED)
-    delivery.durability = combine_durabilities(voted, durability_.get_durability(timestamp));
+  // An earlier owner may have reported an inherited record, and a resend must get the same reply.
+  delivery.durability = voted == v1::DURABILITY_UNSPECIFIED || timestamp <= mirror_.get_two_site_version()
+     ? voted : combine_durabilities(voted, durability_.get_durability(timestamp));
   const size_t copy_count =
       std::ranges::count_if(delivery.record->parts(), &wire::CommitRecord::Part::stores_outcome);
   if (auto shared = split_outcome(delivery.record->outcome(), copy_count))
