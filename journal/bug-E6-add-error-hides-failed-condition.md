@@ -1,17 +1,14 @@
-# A Commit whose condition fails gets a stored `invalid_argument` instead
+# An add's error hid a failed condition
 
-Model-written. Found by a model that tested transactions and scans. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested transactions and scans (`add_error_hides_failed_condition`).
 
-**Open.** Its expected failure is `tests/known_issues/transactions/add_error_hides_failed_condition.py`. No fix has been merged.
+**Symptom.** A commit with a false condition in one volume and an add to text in another got a stored `invalid_argument`, which the helpers do not retry.
 
-**Promises:** A3; K4 by reading, since the helpers retry only conflicts.
+**Cause.** The first refusing vote decided the outcome, while other volumes' conditions were unchecked.
 
-**Steps:** read `south/status/c0`. Another transaction replaces it and `north/{c0}/balance` with text. Commit an add to the balance, with a condition on the old version of the status.
+**Fix.** A volume whose add fails keeps its locks, and votes with the error. Once every volume has voted, the same attempt stores the error, and its decisions drop the mutations.
+Checking the conditions in a second attempt was rejected: the error and the conditions would hold at different moments.
 
-**Got:** `invalid_argument`, "the record holds text", 10 times of 10.
+**Tests.** `FailedCheckTest.FailedConditionOutranksAnEarlierTypeErrorOfAnotherVolume` fails without the fix; `OverflowIsStoredAndAppliesNoMutation` covers the dropped mutations. The reproduction passes on real processes.
 
-**Expected:** `OUTCOME_CONDITION_FAILED` with the conflict, as when both records share a volume.
-
-**Repeated:** 3 of 3. Control (one tag): passes.
-
-**Cause:** the first refusing vote decides the outcome (`commit_coordinator.cc:184`, `:288-292`), although conditions in other volumes are still unchecked. Within one volume, conditions come first (`attempt_records.cc:71`).
+**Cost.** A failing add holds its transaction's locks for as long as a commit does.

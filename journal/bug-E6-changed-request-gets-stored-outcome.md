@@ -1,17 +1,13 @@
-# A changed request is taken for a resend when only one sets `resendMayChangeConditions`
+# A changed request got another's outcome
 
-Model-written. Found by a model that tested transactions and scans. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested transactions and scans (`changed_request_gets_stored_outcome`).
 
-**Open.** Its expected failure is `tests/known_issues/transactions/changed_request_gets_stored_outcome.py`. No fix has been merged.
+**Symptom.** A request with `resendMayChangeConditions` and a false condition got `OUTCOME_COMMITTED` from a request with the same mutations and neither flag nor conditions, and the reverse.
 
-**Promise:** G12.
+**Cause.** The flag left the conditions out of the request's hash, and was not stored itself.
 
-**Steps:** under one id and with equal mutations, send a request with the flag and a false condition, and one without the flag and without conditions, in either order.
+**Fix.** The outcome stores a `ConditionMode`. Hashing the flag was rejected, because resends would no longer match the outcomes of 0.2.0.
 
-**Got:** the request without conditions returns `OUTCOME_CONDITION_FAILED`. In the other order, the request with the false condition returns `OUTCOME_COMMITTED`.
+**Tests.** `FailedCheckTest.ConditionsAreIgnoredOnlyIfBothRequestsAllowIt` tries all 16 pairs, and fails without the fix. The reproduction passes on real processes.
 
-**Expected:** `already_exists` for the second request.
-
-**Repeated:** 3 of 3. Control (neither sets the flag): passes.
-
-**Cause:** the flag only leaves the conditions out of the request's hash, and is not hashed itself (`transaction_plan.cc:56-59`).
+**Cost.** Two bytes per outcome. Outcomes that 0.2.0 stored are compared as before until they expire.

@@ -1,17 +1,14 @@
-# A conflict satisfies its condition
+# A conflict satisfied its condition
 
-Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested earlier suspicions (`conflict_satisfies_condition`).
 
-**Open.** Its expected failure is `tests/known_issues/known/conflict_satisfies_condition.py`. No fix has been merged.
+**Symptom.** The failed condition "absent" was reported with a conflict of version 0, if the record was deleted before a resend, or a large one before the first reply.
 
-**Promises:** A3 (whose conditions admit it), G11.
+**Cause.** The outcome stored only keys, and the reply read them again.
 
-**Steps:** Fail the condition "absent", delete the key, and resend. Or send first attempts while a 70 KB value is put and deleted.
+**Fix.** The outcome also stores the version that failed and the one that was required. If the current record has the required version, the reply has the failed version and no value.
+Storing values was rejected: an outcome is copied to other keyspaces and their backups, and outlives a deletion. The audit's exemption is gone, and it now checks every report.
 
-**Got:** `CONDITION_FAILED` with a conflict of version 0: in every such resend, and in over half of those first attempts.
+**Tests.** `FailedCheckTest.ResendReportsTheVersionThatFailedIfTheRecordNowSatisfiesTheCondition` and `FirstReplyReportsTheVersionOfALargeRecordThatWasDeletedAfterTheCheck` fail without the fix. The reproduction passes on real processes.
 
-**Expected:** The version that failed the condition.
-
-**Repeated:** 3 of 3. Control: exit 0.
-
-**Cause:** `src/transaction/commit_coordinator.cc:33` stores only keys, and `src/transaction/read_coordinator.cc:53-58` reads them again.
+**Cost.** A conflict can have a version and no value. Outcomes that 0.2.0 stored are reported as before until they expire.

@@ -1,17 +1,17 @@
-# Resends and lookups change the durability
+# Resends changed the durability after a site failure
 
-Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested earlier suspicions (`durability_changes_on_resend`).
 
-**Open.** Its expected failure is `tests/known_issues/known/durability_changes_on_resend.py`. No fix has been merged.
+**Symptom.** Transactions acknowledged with `TWO_SITES` just before their coordinator's site failed got `TWO_DISK_GROUPS` from resends and lookups.
 
-**Promises:** G2, G11.
+**Cause.** The commit log's new owner computed the durability again. It could not do better: the former owner sent a record while it synced it, so the other site could not tell an acknowledged record from one that only it had synced.
 
-**Steps:** Kill North under writes. Resend and look up the last 200 `TWO_SITES` transactions.
+**Fix.** A commit log's owner reports each of its syncs to the members in the other site, which acknowledge a record only once they know of that sync. A new owner keeps the durability of the records that it knows to be synced there.
+The record also holds the log's durability at the append. Syncing before sending was rejected, because it adds a sync to every commit's latency.
 
-**Got:** Some say `TWO_DISK_GROUPS` (51 and 11 in two runs), still after `HEALTH_OK`.
+**Tests.** `CommitLogDurability.L10ResendRepeatsTwoSitesAfterTheCoordinatorsSiteFails` fails without the fix. `L10InheritedRecordThatTheCoordinatorsSiteNeverSyncedSaysTwoDiskGroups` guards against overstating. The reproduction passes on real processes.
 
-**Expected:** `TWO_SITES`.
+**Cost.** One small message across the link for each entry of a commit log, and at times a second acknowledgement. Throughput was not measured.
 
-**Repeated:** 3 of 3. Control: exit 0.
-
-**Cause:** `src/transaction/commit_log.cc:72` computes it again for an inherited record.
+**What remains.** The knowledge is in memory, and only in the other site. If one site fails, and the log's owner in the other fails or restarts before the volumes have the record, a resend can still say `TWO_DISK_GROUPS`.
+The survivors then cannot tell whether the failed site had synced it. The audit allows a changed label only around an outage, or a site failure with a second fault.

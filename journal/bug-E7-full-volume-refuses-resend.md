@@ -1,19 +1,13 @@
-# A resend of a committed transaction is refused while its volume is full
+# A full volume refused the resend of a committed transaction
 
-Model-written. Found by a model that tested transactions and scans. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested transactions and scans (`full_volume_refuses_resend`).
 
-**Open.** Its expected failure is `tests/known_issues/transactions/full_volume_refuses_resend.py`. No fix has been merged.
+**Symptom.** While a volume or disk was full, every resend got `resource_exhausted`, so a client could not settle an unknown outcome.
 
-**Promises:** G11; K5 by reading.
+**Cause.** The space check ran before the id was looked up.
 
-**Steps:** set `storage.capacity_mib = 256`. Commit an add, fill its volume until puts are refused, and resend the same request.
+**Fix.** A request that fails the space check reads its id's outcomes, and is refused only if it would have to run.
 
-**Got:** `resource_exhausted`, "volume 4 ... is too large", with `Twinstore-Not-Applied: true`, on every resend. A client that lost the first reply cannot settle it by resending.
+**Tests.** `FullDiskTest.ResendGetsItsStoredOutcomeWhilePutsAreRefused` fails without the fix. The reproduction passes on real processes.
 
-**Expected:** the stored `OUTCOME_COMMITTED`.
-
-**Repeated:** 3 of 3. Control (volume not filled): passes.
-
-**Cause:** `Node::commit` runs `SpaceGuard::check_commit` before the id is looked up (`node.cc:82`).
-
-**Same mistake:** a full disk (`space_guard.cc:39`).
+**Cost.** Such a refusal takes one read for each mutated keyspace.

@@ -1,16 +1,15 @@
-# Upgrade outcome by other key
+# Outcomes of 0.1.0 were found only through the first mutation
 
-Model-written. Found by a model that tested the operator's tools. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the operator's tools (`upgrade-outcome-by-other-key`).
 
-**Open.** Its expected failure is `tests/known_issues/operations/upgrade-outcome-by-other-key.py`. No fix has been merged.
+**Symptom.** After the upgrade, `GetTransaction` with another mutated key said `OUTCOME_NOT_FOUND`, and the same mutations in another order applied again.
 
-**G11, A7, G12, O24.** After the upgrade, outcomes stored by 0.1.0 are found only through the first mutation.
+**Cause.** Disk format 2 stored an outcome in the volume of the first mutation. Lookups and commits searched only that of their own key or first mutation.
 
-Steps: under 0.1.0, commit 20 transactions of two adds in one keyspace. Upgrade. Call `GetTransaction` with the second key. Resend each id with the same two mutations in the other order.
+**Fix.** Until those outcomes expire, 26 hours after the upgrade, a commit checks its id in every volume that it mutates, and a lookup that finds nothing searches all volumes.
 
-Got: 17 of 20 are `OUTCOME_NOT_FOUND`, and 17 of 20 apply twice.
-Expected: the outcome, and the stored outcome or `already_exists`.
+**Tests.** `test_outcomes_are_found_through_every_mutation` in `tests/upgrade/test_released_data.py` fails without the fix. The reproduction passes on real processes.
 
-Repeated: 2 of 2. Control (committed after the upgrade) passes, 1 of 1. Resends in the original order are correct.
+**Cost.** During that time, one more read for each mutated volume, and `OUTCOME_NOT_FOUND` needs every volume.
 
-Cause: format 2 outcomes stay in the first mutation's volume. `read_coordinator.cc:29-31` searches only the id's volume and the given key's. `transaction_plan.cc:66` and `attempt.cc:38` search only the new request's first volume. The CHANGELOG's "whatever the keys and their order" and "any mutated key" state no exception.
+**What remains.** A changed request that reuses an id of 0.1.0, and mutates nothing in the volume of the original's first mutation, is not detected, as in 0.1.0. Detecting it would make every commit read every volume.

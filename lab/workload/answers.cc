@@ -41,12 +41,15 @@ Result<> check_answer(const v1::CommitRequest& request, const v1::CommitResponse
   if (response.outcome() == v1::OUTCOME_CONDITION_FAILED) {
     const bool names_conditions = std::ranges::all_of(response.conflicts(), [&](const v1::Record& record) {
       return std::ranges::any_of(request.conditions(), [&](const v1::Condition& condition) {
-        return condition.key() == record.key() && condition.version() != record.version(); });
+        return condition.key() == record.key() && condition.version() != record.version();
+      });
     });
     if (request.conditions().empty() || !names_conditions)
       return make_failure("has a conflict that fails none of its conditions");
     auto current = response.conflicts();
-    current.erase(std::remove_if(current.begin(), current.end(), [](const v1::Record& record) { return !record.has_value(); }), current.end());
+    current.erase(std::remove_if(current.begin(), current.end(),
+                                 [](const v1::Record& record) { return !record.has_value(); }),
+                  current.end());
     return check_values(current);
   }
   if (response.outcome() != v1::OUTCOME_COMMITTED) return make_failure("has no outcome");

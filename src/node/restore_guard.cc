@@ -171,8 +171,10 @@ void RestoreGuard::commit(RequestContext context, v1::CommitRequest request,
 
 void RestoreGuard::refuse_unless_stored(RequestContext context, v1::CommitRequest request, Error refusal,
                                         Completion<v1::CommitResponse> done) {
-  resolve_used_id(std::make_shared<PendingCommit>(PendingCommit{
-      .context = context, .request = std::move(request), .done = std::move(done), .refusal = std::move(refusal)}));
+  resolve_used_id(std::make_shared<PendingCommit>(PendingCommit{.context = context,
+                                                                .request = std::move(request),
+                                                                .done = std::move(done),
+                                                                .refusal = std::move(refusal)}));
 }
 
 void RestoreGuard::run_in_slot(const CommitPointer& pending, size_t slot_index) {
@@ -200,13 +202,13 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
               [this, pending, plan = std::move(plan)](Result<std::vector<OutcomeChain>> chains) {
                 if (!chains) return pending->report_error(chains.error());
                 // A restore's own transactions are not judged, and running one again finds its outcome.
-   if (pending->refusal && !chains->front().slots.empty() &&
-       get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
-     return run_in_slot(pending, 0);
-   const Verdict verdict = judge_commit(get_history(), pending->request, plan, *chains);
+                if (pending->refusal && !chains->front().slots.empty() &&
+                    get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
+                  return run_in_slot(pending, 0);
+                const Verdict verdict = judge_commit(get_history(), pending->request, plan, *chains);
                 if (!verdict) return pending->done(tl::unexpected(verdict.error()));
                 if (*verdict == nullptr && pending->refusal) return pending->report_error(*pending->refusal);
-if (*verdict == nullptr) return run_after_chains(pending, *chains);
+                if (*verdict == nullptr) return run_after_chains(pending, *chains);
                 report_whole_outcome(
                     pending->context, pending->request.transaction_id(), **verdict,
                     [pending, has_committed = is_committed(**verdict)](Result<v1::CommitResponse> response) {

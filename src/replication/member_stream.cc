@@ -16,7 +16,8 @@ MemberStream::MemberStream(const NodeContext& context, Replica& replica, const w
       epoch_(config.epoch()),
       owner_node_(context.map.get_disk(config.owner()).node()),
       is_in_sync_(find_member(config, replica.get_disk().id)->is_in_sync()),
-      confirms_owner_syncs_(is_commit_log(replica.get_volume()) && context.map.are_in_different_sites(owner_node_, context.node)) {}
+      confirms_owner_syncs_(is_commit_log(replica.get_volume()) &&
+                            context.map.are_in_different_sites(owner_node_, context.node)) {}
 
 std::optional<LogPosition> MemberStream::get_remote_position() const {
   if (!confirms_owner_syncs_ || next_index_ == 0) return std::nullopt;

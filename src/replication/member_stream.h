@@ -17,7 +17,7 @@ class MemberStream {
   // Whether the replica has adopted this epoch's lineage and synced its first entries.
   [[nodiscard]] bool has_started() const { return synced_index_ != 0; }
 
- // The last received entry that the owner's site has synced, if this member confirms such syncs.
+  // The last received entry that the owner's site has synced, if this member confirms such syncs.
   [[nodiscard]] std::optional<LogPosition> get_remote_position() const;
 
  private:
@@ -35,7 +35,7 @@ class MemberStream {
   // 0 until the owner's lineage arrives.
   LogIndex next_index_ = 0;
   LogIndex synced_index_ = 0;
- LogIndex owner_synced_index_ = 0;
+  LogIndex owner_synced_index_ = 0;
   LogIndex commit_index_ = 0;
   Time next_completion_ack_time_{};
   Lifetime lifetime_;

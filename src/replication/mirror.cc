@@ -22,7 +22,8 @@ Mirror::Mirror(const NodeContext& context, Replica& replica, LogPosition remote_
     : context_(context),
       replica_(replica),
       on_local_sync_(std::move(on_local_sync)),
-      first_epoch_(context.map.get_volume(replica.get_volume()).config().epoch()), remote_position_(remote_position) {
+      first_epoch_(context.map.get_volume(replica.get_volume()).config().epoch()),
+      remote_position_(remote_position) {
   start_epoch();
 }
 
@@ -63,7 +64,7 @@ LogEntry Mirror::append_locally(std::string command) {
       std::make_shared<const std::string>(encode_entry_body(std::move(command), get_commit_index()))};
   replica_.append({entry}, lifetime_.bind([this, index = entry.index] {
     local_synced_index_ = index;
- if (is_commit_log(replica_.get_volume())) send_sync_notice();
+    if (is_commit_log(replica_.get_volume())) send_sync_notice();
     advance_commit();
     on_local_sync_();
   }));
@@ -126,7 +127,7 @@ void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex las
     append.set_epoch(config_.epoch());
     append.set_first_index(first_index);
     append.set_commit_index(get_commit_index());
- if (is_commit_log(replica_.get_volume())) append.set_owner_synced_index(local_synced_index_);
+    if (is_commit_log(replica_.get_volume())) append.set_owner_synced_index(local_synced_index_);
     for (LogIndex index = first_index; index <= last_index; ++index) {
       append.add_entries(*replica_.get_unapplied()[index - get_commit_index() - 1].payload);
     }

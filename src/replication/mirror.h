@@ -67,15 +67,15 @@ class Mirror {
   void restart_stream(Follower* follower);
   void send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage);
   void send_sync_notice();
- void advance_commit();
+  void advance_commit();
   [[nodiscard]] LogIndex get_commit_index() const { return replica_.get_applied().index; }
 
   const NodeContext& context_;
   Replica& replica_;
   const Task on_local_sync_;
   const Epoch first_epoch_;
- const LogPosition remote_position_;
- uint64_t two_site_version_ = 0;
+  const LogPosition remote_position_;
+  uint64_t two_site_version_ = 0;
   wire::VolumeConfig config_;
   v1::Durability durability_ = v1::DURABILITY_UNSPECIFIED;
   std::vector<Follower> followers_;

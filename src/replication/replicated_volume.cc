@@ -39,7 +39,7 @@ void ReplicatedVolume::apply_map() {
   is_in_sync_ = is_member && member->is_in_sync();
 
   if (stream_) remote_position_ = stream_->get_remote_position().value_or(remote_position_);
- stream_.reset();
+  stream_.reset();
   recovery_.reset();
   resync_sources_.clear();
   if (is_member && !is_owner_)

@@ -43,7 +43,8 @@ Attempt::Attempt(OwnerContext& owner, CommitWriter& writer, Listener& listener, 
       records_(owner.records, lock_),
       start_time_(owner.node.runtime.now()),
       queried_tenure_{lock_.log_tenure()} {
-  rank = {lock_.is_promoted() ? static_cast<uint32_t>(WorkClass::kCounter) : lock_.priority(), lock_.age(), lock_.attempt_id()};
+  rank = {lock_.is_promoted() ? static_cast<uint32_t>(WorkClass::kCounter) : lock_.priority(), lock_.age(),
+          lock_.attempt_id()};
 }
 
 void Attempt::start() {
@@ -184,7 +185,7 @@ void Attempt::tick(Time now) {
     TWINSTORE_PROBE("attempt.lock_timeout");
     wire::Vote vote;
     vote.set_is_overloaded(stage_ == Stage::kWaitingForCredit);
- vote.set_is_lock_timeout(stage_ == Stage::kLocking && log_tenure == queried_tenure_);
+    vote.set_is_lock_timeout(stage_ == Stage::kLocking && log_tenure == queried_tenure_);
     refuse(std::move(vote));
   } else if (stage_ == Stage::kVoted && (now >= query_time_ || log_tenure != queried_tenure_)) {
     query_time_ = now + kQueryInterval;

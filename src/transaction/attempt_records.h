@@ -45,7 +45,7 @@ class AttemptRecords {
   Task on_checked_;
   google::protobuf::RepeatedPtrField<v1::AddResult> results_;
   std::string error_;
- std::unique_ptr<wire::Vote> refusal_;
+  std::unique_ptr<wire::Vote> refusal_;
   size_t conflict_bytes_ = 0;
   Lifetime lifetime_;
 };

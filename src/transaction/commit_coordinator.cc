@@ -76,7 +76,7 @@ void CommitCoordinator::start_attempt(TransactionPointer transaction) {
   transaction->stage = Stage::kWaitingForSpace;
   transaction->is_wounded = false;
   transaction->response.Clear();
- transaction->failed_add.reset();
+  transaction->failed_add.reset();
   transaction->parts.clear();
   transaction->parts.reserve(transaction->plan->parts_size());
   for (const wire::Lock& lock : transaction->plan->parts()) {
@@ -132,8 +132,8 @@ void CommitCoordinator::try_locking(Transaction& transaction) {
     lock.set_log_tenure(mirror_.get_config().owner_since_epoch());
     lock.set_priority(static_cast<uint32_t>(transaction.request.priority));
     lock.set_age(transaction.plan->age());
- lock.set_is_promoted(transaction.locked_volume != 0);
- lock.set_locks_adds_exclusively(transaction.locks_adds_exclusively);
+    lock.set_is_promoted(transaction.locked_volume != 0);
+    lock.set_locks_adds_exclusively(transaction.locks_adds_exclusively);
     lock.set_lock_timeout_ms(std::max<int64_t>(0, remaining / 1ms * kLockTimePercent / 100));
     part.call.send(context_, lock.volume(), std::move(message));
   }
@@ -202,7 +202,8 @@ void CommitCoordinator::handle_vote(wire::Vote& vote) {
   transaction.response.set_durability(
       combine_durabilities(transaction.response.durability(), vote.durability()));
   transaction.response.mutable_results()->MergeFrom(vote.results());
-  if (!vote.error().empty() && !transaction.failed_add) transaction.failed_add = std::make_unique<wire::Vote>(std::move(vote));
+  if (!vote.error().empty() && !transaction.failed_add)
+    transaction.failed_add = std::make_unique<wire::Vote>(std::move(vote));
   if (--transaction.missing_vote_count == 0) append_record(transaction);
 }
 
@@ -247,7 +248,7 @@ void CommitCoordinator::append_record(Transaction& transaction) {
                       {}, [](const v1::AddResult* result) -> const std::string& { return result->key(); });
   }
   record->mutable_outcome()->set_request_hash(transaction.plan->request_hash());
- record->mutable_outcome()->set_condition_mode(transaction.plan->condition_mode());
+  record->mutable_outcome()->set_condition_mode(transaction.plan->condition_mode());
   record->mutable_parts()->Reserve(static_cast<int>(transaction.parts.size()));
   for (const Part& part : transaction.parts) {
     wire::CommitRecord::Part& logged = *record->add_parts();

@@ -43,7 +43,8 @@ class CommitCoordinator {
     RequestContext request;
     SharedPlan plan;
     ResultCallback done;
-    // The vote that is stored as the outcome. After a failed condition, a second attempt takes only the id's locks for that.
+    // The vote that is stored as the outcome. After a failed condition, a second attempt takes only the id's
+    // locks for that.
     std::unique_ptr<wire::Vote> failure;
     bool locks_adds_exclusively = false;
     // Where an attempt last waited for locks until its timeout; 0 if none has.

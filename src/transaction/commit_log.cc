@@ -72,7 +72,8 @@ const CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
   const v1::Durability voted = delivery.record->outcome().response().durability();
   // An earlier owner may have reported an inherited record, and a resend must get the same reply.
   delivery.durability = voted == v1::DURABILITY_UNSPECIFIED || timestamp <= mirror_.get_two_site_version()
-     ? voted : combine_durabilities(voted, durability_.get_durability(timestamp));
+                            ? voted
+                            : combine_durabilities(voted, durability_.get_durability(timestamp));
   const size_t copy_count =
       std::ranges::count_if(delivery.record->parts(), &wire::CommitRecord::Part::stores_outcome);
   if (auto shared = split_outcome(delivery.record->outcome(), copy_count))
@@ -107,7 +108,7 @@ void CommitLog::send_decision(const Delivery& delivery, const wire::CommitRecord
   decision.set_attempt_id(delivery.record->attempt_id());
   decision.set_log(id_);
   decision.set_timestamp(timestamp);
- decision.set_is_failure(delivery.record->outcome().response().outcome() != v1::OUTCOME_COMMITTED);
+  decision.set_is_failure(delivery.record->outcome().response().outcome() != v1::OUTCOME_COMMITTED);
   if (const auto first = unapplied_.lower_bound({part.volume(), 0});
       first != unapplied_.end() && first->first == part.volume()) {
     decision.set_floor(first->second);

@@ -15,8 +15,8 @@ VolumeId find_outcome_volume(const ClusterMap& map, std::string_view key, std::s
 // A condition on it holds for any version up to the condition's.
 inline constexpr std::string_view kUndoFenceId{"\0undo", 5};
 
-// Whether the cluster was upgraded from disk format 2 so recently that its outcomes have not expired. Each is in
-// the volume of its transaction's first mutation.
+// Whether the cluster was upgraded from disk format 2 so recently that its outcomes have not expired. Each is
+// in the volume of its transaction's first mutation.
 bool may_have_format2_outcomes(const ClusterMap& map);
 
 // The key of an internal mutation that puts the outcome cell of `transaction_id` in `keyspace`. It is not

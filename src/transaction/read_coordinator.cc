@@ -17,7 +17,8 @@ void update_conflicts(wire::StoredOutcome& outcome, v1::GetResponse& current) {
   auto record = current.mutable_records()->begin();
   for (int index = 0; index < stored.size(); ++index) {
     if (stored[index].key() < kFirstRecordKey) continue;
-    const bool is_satisfied = index < outcome.condition_versions_size() && record->version() == outcome.condition_versions(index);
+    const bool is_satisfied =
+        index < outcome.condition_versions_size() && record->version() == outcome.condition_versions(index);
     *outcome.mutable_response()->add_conflicts() = std::move(is_satisfied ? stored[index] : *record);
     ++record;
   }
@@ -53,7 +54,8 @@ void ReadCoordinator::read_outcomes(RequestContext request, const std::vector<Ou
     if (query.includes_format2 && context_.map.find_key_volume(query.key) != volume)
       add_record(context_.map.find_key_volume(query.key));
   }
-  read.done = [this, request, queries, record_counts, done = std::move(done)](const Result<v1::GetResponse>& response) {
+  read.done = [this, request, queries, record_counts,
+               done = std::move(done)](const Result<v1::GetResponse>& response) {
     if (!response) return done(tl::unexpected(response.error()));
     std::vector<OutcomeCell> cells;
     auto record = response->records().begin();
@@ -68,9 +70,12 @@ void ReadCoordinator::read_outcomes(RequestContext request, const std::vector<Ou
 }
 
 void ReadCoordinator::find_format2_outcomes(RequestContext request, const std::vector<OutcomeQuery>& queries,
-                                            std::vector<OutcomeCell> cells, Completion<std::vector<OutcomeCell>> done) {
+                                            std::vector<OutcomeCell> cells,
+                                            Completion<std::vector<OutcomeCell>> done) {
   const wire::ClusterSettings& settings = context_.map.get_settings();
-  const Timestamp upgrade_timestamp = settings.timestamp_samples().empty() ? std::numeric_limits<Timestamp>::max() : settings.timestamp_samples(0);
+  const Timestamp upgrade_timestamp = settings.timestamp_samples().empty()
+                                          ? std::numeric_limits<Timestamp>::max()
+                                          : settings.timestamp_samples(0);
   PendingRead read{.request = request};
   // For each record, its query's index, and the highest version at which it is of format 2.
   std::vector<std::pair<size_t, Timestamp>> candidates;
@@ -83,16 +88,19 @@ void ReadCoordinator::find_format2_outcomes(RequestContext request, const std::v
         const VolumeId volume = keyspace.first_volume() + offset;
         read.parts[volume].indexes.push_back(read.response.records_size());
         read.response.add_records()->set_key(make_outcome_key(id));
-        candidates.emplace_back(index, volume == id_volume ? upgrade_timestamp : std::numeric_limits<Timestamp>::max());
+        candidates.emplace_back(
+            index, volume == id_volume ? upgrade_timestamp : std::numeric_limits<Timestamp>::max());
       }
     }
   }
   if (candidates.empty()) return done(std::move(cells));
-  read.done = [candidates = std::move(candidates), cells = std::move(cells), done = std::move(done)](const Result<v1::GetResponse>& response) mutable {
+  read.done = [candidates = std::move(candidates), cells = std::move(cells),
+               done = std::move(done)](const Result<v1::GetResponse>& response) mutable {
     if (!response) return done(tl::unexpected(response.error()));
     auto record = response->records().begin();
     for (const auto& [index, max_version] : candidates) {
-      if (!cells[index].outcome && record->version() <= max_version) cells[index].outcome = decode_outcome(*record);
+      if (!cells[index].outcome && record->version() <= max_version)
+        cells[index].outcome = decode_outcome(*record);
       ++record;
     }
     done(std::move(cells));

@@ -11,7 +11,8 @@ struct OutcomeQuery {
   // Any key of the outcome's keyspace.
   std::string key;
   std::string transaction_id;
-  // Also looks where disk format 2 stored the outcome: in the volume of `key`, and just after an upgrade in all.
+  // Also looks where disk format 2 stored the outcome: in the volume of `key`, and just after an upgrade in
+  // all.
   bool includes_format2 = false;
 };
 

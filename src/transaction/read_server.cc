@@ -79,7 +79,7 @@ void ReadServer::promote_keys(PendingRead& read, Time now) {
 
 void ReadServer::read_key(KeyRead& key) {
   PendingRead& read = key.read;
- key.promotion_time.reset();
+  key.promotion_time.reset();
   // A background read can wait long for its disk, and must not block a counter's write meanwhile. The grant
   // has ordered it after the earlier writes, and any later value that it finds is committed.
   if (!key.keeps_lock) owner_.locks.release(key);

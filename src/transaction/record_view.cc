@@ -38,8 +38,8 @@ Result<> RecordView::check_add(std::string_view key, int64_t delta) const {
   if (delta < 0 ? record.integer + target.decrease < std::numeric_limits<int64_t>::min()
                 : record.integer + target.increase > std::numeric_limits<int64_t>::max()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "add to key \"{}\": delta {} takes the record out of the 64-bit integer range",
-                      key, delta);
+                      "add to key \"{}\": delta {} takes the record out of the 64-bit integer range", key,
+                      delta);
   }
   return {};
 }

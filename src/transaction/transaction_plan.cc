@@ -97,7 +97,8 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
       add_operation(*get_part(volume).mutable_mutations(), located, true);
     });
     add_write(*plan.mutable_writes(), mutation);
-    if (mutation.has_add()) plan.set_error_bytes(std::max<size_t>(plan.error_bytes(), kErrorOverheadBytes + mutation.key().size()));
+    if (mutation.has_add())
+      plan.set_error_bytes(std::max<size_t>(plan.error_bytes(), kErrorOverheadBytes + mutation.key().size()));
     if (mutation.add().return_value())
       plan.set_result_bytes(plan.result_bytes() + estimate_result_bytes(mutation.key()));
   }
@@ -146,7 +147,8 @@ Error make_used_id_error(std::string_view transaction_id) {
 }
 
 size_t estimate_record_bytes(const wire::TransactionPlan& plan) {
-  return estimate_part_bytes(plan.parts()) + estimate_outcome_bytes(plan.parts(), plan.result_bytes(), plan.error_bytes());
+  return estimate_part_bytes(plan.parts()) +
+         estimate_outcome_bytes(plan.parts(), plan.result_bytes(), plan.error_bytes());
 }
 
 size_t estimate_record_bytes(const wire::TransactionPlan& plan, const wire::StoredOutcome& failure) {

@@ -210,7 +210,7 @@ class RestoreModel {
     }
     wire::StoredOutcome outcome;
     outcome.set_request_hash(plan.request_hash());
- outcome.set_condition_mode(plan.condition_mode());
+    outcome.set_condition_mode(plan.condition_mode());
     *outcome.mutable_writes() = plan.writes();
     outcome.mutable_response()->set_outcome(v1::OUTCOME_COMMITTED);
     outcome.mutable_response()->set_version(++version_);

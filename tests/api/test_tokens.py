@@ -90,6 +90,26 @@ class TokenTest(TokenTestCase):
             office.get_transaction("type-error", "south/own/a")
         self.assertNotIn("secret", raised.exception.message)
 
+    def test_token_uses_an_id_only_for_its_own_prefixes(self) -> None:
+        offices = [f"north/office{number}/" for number in range(3)]
+        clients = [
+            self.create_client(f"ids{index}", f"--role writer --prefix {prefix} --prefix state/ids/")
+            for index, prefix in enumerate(offices)
+        ]
+        versions = []
+        for client, prefix in zip(clients, offices, strict=True):
+            self.assertIsNone(client.get_transaction("shared-id", prefix + "fee"))
+            versions.append(client.commit([Add(prefix + "fee", 1), Add("state/ids/sum", 1)], transaction_id="shared-id"))
+        for client, prefix, first in zip(clients, offices, versions, strict=True):
+            mutations = [Add(prefix + "fee", 1), Add("state/ids/sum", 1)]
+            for sender in (client, self.admin):
+                self.assertEqual(sender.commit(mutations, transaction_id="shared-id"), first)
+                self.assertEqual(sender.get_transaction("shared-id", prefix + "fee"), first)
+                with self.assertRaisesRegex(TwinstoreError, "already_exists"):
+                    sender.commit([Add(prefix + "other", 1)], transaction_id="shared-id")
+            self.assertEqual(client.get_transaction("shared-id", "state/ids/sum"), first)
+        self.assertEqual(self.admin.get(["state/ids/sum"])[0].value, len(offices))
+
     def test_writer_cannot_restore(self) -> None:
         self.admin.commit([Put("state/restored", "old")])
         self.run_command("backup create backup")

@@ -72,6 +72,29 @@ TEST_F(CommitLogDurability, L10ReplySaysTwoDiskGroupsIfTheLogLostASiteAfterTheVo
   EXPECT_EQ(wait_for_commit(pending).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
 }
 
+// South inherits the record from North's commit log, and has not been told that it committed.
+TEST_F(CommitLogDurability, L10ResendRepeatsTwoSitesAfterTheCoordinatorsSiteFails) {
+  const FaultId decisions = drop_messages(Message::kDecision);
+  const v1::CommitRequest request = make_insert("first");
+  ASSERT_EQ(wait_for_commit(start_commit(request, coordinator)).value().durability(),
+            v1::DURABILITY_TWO_SITES);
+  cut_power(get_cluster().list_nodes(kNorth));
+  get_network().remove_fault(decisions);
+  get_scenario().require_progress(kFailoverTimeout);
+  EXPECT_EQ(get_scenario().commit(request).value().durability(), v1::DURABILITY_TWO_SITES);
+}
+
+TEST_F(CommitLogDurability, L10InheritedRecordThatTheCoordinatorsSiteNeverSyncedSaysTwoDiskGroups) {
+  const v1::CommitRequest request = make_put("first", "south/x", "first");
+  for (const DiskId disk : get_cluster().list_nodes(kNorth)) get_cluster().get_disk(disk).hang();
+  start_commit(request, coordinator, 200ms);
+  run_for(100ms);
+  cut_power(get_cluster().list_nodes(kNorth));
+  get_scenario().require_progress(kFailoverTimeout);
+  ASSERT_EQ(read_value("south/x").text(), "first");
+  EXPECT_EQ(get_scenario().commit(request).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
+}
+
 // The volume's entry for the record is in South's gap. Later entries tell that it was applied.
 TEST_F(CommitLogDurability, L10TwoSiteRecordSurvivesTheLossOfTheOnlySiteThatAppliedIt) {
   v1::CommitRequest request = make_increments("both", {"north/sum"});

@@ -60,6 +60,24 @@ TEST_F(FullDiskTest, SiteWithoutRoomRefusesPutsAndServesReadsAndDeletions) {
   EXPECT_EQ(list_epochs(), epochs);
 }
 
+TEST_F(FullDiskTest, ResendGetsItsStoredOutcomeWhilePutsAreRefused) {
+  start_cluster(1);
+  const v1::CommitRequest committed = make_increments("committed", {kKey});
+  v1::CommitRequest failed = make_increments("failed", {kKey});
+  add_condition(failed, kKey, 0);
+  const Timestamp version = get_scenario().commit(committed).value().version();
+  ASSERT_EQ(get_scenario().commit(failed).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  set_north_used_percent(80);
+  set_north_used_percent(96);
+  EXPECT_THAT(get_scenario().commit(make_increments("new", {kKey})).error().message,
+              testing::HasSubstr("is full"));
+  const Result<v1::CommitResponse> resent = get_scenario().commit(committed);
+  ASSERT_TRUE(resent) << resent.error().message;
+  EXPECT_EQ(resent->version(), version);
+  EXPECT_EQ(get_scenario().commit(failed).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  EXPECT_EQ(read_value().integer(), 5);
+}
+
 TEST_F(FullDiskTest, VolumeOfHalfADiskRefusesOnlyItsOwnPuts) {
   start_cluster(2);
   const std::vector<Epoch> epochs = list_epochs();

@@ -7,7 +7,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from archived_cluster import CONTROLLERS, NODES, ArchivedCluster, Json
+from archived_cluster import CONTROLLERS, NODES, ArchivedCluster, CallError, Json
 
 
 def is_committed(transaction: Json) -> bool:
@@ -96,6 +96,20 @@ class ReleasedDataTest(unittest.TestCase):
 
     def start_cluster(self) -> None:
         self.cluster.start_processes()
+
+    def test_outcomes_are_found_through_every_mutation(self) -> None:
+        self.start_cluster()
+        self.cluster.wait_until_healthy()
+        self.check_versions_and_learn_outcomes()
+        for transaction in filter(is_committed, self.transactions[:50]):
+            request = transaction["request"]
+            lookup = {"transactionId": request["transactionId"], "key": request["mutations"][-1]["key"]}
+            outcome = self.cluster.wait_for_reply("RecordService/GetTransaction", lookup)
+            self.assertEqual(outcome.get("version"), transaction["response"]["version"], lookup)
+            if len(request["mutations"]) > 1:
+                with self.assertRaisesRegex(CallError, "already_exists"):
+                    self.cluster.call_api("RecordService/Commit", request | {"mutations": request["mutations"][::-1]})
+        self.check_records(self.transactions)
 
     def test_cluster_and_backup_open_whole(self) -> None:
         self.start_cluster()
