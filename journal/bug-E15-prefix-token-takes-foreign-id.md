@@ -1,17 +1,17 @@
-# A prefix token uses up another token's transaction id
+# A token with prefixes used up another office's transaction id
 
-Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested earlier suspicions (`prefix_token_takes_foreign_id`).
 
-**Open.** Its expected failure is `tests/known_issues/known/prefix_token_takes_foreign_id.py`. No fix has been merged.
+**Symptom.** One office committed under another's next id, and that office's commit got `already_exists`. Its lookup returned the first office's outcome.
 
-**Promises:** X5, G11.
+**Cause.** Ids were scoped by keyspace only.
 
-**Steps:** Two tokens have disjoint prefixes in one keyspace. The first commits under the second's next id.
+**Fix.** An outcome stores the write prefixes of its token, and uses the id only for requests whose mutations all lie within them. Any other request runs in the next slot of the id's chain,
+as a replay after a restore does. A lookup prefers the outcome of the caller's prefixes, and ignores those whose token could not write its key.
 
-**Got:** The second's commit gets `already_exists`.
+**Rejected.** An id space for each token: a resend with a rotated token, or an operator's lookup, would miss the outcome, and so would every resend across the upgrade.
 
-**Expected:** It commits.
+**Test.** `TokenTest.test_token_uses_an_id_only_for_its_own_prefixes` fails without the fix. The reproduction passes on real processes.
 
-**Repeated:** 3 of 3. Control: exit 0.
-
-**Cause:** `src/transaction/outcome_location.cc:9-18`: ids are scoped by keyspace only.
+**Cost.** The prefixes, up to 256 bytes, in each outcome of such a token. A commit under an id that another office has used takes two further transactions, and the feed shows its id with a run number.
+Tokens still share ids for requests that both could have sent, and with the outcomes that 0.2.0 stored.

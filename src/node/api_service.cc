@@ -285,9 +285,10 @@ Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, 
   const Result<Duration> timeout = parse_timeout(head.headers);
   if (!timeout) return tl::unexpected(timeout.error());
   const Time deadline = runtime_.now() + *timeout - get_reply_margin(*priority, *timeout);
-  return admit_call(head, route,
-                    std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec,
-                                              RequestContext{*priority, deadline}, std::move(*credential)));
+  const RequestContext context{*priority, deadline, &(*credential)->prefixes()};
+  return admit_call(
+      head, route,
+      std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec, context, std::move(*credential)));
 }
 
 Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, const Route& route,

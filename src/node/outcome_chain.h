@@ -1,8 +1,9 @@
 #pragma once
 
 // After a restore, a transaction id can have several outcomes in a keyspace: reverted ones, a replay's, and
-// those of other clusters. They form a chain of consecutive slots. Slot 0 is the cell of the id itself. A
-// slot is filled only after the earlier ones were written again, so that none expires before it.
+// those of other clusters. So it can if tokens with different prefixes use it. They form a chain of
+// consecutive slots. Slot 0 is the cell of the id itself. A slot is filled only after the earlier ones were
+// written again, so that none expires before it.
 
 #include "common/restore_identity.h"
 #include "transaction/commit_router.h"

@@ -27,6 +27,26 @@ bool is_committed(const wire::StoredOutcome& outcome) {
   return outcome.response().outcome() == v1::OUTCOME_COMMITTED;
 }
 
+// Whether the token that stored `outcome` could write `key`.
+bool covers_key(const wire::StoredOutcome& outcome, std::string_view key) {
+  return outcome.write_prefixes().empty() ||
+         std::ranges::any_of(outcome.write_prefixes(),
+                             [&](const std::string& prefix) { return key.starts_with(prefix); });
+}
+
+// Removes the outcomes of other tokens with prefixes, unless the caller has none and they cover `key`.
+void remove_foreign_outcomes(const RequestContext& caller, std::string_view key, OutcomeChain& chain) {
+  const auto is_own = [&](const OutcomeChain::Slot& slot) {
+    return caller.write_prefixes != nullptr && !caller.write_prefixes->empty() &&
+           std::ranges::is_permutation(slot.outcome.write_prefixes(), *caller.write_prefixes);
+  };
+  const bool has_own_outcome = std::ranges::any_of(chain.slots, is_own);
+  std::erase_if(chain.slots, [&](const OutcomeChain::Slot& slot) {
+    return !slot.outcome.write_prefixes().empty() && !is_own(slot) &&
+           (has_own_outcome || !covers_key(slot.outcome, key));
+  });
+}
+
 tl::unexpected<Error> make_uncertain_error(const std::string& transaction_id, const std::string& key) {
   return make_error(
       ErrorCode::kFailedPrecondition,
@@ -88,6 +108,11 @@ Verdict judge_commit(const RestoreHistory& history, const v1::CommitRequest& req
     if (is_committed(outcome) && (outcome.writes().keys_hash() == plan.writes().keys_hash()
                                       ? judge_writes(history, request, outcome).value_or(&outcome) == nullptr
                                       : history.is_reverted_for_all_keys(outcome)))
+      return nullptr;
+    // A token uses an id only for the requests that it could have sent itself.
+    if (std::ranges::any_of(request.mutations(), [&](const v1::Mutation& mutation) {
+          return !covers_key(outcome, mutation.key());
+        }))
       return nullptr;
     return tl::unexpected(make_used_id_error(request.transaction_id()));
   });
@@ -264,8 +289,9 @@ void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionReq
     return state == WriteState::kInEffect ? &outcome : nullptr;
   };
   read_chains(backend_, context, {query},
-              [=, this, done = std::move(done)](const Result<std::vector<OutcomeChain>>& chains) {
+              [=, this, done = std::move(done)](Result<std::vector<OutcomeChain>> chains) {
                 if (!chains) return done(tl::unexpected(chains.error()));
+                remove_foreign_outcomes(context, query.key, chains->front());
                 const Verdict verdict =
                     check_outcomes_restored(query.transaction_id, query.key).and_then([&] {
                       return choose_verdict(*chains, judge_outcome);

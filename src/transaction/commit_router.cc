@@ -9,9 +9,10 @@ namespace twinstore {
 void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body, CommitCompletion done) {
   if (body.mutations().empty() && body.conditions().empty())
     return done(make_error(ErrorCode::kInvalidArgument, "conditions and mutations are both empty"), false);
+  wire::TransactionPlan plan = make_transaction_plan(context_.map, body, clock_.generate_timestamp());
+  if (request.write_prefixes != nullptr) *plan.mutable_write_prefixes() = *request.write_prefixes;
   start_call({.request = request,
-              .plan = std::make_shared<const wire::TransactionPlan>(
-                  make_transaction_plan(context_.map, body, clock_.generate_timestamp())),
+              .plan = std::make_shared<const wire::TransactionPlan>(std::move(plan)),
               .done = std::move(done)});
 }
 

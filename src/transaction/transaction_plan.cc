@@ -29,6 +29,13 @@ size_t estimate_part_bytes(const auto& parts) {
   return bytes;
 }
 
+size_t estimate_prefix_bytes(const auto& message) {
+  constexpr size_t kFieldOverheadBytes = 3;
+  size_t bytes = 0;
+  for (const std::string& prefix : message.write_prefixes()) bytes += kFieldOverheadBytes + prefix.size();
+  return bytes;
+}
+
 size_t estimate_outcome_bytes(const auto& parts, size_t result_bytes, size_t other_bytes) {
   // The record itself holds the outcome even if no part stores it.
   const size_t copy_count = std::max<size_t>(
@@ -148,12 +155,13 @@ Error make_used_id_error(std::string_view transaction_id) {
 
 size_t estimate_record_bytes(const wire::TransactionPlan& plan) {
   return estimate_part_bytes(plan.parts()) +
-         estimate_outcome_bytes(plan.parts(), plan.result_bytes(), plan.error_bytes());
+         estimate_outcome_bytes(plan.parts(), plan.result_bytes(),
+                                plan.error_bytes() + estimate_prefix_bytes(plan));
 }
 
 size_t estimate_record_bytes(const wire::TransactionPlan& plan, const wire::StoredOutcome& failure) {
   return plan.parts_size() * kPartOverheadBytes +
-         estimate_outcome_bytes(plan.parts(), 0, failure.ByteSizeLong());
+         estimate_outcome_bytes(plan.parts(), 0, failure.ByteSizeLong() + estimate_prefix_bytes(plan));
 }
 
 size_t estimate_record_bytes(const wire::CommitRecord& record) {
@@ -161,7 +169,7 @@ size_t estimate_record_bytes(const wire::CommitRecord& record) {
   const bool is_committed = outcome.response().outcome() == v1::OUTCOME_COMMITTED;
   return estimate_part_bytes(record.parts()) +
          estimate_outcome_bytes(record.parts(), estimate_result_bytes(outcome.response()),
-                                is_committed ? 0 : outcome.ByteSizeLong());
+                                is_committed ? estimate_prefix_bytes(outcome) : outcome.ByteSizeLong());
 }
 
 }  // namespace twinstore

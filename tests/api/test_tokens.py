@@ -99,7 +99,9 @@ class TokenTest(TokenTestCase):
         versions = []
         for client, prefix in zip(clients, offices, strict=True):
             self.assertIsNone(client.get_transaction("shared-id", prefix + "fee"))
-            versions.append(client.commit([Add(prefix + "fee", 1), Add("state/ids/sum", 1)], transaction_id="shared-id"))
+            versions.append(
+                client.commit([Add(prefix + "fee", 1), Add("state/ids/sum", 1)], transaction_id="shared-id")
+            )
         for client, prefix, first in zip(clients, offices, versions, strict=True):
             mutations = [Add(prefix + "fee", 1), Add("state/ids/sum", 1)]
             for sender in (client, self.admin):

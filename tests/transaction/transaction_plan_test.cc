@@ -10,10 +10,12 @@ namespace {
 // A barrier's reply holds the outcome once for each part that stores it.
 TEST(TransactionPlanTest, RecordEstimateCoversEveryCopyOfEveryVariableField) {
   const std::string key(kMaxKeyBytes, 'k');
-  std::array<wire::StoredOutcome, 3> outcomes;
+  std::array<wire::StoredOutcome, 4> outcomes;
   outcomes[0].set_error(key);
   outcomes[1].mutable_response()->add_conflicts()->set_key(key);
   outcomes[2].mutable_response()->add_results()->set_key(key);
+  outcomes[3].add_write_prefixes(key);
+  for (const int index : {2, 3}) outcomes.at(index).mutable_response()->set_outcome(v1::OUTCOME_COMMITTED);
   for (const wire::StoredOutcome& outcome : outcomes) {
     wire::CommitRecord record;
     *record.mutable_outcome() = outcome;

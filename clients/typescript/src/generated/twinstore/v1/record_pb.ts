@@ -307,7 +307,8 @@ export type CommitResponse = Message<"twinstore.v1.CommitResponse"> & {
   durability: Durability;
 
   /**
-   * Current records of one or more failed conditions.
+   * Current records of one or more failed conditions. If a record has come to satisfy its condition since the
+   * check, its conflict has the version that failed, and no value.
    *
    * @generated from field: repeated twinstore.v1.Record conflicts = 4;
    */
