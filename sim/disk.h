@@ -21,6 +21,8 @@ struct DiskOptions {
   Duration flush_interval = 2s;
   // Each flush trims a volume's log with this probability.
   double trim_probability = 0;
+  // That a trim removes every entry that it may, and not a random number of them.
+  double full_trim_probability = 0.7;
   double cache_miss_probability = 0.1;
   // Of a log read that stops early.
   double short_read_probability = 0;

@@ -258,8 +258,9 @@ void SimulatedStore::trim_logs() {
     const VolumeCells* cells = disk_.image_.cells.find_volume(volume);
     if (cells == nullptr || cell_removal_counts_.contains(volume)) continue;
     if (!random_.draw_chance(options_.trim_probability)) continue;
-    const LogIndex last_index =
-        random_.draw_chance(0.7) ? cells->applied_index : random_.draw_index(cells->applied_index + 1);
+    const LogIndex last_index = random_.draw_chance(options_.full_trim_probability)
+                                    ? cells->applied_index
+                                    : random_.draw_index(cells->applied_index + 1);
     std::erase_if(log.entries, [&](const auto& entry) { return entry.first.second <= last_index; });
   }
 }
