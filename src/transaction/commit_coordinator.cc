@@ -306,7 +306,7 @@ void CommitCoordinator::handle_refusal(TransactionPointer transaction, wire::Vot
     transaction->locks_adds_exclusively = true;
     return start_attempt(std::move(transaction));
   }
-  if (!vote.conflicts().empty()) {
+  if (!vote.conflicts().empty() || !vote.error().empty()) {
     // The check may have failed because an earlier attempt committed. Storing the failure takes the
     // transaction id's locks, so it finds that outcome, or keeps any other attempt from committing (C6).
     transaction->failure = std::make_unique<wire::Vote>(std::move(vote));
