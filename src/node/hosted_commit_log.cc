@@ -12,7 +12,24 @@ void HostedCommitLog::handle_ownership(Mirror* mirror) {
   retry_waiting_messages();
 }
 
+void HostedCommitLog::apply_map() {
+  pending_writes_ = {};
+  HostedVolume::apply_map();
+}
+
+void HostedCommitLog::answer_pending_writes(NodeId sender, const wire::PendingWritesRequest& request) {
+  if (get_replication().find_readable_mirror() == nullptr) return;
+  wire::PeerMessage message;
+  *message.mutable_pending_writes_reply() = pending_writes_.find_records(
+      get_replication().get_replica(), static_cast<CommitLogState&>(get_state_machine()), request);
+  get_node().transport.send(sender, Lane::kData, std::move(message));
+}
+
 bool HostedCommitLog::try_handle_message(NodeId sender, wire::PeerMessage& message) {
+  if (message.has_pending_writes_request()) {
+    answer_pending_writes(sender, message.pending_writes_request());
+    return true;
+  }
   if (!coordinator_) return false;
   if (message.has_vote()) {
     coordinator_->handle_vote(*message.mutable_vote());

@@ -2,6 +2,7 @@
 
 #include "node/hosted_volume.h"
 #include "transaction/forwarded_commit_server.h"
+#include "transaction/pending_write_index.h"
 
 namespace twinstore {
 
@@ -12,6 +13,7 @@ class HostedCommitLog final : public HostedVolume {
       : HostedVolume(context, disk, stored, std::make_unique<CommitLogState>()), clock_(clock) {}
 
   [[nodiscard]] bool is_serving() const override { return coordinator_.has_value(); }
+  void apply_map() override;
   void tick() override;
   // Null unless it serves.
   [[nodiscard]] CommitCoordinator* find_coordinator() { return coordinator_ ? &*coordinator_ : nullptr; }
@@ -19,10 +21,12 @@ class HostedCommitLog final : public HostedVolume {
  private:
   void handle_ownership(Mirror* mirror) override;
   bool try_handle_message(NodeId sender, wire::PeerMessage& message) override;
+  void answer_pending_writes(NodeId sender, const wire::PendingWritesRequest& request);
 
   HybridClock& clock_;
   std::optional<CommitCoordinator> coordinator_;
   std::optional<ForwardedCommitServer> forwarded_commits_;
+  PendingWriteIndex pending_writes_;
 };
 
 }  // namespace twinstore

@@ -1,5 +1,7 @@
 #include "node/hosted_record_volume.h"
 
+#include "replication/write_set.h"
+
 namespace twinstore {
 
 void HostedRecordVolume::apply_map() {
@@ -8,6 +10,7 @@ void HostedRecordVolume::apply_map() {
   if (tenure != tenure_) unreleased_commits_.reset();
   gap_filler_.reset();
   affected_adds_.reset();
+  read_only_owner_.reset();
   HostedVolume::apply_map();
   if (!get_replication().is_owner() || std::exchange(tenure_, tenure) == tenure) return;
   // The barrier runs while the former owner's leases expire (L13).
@@ -19,6 +22,7 @@ void HostedRecordVolume::apply_map() {
 
 void HostedRecordVolume::handle_ownership(Mirror* mirror) {
   owner_.reset();
+  is_taking_over_ = false;
   if (mirror == nullptr) return;
   owner_ = std::make_unique<VolumeOwner>(get_node(), services_.clock, services_.outbox,
                                          get_replication().get_replica(), *mirror, get_state(),
@@ -28,7 +32,26 @@ void HostedRecordVolume::handle_ownership(Mirror* mirror) {
 }
 
 void HostedRecordVolume::take_over_if_ready() {
-  if (owner_ && unreleased_commits_) owner_->take_over(*std::exchange(unreleased_commits_, std::nullopt));
+  if (!owner_ || !unreleased_commits_) return;
+  is_taking_over_ = true;
+  read_only_owner_.reset();
+  owner_->take_over(*std::exchange(unreleased_commits_, std::nullopt));
+}
+
+void HostedRecordVolume::read_before_takeover(NodeId sender, const wire::Read& read) {
+  Mirror* mirror = get_replication().find_readable_mirror();
+  const auto has_one_domain = [&](const auto& log) {
+    return get_write_durability(get_node().map, log.second.config()) == v1::DURABILITY_UNSPECIFIED;
+  };
+  // In any other case the takeover is about to finish.
+  if (mirror == nullptr || is_taking_over_ ||
+      (mirror->is_serving() && std::ranges::none_of(get_node().map.get_commit_logs(), has_one_domain)))
+    return;
+  if (!read_only_owner_) {
+    read_only_owner_ = std::make_unique<ReadOnlyOwner>(get_node(), services_.clock, services_.outbox,
+                                                       get_replication().get_replica(), *mirror, get_state());
+  }
+  read_only_owner_->handle_read(sender, read);
 }
 
 bool HostedRecordVolume::try_fill_gap(const GapEnd& end) {
@@ -52,6 +75,11 @@ std::optional<uint64_t> HostedRecordVolume::find_max_affected_version(uint64_t v
 }
 
 bool HostedRecordVolume::try_handle_message(NodeId sender, wire::PeerMessage& message) {
+  if (message.has_pending_writes_reply()) {
+    if (read_only_owner_) read_only_owner_->handle_reply(message.pending_writes_reply());
+    return true;
+  }
+  if (message.has_read()) read_before_takeover(sender, message.read());
   return owner_ && owner_->handle_message(sender, message);
 }
 
@@ -69,6 +97,7 @@ void HostedRecordVolume::tick() {
                                               !owner_ && !get_replication().is_in_sync());
   HostedVolume::tick();
   if (owner_) owner_->tick();
+  if (read_only_owner_) read_only_owner_->tick();
 }
 
 }  // namespace twinstore

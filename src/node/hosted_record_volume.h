@@ -2,6 +2,7 @@
 
 #include "node/hosted_volume.h"
 #include "transaction/gap_filler.h"
+#include "transaction/read_only_owner.h"
 #include "transaction/takeover_barrier.h"
 #include "transaction/volume_owner.h"
 
@@ -42,6 +43,7 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   void handle_ownership(Mirror* mirror) override;
   bool try_handle_message(NodeId sender, wire::PeerMessage& message) override;
   void take_over_if_ready();
+  void read_before_takeover(NodeId sender, const wire::Read& read);
   bool try_fill_gap(const GapEnd& end) override;
   std::optional<uint64_t> find_max_affected_version(uint64_t version) override;
   [[nodiscard]] VolumeState& get_state() const { return static_cast<VolumeState&>(get_state_machine()); }
@@ -54,6 +56,9 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   std::unique_ptr<GapFiller> gap_filler_;
   std::optional<AffectedAddFinder> affected_adds_;
   std::unique_ptr<VolumeOwner> owner_;
+  // The takeover of `owner_` has begun.
+  bool is_taking_over_ = false;
+  std::unique_ptr<ReadOnlyOwner> read_only_owner_;
   Lifetime lifetime_;
 };
 

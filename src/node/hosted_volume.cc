@@ -44,6 +44,10 @@ VolumeId get_addressed_volume(const wire::PeerMessage& message) {
       return message.applied().log();
     case wire::PeerMessage::kBarrierRequest:
       return message.barrier_request().log();
+    case wire::PeerMessage::kPendingWritesRequest:
+      return message.pending_writes_request().log();
+    case wire::PeerMessage::kPendingWritesReply:
+      return message.pending_writes_reply().volume();
     case wire::PeerMessage::kForwardedCommit:
       return message.forwarded_commit().log();
     default:

@@ -12,14 +12,15 @@ namespace twinstore {
 namespace {
 
 // A configuration within one disk group committed nothing. But an owner that was serving when it began
-// goes on reading, under leases from that group alone (C3).
+// goes on reading, under leases from that group alone (C3), and so does a sole in-sync member.
 bool may_still_serve_reads(const ClusterMap& map, const wire::VolumeConfig& config,
                            const std::map<DiskId, wire::SealReply>& replies) {
   const wire::DiskInfo& owner = map.get_disk(config.owner());
-  return config.owner_since_epoch() < config.epoch() && owner.state() != wire::DISK_STATE_FAILED &&
+  return (config.owner_since_epoch() < config.epoch() || is_sole_in_sync_owner(config)) &&
+         owner.state() != wire::DISK_STATE_FAILED &&
          owner.incarnation() == find_member(config, config.owner())->incarnation() &&
-         std::ranges::none_of(
-             config.members(), [&](const wire::Member& member) { return replies.contains(member.disk()); });
+         std::ranges::none_of(config.members(),
+                              [&](const wire::Member& member) { return replies.contains(member.disk()); });
 }
 
 // Whether the disk was emptied, damaged or rolled back after it wrote its last entry.

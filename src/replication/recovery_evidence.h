@@ -15,6 +15,11 @@ struct RecoveryVerdict {
   bool uses_single_survivor = false;
 };
 
+// Such an owner serves reads although it commits nothing, so a recovery waits for it (L17).
+inline bool is_sole_in_sync_owner(const wire::VolumeConfig& config) {
+  return config.members_size() == 1 && config.members(0).is_in_sync();
+}
+
 LogPosition get_last_position(const wire::SealReply& reply);
 
 // Whether the copy's base is at or after `index` in the history.

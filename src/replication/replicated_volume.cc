@@ -1,6 +1,7 @@
 #include "replication/replicated_volume.h"
 
 #include "common/check.h"
+#include "replication/recovery_evidence.h"
 #include "replication/salvage_source.h"
 
 namespace twinstore {
@@ -79,6 +80,11 @@ void ReplicatedVolume::advance_ownership() {
   recovery_.reset();
   fetcher_.set_goal({}, 0, false);
   mirror_ = std::make_unique<Mirror>(context_, replica_, remote_position_, [this] { advance_ownership(); });
+}
+
+Mirror* ReplicatedVolume::find_readable_mirror() const {
+  return is_serving_ || (are_leases_released_ && is_sole_in_sync_owner(get_info().config())) ? mirror_.get()
+                                                                                             : nullptr;
 }
 
 void ReplicatedVolume::handle_append(wire::Append& append) {

@@ -35,6 +35,9 @@ class ReplicatedVolume {
   [[nodiscard]] Replica& get_replica() { return replica_; }
   [[nodiscard]] bool is_owner() const { return is_owner_; }
   [[nodiscard]] bool is_in_sync() const { return is_in_sync_; }
+  // The mirror of an owner that holds every committed entry, and beside which no other commits one unnoticed.
+  // Unlike a serving one, it may not know which of its entries are committed. Null otherwise.
+  [[nodiscard]] Mirror* find_readable_mirror() const;
   // What the owner knows and the map does not show yet.
   [[nodiscard]] std::optional<wire::VolumeReport> make_report() const;
 

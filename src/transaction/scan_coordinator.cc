@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/check.h"
+#include "replication/write_set.h"
 #include "transaction/owner_scan_round.h"
 
 namespace twinstore {
@@ -109,8 +110,13 @@ bool ScanCoordinator::make_room(bool is_wide) {
   return true;
 }
 
-bool ScanCoordinator::is_long(const Scan& scan) {
-  return scan.request.priority != WorkClass::kCounter || scan.plan.limit >= kDefaultScanLimit;
+bool ScanCoordinator::is_long(const Scan& scan) const {
+  const auto has_one_domain = [this](VolumeId volume) {
+    return get_write_durability(context_.map, context_.map.get_volume(volume).config()) ==
+           v1::DURABILITY_UNSPECIFIED;
+  };
+  return (scan.request.priority != WorkClass::kCounter || scan.plan.limit >= kDefaultScanLimit) &&
+         std::ranges::none_of(scan.plan.volumes, has_one_domain);
 }
 
 bool ScanCoordinator::can_restart(const Scan& scan) const {

@@ -70,8 +70,8 @@ class ScanCoordinator {
   ScanMap::iterator find_idle_scan(const ScanPlan& plan);
   // Evicts an idle cursor if needed. A wide scan reads more than one volume.
   bool make_room(bool is_wide);
-  // Whether pages after the first need a replicated snapshot.
-  static bool is_long(const Scan& scan);
+  // Whether pages after the first need a replicated snapshot, and the volumes can log one.
+  [[nodiscard]] bool is_long(const Scan& scan) const;
   [[nodiscard]] bool can_restart(const Scan& scan) const;
   [[nodiscard]] Result<> check_volumes_exist(const ScanPlan& plan) const;
   bool share_recent_snapshot(uint32_t id, Scan& scan);

@@ -1,0 +1,94 @@
+#include "transaction/read_only_owner.h"
+
+#include <algorithm>
+
+#include "common/stored_message.h"
+#include "replication/entry_body.h"
+#include "transaction/pending_write_index.h"
+
+namespace twinstore {
+namespace {
+
+// Beyond this, new reads wait for the takeover.
+constexpr size_t kMaxPendingReadCount = 4096;
+constexpr Duration kResendInterval = 500ms;
+// The read's coordinator resends it.
+constexpr Duration kReplyTimeout = 3s;
+
+}  // namespace
+
+ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, AppliedOutbox& outbox,
+                             Replica& replica, Mirror& mirror, VolumeState& state)
+    : owner_(node, clock, outbox, replica, mirror, state),
+      can_serve_(replica.get_applied().index >= replica.get_consistent_index() &&
+                 state.get_format2_attempts().get_prepares().empty()) {
+  std::vector<uint64_t> hashes;
+  for (const LogEntry& entry : replica.get_unapplied()) {
+    visit_commands(decode_entry_body(*entry.payload).command,
+                   [&](CommandKind kind, std::string_view message) {
+                     can_serve_ = can_serve_ && kind != CommandKind::kFormat2Prepare;
+                     if (kind == CommandKind::kCommit)
+                       append_key_hashes(parse_stored<wire::Commit>(message).mutations(), hashes);
+                   });
+  }
+  unapplied_hashes_.insert(hashes.begin(), hashes.end());
+}
+
+bool ReadOnlyOwner::has_unapplied_write(const wire::Read& read) const {
+  // Outcomes are not among a record's mutations.
+  return std::ranges::any_of(read.keys(), [&](const std::string& key) {
+    return key.starts_with(kExpiringKeyPrefix) || unapplied_hashes_.contains(hash_key(key));
+  });
+}
+
+void ReadOnlyOwner::handle_read(NodeId sender, const wire::Read& read) {
+  if (!can_serve_ || reads_.size() >= kMaxPendingReadCount || has_unapplied_write(read)) return;
+  Runtime& runtime = owner_.node.runtime;
+  const uint64_t call_id = runtime.generate_random();
+  PendingRead& pending =
+      reads_[call_id] = {.sender = sender, .request = read, .expiry = runtime.now() + kReplyTimeout};
+  for (const auto& [log, info] : owner_.node.map.get_commit_logs()) pending.logs.insert(log);
+  send_requests(call_id, pending);
+}
+
+void ReadOnlyOwner::send_requests(uint64_t call_id, PendingRead& read) const {
+  read.resend_time = owner_.node.runtime.now() + kResendInterval;
+  wire::PeerMessage message;
+  // The log then appends no further record with a former owner's vote (L2).
+  message.set_required_revision(owner_.node.map.get_revision());
+  wire::PendingWritesRequest& request = *message.mutable_pending_writes_request();
+  request.set_volume(owner_.volume);
+  request.set_call_id(call_id);
+  for (const std::string& key : read.request.keys()) request.add_key_hashes(hash_key(key));
+  for (const VolumeId log : read.logs) {
+    request.set_log(log);
+    owner_.node.send_to_owner(log, message);
+  }
+}
+
+void ReadOnlyOwner::handle_reply(const wire::PendingWritesReply& reply) {
+  const auto entry = reads_.find(reply.call_id());
+  if (entry == reads_.end()) return;
+  PendingRead& read = entry->second;
+  const auto is_applied = [&](Timestamp timestamp) {
+    return owner_.state.has_applied(reply.log(), timestamp);
+  };
+  if (std::ranges::all_of(reply.timestamps(), is_applied)) {
+    read.logs.erase(reply.log());
+    if (!read.logs.empty()) return;
+    TWINSTORE_PROBE("read.serve_before_takeover");
+    server_.handle_read(read.sender, read.request);
+  }
+  reads_.erase(entry);
+}
+
+void ReadOnlyOwner::tick() {
+  const Time now = owner_.node.runtime.now();
+  std::erase_if(reads_, [&](const auto& entry) { return now >= entry.second.expiry; });
+  for (auto& [call_id, read] : reads_) {
+    if (now >= read.resend_time) send_requests(call_id, read);
+  }
+  server_.tick(now);
+}
+
+}  // namespace twinstore
