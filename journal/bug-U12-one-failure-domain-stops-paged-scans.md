@@ -1,19 +1,13 @@
-# With one failure domain left, a Scan of more than one page is refused as a write
+# U12: with one failure domain left, a scan of several pages was refused as a write
 
-Model-written. Found by a model that tested transactions and scans. Line numbers are those of commit d791b1c.
+Model-written. A model that tested scans found it: `transactions/one_failure_domain_stops_paged_scans`.
 
-**Open.** Its expected failure is `tests/known_issues/transactions/one_failure_domain_stops_paged_scans.py`. No fix has been merged.
+**Cause.** A long scan moves to a replicated snapshot, which takes two log entries.
 
-**Promise:** G3 ("reads work").
+**Fix.** It stays on the owners' snapshot if one of its volumes has a single domain.
 
-**Steps:** put 1,001 records under one tag. Fail three of the four disk groups, keeping that volume's owner. Get works. Scan the prefix with the default limit.
+**Test.** `ScanOfSeveralPagesStaysOnTheOwner`.
 
-**Got:** `unavailable`: "volume 1 has one failure domain left, and a write needs two", at all three priorities.
+**Cost.** That snapshot does not survive a change of owner.
 
-**Expected:** a page of 1,000 records.
-
-**Repeated:** 3 of 3. Control (two groups left): passes.
-
-**Cause:** the first page is read from the owner, and then discarded for a replicated snapshot (`scan_coordinator.cc:274-277`). That needs two log entries (`snapshot_opener.cc:43`), and there is no fallback to the owner's snapshot.
-
-**Same mistake (by reading):** partitioned scans (`scan_request.cc:107`), so the last copy cannot be exported or backed up. A Commit with conditions only is refused too (`commit_coordinator.cc:75`).
+**Open.** Partitioned scans and scans of outcomes, and so backups, still need two domains.

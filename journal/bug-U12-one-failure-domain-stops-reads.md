@@ -1,17 +1,15 @@
-# With one failure domain left, volumes whose owner failed serve no read
+# U12: with one failure domain left, volumes whose owner failed served no read
 
-Model-written. Found by a model that tested transactions and scans. Line numbers are those of commit d791b1c.
+Model-written. A model that tested transactions found it: `transactions/one_failure_domain_stops_reads`.
 
-**Open.** Its expected failure is `tests/known_issues/transactions/one_failure_domain_stops_reads.py`. No fix has been merged.
+**Cause.** A new owner serves after its epoch start has committed and every commit log has answered. Nothing commits in one domain.
 
-**Promise:** G3 ("reads work"; runbooks.md#volumes_refuse_writes).
+**Fix.** Meanwhile it answers a `Get` from its applied records, if neither its unapplied entries nor any log's records write the keys (L17).
 
-**Steps:** fail the disks of `south-g1`, `south-g2` and `north-g2`, 4 s apart. All nodes and controllers keep running, and the copies in `north-g1` are never reopened.
+**Rejected.** Applying the uncommitted entries: a later recovery may drop them, and applied state cannot be undone.
 
-**Got:** for 35 s, 7 of 16 records answer `unavailable`: "volume 4 did not answer the read before the deadline". Status shows those volumes with an owner, one healthy copy and `SERVICE_STATE_STOPPED`. It reports `VOLUMES_REFUSE_WRITES`, and not `VOLUMES_UNAVAILABLE`.
+**Tests.** `SingleDomainTest`.
 
-**Expected:** every Get succeeds.
+**Cost.** One message to every commit log per read in that state. A recovery now also waits for an unreachable sole in-sync member that was a new owner, as it did for one that kept its ownership.
 
-**Repeated:** 3 of 3. Control (two groups left): passes.
-
-**Cause:** a new owner serves only after its epoch start has committed, and nothing commits in one domain (`mirror.cc:157-159`, `replicated_volume.cc:68`). A commit log that changed its owner cannot answer the takeover barrier either (`hosted_commit_log.cc:16`). Only volumes that kept their owner stay readable.
+**Open.** Such a volume serves no scan, no `GetTransaction`, and no key with a pending write. An owner that had to recover, as after a restart, serves nothing.

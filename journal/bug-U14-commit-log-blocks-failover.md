@@ -15,3 +15,6 @@ Model-written. Found by a model that tested earlier suspicions. Line numbers are
 **Repeated:** 3 of 3. Control: exit 0.
 
 **Cause:** `src/transaction/takeover_barrier.cc:57` waits for every log.
+
+**Not fixed.** The missing log may hold an acknowledged write to any key of the volume, and the failed owner alone knew its locks. Serving without the log could lose that write (L1).
+A fix must replicate which logs have records for a volume before they commit, which adds a round trip to commits.

@@ -15,3 +15,5 @@ Model-written. Found by a model that tested earlier suspicions. Line numbers are
 **Repeated:** 4 of 4. Control: exit 0.
 
 **Cause:** `src/transaction/outcome_location.cc:12-13`: the id alone selects the outcome's volume.
+
+**Not fixed.** Only that volume knows whether the id has run. Storing the outcome elsewhere meanwhile could apply a resend twice (C6), and choosing the volume by the keys did so in 0.1.0.
