@@ -1,6 +1,7 @@
 #include "sim/network.h"
 
 #include <algorithm>
+#include <deque>
 
 namespace twinstore::sim {
 namespace {
@@ -40,13 +41,38 @@ class Network::Endpoint : public Transport {
     return bytes;
   }
 
+  // Only what has crossed the link, at whose rate a message arrives gradually.
+  [[nodiscard]] uint64_t get_received_data_bytes(PeerId peer) const override {
+    const auto found = link_inputs_.find(peer);
+    if (found == link_inputs_.end()) return 0;
+    Duration duration = found->second.finished_duration;
+    for (const auto& [start, end] : found->second.periods)
+      duration += std::clamp(network_.world_.now(), start, end) - start;
+    return static_cast<uint64_t>(duration / 1.0s *
+                                 static_cast<double>(network_.options_.link_bytes_per_second));
+  }
+
+  void add_link_period(PeerId sender, Time start, Time end) {
+    auto& [finished_duration, periods] = link_inputs_[sender];
+    for (; !periods.empty() && periods.front().second <= network_.world_.now(); periods.pop_front())
+      finished_duration += periods.front().second - periods.front().first;
+    periods.emplace_back(start, end);
+  }
+
   Machine& machine;
   PeerHandler* handler = nullptr;
   // For each peer whose address the process knows, the latest arrival time on each lane.
   std::map<PeerId, std::array<Time, kLaneCount>> lanes;
 
  private:
+  // The times at which the link carries one sender's data to this machine.
+  struct LinkInput {
+    Duration finished_duration{};
+    std::deque<std::pair<Time, Time>> periods;
+  };
+
   Network& network_;
+  std::map<PeerId, LinkInput> link_inputs_;
 };
 
 Network::Network(World& world, NetworkOptions options) : world_(world), options_(options) {}
@@ -150,8 +176,10 @@ Duration Network::reserve_link(const Packet& packet) {
   idle_time = std::max(idle_time, world_.now());
   // Control messages wait in the queue; their own size is negligible.
   if (packet.lane == Lane::kControl) return std::min(idle_time - world_.now(), options_.link_buffer);
+  const Time start_time = idle_time;
   idle_time +=
       Duration(1s) * static_cast<int64_t>(packet.message.ByteSizeLong()) / options_.link_bytes_per_second;
+  endpoints_.at(packet.receiver)->add_link_period(packet.sender, start_time, idle_time);
   return idle_time - world_.now();
 }
 

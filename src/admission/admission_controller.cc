@@ -33,13 +33,18 @@ AdmissionController::Ticket::~Ticket() {
   ClassState& state = controller.get_class(priority_);
   --state.counts.active_count;
   if (is_within_counter_limit_) controller.counter_limit_.remove_request(office_);
-  if (is_running_counter_) controller.add_running_counters(-1);
+  if (is_running_counter_ && !is_blocked_) controller.add_running_counters(-1);
   if (controller.is_enabled_ && !is_running_counter_ && !grant_) return;
   state.counts.latencies.add_sample(controller.runtime_.now() - arrival_time_);
   state.counts.recent_cost += cost_;
   if (!grant_) return;
-  state.get_window(is_commit_).finish_request(*grant_, cost_);
+  get_window(controller).finish_request(*grant_, cost_);
   controller.runtime_.post(controller.make_start_task(priority_));
+}
+
+WorkWindow& AdmissionController::Ticket::get_window(AdmissionController& controller) const {
+  ClassState& state = controller.get_class(priority_);
+  return is_blocked_ ? state.blocked : state.get_window(is_commit_);
 }
 
 void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
@@ -52,13 +57,13 @@ void AdmissionController::Ticket::wait_for_start(Completion<> done) {
   AdmissionController& controller = **self;
   ClassState& state = controller.get_class(priority_);
   is_running_counter_ = is_within_counter_limit_ && cost_ < WorkWindow::kLargeCost;
-  if (is_running_counter_) controller.add_running_counters(1);
+  if (is_running_counter_ && !is_blocked_) controller.add_running_counters(1);
   if (is_running_counter_ || !controller.is_enabled_) {
     ++state.counts.admitted_count;
     return done({});
   }
   if (std::exchange(is_within_counter_limit_, false)) controller.counter_limit_.remove_request(office_);
-  WorkWindow& window = state.get_window(is_commit_);
+  WorkWindow& window = get_window(controller);
   // A read's bytes are known only from its reply.
   const WorkClass priority = priority_;
   const Duration max_wait = window.push_request(
@@ -131,6 +136,7 @@ void AdmissionController::start_waiting_requests(WorkClass priority) {
   const bool is_paused = load_.are_counters_refused();
   state.writes.start_requests(is_paused);
   state.reads.start_requests(is_paused);
+  state.blocked.start_requests(is_paused);
 }
 
 Task AdmissionController::make_start_task(WorkClass priority) const {
@@ -160,6 +166,7 @@ void AdmissionController::adjust(Duration elapsed) {
     queue_pressure = std::max(queue_pressure, state.writes.get_queue_pressure());
     state.reads.adjust(std::max(pressure, queue_pressure), elapsed);
     queue_pressure = std::max(queue_pressure, state.reads.get_queue_pressure());
+    state.blocked.adjust(pressure, elapsed);
     if (priority == WorkClass::kBatch)
       load_.get_own_load().set_is_shedding_batch_work(queue_pressure > 1 && state.reads.is_near_minimum() &&
                                                       load_.get_pressure(priority) > 0);

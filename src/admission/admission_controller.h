@@ -32,12 +32,17 @@ class AdmissionController {
     // Adds to the request's cost: before the start what the request shows, and later what it turns out to
     // need.
     void charge(size_t operation_count, size_t bytes);
+    // Call before wait_for_start() if the request needs a volume that does not serve. Its wait then does not
+    // count as load.
+    void mark_as_blocked() { is_blocked_ = true; }
     // `done` holds the ticket. It may run inline, and fails as admit() does.
     void wait_for_start(Completion<> done);
     // Counts the reply in ClassCounts. `error` is null for a success.
     void record_reply(const Error* error);
 
    private:
+    [[nodiscard]] WorkWindow& get_window(AdmissionController& controller) const;
+
     const std::weak_ptr<AdmissionController*> controller_;
     const WorkClass priority_;
     const bool is_commit_;
@@ -47,6 +52,7 @@ class AdmissionController {
     double cost_ = 0;
     bool is_within_counter_limit_;
     bool is_running_counter_ = false;
+    bool is_blocked_ = false;
     std::optional<WorkWindow::Grant> grant_;
   };
 
@@ -79,11 +85,14 @@ class AdmissionController {
 
  private:
   struct ClassState {
-    ClassState(const Runtime& runtime, WriteTurn* turn) : reads(runtime, nullptr), writes(runtime, turn) {}
+    ClassState(const Runtime& runtime, WriteTurn* turn)
+        : reads(runtime, nullptr), writes(runtime, turn), blocked(runtime, nullptr) {}
     WorkWindow& get_window(bool is_commit) { return is_commit ? writes : reads; }
 
     WorkWindow reads;
     WorkWindow writes;
+    // Of blocked requests. Nothing yields to it.
+    WorkWindow blocked;
     ClassCounts counts;
   };
 

@@ -16,6 +16,8 @@ constexpr std::array kToleratedIncreases = {1.0, 0.5, 0.375};
 // apply to at least this many requests in progress, or to this latency if that is less.
 constexpr double kLightCount = 16;
 constexpr double kLightLatencySeconds = 0.1;
+// So many requests in progress say nothing about the mean latency.
+constexpr double kIgnoredCount = 2;
 
 }  // namespace
 
@@ -32,6 +34,11 @@ void CounterBaseline::add_sample(const Sample& sample, Duration elapsed) {
   // The baseline must settle before the windows leave their minimum, which ends the undisturbed samples.
   update_average(recent_latency_, latency, elapsed, is_baseline ? kFastTimeConstant : kSlowTimeConstant);
   baseline_latency_ = is_baseline ? recent_latency_ : std::min(baseline_latency_, recent_latency_);
+}
+
+Duration CounterBaseline::get_mean_latency() const {
+  return std::chrono::ceil<Duration>(1.0s * std::max(active_count_ - kIgnoredCount, 0.0) /
+                                     std::max(requests_per_second_, 1.0));
 }
 
 double CounterBaseline::get_pressure(WorkClass work_class) const {

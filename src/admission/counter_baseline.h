@@ -23,6 +23,8 @@ class CounterBaseline {
   void add_sample(const Sample& sample, Duration elapsed);
   // The counters in progress, divided by the most that work of `work_class` may cause. Above 1 it must yield.
   [[nodiscard]] double get_pressure(WorkClass work_class) const;
+  // By Little's law. A few slow requests under light traffic do not count.
+  [[nodiscard]] Duration get_mean_latency() const;
 
  private:
   double active_count_ = 0;

@@ -11,13 +11,13 @@ namespace {
 constexpr Duration kSaturationDelay = 20ms;
 // A read and its commit can each wait this long within the default timeout.
 // The limit starts from this much work, and falls slower than the backlog of a pause drains.
-constexpr Duration kMaxBacklog = 1s;
-// A backlog of counters that large writes and failovers explain for longer than this is an overload.
+constexpr Duration kMaxBacklog = 800ms;
+// A backlog of counters that pauses, large writes and failovers explain for longer than this is an overload.
 constexpr Duration kMaxExemptDuration = 2s;
 // The requests that wait out a failover all fit in the highest limit.
 constexpr double kMaxLimit = 4096;
 constexpr double kMinLimit = 32;
-// Commits get this multiple of the limit, since refusing one wastes its reads. So do offices below the mean.
+// Commits get this multiple of the limit, since refusing one wastes its reads.
 constexpr double kHeadroom = 2;
 // Congestion is a queue with this delay, while counters take longer than kSaturationDelay.
 constexpr Duration kCongestionDelay = 1ms;
@@ -29,18 +29,22 @@ CounterLimit::CounterLimit(const Runtime& runtime, LoadMonitor& load)
 
 bool CounterLimit::try_add_request(const std::string& office, bool is_commit) {
   const double limit = is_commit ? kHeadroom * limit_ : limit_;
-  if (active_count_ >= limit) {
-    const auto entry = active_by_office_.find(office);
-    const double office_count = entry == active_by_office_.end() ? 0 : static_cast<double>(entry->second);
-    const bool is_below_mean = office_count + 1 <= limit / static_cast<double>(active_by_office_.size() + 1);
-    if (!is_below_mean || active_count_ >= kHeadroom * limit) {
-      refusal_time_ = runtime_.now();
-      return false;
-    }
+  if (active_count_ >= limit &&
+      (count_competing_requests(office) >= limit || active_count_ >= kHeadroom * kHeadroom * kMaxLimit)) {
+    refusal_time_ = runtime_.now();
+    return false;
   }
   ++active_count_;
   ++active_by_office_[office];
   return true;
+}
+
+double CounterLimit::count_competing_requests(const std::string& office) const {
+  const auto entry = active_by_office_.find(office);
+  const size_t max_count = 1 + (entry == active_by_office_.end() ? 0 : entry->second);
+  size_t total_count = 0;
+  for (const auto& [name, count] : active_by_office_) total_count += std::min(count, max_count);
+  return static_cast<double>(total_count);
 }
 
 void CounterLimit::remove_request(const std::string& office) {
@@ -60,16 +64,20 @@ void CounterLimit::adjust(Duration elapsed) {
   load_.get_own_load().set_is_refusing_counters(is_refusing());
 
   const double target = std::max(kMinLimit, count_finished(kTargetLatency));
-  if (active_count_ <= target && !is_refusing()) exempt_duration_ = {};
+  if (active_count_ <= target && !is_refusing()) {
+    exempt_duration_ = {};
+    has_paused_ = false;
+  }
+  has_paused_ |= load_.has_disk_stall() || (rate == 0 && active_count_ > kMinLimit);
   const bool has_long_queue = load_.get_cluster_delay() > kSaturationDelay;
-  // The backlog of a large write or a failover ends by itself, and the rate during it is not the capacity.
+  // Such a backlog ends by itself, and the rate during it is not the capacity.
   const bool is_exempt = has_long_queue && exempt_duration_ < kMaxExemptDuration &&
-                         (load_.is_turn_claimed() || load_.has_failover_backlog());
+                         (has_paused_ || load_.is_turn_claimed() || load_.has_failover_backlog());
   if (is_exempt) exempt_duration_ += elapsed;
   update_average(saturation_, has_long_queue && !is_exempt ? 1 : 0, elapsed, kFastTimeConstant);
   const double factor = std::exp(divide_durations(elapsed, kSlowTimeConstant));
-  peak_per_second_ = std::max(peak_per_second_ / factor, finished_per_second_);
-  if (saturation_ > 0.5 && active_count_ > target) {
+  peak_per_second_ = std::max(peak_per_second_ / (is_exempt ? 1 : factor), finished_per_second_);
+  if (!is_exempt && saturation_ > 0.5 && active_count_ > target) {
     limit_ = std::min(limit_ / factor, peak_per_second_ * divide_durations(kMaxBacklog, 1s));
   } else {
     limit_ *= factor;

@@ -26,6 +26,8 @@ class CounterLimit {
   [[nodiscard]] bool is_refusing() const;
 
  private:
+  // The requests in progress, with no office counted above what `office` would have after one more.
+  [[nodiscard]] double count_competing_requests(const std::string& office) const;
   // The requests that this node finishes in `period`.
   [[nodiscard]] double count_finished(Duration period) const;
 
@@ -43,6 +45,8 @@ class CounterLimit {
   double saturation_ = 0;
   // For how long the current backlog of counters has not counted as saturation.
   Duration exempt_duration_{};
+  // During the current backlog a disk has stalled, or no request has finished in a whole interval.
+  bool has_paused_ = false;
   std::optional<Time> refusal_time_;
 };
 

@@ -48,8 +48,14 @@ void FragmentSender::remove_transfers(const std::function<bool(const Transfer&)>
 void FragmentSender::handle_ack(uint64_t sequence) {
   while (!unacknowledged_.empty() && unacknowledged_.front().sequence <= sequence) {
     acknowledged_bytes_ = unacknowledged_.front().sequence;
+    ack_delay_ = std::min(ack_delay_.load(), runtime_.now() - unacknowledged_.front().send_time);
     unacknowledged_.pop_front();
   }
+}
+
+std::optional<Duration> FragmentSender::take_ack_delay() {
+  const Duration delay = ack_delay_.exchange(Duration::max());
+  return delay == Duration::max() ? std::nullopt : std::optional(delay);
 }
 
 void FragmentSender::send_fragments() {

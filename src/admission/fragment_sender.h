@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "common/runtime.h"
 #include "common/transport.h"
@@ -30,6 +31,9 @@ class FragmentSender {
   // The path is one queue, so every earlier fragment has left it too.
   void handle_ack(uint64_t sequence);
 
+  // The shortest time from a fragment to its acknowledgement since the previous call. Unlike a heartbeat's
+  // round trip, it includes the wait in the sender's socket while the path is full.
+  std::optional<Duration> take_ack_delay();
   [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
   [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
 
@@ -58,6 +62,7 @@ class FragmentSender {
   Transport& transport_;
   std::atomic<double> rate_ = 0;
   std::atomic<Duration> window_{};
+  std::atomic<Duration> ack_delay_ = Duration::max();
   std::atomic<uint64_t> sent_bytes_ = 0;
   std::atomic<uint64_t> queued_bytes_ = 0;
 

@@ -18,9 +18,12 @@ Duration LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
   if (lost_peer_count > 0) failover_end_time_ = now + kFailoverBacklogDuration;
   local_delays_ = {.cpu = runtime_.get_load().queueing_delay};
   sample_disks(disks);
+  own_load_.clear_has_link_backlog();
   for (auto& [id, peer] : peers_) {
     if (transport_.get_queued_bytes(id, Lane::kData) < kMinBacklogBytes) peer.drain_time = now;
     local_delays_.link = std::max(local_delays_.link, now - peer.drain_time);
+    if (peer.drain_time != now && map_.are_in_different_sites(node_, id) && !map_.get_node(id).is_slow())
+      own_load_.set_has_link_backlog(true);
   }
   const Duration delay = std::max({local_delays_.cpu, local_delays_.disk, local_delays_.link});
   own_load_.set_delay_us(std::min<int64_t>(delay / 1us, UINT32_MAX));
@@ -36,16 +39,19 @@ Duration LoadMonitor::sample(const std::map<DiskId, DiskHealth>& disks) {
 
 void LoadMonitor::sample_disks(const std::map<DiskId, DiskHealth>& disks) {
   double compaction_debt = 0;
+  bool has_stall = false;
   for (const auto& [id, health] : disks) {
     // An evicted disk delays nobody.
     if (map_.get_disk(id).state() != wire::DISK_STATE_UP || health.sync_latency == 0ns) continue;
     compaction_debt = std::max(compaction_debt, health.compaction_debt);
+    has_stall |= health.stall >= timing_.get_stall_timeout();
     RollingMinimum& baseline = sync_latencies_[id];
     // Group commit turns a backlog into longer syncs. Waiting for one sync in progress is no backlog.
     const Duration excess = baseline.add_sample(health.sync_latency, runtime_.now());
     local_delays_.disk = std::max(local_delays_.disk, excess + health.queue_delay - baseline.get_minimum());
   }
   own_load_.set_compaction_debt(static_cast<float>(compaction_debt));
+  own_load_.set_has_disk_stall(has_stall);
 }
 
 void LoadMonitor::add_to_cluster_load(const wire::NodeLoad& load) {
@@ -57,6 +63,8 @@ void LoadMonitor::add_to_cluster_load(const wire::NodeLoad& load) {
   total.set_turn_claim(std::max(total.turn_claim(), load.turn_claim()));
   total.set_is_refusing_counters(total.is_refusing_counters() || load.is_refusing_counters());
   total.set_is_shedding_batch_work(total.is_shedding_batch_work() || load.is_shedding_batch_work());
+  total.set_has_link_backlog(total.has_link_backlog() || load.has_link_backlog());
+  total.set_has_disk_stall(total.has_disk_stall() || load.has_disk_stall());
   total.set_exceeds_minimum_share(total.exceeds_minimum_share() || load.exceeds_minimum_share());
 }
 

@@ -4,6 +4,7 @@
 
 #include "admission/admission_times.h"
 #include "admission/counter_baseline.h"
+#include "admission/live_traffic.h"
 #include "admission/rolling_minimum.h"
 #include "cluster/cluster_map.h"
 #include "common/timing.h"
@@ -46,8 +47,12 @@ class LoadMonitor {
   [[nodiscard]] bool must_repairs_yield() const {
     return are_counters_refused() || cluster_load_.is_shedding_batch_work();
   }
+  [[nodiscard]] LiveTraffic get_live_traffic() const {
+    return {must_repairs_yield(), cluster_load_.has_link_backlog(), baseline_.get_mean_latency()};
+  }
   // Whether any node holds or awaits the turn for a large write.
   [[nodiscard]] bool is_turn_claimed() const { return cluster_load_.turn_claim() != 0; }
+  [[nodiscard]] bool has_disk_stall() const { return cluster_load_.has_disk_stall(); }
   // Whether a peer was lost so recently that requests from its failover may still be queued.
   [[nodiscard]] bool has_failover_backlog() const { return runtime_.now() < failover_end_time_; }
   // Whether this node's NodeLoad.turn_claim precedes those of all other nodes.

@@ -17,6 +17,11 @@ constexpr Duration kMaxSiteThreshold = 3ms;
 constexpr double kUnpacedRate = 1e12;
 // The link's window covers its round trip and this much, for threads that wake late.
 constexpr Duration kWindowSlack = 40ms;
+// The link is full if it delays every fragment of an interval by this much. That holds for kLinkFullPeriod.
+constexpr Duration kFullLinkDelay = kWindowSlack / 2;
+constexpr Duration kLinkFullPeriod = 500ms;
+// Counters are slow if their mean latency exceeds two round trips of the link by this much.
+constexpr Duration kSlowCounterLatency = 100ms;
 // A peer's figures count for this many heartbeat intervals.
 constexpr int kRecentIntervalCount = 10;
 
@@ -97,11 +102,23 @@ void RepairPacer::fill_heartbeat(wire::Heartbeat& heartbeat) const {
   if (site_.is_active) heartbeat.mutable_repair()->set_site_queue_ms(get_queue_ms(site_));
 }
 
-void RepairPacer::adjust(bool must_yield) {
+bool RepairPacer::update_link_yielding(const LiveTraffic& live) {
+  const Time now = runtime_.now();
+  if (link_.round_trip_time) link_round_trip_time_.add_sample(*link_.round_trip_time, now);
+  const Duration round_trip_time = link_round_trip_time_.get_minimum();
+  const std::optional<Duration> ack_delay = link_.sender.take_ack_delay();
+  if (round_trip_time == Duration::max()) return false;
+  if (live.has_link_backlog || (ack_delay && *ack_delay > round_trip_time + kFullLinkDelay))
+    link_full_until_ = now + kLinkFullPeriod;
+  return now < link_full_until_ &&
+         (live.is_shed || live.mean_counter_latency > kSlowCounterLatency + 2 * round_trip_time);
+}
+
+void RepairPacer::adjust(const LiveTraffic& live) {
   if (std::exchange(checked_revision_, map_.get_revision()) != map_.get_revision())
     has_last_copy_repair_ = has_last_copy_repair(map_);
   const bool is_paced = options_.resync_pacing != ResyncPacing::kOff;
-  scheduler_.set_yielding(is_paced && (must_yield || has_last_copy_repair_));
+  scheduler_.set_yielding(is_paced && (live.is_shed || has_last_copy_repair_));
 
   std::erase_if(peers_, [&](const auto& entry) { return !map_.get_nodes().contains(entry.first); });
   double rate_sum = link_.rate.get_rate();
@@ -116,7 +133,8 @@ void RepairPacer::adjust(bool must_yield) {
   adjust_path(link_, {.initial_rate = kInitialLinkRate / site_node_count,
                       .min_rate = kMinLinkRate / site_node_count,
                       .max_threshold = kMaxLinkThreshold,
-                      .mean_rate = rate_sum / sender_count});
+                      .mean_rate = rate_sum / sender_count,
+                      .must_yield = update_link_yielding(live)});
   adjust_path(site_, {.initial_rate = kMinSiteRate,
                       .min_rate = kMinSiteRate,
                       .max_threshold = kMaxSiteThreshold,
@@ -141,6 +159,7 @@ void RepairPacer::adjust_path(Path& path, SendRate::Sample sample) {
   sample.interval = heartbeat_interval_;
   sample.round_trip_time = path.previous_round_trip_time;
   sample.is_active = path.is_active;
+  sample.sent_bytes = sent_bytes;
   sample.is_limited =
       has_sample && path.sender.get_queued_bytes() > 0 &&
       2 * static_cast<double>(sent_bytes + FragmentSender::kMinFragmentBytes) >= allowed_bytes;

@@ -5,6 +5,8 @@
 
 #include "admission/fetch_scheduler.h"
 #include "admission/fragment_sender.h"
+#include "admission/live_traffic.h"
+#include "admission/rolling_minimum.h"
 #include "admission/send_rate.h"
 #include "cluster/cluster_map.h"
 #include "common/control_options.h"
@@ -27,8 +29,8 @@ class RepairPacer final : public ResyncPacer {
   void handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat,
                         std::optional<Duration> round_trip_time);
   void fill_heartbeat(wire::Heartbeat& heartbeat) const;
-  // Call once per heartbeat interval. With `must_yield`, only last copies and a minimum share are fetched.
-  void adjust(bool must_yield);
+  // Call once per heartbeat interval.
+  void adjust(const LiveTraffic& live);
 
   [[nodiscard]] const FetchScheduler& get_scheduler() const { return scheduler_; }
   [[nodiscard]] FragmentSender& get_link_sender() { return link_.sender; }
@@ -56,7 +58,9 @@ class RepairPacer final : public ResyncPacer {
 
   [[nodiscard]] bool is_remote(NodeId node) const { return map_.are_in_different_sites(node_, node); }
   [[nodiscard]] bool is_recent(Time time) const;
-  // `sample` holds only the rates and the threshold.
+  // Whether the link is full while higher-priority work is slow or refused.
+  bool update_link_yielding(const LiveTraffic& live);
+  // `sample` holds only the rates, the threshold and `must_yield`.
   void adjust_path(Path& path, SendRate::Sample sample);
 
   const NodeId node_;
@@ -67,6 +71,10 @@ class RepairPacer final : public ResyncPacer {
   FetchScheduler scheduler_{runtime_};
   Path link_;
   Path site_;
+  // Unlike the minimum of `link_.rate`, it does not adopt a queue that lasts for seconds.
+  RollingMinimum link_round_trip_time_;
+  // The link counts as full until this time.
+  Time link_full_until_ = Time::min();
   std::map<NodeId, Peer> peers_;
   Revision checked_revision_ = 0;
   bool has_last_copy_repair_ = false;

@@ -4,6 +4,9 @@
 #include <tuple>
 #include <utility>
 
+#include "admission/admission_times.h"
+#include "admission/moving_average.h"
+
 namespace twinstore {
 namespace {
 
@@ -24,6 +27,9 @@ constexpr int kPeriodSampleCount = 200;
 // The threshold is half of the round trip plus this many variations.
 constexpr int kVariationFactor = 5;
 constexpr Duration kMinThreshold = 1ms;
+// After yielding, the rate resumes at this fraction of the achieved one, less kYieldDecay for each sample.
+constexpr double kYieldResumeFraction = 0.7;
+constexpr double kYieldDecay = 0.02;
 
 }  // namespace
 
@@ -52,8 +58,12 @@ void SendRate::add_sample(const Sample& sample) {
     const Duration difference = std::min(std::chrono::abs(queue - previous_queue), threshold);
     variation_ += (difference - variation_) / (kPeriodSampleCount / 10);
   }
+  update_average(achieved_rate_, static_cast<double>(sample.sent_bytes) / (sample.interval / 1.0s),
+                 sample.interval, kFastTimeConstant);
 
-  if (!sample.is_active || rate_ == 0) {
+  if (sample.must_yield && rate_ != 0) {
+    yield_rate(sample);
+  } else if (!sample.is_active || rate_ == 0) {
     rate_ = std::max(rate_ * (1 - kIdleDecay), sample.initial_rate);
     growth_step_ = std::min(growth_step_ * kGrowthAcceleration, kMaxGrowthStep);
     resume_rate_ = 0;
@@ -71,6 +81,18 @@ void SendRate::add_sample(const Sample& sample) {
     increase_rate(sample);
   }
   previous_rate_ = rate;
+  is_yielding_ = sample.must_yield;
+}
+
+void SendRate::yield_rate(const Sample& sample) {
+  const double resume_rate = resume_rate_ == 0 ? rate_ : resume_rate_;
+  resume_rate_ = is_yielding_ ? resume_rate * (1 - kYieldDecay)
+                              : std::min(resume_rate, kYieldResumeFraction * achieved_rate_);
+  resume_rate_ = std::max(resume_rate_, sample.min_rate);
+  rate_ = std::max(std::min(rate_, resume_rate_) / 2, sample.min_rate);
+  growth_step_ = kMinGrowthStep;
+  pending_sample_count_ = 0;
+  state_before_queue_.reset();
 }
 
 void SendRate::increase_rate(const Sample& sample) {

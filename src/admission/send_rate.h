@@ -33,6 +33,10 @@ class SendRate {
     Duration max_threshold{};
     // Of all active senders on the path, which converge to equal rates.
     double mean_rate = 0;
+    uint64_t sent_bytes = 0;
+    // The path is full, and live traffic suffers. A shallow or a constantly full buffer hides this from
+    // `round_trip_time`.
+    bool must_yield = false;
   };
 
   void add_sample(const Sample& sample);
@@ -50,6 +54,7 @@ class SendRate {
   // The samples that pass before one shows a change of the rate.
   [[nodiscard]] int count_feedback_samples(const Sample& sample) const;
   void increase_rate(const Sample& sample);
+  void yield_rate(const Sample& sample);
   void decrease_rate(const Sample& sample, Duration queue, Duration growth);
 
   double rate_ = 0;
@@ -57,6 +62,9 @@ class SendRate {
   double previous_rate_ = 0;
   // While a queue drains, the rate to return to; otherwise 0.
   double resume_rate_ = 0;
+  // A moving average of what was sent, which is below `rate_` while the path holds the data back.
+  double achieved_rate_ = 0;
+  bool is_yielding_ = false;
   // The next increase, as a fraction of the rate.
   double growth_step_ = 0;
   // The samples that the latest decrease cannot have affected yet.

@@ -32,6 +32,10 @@ class Transport {
   // Whether the data lane to `peer` has carried no large message for seconds although the control lane works.
   [[nodiscard]] virtual bool is_data_lane_stalled(PeerId /*peer*/) const { return false; }
 
+  // Bytes read from `peer` on the lanes other than kControl, unfinished messages included. The count falls
+  // when a connection closes.
+  [[nodiscard]] virtual uint64_t get_received_data_bytes(PeerId /*peer*/) const { return 0; }
+
   // The peers as which two processes are running. Only the one that connected first is heard.
   [[nodiscard]] virtual std::set<PeerId> list_duplicate_peers() const { return {}; }
 };

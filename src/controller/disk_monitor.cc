@@ -33,6 +33,11 @@ constexpr uint64_t kHangUnitBytes = 256 << 10;
 constexpr Duration kMaxStall = 5s;
 // A write passes through several threads, and each may pause for as long as the event loop did.
 constexpr int kPauseFactor = 3;
+// No disk's size of writes excuses a lower throughput.
+constexpr double kMinBytesPerSecond = 1e6;
+// A disk may take this many times as long as its work would take a peer. A single write varies more.
+constexpr int kMeanWorkFactor = 2;
+constexpr int kSingleWorkFactor = 4;
 
 Duration get_stall(const DiskSample& sample) { return std::chrono::microseconds(sample.report->stall_us()); }
 
@@ -40,10 +45,63 @@ Duration get_latency(const DiskSample& sample) {
   return std::chrono::microseconds(sample.report->sync_latency_us());
 }
 
-// When all disks are slow, a large write outlasts the small ones of the peers without being hung.
-Duration get_hang_limit(const DiskSample& sample, Duration median_latency) {
-  const auto unit_count = static_cast<int64_t>(1 + sample.report->stalled_bytes() / kHangUnitBytes);
-  return std::min(kMaxStall, kHangLatencyFactor * unit_count * median_latency);
+// How fast a disk is, apart from its load. Each figure attributes the whole latency to one cause, so it is
+// an upper bound.
+struct DiskSpeed {
+  Duration latency{};
+  double seconds_per_operation = 0;
+  // 0 before the first write.
+  double seconds_per_byte = 0;
+};
+
+DiskSpeed get_speed(const DiskSample& sample) {
+  const double seconds = get_latency(sample) / 1.0s;
+  const uint32_t bytes = sample.report->sync_bytes();
+  return {get_latency(sample), seconds / (1 + sample.report->sync_queue_length()),
+          bytes == 0 ? 0 : seconds / bytes};
+}
+
+DiskSpeed get_median_speed(const std::vector<DiskSpeed>& speeds) {
+  const auto get_median = [&](auto field) {
+    const auto values = std::views::transform(speeds, field);
+    return select_lower_median(std::vector(values.begin(), values.end()));
+  };
+  return {get_median(&DiskSpeed::latency), get_median(&DiskSpeed::seconds_per_operation),
+          get_median(&DiskSpeed::seconds_per_byte)};
+}
+
+Duration get_transfer_limit(uint32_t bytes, double seconds_per_byte) {
+  const double max_seconds = 1 / kMinBytesPerSecond;
+  return std::chrono::ceil<Duration>(
+      1.0s * bytes * (seconds_per_byte == 0 ? max_seconds : std::min(seconds_per_byte, max_seconds)));
+}
+
+// A large write outlasts the small ones of the peers without being hung.
+Duration get_hang_limit(const DiskSample& sample, const DiskSpeed& peer) {
+  const uint32_t bytes = sample.report->stalled_bytes();
+  const auto unit_count = static_cast<int64_t>(1 + bytes / kHangUnitBytes);
+  const double seconds_per_byte = std::max(peer.seconds_per_byte, get_speed(sample).seconds_per_byte);
+  return std::max(std::min(kMaxStall, kHangLatencyFactor * unit_count * peer.latency),
+                  get_transfer_limit(bytes, kSingleWorkFactor * seconds_per_byte));
+}
+
+// The latency that the size of the disk's writes and its other operations explain, if it is like `peer`.
+Duration get_busy_latency(const DiskSample& sample, const DiskSpeed& peer) {
+  const double operation_count = 1 + sample.report->sync_queue_length();
+  return std::chrono::ceil<Duration>(1.0s * kMeanWorkFactor * operation_count * peer.seconds_per_operation) +
+         get_transfer_limit(sample.report->sync_bytes(), kMeanWorkFactor * peer.seconds_per_byte);
+}
+
+Duration get_slow_limit(const DiskSample& sample, const DiskSpeed& site, const DiskSpeed& remote,
+                        bool has_site_peer) {
+  const Duration cross_site_limit = remote.latency > 0ns
+                                        ? std::max({kMinSlowSiteLatency, kPeerLatencyFactor * remote.latency,
+                                                    get_busy_latency(sample, remote)})
+                                        : Duration::max();
+  if (!has_site_peer) return cross_site_limit;
+  const Duration site_limit = std::min(std::max(kMinSlowLatency, kPeerLatencyFactor * site.latency),
+                                       std::max(kMinSlowFastLatency, kFastPeerLatencyFactor * site.latency));
+  return std::min(std::max(site_limit, get_busy_latency(sample, site)), cross_site_limit);
 }
 
 // Returns whether `is_true` has held for `period`.
@@ -133,7 +191,7 @@ void DiskMonitor::update_slowness(DiskHistory& disk, const DiskSample& sample, D
 }
 
 void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration extra_stall) {
-  std::array<std::vector<Duration>, 2> site_latencies;
+  std::array<std::vector<DiskSpeed>, 2> site_speeds;
   for (const DiskSample& sample : samples) {
     const auto [entry, is_first] = disks_.try_emplace(sample.report->id());
     DiskHistory& disk = entry->second;
@@ -141,14 +199,12 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
       disk.progress_time = disk.receive_time;
     disk.write_counter = sample.report->write_counter();
     disk.receive_time = sample.receive_time;
-    if (has_recent_sync(sample)) site_latencies[sample.site].push_back(get_latency(sample));
+    if (has_recent_sync(sample)) site_speeds[sample.site].push_back(get_speed(sample));
   }
-  const std::array medians{select_lower_median(site_latencies[0]), select_lower_median(site_latencies[1])};
+  const std::array medians{get_median_speed(site_speeds[0]), get_median_speed(site_speeds[1])};
 
   for (const DiskSample& sample : samples) {
     DiskHistory& disk = disks_[sample.report->id()];
-    const Duration site_limit = kPeerLatencyFactor * medians[sample.site];
-    const Duration remote_limit = kPeerLatencyFactor * medians[1 - sample.site];
     const Duration excused_stall = std::min(kPauseFactor * sample.max_pause, timing_.suspicion_timeout);
     const Duration new_stall_limit = std::max(timing_.get_stall_timeout(), excused_stall) + extra_stall;
     const bool is_stalled =
@@ -160,15 +216,9 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     disk.is_hung =
         update_condition(disk.hung_since, is_hang, sample.receive_time, timing_.heartbeat_interval * 4 / 5);
 
-    const Duration cross_site_limit =
-        remote_limit > 0ns ? std::max(kMinSlowSiteLatency, remote_limit) : Duration::max();
-    const Duration fast_site_limit =
-        std::max(kMinSlowFastLatency, kFastPeerLatencyFactor * medians[sample.site]);
     // With no recent sync in its site, a disk has no peer to be compared with.
-    Duration limit =
-        site_latencies[sample.site].empty()
-            ? cross_site_limit
-            : std::min({std::max(kMinSlowLatency, site_limit), fast_site_limit, cross_site_limit});
+    Duration limit = get_slow_limit(sample, medians[sample.site], medians[1 - sample.site],
+                                    !site_speeds[sample.site].empty());
     if (!disk.is_slow && get_latency(sample) >= limit)
       limit = std::max(limit, get_excused_latency(sample, samples));
     update_slowness(disk, sample, limit);

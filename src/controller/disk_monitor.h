@@ -21,7 +21,7 @@ struct DiskSample {
 };
 
 // Finds disks that are hung or slow relative to their peers. When all disks stall or slow down together
-// it finds none (C13). Nor does it hold the pauses of a node's process against the node's disks.
+// it finds none (C13). Nor does it hold a disk's load, or the pauses of its node's process, against it.
 class DiskMonitor {
  public:
   explicit DiskMonitor(const Timing& timing) : timing_(timing) {}

@@ -68,6 +68,11 @@ size_t IoScheduler::get_max_transfer_bytes() const {
   return transfer_sizer_.get_max_bytes();
 }
 
+size_t IoScheduler::get_queue_length() const {
+  const Lock lock(mutex_);
+  return admitted_count_ + waiters_.size();
+}
+
 void IoScheduler::inject_bit_flip(std::span<char> data) {
   const Lock lock(mutex_);
   if (data.empty() || !draw_event(faults_.bit_flip_probability)) return;

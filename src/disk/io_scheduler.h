@@ -27,6 +27,8 @@ class IoScheduler {
   Result<> perform(IoKind kind, size_t byte_count, absl::FunctionRef<Result<>()> operation);
   // The size to which long transfers are split, so that a log write waits only briefly for one part.
   [[nodiscard]] size_t get_max_transfer_bytes() const;
+  // The operations that are admitted or waiting.
+  [[nodiscard]] size_t get_queue_length() const;
   void inject_bit_flip(std::span<char> data);
 
   void set_faults(const DiskFaults& faults);

@@ -53,6 +53,7 @@ class PeerConnection final : private TlsStream::Observer {
   [[nodiscard]] bool is_peer_active() const { return is_ready_ && idle_tick_count_ < kTicksPerStallTimeout; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool has_input_ended() const { return stream_->has_input_ended(); }
+  [[nodiscard]] uint64_t get_received_bytes() const { return stream_->get_received_bytes(); }
   [[nodiscard]] size_t get_unsent_bytes() const { return stream_->get_unsent_bytes(); }
 
  private:

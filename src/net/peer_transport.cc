@@ -121,6 +121,19 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     return entry != peers_.end() && entry->second.probe_tick_count >= kStalledLaneTickCount;
   }
 
+  [[nodiscard]] uint64_t get_received_data_bytes(PeerId peer) const override {
+    const auto entry = peers_.find(peer);
+    if (entry == peers_.end()) return 0;
+    uint64_t bytes = 0;
+    for (const Lane lane : {Lane::kData, Lane::kBulk}) {
+      const Channel& channel = entry->second.channels[static_cast<size_t>(lane)];
+      if (channel.accepted) bytes += channel.accepted->get_received_bytes();
+      if (channel.sender && channel.sender != channel.accepted && channel.sender->is_ready())
+        bytes += channel.sender->get_received_bytes();
+    }
+    return bytes;
+  }
+
   [[nodiscard]] std::set<PeerId> list_duplicate_peers() const override {
     std::set<PeerId> duplicates;
     for (const auto& [id, peer] : peers_) {

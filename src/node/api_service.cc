@@ -11,6 +11,7 @@
 #include "node/metrics.h"
 #include "node/request_validation.h"
 #include "node/token_scope.h"
+#include "transaction/outcome_location.h"
 #include "transaction/scan_request.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -104,6 +105,23 @@ v1::GetRoutesResponse list_owners(const ClusterMap& map) {
     }
   }
   return routes;
+}
+
+std::vector<VolumeId> list_volumes(const ClusterMap& map, const v1::GetRequest& request) {
+  std::vector<VolumeId> volumes;
+  for (const std::string& key : request.keys()) volumes.push_back(map.find_key_volume(key));
+  return volumes;
+}
+
+std::vector<VolumeId> list_volumes(const ClusterMap& map, const v1::CommitRequest& request) {
+  std::vector<VolumeId> volumes;
+  for (const v1::Condition& condition : request.conditions())
+    volumes.push_back(map.find_key_volume(condition.key()));
+  for (const v1::Mutation& mutation : request.mutations()) {
+    volumes.push_back(map.find_key_volume(mutation.key()));
+    volumes.push_back(find_outcome_volume(map, mutation.key(), request.transaction_id()));
+  }
+  return volumes;
 }
 
 }  // namespace
@@ -341,10 +359,18 @@ Completion<v1::CommitResponse> ApiService::make_outcome_completion(RpcCall& call
   };
 }
 
+void ApiService::mark_if_blocked(RpcCall& call, absl::FunctionRef<std::vector<VolumeId>()> list_volumes) {
+  const std::set<VolumeId>& stopped = stopped_volumes_.list_volumes(backend_.get_map());
+  if (!stopped.empty() &&
+      std::ranges::any_of(list_volumes(), [&](VolumeId id) { return stopped.contains(id); }))
+    call.ticket->mark_as_blocked();
+}
+
 Result<> ApiService::handle_get(RpcCall& call, RpcCall::Message& message) {
   auto& request = static_cast<v1::GetRequest&>(message);
   if (auto valid = validate_request(request, backend_.get_map()); !valid) return valid;
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
+  mark_if_blocked(call, [&] { return list_volumes(backend_.get_map(), request); });
   call.start_work(request.keys_size(), lifetime_.bind([this, &call, &request] {
     backend_.get(call.context, std::move(request), make_logged_completion<v1::GetResponse>(call));
   }));
@@ -361,6 +387,7 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
   }
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
   call.has_effects = true;
+  mark_if_blocked(call, [&] { return list_volumes(backend_.get_map(), request); });
   call.start_work(request.conditions_size() + request.mutations_size(),
                   lifetime_.bind([this, &call, &request] {
                     backend_.commit(call.context, std::move(request), make_outcome_completion(call));
@@ -374,6 +401,7 @@ Result<> ApiService::handle_scan(RpcCall& call, RpcCall::Message& message) {
   if (!plan) return tl::unexpected(plan.error());
   if (auto allowed = check_range_scope(*call.credential, plan->range_start_key, plan->end_key); !allowed)
     return allowed;
+  mark_if_blocked(call, [&] { return plan->volumes; });
   call.start_work(
       request.release_snapshot() ? 1 : plan->volumes.size(), lifetime_.bind([this, &call, &request] {
         backend_.scan(call.context, std::move(request), make_logged_completion<v1::ScanResponse>(call));

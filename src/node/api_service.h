@@ -1,12 +1,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <google/protobuf/descriptor.h>
 
 #include <memory>
 #include <string>
 
 #include "admission/admission_controller.h"
+#include "admission/stopped_volumes.h"
 #include "common/connect_protocol.h"
 #include "common/http.h"
 #include "common/runtime.h"
@@ -57,6 +59,8 @@ class ApiService : public HttpHandler {
   Completion<Response> make_logged_completion(RpcCall& call);
   Completion<v1::CommitResponse> make_outcome_completion(RpcCall& call);
 
+  // Calls `list_volumes`, for those that the request needs, only while some volume is stopped.
+  void mark_if_blocked(RpcCall& call, absl::FunctionRef<std::vector<VolumeId>()> list_volumes);
   Result<> handle_get(RpcCall& call, RpcCall::Message& message);
   Result<> handle_commit(RpcCall& call, RpcCall::Message& message);
   Result<> handle_scan(RpcCall& call, RpcCall::Message& message);
@@ -80,6 +84,7 @@ class ApiService : public HttpHandler {
   absl::flat_hash_map<std::string, Route> routes_;
   // The owners at the map revision that it names.
   v1::GetRoutesResponse owners_;
+  StoppedVolumes stopped_volumes_;
   Lifetime lifetime_;
 };
 

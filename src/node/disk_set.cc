@@ -144,6 +144,8 @@ void DiskSet::fill_report(wire::NodeReport& report) const {
     disk.set_evidence_age_us(to_saturated_micros(health.evidence_age));
     disk.set_stalled_bytes(health.stalled_bytes);
     disk.set_sync_latency_us(to_saturated_micros(health.sync_latency));
+    disk.set_sync_bytes(static_cast<uint32_t>(health.sync_bytes));
+    disk.set_sync_queue_length(static_cast<float>(health.sync_queue_length));
     disk.set_used_bytes(health.used_bytes);
     disk.set_capacity_bytes(health.capacity_bytes);
     add_volume_bytes(health.large_volumes, *disk.mutable_large_volumes());

@@ -29,6 +29,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
                     [this](const wire::MapUpdate& update) { handle_map_update(update); }),
       clock_(runtime),
       leases_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
+      link_delay_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
       load_(options_.id, options_.timing, runtime, transport, map_follower_.get_map()),
       admission_(options_.control.admission, runtime, load_),
       pacer_(options_.id, options_.control, options_.timing.heartbeat_interval, runtime, bulk,
@@ -189,6 +190,8 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
   if (get_map().get_revision() != 0)
     clock_.add_peer_clock(sender, heartbeat.wall_micros(), heartbeat.timestamp(), round_trip_time);
   pacer_.handle_heartbeat(sender, heartbeat, round_trip_time);
+  link_delay_.handle_heartbeat(sender, round_trip_time);
+  if (heartbeat.is_link_delayed()) leases_.excuse_link_delay();
   map_follower_.observe_revision(sender, heartbeat.map_revision());
 }
 
@@ -237,7 +240,7 @@ void Node::schedule_deadline_tick(const RequestContext& request) {
 
 void Node::adjust_to_load() { admission_.adjust(load_.sample(disks_.get_healths())); }
 
-void Node::adjust_repair_rates() { pacer_.adjust(load_.must_repairs_yield()); }
+void Node::adjust_repair_rates() { pacer_.adjust(load_.get_live_traffic()); }
 
 void Node::send_heartbeats() {
   wire::Heartbeat heartbeat;
@@ -245,6 +248,8 @@ void Node::send_heartbeats() {
   heartbeat.set_wall_micros(runtime_.get_wall_micros());
   *heartbeat.mutable_load() = load_.get_own_load();
   pacer_.fill_heartbeat(heartbeat);
+  heartbeat.set_is_link_delayed(link_delay_.detect_delay());
+  if (heartbeat.is_link_delayed()) leases_.excuse_link_delay();
   leases_.send_heartbeats(heartbeat);
 }
 

@@ -4,6 +4,7 @@
 
 #include "admission/admission_controller.h"
 #include "admission/fragment_receiver.h"
+#include "admission/link_delay_detector.h"
 #include "admission/repair_pacer.h"
 #include "cluster/map_follower.h"
 #include "common/timing.h"
@@ -85,6 +86,7 @@ class Node final : public PeerHandler, private RecordBackend {
   MapFollower map_follower_;
   HybridClock clock_;
   LeaseTable leases_;
+  LinkDelayDetector link_delay_;
   LoadMonitor load_;
   AdmissionController admission_;
   RepairPacer pacer_;

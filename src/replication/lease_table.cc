@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kConnectGracePeriod = 1s;
 // For how long echoes count although the leases in them arrive almost expired.
 constexpr Duration kMaxLatePeriod = 3s;
+// Reads wait while leases lapse, so a link that stays slower for longer than this counts as cut.
+constexpr Duration kMaxLinkDelayDuration = 5s;
 
 }  // namespace
 
@@ -97,6 +99,7 @@ void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time 
   const Time lease_expiry = request_time + timing_.lease_duration * 9 / 10;
   if (now + timing_.heartbeat_interval / 2 < lease_expiry) {
     peer.late_since.reset();
+    peer.timely_echo_time = now;
   } else if (!peer.late_since) {
     peer.late_since = now;
   }
@@ -110,6 +113,19 @@ void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time 
   if (!heartbeat.is_grant()) return;
   accept_pending_grant(peer);
   peer.pending_grant = {heartbeat.map_revision(), lease_expiry};
+}
+
+void LeaseTable::excuse_link_delay() {
+  const Time now = runtime_.now();
+  for (auto& [id, peer] : peers_) {
+    if (!map_.are_in_different_sites(node_, id) || last_send_time_ > peer.reachable_until ||
+        peer.is_data_lane_stalled || peer.timely_echo_time < now - kMaxLinkDelayDuration) {
+      continue;
+    }
+    TWINSTORE_PROBE("lease.excuse_link_delay");
+    peer.reachable_until =
+        std::max(peer.reachable_until, now + timing_.suspicion_timeout - timing_.heartbeat_interval);
+  }
 }
 
 void LeaseTable::accept_pending_grant(Peer& peer) const {

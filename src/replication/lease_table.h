@@ -29,6 +29,10 @@ class LeaseTable {
   // Returns true if the sender has applied a later revision, which may release its leases.
   bool handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat);
 
+  // Call while a queue on the link delays heartbeats. It keeps the other site's nodes reachable for a few
+  // seconds, and extends no lease.
+  void excuse_link_delay();
+
   // Whether this node holds a lease from every member of `config`.
   [[nodiscard]] bool has_leases(const wire::VolumeConfig& config);
   // Whether no former owner of `volume` can still read under a grant from this node.
@@ -79,6 +83,8 @@ class LeaseTable {
     // Since when every echo has come too late for its lease to be useful.
     std::optional<Time> late_since;
     bool is_data_lane_stalled = false;
+    // The arrival of the latest echo that was not late.
+    Time timely_echo_time = Time::min();
     Duration round_trip_time{};
     uint64_t echo_count = 0;
     // A ring, indexed by `echo_count`.

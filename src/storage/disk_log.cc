@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/batching_interval.h"
+#include "disk/aligned_buffer.h"
 #include "storage/disk_layout.h"
 
 namespace twinstore {
@@ -17,10 +18,13 @@ constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 constexpr uint64_t kMinRetainedSegmentCount = 8;
 constexpr int kMaxRecycledCount = 2;
 constexpr Duration kReaderCacheTimeout = 30s;
+// The latest write has this fraction of the weight in a moving average.
+constexpr int kAverageDivisor = 8;
 
 struct FrameWrite {
   uint64_t end_offset = 0;
   Duration latency{};
+  size_t queue_length = 0;
 };
 
 }  // namespace
@@ -137,10 +141,13 @@ void DiskLog::start_write() {
       std::move(frame_group.payloads));
   executor_.execute(
       write_queue_, WorkClass::kCounter,
-      [writer = writer_, shared] {
+      [writer = writer_, shared, &disk = disk_] {
+        const size_t queue_length = disk.get_queue_length();
         const auto start = SteadyClock::now();
         return writer->write_frame(shared->first.sequence, shared->first.records)
-            .map([&](uint64_t end_offset) { return FrameWrite{end_offset, SteadyClock::now() - start}; });
+            .map([&](uint64_t end_offset) {
+              return FrameWrite{end_offset, SteadyClock::now() - start, queue_length};
+            });
       },
       [this, shared, callbacks = std::move(frame_group.callbacks)](FrameWrite write) mutable {
         LogFrame& frame = shared->first;
@@ -149,7 +156,10 @@ void DiskLog::start_write() {
         for (const LogRecord& record : frame.records) {
           if (record.type == RecordType::kRemoval) pending_removals_.extract(record.volume);
         }
-        sync_latency_ += (write.latency - sync_latency_) / 8;
+        sync_latency_ += (write.latency - sync_latency_) / kAverageDivisor;
+        sync_bytes_ += (static_cast<double>(align_up(writing_bytes_)) - sync_bytes_) / kAverageDivisor;
+        sync_queue_length_ +=
+            (static_cast<double>(write.queue_length) - sync_queue_length_) / kAverageDivisor;
         evidence_time_ = last_write_start_;
         finish_write(std::move(callbacks));
       });
@@ -326,6 +336,8 @@ DiskHealth DiskLog::get_health() const {
           .stalled_bytes = static_cast<uint32_t>(writing_bytes_),
           .evidence_age = now - evidence_time_,
           .sync_latency = sync_latency_,
+          .sync_bytes = sync_bytes_,
+          .sync_queue_length = sync_queue_length_,
           .queue_delay = std::max(wait, Duration{})};
 }
 

@@ -93,6 +93,8 @@ class DiskLog {
   Time evidence_time_;
   std::optional<Time> last_read_time_;
   Duration sync_latency_{};
+  double sync_bytes_ = 0;
+  double sync_queue_length_ = 0;
   // One element for each removal that is not synced yet.
   std::multiset<VolumeId> pending_removals_;
 

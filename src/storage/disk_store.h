@@ -145,7 +145,11 @@ struct DiskHealth {
   // Time since the start of the last log write or idle probe that finished. After a pause of the process it
   // is long, although nothing is unfinished.
   Duration evidence_age{};
+  // Moving averages over log writes: the duration, the size, and the disk's other operations in progress at
+  // the start.
   Duration sync_latency{};
+  double sync_bytes = 0;
+  double sync_queue_length = 0;
   // How long work currently waits in the disk's queues.
   Duration queue_delay{};
   // The backlog of compactions, as a fraction of the one that stalls writes.

@@ -19,8 +19,16 @@ constexpr auto kCounterPriority = static_cast<uint32_t>(WorkClass::kCounter);
 
 }  // namespace
 
+bool ReadServer::is_reply_queued(ReadId id) const {
+  const auto reply = sent_replies_.find(id);
+  return reply != sent_replies_.end() &&
+         owner_.node.transport.get_queued_bytes(id.first, reply->second.lane) > 0;
+}
+
 void ReadServer::handle_read(NodeId sender, wire::Read& read) {
   if (reads_.size() >= kMaxPendingReadCount) return;
+  // A second reply would lengthen the backlog that delays the first.
+  if (is_reply_queued({sender, read.read_id()})) return;
   const auto [entry, is_new] = reads_.try_emplace({sender, read.read_id()});
   // The first copy of a resent read is still in progress, and answers both.
   if (!is_new) return;
@@ -136,10 +144,14 @@ bool ReadServer::try_reply(PendingRead& read) {
     reply.set_is_busy(read.is_refused);
   }
   transport.send(coordinator, lane, std::move(read.message));
+  if (transport.get_queued_bytes(coordinator, lane) > MemoryBudget::kSmallBytes &&
+      sent_replies_.size() < kMaxPendingReadCount)
+    sent_replies_[read.id] = {lane, read.expiry};
   return true;
 }
 
 void ReadServer::tick(Time now) {
+  std::erase_if(sent_replies_, [now](const auto& entry) { return now >= entry.second.expiry; });
   // Releasing one read's locks can finish others, so each step looks its successor up again.
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     const ReadId id = entry->first;

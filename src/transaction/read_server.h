@@ -54,6 +54,13 @@ class ReadServer {
     Lifetime lifetime;
   };
 
+  struct SentReply {
+    Lane lane = Lane::kData;
+    Time expiry{};
+  };
+
+  // Whether a reply to `id` may still be in the queue to its coordinator.
+  [[nodiscard]] bool is_reply_queued(ReadId id) const;
   void lock_key(KeyRead& key);
   void read_key(KeyRead& key);
   // Lets overdue keys wait in the order of a counter's read. It may finish and erase `read`.
@@ -65,6 +72,8 @@ class ReadServer {
 
   OwnerContext& owner_;
   std::map<ReadId, PendingRead> reads_;
+  // Those that were large, or sent behind a backlog.
+  std::map<ReadId, SentReply> sent_replies_;
 };
 
 }  // namespace twinstore

@@ -330,9 +330,68 @@ TEST_P(AdmissionTest, AdmitsCountersThroughRepeatedPausesOfAStarvedHost) {
     set_queueing(400, 1000, 50ms);
     runtime.run_for(3s);
     set_queueing(400, 0, 200ms);
-    runtime.run_for(500ms);
+    runtime.run_for(700ms);
   }
   EXPECT_EQ(refused_counter_count, 0);
+}
+
+TEST_P(AdmissionTest, AdmitsCountersThroughDiskStallsInWhichOnlyReadsFinish) {
+  for (int round = 0; round < 3; ++round) {
+    first.disks[1] = {.sync_latency = 1ms};
+    set_queueing(200, 1000, 0ms);
+    runtime.run_for(5s);
+    set_queueing(200, 60, 0ms);
+    for (Duration stall{}; stall < 1200ms; stall += 10ms) {
+      first.disks[1] = {.stall = stall, .sync_latency = 1ms, .queue_delay = stall};
+      runtime.run_for(10ms);
+    }
+  }
+  EXPECT_EQ(refused_counter_count, 0);
+}
+
+TEST_P(AdmissionTest, LimitsCountersInAnOverloadWithRepeatedPauses) {
+  for (int round = 0; round < 10; ++round) {
+    set_queueing(1700, 0, 100ms);
+    runtime.run_for(150ms);
+    set_queueing(1700, 1000, 100ms);
+    runtime.run_for(1s);
+  }
+  EXPECT_LE(queued_counters.size(), 350);
+}
+
+TEST_P(AdmissionTest, StopsBacklogFromGrowingSoonAfterSurgeBegins) {
+  set_queueing(500, 1000, 0ms);
+  runtime.run_for(5s);
+  EXPECT_FALSE(second.admission.get_counter_limit().is_congested());
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(700ms);
+  EXPECT_GT(refused_counter_count, 0);
+  EXPECT_TRUE(second.admission.get_counter_limit().is_congested());
+  EXPECT_LE(queued_counters.size(), 500);
+}
+
+TEST_P(AdmissionTest, StormOfCommitsLeavesRoomForTheReadsOfOtherOffices) {
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(5s);
+  while (auto ticket = second.admission.admit({.office = "large", .is_commit = true}))
+    queued_counters.push_back(*ticket);
+  for (int index = 0; index < 100; ++index) {
+    const auto ticket = second.admission.admit({.office = std::to_string(index % 20)});
+    ASSERT_TRUE(ticket) << index;
+    queued_counters.push_back(*ticket);
+  }
+  EXPECT_FALSE(second.admission.admit({.office = "large", .is_commit = true}));
+}
+
+TEST_P(AdmissionTest, ManyOfficesTogetherStayWithinTheLimit) {
+  set_queueing(3000, 1000, 100ms);
+  runtime.run_for(5s);
+  std::vector<TicketPointer> tickets;
+  for (int index = 0; index < 10'000; ++index) {
+    if (auto ticket = second.admission.admit({.office = std::to_string(index % 1000)}))
+      tickets.push_back(*ticket);
+  }
+  EXPECT_LE(tickets.size(), 350);
 }
 
 TEST_P(AdmissionTest, OverloadShedsLowerClassesThenTheLargestOfficesReads) {

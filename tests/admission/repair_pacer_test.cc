@@ -23,6 +23,12 @@ struct LinkOptions {
   // The same for all round trips of one node in one interval, as when its CPU is withheld.
   Duration mean_pause{};
   ControlOptions control;
+  // Data beyond this much of the queue waits at its senders, so heartbeats overtake it.
+  Duration buffer = Duration::max();
+  // While the buffer is full, its connections get a quarter of the link.
+  double live_bytes_per_second = 0;
+  // Of counters, apart from the link.
+  Duration counter_latency{};
 };
 
 // One FIFO bottleneck in virtual time, and a site of pacers that always have replies for the other site.
@@ -34,6 +40,7 @@ class SimulatedLink {
     Duration max_queue{};
     // The slowest sender's bytes as a share of the fastest one's.
     double fairness = 0;
+    Duration max_live_delay{};
   };
 
   explicit SimulatedLink(LinkOptions initial_options) : options(initial_options) {
@@ -53,7 +60,10 @@ class SimulatedLink {
                            map_);
       runtime_.schedule(kInterval * node / options.node_count, [this, node] { run_interval(node); });
     }
+    send_live_data();
   }
+
+  void add_live_burst(double bytes) { live_backlog_bytes_ += bytes; }
 
   Measurement measure(Duration duration) {
     std::vector<double> sent_bytes;
@@ -61,9 +71,11 @@ class SimulatedLink {
     for (const RepairPacer& pacer : pacers_)
       sent_bytes.push_back(-static_cast<double>(pacer.get_link_sender().get_sent_bytes()));
     std::vector<Duration> queues;
+    Duration max_live_delay{};
     for (Duration elapsed{}; elapsed < duration; elapsed += 700us) {
       runtime_.run_for(700us);
       queues.push_back(get_queue());
+      max_live_delay = std::max(max_live_delay, get_live_delay());
     }
     double total_bytes = 0;
     sent_bytes.resize(options.sender_count);
@@ -73,13 +85,29 @@ class SimulatedLink {
     std::ranges::sort(queues);
     return {total_bytes / options.bytes_per_second / std::chrono::duration<double>(duration).count(),
             queues[queues.size() * 99 / 100], queues.back(),
-            std::ranges::min(sent_bytes) / std::ranges::max(sent_bytes)};
+            std::ranges::min(sent_bytes) / std::ranges::max(sent_bytes), max_live_delay};
   }
 
   LinkOptions options;
 
  private:
   [[nodiscard]] Duration get_queue() const { return std::max(0ns, idle_time_ - runtime_.now()); }
+
+  [[nodiscard]] Duration get_live_delay() const {
+    if (options.live_bytes_per_second == 0) return 0ns;
+    return std::chrono::ceil<Duration>(1s * live_backlog_bytes_ / options.live_bytes_per_second) +
+           std::min(get_queue(), options.buffer);
+  }
+
+  void send_live_data() {
+    runtime_.schedule(1ms, [this] { send_live_data(); });
+    live_backlog_bytes_ += options.live_bytes_per_second / 1000;
+    const double bytes = std::min(live_backlog_bytes_,
+                                  options.bytes_per_second / (get_queue() > options.buffer ? 4000 : 1000));
+    live_backlog_bytes_ -= bytes;
+    idle_time_ =
+        runtime_.now() + get_queue() + std::chrono::ceil<Duration>(1s * bytes / options.bytes_per_second);
+  }
 
   Duration draw_exponential(Duration mean) {
     const double uniform = static_cast<double>(runtime_.generate_random() % 1'000'000 + 1) / 1e6;
@@ -89,7 +117,8 @@ class SimulatedLink {
   void run_interval(NodeId node) {
     runtime_.schedule(kInterval, [this, node] { run_interval(node); });
     RepairPacer& pacer = pacers_[node - 1];
-    pacer.adjust(false);
+    pacer.adjust(
+        {.mean_counter_latency = options.counter_latency + options.round_trip_time + get_live_delay()});
     wire::Heartbeat heartbeat;
     pacer.fill_heartbeat(heartbeat);
     for (RepairPacer& other : pacers_) {
@@ -97,8 +126,8 @@ class SimulatedLink {
     }
     const Duration pause = draw_exponential(options.mean_pause);
     for (NodeId peer = options.node_count + 1; peer <= 2 * options.node_count; ++peer) {
-      const Duration round_trip_time =
-          options.round_trip_time + get_queue() + pause + draw_exponential(options.mean_jitter);
+      const Duration round_trip_time = options.round_trip_time + std::min(get_queue(), options.buffer) +
+                                       pause + draw_exponential(options.mean_jitter);
       // The echo waits for the peer's next heartbeat.
       runtime_.schedule(
           round_trip_time + kInterval * (peer - options.node_count) / options.node_count,
@@ -118,6 +147,7 @@ class SimulatedLink {
   ClusterMap map_;
   std::deque<RepairPacer> pacers_;
   Time idle_time_{};
+  double live_backlog_bytes_ = 0;
   uint32_t reply_count_ = 0;
 };
 
@@ -189,6 +219,34 @@ TEST(RepairPacer, RemainingSendersTakeOverTheLink) {
   link.options.sender_count = 12;
   EXPECT_LT(link.measure(15s).max_queue, 100ms);
   EXPECT_GT(link.measure(10s).fairness, 0.5);
+}
+
+TEST(RepairPacer, YieldsToLiveTrafficOnALinkWithAShallowBuffer) {
+  SimulatedLink link({.bytes_per_second = 6e6,
+                      .round_trip_time = 20ms,
+                      .node_count = 3,
+                      .buffer = 5ms,
+                      .live_bytes_per_second = 3e6});
+  const auto measurement = link.measure(60s);
+  EXPECT_LT(measurement.max_live_delay, 500ms);
+  EXPECT_GT(measurement.utilization, 0.25);
+}
+
+TEST(RepairPacer, YieldsToLiveTrafficAfterABurstHasFilledTheBuffer) {
+  SimulatedLink link(
+      {.bytes_per_second = 2.5e6, .node_count = 3, .buffer = 100ms, .live_bytes_per_second = 1.5e6});
+  link.measure(5s);
+  link.add_live_burst(2e6);
+  link.measure(10s);
+  const auto measurement = link.measure(60s);
+  EXPECT_LT(measurement.max_live_delay, 500ms);
+  EXPECT_GT(measurement.utilization, 0.2);
+}
+
+TEST(RepairPacer, CountersThatAreSlowForAnotherReasonLeaveItMostOfTheLink) {
+  SimulatedLink link({.bytes_per_second = 100e6, .node_count = 6, .counter_latency = 1s});
+  link.measure(10s);
+  EXPECT_GT(link.measure(30s).utilization, 0.7);
 }
 
 TEST(RepairPacer, FixedRateIgnoresTheLink) {

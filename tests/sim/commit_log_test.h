@@ -10,10 +10,9 @@ namespace twinstore::sim {
 class CommitLogTest : public ScenarioTest {
  protected:
   void SetUp() override {
-    // Admission would refuse lower classes everywhere while one volume's counters are slow.
     // A scrub would log timestamps of its own.
     start_cluster({.copies_per_site = 1,
-                   .control = {.admission = AdmissionLaw::kOff},
+                   .control = {.admission = admission},
                    .scrub_interval = 24h,
                    .network = {.link_bytes_per_second = 1'250'000'000}});
   }
@@ -71,6 +70,8 @@ class CommitLogTest : public ScenarioTest {
     add_condition(request, key, 0);
     return request;
   }
+
+  AdmissionLaw admission = AdmissionLaw::kWindow;
 };
 
 }  // namespace twinstore::sim

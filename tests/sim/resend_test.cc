@@ -25,6 +25,23 @@ class ResendTest : public ScenarioTest {
     EXPECT_TRUE(is_committed(wait_for_commit(commit)));
     return *send_count;
   }
+
+  // Reads a large record of another node, with a fault in place for 1.5 s. Returns the number of replies.
+  int count_read_replies(const std::function<FaultId()>& add_fault) {
+    start_cluster(1);
+    EXPECT_TRUE(put_text(std::string(300'000, 'x')));
+    const auto reply_count = count_messages([](const Message& message) { return message.has_read_reply(); });
+    const FaultId fault = add_fault();
+    bool has_succeeded = false;
+    get_scenario().add_client({get_south_member()}).get({kKey}, {.timeout = 5s}, [&](const auto& result) {
+      has_succeeded = result.has_value();
+    });
+    run_for(1500ms);
+    get_network().remove_fault(fault);
+    run_for(4s);
+    EXPECT_TRUE(has_succeeded);
+    return *reply_count;
+  }
 };
 
 TEST_F(ResendTest, DelayedEntryIsNotResent) {
@@ -45,6 +62,14 @@ TEST_F(ResendTest, LockIsNotResentWhileItIsMirrored) {
 
 TEST_F(ResendTest, LostVoteIsRepeatedWithoutResend) {
   EXPECT_EQ(count_sends(Message::kLock, [&] { return drop_messages(Message::kVote); }), 1);
+}
+
+TEST_F(ResendTest, QueuedReadReplyIsNotRepeated) {
+  EXPECT_EQ(count_read_replies([&] { return hold_messages(Message::kReadReply); }), 1);
+}
+
+TEST_F(ResendTest, LostReadReplyIsRepeated) {
+  EXPECT_GT(count_read_replies([&] { return drop_messages(Message::kReadReply); }), 1);
 }
 
 TEST_F(ResendTest, LostLockIsResent) {

@@ -23,7 +23,7 @@ class SheddingTest : public ScenarioTest {
   void start_traffic_cluster(int64_t link_bytes_per_second, AdmissionLaw admission = AdmissionLaw::kWindow) {
     start_cluster({.control = {.admission = admission},
                    .scrub_interval = 24h,
-                   .network = {.link_bytes_per_second = link_bytes_per_second, .link_buffer = 100ms}});
+                   .network = {.link_bytes_per_second = link_bytes_per_second}});
     ASSERT_TRUE(put_text(std::string(reports.value_bytes, 'r'), "south/report"));
     for (Traffic* traffic : {&counters, &batch, &reports}) traffic->client = &get_scenario().add_client();
   }
@@ -93,6 +93,37 @@ TEST_F(SheddingTest, FullLinkFailsCountersWithoutAdmissionControl) {
   run_traffic(15s);
   run_for(10s);
   EXPECT_LT(counters.succeeded_count, counters.started_count);
+}
+
+TEST_F(SheddingTest, StoppedVolumeShedsNoWorkOnOtherVolumes) {
+  start_cluster({.copies_per_site = 1, .scrub_interval = 24h});
+  ASSERT_TRUE(put_text("stored"));
+  wait_for_volume_logs();
+  std::vector<PeerId> nodes;
+  for (const wire::Member& member : get_volume().config().members()) nodes.push_back(member.disk());
+  const NodeId node = std::ranges::count(nodes, 1) == 0 ? 1 : 2;
+  cut_power(nodes);
+  run_for(3s);
+  restart({nodes.front()});
+  run_for(3s);
+  ASSERT_TRUE(put_text("stored", "state/x"));
+  ASSERT_FALSE(get_scenario().get(kKey, 1s));
+
+  Client& blocked_client = get_scenario().add_client({node}).get_client();
+  RecordingClient& client = get_scenario().add_client({node});
+  v1::GetRequest blocked_get;
+  blocked_get.add_keys(kKey);
+  for (int step = 0; step < 150; ++step) {
+    for (const WorkClass priority : {WorkClass::kCounter, WorkClass::kBatch}) {
+      if (step % 10 == 0) blocked_client.get(blocked_get, {priority, 3s}, [](const auto&) {});
+    }
+    client.get({"state/x"}, {WorkClass::kBatch, 3s},
+               [this](const auto& result) { batch.succeeded_count += result ? 1 : 0; });
+    run_for(100ms);
+  }
+  EXPECT_EQ(batch.succeeded_count, 150);
+  EXPECT_EQ(client.get_client().get_statistics().busy_reply_count, 0U);
+  run_for(3s);
 }
 
 TEST_F(SheddingTest, LongerRouteShedsNothing) {

@@ -91,6 +91,22 @@ TEST_F(SnapshotInstallTest, ReplayOutrunsWritesThatFillEachRead) {
   EXPECT_TRUE(is_in_sync(member));
 }
 
+TEST_F(SnapshotInstallTest, RepairOfVolumesAndCommitLogsDoesNotEvictAcrossASlowLink) {
+  start_cluster({.network = {.link_bytes_per_second = 1'000'000}});
+  for (int index = 0; index < 200; ++index)
+    ASSERT_TRUE(put_text(std::string(30 << 10, 'x'), fmt::format("north/{}", index)));
+  cut_power({4, 5, 6});
+  run_for(2s);
+  const auto suspicion_count =
+      count_messages([](const Message& message) { return !message.node_report().silent_nodes().empty(); });
+  for (const DiskId disk : {4, 5, 6}) get_cluster().get_disk(disk).wipe();
+  restart({4, 5, 6});
+  run_for(300ms);
+  const int initial_count = *suspicion_count;
+  ASSERT_TRUE(wait_for_full_redundancy());
+  EXPECT_EQ(*suspicion_count, initial_count);
+}
+
 // The link's queue is unbounded, so an unpaced reply would hold up the heartbeats behind it.
 TEST_F(SnapshotInstallTest, RepairOfLargeCommitLogsDoesNotEvictAcrossASlowLink) {
   start_cluster({.network = {.link_bytes_per_second = 1'000'000}});

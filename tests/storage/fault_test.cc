@@ -41,6 +41,22 @@ TEST_F(StoreFaultTest, HungDiskBlocksOnlyItself) {
   EXPECT_EQ(get_store().get_health().error, std::nullopt);
 }
 
+TEST_F(StoreFaultTest, HealthReportsTheSizeOfLogWritesAndTheOperationsAheadOfThem) {
+  write_cells(1, {{"key", "value"}});
+  restart_process();
+  set_faults({.is_hung = true});
+  get_store().read({1, 0}, "key", WorkClass::kCounter, [](const auto&...) {});
+  run_loop_for(50ms);
+  bool is_synced = false;
+  get_store().append(1, {{1, 1, std::make_shared<const std::string>(1 << 20, 'x')}},
+                     [&] { is_synced = true; });
+  wait_until([this] { return get_store().get_health().stall > 200ms; });
+  set_faults({});
+  wait_until([&] { return is_synced; });
+  EXPECT_GE(get_store().get_health().sync_bytes, 128 << 10);
+  EXPECT_GT(get_store().get_health().sync_queue_length, 0);
+}
+
 TEST_F(StoreFaultTest, HungDiskClosesWithoutBlockingAndReopensAfterwards) {
   append_entries(1, 1, 1);
   set_faults({.is_hung = true});

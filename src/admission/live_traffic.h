@@ -1,0 +1,16 @@
+#pragma once
+
+#include "common/runtime.h"
+
+namespace twinstore {
+
+// The state of the whole cluster's work that ranks above repairs.
+struct LiveTraffic {
+  // Counters are refused, or batch work is held at its minimum.
+  bool is_shed = false;
+  // Live data waits in some node's send queue to the other site.
+  bool has_link_backlog = false;
+  Duration mean_counter_latency{};
+};
+
+}  // namespace twinstore

@@ -1,0 +1,50 @@
+// A link with a deep buffer, in which heartbeats wait behind live data.
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+class LinkDelayTest : public ScenarioTest {
+ protected:
+  void SetUp() override { start_cluster({.network = {.link_bytes_per_second = 3'000'000}}); }
+
+  // Each of its copies takes the link for 0.7 s.
+  PendingCommit start_large_put() {
+    return start_commit(make_put("large", kKey, std::string(2 << 20, 'x')), get_owner(), 20s);
+  }
+
+  bool has_winner_site() { return get_cluster().get_map().get_settings().has_winner_site(); }
+};
+
+TEST_F(LinkDelayTest, LargePutEvictsNothing) {
+  const std::vector<Epoch> epochs = list_epochs();
+  EXPECT_TRUE(is_committed(wait_for_commit(start_large_put())));
+  run_for(5s);
+  EXPECT_EQ(list_epochs(), epochs);
+}
+
+TEST_F(LinkDelayTest, CutDuringALargePutIsDetectedOnceTheQueueHasDrained) {
+  const PendingCommit commit = start_large_put();
+  run_for(700ms);
+  ASSERT_FALSE(has_winner_site());
+  cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+  run_for(1700ms);
+  EXPECT_TRUE(has_winner_site());
+}
+
+TEST_F(LinkDelayTest, LinkThatStaysTooSlowForLeasesCountsAsCut) {
+  ASSERT_TRUE(put_text("stored"));
+  get_network().add_fault({.sources = get_cluster().list_peers(kNorth),
+                           .targets = get_cluster().list_peers(kSouth),
+                           .extra_latency = 110ms});
+  run_for(1s);
+  get_network().add_fault({.sources = get_cluster().list_peers(kNorth),
+                           .targets = get_cluster().list_peers(kSouth),
+                           .extra_latency = 90ms});
+  run_for(7s);
+  EXPECT_TRUE(has_winner_site());
+  EXPECT_EQ(read_value().text(), "stored");
+}
+
+}  // namespace
+}  // namespace twinstore::sim
