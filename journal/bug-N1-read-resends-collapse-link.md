@@ -1,19 +1,15 @@
-# After North's disks fail, one short burst of photo reads keeps over half of the later ones failing
+# One burst of photo reads kept over half of the later ones failing (B11, B14)
 
-Model-written. Found by a model that tested the core under load. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the core under load.
 
-**Open.** Its expected failure is `tests/known_issues/traffic/read_resends_collapse_link.py`. No fix has been merged.
+**How it showed.** North's disks had failed, and its offices read photos at half of the link's rate. After one burst, 60% of the reads failed for good, and the link carried twice the requested bytes.
 
-**Promise:** B11, B14.
+**Cause.** A coordinator resends a read after 300 ms. The owner forgot a read once its reply was queued, so each resend queued the value again.
 
-**Steps:** 100 Mb/s link. Fail North's disks. Read 300 KB records through North's nodes at half of the link's rate, with no client retries. Add 60 reads once (1.5 s of link time).
+**Fix.** The owner remembers the replies that it queued in a backlog, until their deadline. It ignores a resend while that lane still has unsent bytes.
 
-**Got:** 20 to 35 s after the burst, only 120 to 131 of 300 counter reads succeed, with no sign of recovery. Clients requested 258 MB; the link carried 502 MB.
+**Tests.** `ResendTest.QueuedReadReplyIsNotRepeated` and `LostReadReplyIsRepeated`.
 
-**Expected:** the backlog drains in about 3 s.
+**Not changed.** Scans and the change feed also repeat a read after a second. Admission windows limit them at batch and report priority, and no collapse was shown.
 
-**Repeated:** 3 of 3. Control (no burst): 300 of 300, and 260 MB carried for 240 MB.
-
-**Cause (by reading):** the nodes make their own retry storm. `ReadCoordinator::send_parts` resends a read after 300 ms, 600 ms and then every second. `OwnerCall::needs_resend` (`owner_call.cc:29`) checks only the sender's outgoing data lane, but the backlog is in the replies. The owner forgets a read once its reply is queued (`read_server.cc:47`), so each resend queues the whole value again. Queued replies are also sent after their deadline.
-
-**Same mistake (by reading):** `ScanCursor::tick` and `ChangeCoordinator::tick` repeat reads every second.
+**Cost.** A reply that is lost with its connection is repeated only once the lane has drained.

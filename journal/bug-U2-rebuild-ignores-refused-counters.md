@@ -1,15 +1,15 @@
-# A rebuild keeps 60% of the link while counters are refused (B14, B15, F13, F16)
+# A rebuild kept the link while counters failed (B14, B15, F13, F16)
 
-Model-written. Found by a model that tested overload. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested overload.
 
-**Open.** Its expected failure is `tests/known_issues/overload/rebuild-ignores-refused-counters.py`. No fix has been merged.
+**How it showed.** North was wiped and rebuilt under load. On 50 Mb/s with a 5 ms buffer, 4 to 9% of counter transactions failed while resync sent 30 Mb/s. On 20 Mb/s with a 100 ms buffer, 13 to 27% failed.
 
-**Steps.** Link: 50 Mb/s, 20 ms round trip, 5 ms buffer. 320 tx/s run without a failure while South owns everything. Wipe North and start it.
+**Cause.** The link rate followed heartbeat delay alone. A shallow buffer never reaches its threshold, and a buffer that stays full becomes its minimum round trip. Refused counters lowered only the number of fetches.
 
-**Got.** 1,160 of 12,953 counter transactions fail in 40 s, while resync sends 30 Mb/s. Nothing is evicted. **Expected.** No failure; re-mirroring is shed first.
+**Fix.** `SendRate::yield_rate` cuts the rate while counters are slow or refused, or batch work is shed, and the link is full. The evidence for a full link needs no buffer: a backlog on a data lane across it, or acknowledgements of fragments that come 20 ms later than the lowest round trip of the last five minutes.
 
-**Repeated** 3 of 3. The control (100 ms buffer) has no failure; resync takes 16 Mb/s.
+**Rejected.** Refusals and the lanes' backlog alone: in a trace, the mean latency had tripled before either showed. Slow counters alone: a stopped volume or slow disks would then starve a rebuild on an idle link.
 
-**Cause.** `must_yield` only lowers the fetch count (`src/admission/repair_pacer.cc:104`); the link rate (`:125`) ignores refused counters and the data lane's backlog. It follows heartbeat delay alone, with a threshold of at least half the round trip (`send_rate.cc:37`), which a shallower buffer never reaches.
+**Tests.** `RepairPacer.YieldsToLiveTraffic*`, and `CountersThatAreSlowForAnotherReasonLeaveItMostOfTheLink`. On real processes no counter failed on either link.
 
-**Same mistake.** `rebuild-adopts-full-buffer.md`, with the default buffer.
+**Cost.** Resync fell from 29 to 18 Mb/s and from 7.0 to 3.1 Mb/s on those links (one run each, on a busy host). Counter p99 was still 0.6 to 0.7 s. While live traffic alone fills the link, repairs across it get 1 Mb/s. The 48-machine rebuild was not repeated.

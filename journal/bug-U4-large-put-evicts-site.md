@@ -1,15 +1,15 @@
-# One 8 MiB put evicts a site on a link with deep buffers (B2, F5)
+# One 8 MiB put evicted a site on a link with a deep buffer (B2, F5)
 
-Model-written. Found by a model that tested overload. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested overload.
 
-**Open.** Its expected failure is `tests/known_issues/overload/large-put-evicts-site.py`. No fix has been merged.
+**How it showed.** On 100 Mb/s with a 1 s buffer, South was evicted as cut off, and counters were acknowledged in one site although both worked.
 
-**Steps.** Link: 100 Mb/s, 1,000 ms buffer. Run 100 tx/s, and send one 8 MiB batch put.
+**Cause.** The put filled the link's queue ahead of the heartbeats. A peer was unreachable 400 ms after its last echoed heartbeat, even while its data kept arriving.
 
-**Got.** South is evicted as "cut off". The put gets `unknown`, and 101 counter commits are acknowledged in one site although both work. **Expected.** No eviction.
+**Fix.** `LinkDelayDetector` finds that the other site's heartbeats are all late, or missing while its bytes arrive. Heartbeats spread that, and each node then keeps the other site reachable. Leases are not extended. A cut delivers nothing, so it is found as before, once the queue has drained. After 5 s without a timely echo the link counts as cut, because reads need leases.
 
-**Repeated** 3 of 3. The control (100 ms buffer) passes.
+**Rejected.** A window on live data. It would also keep leases valid, but needs a congestion controller that cannot mistake a busy CPU for a queue.
 
-**Cause.** Live entries have no pacing or window (`src/replication/mirror.cc:128`); only repairs do. 8 MiB put 670 ms into the link's queue, ahead of the heartbeats. A peer is reachable only for 400 ms from an echoed heartbeat's send time (`src/replication/lease_table.cc:91`), even while its data and heartbeats keep arriving. The controller confirms a cut 75 ms later (`src/controller/reachability_graph.cc`, `get_confirmation_age`). The overload detector counts only pairs within a site (`overload_detector.cc:24`).
+**Tests.** `LinkDelayTest`. `SheddingTest` has its unbounded buffer again, and `RepairOfVolumesAndCommitLogsDoesNotEvictAcrossASlowLink` is back.
 
-**Same mistake.** A round trip of 310 ms evicts nodes, and 330 ms the site. At 2 Mb/s the site flaps every few seconds, since it rejoins as soon as the idle link carries heartbeats. Locks and large read replies are unpaced too (by reading).
+**Cost.** Reads wait while the queue exceeds 360 ms. A link whose round trip stays above that is given up after 5 s instead of 0.5 s.

@@ -1,17 +1,17 @@
-# One unavailable volume gets batch work refused everywhere
+# One unavailable volume got batch work refused everywhere (A21, G17)
 
-Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested earlier suspicions.
 
-**Open.** Its expected failure is `tests/known_issues/known/batch_refused_while_volume_down.py`. No fix has been merged.
+**How it showed.** Under light load, about 238 batch and report requests to a healthy volume were refused in 20 s.
 
-**Promises:** A21, G17.
+**Cause.** Requests that waited for the failed volume held their window and raised its mean latency. Waiting counters counted as pressure.
 
-**Steps:** With one volume unavailable, twelve clients send at most 10 requests a second each, half of them to a healthy volume.
+**Fix.** A Get, Commit or Scan that needs a volume whose owner cannot serve, by the map, waits in a separate window and adds no pressure.
 
-**Got:** About 238 batch and report requests to the healthy volume are refused as busy in 20 s, 96% of them in the first run. No `deadline_exceeded` was seen: requests to the failed volume wait, and get `unavailable`.
+**Failed attempt.** Judging only by the state of the owner's disk. A reopened disk is up while its volume still waits; its incarnation tells.
 
-**Expected:** No refusal.
+**Tests.** `SheddingTest.StoppedVolumeShedsNoWorkOnOtherVolumes`. The commit log tests run with admission again, except `CommitLogSpace`.
 
-**Repeated:** 4 of 4. Control: exit 0.
+**Remains.** A stall that the map does not show, as in `CommitLogSpace`, still lets waiting large writes fill their node's window.
 
-**Cause:** By reading, `src/admission/work_window.cc:42,73`: waits for the failed volume raise the window's mean latency.
+**Cost.** While a volume is stopped, each key is hashed once more.
