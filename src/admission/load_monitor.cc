@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kMinBacklogBytes = size_t{64} << 10;
 // A failover takes up to a second, and its backlog as long again.
 constexpr Duration kFailoverBacklogDuration = 2s;
+// Shorter than the delay that makes the cluster count as saturated.
+constexpr Duration kMinStall = 2 * kLoadSampleInterval;
 
 }  // namespace
 
@@ -44,7 +46,7 @@ void LoadMonitor::sample_disks(const std::map<DiskId, DiskHealth>& disks) {
     // An evicted disk delays nobody.
     if (map_.get_disk(id).state() != wire::DISK_STATE_UP || health.sync_latency == 0ns) continue;
     compaction_debt = std::max(compaction_debt, health.compaction_debt);
-    has_stall |= health.stall >= timing_.get_stall_timeout();
+    has_stall |= health.stall >= kMinStall;
     RollingMinimum& baseline = sync_latencies_[id];
     // Group commit turns a backlog into longer syncs. Waiting for one sync in progress is no backlog.
     const Duration excess = baseline.add_sample(health.sync_latency, runtime_.now());
