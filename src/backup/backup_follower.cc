@@ -1,5 +1,6 @@
 #include "backup/backup_follower.h"
 
+#include <atomic>
 #include <future>
 
 #include "backup/base_writer.h"
@@ -35,27 +36,33 @@ struct ObjectCheck {
   // Set if objects were lost. A base with a lower first_segment cannot restore the newest moment.
   std::optional<uint64_t> first_usable_segment;
   uint64_t segment_end = 0;
-  uint64_t chunk_count = 0;
   uint64_t object_count = 0;
+  // See find_expiry_version().
+  Timestamp expiry_version = 0;
 };
 
 // Looks for lost objects among those of the newest complete base, and all later ones.
-Result<ObjectCheck> check_objects(const Repository& repository, const wire::RepositoryCatalog& catalog) {
+Result<ObjectCheck> check_objects(const Repository& repository, const wire::RepositoryCatalog& catalog,
+                                  Timestamp retained_version) {
   RepositoryBase base;
+  base.set_first_segment(catalog.first_segment());
   for (const RepositoryBase& candidate : catalog.bases()) {
     if (candidate.version() != 0 || &candidate == &catalog.bases(0)) base = candidate;
   }
+  const Result<Timestamp> expiry_version = find_expiry_version(repository, catalog, retained_version);
+  if (!expiry_version) return tl::unexpected(expiry_version.error());
   ObjectCheck check;
+  check.expiry_version = *expiry_version;
   for (int partition = 0; partition < base.partitions_size(); ++partition) {
     const Result<IndexSet> chunks = repository.list_chunks(base, partition);
     if (!chunks) return tl::unexpected(chunks.error());
-    check.chunk_count += chunks->get_end();
+    check.object_count += chunks->get_end();
     if (chunks->find_missing_index(0) < base.partitions(partition).chunk_count())
       check.first_usable_segment = base.first_segment() + 1;
   }
   return repository.list_segments(base.first_segment()).map([&](const IndexSet& segments) {
     check.segment_end = segments.get_end();
-    check.object_count = check.chunk_count + segments.get_end() - base.first_segment();
+    check.object_count += segments.get_end() - base.first_segment();
     if (const uint64_t start = segments.find_last_run_start(); start > base.first_segment())
       check.first_usable_segment = start;
     return check;
@@ -71,7 +78,7 @@ class BackupFollower {
         options_(options),
         observer_(observer),
         base_source_{create_client, options.call_options, options.prefix,
-                     static_cast<int>(options.partition_count)} {}
+                     static_cast<int>(options.partition_count), [this] { ++written_chunk_count_; }} {}
   ~BackupFollower() { base_stop_.request_stop(); }
 
   Result<> start() {
@@ -81,7 +88,7 @@ class BackupFollower {
     if (!catalog.repository_id().empty()) {
       if (Result<> reloaded = repository_.reload_catalog(); !reloaded) return reloaded;
       if (catalog.cluster_id() == routes->cluster_id() && catalog.prefix() == options_.prefix)
-        return read_last_segment();
+        return expire_bases_after_last_segment().and_then([&] { return read_last_segment(); });
       return make_error(ErrorCode::kInvalidArgument,
                         "{} holds the backup of prefix {} of cluster {}; choose another location",
                         repository_.get_location(), quote_text(catalog.prefix()), catalog.cluster_id());
@@ -121,12 +128,31 @@ class BackupFollower {
   [[nodiscard]] bool needs_restart() const { return needs_restart_; }
 
  private:
+  // It must be durable before the next segment is written, which hides the loss.
+  Result<> expire_bases_after_last_segment() {
+    wire::RepositoryCatalog catalog = repository_.get_catalog();
+    if (catalog.bases().empty()) return {};
+    const uint64_t first_segment = catalog.bases().rbegin()->first_segment();
+    Result<IndexSet> segments = repository_.list_segments(first_segment - 1);
+    if (segments && segments->get_end() < first_segment)
+      segments = repository_.list_segments(catalog.first_segment());
+    if (!segments) return tl::unexpected(segments.error());
+    if (!expire_bases_after(catalog, segments->get_end())) return {};
+    observer_.report_notice(
+        fmt::format("{} has lost its segments from {} on. The bases after them are discarded.",
+                    repository_.get_location(), segments->get_end()));
+    return write_catalog(catalog);
+  }
+
   Result<> read_last_segment() {
-    const Result<ObjectCheck> check = check_objects(repository_, repository_.get_catalog());
+    const Result<ObjectCheck> check = check_objects(repository_, repository_.get_catalog(), 0);
     if (!check) return tl::unexpected(check.error());
     apply_check(*check);
     segment_index_ = check->segment_end;
-    if (segment_index_ == 0) return {};
+    if (segment_index_ == repository_.get_catalog().first_segment()) {
+      pending_.set_feed_segment(segment_index_);
+      return {};
+    }
     return repository_.read_segment(segment_index_ - 1).map([&](wire::ChangeSegment last) {
       pending_ = std::move(last);
       start_next_segment();
@@ -173,22 +199,23 @@ class BackupFollower {
   Result<> advance_check() {
     if (is_ready(check_)) return check_.get().map([&](const ObjectCheck& check) { apply_check(check); });
     if (!check_.valid() && Clock::now() >= next_check_time_)
-      check_ =
-          std::async(std::launch::async, check_objects, std::cref(repository_), repository_.get_catalog());
+      check_ = std::async(std::launch::async, check_objects, std::cref(repository_),
+                          repository_.get_catalog(), compute_retained_version());
     return {};
   }
 
   void apply_check(const ObjectCheck& check) {
     next_check_time_ =
         Clock::now() + kMinCheckInterval + static_cast<int64_t>(check.object_count) * kCheckIntervalPerObject;
-    if (std::exchange(chunk_count_, check.chunk_count) != check.chunk_count) stall_version_.reset();
+    expiry_version_ = check.expiry_version;
     if (!check.first_usable_segment || *check.first_usable_segment <= first_usable_segment_) return;
     first_usable_segment_ = *check.first_usable_segment;
     observer_.report_notice(fmt::format(
         "{} has lost objects. The newest moments are not restorable until a new base is complete.",
         repository_.get_location()));
-    if (repository_.get_catalog().bases().rbegin()->first_segment() < first_usable_segment_) stop_base();
-    const Result<std::vector<Timeline>> timelines = list_timelines(repository_);
+    const auto& bases = repository_.get_catalog().bases();
+    if (!bases.empty() && bases.rbegin()->first_segment() < first_usable_segment_) stop_base();
+    const Result<std::vector<Timeline>> timelines = list_intact_timelines(repository_);
     restorable_version_ = timelines ? std::min(restorable_version_, timelines->back().last_version) : 0;
   }
 
@@ -206,6 +233,8 @@ class BackupFollower {
     pending_.set_creation_micros(list->creation_micros());
     if (Result<> created = repository_.create_segment(segment_index_, pending_); !created) {
       needs_restart_ = true;
+      // If this fails too, it is repeated with the segment.
+      if (created.error().code == ErrorCode::kInternal) std::ignore = free_space();
       return created;
     }
     ++segment_index_;
@@ -239,11 +268,7 @@ class BackupFollower {
     }
     if (is_ready(base_write_)) {
       const Result<RepositoryBase> base = base_write_.get();
-      if (!base) {
-        stall_version_ = get_reported_saved_version();
-        return tl::unexpected(base.error());
-      }
-      stall_version_.reset();
+      if (!base) return tl::unexpected(base.error());
       *catalog.mutable_bases()->rbegin() = *base;
       return write_catalog(catalog).map([&] {
         observer_.report_notice(fmt::format("finished a base of {} records as of {}", base->record_count(),
@@ -262,6 +287,8 @@ class BackupFollower {
     const bool is_complete = has_base && bases.rbegin()->version() != 0;
     if (is_complete && saved_version_ < bases.rbegin()->version() + options_.base_interval / 1us) return {};
     if (!has_base || is_complete) {
+      const Result<bool> is_unused = is_next_base_name_unused();
+      if (!is_unused.value_or(false)) return is_unused.map([](bool) {});
       if (Result<> added = add_base(); !added) return added;
     }
     base_stop_ = {};
@@ -269,6 +296,17 @@ class BackupFollower {
                              *repository_.get_catalog().bases().rbegin(), std::cref(base_source_),
                              base_stop_.get_token());
     return {};
+  }
+
+  // After a loss of segments, their indexes are used again. A base must not take over an earlier one's
+  // chunks.
+  [[nodiscard]] Result<bool> is_next_base_name_unused() const {
+    if (std::ranges::count(repository_.get_catalog().expired_bases(), segment_index_,
+                           &RepositoryBase::first_segment) > 0)
+      return false;
+    RepositoryBase base;
+    base.set_first_segment(segment_index_);
+    return repository_.list_base_names(base).map([](const auto& names) { return names.empty(); });
   }
 
   Result<> add_base() {
@@ -286,16 +324,34 @@ class BackupFollower {
     return write_catalog(catalog);
   }
 
-  Result<> start_deletion_if_due() {
-    // A check in progress would take the deleted objects for lost ones.
-    if (check_.valid()) return {};
-    wire::RepositoryCatalog catalog = repository_.get_catalog();
+  [[nodiscard]] Timestamp compute_retained_version() const {
     const Timestamp retention = options_.retention / 1us;
     // A base whose feed expired before it reached the base's version must not replace an older one.
     // Neither the cluster's clocks nor this machine's can shorten the retention alone.
     const Timestamp end =
         std::min<Timestamp>(restorable_version_, std::chrono::system_clock::now().time_since_epoch() / 1us);
-    if (expire_bases(catalog, end - std::min(end, retention))) {
+    return get_retained_version(repository_.get_catalog(), pending_.restores(),
+                                end - std::min(end, retention), end);
+  }
+
+  // A full directory takes no catalog either, so this deletes the objects first.
+  Result<> free_space() {
+    wire::RepositoryCatalog catalog = repository_.get_catalog();
+    const Result<Timestamp> expiry_version =
+        find_expiry_version(repository_, catalog, compute_retained_version());
+    if (!expiry_version) return tl::unexpected(expiry_version.error());
+    const bool has_expired = expire_bases(catalog, *expiry_version);
+    return delete_expired_objects(repository_, catalog).and_then([&] {
+      return has_expired ? write_catalog(catalog) : Result<>();
+    });
+  }
+
+  Result<> start_deletion_if_due() {
+    wire::RepositoryCatalog catalog = repository_.get_catalog();
+    // A check in progress would take the deleted objects for lost ones.
+    if (check_.valid() || catalog.bases().empty()) return {};
+    // A restore may have begun since the check.
+    if (expire_bases(catalog, expiry_version_ <= compute_retained_version() ? expiry_version_ : 0)) {
       if (Result<> written = write_catalog(catalog); !written) return written;
     }
     if (!catalog.expired_bases().empty())
@@ -303,19 +359,16 @@ class BackupFollower {
     return {};
   }
 
-  // Changes restore nothing without a base, so they do not count while the first one fails.
-  [[nodiscard]] Timestamp get_reported_saved_version() const {
-    return stall_version_ && restorable_version_ == 0 ? *stall_version_
-                                                      : std::max(saved_version_, start_version_);
-  }
-
   Result<> send_report(CallOptions call_options) {
     v1::ReportBackupRequest request;
     request.set_name(options_.name);
     request.set_restorable_version(restorable_version_);
-    request.set_saved_version(get_reported_saved_version());
-    return client_.call_admin<v1::ChangeResponse>("ReportBackup", request, call_options).map([](const auto&) {
-    });
+    request.set_saved_version(std::max(saved_version_, start_version_));
+    request.set_repository_id(repository_.get_catalog().repository_id());
+    const uint64_t chunk_count = written_chunk_count_;
+    request.set_is_stalled(restorable_version_ == 0 && chunk_count == reported_chunk_count_);
+    return client_.call_admin<v1::ChangeResponse>("ReportBackup", request, call_options)
+        .map([&](const auto&) { reported_chunk_count_ = chunk_count; });
   }
 
   BlockingClient& client_;
@@ -335,9 +388,11 @@ class BackupFollower {
   Timestamp start_version_ = 0;
   Timestamp saved_version_ = 0;
   Timestamp restorable_version_ = 0;
-  // The saved version when a base failed, until it has gained a chunk.
-  std::optional<Timestamp> stall_version_;
-  uint64_t chunk_count_ = 0;
+  // See ObjectCheck.
+  Timestamp expiry_version_ = 0;
+  std::atomic<uint64_t> written_chunk_count_ = 0;
+  // Its value at the last report.
+  uint64_t reported_chunk_count_ = 0;
   Clock::time_point next_segment_time_;
   Clock::time_point next_report_time_;
   Clock::time_point next_check_time_;

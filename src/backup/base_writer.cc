@@ -37,7 +37,7 @@ class PartitionWriter {
       progress = chunk ? wait_for_write() : tl::unexpected(chunk.error());
       if (!progress) break;
       write = std::async(std::launch::async, [this, index = chunk_count_++, chunk = std::move(*chunk)] {
-        return repository_.create_chunk(base_, partition_index_, index, chunk);
+        return repository_.create_chunk(base_, partition_index_, index, chunk).map(source_.on_chunk_written);
       });
     }
     return progress.and_then(wait_for_write).map([&] { return summary_; });
@@ -171,11 +171,16 @@ Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase b
     const auto client = source.create_client();
     if (!client) return tl::unexpected(client.error());
     for (int index = next_partition++; index < plan.partitions_size(); index = next_partition++) {
-      PartitionWriter writer(repository, plan, index, **client, source, stop);
-      const Result<wire::BaseChunk> summary = writer.write_chunks();
+      std::optional<PartitionWriter> writer;
+      Result<wire::BaseChunk> summary;
+      // Another follower writes chunks until it loses a segment. Each chunk continues the stored one before
+      // it.
+      do {
+        summary = writer.emplace(repository, plan, index, **client, source, stop).write_chunks();
+      } while (!summary && summary.error().code == ErrorCode::kAlreadyExists);
       if (!summary) return tl::unexpected(summary.error());
       const std::scoped_lock lock(mutex);
-      base.mutable_partitions(index)->set_chunk_count(writer.get_chunk_count());
+      base.mutable_partitions(index)->set_chunk_count(writer->get_chunk_count());
       base.set_version(std::max(base.version(), summary->max_snapshot_version()));
       if (!plan.partitions(index).has_outcomes())
         base.set_record_count(base.record_count() + summary->total_record_count());

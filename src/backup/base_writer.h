@@ -18,10 +18,13 @@ struct BaseSource {
   CallOptions options;
   std::string prefix;
   int thread_count = 1;
+  // Is called on any thread.
+  std::function<void()> on_chunk_written;
 };
 
 // Writes the chunks that `base` lacks, and returns it as complete. Each partition continues after its last
-// chunk, from a new snapshot. Fails with kAborted once `stop` is requested.
+// chunk, from a new snapshot, also if another process wrote that chunk meanwhile. Fails with kAborted once
+// `stop` is requested.
 Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase base, const BaseSource& source,
                                   const std::stop_token& stop);
 

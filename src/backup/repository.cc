@@ -22,8 +22,12 @@ std::string get_segment_name(uint64_t index) {
   return fmt::format("{}{:06}/{:010}", kSegmentPrefix, index / kSegmentsPerDirectory, index);
 }
 
+std::string get_base_prefix(const RepositoryBase& base) {
+  return fmt::format("base-{:010}/", base.first_segment());
+}
+
 std::string get_chunk_prefix(const RepositoryBase& base, int partition) {
-  return fmt::format("base-{:010}/{:04}-", base.first_segment(), partition);
+  return fmt::format("{}{:04}-", get_base_prefix(base), partition);
 }
 
 std::string get_chunk_name(const RepositoryBase& base, int partition, uint64_t index) {
@@ -179,7 +183,7 @@ Result<> Repository::check_segments() const {
   const uint64_t first = catalog_.bases(0).first_segment();
   return list_segments(first).and_then([&](const IndexSet& segments) -> Result<> {
     const uint64_t missing_index = segments.find_missing_index(first);
-    if (missing_index == segments.get_end()) return {};
+    if (missing_index >= std::max(segments.get_end(), catalog_.bases().rbegin()->first_segment())) return {};
     return make_error(ErrorCode::kDataLoss,
                       "{}/{} is missing, so no moment from there to the next base is restorable", location_,
                       get_segment_name(missing_index));
@@ -224,6 +228,23 @@ Result<> Repository::remove_chunk(const RepositoryBase& base, int partition, uin
 Result<IndexSet> Repository::list_chunks(const RepositoryBase& base, int partition) const {
   return list_indexes(get_chunk_prefix(base, partition), 0,
                       [&](uint64_t index) { return get_chunk_name(base, partition, index); });
+}
+
+Result<std::vector<std::string>> Repository::list_base_names(const RepositoryBase& base) const {
+  return pin_store().and_then(
+      [&](const PinnedStore& pinned) { return pinned.store->list_names(get_base_prefix(base), ""); });
+}
+
+Result<bool> Repository::has_all_chunks(const RepositoryBase& base) const {
+  return list_base_names(base).map([&](std::vector<std::string> names) {
+    std::ranges::sort(names);
+    for (int partition = 0; partition < base.partitions_size(); ++partition) {
+      for (uint64_t index = 0; index < base.partitions(partition).chunk_count(); ++index) {
+        if (!std::ranges::binary_search(names, get_chunk_name(base, partition, index))) return false;
+      }
+    }
+    return true;
+  });
 }
 
 Result<uint64_t> Repository::count_chunks(const RepositoryBase& base, int partition) const {

@@ -39,7 +39,7 @@ class Repository {
   [[nodiscard]] Result<> remove_segment(uint64_t index) const;
   // The stored segments from the index `first` on.
   [[nodiscard]] Result<IndexSet> list_segments(uint64_t first) const;
-  // Fails with kDataLoss if a segment between the oldest base and the last segment is missing.
+  // Fails with kDataLoss if a segment between the oldest base and the last segment or base is missing.
   [[nodiscard]] Result<> check_segments() const;
   // Reads [first, end) of one feed in order, with read-ahead. Fails unless each continues the one before.
   Result<> read_segments(uint64_t first, uint64_t end,
@@ -51,6 +51,10 @@ class Repository {
                                       const wire::BaseChunk& chunk) const;
   [[nodiscard]] Result<> remove_chunk(const RepositoryBase& base, int partition, uint64_t index) const;
   [[nodiscard]] Result<IndexSet> list_chunks(const RepositoryBase& base, int partition) const;
+  // Whether no chunk of the complete `base` is missing.
+  [[nodiscard]] Result<bool> has_all_chunks(const RepositoryBase& base) const;
+  // The names that are stored under the name of `base`, which only depends on its first_segment.
+  [[nodiscard]] Result<std::vector<std::string>> list_base_names(const RepositoryBase& base) const;
   // The number of chunks that the partition has so far.
   [[nodiscard]] Result<uint64_t> count_chunks(const RepositoryBase& base, int partition) const;
 

@@ -1,6 +1,49 @@
 #include "backup/retention.h"
 
+#include "common/runtime.h"
+
 namespace twinstore {
+namespace {
+
+// An unfinished restore that began longer ago counts as abandoned.
+constexpr Duration kMaxRestoreDuration = 30 * 24h;
+
+}  // namespace
+
+Timestamp get_retained_version(const wire::RepositoryCatalog& catalog,
+                               const google::protobuf::RepeatedPtrField<v1::Restore>& restores,
+                               Timestamp oldest_version, Timestamp current_version) {
+  for (const v1::Restore& restore : restores) {
+    // A restore under other keys names no source.
+    const bool may_read_repository =
+        restore.cluster_id().empty() && !restore.is_summary() &&
+        (restore.source_cluster_id().empty() || restore.source_cluster_id() == catalog.cluster_id());
+    if (may_read_repository && restore.end_version() == 0 &&
+        restore.begin_version() + kMaxRestoreDuration / 1us > current_version)
+      oldest_version = std::min(oldest_version, restore.source_version());
+  }
+  return oldest_version;
+}
+
+Result<Timestamp> find_expiry_version(const Repository& repository, const wire::RepositoryCatalog& catalog,
+                                      Timestamp oldest_version) {
+  for (int index = catalog.bases_size() - 1; index > 0; --index) {
+    const RepositoryBase& base = catalog.bases(index);
+    if (base.version() == 0 || base.version() > oldest_version) continue;
+    const Result<bool> is_intact = repository.has_all_chunks(base);
+    if (!is_intact) return tl::unexpected(is_intact.error());
+    if (*is_intact) return base.version();
+  }
+  return 0;
+}
+
+bool expire_bases_after(wire::RepositoryCatalog& catalog, uint64_t segment_end) {
+  auto& bases = *catalog.mutable_bases();
+  const int base_count = bases.size();
+  for (; !bases.empty() && bases.rbegin()->first_segment() > segment_end; bases.RemoveLast())
+    *catalog.add_expired_bases() = *bases.rbegin();
+  return bases.size() != base_count;
+}
 
 bool expire_bases(wire::RepositoryCatalog& catalog, Timestamp oldest_version) {
   auto& bases = *catalog.mutable_bases();
@@ -27,6 +70,7 @@ Result<> delete_expired_objects(const Repository& repository, const wire::Reposi
       if (!count) return tl::unexpected(count.error());
     }
   }
+  if (catalog.bases().empty()) return {};
   // The segment before a base's first holds the token and the version at which that one continues.
   for (uint64_t index = catalog.first_segment(); index + 1 < catalog.bases(0).first_segment(); ++index) {
     if (Result<> removed = repository.remove_segment(index); !removed) return removed;

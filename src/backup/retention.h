@@ -4,6 +4,21 @@
 
 namespace twinstore {
 
+// The oldest version that must stay restorable: `oldest_version`, or the source version of one of `restores`
+// that may be running at `current_version`.
+Timestamp get_retained_version(const wire::RepositoryCatalog& catalog,
+                               const google::protobuf::RepeatedPtrField<v1::Restore>& restores,
+                               Timestamp oldest_version, Timestamp current_version);
+
+// The version of the newest base up to `oldest_version` that has all its chunks, and so can replace the
+// earlier ones. Returns 0 if there is none to replace.
+Result<Timestamp> find_expiry_version(const Repository& repository, const wire::RepositoryCatalog& catalog,
+                                      Timestamp oldest_version);
+
+// Moves to `expired_bases` the bases that start after `segment_end`. Segments were lost, and new ones with
+// the same indexes will hold changes that these bases lack. Returns whether any moved.
+bool expire_bases_after(wire::RepositoryCatalog& catalog, uint64_t segment_end);
+
 // Moves to `expired_bases` the bases that no version from `oldest_version` on needs, and the incomplete ones
 // that a later base has replaced. The newest complete base always stays. Returns whether any moved.
 bool expire_bases(wire::RepositoryCatalog& catalog, Timestamp oldest_version);

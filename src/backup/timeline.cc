@@ -11,9 +11,31 @@ namespace {
 Result<Timeline> make_timeline(const Repository& repository, const RepositoryBase& base,
                                uint64_t segment_end) {
   return repository.read_segment(segment_end - 1).map([&](const wire::ChangeSegment& last) {
-    return Timeline{&base,           segment_end,           last.complete_version(), last.next_token(),
-                    last.restores(), last.creation_micros()};
+    return Timeline{&base,
+                    segment_end,
+                    last.complete_version(),
+                    last.next_token(),
+                    last.restores(),
+                    last.creation_micros(),
+                    {}};
   });
+}
+
+Result<std::set<const RepositoryBase*>> find_damaged_bases(const Repository& repository) {
+  std::set<const RepositoryBase*> damaged_bases;
+  for (const RepositoryBase& base : repository.get_catalog().bases()) {
+    const Result<bool> is_intact = base.version() == 0 ? true : repository.has_all_chunks(base);
+    if (!is_intact) return tl::unexpected(is_intact.error());
+    if (!*is_intact) damaged_bases.insert(&base);
+  }
+  return damaged_bases;
+}
+
+// Whether `timeline` may start at `base` instead.
+bool contains_base(const Timeline& timeline, const RepositoryBase& base) {
+  return base.feed_segment() == timeline.base->feed_segment() && base.version() != 0 &&
+         base.version() <= timeline.last_version && base.first_segment() >= timeline.base->first_segment() &&
+         base.first_segment() < timeline.segment_end;
 }
 
 }  // namespace
@@ -21,6 +43,8 @@ Result<Timeline> make_timeline(const Repository& repository, const RepositoryBas
 Result<std::vector<Timeline>> list_timelines(const Repository& repository) {
   const Result<IndexSet> segments = repository.list_segments(repository.get_catalog().first_segment());
   if (!segments) return tl::unexpected(segments.error());
+  const Result<std::set<const RepositoryBase*>> damaged_bases = find_damaged_bases(repository);
+  if (!damaged_bases) return tl::unexpected(damaged_bases.error());
   std::vector<Timeline> timelines;
   for (const RepositoryBase& base : repository.get_catalog().bases()) {
     if (base.version() == 0 || (!timelines.empty() && base.first_segment() <= timelines.back().segment_end))
@@ -36,6 +60,7 @@ Result<std::vector<Timeline>> list_timelines(const Repository& repository) {
           return make_timeline(repository, base, feed_end);
         });
     if (!timeline) return tl::unexpected(timeline.error());
+    timeline->damaged_bases = *damaged_bases;
     if (timeline->last_version >= base.version()) timelines.push_back(std::move(*timeline));
   }
   if (!timelines.empty()) return timelines;
@@ -44,11 +69,28 @@ Result<std::vector<Timeline>> list_timelines(const Repository& repository) {
                     repository.get_location());
 }
 
+Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository) {
+  Result<std::vector<Timeline>> timelines = list_timelines(repository);
+  if (!timelines) return timelines;
+  const auto& bases = repository.get_catalog().bases();
+  for (Timeline& timeline : *timelines) {
+    const auto intact_base = std::ranges::find_if(bases, [&](const RepositoryBase& base) {
+      return contains_base(timeline, base) && !timeline.damaged_bases.contains(&base);
+    });
+    timeline.base = intact_base == bases.end() ? nullptr : &*intact_base;
+  }
+  std::erase_if(*timelines, [](const Timeline& timeline) { return timeline.base == nullptr; });
+  if (!timelines->empty()) return timelines;
+  return make_error(ErrorCode::kDataLoss,
+                    "{} has no restorable moment, because its bases have lost chunks; `twinstore backup "
+                    "follow` must finish a new base",
+                    repository.get_location());
+}
+
 Timeline shorten_timeline(const Repository& repository, Timeline timeline, Timestamp version) {
   for (const RepositoryBase& base : repository.get_catalog().bases()) {
-    if (base.feed_segment() == timeline.base->feed_segment() && base.version() != 0 &&
-        base.version() <= std::min(version, timeline.last_version) &&
-        base.first_segment() < timeline.segment_end)
+    if (contains_base(timeline, base) && base.version() <= version &&
+        (!timeline.damaged_bases.contains(&base) || timeline.damaged_bases.contains(timeline.base)))
       timeline.base = &base;
   }
   return timeline;

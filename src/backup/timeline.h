@@ -2,6 +2,7 @@
 
 // Which moments a repository can restore, and from which objects.
 
+#include <set>
 #include <vector>
 
 #include "backup/repository.h"
@@ -19,15 +20,20 @@ struct Timeline {
   std::string next_token;
   google::protobuf::RepeatedPtrField<v1::Restore> restores;
   uint64_t creation_micros = 0;
+  // The catalog's bases that have lost a chunk. Their other chunks may still restore some prefixes.
+  std::set<const RepositoryBase*> damaged_bases;
 };
 
 // The longest timelines, oldest first. Each ends with its feed, or at a lost segment. Fails if there is none.
 Result<std::vector<Timeline>> list_timelines(const Repository& repository);
 
+// The same, but each from its first base that has all its chunks. Fails if there is none.
+Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository);
+
 // The shortest timeline that has `version`. Its last_version is `version`.
 Result<Timeline> find_timeline(const Repository& repository, Timestamp version);
 
-// `timeline` from its newest base up to `version`, or all of it if it has none.
+// `timeline` from its newest base up to `version`, or all of it if it has none. It prefers an intact base.
 Timeline shorten_timeline(const Repository& repository, Timeline timeline, Timestamp version);
 
 // As "2027-01-31T23:59:59.000001Z".

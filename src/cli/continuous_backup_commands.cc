@@ -40,7 +40,7 @@ Result<int> run_follow(const Arguments& arguments, const ClientArguments& client
 Result<int> run_list(const Arguments& arguments) {
   const Result<Repository> repository = arguments.open_existing();
   if (!repository) return tl::unexpected(repository.error());
-  return list_timelines(*repository).map([&](const std::vector<Timeline>& timelines) {
+  return list_intact_timelines(*repository).map([&](const std::vector<Timeline>& timelines) {
     for (const Timeline& timeline : timelines) {
       if (arguments.is_json) {
         fmt::print("{{\"firstVersion\":\"{}\",\"lastVersion\":\"{}\"}}\n", timeline.base->version(),

@@ -9,27 +9,49 @@ namespace twinstore {
 namespace {
 
 constexpr int kMaxBackupCount = 16;
+constexpr size_t kNameSuffixBytes = 8;
+
+// The name of the row that `request` adds or updates.
+std::string select_backup_name(const google::protobuf::RepeatedPtrField<v1::ContinuousBackup>& backups,
+                               const v1::ReportBackupRequest& request) {
+  const std::string& id = request.repository_id();
+  if (id.empty()) return request.name();
+  std::string suffixed_name =
+      fmt::format("{}-{}", request.name().substr(0, kMaxNameBytes - kNameSuffixBytes - 1),
+                  id.substr(0, kNameSuffixBytes));
+  const bool needs_suffix = std::ranges::any_of(backups, [&](const v1::ContinuousBackup& backup) {
+    if (backup.repository_id() == id) return backup.name() == suffixed_name;
+    return backup.name() == request.name() && !backup.repository_id().empty();
+  });
+  return needs_suffix ? suffixed_name : request.name();
+}
 
 }  // namespace
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                                 const v1::ReportBackupRequest& request) {
   if (auto valid = validate_name("name", request.name()); !valid) return tl::unexpected(valid.error());
+  if (!request.repository_id().empty()) {
+    if (auto valid = validate_name("repositoryId", request.repository_id()); !valid)
+      return tl::unexpected(valid.error());
+  }
   AdminChange change;
   auto& backups = *(*change.update.mutable_settings() = map.get_settings()).mutable_backups();
-  const auto found = std::ranges::find(backups, request.name(), &v1::ContinuousBackup::name);
+  const std::string name = select_backup_name(backups, request);
+  const auto found = std::ranges::find(backups, name, &v1::ContinuousBackup::name);
   const bool is_new = found == backups.end();
   if (is_new && backups.size() >= kMaxBackupCount) {
     return make_error(ErrorCode::kFailedPrecondition, "the cluster has {} continuous backups, its limit",
                       kMaxBackupCount);
   }
   v1::ContinuousBackup& backup = is_new ? *backups.Add() : *found;
-  backup.set_name(request.name());
+  backup.set_name(name);
+  if (!request.repository_id().empty()) backup.set_repository_id(request.repository_id());
   // It falls if the backup has lost objects.
   if (request.restorable_version() != 0) backup.set_restorable_version(request.restorable_version());
-  backup.set_saved_version(request.saved_version());
+  if (is_new || !request.is_stalled()) backup.set_saved_version(request.saved_version());
   if (is_new) change.event_code = "BACKUP_ADDED";
-  change.description = "Track continuous backup " + request.name();
+  change.description = "Track continuous backup " + name;
   return change;
 }
 

@@ -69,6 +69,7 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
         !token.ParseFromString(bytes) || token.format_version() != kTokenVersion ||
         token.epochs_size() != token.indexes_size() || token.closed_offsets_size() != token.indexes_size() ||
         token.next_bytes() > kMaxEntryBytes ||
+        (!token.nonces().empty() && token.nonces_size() != token.indexes_size()) ||
         std::cmp_greater_equal(token.next_volume_index(), token.indexes_size())) {
       return make_error(ErrorCode::kInvalidArgument, "token is not a nextToken from ReadChanges");
     }
@@ -85,7 +86,8 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
   for (int index = 0; index < token.indexes_size(); ++index) {
     position.cursors.push_back({volumes[index],
                                 {token.epochs(index), token.indexes(index)},
-                                token.complete_version() + token.closed_offsets(index)});
+                                token.complete_version() + token.closed_offsets(index),
+                                token.nonces().empty() ? 0 : token.nonces(index)});
   }
   position.add_new_volumes(map, request);
   return position;
@@ -119,6 +121,7 @@ std::string ChangePosition::format_token() const {
   for (const Cursor& cursor : cursors) {
     token.add_epochs(cursor.last_read.epoch);
     token.add_indexes(cursor.last_read.index);
+    token.add_nonces(cursor.nonce);
     token.add_closed_offsets(cursor.closed_timestamp - token.complete_version());
   }
   return absl::WebSafeBase64Escape(token.SerializeAsString());

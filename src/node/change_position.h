@@ -15,6 +15,8 @@ struct ChangePosition {
     LogPosition last_read;
     // No later entry has a commit up to this timestamp.
     Timestamp closed_timestamp = 0;
+    // Of the epoch of `last_read`.
+    uint32_t nonce = 0;
   };
 
   // Validates `request`. Without a token, the cursors are at index 0.

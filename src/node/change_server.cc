@@ -95,7 +95,8 @@ void ChangeServer::handle_read(NodeId sender, const wire::ChangeRead& read) {
   if (applied.epoch < read.epoch() && !is_current_owner)
     return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
   const Epoch epoch = get_epoch_at(replica.get_lineage(), read.index());
-  if (!read.is_opening() && read.index() != 0 && epoch != 0 && epoch != read.epoch())
+  if (!read.is_opening() && read.index() != 0 && epoch != 0 &&
+      (epoch != read.epoch() || get_nonce_at(replica.get_lineage(), read.index()) != read.nonce()))
     return send_status(sender, read, wire::ChangeReadReply::STATUS_DIVERGED);
   if (!read.is_opening() && applied.index > read.index()) return read_entries(sender, read, replica);
   // Another copy or a deposed owner cannot tell that nothing follows.
@@ -103,6 +104,7 @@ void ChangeServer::handle_read(NodeId sender, const wire::ChangeRead& read) {
   wire::ChangeReadReply reply;
   reply.set_epoch(applied.epoch);
   reply.set_index(applied.index);
+  reply.set_nonce(get_nonce_at(replica.get_lineage(), applied.index));
   reply.set_max_timestamp(replica.get_state_machine().get_max_version());
   send_reply(sender, read, std::move(reply));
 }
@@ -113,12 +115,14 @@ void ChangeServer::read_entries(NodeId sender, const wire::ChangeRead& read, con
   const std::optional<LogRun> run =
       clip_run(replica.get_lineage(), {get_epoch_at(replica.get_lineage(), first), first, last});
   if (!run) return send_status(sender, read, wire::ChangeReadReply::STATUS_TRIMMED);
+  const uint32_t nonce = get_nonce_at(replica.get_lineage(), first);
   replica.get_disk().store.read_log(
       read.volume(), *run, std::min<size_t>(read.max_bytes(), kMaxLogReadBytes),
       static_cast<WorkClass>(read.priority()),
-      lifetime_.bind([this, sender, read, last](const std::vector<LogEntry>& entries) {
+      lifetime_.bind([this, sender, read, last, nonce](const std::vector<LogEntry>& entries) {
         wire::ChangeReadReply reply =
             decode_entries(entries, read, context_.map.find_volume_keyspace(read.volume())->name());
+        reply.set_nonce(nonce);
         reply.set_has_more(reply.index() < last);
         send_reply(sender, read, std::move(reply));
       }));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_map.h"
+
 namespace twinstore {
 namespace {
 
@@ -18,6 +20,15 @@ Epoch get_epoch_at(const wire::Lineage& lineage, LogIndex index) {
   return row < 0 ? 0 : lineage.epochs(row);
 }
 
+uint32_t get_nonce_at(const wire::Lineage& lineage, LogIndex index) {
+  const int row = find_row(lineage, index);
+  return row < 0 || row >= lineage.nonces_size() ? 0 : lineage.nonces(row);
+}
+
+uint32_t get_epoch_nonce(const wire::VolumeConfig& config) {
+  return static_cast<uint32_t>(find_member(config, config.owner())->incarnation());
+}
+
 std::optional<LogRun> clip_run(const wire::Lineage& lineage, LogRun run) {
   const auto found = std::ranges::lower_bound(lineage.epochs(), run.epoch);
   if (found == lineage.epochs().end() || *found != run.epoch) return std::nullopt;
@@ -27,11 +38,13 @@ std::optional<LogRun> clip_run(const wire::Lineage& lineage, LogRun run) {
   return run.first <= run.last ? std::optional(run) : std::nullopt;
 }
 
-wire::Lineage extend_lineage(wire::Lineage lineage, LogIndex last_index, Epoch epoch) {
+wire::Lineage extend_lineage(wire::Lineage lineage, LogIndex last_index, Epoch epoch, uint32_t nonce) {
   while (!lineage.epochs().empty() && *lineage.first_indexes().rbegin() > last_index) {
     lineage.mutable_epochs()->RemoveLast();
     lineage.mutable_first_indexes()->RemoveLast();
   }
+  lineage.mutable_nonces()->Resize(lineage.epochs_size(), 0);
+  lineage.add_nonces(nonce);
   lineage.add_epochs(epoch);
   lineage.add_first_indexes(last_index + 1);
   return lineage;
@@ -40,6 +53,8 @@ wire::Lineage extend_lineage(wire::Lineage lineage, LogIndex last_index, Epoch e
 void prune_lineage(wire::Lineage& lineage, LogIndex commit_index) {
   const int pruned_count = find_row(lineage, commit_index) + 1 - kMinLineageRowCount;
   if (pruned_count <= 0) return;
+  lineage.mutable_nonces()->Resize(lineage.epochs_size(), 0);
+  lineage.mutable_nonces()->ExtractSubrange(0, pruned_count, nullptr);
   lineage.mutable_epochs()->ExtractSubrange(0, pruned_count, nullptr);
   lineage.mutable_first_indexes()->ExtractSubrange(0, pruned_count, nullptr);
 }
@@ -54,6 +69,7 @@ void prepend_ancestors(wire::Lineage& lineage, const wire::Lineage& source, LogI
   for (int row = std::max(find_row(source, min_index), 0); row < shared_row; ++row) {
     result.add_epochs(source.epochs(row));
     result.add_first_indexes(source.first_indexes(row));
+    result.add_nonces(get_nonce_at(source, source.first_indexes(row)));
   }
   result.MergeFrom(lineage);
   lineage = std::move(result);

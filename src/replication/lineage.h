@@ -5,6 +5,7 @@
 
 #include "common/ids.h"
 #include "storage/disk_store.h"
+#include "twinstore/wire/cluster.pb.h"
 #include "twinstore/wire/replication.pb.h"
 
 // A lineage names the epoch of every index in one history of a volume. An (epoch, index) pair identifies
@@ -22,11 +23,18 @@ struct LogPosition {
 // Returns 0 for an index before the lineage's first row.
 Epoch get_epoch_at(const wire::Lineage& lineage, LogIndex index);
 
+// See wire::Lineage. Returns 0 for an index before the lineage's first row.
+uint32_t get_nonce_at(const wire::Lineage& lineage, LogIndex index);
+
+// The nonce of the epoch of `config`, which must have an owner. The owner's incarnation is random, and no
+// rollback brings it back.
+uint32_t get_epoch_nonce(const wire::VolumeConfig& config);
+
 // The part of `run` that belongs to the history.
 std::optional<LogRun> clip_run(const wire::Lineage& lineage, LogRun run);
 
 // The history that keeps the entries through `last_index` and continues in `epoch`.
-wire::Lineage extend_lineage(wire::Lineage lineage, LogIndex last_index, Epoch epoch);
+wire::Lineage extend_lineage(wire::Lineage lineage, LogIndex last_index, Epoch epoch, uint32_t nonce = 0);
 
 inline constexpr int kMinLineageRowCount = 128;
 

@@ -31,8 +31,8 @@ void Mirror::start_epoch() {
   const wire::VolumeInfo& volume = context_.map.get_volume(replica_.get_volume());
   config_ = volume.config();
   durability_ = get_write_durability(context_.map, config_);
-  wire::Lineage lineage =
-      extend_lineage(replica_.get_lineage(), replica_.get_contiguous_index(), config_.epoch());
+  wire::Lineage lineage = extend_lineage(replica_.get_lineage(), replica_.get_contiguous_index(),
+                                         config_.epoch(), get_epoch_nonce(config_));
   const auto in_sync_count = std::ranges::count_if(config_.members(), &wire::Member::is_in_sync);
   if (in_sync_count == std::ssize(get_copy_disks(volume))) prune_lineage(lineage, get_commit_index());
   replica_.adopt_lineage(std::move(lineage));

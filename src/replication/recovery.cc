@@ -84,7 +84,8 @@ void Recovery::choose_history() {
   uses_single_survivor_ = verdict.uses_single_survivor;
   chosen_position_ = get_last_position(*verdict.winner);
   last_index_ = verdict.winner->last_index();
-  replica_.adopt_lineage(extend_lineage(verdict.winner->lineage(), *last_index_, volume.config().epoch()));
+  replica_.adopt_lineage(extend_lineage(verdict.winner->lineage(), *last_index_, volume.config().epoch(),
+                                        get_epoch_nonce(volume.config())));
   update_sources();
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "backup/retention.h"
 #include "backup/timeline.h"
 #include "tests/support/temporary_directory.h"
 
@@ -29,7 +30,9 @@ class RepositoryTest : public testing::Test {
     RepositoryBase& base = *catalog.add_bases();
     base.set_first_segment(first_segment);
     base.set_version(first_segment);
-    return repository.write_catalog(catalog);
+    base.add_partitions()->set_chunk_count(1);
+    return repository.write_catalog(catalog).and_then(
+        [&] { return repository.create_chunk(base, 0, 0, {}); });
   }
 
   static void add_segments(const Repository& repository, uint64_t first, uint64_t end) {
@@ -101,6 +104,68 @@ TEST_F(RepositoryTest, GapOfAnyLengthFailsVerificationAndEndsAPeriod) {
     EXPECT_EQ(timelines[0].last_version, 6);
     EXPECT_EQ(timelines[1].last_version, gap_end + 3);
   }
+}
+
+TEST_F(RepositoryTest, LostSegmentBeforeTheNewestBaseFailsVerification) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 5));
+  add_segments(repository, 0, 4);
+  EXPECT_FALSE(repository.check_segments());
+  add_segments(repository, 4, 5);
+  EXPECT_TRUE(repository.check_segments());
+}
+
+TEST_F(RepositoryTest, SegmentMustContinueTheTokenBeforeIt) {
+  const Repository repository = create_repository();
+  add_segments(repository, 0, 2);
+  wire::ChangeSegment segment;
+  segment.set_first_token_hash(hash_change_token("another"));
+  ASSERT_TRUE(repository.create_segment(2, segment));
+  const auto ignore_segment = [](const wire::ChangeSegment&) { return Result<>(); };
+  EXPECT_TRUE(repository.read_segments(0, 2, ignore_segment));
+  const Result<> read = repository.read_segments(0, 3, ignore_segment);
+  ASSERT_FALSE(read);
+  EXPECT_THAT(read.error().message, testing::HasSubstr("0000000002 does not continue"));
+}
+
+TEST_F(RepositoryTest, BaseThatLostAChunkIsNeitherPreferredNorListed) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4) && add_base(repository, 7));
+  add_segments(repository, 0, 10);
+  const auto& bases = repository.get_catalog().bases();
+  EXPECT_EQ(find_timeline(repository, 5).value().base->version(), 4);
+  ASSERT_TRUE(repository.remove_chunk(bases[1], 0, 0));
+  EXPECT_EQ(find_timeline(repository, 5).value().base->version(), 1);
+  EXPECT_EQ(list_intact_timelines(repository).value().at(0).base->version(), 1);
+
+  ASSERT_TRUE(repository.remove_chunk(bases[0], 0, 0));
+  EXPECT_EQ(list_intact_timelines(repository).value().at(0).base->version(), 7);
+  // Its other chunks may restore a prefix.
+  EXPECT_EQ(find_timeline(repository, 5).value().base->version(), 4);
+  ASSERT_TRUE(repository.remove_chunk(bases[2], 0, 0));
+  EXPECT_FALSE(list_intact_timelines(repository));
+}
+
+TEST_F(RepositoryTest, BaseThatLostAChunkReplacesNoEarlierOne) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4) && add_base(repository, 7));
+  const wire::RepositoryCatalog& catalog = repository.get_catalog();
+  EXPECT_EQ(find_expiry_version(repository, catalog, 8), 7);
+  ASSERT_TRUE(repository.remove_chunk(catalog.bases(2), 0, 0));
+  EXPECT_EQ(find_expiry_version(repository, catalog, 8), 4);
+  EXPECT_EQ(find_expiry_version(repository, catalog, 3), 0);
+}
+
+TEST(RetentionTest, RestoreRetainsItsSourceUntilItIsFinishedOrAbandoned) {
+  constexpr Timestamp kDay = 86'400'000'000;
+  google::protobuf::RepeatedPtrField<v1::Restore> restores;
+  v1::Restore& restore = *restores.Add();
+  restore.set_source_version(5);
+  restore.set_begin_version(kDay);
+  EXPECT_EQ(get_retained_version({}, restores, 9, 10 * kDay), 5);
+  EXPECT_EQ(get_retained_version({}, restores, 9, 40 * kDay), 9);
+  restore.set_end_version(2 * kDay);
+  EXPECT_EQ(get_retained_version({}, restores, 9, 10 * kDay), 9);
 }
 
 }  // namespace

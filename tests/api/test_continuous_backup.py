@@ -3,6 +3,8 @@
 import datetime
 import json
 import os
+import shutil
+import signal
 import subprocess
 import unittest
 from collections.abc import Iterable
@@ -278,6 +280,25 @@ class ContinuousBackupTest(BackupTestCase):
         backups = {backup["name"]: backup for backup in self.client.call_admin("GetStatus")["backups"]}
         self.assertLess(int(backups["failing"]["savedVersion"]), version)
 
+    def test_restarts_do_not_hide_a_first_base_that_fails(self) -> None:
+        location = self.directory / "restarted"
+        location.mkdir()
+        (location / "base-0000000001").touch()
+        saved_versions = set()
+        for _ in range(3):
+            self.client.commit([Add("north/restarted/a", 1)])
+            segment_count = len(list(location.glob("changes-*/*")))
+            follower = self.start_follower("restarted north/restarted/ --name restarted")
+            # The first report follows the first segment.
+            wait_until(
+                lambda count=segment_count: len(list(location.glob("changes-*/*[0-9]"))) > count + 1,
+                "there are 2 more segments",
+            )
+            self.stop_follower(follower)
+            backups = {backup["name"]: backup for backup in self.client.call_admin("GetStatus")["backups"]}
+            saved_versions.add(backups["restarted"]["savedVersion"])
+        self.assertEqual(len(saved_versions), 1)
+
     def test_second_follower_stops_one(self) -> None:
         followers = [self.start_follower("shared north/shared/ --name shared")]
         self.wait_for_backup("shared")
@@ -399,6 +420,28 @@ class ResumedBaseTest(BackupTestCase):
         self.assertTrue(self.scan_values("state/") == {key: expected[key] for key in expected if key >= "state/7"})
         self.run_backup("restore repository")
         self.assertTrue(self.scan_values("state/") == expected)
+
+    def test_base_continues_after_a_chunk_of_another_follower(self) -> None:
+        for index in range(100):
+            self.client.commit([Put(f"north/{index:02}/photo", os.urandom(2**20))])
+        follower = self.start_follower("original north/ --partitions 1")
+        while not (self.directory / "original/base-0000000001/0000-00000000").exists():
+            self.assertIsNone(follower.poll())
+        follower.send_signal(signal.SIGSTOP)
+        # Another follower's chunks appear, but none of its segments.
+        shutil.copytree(self.directory / "original", self.directory / "copy")
+        other = self.start_follower("copy north/ --partitions 1")
+        self.wait_for_backup("copy")
+        self.stop_follower(other)
+        for path in self.directory.glob("copy/base-0000000001/0000-*[0-9]"):
+            target = self.directory / "original/base-0000000001" / path.name
+            if not target.exists():
+                shutil.copy(path, target)
+        follower.send_signal(signal.SIGCONT)
+        wait_until(lambda: self.list_periods("original") or follower.poll() is not None, "the base is complete")
+        self.assertIsNone(follower.poll())
+        self.run_backup("restore original --into south")
+        self.assertTrue(list(self.scan_values("south/").values()) == list(self.scan_values("north/").values()))
 
 
 if __name__ == "__main__":

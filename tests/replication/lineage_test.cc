@@ -44,6 +44,22 @@ TEST(Lineage, PruningKeepsUncommittedAndRecentEpochs) {
   EXPECT_EQ(get_epoch_at(lineage, 300), 300);
 }
 
+TEST(Lineage, KeepsEachNonceWithItsRow) {
+  wire::Lineage complete = extend_lineage({}, 0, 1);
+  // As release 0.2.0 stored it.
+  complete.clear_nonces();
+  EXPECT_EQ(get_nonce_at(complete, 1), 0);
+  complete = extend_lineage(complete, 1, 2, 999);
+  for (uint32_t index = 2; index <= 300; ++index)
+    complete = extend_lineage(complete, index - 1, index + 1, index);
+  wire::Lineage lineage = complete;
+  prune_lineage(lineage, 200);
+  EXPECT_EQ(get_nonce_at(lineage, 73), 73);
+  prepend_ancestors(lineage, complete, 0);
+  EXPECT_EQ(get_nonce_at(lineage, 1), 0);
+  for (uint32_t index = 2; index <= 300; ++index) EXPECT_EQ(get_nonce_at(lineage, index), index);
+}
+
 TEST(Lineage, TakesAncestorsOnlyFromAHistoryThatHasItsFirstEpoch) {
   wire::Lineage lineage = extend_lineage({}, 20, 4);
   prepend_ancestors(lineage, extend_lineage(make_lineage(), 15, 5), 0);

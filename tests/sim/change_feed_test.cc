@@ -1,8 +1,10 @@
 // The change feed under random faults.
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include "sim/fault_injector.h"
 #include "tests/sim/scenario_test.h"
+#include "twinstore/wire/change.pb.h"
 
 namespace twinstore::sim {
 namespace {
@@ -289,6 +291,29 @@ TEST_F(ChangeFeedExpiryTest, PageWaitsForRepliesThatTakeLongerThanTheReadTimeout
   ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
   ASSERT_TRUE(*page) << page->error().message;
   EXPECT_EQ((*page)->changes_size(), 1);
+}
+
+// Two clusters stand for one before and after a rollback to a copy: they have the same epochs and indexes.
+TEST_F(ChangeFeedExpiryTest, ExpiresInAnotherHistoryWithTheSameEpochs) {
+  std::vector<wire::ChangePosition> tokens;
+  for (const uint64_t seed : {1, 2}) {
+    start_cluster({.seed = seed, .keyspaces = {{"north", kNorth, 1}}});
+    reader_ = &get_cluster().add_client(kNorth);
+    for (uint64_t count = 0; count < 3 * seed; ++count) {
+      ASSERT_TRUE(put_text(fmt::format("{}-{}", seed, count)));
+      run_for(1s);
+    }
+    std::string bytes;
+    ASSERT_TRUE(absl::WebSafeBase64Unescape(read_page().value().next_token(), &bytes));
+    ASSERT_TRUE(tokens.emplace_back().ParseFromString(bytes));
+  }
+  ASSERT_EQ(tokens[0].epochs(0), tokens[1].epochs(0));
+  ASSERT_LT(tokens[0].indexes(0), tokens[1].indexes(0));
+  tokens[0].set_feed_hash(tokens[1].feed_hash());
+  request_.set_token(absl::WebSafeBase64Escape(tokens[0].SerializeAsString()));
+  const auto page = read_page();
+  ASSERT_FALSE(page);
+  EXPECT_THAT(page.error().message, testing::HasSubstr("has another history"));
 }
 
 TEST_F(ChangeFeedExpiryTest, ExpiresOnceEveryCopyLacksTheEntries) {

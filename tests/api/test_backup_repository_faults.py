@@ -1,0 +1,94 @@
+"""A continuous backup whose location loses objects or is full, or whose name is in use."""
+
+import resource
+import signal
+import subprocess
+import unittest
+from collections.abc import Callable
+
+from backup_test_case import BackupTestCase, wait_until
+from twinstore import Put
+
+
+class RepositoryFaultTest(BackupTestCase):
+    def write_two_bases(self, name: str) -> list[int]:
+        """Backs up north/`name`/ to the location `name`. Returns the first segments of its two or more bases."""
+        follower = self.start_follower(f"{name} north/{name}/ --name {name} --base-interval-days 0")
+        location = self.directory / name
+        wait_until(lambda: len(list(location.glob("base-*"))) >= 3, "the third base has begun")
+        self.stop_follower(follower)
+        return sorted(int(path.name.removeprefix("base-")) for path in location.glob("base-*"))
+
+    def remove_segments(self, name: str, first_index: int) -> None:
+        for path in (self.directory / name).glob("changes-*/*[0-9]"):
+            if int(path.name) >= first_index:
+                path.unlink()
+
+    def check_restore_after_lost_segments(self, name: str, get_first_index: Callable[[list[int]], int]) -> None:
+        key = f"north/{name}/license"
+        self.client.commit([Put(key, "valid")])
+        first_segments = self.write_two_bases(name)
+        self.remove_segments(name, get_first_index(first_segments))
+        version = self.client.commit([Put(key, "revoked")]).version
+        follower = self.start_follower(f"{name} north/{name}/ --name {name}")
+        segment = self.directory / f"{name}/changes-000000/{first_segments[-1] + 2:010}"
+        wait_until(lambda: segment.exists() or follower.poll() is not None, "the lost indexes are used again")
+        self.assertIsNone(follower.poll())
+        self.wait_for_backup(name, version)
+        self.stop_follower(follower)
+        self.run_backup(f"verify {name}")
+        self.run_backup(f"restore {name} --into south")
+        self.assertEqual(self.scan_values(f"south/{name}/"), {f"south/{name}/license": "revoked"})
+
+    def test_segments_lost_before_an_unfinished_base(self) -> None:
+        self.check_restore_after_lost_segments("unfinished", lambda first_segments: first_segments[-1] - 1)
+
+    def test_segments_lost_before_a_complete_base(self) -> None:
+        self.check_restore_after_lost_segments("complete", lambda first_segments: first_segments[1] - 1)
+
+    def test_all_segments_lost(self) -> None:
+        self.check_restore_after_lost_segments("all", lambda _: 0)
+
+    def test_shorter_retention_frees_a_full_directory(self) -> None:
+        def forbid_writes() -> None:
+            signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+
+        version = self.client.commit([Put("north/full/a", 1)]).version
+        follower = self.start_follower("full north/full/ --name full --base-interval-days 0")
+        wait_until(lambda: len(list(self.directory.glob("full/base-*"))) >= 4, "the fourth base has begun")
+        self.stop_follower(follower)
+        arguments = "full north/full/ --name full --retention-days 0"
+        command = f"twinstore backup follow {arguments} --key-file key --config {self.config_path}"
+        follower = subprocess.Popen(
+            command.split(), cwd=self.directory, stderr=subprocess.DEVNULL, preexec_fn=forbid_writes
+        )
+        self.addCleanup(self.stop_follower, follower)
+        wait_until(lambda: not (self.directory / "full/base-0000000001").exists(), "the first base is deleted")
+        self.stop_follower(follower)
+        self.assertGreater(self.list_periods("full")[-1][1], version)
+        self.start_follower(arguments)
+        self.wait_for_backup("full", self.client.commit([Put("north/full/a", 2)]).version)
+
+    def test_backups_with_one_name_have_a_status_each(self) -> None:
+        def list_versions() -> list[int]:
+            backups = self.client.call_admin("GetStatus")["backups"]
+            return [int(backup["restorableVersion"]) for backup in backups if backup["name"].startswith("default")]
+
+        follower = self.start_follower("stopped north/stopped/")
+        wait_until(lambda: any(list_versions()), "the status has the first backup")
+        self.stop_follower(follower)
+        version = self.client.commit([Put("north/stopped/a", 1)]).version
+        for _ in range(2):
+            last_version = self.client.commit([Put("north/running/a", 1)]).version
+            follower = self.start_follower("running north/running/")
+            wait_until(
+                lambda expected=last_version: max(list_versions()) >= expected,
+                "the status has the second backup",
+            )
+            self.stop_follower(follower)
+            self.assertEqual([restorable >= version for restorable in list_versions()], [False, True])
+
+
+if __name__ == "__main__":
+    unittest.main()
