@@ -95,6 +95,7 @@ class BackupFollower {
     }
     catalog.set_cluster_id(routes->cluster_id());
     catalog.set_prefix(options_.prefix);
+    is_new_ = true;
     // The cluster checks the prefix and the token before anything is written.
     return read_page().and_then([&] { return send_report(options_.call_options); }).and_then([&] {
       return write_catalog(catalog);
@@ -107,6 +108,12 @@ class BackupFollower {
     if (Result<> read = is_full ? Result<>() : read_page(); !read) {
       if (read.error().code != ErrorCode::kAborted) return tl::unexpected(read.error());
       return restart_feed(read.error()).map([] { return Duration(); });
+    }
+    if (is_new_ && pending_.complete_version() != 0) {
+      // The status has only the feed's start version so far, which is old in an idle cluster.
+      start_version_ = std::max(start_version_, pending_.complete_version());
+      std::ignore = send_report(options_.call_options);
+      is_new_ = false;
     }
     const bool is_due = pending_.complete_version() > saved_version_ && Clock::now() >= next_segment_time_;
     if (is_full || is_due || segment_index_ == pending_.feed_segment()) {
@@ -366,7 +373,8 @@ class BackupFollower {
     request.set_saved_version(std::max(saved_version_, start_version_));
     request.set_repository_id(repository_.get_catalog().repository_id());
     const uint64_t chunk_count = written_chunk_count_;
-    request.set_is_stalled(restorable_version_ == 0 && chunk_count == reported_chunk_count_);
+    const bool is_start = is_new_ && !request.repository_id().empty();
+    request.set_is_stalled(restorable_version_ == 0 && !is_start && chunk_count == reported_chunk_count_);
     return client_.call_admin<v1::ChangeResponse>("ReportBackup", request, call_options)
         .map([&](const auto&) { reported_chunk_count_ = chunk_count; });
   }
@@ -385,6 +393,8 @@ class BackupFollower {
   uint64_t first_usable_segment_ = 0;
   bool is_caught_up_ = false;
   bool needs_restart_ = false;
+  // This follower created the repository, and its feed has no complete version yet.
+  bool is_new_ = false;
   Timestamp start_version_ = 0;
   Timestamp saved_version_ = 0;
   Timestamp restorable_version_ = 0;

@@ -32,6 +32,7 @@ class WriteTracer {
     Timestamp version;
     std::string_view key;
     bool is_delete;
+    const google::protobuf::RepeatedPtrField<wire::OutcomeAbsence>* absences;
   };
 
   WriteTracer(const std::vector<RestoreEntry>& entries, Write write) : write_(std::move(write)) {
@@ -53,15 +54,10 @@ class WriteTracer {
     const Timestamp begin_version = count == 0 ? 0 : entries_[count - 1]->restore.begin_version();
     if (has_summary(cluster, std::max(begin_version + 1, is_local ? write_.version : 0), version))
       return WriteState::kUncertain;
-    if (count == 0) return is_local ? WriteState::kInEffect : WriteState::kReverted;
-
-    const v1::Restore& restore = entries_[count - 1]->restore;
-    const Timestamp end_version = restore.end_version() == 0 ? UINT64_MAX : restore.end_version();
-    if (is_local && write_.version > begin_version)
-      return write_.version <= end_version && may_overwrite(restore) ? WriteState::kUncertain
-                                                                     : WriteState::kInEffect;
-    const RestoreStates states = get_restore_states(count - 1);
-    return restore.end_version() != 0 && end_version <= version ? states.after : states.during;
+    const WriteState state = trace_latest_restore(is_local, count, version);
+    return state == WriteState::kInEffect && is_local && may_be_lost(begin_version, version)
+               ? WriteState::kUncertain
+               : state;
   }
 
  private:
@@ -69,6 +65,25 @@ class WriteTracer {
     WriteState during = WriteState::kUncertain;
     WriteState after = WriteState::kUncertain;
   };
+
+  // Whether the write's cluster may have lost it after `begin_version` and before `version`.
+  [[nodiscard]] bool may_be_lost(Timestamp begin_version, Timestamp version) const {
+    return std::ranges::any_of(*write_.absences, [&](const wire::OutcomeAbsence& absence) {
+      return absence.source_version() < version && begin_version < absence.begin_version();
+    });
+  }
+
+  // The latest restore up to `version` is the last of the first `count` entries.
+  WriteState trace_latest_restore(bool is_local, size_t count, Timestamp version) {
+    if (count == 0) return is_local ? WriteState::kInEffect : WriteState::kReverted;
+    const v1::Restore& restore = entries_[count - 1]->restore;
+    const Timestamp end_version = restore.end_version() == 0 ? UINT64_MAX : restore.end_version();
+    if (is_local && write_.version > restore.begin_version())
+      return write_.version <= end_version && may_overwrite(restore) ? WriteState::kUncertain
+                                                                     : WriteState::kInEffect;
+    const RestoreStates states = get_restore_states(count - 1);
+    return restore.end_version() != 0 && end_version <= version ? states.after : states.during;
+  }
 
   [[nodiscard]] bool has_summary(const ClusterIdentity& cluster, Timestamp first_version,
                                  Timestamp last_version) const {
@@ -166,8 +181,8 @@ WriteState RestoreHistory::get_write_state(const wire::StoredOutcome& outcome, s
     const WriteState state = get_write_state(outcome, key, true);
     return state == get_write_state(outcome, key, false) ? state : WriteState::kUncertain;
   }
-  return WriteTracer(entries_,
-                     {get_origin_cluster(outcome, cluster_), outcome.response().version(), key, *is_delete})
+  return WriteTracer(entries_, {get_origin_cluster(outcome, cluster_), outcome.response().version(), key,
+                                *is_delete, &outcome.absences()})
       .trace_write(cluster_, UINT64_MAX);
 }
 

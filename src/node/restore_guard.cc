@@ -48,11 +48,11 @@ void remove_foreign_outcomes(const RequestContext& caller, std::string_view key,
 }
 
 tl::unexpected<Error> make_uncertain_error(const std::string& transaction_id, const std::string& key) {
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "transactionId {} committed, but its write to {} is within a restore that is unfinished, ran "
-      "at the same time, or is not recorded per key; finish the restore, or check the records",
-      quote_text(transaction_id), quote_text(key));
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "transactionId {} committed, but its write to {} may have been lost, or is within a "
+                    "restore that is unfinished, ran "
+                    "at the same time, or is not recorded per key; finish the restore, or check the records",
+                    quote_text(transaction_id), quote_text(key));
 }
 
 Error make_conflict_error() {

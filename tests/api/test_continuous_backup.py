@@ -428,6 +428,7 @@ class ResumedBaseTest(BackupTestCase):
         while not (self.directory / "original/base-0000000001/0000-00000000").exists():
             self.assertIsNone(follower.poll())
         follower.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, follower.pid, os.WSTOPPED)
         # Another follower's chunks appear, but none of its segments.
         shutil.copytree(self.directory / "original", self.directory / "copy")
         other = self.start_follower("copy north/ --partitions 1")
