@@ -11,11 +11,17 @@ from twinstore import Put
 
 
 class RepositoryFaultTest(BackupTestCase):
-    def write_two_bases(self, name: str) -> list[int]:
-        """Backs up north/`name`/ to the location `name`. Returns the first segments of its two or more bases."""
+    def write_three_bases(self, name: str) -> list[int]:
+        """Backs up north/`name`/ to the location `name`. Returns the first segments of its bases."""
         follower = self.start_follower(f"{name} north/{name}/ --name {name} --base-interval-days 0")
         location = self.directory / name
-        wait_until(lambda: len(list(location.glob("base-*"))) >= 3, "the third base has begun")
+
+        def has_third_base() -> bool:
+            counts = [len(list(base.glob("*[0-9]"))) for base in sorted(location.glob("base-*"))]
+            return len(counts) >= 3 and counts[2] == counts[0]
+
+        # The catalog has a base as unfinished until the next segment.
+        wait_until(has_third_base, "the third base has all its chunks")
         self.stop_follower(follower)
         return sorted(int(path.name.removeprefix("base-")) for path in location.glob("base-*"))
 
@@ -27,7 +33,7 @@ class RepositoryFaultTest(BackupTestCase):
     def check_restore_after_lost_segments(self, name: str, get_first_index: Callable[[list[int]], int]) -> None:
         key = f"north/{name}/license"
         self.client.commit([Put(key, "valid")])
-        first_segments = self.write_two_bases(name)
+        first_segments = self.write_three_bases(name)
         self.remove_segments(name, get_first_index(first_segments))
         version = self.client.commit([Put(key, "revoked")]).version
         follower = self.start_follower(f"{name} north/{name}/ --name {name}")
