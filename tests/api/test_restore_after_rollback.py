@@ -9,6 +9,9 @@ from twinstore import Add, Put, TwinstoreError
 
 
 class RestoreAfterRollbackTest(BackupTestCase):
+    # Modelled disks lie outside the lab's directory.
+    lab_options = "--nodes-per-site 2 --disk-groups 2 --copies-per-site 1 --volumes 2"
+
     def send_payment(self, name: str) -> None:
         self.assertTrue(self.client.commit([Add(f"north/{name}", 50)], transaction_id=name).is_committed)
 
@@ -26,6 +29,7 @@ class RestoreAfterRollbackTest(BackupTestCase):
         (self.directory / "copy").rename(self.lab_directory)
         self.run_lab("up")
 
+        self.assertEqual(self.client.get(["north/in/kept"])[0].value, 100)
         self.run_command("backup restore monday --existing keep")
         for name in ("in/kept", "outside"):
             with self.assertRaisesRegex(TwinstoreError, "may have been lost"):
