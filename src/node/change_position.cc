@@ -18,8 +18,8 @@ constexpr size_t kMaxEntryBytes = 2 * kMaxRequestBytes;
 // A token with this many more volumes than the cluster is parsed, to tell whether it is another cluster's.
 constexpr size_t kExtraVolumeCount = 512;
 
-// A token has three integers of up to 10 bytes for each volume, and a few more, in base64.
-size_t get_max_token_bytes(size_t volume_count) { return 256 + 40 * volume_count; }
+// A token has three integers of up to 10 bytes and a nonce for each volume, and a few more, in base64.
+size_t get_max_token_bytes(size_t volume_count) { return 256 + 46 * volume_count; }
 
 // In order of id. Volumes are only ever added, with higher ids.
 std::vector<VolumeId> list_volumes(const ClusterMap& map, const v1::ReadChangesRequest& request) {
