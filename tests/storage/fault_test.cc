@@ -228,6 +228,7 @@ TEST_F(StoreFaultTest, TryReadAnswersOnlyFromMemory) {
   CellValue value;
   EXPECT_FALSE(get_store().try_read({1, 0}, "large", value));
   EXPECT_EQ(read_cell({1, 0}, "small"), "value");
+  EXPECT_EQ(read_cell({1, 1}, "small"), std::nullopt);
   set_faults({.is_hung = true});
   ASSERT_TRUE(get_store().try_read({1, 0}, "small", value));
   EXPECT_EQ(value, "value");
