@@ -35,7 +35,6 @@ class Cluster:
         self.tls_context = ssl.create_default_context(cafile=config_path.parent / config["ca_file"])
         self.recorder = recorder
         self.backoff_ends = dict.fromkeys(self.urls, 0.0)
-        self.allows_short_timeouts = True
         # The requests of the latest transactions, which other threads duplicate and look up.
         self.recent_commits: deque[Json] = deque(maxlen=RECENT_COMMIT_COUNT)
 
@@ -87,7 +86,7 @@ class Client:
         """Sends up to four attempts. Abandons half of the refused transactions, and resends a tenth of the others."""
         self.cluster.recent_commits.append(request)
         for _ in range(4):
-            is_short = self.cluster.allows_short_timeouts and self._priority == "counter" and random.random() < 0.05
+            is_short = self._priority == "counter" and random.random() < 0.05
             timeout_ms = random.choice(SHORT_TIMEOUTS_MS) if is_short else REQUEST_TIMEOUT_MS
             result = self.send_request("Commit", request, timeout_ms=timeout_ms).result
             if random.random() < (0.03 if result == OK else 0.3):

@@ -140,11 +140,7 @@ class Lab:
             time.sleep(1)
             status = self._client.retry_request("GetStatus", {}, deadline).response
             if status.get("health") == "HEALTH_OK" and status.get("isFailoverReady"):
-                self.cluster.allows_short_timeouts = True
                 return status
-            # Status counts the load's deliberate short timeouts as failures. They pause while that is the only finding.
-            if [finding["code"] for finding in status.get("findings", [])] == ["COUNTERS_REFUSED"]:
-                self.cluster.allows_short_timeouts = False
             if get_time() > deadline:
                 raise TimeoutError(f"not healthy after {HEALTH_TIMEOUT_S} s: {status.get('findings')}")
 

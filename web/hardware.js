@@ -69,7 +69,10 @@ function renderLink(status, load) {
   /** @type {number[]} */
   const delays = load.latest.nodes.map((/** @type {Message} */ node) => node.linkDelayMs);
   // The winner stays recorded while the other site catches up.
-  const isSiteDown = status.sites.some((/** @type {Message} */ site) => getStateName(site.state) === "down");
+  const winner = status.sites.find((/** @type {Message} */ site) => site.name === status.winnerSite);
+  const other = status.sites.find((/** @type {Message} */ site) => site !== winner);
+  const winnerState = getStateName(winner?.state);
+  const isWinnerServing = ["up", "impaired"].includes(winnerState) && status.counters.servedVolumeCount > 0;
   const controllerRows = status.controllers.map((/** @type {Message} */ controller) => {
     const controllerState = getStateName(controller.state);
     return [controller.name, createBadge(controller.state, controller.isActive ? "active" : controllerState.replace("impaired", "no vote")), controller.version];
@@ -79,7 +82,8 @@ function renderLink(status, load) {
     { id: "link" },
     createHeading("Link", createBadge(status.linkState)),
     state === "down" && createParagraph("The sites cannot reach each other."),
-    isSiteDown && status.winnerSite && createParagraph(`${status.winnerSite} serves for both`),
+    isWinnerServing && getStateName(other.state) === "down" && createParagraph(`${winner.name} serves for both`),
+    winnerState === "down" && createParagraph(`${winner.name} is lost, and ${other.name} has not caught up with it`),
     state === "up" && delays.length > 0 && createParagraph(`Queueing ${Math.max(...delays).toFixed(1)} ms`),
     state === "up" && createParagraph(`Repair ${formatBytes(load.computeRate((node) => node.resyncLinkSentBytes))}/s`),
     createTable(["Controllers", "", ""], controllerRows),

@@ -40,16 +40,30 @@ export function renderReadiness(status, load) {
 }
 
 /**
- * @param {Message} summary
- * @param {Message} commitLogSummary
+ * What prevents the repair of degraded volumes, if anything does.
+ * @param {Message} status
+ * @param {boolean} hasAllCopies
  */
-function describeRepair(summary, commitLogSummary) {
+function describeRepairObstacle({ disks, linkState, findings }, hasAllCopies) {
+  if (getStateName(linkState) === "down") return "it needs the link between the sites";
+  if (hasAllCopies) return undefined;
+  if (disks.some((/** @type {Message} */ disk) => getStateName(disk.state) !== "up")) return "it needs the missing disks or their replacements";
+  return findings.some((/** @type {Message} */ finding) => finding.code === "COPIES_LACK_ROOM") ? "no disk has room" : undefined;
+}
+
+/**
+ * @param {Message} status
+ * @param {boolean} hasAllCopies
+ */
+function describeRepair(status, hasAllCopies) {
+  const { summary, commitLogSummary } = status;
   if (summary.repair) {
     const seconds = Number(summary.repair.remainingSeconds);
     return `${formatBytes(summary.repair.remainingBytes)} left, ${seconds > 0 ? `about ${formatDuration(seconds)}` : "time not yet known"}`;
   }
-  if (summary.syncingReplicaCount > 0) return "No estimate: the copies are starting, or wait for a disk to return";
-  if (summary.degradedCount + summary.criticalCount > 0) return "None is running: it needs the missing disks or their replacements";
+  const obstacle = describeRepairObstacle(status, hasAllCopies);
+  if (summary.syncingReplicaCount > 0) return `No estimate: the copies are starting${obstacle ? `, or ${obstacle}` : ""}`;
+  if (summary.degradedCount + summary.criticalCount > 0) return `None is running${obstacle ? `: ${obstacle}` : ""}`;
   if (commitLogSummary.degradedCount + commitLogSummary.criticalCount > 0) return "Only commit logs lack copies";
   return summary.unknownCount + commitLogSummary.unknownCount > 0 ? "Unknown" : "None is needed";
 }
@@ -58,7 +72,8 @@ function describeRepair(summary, commitLogSummary) {
  * @param {Message} status
  * @param {LoadWindow} load
  */
-export function renderRebuild({ summary, commitLogSummary, isMapUnconfirmed }, load) {
+export function renderRebuild(status, load) {
+  const { summary, isMapUnconfirmed } = status;
   if (isMapUnconfirmed) return [createHeading("Repair"), createParagraph("Copies and repair are unknown without a quorum of controllers.")];
   /** @type {number[]} */
   const counts = summary.countByHealthyCopies;
@@ -74,7 +89,7 @@ export function renderRebuild({ summary, commitLogSummary, isMapUnconfirmed }, l
   ];
   return [
     createHeading("Repair"),
-    createElement("p", { class: "headline" }, describeRepair(summary, commitLogSummary)),
+    createElement("p", { class: "headline" }, describeRepair(status, value === max)),
     max > 0 && createElement("progress", { class: value < max ? "degraded" : "ok", max, value }),
     createParagraph(facts.filter(Boolean).join(" · ")),
   ];

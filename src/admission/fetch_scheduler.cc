@@ -13,6 +13,15 @@ constexpr Duration kSpaceWaitReportDelay = 15s;
 // A copy that has not asked for this long has left its disk.
 constexpr Duration kSpaceWaitExpiry = 2s;
 
+// 0 until `progress` has a sample that can predict `queued_bytes`. A few small replies measure the round
+// trip, not the throughput.
+double estimate_rate(const RateMeter& progress, uint64_t queued_bytes, Time now) {
+  constexpr uint64_t kSufficientSampleBytes = 256 << 10;
+  constexpr uint64_t kMaxExtrapolationFactor = 16;
+  const uint64_t required_bytes = std::min(kSufficientSampleBytes, queued_bytes / kMaxExtrapolationFactor);
+  return progress.get_sampled_bytes() >= required_bytes ? progress.get_rate(now) : 0;
+}
+
 }  // namespace
 
 class FetchScheduler::Permit final : public ResyncPermit {
@@ -21,7 +30,9 @@ class FetchScheduler::Permit final : public ResyncPermit {
       : scheduler_(scheduler),
         path_(scheduler.paths_[static_cast<size_t>(demand.path)]),
         demand_(path_.active.insert(path_.active.end(), demand)),
-        start_time_(scheduler.runtime_.now()) {}
+        start_time_(scheduler.runtime_.now()) {
+    if (path_.active.size() == 1) path_.progress.start_transfer(start_time_);
+  }
   ~Permit() override {
     path_.active.erase(demand_);
     scheduler_.schedule_grants();
@@ -111,6 +122,9 @@ wire::RepairReport FetchScheduler::make_report() const {
   for (const auto& [rank, entry] : waiting_) demands.push_back(entry.first);
   std::ranges::sort(demands, {}, get_rank);
   wire::RepairReport report;
+  std::array<uint64_t, kResyncPathCount> total_bytes{};
+  for (const ResyncDemand& demand : demands)
+    total_bytes[static_cast<size_t>(demand.path)] += demand.remaining_bytes;
   std::array<uint64_t, kResyncPathCount> queued_bytes{};
   uint32_t link_position = 0;
   for (const ResyncDemand& demand : demands) {
@@ -119,7 +133,7 @@ wire::RepairReport FetchScheduler::make_report() const {
     copy.set_disk(demand.target);
     copy.set_remaining_bytes(demand.remaining_bytes);
     const auto index = static_cast<size_t>(demand.path);
-    const double rate = paths_[index].progress.get_rate(runtime_.now());
+    const double rate = estimate_rate(paths_[index].progress, total_bytes[index], runtime_.now());
     queued_bytes[index] += demand.remaining_bytes;
     if (demand.path == ResyncPath::kLink) {
       copy.set_link_priority(link_position++);

@@ -133,11 +133,19 @@ void add_counter_service(const ClusterMap& map, const StatusEvidence& evidence,
   status.mutable_summary()->set_unavailable_count(counters.read_only_volume_count() +
                                                   counters.stopped_volume_count());
   counters.set_reporting_node_count(evidence.node_reports.size());
+  uint64_t short_timeout_failed_count = 0;
+  uint64_t long_timeout_commit_count = 0;
   for (const auto& [node, report] : evidence.node_reports) {
+    short_timeout_failed_count += report->service().short_timeout_failed_count();
+    long_timeout_commit_count += report->service().long_timeout_commit_count();
     counters.set_succeeded_count(counters.succeeded_count() + report->service().succeeded_count());
     counters.set_refused_count(counters.refused_count() + report->service().refused_count());
     counters.set_failed_count(counters.failed_count() + report->service().failed_count());
   }
+  // Requests with a long timeout measure the cluster. Without them, missed short timeouts are the only
+  // evidence.
+  if (long_timeout_commit_count > 0)
+    counters.set_failed_count(counters.failed_count() - short_timeout_failed_count);
   set_state(status, counters);
 }
 

@@ -12,8 +12,7 @@ inline constexpr Duration kCounterWindow = 5s;
 void add_counter_service(const ClusterMap& map, const StatusEvidence& evidence,
                          v1::GetStatusResponse& status);
 
-// Whether over 1% of the recent counter requests failed. A few do in any cluster, such as those with a short
-// timeout.
+// Whether over 1% of the recent counter requests failed. A few do in any cluster.
 bool are_counters_failing(const v1::CounterService& counters);
 
 }  // namespace twinstore

@@ -289,13 +289,20 @@ void add_component_findings(v1::GetStatusResponse& status) {
 void add_slow_node_finding(const ClusterMap& map, const StatusEvidence& evidence,
                            v1::GetStatusResponse& status) {
   std::vector<std::string> names;
+  bool is_any_on_commit_path = false;
   for (const auto& [id, node] : map.get_nodes()) {
-    if (node.is_slow() && evidence.node_reports.contains(id)) names.push_back(node.name());
+    if (!evidence.node_reports.contains(id)) continue;
+    if (node.is_slow() || node.is_slow_on_commit_path()) names.push_back(node.name());
+    is_any_on_commit_path |= node.is_slow_on_commit_path();
   }
-  add_name_finding(status, "NODES_SLOW", v1::HEALTH_DEGRADED, "Nodes that answer far later than their peers",
-                   "Check their network and processors. They keep their copies, other nodes have taken over "
-                   "their requests, and they return by themselves.",
-                   names);
+  add_name_finding(
+      status, "NODES_SLOW", v1::HEALTH_DEGRADED, "Nodes that answer far later than their peers",
+      is_any_on_commit_path
+          ? "Check their network and processors. Their peers cannot take all of their work, so requests are "
+            "delayed: lower the load, or add nodes."
+          : "Check their network and processors. They keep their copies, other nodes have taken over "
+            "their requests, and they return by themselves.",
+      names);
 }
 
 void add_identity_findings(const ClusterMap& map, const StatusEvidence& evidence,

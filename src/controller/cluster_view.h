@@ -58,6 +58,8 @@ struct ClusterView {
   // Indexed by DiskId.
   std::vector<DiskView> disks;
   std::set<NodeId> slow_nodes;
+  // As slow, but only reported: their peers cannot take their work.
+  std::set<NodeId> slow_nodes_on_commit_path;
   // More than half of the site's nodes are dead or cut off.
   std::array<bool, 2> is_site_lost{};
   std::array<bool, 2> is_site_impaired{};

@@ -67,7 +67,7 @@ void Controller::tick() {
   writer_.tick();
   refuse_expired_admin_calls();
   incidents_.observe_leadership(is_active(), peers_.find_active_controller(runtime_.now()) != 0,
-                                get_map().get_revision() > 0, runtime_.now());
+                                get_map().get_revision(), runtime_.now());
   decide();
   if (runtime_.now() >= next_report_time_) send_controller_report();
   transfer_leadership_if_due();
@@ -254,7 +254,8 @@ void Controller::decide() {
   if (plan.may_rebalance) next_rebalance_time_ = now + kRebalanceInterval;
   wire::MapUpdate update = plan_revision(get_map(), view, collect_volume_reports(), plan);
   add_timestamp_sample_if_due(update, now);
-  if (incidents_.is_sample_due(now)) incidents_.add_events(get_map(), get_status({}), now, update);
+  if (incidents_.is_sample_due(now))
+    incidents_.add_events(get_map(), get_status({}), reports_, now, plan.wall_micros, update);
   log_evictions(update, now);
   if (update.ByteSizeLong() > 0) commit(std::move(update), [](Result<>) {});
 }

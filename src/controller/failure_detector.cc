@@ -204,6 +204,7 @@ ClusterView FailureDetector::assess_cluster(const ClusterMap& map, const ReportT
   for (const auto& [id, disk] : map.get_disks()) assess_disk(disk, reachability, view.disks[id]);
   suspect_full_disks(map, view);
   view.slow_nodes = slow_nodes_.update_slow_nodes(map, reports, now);
+  view.slow_nodes_on_commit_path = slow_nodes_.list_slow_nodes_on_commit_path();
   for (const auto& [id, disk] : map.get_disks()) {
     view.disks[id].is_slow |= view.slow_nodes.contains(disk.node());
     apply_timers(disk, now, view.disks[id]);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/utc_time.h"
 #include "controller/revision_planner.h"
 
 namespace twinstore {
@@ -14,6 +15,8 @@ constexpr Duration kMinIncidentDuration = 2s;
 // An intermittent fault is one incident, so that it does not displace the map's other events.
 constexpr Duration kMinRecoveryDuration = 10s;
 constexpr std::string_view kOutageCode = "CONTROLLER_QUORUM_RESTORED";
+constexpr std::string_view kNotServedCode = "COUNTERS_NOT_SERVED";
+constexpr std::string_view kWinnerDownCode = "WINNER_DOWN";
 
 struct IncidentKind {
   std::string_view code;
@@ -26,8 +29,8 @@ struct IncidentKind {
 constexpr std::array kIncidentKinds{
     IncidentKind{"CONTROLLERS_DOWN", "CONTROLLERS_UP", "Every controller has voted", true},
     IncidentKind{"LINK_DOWN", "LINK_DOWN_ENDED", "The link between the sites has not been reported down"},
-    IncidentKind{"COUNTERS_NOT_SERVED", "COUNTERS_SERVED",
-                 "No volume has been stopped or has refused writes"},
+    IncidentKind{kWinnerDownCode, "WINNER_DOWN_ENDED", "No site has been down before the other caught up"},
+    IncidentKind{kNotServedCode, "COUNTERS_SERVED", "No volume has been stopped or has refused writes"},
     IncidentKind{"COUNTERS_REFUSED", "COUNTERS_ACCEPTED",
                  "Counter requests have not been refused or failing"},
 };
@@ -41,41 +44,90 @@ const wire::Event* find_open_incident(const ClusterMap& map, const IncidentKind&
   return nullptr;
 }
 
+// The message of the incident `code`, if `status` shows it.
+std::optional<std::string> describe_incident(const v1::GetStatusResponse& status, std::string_view code) {
+  const auto finding = std::ranges::find(status.findings(), code, &v1::HealthFinding::code);
+  if (finding != status.findings().end()) return finding->message();
+  if (code == kNotServedCode && !status.volumes().empty() && status.counters().reporting_node_count() == 0)
+    return "No node reports, so no counter is served, unless the nodes are only cut off from the controllers";
+  if (code != kWinnerDownCode) return std::nullopt;
+  const auto winner = std::ranges::find(status.sites(), status.winner_site(), &v1::SiteStatus::name);
+  if (winner == status.sites().end() || winner->state() != v1::COMPONENT_STATE_DOWN) return std::nullopt;
+  return fmt::format("Site {} is down or cut off, and the other site has not caught up with it",
+                     winner->name());
+}
+
+// The sum of the nodes' latest failure periods that ended after `start_micros`.
+wire::ServiceReport::FailurePeriod sum_failures(const ReportTable& reports, uint64_t start_micros) {
+  wire::ServiceReport::FailurePeriod total;
+  total.set_start_micros(UINT64_MAX);
+  for (const auto& [node, record] : reports.get_records()) {
+    const wire::ServiceReport::FailurePeriod& period = record.report.service().latest_failures();
+    if (period.end_micros() <= start_micros) continue;
+    total.set_start_micros(std::min(total.start_micros(), period.start_micros()));
+    total.set_end_micros(std::max(total.end_micros(), period.end_micros()));
+    total.set_request_count(total.request_count() + period.request_count());
+  }
+  return total;
+}
+
 }  // namespace
 
-void IncidentRecorder::observe_leadership(bool is_active, bool is_peer_active, bool has_map, Time now) {
-  if (!first_tick_time_) first_tick_time_ = now;
+void IncidentRecorder::observe_leadership(bool is_active, bool is_peer_active, Revision map_revision,
+                                          Time now) {
   if (!is_active) {
     change_times_.clear();
-    if (is_peer_active) outage_message_.clear();
-  } else if (!leader_time_ && has_map) {
-    outage_message_ = fmt::format(
-        "The controllers have a quorum again. The active one restarted {} s ago, and knows of none since "
-        "then",
-        (now - *first_tick_time_) / 1s);
-  } else if (leader_time_ && now - *leader_time_ >= kMinIncidentDuration) {
-    outage_message_ = fmt::format("The controllers have a quorum again. The active one knew of none for {} s",
-                                  (now - *leader_time_) / 1s);
+    if (is_peer_active) outage_.reset();
+  } else if (leader_time_ ? now - *leader_time_ >= kMinIncidentDuration : map_revision > 0) {
+    outage_ = Outage{.start_time = outage_ ? outage_->start_time : leader_time_,
+                     .end_time = now,
+                     .last_revision = outage_ ? outage_->last_revision : map_revision};
   }
   if (is_active || is_peer_active) leader_time_ = now;
 }
 
-void IncidentRecorder::add_events(const ClusterMap& map, const v1::GetStatusResponse& status, Time now,
+void IncidentRecorder::add_outage_events(const ClusterMap& map, const ReportTable& reports, Time now,
+                                         uint64_t wall_micros, wire::MapUpdate& update) {
+  if (!outage_) return;
+  const auto is_planned_outage = [&](const wire::Event& event) {
+    return event.revision() == outage_->revision && event.code() == kOutageCode;
+  };
+  if (std::ranges::any_of(map.get_events(), is_planned_outage)) return outage_.reset();
+  outage_->revision = map.get_revision() + 1;
+  const auto get_wall_micros = [&](Time time) { return wall_micros - (now - time) / 1us; };
+  // A lower bound if the start is unknown.
+  uint64_t start_micros = 0;
+  if (const std::optional<Time> start_time = outage_->start_time) {
+    start_micros = get_wall_micros(*start_time);
+    add_event(update, kOutageCode,
+              fmt::format("The controllers had no quorum {}, and have one again",
+                          format_period(start_micros, get_wall_micros(outage_->end_time))));
+  } else {
+    for (const wire::Event& event : map.get_events()) {
+      if (event.revision() <= outage_->last_revision) start_micros = event.wall_micros();
+    }
+    add_event(update, kOutageCode,
+              "The controllers lost their quorum, and have one again. The active one has restarted, so it is "
+              "unknown when the outage began, and whether counters were served during it");
+  }
+  if (const auto failures = sum_failures(reports, start_micros); failures.request_count() > 0) {
+    add_event(update, "COUNTERS_FAILED",
+              fmt::format("At least {} counter requests were refused or failed {}", failures.request_count(),
+                          format_period(failures.start_micros(), failures.end_micros())));
+  }
+}
+
+void IncidentRecorder::add_events(const ClusterMap& map, const v1::GetStatusResponse& status,
+                                  const ReportTable& reports, Time now, uint64_t wall_micros,
                                   wire::MapUpdate& update) {
   next_sample_time_ = now + kSampleInterval;
-  const auto is_planned_outage = [&](const wire::Event& event) {
-    return event.revision() == outage_revision_ && event.code() == kOutageCode;
-  };
-  if (std::ranges::any_of(map.get_events(), is_planned_outage)) outage_message_.clear();
-  outage_revision_ = outage_message_.empty() ? 0 : map.get_revision() + 1;
-  if (!outage_message_.empty()) add_event(update, kOutageCode, outage_message_);
-
+  add_outage_events(map, reports, now, wall_micros, update);
   for (const IncidentKind& kind : kIncidentKinds) {
-    const auto finding = std::ranges::find(status.findings(), kind.code, &v1::HealthFinding::code);
-    const bool is_present = finding != status.findings().end();
+    const std::optional<std::string> message = describe_incident(status, kind.code);
+    const bool is_present = message.has_value();
     const wire::Event* start = find_open_incident(map, kind);
     const bool is_recorded =
-        is_present ? start != nullptr && (!kind.is_message_stable || start->message() == finding->message())
+        is_present ? start != nullptr && (!kind.is_message_stable || start->message() == message)
                    : start == nullptr;
     if (is_recorded) {
       change_times_.erase(kind.code);
@@ -84,7 +136,7 @@ void IncidentRecorder::add_events(const ClusterMap& map, const v1::GetStatusResp
     const Duration duration = now - change_times_.try_emplace(kind.code, now).first->second;
     if (duration < (is_present ? kMinIncidentDuration : kMinRecoveryDuration)) continue;
     add_event(update, is_present ? kind.code : kind.end_code,
-              is_present ? finding->message() : fmt::format("{} for {} s", kind.end_message, duration / 1s));
+              message ? *message : fmt::format("{} for {} s", kind.end_message, duration / 1s));
     change_times_.erase(kind.code);
   }
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/status.h"
+#include "controller/report_table.h"
 
 namespace twinstore {
 
@@ -13,21 +14,33 @@ namespace twinstore {
 class IncidentRecorder {
  public:
   // Call on every tick of the controller.
-  void observe_leadership(bool is_active, bool is_peer_active, bool has_map, Time now);
+  void observe_leadership(bool is_active, bool is_peer_active, Revision map_revision, Time now);
 
   [[nodiscard]] bool is_sample_due(Time now) const { return now >= next_sample_time_; }
   // Appends the start or the end of each lasting finding of `status` that `map` does not record yet.
-  void add_events(const ClusterMap& map, const v1::GetStatusResponse& status, Time now,
-                  wire::MapUpdate& update);
+  void add_events(const ClusterMap& map, const v1::GetStatusResponse& status, const ReportTable& reports,
+                  Time now, uint64_t wall_micros, wire::MapUpdate& update);
 
  private:
+  // A period in which this process knew of no active controller.
+  struct Outage {
+    // Empty if it began before this process.
+    std::optional<Time> start_time;
+    Time end_time{};
+    // The latest revision before it.
+    Revision last_revision = 0;
+    // The revision that was last planned with its event, or 0.
+    Revision revision = 0;
+  };
+
+  void add_outage_events(const ClusterMap& map, const ReportTable& reports, Time now, uint64_t wall_micros,
+                         wire::MapUpdate& update);
+
   Time next_sample_time_ = Time::min();
-  std::optional<Time> first_tick_time_;
   // When this process last knew of an active controller.
   std::optional<Time> leader_time_;
-  // Not yet in the map. `outage_revision_` is the revision that was last planned with it.
-  std::string outage_message_;
-  Revision outage_revision_ = 0;
+  // Not yet in the map.
+  std::optional<Outage> outage_;
   // By code, since when the status has differed from the map's latest event.
   std::map<std::string_view, Time> change_times_;
 };

@@ -105,10 +105,15 @@ void plan_slow_nodes(const ClusterMap& map, const ClusterView& view, wire::MapUp
                      EventBatch& events) {
   for (const auto& [id, node] : map.get_nodes()) {
     const bool is_slow = view.slow_nodes.contains(id);
-    if (is_slow == node.is_slow()) continue;
-    (*update.add_nodes() = node).set_is_slow(is_slow);
+    const bool is_slow_on_commit_path = view.slow_nodes_on_commit_path.contains(id);
+    if (is_slow == node.is_slow() && is_slow_on_commit_path == node.is_slow_on_commit_path()) continue;
+    wire::NodeInfo& row = *update.add_nodes() = node;
+    row.set_is_slow(is_slow);
+    row.set_is_slow_on_commit_path(is_slow_on_commit_path);
     if (is_slow) {
       events.add_name("NODES_SLOW", "Slow nodes, taken off the commit path", node.name());
+    } else if (is_slow_on_commit_path) {
+      events.add_name("NODES_SLOW", "Slow nodes, whose peers cannot take their work", node.name());
     } else {
       events.add_name("NODES_RECOVERED", "Nodes that are no longer slow", node.name());
     }
@@ -140,8 +145,8 @@ void plan_winner(const ClusterMap& map, const ClusterView& view, wire::MapUpdate
     }
     (*update.mutable_settings() = settings).set_winner_site(survivor);
     add_event(update, "WINNER_SET",
-              fmt::format("Site {} is down or cut off; site {} keeps serving",
-                          get_site_name(map, 1 - survivor), get_site_name(map, survivor)));
+              fmt::format("Site {} is down or cut off; site {} takes over", get_site_name(map, 1 - survivor),
+                          get_site_name(map, survivor)));
   } else if (settings.has_winner_site() &&
              count_current_volumes(map, view, 1 - settings.winner_site()) == volume_count) {
     (*update.mutable_settings() = settings).clear_winner_site();

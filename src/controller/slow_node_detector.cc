@@ -73,6 +73,16 @@ void SlowNodeDetector::assess_site(const std::vector<const wire::NodeReport*>& r
       update_verdict(node, excess > excess_limit && has_room && slow_count < max_slow_count, now);
       slow_count += node.is_slow ? 1 : 0;
     }
+    NodeHistory& reported = commit_path_verdicts_.at(report->node());
+    if (node.is_slow) {
+      reported = {};
+    } else if (reported.is_slow) {
+      // This verdict moves nothing, so a repetition does not prolong it.
+      reported.verdict_count = 1;
+      update_verdict(reported, excess < excess_limit / 2, now);
+    } else {
+      update_verdict(reported, excess > excess_limit && (!has_room || slow_count >= max_slow_count), now);
+    }
   }
 }
 
@@ -86,9 +96,13 @@ std::set<NodeId> SlowNodeDetector::update_slow_nodes(const ClusterMap& map, cons
         nodes_
             .try_emplace(id, NodeHistory{.is_slow = info.is_slow(), .verdict_count = info.is_slow() ? 1 : 0})
             .first->second;
+    NodeHistory& reported =
+        commit_path_verdicts_.try_emplace(id, NodeHistory{.is_slow = info.is_slow_on_commit_path()})
+            .first->second;
     const NodeRecord* record = reports.find_current_record(id, now);
     if (record == nullptr || !record->report.has_site_round_trip_us()) {
       node.contradiction_time.reset();
+      reported.contradiction_time.reset();
       continue;
     }
     site_reports[info.site()].push_back(&record->report);
@@ -102,6 +116,14 @@ std::set<NodeId> SlowNodeDetector::update_slow_nodes(const ClusterMap& map, cons
     if (nodes_.at(id).is_slow) slow_nodes.insert(id);
   }
   return slow_nodes;
+}
+
+std::set<NodeId> SlowNodeDetector::list_slow_nodes_on_commit_path() const {
+  std::set<NodeId> nodes;
+  for (const auto& [id, verdict] : commit_path_verdicts_) {
+    if (verdict.is_slow) nodes.insert(id);
+  }
+  return nodes;
 }
 
 }  // namespace twinstore

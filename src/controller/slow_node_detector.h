@@ -16,6 +16,8 @@ class SlowNodeDetector {
  public:
   // Call at least once per heartbeat interval. Returns the slow nodes.
   std::set<NodeId> update_slow_nodes(const ClusterMap& map, const ReportTable& reports, Time now);
+  // As of that call, the nodes that are as slow, but whose work their peers cannot take.
+  [[nodiscard]] std::set<NodeId> list_slow_nodes_on_commit_path() const;
 
  private:
   struct NodeHistory {
@@ -31,6 +33,8 @@ class SlowNodeDetector {
   static void update_verdict(NodeHistory& node, bool is_contradicted, Time now);
 
   std::map<NodeId, NodeHistory> nodes_;
+  // Verdicts that are only reported, for the nodes that `nodes_` does not call slow.
+  std::map<NodeId, NodeHistory> commit_path_verdicts_;
 };
 
 }  // namespace twinstore

@@ -9,6 +9,8 @@ constexpr Duration kSampleInterval = 250ms;
 // Requests wait out a shorter gap, such as a change of owner.
 constexpr Duration kMinStopDuration = 1s;
 constexpr Duration kBaselinePeriod = 10s;
+// A failure after a longer pause starts a new wire::ServiceReport::FailurePeriod.
+constexpr Duration kMaxFailurePause = 60s;
 
 }  // namespace
 
@@ -27,6 +29,11 @@ void ServiceMonitor::fill_report(wire::NodeReport& report) {
   service.set_succeeded_count(replies_.back().succeeded_count - replies_.front().succeeded_count);
   service.set_refused_count(replies_.back().refused_count - replies_.front().refused_count);
   service.set_failed_count(replies_.back().failed_count - replies_.front().failed_count);
+  service.set_short_timeout_failed_count(replies_.back().short_timeout_failed_count -
+                                         replies_.front().short_timeout_failed_count);
+  service.set_long_timeout_commit_count(replies_.back().long_timeout_commit_count -
+                                        replies_.front().long_timeout_commit_count);
+  if (latest_failures_.request_count() > 0) *service.mutable_latest_failures() = latest_failures_;
   if (service.refused_count() + service.failed_count() > 0) is_baseline_period_healthy_ = false;
 }
 
@@ -47,8 +54,23 @@ void ServiceMonitor::sample_volumes(Time now) {
 
 void ServiceMonitor::sample_replies(Time now) {
   const AdmissionController::ClassCounts& counts = admission_.get_counts(WorkClass::kCounter);
-  replies_.push_back({now, counts.succeeded_count, counts.refused_count, counts.failed_count});
+  const uint64_t previous_count = replies_.empty() ? 0 : replies_.back().count_unserved();
+  replies_.push_back({now, counts.succeeded_count, counts.refused_count, counts.failed_count,
+                      counts.short_timeout_failed_count, counts.long_timeout_commit_count});
+  extend_failure_period(replies_.back().count_unserved() - previous_count);
   while (replies_.size() > 2 && now - replies_[1].time >= kCounterWindow) replies_.pop_front();
+}
+
+void ServiceMonitor::extend_failure_period(uint64_t request_count) {
+  if (request_count == 0) return;
+  const uint64_t wall_micros = context_.runtime.get_wall_micros();
+  if (wall_micros < latest_failures_.end_micros() || latest_failures_.request_count() == 0 ||
+      std::cmp_greater(wall_micros - latest_failures_.end_micros(), kMaxFailurePause / 1us)) {
+    latest_failures_.set_start_micros(wall_micros);
+    latest_failures_.set_request_count(0);
+  }
+  latest_failures_.set_end_micros(wall_micros);
+  latest_failures_.set_request_count(latest_failures_.request_count() + request_count);
 }
 
 void ServiceMonitor::finish_baseline_period(Time now) {

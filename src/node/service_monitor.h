@@ -31,6 +31,12 @@ class ServiceMonitor {
     uint64_t succeeded_count = 0;
     uint64_t refused_count = 0;
     uint64_t failed_count = 0;
+    uint64_t short_timeout_failed_count = 0;
+    uint64_t long_timeout_commit_count = 0;
+
+    [[nodiscard]] uint64_t count_unserved() const {
+      return refused_count + failed_count - short_timeout_failed_count;
+    }
   };
   struct Baseline {
     Histogram period_start_counts{};
@@ -39,6 +45,7 @@ class ServiceMonitor {
 
   void sample_volumes(Time now);
   void sample_replies(Time now);
+  void extend_failure_period(uint64_t request_count);
   void finish_baseline_period(Time now);
 
   const NodeContext& context_;
@@ -50,6 +57,7 @@ class ServiceMonitor {
   std::map<VolumeId, Time> unserved_times_;
   // Totals, oldest first.
   std::deque<ReplySample> replies_;
+  wire::ServiceReport::FailurePeriod latest_failures_;
   Time baseline_period_start_{};
   bool is_baseline_period_healthy_ = false;
   std::array<Baseline, 3> baselines_;

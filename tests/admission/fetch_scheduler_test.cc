@@ -79,6 +79,26 @@ TEST_F(FetchSchedulerTest, YieldingKeepsLastCopiesAndOneFetchPerPath) {
   EXPECT_EQ(permits.size(), 12);
 }
 
+TEST_F(FetchSchedulerTest, SmallReplyGivesNoEstimateForALargeCopy) {
+  request_permit({.volume = 1, .target = 1, .remaining_bytes = 100'000'000});
+  runtime.run_for(1s);
+  permits.at(1)->record_progress(200, 200);
+  EXPECT_EQ(scheduler.make_report().copies(0).remaining_seconds(), 0);
+  permits.at(1)->record_progress(1'000'000, 1'000'000);
+  EXPECT_EQ(scheduler.make_report().copies(0).remaining_seconds(), 100);
+}
+
+TEST_F(FetchSchedulerTest, IdlePeriodDoesNotLengthenTheNextEstimate) {
+  request_permit({.volume = 1, .target = 1, .remaining_bytes = 1'000'000});
+  runtime.run_for(1s);
+  permits.at(1)->record_progress(1'000'000, 1'000'000);
+  permits.clear();
+  runtime.run_for(10min);
+  request_permit({.volume = 2, .target = 1, .remaining_bytes = 100'000'000});
+  runtime.run_for(1s);
+  EXPECT_EQ(scheduler.make_report().copies(0).remaining_seconds(), 0);
+}
+
 TEST_F(FetchSchedulerTest, EstimateIncludesTheVolumesAhead) {
   for (const VolumeId volume : {1, 2})
     request_permit({.volume = volume, .target = 1, .remaining_bytes = 50'000});

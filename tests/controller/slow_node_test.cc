@@ -43,6 +43,19 @@ TEST_F(SlowNodeVerdictTest, NeedsALastingExcessThatMattersAndPeersWithRoom) {
   EXPECT_EQ(list_slow_nodes_after({.node_round_trip = 50ms}), std::set<NodeId>{1});
 }
 
+TEST_F(SlowNodeVerdictTest, NodeInABusySiteIsNamedAndKeepsItsWork) {
+  ASSERT_TRUE(list_slow_nodes_after({.node_round_trip = 50ms, .busy_percent = 80}).empty());
+  const v1::GetStatusResponse status = cluster->get_status();
+  ASSERT_EQ(status.health(), v1::HEALTH_DEGRADED);
+  EXPECT_EQ(status.findings(0).code(), "NODES_SLOW");
+  EXPECT_EQ(status.findings(0).names(0), get_map().get_node(1).name());
+  EXPECT_GT(status.nodes(0).owned_volume_count(), 0);
+  EXPECT_EQ(get_map().get_events().back().code(), "NODES_SLOW");
+  ASSERT_TRUE(list_slow_nodes_after({.node_round_trip = 1ms, .busy_percent = 80}, 6s).empty());
+  EXPECT_EQ(cluster->get_status().health(), v1::HEALTH_OK);
+  EXPECT_EQ(get_map().get_events().back().code(), "NODES_RECOVERED");
+}
+
 TEST_F(SlowNodeVerdictTest, SecondNodeWaitsUntilTheFirstHasReturned) {
   ASSERT_EQ(list_slow_nodes_after({.node_round_trip = 50ms}), std::set<NodeId>{1});
   EXPECT_EQ(list_slow_nodes_after({.node_round_trip = 50ms, .delayed_nodes = {2}}), std::set<NodeId>{1});

@@ -47,6 +47,20 @@ TEST_F(ServiceStatusTest, CountersThatTimeOutLowerHealth) {
   get_network().remove_fault(fault);
 }
 
+TEST_F(ServiceStatusTest, ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds) {
+  start_cluster(1);
+  run_for(6s);
+  const FaultId fault = drop_messages(Message::kAppend);
+  ASSERT_FALSE(wait_for_commit(start_commit(make_put("short", kKey, "new"), get_owner(), 50ms)));
+  get_network().remove_fault(fault);
+  run_for(500ms);
+  EXPECT_THAT(get_status().findings(), has_code("COUNTERS_REFUSED"));
+  ASSERT_TRUE(get_scenario().put(kKey, "served"));
+  run_for(500ms);
+  EXPECT_EQ(get_status().health(), v1::HEALTH_OK);
+  EXPECT_EQ(get_status().counters().state(), v1::SERVICE_STATE_SERVED);
+}
+
 TEST_F(ServiceStatusTest, HungMemberStopsWritesWhileNoControllerCanEvictIt) {
   start_cluster(1);
   const DiskId member = get_south_member();

@@ -15,6 +15,8 @@ import { chromium } from "playwright-core";
 const TIMEOUT_MS = 120_000;
 const DESKTOP = { width: 1200, height: 700 };
 const PHONE = { width: 360, height: 700 };
+const NORTH_NODES = ["node:north-01", "node:north-02", "node:north-03"];
+const SOUTH_NODES = ["node:south-01", "node:south-02", "node:south-03"];
 const BROWSER_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
 
 const directory = mkdtempSync(join(tmpdir(), "twinstore-dashboard-"));
@@ -287,6 +289,86 @@ test("an outage shows that counters are not served, and their failures", async (
   runLab("fault", "start", "all");
   await waitForText("#health", "ok");
   await waitForText("#incidents li", "CONTROLLER_QUORUM_RESTORED");
+});
+
+test("the history shows the lost quorum, and the counters that failed without it", async () => {
+  await waitForText("#incidents li", /CONTROLLER_QUORUM_RESTORED.*(had no quorum from .* UTC|lost their quorum)/);
+  await waitForText("#incidents li", /COUNTERS_FAILED.*At least \d+ counter requests were refused or failed from .* UTC/);
+});
+
+test("the history shows a power loss of both sites, and that its start is unknown", async () => {
+  const revision = Number(JSON.parse(runCommand("status", "--json")).mapRevision);
+  runLab("fault", "power-loss", "all");
+  await waitForText("#health", "unknown");
+  runLab("fault", "start", "all");
+  await waitForText("#health", "ok");
+  await waitForRefreshes();
+  const keys = await page.locator("#incidents li").evaluateAll((items) => items.map((item) => item.getAttribute("data-key") ?? ""));
+  assert.match(keys.filter((key) => parseInt(key) > revision).join("\n"), /lost their quorum.*unknown when the outage began/);
+});
+
+test("a site that starts late after an outage is not given a duration", async () => {
+  const events = [
+    { code: "CONTROLLER_QUORUM_RESTORED", message: "The controllers lost their quorum" },
+    { code: "WINNER_SET", message: "Site south is down or cut off; site north takes over" },
+    { code: "WINNER_CLEARED", message: "Site south has caught up" },
+  ].map((event, index) => ({ ...event, mapRevision: index + 1, timeMicros: (1e9 + index) * 1e6 }));
+  await page.route("**/ListEvents", (route) => route.fulfill({ json: { events: route.request().postDataJSON().afterRevision ? [] : events } }));
+  await page.reload();
+  await waitForText("#site-loss", "Site south is down");
+  const text = await getText("#site-loss");
+  await page.unroute("**/ListEvents");
+  await page.reload();
+  assert.match(text, /its start is unknown/);
+  assert.doesNotMatch(text, /s later/);
+});
+
+test("a change of configuration or a cut link calls no disk missing", async () => {
+  const status = JSON.parse(runCommand("status", "--json"));
+  Object.assign(status.summary, { degradedCount: 1, syncingReplicaCount: 0, repair: undefined });
+  await page.route("**/GetStatus", (route) => route.fulfill({ json: status }));
+  await waitForText("#rebuild", "None is running");
+  const changeText = await getText("#rebuild");
+  status.linkState = "COMPONENT_STATE_DOWN";
+  await waitForText("#link", "The sites cannot reach each other");
+  const cutText = await getText("#rebuild");
+  await page.unroute("**/GetStatus");
+  assert.doesNotMatch(changeText, /missing/);
+  assert.match(cutText, /None is running: it needs the link/);
+});
+
+test("a restarted rebuild shows a fitting time or none", async () => {
+  await waitForText("#link", "Queueing");
+  runLab("fault", "kill", ...NORTH_NODES);
+  await waitForText("#link", "south serves for both");
+  runLab("fault", "wipe", ...NORTH_NODES);
+  runLab("fault", "slow", "link", "--link-mbit", "2");
+  runLab("fault", "start", ...NORTH_NODES);
+  await waitForText("#rebuild", "B left");
+  runLab("fault", "kill", ...NORTH_NODES);
+  await waitForText("#link", "south serves for both");
+  runLab("fault", "start", ...NORTH_NODES);
+  await waitForText("#rebuild", /B left, about/);
+  // The link needs about 1 min for all records.
+  assert.match(await getText("#rebuild"), /B left, (time not yet known|about (\d+ s|[12]?\d min))/);
+});
+
+test("the loss of the site that served for both is named", async () => {
+  await page.goto(config.sites.north[0]);
+  await signIn(config.token);
+  await waitForText("#link", "Queueing");
+  await waitForText("#site-loss", "Site north is down");
+  runLab("fault", "power-loss", ...SOUTH_NODES);
+  try {
+    await waitForText("#site-loss", "Site south is down");
+    assert.doesNotMatch(await getText("#link"), /south serves for both/);
+  } finally {
+    runLab("fault", "heal", "link");
+    runLab("fault", "start", ...SOUTH_NODES);
+    await waitForText("#health", "ok");
+    await page.goto(config.sites.south[0]);
+  }
+  await waitForText("#health", "ok");
 });
 
 test("markup in a message stays text, and a node's link is only HTTPS", async () => {

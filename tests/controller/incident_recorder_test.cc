@@ -1,0 +1,69 @@
+// The events of incidents that cause no decision.
+#include <gmock/gmock.h>
+
+#include "tests/controller/controller_fixture.h"
+
+namespace twinstore {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class IncidentRecorderTest : public ControllerTest {
+ protected:
+  void SetUp() override { start_cluster(); }
+
+  [[nodiscard]] std::vector<std::string> list_messages(std::string_view code) const {
+    std::vector<std::string> messages;
+    for (const wire::Event& event : get_map().get_events()) {
+      if (event.code() == code) messages.push_back(event.message());
+    }
+    return messages;
+  }
+  void isolate_nodes(SiteId site) {
+    isolate_peers(
+        [this, site](PeerId peer) { return !is_controller(peer) && cluster->get_site(peer) == site; });
+  }
+};
+
+TEST_F(IncidentRecorderTest, SilenceOfAllNodesIsAnOutage) {
+  isolate_peers([](PeerId peer) { return !is_controller(peer); });
+  cluster->runtime.run_for(5s);
+  EXPECT_THAT(list_messages("COUNTERS_NOT_SERVED"), ElementsAre(HasSubstr("No node reports")));
+  heal_and_settle();
+  cluster->runtime.run_for(12s);
+  EXPECT_EQ(list_messages("COUNTERS_SERVED").size(), 1);
+}
+
+TEST_F(IncidentRecorderTest, LossOfTheWinnerIsRecordedBeforeTheOtherSiteHasCaughtUp) {
+  isolate_nodes(0);
+  cluster->runtime.run_for(5s);
+  cluster->is_resync_enabled = false;
+  isolate_peers([](PeerId) { return false; });
+  cluster->runtime.run_for(9s);
+  ASSERT_EQ(get_map().get_settings().winner_site(), 1);
+  EXPECT_THAT(list_messages("WINNER_DOWN"), ElementsAre());
+  isolate_nodes(1);
+  cluster->runtime.run_for(5s);
+  EXPECT_THAT(list_messages("WINNER_DOWN"), ElementsAre(HasSubstr(get_site_name(get_map(), 1))));
+}
+
+TEST_F(IncidentRecorderTest, LostQuorumIsRecordedWithItsPeriodAndTheFailedCounters) {
+  const PeerId leader = std::exchange(cluster->leader, 0);
+  cluster->runtime.run_for(5s);
+  cluster->edit_report = [failure_micros = cluster->runtime.get_wall_micros()](wire::NodeReport& report) {
+    wire::ServiceReport::FailurePeriod& period = *report.mutable_service()->mutable_latest_failures();
+    // Only the failures of node 1 are within the outage.
+    period.set_start_micros(failure_micros - (report.node() == 1 ? 0 : 60'000'000));
+    period.set_end_micros(period.start_micros());
+    period.set_request_count(7);
+  };
+  cluster->runtime.run_for(20s);
+  cluster->leader = leader;
+  cluster->runtime.run_for(5s);
+  EXPECT_THAT(list_messages("CONTROLLER_QUORUM_RESTORED"), ElementsAre(HasSubstr("had no quorum from 20")));
+  EXPECT_THAT(list_messages("COUNTERS_FAILED"), ElementsAre(HasSubstr("At least 7 counter requests")));
+}
+
+}  // namespace
+}  // namespace twinstore
