@@ -1,17 +1,15 @@
-# One client's short timeouts make status critical
+# One client's short timeouts made status critical
 
-Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
+Model-written. Found by the audit, and by a model that tested earlier suspicions.
 
-**Open.** Its expected failure is `tests/known_issues/known/short_timeouts_degrade_status.py`. No fix has been merged.
+**Symptom:** one client committed with a 5 ms timeout over a 10 ms link. Status was `HEALTH_CRITICAL` with `COUNTERS_REFUSED`, although every other commit succeeded.
 
-**Promises:** M3, M7 (whose conditions admit it).
+**Cause:** status counted every missed deadline as a failure of the cluster.
 
-**Steps:** One client commits with a 5 ms timeout over a 10 ms link. All commits of another client succeed.
+**Fix:** nodes also report the requests that missed a timeout of under about 400 ms, and the commits that succeeded with a longer one. While there are such commits,
+status omits the missed short timeouts. Ignoring them always was rejected: a stalled cluster whose clients all use short timeouts would be reported as healthy.
+The metrics and the dashboard's error rate still count them. The audit no longer pauses its short timeouts.
 
-**Got:** `HEALTH_CRITICAL`, `COUNTERS_REFUSED`.
+**Test:** `ServiceStatusTest.ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds`.
 
-**Expected:** `HEALTH_OK`.
-
-**Repeated:** 3 of 3. Control: exit 0.
-
-**Cause:** `src/cluster/counter_service.cc:145` counts every missed deadline.
+**Cost:** a latency between some clients' short timeouts and the others' long ones does not lower health. Without any commit with a long timeout, one client still can.

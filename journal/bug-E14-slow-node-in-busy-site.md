@@ -1,17 +1,13 @@
-# A slow node in a busy site is not named
+# A slow node in a busy site was not named
 
-Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested earlier suspicions.
 
-**Open.** Its expected failure is `tests/known_issues/known/slow_node_in_busy_site.py`. No fix has been merged.
+**Symptom:** with three of a site's event loops busy and the fourth node delayed by 75 ms, status was `HEALTH_OK`.
 
-**Promises:** M4, F8 (whose conditions admit it).
+**Cause:** one verdict both named a node and moved its work, so the conditions against the move also suppressed the report.
 
-**Steps:** Gets keep three of North's event loops busy. Delay the fourth node by 75 ms.
+**Fix:** a second verdict, `is_slow_on_commit_path`, has the same round-trip thresholds and moves nothing. It gives the finding and the event `NODES_SLOW`, and ends after 5 good seconds.
 
-**Got:** `HEALTH_OK` without a finding after 20 s.
+**Test:** `SlowNodeVerdictTest.NodeInABusySiteIsNamedAndKeepsItsWork`.
 
-**Expected:** `NODES_SLOW`.
-
-**Repeated:** 3 of 3. Control: exit 0.
-
-**Cause:** `src/controller/slow_node_detector.cc:66` suppresses the report together with the ownership move.
+**Cost:** one more field in the map. The node keeps its work, so its requests stay slow.

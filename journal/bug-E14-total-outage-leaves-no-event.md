@@ -1,16 +1,13 @@
-# An outage of all nodes leaves no outage event
+# An outage of all nodes left no outage event
 
-Model-written. Found by a model that tested monitoring. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested monitoring.
 
-**Open.** Its expected failure is `tests/known_issues/monitoring/total_outage_leaves_no_event.py`. No fix has been merged.
+**Symptom:** after every node was killed or paused for 15 s, `twinstore events` had no `COUNTERS_NOT_SERVED`.
 
-**Promise:** M13 (outages of about 3 s are events). Minor: the webhook does post `CLUSTER_UNREACHABLE`.
+**Cause:** without reports the service is unknown, and the incident recorder had no event for that state.
 
-**Steps:** kill every node for 15 s, or pause them (`--pause`). The controllers keep their quorum. Bring the nodes back, and run `twinstore events`.
+**Fix:** a period in which no node reports is a `COUNTERS_NOT_SERVED` incident. The controllers cannot tell it from a cut between them and all nodes, and the message says so.
 
-**Got:** after a pause, no event at all. After a kill, no `COUNTERS_NOT_SERVED`; `DISKS_DOWN` and `DISKS_UP` both carry the time of the restart, so the outage appears to have lasted under a second.
-**Expected:** `COUNTERS_NOT_SERVED` at its start.
+**Test:** `IncidentRecorderTest.SilenceOfAllNodesIsAnOutage`.
 
-**Repeats:** 3 of 3 with each fault. Control (one node left running): recorded.
-
-**Cause:** without reports every volume's service is unknown (`counter_service.cc:22-27`), and no disk is marked down (`failure_detector.cc:95`). `kIncidentKinds` (`incident_recorder.cc:26`) has no kind for that state.
+**Cost:** none.
