@@ -6,8 +6,9 @@ Model-written. Found by the audit, and by a model that tested earlier suspicions
 
 **Cause:** status counted every missed deadline as a failure of the cluster.
 
-**Fix:** nodes also report the requests that missed a timeout of under about 400 ms, and the commits that succeeded with a longer one. While there are such commits,
-status omits the missed short timeouts. Ignoring them always was rejected: a stalled cluster whose clients all use short timeouts would be reported as healthy.
+**Fix:** nodes also report the requests that failed with a timeout of under about 400 ms, and the commits that succeeded with a longer one. While there are such commits,
+status omits the former. Ignoring them always was rejected: a stalled cluster whose clients all use short timeouts would be reported as healthy.
+Requiring that half of the timeout had elapsed failed, because a commit's steps give up earlier.
 The metrics and the dashboard's error rate still count them. The audit no longer pauses its short timeouts.
 
 **Test:** `ServiceStatusTest.ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds`.

@@ -86,8 +86,7 @@ void AdmissionController::Ticket::record_reply(const Error* error) {
   ClassCounts& counts = (*self)->get_class(priority_).counts;
   // A cluster that meets its latency objective of 500 ms can miss a shorter timeout.
   constexpr Duration kMinLongTimeout = 400ms;
-  const Duration timeout = deadline_ - arrival_time_;
-  const bool has_short_timeout = timeout < kMinLongTimeout;
+  const bool has_short_timeout = deadline_ - arrival_time_ < kMinLongTimeout;
   if (error == nullptr) {
     if (is_commit_ && !has_short_timeout) ++counts.long_timeout_commit_count;
     return static_cast<void>(++counts.succeeded_count);
@@ -102,9 +101,7 @@ void AdmissionController::Ticket::record_reply(const Error* error) {
     case ErrorCode::kInternal:
     case ErrorCode::kUnknown:
       ++counts.failed_count;
-      // A step that waits for another node expires slightly before `deadline_`.
-      if (has_short_timeout && (*self)->runtime_.now() - arrival_time_ >= timeout / 2)
-        ++counts.short_timeout_failed_count;
+      if (has_short_timeout) ++counts.short_timeout_failed_count;
       break;
     default:
       ++counts.client_error_count;

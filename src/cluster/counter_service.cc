@@ -142,7 +142,7 @@ void add_counter_service(const ClusterMap& map, const StatusEvidence& evidence,
     counters.set_refused_count(counters.refused_count() + report->service().refused_count());
     counters.set_failed_count(counters.failed_count() + report->service().failed_count());
   }
-  // Requests with a long timeout measure the cluster. Without them, missed short timeouts are the only
+  // Requests with a long timeout measure the cluster. Without them, the other requests are the only
   // evidence.
   if (long_timeout_commit_count > 0)
     counters.set_failed_count(counters.failed_count() - short_timeout_failed_count);

@@ -57,7 +57,7 @@ TEST_F(ServiceStatusTest, ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds
   EXPECT_THAT(get_status().findings(), has_code("COUNTERS_REFUSED"));
   ASSERT_TRUE(get_scenario().put(kKey, "served"));
   run_for(500ms);
-  EXPECT_EQ(get_status().health(), v1::HEALTH_OK);
+  EXPECT_EQ(get_status().health(), v1::HEALTH_OK) << get_status().counters().message();
   EXPECT_EQ(get_status().counters().state(), v1::SERVICE_STATE_SERVED);
 }
 

@@ -15,8 +15,6 @@ import { chromium } from "playwright-core";
 const TIMEOUT_MS = 120_000;
 const DESKTOP = { width: 1200, height: 700 };
 const PHONE = { width: 360, height: 700 };
-const NORTH_NODES = ["node:north-01", "node:north-02", "node:north-03"];
-const SOUTH_NODES = ["node:south-01", "node:south-02", "node:south-03"];
 const BROWSER_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
 
 const directory = mkdtempSync(join(tmpdir(), "twinstore-dashboard-"));
@@ -33,6 +31,15 @@ const pageErrors = [];
 
 /** @param {...string} commandArguments */
 const runLab = (...commandArguments) => execFileSync("twinstore-lab", [...commandArguments, "--dir", labDirectory]);
+
+/**
+ * Applies `fault` to the nodes of `site`, and not to its controllers.
+ * @param {string} fault
+ * @param {string} site
+ */
+function injectNodeFaults(fault, site) {
+  for (const number of [1, 2, 3]) runLab("fault", fault, `node:${site}-0${number}`);
+}
 
 /** @param {...string} commandArguments */
 const runCommand = (...commandArguments) =>
@@ -339,15 +346,15 @@ test("a change of configuration or a cut link calls no disk missing", async () =
 
 test("a restarted rebuild shows a fitting time or none", async () => {
   await waitForText("#link", "Queueing");
-  runLab("fault", "kill", ...NORTH_NODES);
+  injectNodeFaults("kill", "north");
   await waitForText("#link", "south serves for both");
-  runLab("fault", "wipe", ...NORTH_NODES);
+  injectNodeFaults("wipe", "north");
   runLab("fault", "slow", "link", "--link-mbit", "2");
-  runLab("fault", "start", ...NORTH_NODES);
+  injectNodeFaults("start", "north");
   await waitForText("#rebuild", "B left");
-  runLab("fault", "kill", ...NORTH_NODES);
+  injectNodeFaults("kill", "north");
   await waitForText("#link", "south serves for both");
-  runLab("fault", "start", ...NORTH_NODES);
+  injectNodeFaults("start", "north");
   await waitForText("#rebuild", /B left, about/);
   // The link needs about 1 min for all records.
   assert.match(await getText("#rebuild"), /B left, (time not yet known|about (\d+ s|[12]?\d min))/);
@@ -358,13 +365,13 @@ test("the loss of the site that served for both is named", async () => {
   await signIn(config.token);
   await waitForText("#link", "Queueing");
   await waitForText("#site-loss", "Site north is down");
-  runLab("fault", "power-loss", ...SOUTH_NODES);
+  injectNodeFaults("power-loss", "south");
   try {
     await waitForText("#site-loss", "Site south is down");
     assert.doesNotMatch(await getText("#link"), /south serves for both/);
   } finally {
     runLab("fault", "heal", "link");
-    runLab("fault", "start", ...SOUTH_NODES);
+    injectNodeFaults("start", "south");
     await waitForText("#health", "ok");
     await page.goto(config.sites.south[0]);
   }
