@@ -6,8 +6,9 @@ Model-written. Found by a model that tested the dashboard.
 
 **Cause:** the first replies held about 1 kB, and their rate was extrapolated to the whole queue. An idle period before a repair also counted as transfer time.
 
-**Fix:** a node reports a rate once it has fetched 256 KiB or a sixteenth of its queue since its last idle period. The link's queue has a time once the nodes with a rate hold half of it.
+**Fix:** a node reports a rate once it has fetched 256 KiB since its last idle period; within a site, a sixteenth of its queue is enough.
+Also requiring a rate from the nodes with half of the link's queue was tried: on a 2 Mb/s link the time then appeared after 47 s instead of at the first chunk, after 25 s.
 
 **Tests:** `FetchSchedulerTest.SmallReplyGivesNoEstimateForALargeCopy` and `IdlePeriodDoesNotLengthenTheNextEstimate`, and a browser test.
 
-**Cost:** the time appears a few seconds later.
+**Cost:** the time appears only with the first chunk, and a repair of under 256 KiB per node across the link has none.

@@ -15,10 +15,13 @@ constexpr Duration kSpaceWaitExpiry = 2s;
 
 // 0 until `progress` has a sample that can predict `queued_bytes`. A few small replies measure the round
 // trip, not the throughput.
-double estimate_rate(const RateMeter& progress, uint64_t queued_bytes, Time now) {
+double estimate_rate(const RateMeter& progress, ResyncPath path, uint64_t queued_bytes, Time now) {
   constexpr uint64_t kSufficientSampleBytes = 256 << 10;
   constexpr uint64_t kMaxExtrapolationFactor = 16;
-  const uint64_t required_bytes = std::min(kSufficientSampleBytes, queued_bytes / kMaxExtrapolationFactor);
+  // The rate on the link also predicts the queues of other nodes, which may be far longer.
+  const uint64_t required_bytes =
+      path == ResyncPath::kLink ? kSufficientSampleBytes
+                                : std::min(kSufficientSampleBytes, queued_bytes / kMaxExtrapolationFactor);
   return progress.get_sampled_bytes() >= required_bytes ? progress.get_rate(now) : 0;
 }
 
@@ -133,7 +136,8 @@ wire::RepairReport FetchScheduler::make_report() const {
     copy.set_disk(demand.target);
     copy.set_remaining_bytes(demand.remaining_bytes);
     const auto index = static_cast<size_t>(demand.path);
-    const double rate = estimate_rate(paths_[index].progress, total_bytes[index], runtime_.now());
+    const double rate =
+        estimate_rate(paths_[index].progress, demand.path, total_bytes[index], runtime_.now());
     queued_bytes[index] += demand.remaining_bytes;
     if (demand.path == ResyncPath::kLink) {
       copy.set_link_priority(link_position++);

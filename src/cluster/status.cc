@@ -33,23 +33,16 @@ RepairEstimates estimate_repairs(const StatusEvidence& evidence) {
   RepairEstimates estimates;
   std::multimap<std::pair<uint32_t, VolumeId>, v1::RepairEstimate*> link_queue;
   uint64_t link_rate = 0;
-  // Of the link's queue, on the nodes with and without a rate.
-  uint64_t measured_bytes = 0;
-  uint64_t unmeasured_bytes = 0;
   for (const auto& [node, report] : evidence.node_reports) {
     link_rate += report->repairs().link_bytes_per_second();
     for (const wire::RepairReport::Copy& copy : report->repairs().copies()) {
       v1::RepairEstimate& estimate = estimates[{copy.volume(), copy.disk()}];
       estimate.set_remaining_bytes(copy.remaining_bytes());
       estimate.set_remaining_seconds(copy.remaining_seconds());
-      if (!copy.has_link_priority()) continue;
-      link_queue.emplace(std::pair(copy.link_priority(), copy.volume()), &estimate);
-      (report->repairs().link_bytes_per_second() != 0 ? measured_bytes : unmeasured_bytes) +=
-          copy.remaining_bytes();
+      if (copy.has_link_priority())
+        link_queue.emplace(std::pair(copy.link_priority(), copy.volume()), &estimate);
     }
   }
-  // The rate of the nodes with a small part of the queue is not the link's.
-  if (unmeasured_bytes > measured_bytes) return estimates;
   uint64_t queued_bytes = 0;
   for (const auto& [rank, estimate] : link_queue) {
     queued_bytes += estimate->remaining_bytes();
