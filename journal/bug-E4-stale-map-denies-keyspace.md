@@ -20,5 +20,6 @@ An unknown token is refused from the headers, which cannot wait, so it gets `una
 **Options not taken.** Asking a controller fails whenever the quorum is away. A no-op in a commit log fails while writes do. Neither was built.
 
 **Tests.** `KeyspaceAddTest.NodeWithAnOldMapDeniesNoCommittedRecord` and `UnknownKeyspaceIsInvalidOnlyOnANodeThatConfirmsItsMap`; both fail without the fix. The token's case has no test.
+`MetricsTest` checked a wrong token after it had killed a site and all controllers, where the answer is now 503; it checks it before those faults.
 
 **Cost.** An unknown keyspace is reported after up to two heartbeat intervals (0.2 s). A heartbeat grows by 10 bytes.

@@ -68,11 +68,9 @@ class MetricsTest(LabTestCase):
             time.sleep(0.2)
         return metrics
 
-    def test_wrong_token_is_refused(self) -> None:
+    def test_metrics_are_valid_and_cover_rules_and_manual(self) -> None:
         with self.assertRaisesRegex(urllib.error.HTTPError, "401"):
             self.fetch_metrics("wrong")
-
-    def test_metrics_are_valid_and_cover_rules_and_manual(self) -> None:
         self.run_lab("fault", "fail", "disk:north-01-d01")
         metrics = self.wait_for_metric('twinstore_finding{code="DISKS_FAILED"} 1')
         self.run_program("promtool", "check", "metrics", stdin=metrics)

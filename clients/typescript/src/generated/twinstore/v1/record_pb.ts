@@ -218,7 +218,7 @@ export const MutationSchema: GenMessage<Mutation> = /*@__PURE__*/
  */
 export type CommitRequest = Message<"twinstore.v1.CommitRequest"> & {
   /**
-   * Required when there are mutations. It takes effect at most once.
+   * Required when there are mutations. It takes effect at most once per keyspace within 24 hours.
    *
    * @generated from field: string transaction_id = 1;
    */
@@ -300,7 +300,7 @@ export type CommitResponse = Message<"twinstore.v1.CommitResponse"> & {
   version: bigint;
 
   /**
-   * The weakest durability among the volumes written.
+   * The weakest durability among the commit log and the volumes written.
    *
    * @generated from field: twinstore.v1.Durability durability = 3;
    */
