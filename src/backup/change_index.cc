@@ -1,13 +1,60 @@
 #include "backup/change_index.h"
 
+#include <openssl/evp.h>
+#include <openssl/rand.h>
 #include <rocksdb/db.h>
+#include <rocksdb/env_encryption.h>
 
+#include <array>
+
+#include "common/check.h"
 #include "common/files.h"
 #include "common/stored_message.h"
 #include "common/token.h"
 
 namespace twinstore {
 namespace {
+
+// AES-256 under a random key that only this process's memory holds.
+class ProcessKeyCipher final : public rocksdb::BlockCipher {
+ public:
+  [[nodiscard]] const char* Name() const override { return "ProcessKeyCipher"; }
+  size_t BlockSize() override { return kBlockBytes; }
+
+  rocksdb::Status Encrypt(char* data) override {
+    thread_local const Context kContext = create_context();
+    auto* block = reinterpret_cast<unsigned char*>(data);
+    int size = 0;
+    TWINSTORE_CHECK(EVP_EncryptUpdate(kContext.get(), block, &size, block, kBlockBytes) == 1);
+    return rocksdb::Status::OK();
+  }
+
+  // Counter mode never calls it.
+  rocksdb::Status Decrypt(char*) override { return rocksdb::Status::NotSupported(); }
+
+ private:
+  using Context = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
+  static constexpr int kBlockBytes = 16;
+
+  static Context create_context() {
+    static const auto kKey = [] {
+      std::array<unsigned char, 32> key{};
+      TWINSTORE_CHECK(RAND_priv_bytes(key.data(), key.size()) == 1);
+      return key;
+    }();
+    Context context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+    TWINSTORE_CHECK(EVP_EncryptInit_ex(context.get(), EVP_aes_256_ecb(), nullptr, kKey.data(), nullptr) == 1);
+    return context;
+  }
+};
+
+// The files that a killed process leaves behind are unreadable.
+rocksdb::Env* get_encrypted_env() {
+  static rocksdb::Env* const kEnv = rocksdb::NewEncryptedEnv(
+      rocksdb::Env::Default(),
+      rocksdb::EncryptionProvider::NewCTRProvider(std::make_shared<ProcessKeyCipher>()));
+  return kEnv;
+}
 
 // Keeps the order of keys, and has no byte 0. UTF-8 has no byte above 0xf4; a range's end may have 0xff.
 std::string encode_key(std::string key) {
@@ -36,6 +83,7 @@ Result<std::unique_ptr<ChangeIndex>> ChangeIndex::create(const std::filesystem::
     return tl::unexpected(created.error());
   std::unique_ptr<ChangeIndex> index(new ChangeIndex(directory));
   rocksdb::Options options;
+  options.env = get_encrypted_env();
   options.create_if_missing = true;
   options.avoid_flush_during_shutdown = true;
   options.compaction_style = rocksdb::kCompactionStyleUniversal;

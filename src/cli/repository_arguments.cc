@@ -29,7 +29,7 @@ CLI::Option* add_repository_options(CLI::App& command, RepositoryArguments& argu
 void add_work_directory_option(CLI::App& command, RepositoryArguments& arguments) {
   command
       .add_option("--work-directory", arguments.work_directory,
-                  "Where a continuous backup's changes are sorted, unencrypted")
+                  "Where a continuous backup's changes are sorted")
       ->check(CLI::ExistingDirectory)
       ->capture_default_str();
 }

@@ -232,6 +232,11 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
     return make_error(ErrorCode::kAlreadyExists, "{} is not empty and holds no backup",
                       directory.get_path().string());
   }
+  // Another user's directory, or one on a file system without modes, stays as it is. The files are private
+  // too.
+  std::error_code mode_error;
+  if (!previous)
+    std::filesystem::permissions(directory.get_path(), std::filesystem::perms::owner_all, mode_error);
   if (previous) {
     if (Result<> valid = check_resumable(directory, *previous, manifest); !valid)
       return tl::unexpected(valid.error());

@@ -37,6 +37,13 @@ class BackupTest(LabTestCase):
             process.kill()
         self.assertEqual(process.returncode, -signal.SIGKILL)
 
+    def test_existing_directory_becomes_private(self) -> None:
+        location = self.directory / "public"
+        location.mkdir()
+        location.chmod(0o755)
+        self.run_command("backup create public north/public/")
+        self.assertEqual(location.stat().st_mode & 0o777, 0o700)
+
     def test_restore_handles_existing_records(self) -> None:
         self.import_records("north/existing/", 1500, 20)
         expected = self.export_values("north/existing/")
