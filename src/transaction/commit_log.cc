@@ -32,7 +32,7 @@ CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, M
     auto record = std::make_unique<const wire::CommitRecord>(parse_stored<wire::CommitRecord>(serialized));
     TWINSTORE_PROBE("commit_log.inherit_record");
     charge_record(*record);
-    start_delivery(std::move(record));
+    start_delivery(std::move(record)).is_inherited = true;
   }
 }
 
@@ -63,7 +63,7 @@ void CommitLog::commit_next_record() {
   on_commit_(AttemptId{record.attempt_id()}, std::move(outcome));
 }
 
-const CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
+CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
   const Timestamp timestamp = record->timestamp();
   Delivery& delivery = deliveries_.emplace_hint(deliveries_.end(), timestamp, Delivery{})->second;
   delivery.record = std::move(record);
@@ -143,8 +143,11 @@ bool CommitLog::repeat_decision(AttemptId attempt, VolumeId volume) {
 bool CommitLog::retain_record(Delivery& delivery, VolumeId volume) {
   const wire::CommitRecord& record = *delivery.record;
   const auto part = std::ranges::find(record.parts(), volume, &wire::CommitRecord::Part::volume);
+  // A former owner's reply is unknown, and may have been as strong as the record allows.
+  const v1::Durability reported =
+      delivery.is_inherited ? record.outcome().response().durability() : delivery.durability;
   // A volume that only checked conditions had no say in the reply, and may be in one site for hours.
-  if (record.outcome().response().durability() != v1::DURABILITY_TWO_SITES || part == record.parts().end() ||
+  if (reported != v1::DURABILITY_TWO_SITES || part == record.parts().end() ||
       (part->mutations().empty() && !part->stores_outcome())) {
     return false;
   }

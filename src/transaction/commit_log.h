@@ -51,6 +51,8 @@ class CommitLog final : private CommitLogState::Observer {
     CommitLogSpace::Charge charge;
     // It is counted in the space's retained bytes.
     bool is_retained = false;
+    // An earlier owner appended it.
+    bool is_inherited = false;
   };
 
   struct WaitingBarrier {
@@ -61,7 +63,7 @@ class CommitLog final : private CommitLogState::Observer {
   };
 
   void commit_next_record() override;
-  const Delivery& start_delivery(RecordPointer record);
+  Delivery& start_delivery(RecordPointer record);
   void send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
   void resend_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
   [[nodiscard]] static wire::StoredOutcome make_outcome(const Delivery& delivery,

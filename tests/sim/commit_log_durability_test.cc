@@ -72,6 +72,20 @@ TEST_F(CommitLogDurability, L10ReplySaysTwoDiskGroupsIfTheLogLostASiteAfterTheVo
   EXPECT_EQ(wait_for_commit(pending).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
 }
 
+// A retained record takes space for the whole outage, and its decision is repeated every second.
+TEST_F(CommitLogDurability, L10RecordThatWasAcknowledgedInOneSiteIsNotRetained) {
+  const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
+  drop_messages(Message::kAppend, south);
+  const PendingCommit pending = start_commit(make_insert("first"), coordinator, 10s);
+  run_for(20ms);
+  cut_power(south);
+  ASSERT_EQ(wait_for_commit(pending).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
+  run_for(3s);
+  const auto resend_count = count_messages(&Message::has_decision);
+  run_for(3s);
+  EXPECT_EQ(*resend_count, 0);
+}
+
 // South inherits the record from North's commit log, and has not been told that it committed.
 TEST_F(CommitLogDurability, L10ResendRepeatsTwoSitesAfterTheCoordinatorsSiteFails) {
   const FaultId decisions = drop_messages(Message::kDecision);
