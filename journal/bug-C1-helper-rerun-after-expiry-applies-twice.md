@@ -1,19 +1,15 @@
-# A helper's rerun charges a fee twice, 22 hours after its commit
+# A helper's rerun charged a fee twice, 22 hours after its commit
 
-Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the clients.
 
-**Open.** Its expected failure is `tests/known_issues/applications/helper-rerun-after-expiry-applies-twice.py`. No fix has been merged.
+**How it showed.** `ID.1` failed at hour 0, a rerun committed `ID.2` at hour 23, and another rerun committed `ID.1` at hour 45.
 
-**Promises:** K5, G11 (24 hours). This confirms a lead.
+**Cause.** A rerun finds its commit through the stored failures of the earlier rounds, and those expired by their own age.
 
-**Steps:** at hour 0, `ID.1` fails its condition and the application stops. At hour 23 a rerun commits `ID.2`. At hour 45, after 100 MB of other writes, a new client reruns `ID`. `clock_shim.c` advances the lab's clocks equally.
+**Fix.** A round has `roundNumber`. When it meets a stored failure, the node reads the following rounds, writes those failures again that are older than the latest timestamp sample, and returns `nextRoundNumber`. Every run starts at round 1, so each failure before a commit has at least 25 sample intervals left.
 
-**Expected:** the commit of `ID.2`, which is still stored; the ledger holds 4500.
+**Rejected.** A pointer to the committed round in the outcome of `ID.1` would overwrite a reverted commit, which a second restore can reinstate. A guard under `ID` would double every helper's outcomes, and need its own rules for restores.
 
-**Got:** `ID.1` commits too, and the ledger holds 9000. `GetTransaction` reports both rounds as committed.
+**Tests.** `FailedRoundsAreKeptFor24HoursAfterALateCommit`.
 
-**Repeats:** 2 of 2. Control (no failed round at hour 0): 4500. With hours 20 and 29 and no other writes it did not show; only a compaction drops an outcome.
-
-**Cause:** a rerun starts at `ID.1` and relies on its stored failure, which expires by its own age (`src/storage/rocksdb_options.cc:37`). The 24 hours therefore count from the id's first round, not from its commit, and no document says so. It shares this design with `helper-rerun-applies-twice` (E2), but has another trigger.
-
-**Places:** `clients/python/twinstore/client.py:173`; by reading, `clients/typescript/src/client.ts:147` and `src/client/transaction.cc:26`.
+**Cost.** A round that meets a stored failure takes more reads, and at most once an hour a commit. The helpers need nodes of this release, and those of 0.2.0 keep the bug.

@@ -6,8 +6,10 @@ Model-written. Found by a model that tested the clients.
 
 **Cause.** It took each stored failure for a new conflict, and slept up to 128 ms for it.
 
-**Fix.** From a run's third round on, the three helpers find the last stored round by exponential search with `GetTransaction`. The timeout bounds the search.
+**Fix.** The reply to a stored failure has `nextRoundNumber`, which skips up to about 300 failed rounds, whatever their mutations were.
 
-**Tests.** `RerunSkipsToTheLastStoredRound`, and its Python and TypeScript equivalents.
+**Failed attempt.** An exponential search with `GetTransaction` in the clients could skip a round whose commit a restore had reinstated.
 
-**Cost.** One lookup for each conflict after a run's second, if the caller chose the id.
+**Tests.** `RerunSkipsToTheLastStoredRound`, its Python and TypeScript equivalents, and `RerunSkipsFailedRoundsThatHadOtherMutations`.
+
+**Cost.** See C1.

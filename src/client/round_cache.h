@@ -11,7 +11,7 @@ namespace twinstore {
 // A round of the transaction helper.
 struct TransactionRound {
   // The N of its transaction id, "<id>.<N>".
-  int number = 1;
+  uint32_t number = 1;
   std::shared_ptr<const v1::GetResponse> records;
 };
 

@@ -1,17 +1,12 @@
 #include "client/transaction.h"
 
 #include <algorithm>
-#include <map>
 #include <memory>
 
 #include "common/keys.h"
 
 namespace twinstore {
 namespace {
-
-// The first conflicts of a run are probably new, and cost no lookup.
-constexpr int kMinRoundCountForSearch = 3;
-constexpr int kMaxSearchStep = 256;
 
 class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
  public:
@@ -26,14 +21,16 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
     if (!is_rerunnable_) transaction_.id = client.generate_transaction_id();
   }
 
+  // A rerun starts at round 1 too, because a restore or an expiry may have changed an earlier round's
+  // outcome.
   void start() {
     const TransactionRound* earlier = client_.get_round_cache().find_round(transaction_.id);
-    if (earlier == nullptr ||
-        !std::ranges::equal(earlier->records->records(), transaction_.keys, {}, &v1::Record::key)) {
-      return start_round();
+    if (earlier != nullptr &&
+        std::ranges::equal(earlier->records->records(), transaction_.keys, {}, &v1::Record::key)) {
+      round_.records = earlier->records;
+      cached_round_number_ = earlier->number;
     }
-    round_ = *earlier;
-    client_.get_runtime().post([self = shared_from_this()] { self->commit_round(); });
+    start_round();
   }
 
  private:
@@ -42,6 +39,8 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   }
 
   void start_round() {
+    if (round_.number <= cached_round_number_)
+      return client_.get_runtime().post([self = shared_from_this()] { self->commit_round(); });
     v1::GetRequest request;
     request.mutable_keys()->Add(transaction_.keys.begin(), transaction_.keys.end());
     client_.get(request, get_call_options(), [self = shared_from_this()](Result<v1::GetResponse> response) {
@@ -64,6 +63,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
     // The server stores a failed outcome too, so each round needs its own id.
     request.set_transaction_id(fmt::format("{}.{}", transaction_.id, round_.number));
     request.set_resend_may_change_conditions(true);
+    if (is_rerunnable_) request.set_round_number(round_.number);
     for (const v1::Record& record : round_.records->records()) {
       v1::Condition* condition = request.add_conditions();
       condition->set_key(record.key());
@@ -75,6 +75,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   // A Get of several keys is no snapshot, so `error` ends the transaction only if the versions still hold.
   void validate_build_error(const Error& error) {
     if (transaction_.keys.size() == 1) return done_(tl::unexpected(error));
+    cached_round_number_ = 0;
     client_.commit(make_round_request(), get_call_options(),
                    [self = shared_from_this(), error](const Result<v1::CommitResponse>& result) {
                      if (!result) return self->fail_read(result.error());
@@ -94,14 +95,15 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
       return done_(std::move(response));
     }
     lookup_keys_.clear();
-    for (const v1::Mutation& mutation : request.mutations())
-      lookup_keys_.try_emplace(std::string(get_keyspace_name(mutation.key())), mutation.key());
-    for (const std::string& key : transaction_.keys)
-      lookup_keys_.try_emplace(std::string(get_keyspace_name(key)), key);
+    for (const v1::Mutation& mutation : request.mutations()) add_lookup_key(mutation.key());
+    for (const std::string& key : transaction_.keys) add_lookup_key(key);
     const TransactionRound sent_round = round_;
     // A commit without mutations stores nothing, so a later run could not skip its id.
-    if (!request.mutations().empty()) {
-      if (is_rerunnable_) client_.get_round_cache().add_round(transaction_.id, round_);
+    if (request.mutations().empty()) {
+      cached_round_number_ = 0;
+    } else {
+      if (is_rerunnable_ && round_.number >= cached_round_number_)
+        client_.get_round_cache().add_round(transaction_.id, round_);
       ++round_.number;
     }
     client_.commit(request, get_call_options(),
@@ -109,8 +111,10 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
                     round_id = request.transaction_id()](Result<v1::CommitResponse> result) {
                      if (!result && result.error().code == ErrorCode::kAlreadyExists)
                        return self->look_up_earlier_round(round_id);
-                     if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED)
-                       return self->skip_stored_rounds(self->round_.number - 1, 1);
+                     if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED) {
+                       self->round_.number = std::max(self->round_.number, result->next_round_number());
+                       return self->schedule_round();
+                     }
                      if (!result && !self->is_rerunnable_ && is_outcome_unknown(result.error())) {
                        // Only this error reveals the generated id.
                        self->client_.get_round_cache().add_round(self->transaction_.id, sent_round);
@@ -121,17 +125,22 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
                    });
   }
 
-  // An earlier run with the same id has reached this round, with other mutations.
+  void add_lookup_key(const std::string& key) {
+    if (std::ranges::count(lookup_keys_, get_keyspace_name(key), get_keyspace_name) == 0)
+      lookup_keys_.push_back(key);
+  }
+
+  // An earlier run with the same id has sent other mutations in this round, and its conditions held.
   void look_up_earlier_round(const std::string& round_id) {
     v1::GetTransactionRequest lookup;
     lookup.set_transaction_id(round_id);
-    lookup.set_key(lookup_keys_.extract(lookup_keys_.begin()).mapped());
+    lookup.set_may_be_condition_key(true);
+    lookup.set_key(lookup_keys_.front());
+    lookup_keys_.erase(lookup_keys_.begin());
     client_.get_transaction(
         lookup, get_call_options(), [self = shared_from_this(), round_id](Result<v1::CommitResponse> result) {
-          if (result && result->outcome() == v1::OUTCOME_NOT_FOUND && !self->lookup_keys_.empty())
+          if (result && result->outcome() != v1::OUTCOME_COMMITTED && !self->lookup_keys_.empty())
             return self->look_up_earlier_round(round_id);
-          if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED)
-            return self->skip_stored_rounds(self->round_.number - 1, 1);
           if (result && result->outcome() == v1::OUTCOME_COMMITTED) {
             return self->done_(make_error(
                 ErrorCode::kAlreadyExists,
@@ -144,25 +153,6 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
           self->done_(make_error(ErrorCode::kUnknown,
                                  "an earlier run may have committed; its lookup failed: {}",
                                  result ? "not found" : result.error().message));
-        });
-  }
-
-  // Continues at the last round that has a stored outcome, found by exponential search from `last_number`.
-  // A round is sent only after its predecessor has failed, so no earlier one can have committed.
-  void skip_stored_rounds(int last_number, int step) {
-    if (!is_rerunnable_ || round_count_ < kMinRoundCountForSearch || step == 0 ||
-        client_.get_runtime().now() >= deadline_)
-      return schedule_round();
-    v1::GetTransactionRequest lookup;
-    lookup.set_transaction_id(fmt::format("{}.{}", transaction_.id, last_number + step));
-    lookup.set_key(transaction_.keys.front());
-    client_.get_transaction(
-        lookup, get_call_options(),
-        [self = shared_from_this(), last_number, step](const Result<v1::CommitResponse>& result) {
-          if (!result || result->outcome() == v1::OUTCOME_NOT_FOUND)
-            return self->skip_stored_rounds(last_number, step / 2);
-          self->round_.number = last_number + step;
-          self->skip_stored_rounds(last_number + step, std::min(step * 2, kMaxSearchStep));
         });
   }
 
@@ -185,8 +175,10 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   const bool is_rerunnable_;
   int round_count_ = 0;
   TransactionRound round_;
-  // A key in each keyspace of the current round. An earlier run's outcome may be in any of them.
-  std::map<std::string, std::string> lookup_keys_;
+  // The rounds up to this one use the records of an earlier run.
+  uint32_t cached_round_number_ = 0;
+  // A key in each keyspace of the current round, mutated ones first. An earlier run's outcome may be in any.
+  std::vector<std::string> lookup_keys_;
 };
 
 }  // namespace

@@ -47,7 +47,10 @@ class RestoreHistory {
   [[nodiscard]] WriteState get_write_state(const wire::StoredOutcome& outcome, std::string_view key,
                                            std::optional<bool> is_delete) const;
   // Whether the committed transaction with `outcome` is reverted whichever keys it wrote.
-  [[nodiscard]] bool is_reverted_for_all_keys(const wire::StoredOutcome& outcome) const;
+  [[nodiscard]] bool is_reverted_for_all_keys(const wire::StoredOutcome& outcome) const {
+    return has_state_for_all_keys(outcome, WriteState::kReverted);
+  }
+  [[nodiscard]] bool has_state_for_all_keys(const wire::StoredOutcome& outcome, WriteState state) const;
 
   // These return a restore in this cluster, or null.
   [[nodiscard]] const v1::Restore* find_latest_restore(std::string_view key) const;

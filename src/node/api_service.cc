@@ -386,6 +386,8 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
     }
   }
   if (auto allowed = check_scope(*call.credential, request); !allowed) return allowed;
+  // All of such a token's requests under one id meet in the keyspace that it writes.
+  if (is_limited_to_one_keyspace(*call.credential)) request.set_omits_condition_keyspaces(true);
   call.has_effects = true;
   mark_if_blocked(call, [&] { return list_volumes(backend_.get_map(), request); });
   call.start_work(request.conditions_size() + request.mutations_size(),

@@ -100,6 +100,15 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
   if (auto valid = validate_transaction_id(request.transaction_id(), request.mutations_size() > 0); !valid) {
     return valid;
   }
+  if (const uint32_t number = request.round_number();
+      number != 0 && (number > INT32_MAX || !request.resend_may_change_conditions() ||
+                      !request.transaction_id().ends_with(fmt::format(".{}", number)))) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "roundNumber is {}; expected the number below 2^31 after the last \".\" of transactionId, "
+        "and resendMayChangeConditions",
+        number);
+  }
   for (int index = 0; index < request.conditions_size(); ++index) {
     if (auto valid = validate_key(request.conditions(index).key(), map); !valid) {
       return prepend_path(fmt::format("conditions[{}].key", index), valid.error());

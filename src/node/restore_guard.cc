@@ -9,6 +9,7 @@
 #include "cluster/timestamp_samples.h"
 #include "common/keys.h"
 #include "common/text.h"
+#include "node/failed_rounds.h"
 #include "transaction/outcome_location.h"
 #include "transaction/split_outcome.h"
 #include "transaction/transaction_plan.h"
@@ -80,6 +81,17 @@ Verdict judge_writes(const RestoreHistory& history, const v1::CommitRequest& req
       quote_text(request.transaction_id()), quote_text(*kept_key), quote_text(*reverted_key));
 }
 
+// Replaces the outcomes that have not used the id of `plan` by placeholders.
+std::vector<OutcomeChain> hide_unrelated_outcomes(const wire::TransactionPlan& plan,
+                                                  std::vector<OutcomeChain> chains) {
+  for (auto& [query, slots] : chains) {
+    for (OutcomeChain::Slot& slot : slots) {
+      if (!is_related_outcome(plan, slot.outcome, query.key)) slot.outcome = make_placeholder_outcome();
+    }
+  }
+  return chains;
+}
+
 // Combines the verdicts on all outcomes in `chains`: a commit in effect comes before a refusal of a commit,
 // that before a stored failure, and that before another request's use of the id.
 Verdict choose_verdict(const std::vector<OutcomeChain>& chains,
@@ -100,9 +112,36 @@ Verdict choose_verdict(const std::vector<OutcomeChain>& chains,
   return best;
 }
 
+// Judges a commit under the id of a transaction helper's `request`. The helper reports kAlreadyExists as a
+// commit of its transaction, so that error requires writes that are known to be in effect.
+Verdict judge_helper_commit(const RestoreHistory& history, const v1::CommitRequest& request,
+                            const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome) {
+  if (is_outcome_of(plan, outcome)) return judge_writes(history, request, outcome);
+  if (outcome.writes().keys_hash() == plan.writes().keys_hash()) {
+    if (Verdict verdict = judge_writes(history, request, outcome); !verdict || *verdict == nullptr)
+      return verdict;
+  } else if (history.is_reverted_for_all_keys(outcome)) {
+    return nullptr;
+  } else if (!history.has_state_for_all_keys(outcome, WriteState::kInEffect)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "transactionId {} committed with other keys, and a restore may have reverted its "
+                      "writes; check the records",
+                      quote_text(request.transaction_id()));
+  }
+  return tl::unexpected(make_used_id_error(request.transaction_id()));
+}
+
 Verdict judge_commit(const RestoreHistory& history, const v1::CommitRequest& request,
                      const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains) {
+  if (request.resend_may_change_conditions()) {
+    // After a failure the helper starts another round, so any commit that is not reverted comes first.
+    const Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+      return is_committed(outcome) ? judge_helper_commit(history, request, plan, outcome) : nullptr;
+    });
+    if (!verdict || *verdict != nullptr) return verdict;
+  }
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+    if (request.round_number() != 0 && is_failed_condition(outcome)) return &outcome;
     if (is_outcome_of(plan, outcome))
       return is_committed(outcome) ? judge_writes(history, request, outcome) : &outcome;
     if (is_committed(outcome) && (outcome.writes().keys_hash() == plan.writes().keys_hash()
@@ -230,10 +269,13 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
                 if (pending->refusal && !chains->front().slots.empty() &&
                     get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
                   return run_in_slot(pending, 0);
-                const Verdict verdict = judge_commit(get_history(), pending->request, plan, *chains);
+                const std::vector<OutcomeChain> related = hide_unrelated_outcomes(plan, *chains);
+                const Verdict verdict = judge_commit(get_history(), pending->request, plan, related);
                 if (!verdict) return pending->done(tl::unexpected(verdict.error()));
                 if (*verdict == nullptr && pending->refusal) return pending->report_error(*pending->refusal);
                 if (*verdict == nullptr) return run_after_chains(pending, *chains);
+                if (pending->request.round_number() != 0 && is_failed_condition(**verdict))
+                  return report_failed_round(pending, plan, *chains, **verdict);
                 report_whole_outcome(
                     pending->context, pending->request.transaction_id(), **verdict,
                     [pending, has_committed = is_committed(**verdict)](Result<v1::CommitResponse> response) {
@@ -268,6 +310,22 @@ void RestoreGuard::report_whole_outcome(const RequestContext& context, const std
               });
 }
 
+void RestoreGuard::report_failed_round(const CommitPointer& pending, const wire::TransactionPlan& plan,
+                                       const std::vector<OutcomeChain>& chains,
+                                       const wire::StoredOutcome& failure) {
+  // An outcome that is newer than the latest sample is kept for over 24 hours from now.
+  skip_failed_rounds(
+      backend_, pending->context, plan, chains, pending->request.round_number(),
+      get_latest_sample(map_.get_settings()), [this, pending, failure](const Result<uint32_t>& next_number) {
+        if (!next_number) return pending->report_error(next_number.error());
+        backend_.report_outcome(pending->context, failure,
+                                [pending, number = *next_number](Result<v1::CommitResponse> response) {
+                                  if (response) response->set_next_round_number(number);
+                                  pending->done(std::move(response));
+                                });
+      });
+}
+
 void RestoreGuard::run_after_chains(const CommitPointer& pending, const std::vector<OutcomeChain>& chains) {
   const size_t slot_count = chains.front().slots.size();
   write_chains(backend_, pending->context, chains,
@@ -282,7 +340,9 @@ void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionReq
                                    Completion<v1::CommitResponse> done) {
   const OutcomeQuery query{std::move(*request.mutable_key()), std::move(*request.mutable_transaction_id()),
                            true};
-  const auto judge_outcome = [this, query](const wire::StoredOutcome& outcome) -> Verdict {
+  const auto judge_outcome = [this, query, may_be_condition_key = request.may_be_condition_key()](
+                                 const wire::StoredOutcome& outcome) -> Verdict {
+    if (!may_be_condition_key && !mutates_keyspace(outcome, query.key)) return nullptr;
     if (!is_committed(outcome)) return &outcome;
     const WriteState state = get_history().get_write_state(outcome, query.key, std::nullopt);
     if (state == WriteState::kUncertain) return make_uncertain_error(query.transaction_id, query.key);

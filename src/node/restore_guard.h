@@ -54,6 +54,8 @@ class RestoreGuard {
   // Reports the `outcome` of `transaction_id`, with the results that other keyspaces store for it.
   void report_whole_outcome(const RequestContext& context, const std::string& transaction_id,
                             const wire::StoredOutcome& outcome, Completion<v1::CommitResponse> done);
+  void report_failed_round(const CommitPointer& pending, const wire::TransactionPlan& plan,
+                           const std::vector<OutcomeChain>& chains, const wire::StoredOutcome& failure);
   void run_after_chains(const CommitPointer& pending, const std::vector<OutcomeChain>& chains);
 
   const ClusterMap& map_;

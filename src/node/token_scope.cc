@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/keys.h"
 #include "common/text.h"
 #include "transaction/record_snapshot.h"
 
@@ -31,6 +32,14 @@ Result<> check_key(const Credential& credential, Access access, std::string_view
 
 bool has_prefixes(const Credential& credential) {
   return !credential.prefixes().empty() || !credential.read_prefixes().empty();
+}
+
+bool is_limited_to_one_keyspace(const Credential& credential) {
+  const auto& prefixes = credential.prefixes();
+  return !prefixes.empty() && std::ranges::all_of(prefixes, [&](const std::string& prefix) {
+    return prefix.find('/') != std::string::npos &&
+           get_keyspace_name(prefix) == get_keyspace_name(prefixes[0]);
+  });
 }
 
 Result<> check_scope(const Credential& credential, const v1::GetRequest& request) {

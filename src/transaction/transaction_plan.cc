@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <xxhash.h>
 
+#include "common/keys.h"
 #include "common/restore_identity.h"
 #include "transaction/outcome_location.h"
 #include "transaction/record_cell.h"
@@ -70,6 +71,28 @@ wire::ConditionMode get_condition_mode(const v1::CommitRequest& request) {
   return request.conditions().empty() ? wire::CONDITION_MODE_EMPTY : wire::CONDITION_MODE_OMITTED;
 }
 
+// Four bits of HelperSummary.mutated_keyspaces. Stored data depends on this function.
+uint64_t compute_keyspace_bits(std::string_view key) {
+  uint64_t hash = hash_operations(get_keyspace_name(key), 0);
+  uint64_t bits = 0;
+  for (int index = 0; index < 4; ++index, hash /= 64) bits |= uint64_t{1} << hash % 64;
+  return bits;
+}
+
+// `source` is a plan or an outcome that uses its id in the keyspace of `key`.
+bool has_mutation_in_keyspace(const auto& source, std::string_view key) {
+  return !source.has_helper() || (compute_keyspace_bits(key) & ~source.helper().mutated_keyspaces()) == 0;
+}
+
+wire::HelperSummary make_helper_summary(const v1::CommitRequest& request) {
+  wire::HelperSummary summary;
+  for (const v1::Condition& condition : request.conditions())
+    summary.set_condition_keys_hash(summary.condition_keys_hash() + hash_operations(condition.key(), 0));
+  for (const v1::Mutation& mutation : request.mutations())
+    summary.set_mutated_keyspaces(summary.mutated_keyspaces() | compute_keyspace_bits(mutation.key()));
+  return summary;
+}
+
 void add_write(wire::WriteSummary& writes, const v1::Mutation& mutation) {
   const bool is_delete = mutation.has_delete_();
   writes.set_keys_hash(writes.keys_hash() + hash_operations(mutation.key(), is_delete ? 1 : 0));
@@ -128,7 +151,8 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
   for (const v1::Mutation& mutation : request.mutations())
     get_part(find_outcome_volume(map, mutation.key(), request.transaction_id())).set_stores_outcome(true);
   // A rerun of a transaction helper reads the same keys, but may mutate other keyspaces.
-  if (request.resend_may_change_conditions()) {
+  if (request.resend_may_change_conditions() && !request.omits_condition_keyspaces()) {
+    *plan.mutable_helper() = make_helper_summary(request);
     for (const v1::Condition& condition : request.conditions())
       get_part(find_outcome_volume(map, condition.key(), request.transaction_id())).set_stores_outcome(true);
   }
@@ -144,6 +168,17 @@ bool is_outcome_of(const wire::TransactionPlan& plan, const wire::StoredOutcome&
   const auto [lower_mode, higher_mode] = std::minmax({plan.condition_mode(), outcome.condition_mode()});
   if (lower_mode == wire::CONDITION_MODE_HASHED && higher_mode == wire::CONDITION_MODE_OMITTED) return false;
   return outcome.request_hash() == plan.request_hash() || outcome.request_hash() == plan.format2_hash();
+}
+
+bool mutates_keyspace(const wire::StoredOutcome& outcome, std::string_view key) {
+  return has_mutation_in_keyspace(outcome, key);
+}
+
+bool is_related_outcome(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome,
+                        std::string_view key) {
+  return (has_mutation_in_keyspace(plan, key) && has_mutation_in_keyspace(outcome, key)) ||
+         (plan.has_helper() && outcome.has_helper() &&
+          plan.helper().condition_keys_hash() == outcome.helper().condition_keys_hash());
 }
 
 Error make_used_id_error(std::string_view transaction_id) {

@@ -12,6 +12,12 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
 
 // Whether `outcome` was stored by the request of `plan`, and not by another with its transaction id.
 bool is_outcome_of(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome);
+// Whether the request of `outcome`, which is stored in the keyspace of `key`, has a mutation there.
+bool mutates_keyspace(const wire::StoredOutcome& outcome, std::string_view key);
+// Whether `outcome`, which is stored in the keyspace of `key`, has used the transaction id of `plan`: both
+// requests mutate that keyspace, or they are runs of a transaction helper that read the same keys.
+bool is_related_outcome(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome,
+                        std::string_view key);
 Error make_used_id_error(std::string_view transaction_id);
 
 // An upper bound on what the transaction adds to a commit log's state, or to its reply to a barrier.

@@ -110,7 +110,7 @@ class PythonClientTest(LabTestCase):
         build_mutations = mock.Mock(side_effect=add_fee)
         with Client(self.config, timeout=30) as client:
             second = client.run_transaction(["state/busy"], build_mutations, transaction_id="busy")
-        self.assertEqual((second.version, build_mutations.call_count), (first.version, 4))
+        self.assertEqual((second.version, build_mutations.call_count), (first.version, 2))
 
     def test_exception_ends_a_transaction_only_if_its_records_are_current(self) -> None:
         def raise_value(records: list[Record]) -> list[Put]:

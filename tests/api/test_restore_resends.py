@@ -7,6 +7,7 @@ import unittest
 from pathlib import Path
 
 from lab_test_case import LabTestCase
+from twinstore import Client, ClientConfig, Put, TwinstoreError
 
 LAB_OPTIONS = "--nodes-per-site 2 --disk-groups 2 --copies-per-site 1 --disk-mode modelled"
 
@@ -69,6 +70,44 @@ class RestoreResendTest(LabTestCase):
         self.add(f"{name}-100", 100, f"north/{name}/sum")
         self.run_command(f"backup create {name} north/{name}/")
         self.add(f"{name}-7", 7, f"north/{name}/sum")
+
+    def test_helper_rerun_finds_a_commit_that_a_second_restore_reinstated(self) -> None:
+        key = "north/reinstated/balance"
+        config = ClientConfig.read_file(self.config_path)
+        client = self.enterContext(Client(config, timeout=30))
+
+        def pay_fee(payer: Client) -> None:
+            payer.run_transaction(
+                [key], lambda records: [Put(key, int(records[0].value or 0) - 45)], transaction_id="fee"
+            )
+
+        client.commit([Put(key, 1000)])
+        self.run_command("backup create unpaid north/reinstated/")
+        pay_fee(client)
+        self.run_command("backup create paid north/reinstated/")
+        for name in ("unpaid", "paid"):
+            client.commit([Put(key, 1)])
+            self.run_command(f"backup restore {name} --existing replace")
+            pay_fee(client)
+            self.assertEqual(self.get_integer(key), 955)
+        with Client(config, timeout=30) as other_client, self.assertRaisesRegex(TwinstoreError, "already_exists"):
+            pay_fee(other_client)
+
+    def test_helper_rerun_with_other_keys_does_not_confirm_a_reverted_commit(self) -> None:
+        def put_receipt(number: int) -> None:
+            with Client(ClientConfig.read_file(self.config_path), timeout=30) as client:
+                mutations = [Put(f"north/receipt/{number}", "paid")]
+                client.run_transaction(
+                    ["north/receipt/next", "state/fee"], lambda _: mutations, transaction_id="receipt"
+                )
+
+        self.run_command("put north/receipt/next 1")
+        self.run_command("backup create receipts north/receipt/")
+        put_receipt(1)
+        self.run_command("backup restore receipts --existing replace")
+        with self.assertRaises(TwinstoreError) as raised:
+            put_receipt(2)
+        self.assertEqual(raised.exception.code, "failed_precondition")
 
     def convert_to_format_2(self, directory: Path) -> None:
         """Removes the outcomes, and the manifest's fields 11 to 13, as written before they existed."""

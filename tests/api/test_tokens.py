@@ -39,6 +39,14 @@ class TokenTestCase(LabTestCase):
 
 
 class TokenTest(TokenTestCase):
+    def test_helpers_of_two_keyspaces_may_share_an_id(self) -> None:
+        for site in ("north", "south"):
+            office = self.create_client(f"{site}-fees", f"--role writer --prefix {site}/fees/ --read-prefix state/")
+            mutations = [Add(f"{site}/fees/ledger", 4500)]
+            for _ in range(2):
+                office.run_transaction(["state/fee"], lambda _, result=mutations: result, transaction_id="receipt-1")
+            self.assertEqual(office.get([f"{site}/fees/ledger"])[0].value, 4500)
+
     def test_prefixes_limit_every_request(self) -> None:
         self.admin.commit([Put(key, 1) for key in ("north/own/a", "north/own/b", "north/owner", "north/x", "state/y")])
         office = self.create_client("office", "--role writer --prefix north/own/ --read-prefix state/")

@@ -1,5 +1,6 @@
 // The client library's transaction helper, against real nodes.
 #include "client/transaction.h"
+#include "cluster/timestamp_samples.h"
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {
@@ -108,7 +109,97 @@ TEST_F(TransactionRerunTest, RerunSkipsToTheLastStoredRound) {
   };
   const uint64_t version = run_puts(list_keys).value().version();
   EXPECT_EQ(run_puts(list_keys).value().version(), version);
-  EXPECT_EQ(round_count, 13 + 4);
+  EXPECT_EQ(round_count, 13 + 2);
+}
+
+TEST_F(TransactionRerunTest, RerunSkipsFailedRoundsThatHadOtherMutations) {
+  start_cluster(1);
+  int round_count = 0;
+  const auto list_keys = [&](v1::CommitRequest& request) -> std::vector<std::string> {
+    if (++round_count <= 12) request.mutable_conditions(0)->set_version(1);
+    return {fmt::format("south/fee{}", std::min(round_count, 13))};
+  };
+  const uint64_t version = run_puts(list_keys).value().version();
+  EXPECT_EQ(run_puts(list_keys).value().version(), version);
+  EXPECT_EQ(round_count, 13 + 2);
+}
+
+TEST_F(TransactionRerunTest, FailedRoundsAreKeptFor24HoursAfterALateCommit) {
+  constexpr Duration kHour = 2s;
+  constexpr int kFailedRoundCount = 5;
+  start_cluster({.copies_per_site = 1, .timestamp_sample_interval = kHour});
+  Client& client = get_cluster().add_client(kSouth);
+  int round_count = 0;
+  const auto build_mutations = [&](const v1::GetResponse&, v1::CommitRequest& request) -> Result<> {
+    if (++round_count <= kFailedRoundCount) request.mutable_conditions(0)->set_version(1);
+    if (round_count == kFailedRoundCount + 1) return make_error(ErrorCode::kAborted, "the application stops");
+    *request.mutable_mutations() = make_put("", kKey, "text").mutations();
+    return {};
+  };
+  const auto run_helper = [&] {
+    return get_scenario().wait_for_call<v1::CommitResponse>(
+        [&](auto done) { run_transaction(client, {"id", {kKey}, build_mutations}, {}, std::move(done)); });
+  };
+  ASSERT_FALSE(run_helper());
+  run_for(23 * kHour);
+  ASSERT_TRUE(is_committed(run_helper()));
+  run_for(24 * kHour);
+
+  // Simulated disks drop no outcome, so this compares the versions with the limit for that.
+  v1::ScanRequest scan;
+  scan.set_outcome_keyspace("north");
+  const auto page = get_scenario().wait_for_call<v1::ScanResponse>(
+      [&](auto done) { client.scan(scan, {}, std::move(done)); });
+  ASSERT_EQ(page.value().records_size(), kFailedRoundCount + 1);
+  for (const v1::Record& outcome : page->records())
+    EXPECT_GE(outcome.version(), get_expiry_timestamp(get_cluster().get_map().get_settings()))
+        << outcome.key();
+}
+
+TEST_F(TransactionRerunTest, RerunAsksAboutTheRoundsBeforeItsCachedOne) {
+  start_cluster(1);
+  Client& client = get_cluster().add_client(kSouth);
+  const BuildText get_text = [](const std::string&) { return "text"; };
+  const uint64_t version = run_put(client, get_text).value().version();
+  // As if round 1 had failed in between, and a restore had then reinstated its commit.
+  auto records = std::make_shared<v1::GetResponse>();
+  records->add_records()->set_key(kKey);
+  records->mutable_records(0)->set_version(version);
+  client.get_round_cache().add_round("id", {.number = 2, .records = records});
+  EXPECT_EQ(run_put(client, get_text).value().version(), version);
+}
+
+TEST_F(TransactionRerunTest, TransactionsThatMutateDifferentKeyspacesMayShareAnId) {
+  start_cluster(1);
+  // Each has a conflict first, so the rounds have both failures and commits.
+  const auto run_helper = [&](const std::string& key) {
+    int round_count = 0;
+    const auto build_mutations = [&](const v1::GetResponse&, v1::CommitRequest& request) -> Result<> {
+      if (++round_count == 1) request.mutable_conditions(0)->set_version(1);
+      *request.mutable_mutations() = make_increments("", {key + "/ledger"}).mutations();
+      return {};
+    };
+    return get_scenario().wait_for_call<v1::CommitResponse>([&](auto done) {
+      run_transaction(get_cluster().add_client(kSouth), {"id", {key, "state/fee"}, build_mutations}, {},
+                      std::move(done));
+    });
+  };
+  for (const std::string key : {"north/a", "south/a", "state/a", "north/a", "south/a", "state/a"}) {
+    ASSERT_TRUE(is_committed(run_helper(key))) << key;
+    EXPECT_EQ(read_value(key + "/ledger").integer(), 5) << key;
+  }
+}
+
+TEST_F(TransactionRerunTest, HelperDoesNotUseUpItsIdInAKeyspaceThatItOnlyReads) {
+  start_cluster(1);
+  ASSERT_TRUE(run_puts([](const auto&) { return std::vector<std::string>{"south/fee"}; }));
+  v1::GetTransactionRequest lookup;
+  lookup.set_transaction_id("id.1");
+  lookup.set_key(kKey);
+  const auto outcome = get_scenario().wait_for_call<v1::CommitResponse>(
+      [&](auto done) { get_cluster().add_client(kSouth).get_transaction(lookup, {}, std::move(done)); });
+  EXPECT_EQ(outcome.value().outcome(), v1::OUTCOME_NOT_FOUND);
+  EXPECT_TRUE(is_committed(wait_for_commit(start_commit(make_put("id.1", kKey, "text"), 1))));
 }
 
 TEST_F(TransactionRerunTest, OnlyTheSameMutationsReturnTheEarlierCommit) {

@@ -30,9 +30,6 @@ from .round_cache import Round, RoundCache
 MAX_PAGE_PAUSE_SECONDS = 60
 RELEASE_TIMEOUT_SECONDS = 1
 CHANGE_POLL_SECONDS = 0.5
-# The first conflicts of a run are probably new, and cost no lookup.
-MIN_ROUND_COUNT_FOR_SEARCH = 3
-MAX_SEARCH_STEP = 256
 
 
 class Client:
@@ -191,10 +188,12 @@ class Client:
     ) -> CommitResult:
         deadline = time.monotonic() + self._timeout
         cached_round = self._round_cache.find_round(run_id, keys)
-        round_number = cached_round.number if cached_round else 1
+        # A rerun starts at round 1 too, because a restore or an expiry may have changed an earlier round's outcome.
+        round_number = 1
         for round_count in itertools.count(1):
+            if cached_round and round_number > cached_round.number:
+                cached_round = None
             current_round = cached_round or Round(round_number, tuple(self._read_round(keys, deadline)))
-            cached_round = None
             build_error = None
             try:
                 mutations = list(build_mutations(list(current_round.records)))
@@ -204,50 +203,35 @@ class Client:
                 # A Get of several keys is no snapshot, so a commit without mutations validates the records first.
                 mutations, build_error = [], error
             round_id = f"{run_id}.{round_number}"
-            # A commit without mutations stores nothing, so a later run could not skip its id.
-            round_number += bool(mutations)
-            if mutations and not is_id_generated:
-                self._round_cache.add_round(run_id, current_round)
             conditions = {record.key: record.version for record in current_round.records}
             request = encode_commit_request(round_id, conditions, mutations) | {"resendMayChangeConditions": True}
+            if not is_id_generated:
+                request["roundNumber"] = round_number
+            # A commit without mutations stores nothing, so a later run could not skip its id.
+            round_number += bool(mutations)
+            if not mutations:
+                cached_round = None
+            elif not is_id_generated:
+                self._round_cache.add_round(run_id, current_round)
             try:
-                result = self._send_commit(request, deadline - time.monotonic())
+                response = self._call_record_method("Commit", request, deadline - time.monotonic())
             except TwinstoreError as error:
                 # Only an error reveals a generated id.
                 if mutations and is_id_generated:
                     self._round_cache.add_round(run_id, current_round)
                 if error.code != "already_exists":
                     raise
-                self._check_earlier_round_failed(round_id, [*(mutation.key for mutation in mutations), *keys], deadline)
-            else:
-                if result.is_committed:
-                    if build_error is not None:
-                        raise build_error
-                    return result
-            if not is_id_generated and round_count >= MIN_ROUND_COUNT_FOR_SEARCH:
-                round_number = self._skip_stored_rounds(run_id, round_number, keys[0], deadline)
+                lookup_keys = [*(mutation.key for mutation in mutations), *keys]
+                raise self._describe_earlier_round(round_id, lookup_keys, deadline) from error
+            if (result := decode_commit_result(response)).is_committed:
+                if build_error is not None:
+                    raise build_error
+                return result
+            round_number = max(round_number, response.get("nextRoundNumber", 0))
             time.sleep(random.uniform(0, 0.001 * 2 ** min(round_count, 7)))
             if time.monotonic() >= deadline:
                 break
         raise TwinstoreError("aborted", f"a condition failed in each of {round_count} rounds")
-
-    def _skip_stored_rounds(self, run_id: str, round_number: int, key: str, deadline: float) -> int:
-        """Returns the last round that has a stored outcome, by exponential search, or else `round_number`.
-
-        A round is sent only after its predecessor has failed, so no earlier one can have committed.
-        """
-        last_number, step = round_number - 1, 1
-        while step and time.monotonic() < deadline:
-            result = None
-            with contextlib.suppress(TwinstoreError):
-                result = self.get_transaction(
-                    f"{run_id}.{last_number + step}", key, timeout=deadline - time.monotonic()
-                )
-            if result is None:
-                step //= 2
-            else:
-                last_number, step = last_number + step, min(step * 2, MAX_SEARCH_STEP)
-        return max(last_number, round_number)
 
     def _read_round(self, keys: Sequence[str], deadline: float) -> list[Record]:
         """A failed read applies nothing, whatever its code."""
@@ -258,32 +242,28 @@ class Client:
                 raise TwinstoreError("unavailable", error.message) from error
             raise
 
-    def _check_earlier_round_failed(self, round_id: str, keys: list[str], deadline: float) -> None:
-        """Raises unless a condition failed in the round that an earlier run sent with other mutations."""
+    def _describe_earlier_round(self, round_id: str, keys: list[str], deadline: float) -> TwinstoreError:
+        """Returns the error for a round in which an earlier run sent other mutations, and its conditions held."""
         cause = "not found"
         # That round has a keyspace in common with this one, but it may be any.
         first_keys: dict[str, str] = {}
         for key in keys:
             first_keys.setdefault(key.partition("/")[0], key)
-        lookups = (
-            self.get_transaction(round_id, key, timeout=deadline - time.monotonic()) for key in first_keys.values()
-        )
         try:
-            result = next(filter(None, lookups), None)
+            for key in first_keys.values():
+                request = {"transactionId": round_id, "key": key, "mayBeConditionKey": True}
+                response = self._call_record_method("GetTransaction", request, deadline - time.monotonic())
+                if response["outcome"] == "OUTCOME_COMMITTED":
+                    message = f"an earlier run committed other mutations as {round_id} at version {response['version']}"
+                    failure = TwinstoreError("already_exists", f"{message}; this run applied nothing")
+                    failure.transaction_id = round_id
+                    return failure
         except TwinstoreError as error:
             # This is the stored outcome of a failed add.
             if error.code == "invalid_argument":
                 raise
-            result, cause = None, str(error)
-        if result is None:
-            failure = TwinstoreError("unknown", f"an earlier run may have committed; its lookup failed: {cause}")
-        elif result.is_committed:
-            message = f"an earlier run committed other mutations as {round_id} at version {result.version}"
-            failure = TwinstoreError("already_exists", f"{message}; this run applied nothing")
-        else:
-            return
-        failure.transaction_id = round_id
-        raise failure
+            cause = str(error)
+        return TwinstoreError("unknown", f"an earlier run may have committed; its lookup failed: {cause}")
 
     def call_admin(self, method: str, request: JsonObject | None = None) -> JsonObject:
         """Calls an AdminService method, such as "GetStatus", with its JSON messages."""

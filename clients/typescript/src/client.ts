@@ -32,9 +32,6 @@ import { RoundCache } from "./round-cache.js";
 const MAX_PAGE_PAUSE_MS = 60_000;
 const CHANGE_POLL_MS = 500;
 const RELEASE_TIMEOUT_MS = 1000;
-/** The first conflicts of a run are probably new, and cost no lookup. */
-const MIN_ROUND_COUNT_FOR_SEARCH = 3;
-const MAX_SEARCH_STEP = 256;
 
 export interface ClientOptions {
   /** By default the token's highest. */
@@ -188,10 +185,11 @@ export class Client {
   ): Promise<CommitResponse> {
     const deadline = performance.now() + this.timeoutMs;
     let cachedRound = this.roundCache.findRound(runId, keys);
-    let roundNumber = cachedRound?.number ?? 1;
+    // A rerun starts at round 1 too, because a restore or an expiry may have changed an earlier round's outcome.
+    let roundNumber = 1;
     for (let roundCount = 1; ; roundCount++) {
+      if (cachedRound && roundNumber > cachedRound.number) cachedRound = undefined;
       const round = cachedRound ?? { number: roundNumber, records: await this.readRound(keys, deadline) };
-      cachedRound = undefined;
       // The function may change the records that it receives, and may reuse its result for a concurrent run.
       let mutations: Mutations = [];
       let buildFailure: { error: unknown } | undefined;
@@ -206,6 +204,7 @@ export class Client {
       const request = {
         transactionId: `${runId}.${roundNumber}`,
         resendMayChangeConditions: true,
+        roundNumber: isIdGenerated ? 0 : roundNumber,
         conditions: round.records.map(({ key, version }) => ({ key, version })),
         mutations,
       };
@@ -214,8 +213,10 @@ export class Client {
       if (request.mutations.length > 0) {
         roundNumber++;
         if (!isIdGenerated) this.roundCache.addRound(runId, round);
+      } else {
+        cachedRound = undefined;
       }
-      let response: CommitResponse | undefined;
+      let response: CommitResponse;
       try {
         response = await this.commit(request, deadline - performance.now());
       } catch (error) {
@@ -223,38 +224,19 @@ export class Client {
         if (isIdGenerated && roundNumber > round.number) this.roundCache.addRound(runId, round);
         if (!(error instanceof ConnectError) || error.code !== Code.AlreadyExists) throw error;
         const earlier = await this.lookUpEarlierRound(request.transactionId, requestKeys, deadline);
-        if (earlier.outcome === Outcome.COMMITTED) {
-          const message = `an earlier run committed other mutations as ${request.transactionId} at version ${earlier.version}`;
-          throw createRefusal(`${message}; this run applied nothing`, Code.AlreadyExists);
-        }
+        const message = `an earlier run committed other mutations as ${request.transactionId} at version ${earlier.version}`;
+        throw createRefusal(`${message}; this run applied nothing`, Code.AlreadyExists);
       }
-      if (response?.outcome === Outcome.COMMITTED) {
+      if (response.outcome === Outcome.COMMITTED) {
         if (buildFailure) throw buildFailure.error;
         return response;
       }
-      if (!isIdGenerated && roundCount >= MIN_ROUND_COUNT_FOR_SEARCH) {
-        roundNumber = await this.skipStoredRounds(runId, roundNumber, keys[0], deadline);
-      }
+      roundNumber = Math.max(roundNumber, response.nextRoundNumber ?? 0);
       await sleep(Math.random() * 2 ** Math.min(roundCount, 7));
       if (performance.now() >= deadline) {
         throw createRefusal(`a condition failed in each of ${roundCount} rounds`, Code.Aborted);
       }
     }
-  }
-
-  /**
-   * Returns the last round that has a stored outcome, by exponential search, or else `roundNumber`. A round is sent
-   * only after its predecessor has failed, so no earlier one can have committed.
-   */
-  private async skipStoredRounds(runId: string, roundNumber: number, key: string, deadline: number): Promise<number> {
-    let lastNumber = roundNumber - 1;
-    for (let step = 1; step >= 1 && performance.now() < deadline; ) {
-      const lookup = this.getTransaction(`${runId}.${lastNumber + step}`, key, deadline - performance.now());
-      const isStored = await lookup.then(({ outcome }) => outcome !== Outcome.NOT_FOUND).catch(() => false);
-      if (isStored) lastNumber += step;
-      step = isStored ? Math.min(step * 2, MAX_SEARCH_STEP) : step / 2;
-    }
-    return Math.max(lastNumber, roundNumber);
   }
 
   /** A failed read applies nothing, whatever its code. */
@@ -264,7 +246,7 @@ export class Client {
     });
   }
 
-  /** Returns the outcome of a round that an earlier run with the same id has reached, with other mutations. */
+  /** Returns the commit of a round in which an earlier run with the same id sent other mutations. */
   private async lookUpEarlierRound(roundId: string, keys: string[], deadline: number): Promise<CommitResponse> {
     let cause = "not found";
     // That round has a keyspace in common with this one, but it may be any.
@@ -274,8 +256,9 @@ export class Client {
         const [keyspace] = key.split("/", 1);
         if (keyspaces.has(keyspace)) continue;
         keyspaces.add(keyspace);
-        const response = await this.getTransaction(roundId, key, deadline - performance.now());
-        if (response.outcome !== Outcome.NOT_FOUND) return response;
+        const request = { transactionId: roundId, key, mayBeConditionKey: true };
+        const response = await this.callMethod(RecordService.method.getTransaction, request, deadline - performance.now());
+        if (response.outcome === Outcome.COMMITTED) return response;
       }
     } catch (error) {
       // This is the stored outcome of a failed add.

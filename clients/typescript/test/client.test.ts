@@ -169,7 +169,7 @@ void test("a rerun skips to the last stored round", async (context) => {
   context.after(() => otherClient.close());
   const { version } = await client.runTransaction([key], buildMutations, "typescript-skip");
   assert.equal((await otherClient.runTransaction([key], buildMutations, "typescript-skip")).version, version);
-  assert.equal(roundCount, 13 + 4);
+  assert.equal(roundCount, 13 + 2);
 });
 
 void test("an exception ends a transaction only if its records are current", async () => {

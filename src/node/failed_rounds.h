@@ -1,0 +1,19 @@
+#pragma once
+
+// A rerun of a transaction helper finds its commit only through the stored failures of the earlier rounds.
+// Each of those must therefore outlast any commit that follows it.
+
+#include "node/outcome_chain.h"
+
+namespace twinstore {
+
+bool is_failed_condition(const wire::StoredOutcome& outcome);
+
+// `chains` are those of `plan`, the failed round `round_number`. Returns the first later round that is not
+// known to have failed. It writes the failures before that round again if their version is below
+// `min_version`. `backend` must outlive the call.
+void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
+                        const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains,
+                        uint32_t round_number, Timestamp min_version, Completion<uint32_t> done);
+
+}  // namespace twinstore
