@@ -1,17 +1,13 @@
-# Hedging makes a photo unreadable on a slow office link
+# Hedging made a photo unreadable on a slow office link
 
-Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the clients.
 
-**Open.** Its expected failure is `tests/known_issues/clients/hedges-saturate-office-link.py`. No fix has been merged.
+**How it showed.** On 6 Mb/s, every read and write of 1 MB timed out, although one attempt takes 1.9 s.
 
-**Promise:** none exactly; K8 resends for silent nodes, and this node is sending.
+**Cause.** Hedges depended on elapsed time alone, and the copies shared the link. The C++ client's probe also waited behind the transfer, so the node seemed silent.
 
-**Steps:** a healthy cluster; the office shares 6 Mb/s in each direction. Read and write a 1 MB photo with the default Python client.
+**Fix.** No attempt starts while another has transferred data within the hedge delay. Node.js does not show an upload's progress, so TypeScript allows for 2 Mb/s instead, up to two thirds of the timeout.
 
-**Expected:** about 1.9 s, within the 3 s timeout.
+**Tests.** `test_transfer_in_progress_is_not_hedged`, "a transfer in progress is not hedged", `TransferInProgressIsNotResent` and `ClientReportsTheProgressOfLargeBodies`.
 
-**Got:** every call fails with `deadline_exceeded`, and 4 MB cross the link. In a separate run, `twinstore get --timeout 3` failed 2 of 2, and TypeScript 1 of 3.
-
-**Repeats:** 12 of 12 calls in 2 runs. Control (single attempts on that link): 6 of 6 succeed.
-
-**Cause:** hedges depend on elapsed time alone, and assume 10 MB/s. They start while the first attempt is transferring. Failures do not update the mean latency, so the client never adapts. `clients/python/twinstore/dispatcher.py:105,123`, `clients/typescript/src/dispatcher.ts:78,121`, `src/client/call_dispatcher.cc:139`.
+**Cost.** A node that transfers slowly but steadily is left only at the timeout. TypeScript resends 1 MB to the other site after 2 s instead of 0.4 s, and still hedges an upload that needs over two thirds of the timeout.

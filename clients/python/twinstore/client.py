@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import random
 import sys
 import threading
@@ -96,13 +97,15 @@ class Client:
         request: JsonObject = {"prefix": prefix, "startKey": start_key, "endKey": end_key, "limit": page_size}
         try:
             while True:
+                process_id = os.getpid()
                 page = self._scan_page(request)
                 request = request | {"pageToken": page["nextPageToken"]}
                 yield from map(decode_record, page["records"])
                 if not request["pageToken"]:
                     return
         except GeneratorExit:
-            if request["pageToken"] and not sys.is_finalizing():
+            # A forked child also closes its copy of the generator, while the parent goes on.
+            if request["pageToken"] and process_id == os.getpid() and not sys.is_finalizing():
                 # The garbage collector may close the generator while this thread holds the dispatcher's lock.
                 thread = threading.Thread(target=self._release_scan, args=(request,), daemon=True)
                 thread.start()

@@ -3,17 +3,18 @@
 import http.client
 import json
 import select
-import ssl
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
+from .dialer import DIALER, Host
 from .errors import AMBIGUOUS_CODES, TwinstoreError
 from .process_local import ProcessLocal
 from .records import JsonObject
+from .tls_socket import create_context, start_tls
 
 MAX_IDLE_CONNECTIONS_PER_NODE = 16
 
@@ -31,6 +32,11 @@ def decode_response(response: http.client.HTTPResponse, body: bytes) -> JsonObje
     raise TwinstoreError(document["code"], document.get("message", ""), delay)
 
 
+def parse_host(url: str) -> Host:
+    parts = urlsplit(url)
+    return parts.hostname or "", parts.port or http.client.HTTPS_PORT
+
+
 @dataclass
 class IdleConnections:
     lock: threading.Lock = field(default_factory=threading.Lock)
@@ -38,14 +44,17 @@ class IdleConnections:
 
 
 class ConnectionPool:
-    """Thread-safe. Calls `on_slow_node` with the URL of a node whose response says that it is slow."""
+    """Thread-safe. Calls `on_slow_node` with the URL of a node whose response says that it is slow.
 
-    def __init__(self, ca_file: str, crl_file: str, on_slow_node: Callable[[str], None]) -> None:
+    It resolves the names in `urls` when it opens its first connection.
+    """
+
+    def __init__(
+        self, ca_file: str, crl_file: str, on_slow_node: Callable[[str], None], urls: Iterable[str] = ()
+    ) -> None:
         self._on_slow_node = on_slow_node
-        self._context = ssl.create_default_context(cafile=ca_file)
-        if crl_file:
-            self._context.load_verify_locations(crl_file)
-            self._context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+        self._context = create_context(ca_file, crl_file)
+        self._hosts = [parse_host(url) for url in urls]
         self._idle = ProcessLocal(IdleConnections)
         self._is_closed = False
 
@@ -57,15 +66,26 @@ class ConnectionPool:
                 while connections:
                     connections.pop().close()
 
-    def send_request(self, url: str, path: str, headers: dict[str, str], body: bytes, deadline: float) -> JsonObject:
-        """Raises TwinstoreError; its code is "unavailable" if no connection could be made."""
+    def send_request(
+        self,
+        url: str,
+        path: str,
+        headers: dict[str, str],
+        body: bytes,
+        deadline: float,
+        on_progress: Callable[[], None] = lambda: None,
+    ) -> JsonObject:
+        """Raises TwinstoreError; its code is "unavailable" if no connection could be made.
+
+        It calls `on_progress` while the request or the response is being transferred.
+        """
         try:
             connection = self._take_connection(url, deadline)
         except OSError as error:
             raise TwinstoreError("unavailable", f"{url}: {error}") from error
         try:
             timeout = max(deadline - time.monotonic(), 0.001)
-            connection.sock.settimeout(timeout)
+            connection.sock.deadline, connection.sock.on_progress = deadline, on_progress
             connection.request("POST", path, body, {**headers, "Connect-Timeout-Ms": str(int(timeout * 1000))})
             response = connection.getresponse()
             response_body = response.read()
@@ -91,9 +111,11 @@ class ConnectionPool:
                 if not poller.poll(0):
                     return connection
                 connection.close()
-        timeout = max(deadline - time.monotonic(), 0.001)
-        connection = http.client.HTTPSConnection(urlsplit(url).netloc, timeout=timeout, context=self._context)
-        connection.connect()
+        host = parse_host(url)
+        dialer = DIALER.get_value()
+        dialer.prefetch_hosts(other for other in self._hosts if other != host)
+        connection = http.client.HTTPSConnection(*host, context=self._context)
+        connection.sock = start_tls(self._context, dialer.connect_host(host, deadline), host[0], deadline)
         return connection
 
     def _release_connection(self, url: str, connection: http.client.HTTPSConnection) -> None:

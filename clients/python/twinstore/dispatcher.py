@@ -85,7 +85,8 @@ class Dispatcher:
     """Thread-safe. Each attempt runs on its own thread, so that a silent node delays no other attempt."""
 
     def __init__(self, config: ClientConfig, priority: Priority | None) -> None:
-        self.pool = ConnectionPool(config.ca_file, config.crl_file, self._leave_node)
+        urls = [url for site_urls in config.sites.values() for url in site_urls]
+        self.pool = ConnectionPool(config.ca_file, config.crl_file, self._leave_node, urls)
         names = sorted(config.sites, key=lambda name: (name != config.home_site, random.random()))
         self._sites = [Site(config.sites[name], random.randrange(len(config.sites[name]))) for name in names]
         headers = {
@@ -115,16 +116,24 @@ class Dispatcher:
         in_flight: list[Attempt] = []
         errors: list[TwinstoreError] = []
         is_ambiguous = is_stopped = False
-        next_attempt_time = -math.inf
+        next_attempt_time = progress_time = -math.inf
+
+        def record_progress() -> None:
+            nonlocal progress_time
+            progress_time = time.monotonic()
 
         def run_attempt(attempt: Attempt) -> None:
             path = f"/twinstore.v1.{method}"
             try:
-                replies.put((attempt, self.pool.send_request(attempt.url, path, self._headers, body, deadline)))
+                reply = self.pool.send_request(attempt.url, path, self._headers, body, deadline, record_progress)
+                replies.put((attempt, reply))
             except TwinstoreError as failure:
                 replies.put((attempt, failure))
 
         while (now := time.monotonic()) < deadline and (in_flight or next_attempt_time < deadline):
+            if now >= next_attempt_time and in_flight:
+                # A hedge would take half of the link from an attempt that is transferring data.
+                next_attempt_time = max(next_attempt_time, progress_time + hedge_delay)
             if now >= next_attempt_time:
                 # The first hedge is failover, which the budget never blocks.
                 if len(in_flight) < 2 or (len(in_flight) < MAX_ATTEMPTS_IN_FLIGHT and self._take_retry_token()):

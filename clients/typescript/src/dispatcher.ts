@@ -7,10 +7,15 @@ import { configureTextEncoding, getTextEncoding } from "@bufbuild/protobuf/wire"
 import { type CallOptions, Code, ConnectError, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 
+import { lookUpAddresses, prefetchNames } from "./address-cache.js";
 import type { ClientConfig } from "./config.js";
+import { type Download, monitorDownloads } from "./download-monitor.js";
 import { classifyError, combineErrors, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
 
 const minHedgeDelayMs = 300;
+/** Node.js does not show an upload's progress, so a hedge allows for 2 Mb/s, within this fraction of the timeout. */
+const uploadBytesPerMs = 250;
+const maxHedgeDelayFraction = 2 / 3;
 const suspicionMs = 5000;
 const maxAttemptsInFlight = 3;
 /** A retry with less time left would probably just turn a refusal into an unknown outcome. */
@@ -26,6 +31,7 @@ configureTextEncoding({ ...getTextEncoding(), decodeUtf8: (bytes) => textDecoder
 
 interface Site {
   transports: Transport[];
+  downloads: Download[];
   /** Requests go to one node until it fails or is slow. */
   nodeIndex: number;
   suspectUntil: number;
@@ -50,6 +56,7 @@ export class Dispatcher {
   private readonly agent: Agent;
   private readonly sites: Site[];
   private readonly headers: Record<string, string>;
+  private readonly closure = new AbortController();
   private retryTokens = maxRetryTokens;
   private meanLatencyMs = 0;
 
@@ -64,11 +71,15 @@ export class Dispatcher {
     if (Math.random() < 0.5) sites.reverse();
     sites.sort(([left], [right]) => Number(right === config.home_site) - Number(left === config.home_site));
     const crl = config.crl_file ? readFileSync(config.crl_file) : undefined;
-    this.agent = new Agent({ ca: readFileSync(config.ca_file), crl, keepAlive: true });
+    const socketOptions = { autoSelectFamily: true, lookup: lookUpAddresses };
+    this.agent = new Agent({ ca: readFileSync(config.ca_file), crl, keepAlive: true, ...socketOptions });
+    const names = sites.flatMap(([, urls]) => urls.map((url) => new URL(url).hostname));
+    void prefetchNames(names, this.closure.signal);
     this.sites = sites.map(([, urls]) => ({
       transports: urls.map((baseUrl) =>
         createConnectTransport({ baseUrl, httpVersion: "1.1", nodeOptions: { agent: this.agent } }),
       ),
+      downloads: urls.map((url) => monitorDownloads(new URL(url).host)),
       nodeIndex: Math.floor(Math.random() * urls.length),
       suspectUntil: 0,
     }));
@@ -78,6 +89,7 @@ export class Dispatcher {
   }
 
   close(): void {
+    this.closure.abort();
     this.agent.destroy();
   }
 
@@ -86,7 +98,9 @@ export class Dispatcher {
     const deadline = performance.now() + call.timeoutMs;
     // Half of the timeout remains for the other site, however slow earlier calls were.
     const maxLatencyMs = Math.min(4 * this.meanLatencyMs, call.timeoutMs / 2);
-    const hedgeDelayMs = Math.max(minHedgeDelayMs, maxLatencyMs) + (call.requestBytes ?? 0) / 10_000;
+    const baseDelayMs = Math.max(minHedgeDelayMs, maxLatencyMs);
+    const uploadMs = (call.requestBytes ?? 0) / uploadBytesPerMs;
+    const hedgeDelayMs = Math.max(baseDelayMs, Math.min(baseDelayMs + uploadMs, maxHedgeDelayFraction * call.timeoutMs));
     const inFlight = new Set<Attempt>();
     const cancellation = new AbortController();
     const errors: ConnectError[] = [];
@@ -121,6 +135,10 @@ export class Dispatcher {
       const startAttempt = (): void => {
         const timeoutMs = Math.floor(deadline - performance.now());
         if (timeoutMs < 1) return scheduleAttempt(Infinity);
+        // A hedge would take half of the link from a response that is arriving.
+        const progressTime = Math.max(...[...inFlight].map(({ site, nodeIndex }) => site.downloads[nodeIndex].progressTime));
+        const waitMs = progressTime + minHedgeDelayMs - performance.now();
+        if (waitMs > 0) return scheduleAttempt(waitMs);
         // The first hedge is failover, which the budget never blocks.
         if (inFlight.size < 2 || (inFlight.size < maxAttemptsInFlight && this.takeRetryToken())) {
           const attempt = this.selectNode([...inFlight]);

@@ -28,8 +28,14 @@ export function classifyError(reason: unknown): ConnectError {
   const error = ConnectError.from(reason);
   if (!isOutcomeUnknown(error)) return error;
   const cause = error.cause as NodeJS.ErrnoException | undefined;
-  const isUnsent = /^(connect|getaddrinfo)$/.test(cause?.syscall ?? "") || /CERT|VERIFY/.test(cause?.code ?? "");
-  if (isUnsent) return createRefusal(error.rawMessage, Code.Unavailable, error);
+  // A name with several addresses fails with one error for each.
+  const failures = cause instanceof AggregateError ? (cause.errors as NodeJS.ErrnoException[]) : [cause];
+  const isUnsent = (failure?: NodeJS.ErrnoException): boolean =>
+    /^(connect|getaddrinfo)$/.test(failure?.syscall ?? "") || /CERT|VERIFY/.test(failure?.code ?? "");
+  if (failures.every(isUnsent)) {
+    const message = error.rawMessage || failures.map((failure) => failure?.message).join("; ");
+    return createRefusal(message, Code.Unavailable, error);
+  }
   const isFromNode = error.metadata.get("content-type") === "application/json";
   if (error.code === Code.DeadlineExceeded || (isFromNode && [Code.Internal, Code.DataLoss].includes(error.code))) {
     return error;

@@ -2,11 +2,13 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import dns from "node:dns";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, connect, createServer as createTcpServer } from "node:net";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Code, ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
@@ -109,6 +111,62 @@ void test("a call passes its response's headers to the dispatcher", async (conte
   context.mock.method(Dispatcher.prototype, "dispatchCall", (call: Call<unknown>) => call.send(transport, { onHeader }));
   await client.get(["north/a"]);
   assert.equal(onHeader.mock.calls[0]?.arguments[0], header);
+});
+
+void test("a connection needs no name server once its name is known", async (context) => {
+  const addresses = ["127.0.0.1", "127.0.0.2"].map((address) => ({ address, family: 4 }));
+  const names = new Set<string>();
+  const resolveOnce = (name: string) => (names.has(name) ? new Promise(() => {}) : Promise.resolve(names.add(name) && addresses));
+  context.mock.method(dns.promises, "lookup", resolveOnce);
+  context.mock.method(dns, "lookup", () => {});
+  const server = createTcpServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  const sites = { north: [`https://first.test:${port}`], south: [`https://second.test:${port}`] };
+  const namedClient = new Client({ ...config, sites }, { timeoutMs: 2000 });
+  context.after(() => namedClient.close());
+  await assert.rejects(namedClient.commit(makeAddRequest("typescript-named", "north/a")), /ECONNREFUSED 127.0.0.2/);
+});
+
+void test("a transfer in progress is not hedged", async (context) => {
+  const target = new URL(config.sites.north[0]);
+  let byteCount = 0;
+  // It passes a megabyte in about 2 s.
+  const proxy = createTcpServer((socket) => {
+    const server = connect(Number(target.port), target.hostname);
+    for (const [source, destination] of [[socket, server], [server, socket]]) {
+      const relayData = async () => {
+        for await (const data of source as AsyncIterable<Buffer>) {
+          byteCount += data.length;
+          for (let offset = 0; offset < data.length; offset += 16384) {
+            destination.write(data.subarray(offset, offset + 16384));
+            await sleep(Math.min(data.length - offset, 16384) / 500);
+          }
+        }
+      };
+      void relayData().catch(() => {}).finally(() => destination.destroy());
+    }
+  }).listen(0, "127.0.0.1");
+  await once(proxy, "listening");
+  context.after(() => proxy.close());
+  const url = `https://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  // A stall of this machine rightly causes a hedge, so one transfer without any is enough.
+  const countFewestBytes = async (call: (slowClient: Client) => Promise<unknown>) => {
+    let fewestBytes = Infinity;
+    for (let attemptCount = 0; attemptCount < 5 && fewestBytes > 1_100_000; attemptCount++) {
+      const slowClient = new Client({ ...config, sites: { north: [url], south: [url] } }, { timeoutMs: 30_000 });
+      byteCount = 0;
+      await call(slowClient).finally(() => slowClient.close());
+      fewestBytes = Math.min(fewestBytes, byteCount);
+    }
+    return fewestBytes;
+  };
+  const key = "north/typescript/photo";
+  const value = { kind: { case: "data", value: new Uint8Array(1_000_000) } } as const;
+  const request = { transactionId: "typescript-photo", mutations: [{ key, operation: { case: "put", value } as const }] };
+  assert.ok((await countFewestBytes((slowClient) => slowClient.commit(request))) < 1_100_000);
+  assert.ok((await countFewestBytes((slowClient) => slowClient.get([key]))) < 1_100_000);
 });
 
 void test("a late attempt sends the request as it was at the call", async (context) => {

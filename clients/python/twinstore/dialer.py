@@ -1,0 +1,116 @@
+"""TCP connections that a failed name server or an unreachable address does not delay."""
+
+import contextlib
+import ipaddress
+import os
+import select
+import socket
+import threading
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import partial
+
+from .process_local import ProcessLocal
+from .tls_socket import wait_for_sockets
+from .worker_pool import WORKER_POOL
+
+# A host name or IP address, and a port.
+Host = tuple[str, int]
+# An address family, and a socket address.
+Address = tuple[int, tuple[object, ...]]
+
+# The "connection attempt delay" of RFC 8305.
+NEXT_ADDRESS_DELAY_SECONDS = 0.25
+
+
+@dataclass
+class HostEntry:
+    # From the latest lookup that succeeded.
+    addresses: list[Address] = field(default_factory=list)
+    last_connected_address: Address | None = None
+    # Held during a lookup in the background.
+    refresh_lock: threading.Lock = field(default_factory=threading.Lock)
+
+
+def is_ip_address(name: str) -> bool:
+    with contextlib.suppress(ValueError):
+        ipaddress.ip_address(name)
+        return True
+    return False
+
+
+def connect_first_address(addresses: list[Address], deadline: float) -> tuple[socket.socket, Address]:
+    """Starts a connection to each address in turn without ending the earlier ones, and returns the first to succeed."""
+    untried = list(addresses)
+    pending: dict[socket.socket, Address] = {}
+    error: OSError = TimeoutError("timed out")
+    try:
+        while (untried or pending) and (now := time.monotonic()) < deadline:
+            if untried:
+                address = untried.pop(0)
+                try:
+                    pending[start_connection(address)] = address
+                except OSError as failure:
+                    error = failure
+                    continue
+            end_time = min(now + NEXT_ADDRESS_DELAY_SECONDS, deadline) if untried else deadline
+            ready = wait_for_sockets(pending, select.POLLOUT, end_time)
+            for candidate in [member for member in pending if member.fileno() in ready]:
+                address = pending.pop(candidate)
+                if not (error_number := candidate.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)):
+                    return candidate, address
+                candidate.close()
+                error = OSError(error_number, os.strerror(error_number))
+        raise error
+    finally:
+        for candidate in pending:
+            candidate.close()
+
+
+def start_connection(address: Address) -> socket.socket:
+    with contextlib.ExitStack() as cleanup:
+        tcp_socket = cleanup.enter_context(socket.socket(address[0], socket.SOCK_STREAM))
+        tcp_socket.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            tcp_socket.connect(address[1])
+        cleanup.pop_all()
+        return tcp_socket
+
+
+class Dialer:
+    """Thread-safe. It waits for a lookup only if a name has never been resolved, and otherwise repeats it meanwhile."""
+
+    def __init__(self) -> None:
+        self._entries: dict[Host, HostEntry] = {}
+
+    def connect_host(self, host: Host, deadline: float) -> socket.socket:
+        """Returns a non-blocking socket, or raises OSError."""
+        entry = self._entries.setdefault(host, HostEntry())
+        if not entry.addresses:
+            self._resolve_host(host)
+        elif not is_ip_address(host[0]):
+            WORKER_POOL.get_value().start_task(partial(self._refresh_hosts, [host]))
+        addresses = sorted(entry.addresses, key=lambda address: address != entry.last_connected_address)
+        tcp_socket, entry.last_connected_address = connect_first_address(addresses, deadline)
+        return tcp_socket
+
+    def prefetch_hosts(self, hosts: Iterable[Host]) -> None:
+        """Resolves new names in the background, because a name server may fail together with a site."""
+        if new_hosts := [host for host in hosts if host not in self._entries and not is_ip_address(host[0])]:
+            WORKER_POOL.get_value().start_task(partial(self._refresh_hosts, new_hosts))
+
+    def _resolve_host(self, host: Host) -> None:
+        results = socket.getaddrinfo(*host, type=socket.SOCK_STREAM)
+        self._entries[host].addresses = [(family, address) for family, *_, address in results]
+
+    def _refresh_hosts(self, hosts: list[Host]) -> None:
+        for host in hosts:
+            lock = self._entries.setdefault(host, HostEntry()).refresh_lock
+            if lock.acquire(blocking=False):
+                with contextlib.suppress(OSError, UnicodeError):
+                    self._resolve_host(host)
+                lock.release()
+
+
+DIALER = ProcessLocal(Dialer)

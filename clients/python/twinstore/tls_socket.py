@@ -1,0 +1,94 @@
+"""TLS sockets with one deadline for all operations, whose calls of OpenSSL never overlap a fork."""
+
+import contextlib
+import os
+import select
+import socket
+import ssl
+import threading
+import time
+from collections.abc import Callable, Iterable
+from typing import TypeVar, cast
+
+from .process_local import ProcessLocal
+
+Result = TypeVar("Result")
+
+# The kernel takes more output only as the network does, so an upload's progress is visible.
+MAX_UNSENT_BYTES = 32 << 10
+
+# OpenSSL takes global locks without the GIL, and a fork would leave them locked in the child. No holder of this lock
+# waits for the network.
+OPENSSL_LOCK = ProcessLocal(threading.RLock)
+os.register_at_fork(
+    before=lambda: OPENSSL_LOCK.get_value().acquire(), after_in_parent=lambda: OPENSSL_LOCK.get_value().release()
+)
+
+
+def wait_for_sockets(sockets: Iterable[socket.socket], events: int, deadline: float) -> set[int]:
+    """Returns the descriptors that have one of the poll `events` or an error; none if `deadline` passes first."""
+    poller = select.poll()
+    for member in sockets:
+        poller.register(member, events)
+    # poll() takes at most 2^31 - 1 milliseconds.
+    while not (ready := poller.poll(1000 * min(max(deadline - time.monotonic(), 0), 3600))):
+        if time.monotonic() >= deadline:
+            break
+    return {descriptor for descriptor, _ in ready}
+
+
+class TlsSocket(ssl.SSLSocket):
+    """Its operations block until `deadline`. They call `on_progress` when data arrives, or output stops waiting."""
+
+    deadline: float
+    on_progress: Callable[[], None]
+
+    def do_handshake(self, block: bool = False) -> None:
+        self._run_operation(lambda: ssl.SSLSocket.do_handshake(self, block))
+
+    def read(self, size: int = 1024, buffer: bytearray | None = None) -> bytes:
+        result = self._run_operation(lambda: ssl.SSLSocket.read(self, size, buffer))
+        self.on_progress()
+        return result
+
+    def send(self, data: bytes, flags: int = 0) -> int:
+        return self._run_operation(lambda: ssl.SSLSocket.send(self, data, flags))
+
+    def _run_operation(self, operation: Callable[[], Result]) -> Result:
+        while True:
+            try:
+                with OPENSSL_LOCK.get_value():
+                    return operation()
+            except ssl.SSLWantReadError:
+                events = select.POLLIN
+            except ssl.SSLWantWriteError:
+                events = select.POLLOUT
+            if time.monotonic() >= self.deadline or not wait_for_sockets([self], events, self.deadline):
+                raise TimeoutError("timed out")
+            if events == select.POLLOUT:
+                self.on_progress()
+
+
+def create_context(ca_file: str, crl_file: str) -> ssl.SSLContext:
+    with OPENSSL_LOCK.get_value():
+        context = ssl.create_default_context(cafile=ca_file)
+        if crl_file:
+            context.load_verify_locations(crl_file)
+            context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+    context.sslsocket_class = TlsSocket
+    return context
+
+
+def start_tls(context: ssl.SSLContext, tcp_socket: socket.socket, host: str, deadline: float) -> TlsSocket:
+    """Takes over `tcp_socket`, which must be connected and non-blocking. `context` is from create_context()."""
+    with contextlib.ExitStack() as cleanup, tcp_socket:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with contextlib.suppress(AttributeError, OSError):
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+        with OPENSSL_LOCK.get_value():
+            wrapped = context.wrap_socket(tcp_socket, server_hostname=host, do_handshake_on_connect=False)
+        tls_socket = cast(TlsSocket, cleanup.enter_context(wrapped))
+        tls_socket.deadline, tls_socket.on_progress = deadline, lambda: None
+        tls_socket.do_handshake()
+        cleanup.pop_all()
+        return tls_socket

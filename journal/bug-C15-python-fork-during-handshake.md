@@ -1,0 +1,13 @@
+# A Python child that was forked during a TLS handshake could never connect
+
+Model-written. Found by a model that tested the clients.
+
+**How it showed.** About 1 in 300 children of a threaded program hung in every handshake.
+
+**Cause.** `ssl` releases the GIL, so a fork could copy a held global lock of OpenSSL. The lock was inferred, not identified.
+
+**Fix.** Sockets are non-blocking, each call of OpenSSL holds one lock, and `os.fork` takes that lock first.
+
+**Tests.** `test_fork_waits_for_a_call_of_openssl`.
+
+**Cost.** The threads of a process encrypt one at a time; not measured. Other libraries' use of OpenSSL, and forks outside Python, are not covered.

@@ -1,0 +1,149 @@
+"""The Python client's connections: forks, name lookups, several addresses and a slow link."""
+
+import contextlib
+import dataclasses
+import os
+import socket
+import ssl
+import threading
+import time
+import unittest
+from collections.abc import Callable
+from unittest import mock
+from urllib.parse import urlsplit
+
+from lab_test_case import LabTestCase
+from twinstore import Client, ClientConfig, Put, connection_pool
+
+
+class ClientNetworkTest(LabTestCase):
+    def setUp(self) -> None:
+        self.config = ClientConfig.read_file(self.config_path)
+        self.port = urlsplit(self.config.sites["north"][0]).port or 0
+        self.is_finished = threading.Event()
+        self.addCleanup(self.is_finished.set)
+
+    def create_client(self, *urls: str, timeout: float = 30) -> Client:
+        sites = {f"site{index}": [url] for index, url in enumerate(urls)}
+        return self.enterContext(
+            Client(dataclasses.replace(self.config, sites=sites, home_site="site0"), timeout=timeout)
+        )
+
+    def mock_name_server(self, list_ports: Callable[[str], list[int]]) -> None:
+        """Resolves each name to the loopback address with those ports. The certificates lack the names."""
+
+        def resolve_name(name: str, *_: object, **__: object) -> list[tuple[object, ...]]:
+            return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in list_ports(name)]
+
+        wrap_socket = ssl.SSLContext.wrap_socket
+        self.enterContext(mock.patch("socket.getaddrinfo", resolve_name))
+        self.enterContext(
+            mock.patch(
+                "ssl.SSLContext.wrap_socket",
+                lambda *arguments, **options: wrap_socket(*arguments, **options | {"server_hostname": "127.0.0.1"}),
+            )
+        )
+
+    def test_failover_needs_no_name_server(self) -> None:
+        resolved_names = set()
+        is_resolved = threading.Event()
+
+        def list_ports(name: str) -> list[int]:
+            if name in resolved_names:
+                self.is_finished.wait()
+            resolved_names.add(name)
+            if len(resolved_names) == 2:
+                is_resolved.set()
+            return [self.port]
+
+        self.mock_name_server(list_ports)
+        self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 60))
+        # Each call needs a new connection.
+        self.enterContext(mock.patch.object(connection_pool, "MAX_IDLE_CONNECTIONS_PER_NODE", 0))
+        client = self.create_client("https://first.test", "https://second.test")
+        for _ in range(2):
+            self.assertEqual(client.get(["north/absent"])[0].version, 0)
+        self.assertTrue(is_resolved.wait(30))
+
+    def test_client_connects_although_the_first_address_is_silent(self) -> None:
+        # A listener whose backlog is full drops further handshakes.
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0), backlog=0))
+        self.enterContext(socket.create_connection(listener.getsockname()))
+        self.mock_name_server(lambda _: [listener.getsockname()[1], self.port])
+        self.assertEqual(self.create_client("https://dual.test").get(["north/absent"])[0].version, 0)
+
+    def start_slow_proxy(self) -> tuple[str, list[socket.socket]]:
+        """Returns its URL, and the connections that it has accepted. A megabyte takes over 4 s."""
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 10)
+        connections: list[socket.socket] = []
+
+        def relay_data(source: socket.socket, target: socket.socket) -> None:
+            with contextlib.suppress(OSError), source:
+                while data := source.recv(8 << 10):
+                    time.sleep(len(data) / 250e3)
+                    target.sendall(data)
+
+        def accept_connections() -> None:
+            with contextlib.suppress(OSError):
+                while True:
+                    connections.append(listener.accept()[0])
+                    pair = (connections[-1], socket.create_connection(("127.0.0.1", self.port)))
+                    for arguments in (pair, pair[::-1]):
+                        threading.Thread(target=relay_data, args=arguments, daemon=True).start()
+
+        threading.Thread(target=accept_connections, daemon=True).start()
+        return f"https://127.0.0.1:{listener.getsockname()[1]}", connections
+
+    def test_transfer_in_progress_is_not_hedged(self) -> None:
+        self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 4))
+        url, connections = self.start_slow_proxy()
+        photo = os.urandom(1_000_000)
+        self.create_client(url, url, timeout=60).commit([Put("north/photo", photo)])
+        self.assertEqual(self.create_client(url, url, timeout=60).get(["north/photo"])[0].value, photo)
+        self.assertEqual(len(connections), 2)
+
+    def test_fork_waits_for_a_call_of_openssl(self) -> None:
+        is_entered = threading.Event()
+        events = []
+        do_handshake = ssl.SSLSocket.do_handshake
+
+        def delay_handshake(*arguments: ssl.SSLSocket) -> None:
+            if not is_entered.is_set():
+                is_entered.set()
+                time.sleep(0.5)
+                events.append("handshake step")
+            do_handshake(*arguments)
+
+        self.enterContext(mock.patch("ssl.SSLSocket.do_handshake", delay_handshake))
+        client = self.create_client(self.config.sites["north"][0])
+        thread = threading.Thread(target=client.get, args=(["north/absent"],))
+        thread.start()
+        self.addCleanup(thread.join)
+        self.assertTrue(is_entered.wait(30))
+        if (child := os.fork()) == 0:
+            try:
+                client.get(["north/absent"])
+                os._exit(0)
+            finally:
+                os._exit(1)
+        events.append("fork")
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertEqual(events, ["handshake step", "fork"])
+
+    def test_forked_child_does_not_release_the_scan_of_its_parent(self) -> None:
+        client = self.create_client(self.config.sites["north"][0])
+        client.commit([Put(f"north/forked/{index}", 1) for index in range(3)])
+        records = client.scan("north/forked/", page_size=1)
+        next(records)
+        release_scan = self.enterContext(mock.patch.object(client, "_release_scan"))
+        if (child := os.fork()) == 0:
+            records.close()
+            os._exit(release_scan.call_count)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        records.close()
+        release_scan.assert_called_once()
+
+
+if __name__ == "__main__":
+    unittest.main()
