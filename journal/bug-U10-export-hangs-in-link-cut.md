@@ -1,19 +1,13 @@
-# An export in progress never fails over in a link cut, and loses its snapshot
+# An export in progress never failed over in a link cut
 
-Model-written. Found by a model that tested the clients. Line numbers are those of commit d791b1c.
+Model-written. Found by a model that tested the clients.
 
-**Open.** Its expected failure is `tests/known_issues/clients/export-hangs-in-link-cut.py`. No fix has been merged.
+**How it showed.** It waited on the losing site for the whole cut, and then its snapshot had expired.
 
-**Promises:** A16 (replicated snapshots survive failover), K1.
+**Cause.** For a later page, the cut-off node asked the copies in turn until the deadline, and then answered busy.
 
-**Steps:** start `twinstore export state/` (100,000 records) with home site South. Cut the link after page one; North wins. Heal after 70 s.
+**Fix.** Once every copy that it reaches has refused or timed out, a node that cannot reach the volume's owner answers `unavailable`, and the client tries the other site.
 
-**Expected:** it continues through North, as Python's `scan` does.
+**Tests.** `BatchScanContinuesThroughTheSiteThatWinsALinkCut`.
 
-**Got:** "the cluster is busy; waiting after 10000 records" for the whole cut; then exit 1, "the scan's snapshot has expired".
-
-**Repeats:** 2 of 2; the wait also in two other runs, one with a one-way cut. Control (home site North): complete in 0.6 s. An export started after the cut works.
-
-**Cause:** for a later page, a cut-off node waits until the deadline (60 s, the snapshot's whole lease), and answers busy, not `unavailable` (`src/transaction/scan_coordinator.cc:389-390`). The C++ client does not hedge scans (`src/client/client.cc:63`), and repeats busy pages on the same node without limit (`blocking_client.cc:83-87`).
-
-**Elsewhere (not run):** other callers of `scan_bulk_page` and `BlockingClient::scan`.
+**Cost.** Each page still asks the cut-off node first.

@@ -82,7 +82,7 @@ CallDispatcher::CallPointer CallDispatcher::create_call(CallRequest request, Cal
   return std::make_shared<Call>(Call{.request = std::move(request),
                                      .priority = options.priority,
                                      .start_time = now,
-                                     .deadline = now + options.timeout,
+                                     .deadline = compute_deadline(now, options.timeout),
                                      .done = std::move(done),
                                      .next_attempt_time = now});
 }
@@ -118,6 +118,8 @@ void CallDispatcher::schedule_advance(const CallPointer& call, Duration delay) {
 
 // Returns where to send an attempt beside those in flight, or null to keep waiting.
 Endpoint* CallDispatcher::select_additional_endpoint(Call& call) {
+  // Another attempt would take half of the link from this transfer, and a probe would wait behind it.
+  if (call.progress_time && runtime_.now() - *call.progress_time < kMinHedgeDelay) return nullptr;
   const Attempt* live_attempt = nullptr;
   for (const Attempt& attempt : call.attempts_in_flight) {
     endpoints_.probe_if_silent(*attempt.endpoint);
@@ -156,6 +158,8 @@ void CallDispatcher::send_attempt(const CallPointer& call, Endpoint& endpoint) {
   const Attempt attempt{&endpoint, runtime_.now()};
   const Duration timeout = std::max<Duration>(call->deadline - attempt.start_time, 1ms);
   HttpRequest request{.target = call->request.target, .body = call->request.body};
+  request.progress_time = {call, &call->progress_time};
+  request.max_queue_time = timeout / 2;
   request.headers.reserve(6);
   request.headers.emplace_back("authorization", authorization_);
   request.headers.emplace_back("content-type", get_content_type(Codec::kProtobuf));
@@ -180,6 +184,7 @@ void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
     endpoint.is_slow = find_header(response->headers, kSlowNodeHeader).has_value();
     if (endpoint.is_slow) refresh_routes(kMaxRoutesAgeAfterFailure, &endpoint);
   } else if (response.error().code != ErrorCode::kDeadlineExceeded &&
+             response.error().code != ErrorCode::kResourceExhausted &&
              endpoint.last_reply_time <= attempt.start_time) {
     endpoint.is_suspect = true;
   }

@@ -54,6 +54,8 @@ class CallDispatcher {
     int failure_count = 0;
     // No further attempt starts before this time; after the deadline if retries have stopped.
     Time next_attempt_time{};
+    // When an attempt last transferred part of a large body.
+    std::optional<Time> progress_time;
     bool has_free_hedge = true;
     bool is_background = false;
     Error last_error;

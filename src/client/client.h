@@ -2,6 +2,7 @@
 
 #include <google/protobuf/message.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -39,6 +40,11 @@ struct CallOptions {
   // The node that served a scan's last page has read ahead for the next.
   std::optional<uint32_t> node_affinity = std::nullopt;
 };
+
+// Limits `timeout` to 100 days, because Connect-Timeout-Ms has at most 10 digits, and a sum could overflow.
+inline Time compute_deadline(Time now, Duration timeout) {
+  return now + std::clamp<Duration>(timeout, Duration::zero(), std::chrono::days(100));
+}
 
 struct ClientStatistics {
   uint64_t call_count = 0;

@@ -15,7 +15,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
       : client_(client),
         transaction_(std::move(transaction)),
         priority_(options.priority),
-        deadline_(client.get_runtime().now() + options.timeout),
+        deadline_(compute_deadline(client.get_runtime().now(), options.timeout)),
         done_(std::move(done)),
         is_rerunnable_(!transaction_.id.empty()) {
     if (!is_rerunnable_) transaction_.id = client.generate_transaction_id();

@@ -26,6 +26,11 @@ struct HttpRequest {
   std::string target;
   HttpHeaders headers;
   std::string body;
+  // If set, a client stores in it when part of a large request or response was last transferred.
+  std::shared_ptr<std::optional<Time>> progress_time = nullptr;
+  // If set, a client fails the request with kResourceExhausted once it has waited this long for a connection
+  // while the origin answered others.
+  std::optional<Duration> max_queue_time = std::nullopt;
 };
 
 struct HttpResponse {
@@ -73,7 +78,7 @@ class HttpClient {
   virtual ~HttpClient() = default;
 
   // `origin` is such as "https://127.0.0.1:7001". `done` never runs inline. It fails with kUnavailable
-  // only if no byte of the request was sent, else with kDeadlineExceeded or kUnknown.
+  // or kResourceExhausted only if no byte of the request was sent, else with kDeadlineExceeded or kUnknown.
   virtual void send(const std::string& origin, HttpRequest request, Duration timeout,
                     Completion<HttpResponse> done) = 0;
 };

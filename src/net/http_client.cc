@@ -17,6 +17,12 @@ constexpr Duration kSweepInterval = 1s;
 // A handshake costs as much CPU as a hundred requests. Without a bound, a short stall starts one for every
 // waiting request, and they keep the client stalled.
 constexpr size_t kMaxDialCountPerOrigin = 4;
+// Once the oldest request has waited this long, the newest gets the next connection. In order of arrival, a
+// surge would send every request with too little time left.
+constexpr Duration kMaxOrderedWait = 100ms;
+// A transfer counts as progress in steps of one TLS record.
+constexpr size_t kProgressBytes = size_t{16} << 10;
+constexpr Duration kUploadCheckInterval = 50ms;
 
 struct Origin;
 class Connection;
@@ -27,6 +33,7 @@ struct Call {
   // Empty once the call has timed out.
   Completion<HttpResponse> done;
   Origin* origin = nullptr;
+  Time start_time{};
   Time deadline{};
   // Null while the call is in Origin::waiting_calls, at `waiting_position`.
   Connection* connection = nullptr;
@@ -44,6 +51,7 @@ struct Origin {
   // The most recently used is last.
   std::vector<Connection*> idle_connections;
   std::list<std::shared_ptr<Call>> waiting_calls;
+  std::optional<Time> last_response_time;
 
   [[nodiscard]] size_t count_calls() const {
     return waiting_calls.size() + connections.size() - idle_connections.size() - dial_count;
@@ -52,6 +60,15 @@ struct Origin {
   std::shared_ptr<Call> take_waiting_call() {
     std::shared_ptr<Call> call = std::move(waiting_calls.front());
     waiting_calls.pop_front();
+    return call;
+  }
+
+  std::shared_ptr<Call> take_next_call(Time now) {
+    const Call& oldest = *waiting_calls.front();
+    if (!oldest.request.max_queue_time || now - oldest.start_time < kMaxOrderedWait)
+      return take_waiting_call();
+    std::shared_ptr<Call> call = std::move(waiting_calls.back());
+    waiting_calls.pop_back();
     return call;
   }
 };
@@ -72,6 +89,7 @@ class PooledHttpClient final : public HttpClient {
   Result<Origin*> find_origin(const std::string& name);
   void assign_waiting_calls(Origin& origin);
   void expire_call(const std::shared_ptr<Call>& call, Duration timeout);
+  void refuse_waiting_call(const std::shared_ptr<Call>& call);
   void close_idle_connections();
 
   EventLoop& loop_;
@@ -143,9 +161,30 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
         fmt::format("{} {} HTTP/1.1\r\nhost: {}\r\n", request.method, request.target, origin_.authority);
     append_http_fields(request.headers, request.body.size(), head);
     sent_bytes_before_call_ = stream_->get_sent_bytes();
+    received_bytes_at_progress_ = stream_->get_received_bytes();
+    if (request.progress_time && request.body.size() > kProgressBytes)
+      schedule_upload_check(sent_bytes_before_call_, sent_bytes_before_call_ + request.body.size());
     stream_->write(std::move(head));
     stream_->write(std::move(request.body));
     reset_parser();
+  }
+
+  void record_progress() {
+    if (call_->request.progress_time) *call_->request.progress_time = client_.loop_.now();
+  }
+
+  // The arguments count the stream's acknowledged bytes at the last progress, and near the end of the
+  // request.
+  void schedule_upload_check(uint64_t start_bytes, uint64_t end_bytes) {
+    client_.loop_.schedule(kUploadCheckInterval, [=, weak_call = std::weak_ptr(call_)] {
+      const auto call = weak_call.lock();
+      if (!call) return;
+      Connection& connection = *call->connection;
+      const uint64_t bytes = connection.stream_->get_acknowledged_bytes();
+      const bool has_progress = bytes >= std::min(start_bytes + kProgressBytes, end_bytes);
+      if (has_progress) connection.record_progress();
+      if (bytes < end_bytes) connection.schedule_upload_check(has_progress ? bytes : start_bytes, end_bytes);
+    });
   }
 
   void reset_parser() {
@@ -161,6 +200,10 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
 
   void handle_data(std::string_view data) override {
     if (!parser_) return handle_close("the server sent data without a request");
+    if (stream_->get_received_bytes() >= received_bytes_at_progress_ + kProgressBytes) {
+      received_bytes_at_progress_ = stream_->get_received_bytes();
+      record_progress();
+    }
     const std::string joined = unparsed_.empty() ? std::string() : std::exchange(unparsed_, {}).append(data);
     if (!joined.empty()) data = joined;
     for (size_t previous_size = 0; data.size() != previous_size;) {
@@ -183,6 +226,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
 
   void finish_response(bool is_reusable) {
     const std::shared_ptr<Connection> self = shared_from_this();
+    origin_.last_response_time = client_.loop_.now();
     // The ticket follows the handshake, so it has arrived by the first response.
     if (!std::exchange(has_saved_session_, true)) origin_.session = stream_->get_session();
     finish_call(std::move(parser_->message), is_reusable);
@@ -225,6 +269,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
   std::optional<HttpParser<false>> parser_;
   std::string unparsed_;
   uint64_t sent_bytes_before_call_ = 0;
+  uint64_t received_bytes_at_progress_ = 0;
   Time idle_since_{};
   bool is_established_ = false;
   bool has_saved_session_ = false;
@@ -266,21 +311,34 @@ void PooledHttpClient::send(const std::string& origin_name, HttpRequest request,
         lifetime_.bind([done = std::move(done), error = origin.error()] { done(tl::unexpected(error)); }));
     return;
   }
-  const auto call =
-      std::make_shared<Call>(std::move(request), std::move(done), *origin, loop_.now() + timeout);
+  const auto call = std::make_shared<Call>(std::move(request), std::move(done), *origin, loop_.now(),
+                                           loop_.now() + timeout);
   call->waiting_position = call->origin->waiting_calls.insert(call->origin->waiting_calls.end(), call);
   // The client holds the only strong reference, and drops it when the call finishes.
   loop_.schedule(timeout, [this, weak_call = std::weak_ptr(call), timeout] {
     if (const auto expired_call = weak_call.lock()) expire_call(expired_call, timeout);
   });
   assign_waiting_calls(**origin);
+  if (call->connection == nullptr && call->request.max_queue_time) {
+    loop_.schedule(*call->request.max_queue_time, [this, weak_call = std::weak_ptr(call)] {
+      if (const auto waiting_call = weak_call.lock()) refuse_waiting_call(waiting_call);
+    });
+  }
+}
+
+void PooledHttpClient::refuse_waiting_call(const std::shared_ptr<Call>& call) {
+  // A silent origin is not busy, and the caller must learn that it has failed.
+  if (call->connection != nullptr || call->origin->last_response_time <= call->start_time) return;
+  call->origin->waiting_calls.erase(call->waiting_position);
+  call->done(make_error(ErrorCode::kResourceExhausted, "{} is busy: no connection was free within {} ms",
+                        call->origin->name, (loop_.now() - call->start_time) / 1ms));
 }
 
 void PooledHttpClient::assign_waiting_calls(Origin& origin) {
   while (!origin.waiting_calls.empty() && !origin.idle_connections.empty()) {
     Connection* connection = origin.idle_connections.back();
     origin.idle_connections.pop_back();
-    connection->start_call(origin.take_waiting_call());
+    connection->start_call(origin.take_next_call(loop_.now()));
   }
   while (origin.dial_count < std::min(origin.waiting_calls.size(), kMaxDialCountPerOrigin) &&
          origin.connections.size() < options_.max_connections_per_origin) {

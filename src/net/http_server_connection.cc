@@ -66,7 +66,8 @@ void HttpServerConnection::enter_phase(Phase phase, Duration timeout) {
 bool HttpServerConnection::has_timed_out(Time now) {
   const uint64_t progress =
       stream_->get_received_bytes() + stream_->get_sent_bytes() - transferred_bytes_at_deadline_;
-  const bool is_transferring = phase_ == Phase::kBody || stream_->get_unsent_bytes() > 0;
+  const bool is_transferring =
+      phase_ == Phase::kBody || phase_ == Phase::kSkippingBody || stream_->get_unsent_bytes() > 0;
   if (is_transferring && progress >= kProgressBytes) enter_phase(phase_, server_.options.progress_timeout);
   // A handshake that waits for this process is not the client's fault.
   if (stream_->is_input_queued() && !stream_->is_established())
@@ -153,27 +154,33 @@ void HttpServerConnection::handle_head() {
     return write_response(make_invalid_response(400, "transfer-encoding must be chunked"), false);
   }
   const uint64_t body_size = parser_->content_length().value_or(0);
-  if (body_size > get_max_body_bytes()) return refuse_request(make_too_large_response(get_max_body_bytes()));
+  if (body_size > get_max_body_bytes())
+    return refuse_request(make_too_large_response(get_max_body_bytes()), kMaxSkippedBodyBytes);
   auto decision = server_.handler.accept_request(parser_->message);
-  if (!decision) return refuse_request(std::move(decision.error()));
+  if (!decision) {
+    // A busy node also defers handshakes, so the client's next request needs this connection.
+    const bool is_busy = decision.error().status == static_cast<int>(http::status::too_many_requests);
+    return refuse_request(std::move(decision.error()), is_busy ? get_max_body_bytes() : kMaxSkippedBodyBytes);
+  }
 
   body_handler_ = std::move(*decision);
   priority_ = body_handler_.priority;
   if (std::optional<HttpResponse> refusal = reserve_buffer(body_size))
-    return refuse_request(std::move(*refusal));
+    return refuse_request(std::move(*refusal), kMaxSkippedBodyBytes);
   stream_->set_priority(get_transfer_priority(body_size));
   parser_->message.body.reserve(body_size);
   enter_phase(Phase::kBody, options.progress_timeout);
   if (!parser_->is_done() && expects_continue(*parser_)) stream_->write("HTTP/1.1 100 Continue\r\n\r\n");
 }
 
-void HttpServerConnection::refuse_request(HttpResponse response) {
+void HttpServerConnection::refuse_request(HttpResponse response, size_t max_skipped_bytes) {
   if (parser_->is_done()) return write_response(std::move(response), parser_->keep_alive());
-  if (parser_->content_length().value_or(0) > kMaxSkippedBodyBytes || expects_continue(*parser_)) {
+  if (parser_->content_length().value_or(0) > max_skipped_bytes || expects_continue(*parser_)) {
     return write_response(std::move(response), false);
   }
   refusal_ = std::move(response);
   skipped_bytes_ = 0;
+  max_skipped_bytes_ = max_skipped_bytes;
   enter_phase(Phase::kSkippingBody, server_.options.progress_timeout);
 }
 
@@ -182,7 +189,7 @@ void HttpServerConnection::handle_body_progress() {
   std::string& body = parser_->message.body;
   if (phase_ == Phase::kSkippingBody) {
     skipped_bytes_ += std::exchange(body, {}).size();
-    if (!parser_->is_done() && skipped_bytes_ <= kMaxSkippedBodyBytes) return;
+    if (!parser_->is_done() && skipped_bytes_ <= max_skipped_bytes_) return;
     return write_response(*std::exchange(refusal_, std::nullopt),
                           parser_->is_done() && parser_->keep_alive());
   }

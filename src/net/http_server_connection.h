@@ -61,7 +61,8 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   void parse_input(std::string_view data);
   void handle_head();
   void handle_body_progress();
-  void refuse_request(HttpResponse response);
+  // Keeps the connection if the body has at most `max_skipped_bytes`.
+  void refuse_request(HttpResponse response, size_t max_skipped_bytes);
   void write_response(HttpResponse response, bool is_keep_alive);
   void enter_phase(Phase phase, Duration timeout);
   void set_buffered_bytes(size_t byte_count);
@@ -84,6 +85,7 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   WorkClass priority_ = WorkClass::kReport;
   size_t buffered_bytes_ = 0;
   size_t skipped_bytes_ = 0;
+  size_t max_skipped_bytes_ = 0;
   Phase phase_ = Phase::kHead;
   Time phase_start_time_{};
   Time deadline_{};

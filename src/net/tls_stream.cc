@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -189,6 +190,12 @@ void TlsStream::start_socket() {
   const int unsent_limit = kTurnBytes;
   setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_limit, sizeof(unsent_limit));
   fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+}
+
+uint64_t TlsStream::get_acknowledged_bytes() {
+  int queued_bytes = 0;
+  ioctl(socket_.native_handle(), TIOCOUTQ, &queued_bytes);
+  return sent_bytes_ - std::min<uint64_t>(queued_bytes, sent_bytes_);
 }
 
 void TlsStream::enable_keepalive() {

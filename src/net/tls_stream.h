@@ -83,6 +83,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   // These count bytes on the socket, handshake included.
   [[nodiscard]] uint64_t get_received_bytes() const { return received_bytes_; }
   [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
+  // The sent bytes that the other end's kernel has received.
+  [[nodiscard]] uint64_t get_acknowledged_bytes();
   [[nodiscard]] bool is_established() const { return is_established_; }
   // Whether the next read or handshake step waits for this process, not for the other end.
   [[nodiscard]] bool is_input_queued() const { return is_input_queued_; }

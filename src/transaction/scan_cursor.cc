@@ -118,6 +118,12 @@ std::vector<DiskId> ScanCursor::get_candidates(VolumeId volume) const {
   return disks;
 }
 
+size_t ScanCursor::count_reachable_copies(VolumeId volume) const {
+  return std::ranges::count_if(get_candidates(volume), [&](DiskId disk) {
+    return context_.leases.get_unreachable_duration(context_.map.get_disk(disk).node()) == 0ns;
+  });
+}
+
 void ScanCursor::send_owner_reads() {
   if (unsent_call_ids_.empty()) return;
   wire::OwnerScanRequest header;
@@ -212,6 +218,11 @@ void ScanCursor::tick() {
   const Time now = context_.runtime.now();
   for (auto& [id, call] : calls_) {
     if (!status_ || now < call.resend_time) continue;
+    ++call.failure_count;
+    // Another node may reach the other copies, so the client must not wait for this one.
+    if (!owner_instance_ && call.failure_count >= count_reachable_copies(call.read.volume()))
+      status_ = check_volume_available(context_, call.read.volume(), false);
+    if (!status_) return;
     ++sources_[call.source_index].copy_index;
     send_call(call);
   }

@@ -59,12 +59,15 @@ class ScanCursor {
     wire::ScanRead read;
     Time resend_time{};
     size_t missing_count = 0;
+    // Refusals and timeouts.
+    size_t failure_count = 0;
   };
 
   void fill_page();
   void read_ahead(size_t source_index);
   void start_call(Call call, const std::string& start_key, uint32_t max_count, size_t max_bytes);
   void send_call(Call& call);
+  [[nodiscard]] size_t count_reachable_copies(VolumeId volume) const;
   void send_owner_reads();
   bool reserve_memory();
   void handle_refusal(Call& call, wire::ScanReadReply::Status status);

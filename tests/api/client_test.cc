@@ -171,6 +171,29 @@ TEST_F(ClientTest, HedgesAwayFromALiveSiteThatCannotCommit) {
   EXPECT_LT(run_load(1000), 400ms);
 }
 
+TEST_F(ClientTest, TransferInProgressIsNotResent) {
+  // Probes wait behind the transfer.
+  nodes[kOwner].is_silent = true;
+  Result<v1::CommitResponse> result;
+  client->commit(request, {}, store_result(result));
+  for (int step = 0; step < 30; ++step) {
+    runtime.advance_time(50ms);
+    *calls.front().second.progress_time = runtime.now();
+  }
+  EXPECT_EQ(calls.size(), 1);
+  runtime.advance_time(1s);
+  EXPECT_EQ(calls.size(), 2);
+}
+
+TEST_F(ClientTest, LongestTimeoutDoesNotOverflow) {
+  nodes[kOwner].error = Error{.code = ErrorCode::kUnavailable};
+  Result<v1::CommitResponse> result = make_error(ErrorCode::kInternal, "unfinished");
+  client->commit(request, {.timeout = Duration::max()}, store_result(result));
+  runtime.advance_time(1s);
+  EXPECT_TRUE(result);
+  EXPECT_EQ(find_header(calls[0].second.headers, "connect-timeout-ms"), "8640000000");
+}
+
 TEST_F(ClientTest, FollowsOwnershipAfterUnavailable) {
   set_site("north", {.error = Error{.code = ErrorCode::kUnavailable}});
   routes.set_revision(2);

@@ -314,6 +314,47 @@ TEST_F(HttpTest, ClientQueuesRequestsBeyondItsConnectionLimit) {
   EXPECT_EQ(server->get_connection_count(), 20);
 }
 
+TEST_F(HttpTest, BusyReplyToALargeBodyKeepsTheConnection) {
+  const auto connection =
+      send_raw(format_post("/refuse", std::string(size_t{2} << 20, 'b')) + format_post("/", "next"));
+  ASSERT_TRUE(wait_until([&] { return connection->is_closed || connection->received.ends_with("next"); }));
+  EXPECT_THAT(connection->received, StartsWith("HTTP/1.1 429"));
+  EXPECT_FALSE(connection->is_closed);
+}
+
+TEST_F(HttpTest, ClientSendsTheNewestOfABacklogAndRefusesTheOldestAsBusy) {
+  client = make_http_client(loop, client_tls, {.max_connections_per_origin = 1});
+  std::map<std::string, Result<HttpResponse>> results;
+  const auto send_held = [&](const char* name, Duration max_queue_time) {
+    client->send(origin, {.target = "/hold", .headers = {{"name", name}}, .max_queue_time = max_queue_time},
+                 60s,
+                 [&, name](Result<HttpResponse> response) { results.emplace(name, std::move(response)); });
+  };
+  send_held("first", 60s);
+  ASSERT_TRUE(wait_until([&] { return handler.held_responders.size() == 1; }));
+  send_held("oldest", 5s);
+  loop.run_until([] { return false; }, 150ms);
+  send_held("newest", 60s);
+  handler.held_responders[0]({});
+  ASSERT_TRUE(wait_until([&] { return handler.held_responders.size() == 2; }));
+  ASSERT_EQ(find_header(handler.last_head.headers, "name"), "newest");
+  ASSERT_TRUE(wait_until([&] { return results.contains("oldest"); }));
+  EXPECT_EQ(results.at("oldest").error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(HttpTest, ClientReportsTheProgressOfLargeBodies) {
+  const auto progress_time = std::make_shared<std::optional<Time>>();
+  bool is_done = false;
+  client->send(origin, {.target = "/hold", .body = std::string(100'000, 'b'), .progress_time = progress_time},
+               60s, [&](const Result<HttpResponse>&) { is_done = true; });
+  ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty() && progress_time->has_value(); }));
+  loop.run_until([] { return false; }, 200ms);
+  progress_time->reset();
+  handler.held_responders[0]({.body = std::string(100'000, 'b')});
+  ASSERT_TRUE(wait_until([&] { return is_done; }));
+  EXPECT_TRUE(progress_time->has_value());
+}
+
 TEST_F(HttpTest, ClientReportsUnavailableOnlyIfNothingWasSent) {
   ASSERT_TRUE(send_request("/"));
   EXPECT_EQ(send_request("/hold", "", 200ms).error().code, ErrorCode::kDeadlineExceeded);
