@@ -63,7 +63,7 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
     // The server stores a failed outcome too, so each round needs its own id.
     request.set_transaction_id(fmt::format("{}.{}", transaction_.id, round_.number));
     request.set_resend_may_change_conditions(true);
-    if (is_rerunnable_) request.set_round_number(round_.number);
+    request.set_round_number(round_.number);
     for (const v1::Record& record : round_.records->records()) {
       v1::Condition* condition = request.add_conditions();
       condition->set_key(record.key());

@@ -207,9 +207,8 @@ class Client:
                 mutations, build_error = [], error
             round_id = f"{run_id}.{round_number}"
             conditions = {record.key: record.version for record in current_round.records}
-            request = encode_commit_request(round_id, conditions, mutations) | {"resendMayChangeConditions": True}
-            if not is_id_generated:
-                request["roundNumber"] = round_number
+            request = encode_commit_request(round_id, conditions, mutations)
+            request |= {"resendMayChangeConditions": True, "roundNumber": round_number}
             # A commit without mutations stores nothing, so a later run could not skip its id.
             round_number += bool(mutations)
             if not mutations:

@@ -8,13 +8,14 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from typing import cast
 from urllib.parse import urlsplit
 
 from .dialer import DIALER, Host
 from .errors import AMBIGUOUS_CODES, TwinstoreError
 from .process_local import ProcessLocal
 from .records import JsonObject
-from .tls_socket import create_context, start_tls
+from .tls_socket import TlsSocket, create_context, start_tls
 
 MAX_IDLE_CONNECTIONS_PER_NODE = 16
 
@@ -85,7 +86,8 @@ class ConnectionPool:
             raise TwinstoreError("unavailable", f"{url}: {error}") from error
         try:
             timeout = max(deadline - time.monotonic(), 0.001)
-            connection.sock.deadline, connection.sock.on_progress = deadline, on_progress
+            tls_socket = cast(TlsSocket, connection.sock)
+            tls_socket.deadline, tls_socket.on_progress = deadline, on_progress
             connection.request("POST", path, body, {**headers, "Connect-Timeout-Ms": str(int(timeout * 1000))})
             response = connection.getresponse()
             response_body = response.read()

@@ -75,7 +75,7 @@ def start_connection(address: Address) -> socket.socket:
         with contextlib.suppress(BlockingIOError):
             tcp_socket.connect(address[1])
         cleanup.pop_all()
-        return tcp_socket
+    return tcp_socket
 
 
 class Dialer:

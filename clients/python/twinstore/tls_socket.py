@@ -8,9 +8,12 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Iterable
-from typing import TypeVar, cast
+from typing import TYPE_CHECKING, TypeVar, cast
 
 from .process_local import ProcessLocal
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
 
 Result = TypeVar("Result")
 
@@ -51,7 +54,7 @@ class TlsSocket(ssl.SSLSocket):
         self.on_progress()
         return result
 
-    def send(self, data: bytes, flags: int = 0) -> int:
+    def send(self, data: "ReadableBuffer", flags: int = 0) -> int:
         return self._run_operation(lambda: ssl.SSLSocket.send(self, data, flags))
 
     def _run_operation(self, operation: Callable[[], Result]) -> Result:
@@ -91,4 +94,4 @@ def start_tls(context: ssl.SSLContext, tcp_socket: socket.socket, host: str, dea
         tls_socket.deadline, tls_socket.on_progress = deadline, lambda: None
         tls_socket.do_handshake()
         cleanup.pop_all()
-        return tls_socket
+    return tls_socket

@@ -204,7 +204,7 @@ export class Client {
       const request = {
         transactionId: `${runId}.${roundNumber}`,
         resendMayChangeConditions: true,
-        roundNumber: isIdGenerated ? 0 : roundNumber,
+        roundNumber,
         conditions: round.records.map(({ key, version }) => ({ key, version })),
         mutations,
       };
