@@ -186,7 +186,11 @@ TEST_F(TransactionRerunTest, TransactionsThatMutateDifferentKeyspacesMayShareAnI
   };
   for (const std::string key : {"north/a", "south/a", "state/a", "north/a", "south/a", "state/a"}) {
     ASSERT_TRUE(is_committed(run_helper(key))) << key;
-    EXPECT_EQ(read_value(key + "/ledger").integer(), 5) << key;
+    v1::GetRequest request;
+    request.add_keys(key + "/ledger");
+    const auto ledger = get_scenario().wait_for_call<v1::GetResponse>(
+        [&](auto done) { get_cluster().add_client(kSouth).get(request, {}, std::move(done)); });
+    EXPECT_EQ(ledger.value().records(0).value().integer(), 5) << key;
   }
 }
 
@@ -199,7 +203,9 @@ TEST_F(TransactionRerunTest, HelperDoesNotUseUpItsIdInAKeyspaceThatItOnlyReads) 
   const auto outcome = get_scenario().wait_for_call<v1::CommitResponse>(
       [&](auto done) { get_cluster().add_client(kSouth).get_transaction(lookup, {}, std::move(done)); });
   EXPECT_EQ(outcome.value().outcome(), v1::OUTCOME_NOT_FOUND);
-  EXPECT_TRUE(is_committed(wait_for_commit(start_commit(make_put("id.1", kKey, "text"), 1))));
+  EXPECT_TRUE(is_committed(get_scenario().wait_for_call<v1::CommitResponse>([&](auto done) {
+    get_cluster().add_client(kSouth).commit(make_put("id.1", kKey, "text"), {}, std::move(done));
+  })));
 }
 
 TEST_F(TransactionRerunTest, OnlyTheSameMutationsReturnTheEarlierCommit) {
