@@ -118,11 +118,11 @@ void test("a connection needs no name server once its name is known", async (con
   const names = new Set<string>();
   const resolveOnce = (name: string) => (names.has(name) ? new Promise(() => {}) : Promise.resolve(names.add(name) && addresses));
   context.mock.method(dns.promises, "lookup", resolveOnce);
-  context.mock.method(dns, "lookup", () => {});
   const server = createTcpServer().listen(0, "127.0.0.1");
   await once(server, "listening");
   const { port } = server.address() as AddressInfo;
   await once(server.close(), "close");
+  context.mock.method(dns, "lookup", () => {});
   const sites = { north: [`https://first.test:${port}`], south: [`https://second.test:${port}`] };
   const namedClient = new Client({ ...config, sites }, { timeoutMs: 2000 });
   context.after(() => namedClient.close());
