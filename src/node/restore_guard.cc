@@ -133,7 +133,7 @@ Verdict judge_helper_commit(const RestoreHistory& history, const v1::CommitReque
 
 Verdict judge_commit(const RestoreHistory& history, const v1::CommitRequest& request,
                      const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains) {
-  if (request.resend_may_change_conditions()) {
+  if (request.round_number() != 0) {
     // After a failure the helper starts another round, so any commit that is not reverted comes first.
     const Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
       return is_committed(outcome) ? judge_helper_commit(history, request, plan, outcome) : nullptr;
