@@ -6,8 +6,8 @@ Model-written. Found by a model that tested overload.
 
 **Cause.** The node closed the connection when it refused a body over 256 KiB, and deferred the retry's handshake behind the counters'.
 
-**Fix.** After a busy refusal by admission, it skips a body of any allowed size and keeps the connection.
+**Fix.** After a busy refusal by admission, it skips a body of any allowed size and keeps the connection. The Python client no longer reports an unknown outcome for a hedge that was still waiting for its connection at the deadline.
 
-**Tests.** `BusyReplyToALargeBodyKeepsTheConnection`.
+**Tests.** `BusyReplyToALargeBodyKeepsTheConnection` and `test_commit_that_never_got_a_connection_applied_nothing`.
 
 **Cost.** The node decrypts the refused body, and replies only after it.

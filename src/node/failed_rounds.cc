@@ -19,6 +19,9 @@ bool is_failed_round(const wire::TransactionPlan& plan, std::span<const OutcomeC
     for (const OutcomeChain::Slot& slot : chain.slots) {
       if (is_placeholder(slot.outcome) || !is_related_outcome(plan, slot.outcome, chain.query.key)) continue;
       if (!is_failed_condition(slot.outcome)) return false;
+      // Only the round's request shows whether another token's outcome counts for it.
+      const auto& prefixes = slot.outcome.write_prefixes();
+      if (!prefixes.empty() && !std::ranges::is_permutation(prefixes, plan.write_prefixes())) return false;
       has_failure = true;
     }
   }
@@ -92,6 +95,7 @@ void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
   const auto search = std::make_shared<RoundSearch>(backend);
   search->context = context;
   search->plan = plan;
+  if (context.write_prefixes != nullptr) *search->plan.mutable_write_prefixes() = *context.write_prefixes;
   for (const OutcomeChain& chain : chains) search->keys.push_back(chain.query.key);
   const std::string& round_id = chains.front().query.transaction_id;
   search->id_prefix = round_id.substr(0, round_id.rfind('.') + 1);

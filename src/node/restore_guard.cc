@@ -133,26 +133,29 @@ Verdict judge_helper_commit(const RestoreHistory& history, const v1::CommitReque
 
 Verdict judge_commit(const RestoreHistory& history, const v1::CommitRequest& request,
                      const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains) {
+  // A token uses an id only for the requests that it could have sent itself.
+  const auto is_foreign = [&](const wire::StoredOutcome& outcome) {
+    return std::ranges::any_of(request.mutations(), [&](const v1::Mutation& mutation) {
+      return !covers_key(outcome, mutation.key());
+    });
+  };
   if (request.round_number() != 0) {
     // After a failure the helper starts another round, so any commit that is not reverted comes first.
     const Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
-      return is_committed(outcome) ? judge_helper_commit(history, request, plan, outcome) : nullptr;
+      if (!is_committed(outcome) || is_foreign(outcome)) return nullptr;
+      return judge_helper_commit(history, request, plan, outcome);
     });
     if (!verdict || *verdict != nullptr) return verdict;
   }
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
-    if (request.round_number() != 0 && is_failed_condition(outcome)) return &outcome;
+    if (request.round_number() != 0 && is_failed_condition(outcome) && !is_foreign(outcome)) return &outcome;
     if (is_outcome_of(plan, outcome))
       return is_committed(outcome) ? judge_writes(history, request, outcome) : &outcome;
     if (is_committed(outcome) && (outcome.writes().keys_hash() == plan.writes().keys_hash()
                                       ? judge_writes(history, request, outcome).value_or(&outcome) == nullptr
                                       : history.is_reverted_for_all_keys(outcome)))
       return nullptr;
-    // A token uses an id only for the requests that it could have sent itself.
-    if (std::ranges::any_of(request.mutations(), [&](const v1::Mutation& mutation) {
-          return !covers_key(outcome, mutation.key());
-        }))
-      return nullptr;
+    if (is_foreign(outcome)) return nullptr;
     return tl::unexpected(make_used_id_error(request.transaction_id()));
   });
 }

@@ -13,7 +13,7 @@ from unittest import mock
 from urllib.parse import urlsplit
 
 from lab_test_case import LabTestCase
-from twinstore import Client, ClientConfig, Put, connection_pool
+from twinstore import Client, ClientConfig, Put, TwinstoreError, connection_pool
 
 
 class ClientNetworkTest(LabTestCase):
@@ -71,6 +71,12 @@ class ClientNetworkTest(LabTestCase):
         self.enterContext(socket.create_connection(listener.getsockname()))
         self.mock_name_server(lambda _: [listener.getsockname()[1], self.port])
         self.assertEqual(self.create_client("https://dual.test").get(["north/absent"])[0].version, 0)
+
+    def test_commit_that_never_got_a_connection_applied_nothing(self) -> None:
+        self.mock_name_server(lambda _: [self.port] if self.is_finished.wait() else [])
+        with self.assertRaises(TwinstoreError) as raised:
+            self.create_client("https://unresolved.test", timeout=0.5).commit([Put("north/unsent", 1)])
+        self.assertEqual(raised.exception.code, "unavailable")
 
     def start_slow_proxy(self) -> tuple[str, list[socket.socket]]:
         """Returns its URL, and the connections that it has accepted. A megabyte takes over 4 s."""

@@ -75,13 +75,15 @@ class ConnectionPool:
         body: bytes,
         deadline: float,
         on_progress: Callable[[], None] = lambda: None,
+        is_connecting: threading.Event | None = None,
     ) -> JsonObject:
         """Raises TwinstoreError; its code is "unavailable" if no connection could be made.
 
-        It calls `on_progress` while the request or the response is being transferred.
+        It calls `on_progress` while the request or the response is being transferred. If `is_connecting` is set at
+        any time after `deadline`, the request is never sent.
         """
         try:
-            connection = self._take_connection(url, deadline)
+            connection = self._take_connection(url, deadline, is_connecting or threading.Event())
         except OSError as error:
             raise TwinstoreError("unavailable", f"{url}: {error}") from error
         try:
@@ -102,7 +104,9 @@ class ConnectionPool:
         except (ValueError, KeyError, TypeError) as error:
             raise TwinstoreError("unknown", f"{url}: HTTP status {response.status} without a Connect body") from error
 
-    def _take_connection(self, url: str, deadline: float) -> http.client.HTTPSConnection:
+    def _take_connection(
+        self, url: str, deadline: float, is_connecting: threading.Event
+    ) -> http.client.HTTPSConnection:
         idle = self._idle.get_value()
         with idle.lock:
             while idle.by_url[url]:
@@ -113,11 +117,16 @@ class ConnectionPool:
                 if not poller.poll(0):
                     return connection
                 connection.close()
+        is_connecting.set()
         host = parse_host(url)
         dialer = DIALER.get_value()
         dialer.prefetch_hosts(other for other in self._hosts if other != host)
         connection = http.client.HTTPSConnection(*host, context=self._context)
         connection.sock = start_tls(self._context, dialer.connect_host(host, deadline), host[0], deadline)
+        is_connecting.clear()
+        if time.monotonic() >= deadline:
+            self._release_connection(url, connection)
+            raise TimeoutError("timed out")
         return connection
 
     def _release_connection(self, url: str, connection: http.client.HTTPSConnection) -> None:

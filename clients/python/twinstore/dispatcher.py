@@ -6,7 +6,7 @@ import queue
 import random
 import threading
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from typing import Literal
@@ -79,6 +79,7 @@ class Attempt:
     site: Site
     url: str
     start_time: float
+    is_connecting: threading.Event = field(default_factory=threading.Event)
 
 
 class Dispatcher:
@@ -125,7 +126,9 @@ class Dispatcher:
         def run_attempt(attempt: Attempt) -> None:
             path = f"/twinstore.v1.{method}"
             try:
-                reply = self.pool.send_request(attempt.url, path, self._headers, body, deadline, record_progress)
+                reply = self.pool.send_request(
+                    attempt.url, path, self._headers, body, deadline, record_progress, attempt.is_connecting
+                )
                 replies.put((attempt, reply))
             except TwinstoreError as failure:
                 replies.put((attempt, failure))
@@ -163,8 +166,10 @@ class Dispatcher:
         # Otherwise the next call would select the same silent nodes.
         for attempt in in_flight:
             self._suspect_node(attempt)
-        if in_flight:
-            errors.append(TwinstoreError("deadline_exceeded", f"{in_flight[0].url} did not reply within {timeout:g} s"))
+        if sent := [attempt for attempt in in_flight if not attempt.is_connecting.is_set()]:
+            errors.append(TwinstoreError("deadline_exceeded", f"{sent[0].url} did not reply within {timeout:g} s"))
+        elif in_flight:
+            errors.append(TwinstoreError("unavailable", f"{in_flight[0].url}: no connection within {timeout:g} s"))
         raise combine_errors(errors, is_read_only=is_read_only)
 
     def _plan_retry(self, attempt: Attempt, error: TwinstoreError, failure_count: int, is_idempotent: bool) -> float:

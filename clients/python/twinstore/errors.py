@@ -35,7 +35,7 @@ def combine_errors(errors: list[TwinstoreError], *, is_read_only: bool) -> Twins
     # The last attempt had only the rest of the timeout, so its failure must not hide why the others failed.
     if error.code in TRANSIENT_CODES:
         busy_errors = [failure for failure in errors if failure.code == "resource_exhausted"]
-        if busy_errors and is_read_only:
+        if busy_errors and (is_read_only or error.code == "unavailable"):
             error = busy_errors[-1]
         causes = dict.fromkeys(failure.message for failure in errors if not failure.is_outcome_unknown)
         causes.pop(error.message, None)
