@@ -94,7 +94,8 @@ TEST_F(MigrationTest, ServesAtOnceAndReplacesBlobFiles) {
   expect_current_version();
   wait_until([this] { return !has_blob_files(); });
   expect_all_data();
-  EXPECT_LT(get_store().get_health().used_bytes, 11'000'000);
+  // A file's name disappears before its removal returns and is counted.
+  wait_until([this] { return get_store().get_health().used_bytes < 11'000'000; });
   stop_process();
   EXPECT_THAT(inspect_disk(get_disk_path("")).value().damage, testing::IsEmpty());
   restart_process();
