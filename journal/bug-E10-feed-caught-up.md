@@ -8,6 +8,6 @@ Model-written. Models that tested the clients and audited the feed found it: `cl
 
 **Test.** `CutOffNodeNeverReportsThatItIsCaughtUp`.
 
-**Open.** An expired token still gets `unavailable`, not `aborted`, while a copy that may have its entries is down. Nobody can know the truth then, and a false expiry would cost a backup its continuity.
+An expired token still gets `unavailable`, not `aborted`, while a copy that may have its entries is down. Nobody can know the truth then, and a false expiry would cost a backup its continuity.
 
 **Cost.** An idle feed gets errors, and retries, while one of its volumes is unavailable.

@@ -2,7 +2,7 @@
 
 Model-written. Found by a model that tested storage. Line numbers are those of commit d791b1c.
 
-**Open.** Its expected failure is `tests/known_issues/storage/compaction-fails-full-disks-forever.py`. No fix has been merged.
+**Open.** Its expected failure is `tests/known_issues/storage/compaction-fails-full-disks-forever.py`. Commit e2a1f83 in the history has a fix that is not applied: it is not linted, and the reproductions passed only on an earlier state of it.
 
 **Promises:** O19, O20, F2. Plain use; no fault.
 

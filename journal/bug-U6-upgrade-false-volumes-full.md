@@ -2,7 +2,7 @@
 
 Model-written. Found by a model that tested the operator's tools. Line numbers are those of commit d791b1c.
 
-**Open.** Its expected failure is `tests/known_issues/operations/upgrade-false-volumes-full.py`. No fix has been merged.
+**Open.** Its expected failure is `tests/known_issues/operations/upgrade-false-volumes-full.py`. Commit e2a1f83 in the history has a fix that is not applied: it is not linted, and the reproductions passed only on an earlier state of it.
 
 **O24, O22.** After the upgrade, a small volume is `VOLUMES_FULL` and refuses every put and add. No fault is needed.
 

@@ -1,5 +1,5 @@
 # ruff: noqa: ANN201
-"""G3: with one failure domain left, reads work. A Scan of more than one page is a read.
+"""G3: with one failure domain left, reads work. A partitioned Scan, as a backup uses, is a read.
 
 The scanned volume keeps its owner, and Get works. With --control two disk groups remain.
 """
@@ -27,11 +27,12 @@ def check_scans():
         has_bug = False
         for priority in ("counter", "batch", "report"):
             for _ in range(5):
-                if (reply := lab.send_request(NODE, "Scan", {"prefix": prefix}, priority)).code == "ok":
+                reply = lab.send_request(NODE, "Scan", {"prefix": prefix, "partitionCount": 1}, priority)
+                if reply.code == "ok":
                     break
                 time.sleep(1)
-            actual = f"{len(reply.body['records'])} records" if reply.code == "ok" else reply
-            print(f"{priority} Scan: expected a page of 1000 records; actual {actual}")
+            actual = f"{len(reply.body['partitionTokens'])} tokens" if reply.code == "ok" else reply
+            print(f"{priority} Scan: expected 1 token; actual {actual}")
             has_bug |= reply.code not in ("ok", "resource_exhausted")
         return has_bug
 
