@@ -11,3 +11,5 @@ Model-written. Found by a model that tested overload.
 **Tests.** `ClientSendsTheNewestOfABacklogAndRefusesTheOldestAsBusy`.
 
 **Cost.** A burst that would have drained in the second half of its timeout now gets some busy errors.
+
+**Open.** The fix is not confirmed on real processes, so the reproduction stays in `tests/known_issues/overload/`. In the last runs the surge had too low a reference rate to prove anything, and 1 of 55 refused batches still timed out.
