@@ -36,7 +36,7 @@ Each run ends by wiping one site and reading every key.
 | B2, G1 | Durability in the replies | **Broken** by `log_only_member_fills_intact_site`; otherwise checked only by the final wipe |
 | F2, B12 | Health returned in all 56 waits of the six runs | **Broken** by `stale_copies_block_their_snapshots` |
 | R14 | | **Broken** by `restarted_clocks_shift_versions` |
-| O13 | 4 runs of `checker/run_salvage.py`, two of them with writes after the period | Records after the period were true. One lost write was 1.5 ms before it: `leads/` |
+| O13 | 4 salvages after `accept-loss`, two of them with writes after the period | Records after the period were true. One lost write was 1.5 ms before it |
 
 **Not checked:** B3, B13 to B16; G3, G7, G16 to G19; F3 to F25; A1, A5, A8, A9, A15 to A21 and later A rows; N5 to N11; all K, M and X rows; all R and O rows but R14 and O13.
 The changes for D2, D13, D14, D15 and U3 were read, with no find. D13, D14 and U3 ran under the histories; D2 and D15 got no run of their own.

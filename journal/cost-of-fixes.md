@@ -1,0 +1,23 @@
+# What the fixes since 0.2.0 cost
+
+d791b1c (0.2.0) and eb1543d ran alternately, three times each, on one otherwise idle virtual machine with 32 AMD EPYC cores.
+Cells give the median and the range. No transaction failed in any step.
+
+| | 0.2.0 | eb1543d |
+|---|---|---|
+| Rebuild of an empty site, s | 7.00 (6.82 to 7.02) | 6.90 (6.88 to 6.95) |
+| p50 at 2,000 tx/s, ms | 14.8 (14.8 to 14.9) | 15.1 (14.9 to 15.2) |
+| p99 at 2,000 tx/s, ms | 20 (20 to 22) | 22 (21 to 36) |
+| p50 at 12,000 tx/s, ms | 25 (25 to 26) | 28 (27 to 32) |
+| p99 at 12,000 tx/s, ms | 131 (93 to 144) | 132 (121 to 143) |
+| p50 at 18,000 tx/s, ms | 35 (34 to 35) | 40 (38 to 51) |
+| p99 at 18,000 tx/s, ms | 191 (191 to 238) | 107 (107 to 171) |
+
+The median latency rose by 2% at the design load and by 12 to 15% near saturation. The likely cause is E7's fix, which adds a cross-site
+message to each commit log entry; it was not measured alone. The highest sustained rate was not searched.
+
+```sh
+twinstore-lab drill rebuild-storm --scenario constant-link --data-mb 400 --link-mbit 1000 --rate 500 --phase-duration 3 --correctness-only
+twinstore-lab up --dir lab --nodes-per-site 6 --cache-mib 256 --write-buffer-mib 256 --link-rtt-ms 4
+printf '2000 8000\n12000 10000\n18000 10000\n' | twinstore-bench load twinstore lab/client.json --keyspace state --key-count 200000
+```
