@@ -73,3 +73,8 @@ These had no second review.
 - `confirm_command` reviews the evidence again, up to five times, if it changed before the confirmation.
 - `LargeTagTest` now waits for `DISKS_FILLING` to clear, which is **weaker**. Once a 268 MB disk held 236 MB when the tag was refused at 134 MB, probably the commit logs' copies of photos.
 - `write_records` has incompressible padding, which is now the same in each call.
+
+## After 0.2.0
+
+- `test_connections_opened_at_once_are_all_answered` opens its 2,000 connections from 40 processes instead of one. The one process needed 10 s of CPU, and on a
+  loaded host it missed the node's documented 10 s handshake timeout: with only the client starved, every connection failed. The count and the assertion are unchanged.

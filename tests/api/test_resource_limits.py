@@ -4,6 +4,7 @@ import asyncio
 import base64
 import http.client
 import json
+import multiprocessing
 import resource
 import ssl
 import subprocess
@@ -104,10 +105,20 @@ class DescriptorLimitTest(NodeTestCase):
             return line
 
         async def request_all() -> Counter[str]:
-            results = await asyncio.gather(*(request_health() for _ in range(2000)), return_exceptions=True)
+            results = await asyncio.gather(*(request_health() for _ in range(50)), return_exceptions=True)
             return Counter(repr(result) for result in results)
 
-        counts = asyncio.run(request_all())
+        def run_client() -> None:
+            barrier.wait()
+            queue.put(asyncio.run(request_all()))
+
+        # A single client process needs 10 s of CPU for the handshakes, which is the node's timeout for each.
+        context = multiprocessing.get_context("fork")
+        clients = [context.Process(target=run_client, daemon=True) for _ in range(40)]
+        barrier, queue = context.Barrier(len(clients)), context.Queue()
+        for client in clients:
+            client.start()
+        counts = sum((queue.get(timeout=300) for _ in clients), Counter())
         self.assertEqual(counts, {repr(b"HTTP/1.1 200 OK\r\n"): 2000}, counts)
 
 
