@@ -36,8 +36,12 @@ class JobUndo {
         return checked;
     }
     Timeline timeline = shorten_timeline(repository_, timelines->back(), options_.after_version);
-    Result<> undone = find_job_keys(timeline).and_then(
-        [&] { return load_history(shorten_timeline(repository_, timeline, job_.after_version)); });
+    // The segments of the base after a gap also hold some changes from before its version.
+    const bool skips_gap = timelines->size() > 1 && timeline.base == timelines->back().base &&
+                           options_.after_version >= timeline.base->version();
+    Result<> undone = find_job_keys(timeline, skips_gap ? timeline.base->version() : 0).and_then([&] {
+      return load_history(shorten_timeline(repository_, timeline, job_.after_version));
+    });
     while (undone && !keys_.empty()) undone = complete_history().and_then([&] { return run_pass(); });
     if (!undone && last_commit_version_ != 0) undone.error().code = ErrorCode::kUnknown;
     return undone;
@@ -129,9 +133,9 @@ class JobUndo {
     }
   }
 
-  // Also sets the job's scope.
-  Result<> find_job_keys(const Timeline& timeline) {
-    const JobScope whole_job{options_.id_prefix, 0, UINT64_MAX};
+  // Also sets the job's scope. Ignores its transactions up to `after_version`.
+  Result<> find_job_keys(const Timeline& timeline, Timestamp after_version) {
+    const JobScope whole_job{options_.id_prefix, after_version, UINT64_MAX};
     absl::btree_map<std::string, Timestamp> first_versions;
     const auto add_change = [&](const v1::Change& change) {
       if (!whole_job.contains(change.transaction_id(), change.commit_version())) return Result<>();

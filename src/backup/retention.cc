@@ -1,5 +1,6 @@
 #include "backup/retention.h"
 
+#include "cluster/restore_history.h"
 #include "common/runtime.h"
 
 namespace twinstore {
@@ -13,12 +14,17 @@ constexpr Duration kMaxRestoreDuration = 30 * 24h;
 Timestamp get_retained_version(const wire::RepositoryCatalog& catalog,
                                const google::protobuf::RepeatedPtrField<v1::Restore>& restores,
                                Timestamp oldest_version, Timestamp current_version) {
-  for (const v1::Restore& restore : restores) {
+  const ClusterIdentity cluster{catalog.cluster_id()};
+  const std::vector<RestoreEntry> entries = decode_restores(restores, cluster);
+  for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
+    const v1::Restore& restore = entry->restore;
+    const bool has_ended = std::any_of(entry, entries.end(),
+                                       [&](const RestoreEntry& later) { return later.ends_restore(*entry); });
     // A restore under other keys names no source.
     const bool may_read_repository =
-        restore.cluster_id().empty() && !restore.is_summary() &&
+        entry->cluster == cluster && !restore.is_summary() &&
         (restore.source_cluster_id().empty() || restore.source_cluster_id() == catalog.cluster_id());
-    if (may_read_repository && restore.end_version() == 0 &&
+    if (may_read_repository && !has_ended &&
         restore.begin_version() + kMaxRestoreDuration / 1us > current_version)
       oldest_version = std::min(oldest_version, restore.source_version());
   }

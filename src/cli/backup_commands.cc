@@ -7,6 +7,7 @@
 #include "cli/client_command.h"
 #include "cli/command.h"
 #include "cli/repository_arguments.h"
+#include "cli/termination.h"
 #include "client/backup.h"
 #include "common/text.h"
 
@@ -129,13 +130,15 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
         counts->different_count, counts->extra_count, quote_text(counts->first_conflict_key));
     return kExitConditionFailed;
   }
-  if (!arguments.is_dry_run)
+  constexpr std::string_view kAdvice = "The restore may be partial. Run it again to continue.";
+  if (!arguments.is_dry_run) {
+    exit_on_termination(kAdvice);
     counts = restore_backup(**client, options, *source, arguments.existing, *counts, make_backup_observer());
+  }
   if (counts) return print_counts(*counts, arguments, client_arguments.is_json);
   if (counts.error().code == ErrorCode::kPermissionDenied)
     return make_error(counts.error().code, "{}\nNothing was restored.", counts.error().message);
-  fmt::print(stderr, "twinstore: {}\nThe restore may be partial. Run it again to continue.\n",
-             counts.error().message);
+  fmt::print(stderr, "twinstore: {}\n{}\n", counts.error().message, kAdvice);
   return kExitOutcomeUnknown;
 }
 

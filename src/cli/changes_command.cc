@@ -5,6 +5,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/termination.h"
 #include "common/files.h"
 
 namespace twinstore {
@@ -39,6 +40,7 @@ Result<int> print_changes(ChangesArguments arguments, const ClientArguments& cli
   }
   uint64_t complete_version = 0;
   const auto print_page = [&](const v1::ReadChangesResponse& page) -> Result<bool> {
+    const TerminationDeferral deferral;
     for (const v1::Change& change : page.changes()) print_json(change);
     if (std::exchange(complete_version, page.complete_version()) != page.complete_version())
       fmt::print("{{\"completeVersion\":\"{}\"}}\n", complete_version);

@@ -7,6 +7,7 @@
 #include "cli/client_command.h"
 #include "cli/command.h"
 #include "cli/repository_arguments.h"
+#include "cli/termination.h"
 #include "common/keys.h"
 #include "common/text.h"
 
@@ -130,8 +131,11 @@ Result<int> run_undo(const Arguments& arguments, const ClientArguments& client_a
     fmt::print(fmt::runtime(client_arguments.is_json ? "{{\"result\":\"{}\",\"key\":{}}}\n" : "{}\t{}\n"),
                names.at(index), boost::json::serialize(boost::json::string_view(key)));
   };
-  if (!arguments.is_dry_run)
+  constexpr std::string_view kAdvice = "The undo may be partial. Run it again to continue.";
+  if (!arguments.is_dry_run) {
     audit_transfer(**client, v1::AuditTransferRequest::KIND_UNDO, "transactions " + arguments.subject);
+    exit_on_termination(kAdvice);
+  }
   const Result<> undone =
       undo_job(**client, *repository,
                {arguments.subject, arguments.after_version.value_or(0), arguments.is_dry_run,
@@ -140,8 +144,7 @@ Result<int> run_undo(const Arguments& arguments, const ClientArguments& client_a
   if (!undone && (arguments.is_dry_run || (counts[0] == 0 && !is_outcome_unknown(undone.error()))))
     return tl::unexpected(undone.error());
   if (!undone) {
-    fmt::print(stderr, "twinstore: {}\nThe undo may be partial. Run it again to continue.\n",
-               undone.error().message);
+    fmt::print(stderr, "twinstore: {}\n{}\n", undone.error().message, kAdvice);
     return kExitOutcomeUnknown;
   }
   fmt::print(stderr, "{} records {}, {} already reverted, {} left because they changed after the job\n",

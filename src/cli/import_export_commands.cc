@@ -13,6 +13,7 @@
 #include "cli/client_command.h"
 #include "cli/command.h"
 #include "cli/progress_printer.h"
+#include "cli/termination.h"
 #include "client/importer.h"
 #include "client/record_file.h"
 #include "common/files.h"
@@ -36,20 +37,6 @@ struct FileArguments {
             delimiter == "tab" ? '\t' : delimiter[0]};
   }
 };
-
-void set_termination_handler(void (*handler)(int)) {
-  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
-    // As under nohup, an ignored signal stays ignored.
-    if (std::signal(signal_number, handler) == SIG_IGN) std::signal(signal_number, SIG_IGN);
-  }
-}
-
-void exit_interrupted_import(int /*signal_number*/) {
-  constexpr std::string_view kMessage =
-      "twinstore: interrupted\nThe import may be partial. Run it again; no row is applied twice.\n";
-  std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
-  _exit(kExitOutcomeUnknown);
-}
 
 // Constant while remove_partial_export() is a signal handler.
 std::string partial_export_path;
@@ -134,7 +121,7 @@ Result<int> import_file(const FileArguments& arguments) {
 
   ProgressPrinter progress;
   const std::string job_id = fmt::format("import-{}-", generate_random_hex(4));
-  set_termination_handler(exit_interrupted_import);
+  exit_on_termination("The import may be partial. Run it again; no row is applied twice.");
   fmt::print(stderr, "The transaction ids start with {}\n", job_id);
   audit_transfer(**client, v1::AuditTransferRequest::KIND_IMPORT,
                  fmt::format("{} rows as {} from {}", *row_count, job_id, arguments.path));

@@ -31,7 +31,8 @@ void print_record(const v1::Record& record) {
 }
 
 Result<std::string> read_input(const std::string& path, size_t max_bytes) {
-  return read_file(path == "-" ? "/dev/stdin" : path, max_bytes);
+  return path == "-" ? read_descriptor(STDIN_FILENO, "standard input", max_bytes)
+                     : read_file(path, max_bytes);
 }
 
 Result<int> get_records(const ClientArguments& arguments, const std::vector<std::string>& keys, bool is_raw) {

@@ -23,6 +23,12 @@ struct RestoreEntry {
   ClusterIdentity cluster;
   ClusterIdentity source;
   KeyRange range;
+
+  // Whether this restore is finished and covers the keys of `earlier`, which then counts as ended too.
+  [[nodiscard]] bool ends_restore(const RestoreEntry& earlier) const {
+    return restore.end_version() != 0 && cluster == earlier.cluster &&
+           range.intersect(earlier.range) == earlier.range;
+  }
 };
 
 // The restores that `cluster` lists, including those that release 0.2.0 nested in source_restores.

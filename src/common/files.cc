@@ -49,6 +49,10 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return make_file_error("open", path);
   const absl::Cleanup close_file = [&] { close(descriptor); };
+  return read_descriptor(descriptor, path, max_bytes);
+}
+
+Result<std::string> read_descriptor(int descriptor, const std::filesystem::path& path, size_t max_bytes) {
   std::string contents;
   if (struct stat status{}; fstat(descriptor, &status) == 0)
     contents.reserve(std::min<size_t>(status.st_size, max_bytes));

@@ -13,6 +13,8 @@ namespace twinstore {
 
 // Fails with kNotFound if `path` does not exist.
 Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes = size_t{64} << 20);
+// Reads from the current offset to the end. Errors name `path`.
+Result<std::string> read_descriptor(int descriptor, const std::filesystem::path& path, size_t max_bytes);
 // Replaces `path` durably with a file of mode 0600. A crash leaves the old or the new contents.
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents);
 // Creates `path` with mode 0600 if it does not exist. It does not sync.

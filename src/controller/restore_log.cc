@@ -108,10 +108,8 @@ class RestoreLog {
 
   // An unfinished restore ends with a later one that covers its keys. UINT64_MAX if there is none.
   [[nodiscard]] Timestamp get_end_version(Iterator entry) {
-    const auto last = std::find_if(entry, entries_.end(), [&](const RestoreEntry& later) {
-      return later.restore.end_version() != 0 && later.cluster == entry->cluster &&
-             later.range.intersect(entry->range) == entry->range;
-    });
+    const auto last = std::find_if(entry, entries_.end(),
+                                   [&](const RestoreEntry& later) { return later.ends_restore(*entry); });
     return last == entries_.end() ? UINT64_MAX : last->restore.end_version();
   }
 

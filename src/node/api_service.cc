@@ -457,7 +457,13 @@ Result<> ApiService::handle_get_routes(RpcCall& call, RpcCall::Message& /*messag
 }
 
 Result<> ApiService::handle_list_restores(RpcCall& call, RpcCall::Message& /*message*/) {
-  call.send_message(std::make_shared<v1::ListRestoresResponse>(list_restores(backend_.get_map())));
+  // A backup or undo needs every restore whose writes it has read, perhaps from another node.
+  if (!backend_.is_map_recent()) return make_unconfirmed_map_error();
+  backend_.confirm_map(
+      call.context, lifetime_.bind([this, call = call.shared_from_this()](const Result<>& confirmed) {
+        if (!confirmed) return call->send_error(confirmed.error());
+        call->send_message(std::make_shared<v1::ListRestoresResponse>(list_restores(backend_.get_map())));
+      }));
   return {};
 }
 

@@ -43,6 +43,8 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   }
 
   [[nodiscard]] const ClusterMap& get_map() const override { return map; }
+  [[nodiscard]] bool is_map_recent() override { return has_recent_map; }
+  void confirm_map(RequestContext, Completion<> done) override { done(map_confirmation); }
   void get(RequestContext context, v1::GetRequest, Completion<v1::GetResponse> done) override {
     contexts.push_back(context);
     done(get_result);
@@ -107,6 +109,8 @@ class ApiServiceTest : public testing::Test, public RecordBackend, public Transp
   MemoryBudget memory;
   ApiService service{runtime, *this, forwarder, admission, memory, *this};
   Result<v1::GetResponse> get_result;
+  bool has_recent_map = true;
+  Result<> map_confirmation;
   std::vector<RequestContext> contexts;
   std::vector<std::pair<PeerId, wire::AdminCall>> admin_calls;
 };
@@ -354,6 +358,15 @@ TEST(ConnectProtocolTest, ProxyErrorLeavesTheOutcomeUnknown) {
   }
   EXPECT_FALSE(
       find_header(make_error_response({ErrorCode::kDeadlineExceeded, ""}).headers, "twinstore-not-applied"));
+}
+
+TEST_F(ApiServiceTest, ListsRestoresOnlyFromAConfirmedMap) {
+  EXPECT_EQ(call_method("AdminService/ListRestores", "{}").status, 200);
+  map_confirmation = make_error(ErrorCode::kUnavailable, "unconfirmed");
+  EXPECT_EQ(call_method("AdminService/ListRestores", "{}").status, 503);
+  map_confirmation = {};
+  has_recent_map = false;
+  EXPECT_EQ(call_method("AdminService/ListRestores", "{}").status, 503);
 }
 
 }  // namespace

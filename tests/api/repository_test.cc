@@ -168,5 +168,20 @@ TEST(RetentionTest, RestoreRetainsItsSourceUntilItIsFinishedOrAbandoned) {
   EXPECT_EQ(get_retained_version({}, restores, 9, 10 * kDay), 9);
 }
 
+TEST(RestoreRetentionTest, LaterRestoreOfItsKeysEndsAnInterruptedOne) {
+  google::protobuf::RepeatedPtrField<v1::Restore> restores;
+  v1::Restore& interrupted = *restores.Add();
+  interrupted.set_prefix("north/");
+  interrupted.set_source_version(5);
+  v1::Restore& later = *restores.Add();
+  later.set_end_version(20);
+  for (const auto& [prefix, expected] : {std::pair{"north/a", 5}, {"south/", 5}, {"north/", 9}, {"", 9}}) {
+    later.set_prefix(prefix);
+    EXPECT_EQ(get_retained_version({}, restores, 9, 30), expected) << prefix;
+  }
+  restores.SwapElements(0, 1);
+  EXPECT_EQ(get_retained_version({}, restores, 9, 30), 5);
+}
+
 }  // namespace
 }  // namespace twinstore

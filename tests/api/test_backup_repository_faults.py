@@ -1,13 +1,16 @@
 """A continuous backup whose location loses objects or is full, or whose name is in use."""
 
+import re
 import resource
 import signal
 import subprocess
+import time
 import unittest
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from backup_test_case import BackupTestCase, wait_until
-from twinstore import Put
+from twinstore import Add, Put
 
 
 class RepositoryFaultTest(BackupTestCase):
@@ -54,6 +57,54 @@ class RepositoryFaultTest(BackupTestCase):
 
     def test_all_segments_lost(self) -> None:
         self.check_restore_after_lost_segments("all", lambda _: 0)
+
+    def test_undo_after_a_gap_reverts_the_later_part_of_a_job(self) -> None:
+        key = "north/gap/ledger"
+        versions: list[int] = []
+
+        def add_fee() -> None:
+            versions.append(self.client.commit([Add(key, 1)], transaction_id=f"fee-{len(versions)}").version)
+
+        follower = self.start_follower("gap north/gap/ --name gap")
+        self.wait_for_backup("gap")
+        for _ in range(3):
+            add_fee()
+            self.wait_for_backup("gap", versions[-1])
+        self.stop_follower(follower)
+        sorted(self.directory.glob("gap/changes-*/*[0-9]"))[-2].unlink()
+        self.start_follower("gap north/gap/ --name gap")
+        with ThreadPoolExecutor(1) as pool:
+            new_base = pool.submit(wait_until, lambda: len(self.list_periods("gap")) == 2, "the new base is complete")
+            while not new_base.done():
+                add_fee()
+        add_fee()
+        (gap_end,) = re.findall(r"add --after (\S+)", self.run_backup("undo gap fee-", exit_code=1))
+        self.assertEqual(self.run_undo(f"gap fee- --after {gap_end}"), {key: "reverted"})
+        gap_end_version = self.list_periods("gap")[1][0]
+        self.assertEqual(self.scan_values(key), {key: sum(version <= gap_end_version for version in versions)})
+
+    def test_terminated_restore_and_undo_exit_with_3(self) -> None:
+        self.start_follower("signal north/signal/ --name signal")
+        self.wait_for_backup("signal")
+        for batch in range(60):
+            puts = [Put(f"north/signal/{batch}/{index}", 1) for index in range(1000)]
+            version = self.client.commit(puts, transaction_id=f"signal-{batch}").version
+        self.wait_for_backup("signal", version)
+        for arguments, has_begun in (
+            ("restore signal --into south", lambda: next(iter(self.client.scan("south/signal/")), None)),
+            ("undo signal signal-", lambda: not self.scan_values("north/signal/0/0")),
+        ):
+            command = f"twinstore backup {arguments} --key-file key --config {self.config_path}".split()
+            with subprocess.Popen(command, cwd=self.directory, stderr=subprocess.PIPE, text=True) as process:
+                # The command runs only between the checks, so that a slow check cannot let it finish.
+                while not has_begun() and process.poll() is None:
+                    process.send_signal(signal.SIGCONT)
+                    time.sleep(0.02)
+                    process.send_signal(signal.SIGSTOP)
+                process.terminate()
+                process.send_signal(signal.SIGCONT)
+                self.assertIn("may be partial", process.communicate()[1])
+            self.assertEqual(process.returncode, 3)
 
     def test_shorter_retention_frees_a_full_directory(self) -> None:
         def forbid_writes() -> None:

@@ -128,6 +128,26 @@ class CommandTest(MaintenanceTestCase):
             self.assertIn("The import may be partial", process.stderr.read())
         self.assertEqual(process.returncode, 3)
 
+    def test_standard_input_is_read_from_its_offset(self) -> None:
+        (self.directory / "lines.txt").write_text("header\nvalue")
+        self.run_program("sh", "-c", "{ read header; twinstore put north/input --file -; } <lines.txt")
+        self.assertEqual(self.run_command("get north/input --raw"), "value")
+        output = self.run_program("sh", "-c", "twinstore put north/input --file - <&-", exit_code=1)
+        self.assertIn("standard input", output)
+
+    def test_terminated_changes_ends_with_a_whole_line(self) -> None:
+        arguments = "changes north/lines/ --token-file lines.token"
+        self.run_command(f"{arguments} --until-now")
+        self.run_command("put north/lines/long --file -", stdin="x" * 1000000)
+        command = ["twinstore", *arguments.split(), "--config", str(self.config_path)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, cwd=self.directory) as process:
+            assert process.stdout is not None
+            output = process.stdout.read(10000)
+            process.terminate()
+            output += process.stdout.read()
+        self.assertEqual(process.returncode, -signal.SIGTERM)
+        self.assertEqual(sum("record" in json.loads(line) for line in output.splitlines()), 1)
+
     def test_lost_output_is_an_error(self) -> None:
         for size in (10, 100000):
             self.run_command("put north/output --file -", stdin="x" * size)
