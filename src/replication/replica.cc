@@ -347,7 +347,7 @@ void Replica::apply_salvaged(std::string_view command) {
 void Replica::open_lost_period() {
   wire::ReplicaHeader::Salvage& salvage = *header_.mutable_salvage();
   if (!salvage.has_lost_period())
-    salvage.mutable_lost_period()->set_start_micros(state_machine_.get_max_version());
+    salvage.mutable_lost_period()->set_start_micros(state_machine_.get_min_later_version());
   salvage.mutable_lost_period()->clear_end_micros();
 }
 

@@ -28,6 +28,8 @@ class StateMachine {
   virtual void restore(const std::string& state) = 0;
   // No applied command wrote a cell with a higher version, which is its first 8 bytes.
   [[nodiscard]] virtual uint64_t get_max_version() const = 0;
+  // No command after the applied ones commits at a lower version.
+  [[nodiscard]] virtual uint64_t get_min_later_version() const { return get_max_version(); }
   // A salvage has copied cells with versions up to `version`.
   virtual void raise_max_version(uint64_t /*version*/) {}
 

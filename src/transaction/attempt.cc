@@ -82,6 +82,7 @@ void Attempt::finish_check() {
   stage_ = Stage::kVoted;
   has_voted = true;
   timestamp_ = owner_.clock.generate_timestamp();
+  owner_.vote_timestamps.insert(timestamp_);
   start_time_ = owner_.node.runtime.now();
   query_time_ = start_time_ + kQueryInterval;
   send_approval();
@@ -149,7 +150,7 @@ void Attempt::write_if_ordered() {
 
 void Attempt::finish() {
   stage_ = Stage::kFinished;
-  timestamp_ = 0;
+  owner_.vote_timestamps.erase(std::exchange(timestamp_, 0));
   records_.cancel();
   owner_.locks.release(*this);
   listener_.handle_finished_attempt(AttemptId{lock_.attempt_id()});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "replication/mirror.h"
 #include "transaction/applied_outbox.h"
 #include "transaction/command_log.h"
@@ -40,6 +42,10 @@ struct OwnerContext {
   OwnerSnapshotSet snapshots;
   CommandLog log;
   DurabilityTracker durability;
+  // Of the attempts that are not yet aborted or logged. Each commits above its vote.
+  absl::btree_set<Timestamp> vote_timestamps;
+  // No logged commit has a higher timestamp.
+  Timestamp max_logged_timestamp = state.get_max_timestamp();
 };
 
 }  // namespace twinstore

@@ -54,8 +54,9 @@ void ScanServer::handle_step(NodeId sender, wire::SnapshotStep step) {
 void ScanServer::advance_steps() {
   // Attempts that vote from now on commit above the step's timestamp (L12).
   for (; logged_count_ < steps_.size(); ++logged_count_) {
-    const wire::SnapshotStep& step = steps_[logged_count_].step;
+    wire::SnapshotStep& step = steps_[logged_count_].step;
     if (participant_.has_undecided(step.log_timestamp())) break;
+    step.set_max_earlier_timestamp(owner_.max_logged_timestamp);
     owner_.log.add_command(CommandKind::kSnapshotStep, step);
     owner_.log.flush_soon();
   }

@@ -31,7 +31,9 @@ void VolumeState::apply(std::string_view command, CellBuffer& cells) {
 }
 
 void VolumeState::apply_commit(const wire::Commit& commit, CellBuffer& cells) {
-  max_timestamp_ = std::max(max_timestamp_, commit.timestamp());
+  // The offset matters only if a salvage has skipped the earlier commits.
+  max_timestamp_ = std::max(max_timestamp_, commit.timestamp() + commit.earlier_commit_offset());
+  min_later_timestamp_ = std::max(min_later_timestamp_, commit.timestamp() - commit.later_commit_offset());
   for (const RecordWrite& write : WriteList(commit)) {
     cells.put(std::string(write.key), make_cell(write.version, write.value));
     if (write.key < kFirstRecordKey) snapshots_.record_outcome(write.key, write.version, write.value);
@@ -43,7 +45,8 @@ void VolumeState::apply_commit(const wire::Commit& commit, CellBuffer& cells) {
 
 void VolumeState::apply_snapshot_step(const wire::SnapshotStep& step, CellBuffer& cells) {
   ++applied_step_count_;
-  max_timestamp_ = std::max(max_timestamp_, step.log_timestamp());
+  max_timestamp_ = std::max({max_timestamp_, step.log_timestamp(), step.max_earlier_timestamp()});
+  min_later_timestamp_ = std::max(min_later_timestamp_, step.log_timestamp());
   if (step.timestamp() == 0) {
     snapshots_.pin(step, max_timestamp_, cells);
   } else {
@@ -63,6 +66,7 @@ std::string VolumeState::save() const {
   google::protobuf::Arena arena;
   auto& checkpoint = *google::protobuf::Arena::CreateMessage<wire::VolumeCheckpoint>(&arena);
   checkpoint.set_max_timestamp(max_timestamp_);
+  checkpoint.set_later_commit_offset(max_timestamp_ - min_later_timestamp_);
   applied_.save(checkpoint);
   format2_.save(checkpoint);
   return checkpoint.SerializeAsString();
@@ -88,6 +92,7 @@ void VolumeState::restore(const std::string& state) {
   const auto checkpoint = parse_stored<wire::VolumeCheckpoint>(state);
   snapshots_ = {};
   max_timestamp_ = checkpoint.max_timestamp();
+  min_later_timestamp_ = max_timestamp_ - checkpoint.later_commit_offset();
   applied_.restore(checkpoint);
   format2_ = Format2Attempts(checkpoint);
 }

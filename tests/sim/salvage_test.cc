@@ -110,7 +110,7 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
 
   // Commits `request` to the keyspace `south`. Its owner never receives the decision, and keeps the locks.
   v1::CommitResponse commit_undelivered(const v1::CommitRequest& request) {
-    drop_messages(make_decision_selector(request.transaction_id()));
+    dropped_decisions = drop_messages(make_decision_selector(request.transaction_id()));
     std::vector<NodeId> nodes = cluster.list_nodes(kSouth);
     std::erase(nodes, cluster.get_map().find_owner_node(2));
     Client& other_client = cluster.add_client(kSouth, nodes);
@@ -171,6 +171,8 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
   World& world = scenario.get_world();
   Client& client = cluster.add_client(kSouth);
   std::set<VolumeId> stopped_volumes;
+  // Of the latest commit_undelivered().
+  FaultId dropped_decisions{};
   bool is_depositing = true;
   int started_count = 0;
   int finished_count = 0;
@@ -372,6 +374,36 @@ TEST_P(UndeliveredRecordTest, LostPeriodCoversAnAddThatIsReplayedOnAnOutdatedTot
   const int64_t total = read_value("south/total").integer();
   world.run_for(1s);
   EXPECT_TRUE(total == 101 || version < cluster.get_map().get_volume(2).lost_period().end_micros()) << total;
+}
+
+TEST_P(UndeliveredRecordTest, LostPeriodCoversCommitsThatAreLoggedOutOfVersionOrder) {
+  const auto make_request = [](const std::string& name) {
+    v1::CommitRequest request;
+    request.set_transaction_id(name);
+    add_put(request, "south/" + name, name);
+    return request;
+  };
+  write_keys("before", 0);
+  world.run_for(300ms);
+  const Timestamp first_version = commit_undelivered(make_request("first-in-gap")).version();
+  commit(make_request("last-before-gap"));
+  world.run_for(300ms);
+  for (const NodeId node : cluster.list_nodes(kNorth)) cluster.cut_power(node);
+  cluster.get_network().remove_fault(dropped_decisions);
+  write_keys("gap", kKeyCount * 3 / 4);
+  commit_undelivered(make_request("first-after-gap"));
+  const Timestamp last_version = commit(make_request("last-in-gap")).version();
+  world.run_for(3s);
+  const FaultId resynchronization = start_north_with_gaps();
+  cluster.get_network().remove_fault(dropped_decisions);
+  world.run_for(2s);
+  ASSERT_NO_FATAL_FAILURE(lose_south(resynchronization));
+
+  EXPECT_EQ(read_value("south/last-in-gap").text(), "");
+  world.run_for(1s);
+  const wire::LostPeriod& period = cluster.get_map().get_volume(2).lost_period();
+  EXPECT_LE(period.start_micros(), first_version);
+  EXPECT_GE(period.end_micros(), last_version);
 }
 
 // No entry follows the unfinished snapshots, so their cells are newer than every applied command.
