@@ -14,7 +14,7 @@ from functools import partial
 from audit_client import Client
 from audit_contract import COMMITTED, call_method, make_commit
 from audit_history import OK, Json, get_time
-from audit_lab import FAULT_DURATION_S, HEALTH_TIMEOUT_S, Lab, run_command
+from audit_lab import FAULT_DURATION_S, HEALTH_TIMEOUT_S, OPERATOR_DELAY_S, Lab, run_command
 from audit_load import KEYSPACES
 from audit_transfers import import_rows
 
@@ -168,7 +168,7 @@ def remove_node(lab: Lab) -> None:
 
 
 def recover_lost_majority(lab: Lab) -> None:
-    """North and the witness are lost together, `controller recover` restores service, and both return unchanged."""
+    """North and the witness are lost together, South serves alone, and the lost controllers return unchanged."""
     with lab.allow_outage("two of five controllers remain"):
         lab.run_fault_command("kill", "controller:witness")
         window = lab.start_fault("power-loss", "site:north")
@@ -178,6 +178,15 @@ def recover_lost_majority(lab: Lab) -> None:
         except RuntimeError:
             # The command refuses a controller whose log is behind the other survivor's.
             lab.run_confirmed_command("controller", "recover", config_name="south-c2/config.toml")
+        deadline = get_time() + HEALTH_TIMEOUT_S
+        while not any(finding["code"] == "RECOVERY_WAITING" for finding in lab.get_status().get("findings", [])):
+            if get_time() > deadline:
+                raise TimeoutError(f"no volume waits for North after {HEALTH_TIMEOUT_S} s")
+            time.sleep(1)
+        time.sleep(OPERATOR_DELAY_S)
+        lab.run_confirmed_command("disk", "declare-lost", "north")
+    for node in sorted({disk["node"] for disk in lab.disks if disk["site"] == "north"}):
+        lab.run_fault_command("wipe", f"node:{node}")
     lab.wait_for_commits()
     lab.close_window(window)
     for target in ("controller:witness", "controller:north-c1", "controller:north-c2", "site:north"):

@@ -2,10 +2,6 @@
 
 Model-written. Found by a model that tested the fixes.
 
-**Open.** Its expected failure is `tests/known_issues/operations/recover-drops-rebuilt-copies.py`. No fix has been tried.
-
-**Severity:** loss. The D4 fix is incomplete.
-
 After `controller recover` a volume waits for the other site, the operator brings that site back with every disk intact, and the cluster then serves an older value and reports no finding.
 
 **Promises:** B4, B7, G7; D4 ("volumes wait unless they are known to be current"); docs/controllers.md ("Bring back its other disks, *or* give up those writes").
@@ -17,10 +13,17 @@ Everything loses power. Start South; `controller recover`; start North's nodes, 
 
 **Repeats:** 3 of 3 (one with `--two-copies`, the default `copies_per_site`, where two North nodes stop in turn). **Control** (no North node is killed): `revoked`, exit 0.
 
-**Cause:** `src/replication/recovery_evidence.cc:53` and `src/cluster/evidence_tally.h:31` wait only for the members of the last configuration that the *recovered* map knows. The lost controllers had
-evicted those members too, so all of them answer, and all are outdated. The copies with the write are not in the recovered map, so `src/node/volume_host.cc:104-106` deletes them when their nodes return.
-The returning nodes' `state` files have a revision above the recovered map's base, and their copies have epochs that the map lacks; neither is used.
+**Cause:** recovery waited only for the members that the *recovered* map knows. The lost controllers had evicted those too, so all of them answered, and all were outdated.
+The copies with the write were not in that map, so their nodes deleted them.
 
-**Fix idea:** for a configuration of an earlier generation without an unchanged member, wait until *every* disk of the map has reported or is declared lost; seal and never delete an unlisted copy whose epoch is in the lost range.
+**Fix:** unless the running nodes prove that no lost configuration committed, the recovered map gives every other disk an `inventory_revision` and takes all members out of sync.
+A node deletes no copy on such a disk, and reports the last epoch of each. The controller lists the copies with a lost epoch, and raises `activated_epoch` to it, so nothing older is served without `accept-loss`.
+Volumes and commit logs recover once every such disk has reported or is declared lost, and every listed copy has answered. An empty mount point does not count. `disk remove`, `disk replace` and `accept-loss` refuse while a disk is awaited.
 
-**Same mistake (by reading):** commit logs; the volumes of a keyspace that was added in the lost revisions; the controller's prediction for `declare-lost`, which uses the same members.
+**Rejected:** listing every disk as a copy of every volume. That is 2.4 million entries at full size.
+
+**Tests:** `ForcedRecoveryTest.*` in the simulator.
+
+**Cost:** one disk that does not return stops all volumes until it is declared lost. Three new fields in the map and in reports.
+
+**Not fixed:** the recovered map lacks the nodes, disks and keyspaces that the lost revisions added, so their copies are not consulted. The event `VOLUMES_NOT_RECOVERED` names the volumes of such a keyspace. A later `keyspace add` reuses their ids, so a node deletes the old cells before it creates the new copy (`LostKeyspaceTest`).

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/generation.h"
 #include "cluster/status.h"
 #include "common/check.h"
 #include "common/stored_message.h"
@@ -200,7 +201,9 @@ void InvariantChecker::check_map_update(const wire::MapUpdate& update) {
   for (const wire::VolumeInfo& volume : update.volumes()) {
     const wire::VolumeConfig& config = volume.config();
     const Epoch previous = std::exchange(volumes_[volume.id()].epoch, config.epoch());
-    if (config.epoch() != previous + (config.revision() == update.revision() ? 1 : 0)) {
+    const bool is_forced_recovery = update.is_complete() && is_of_earlier_generation(volume, previous);
+    if (!is_forced_recovery &&
+        config.epoch() != previous + (config.revision() == update.revision() ? 1 : 0)) {
       world_.report_violation("map: volume {} went from epoch {} to {}", volume.id(), previous,
                               config.epoch());
     }

@@ -147,20 +147,29 @@ Result<> MetadataCluster::commit(const wire::MapUpdate& update) {
     return make_error(ErrorCode::kAborted, "revision {} does not follow revision {}", update.revision(),
                       map_.get_revision());
   }
+  return apply_update(update);
+}
+
+void MetadataCluster::replace_map(const wire::MapUpdate& complete) {
+  updates_.clear();
+  static_cast<void>(apply_update(complete));
+}
+
+Result<> MetadataCluster::apply_update(const wire::MapUpdate& update) {
   if (const Result<> applied = map_.apply(update); !applied) {
     world_.report_violation("map: a controller committed an invalid update: {}", applied.error().message);
     return applied;
   }
   updates_.push_back(update);
-  hashes_.push_back(update.hash());
+  hashes_[update.revision()] = update.hash();
   world_.add_to_digest(update.hash());
   for (const Observer& observer : observers_) observer(update);
   return {};
 }
 
 void MetadataCluster::compact(const wire::MapUpdate& complete) {
-  if (!complete.is_complete() || complete.revision() > hashes_.size() ||
-      hashes_[complete.revision() - 1] != complete.hash()) {
+  if (!complete.is_complete() || !hashes_.contains(complete.revision()) ||
+      hashes_.at(complete.revision()) != complete.hash()) {
     return world_.report_violation("map: compaction to revision {}, which is not committed",
                                    complete.revision());
   }

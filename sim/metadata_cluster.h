@@ -34,6 +34,8 @@ class MetadataCluster {
   void set_timeout_probability(double probability) { timeout_probability_ = probability; }
   // Deposes the leader, as a slow disk under etcd would.
   void force_election();
+  // Replaces every member's data with the map of a forced recovery. The controllers must be down.
+  void replace_map(const wire::MapUpdate& complete);
 
  private:
   class Member;
@@ -46,6 +48,7 @@ class MetadataCluster {
   template <typename T>
   void submit(Member& member, std::function<Result<T>()> execute, Completion<T> done);
   Result<> commit(const wire::MapUpdate& update);
+  Result<> apply_update(const wire::MapUpdate& update);
   void compact(const wire::MapUpdate& complete);
 
   World& world_;
@@ -60,8 +63,7 @@ class MetadataCluster {
   ClusterMap map_;
   // Consecutive revisions; the first is complete.
   std::vector<wire::MapUpdate> updates_;
-  // By revision - 1.
-  std::vector<uint64_t> hashes_;
+  std::map<Revision, uint64_t> hashes_;
 };
 
 }  // namespace twinstore::sim

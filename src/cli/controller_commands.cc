@@ -97,12 +97,13 @@ constexpr std::array kControlCommands = {
                    wire::ControlRequest::ACTION_CONFIRM_RESTART,
                    "Confirm only if no reachable controller was restored from a backup or an old image.\n"
                    "Otherwise the cluster map can fork, and two nodes can own one volume."},
-    ControlCommand{"recover", "Force a new etcd cluster after a majority of the controllers is lost",
-                   wire::ControlRequest::ACTION_RECOVER,
-                   "Confirm only if the unreachable controllers and their site's nodes are powered off or\n"
-                   "destroyed, not merely cut off. Otherwise both sites serve, and their records diverge.\n"
-                   "If that site served while this site's nodes ran cut off from it, those writes are lost.\n"
-                   "Every other etcd member is fenced permanently, and its controller rejoins empty."},
+    ControlCommand{
+        "recover", "Force a new etcd cluster after a majority of the controllers is lost",
+        wire::ControlRequest::ACTION_RECOVER,
+        "Confirm only if the unreachable controllers and their site's nodes are powered off or\n"
+        "destroyed, not merely cut off. Otherwise both sites serve, and their records diverge.\n"
+        "That site may hold later writes, so volumes wait for it or for `twinstore disk declare-lost`.\n"
+        "Every other etcd member is fenced permanently, and its controller rejoins empty."},
     ControlCommand{"replace", "Replace this controller's etcd member with a copy from the others",
                    wire::ControlRequest::ACTION_REPLACE,
                    "The member stops and rejoins empty. The cluster has one voter fewer meanwhile."},

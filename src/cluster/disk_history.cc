@@ -18,6 +18,8 @@ void remove_periods(wire::DiskInfo& disk, const auto& predicate) {
 
 // Whether a volume may still need what `disk` stored in `period`.
 bool is_period_needed(const ClusterMap& map, DiskId disk, const wire::DiskPeriod& period) {
+  const Revision inventory_revision = map.get_disk(disk).inventory_revision();
+  if (inventory_revision != 0 && contains_revision(period, inventory_revision)) return true;
   const auto is_in_period = [&](const wire::VolumeConfig& config) {
     return contains_revision(period, config.revision());
   };
@@ -30,19 +32,27 @@ bool is_period_needed(const ClusterMap& map, DiskId disk, const wire::DiskPeriod
   return false;
 }
 
-}  // namespace
-
-bool holds_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config) {
-  return disk.trusted_since_revision() <= config.revision() ||
+bool holds_data_at(const wire::DiskInfo& disk, Revision revision) {
+  return disk.trusted_since_revision() <= revision ||
          std::ranges::any_of(disk.earlier_periods(), [&](const wire::DiskPeriod& period) {
-           return period.uuid() == disk.uuid() && contains_revision(period, config.revision());
+           return period.uuid() == disk.uuid() && contains_revision(period, revision);
          });
 }
 
+}  // namespace
+
+bool holds_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config) {
+  return holds_data_at(disk, config.revision());
+}
+
 DataLocation locate_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config) {
+  return locate_data(disk, config.revision());
+}
+
+DataLocation locate_data(const wire::DiskInfo& disk, Revision revision) {
   if (is_fenced(disk, disk.uuid())) return DataLocation::kLost;
-  if (holds_data(disk, config)) return DataLocation::kPresent;
-  return config.revision() < disk.lost_before_revision() ? DataLocation::kLost : DataLocation::kAbsent;
+  if (holds_data_at(disk, revision)) return DataLocation::kPresent;
+  return revision < disk.lost_before_revision() ? DataLocation::kLost : DataLocation::kAbsent;
 }
 
 std::optional<Incarnation> find_last_incarnation(const wire::DiskInfo& disk, std::string_view uuid) {
@@ -64,6 +74,11 @@ std::set<DiskId> list_absent_disks(const ClusterMap& map, const wire::VolumeInfo
   };
   add_members(volume.config());
   std::ranges::for_each(volume.history(), add_members);
+  if (volume.forced_recovery_revision() == 0) return disks;
+  for (const DiskId disk : get_copy_disks(volume)) {
+    if (locate_data(map.get_disk(disk), volume.forced_recovery_revision()) == DataLocation::kAbsent)
+      disks.insert(disk);
+  }
   return disks;
 }
 

@@ -18,12 +18,15 @@ enum class DataLocation : uint8_t {
 };
 
 DataLocation locate_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config);
+// For the data that `disk` had at `revision`.
+DataLocation locate_data(const wire::DiskInfo& disk, Revision revision);
 // Whether the registered UUID is the one that the disk had in `config`, with no known rollback.
 bool holds_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config);
 // The last one registered with `uuid`, which may be an earlier UUID of the disk.
 std::optional<Incarnation> find_last_incarnation(const wire::DiskInfo& disk, std::string_view uuid);
 
-// The members of the volume's configuration and history whose data is kAbsent.
+// The members of the volume's configuration and history whose data is kAbsent. Until the volume is activated
+// after a forced recovery, any of its copies may have been a member.
 std::set<DiskId> list_absent_disks(const ClusterMap& map, const wire::VolumeInfo& volume);
 // The last epoch in which the data that `disk` holds now was in sync; 0 if none.
 Epoch get_last_full_epoch(const wire::DiskInfo& disk, const wire::VolumeInfo& volume);

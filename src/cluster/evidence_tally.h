@@ -15,7 +15,7 @@ enum class Evidence { kMissing, kSingleSurvivor, kSufficient };
 class EvidenceTally {
  public:
   // Available, and still in the incarnation that the configuration names.
-  void add_unchanged_member() { is_sufficient_ = has_unchanged_member_ = true; }
+  void add_unchanged_member() { is_sufficient_ = true; }
 
   // Available in a later incarnation, so it may have been rolled back unnoticed. `disk` outlives the tally.
   void add_reopened_member(const wire::DiskInfo& disk) {
@@ -26,22 +26,15 @@ class EvidenceTally {
   // Unavailable, failed or emptied. It may return with its data.
   void add_awaited_member() { is_any_awaited_ = true; }
 
-  // For a configuration from before a forced recovery. While the reopened members were down, the lost
-  // controllers may have let the awaited ones commit without them.
-  void require_all_members() { are_all_required_ = true; }
-
   [[nodiscard]] bool has_available_member() const { return is_sufficient_ || reopened_group_; }
 
   [[nodiscard]] Evidence get_evidence() const {
-    if (are_all_required_ && is_any_awaited_ && !has_unchanged_member_) return Evidence::kMissing;
     if (is_sufficient_) return Evidence::kSufficient;
     return reopened_group_ && !is_any_awaited_ ? Evidence::kSingleSurvivor : Evidence::kMissing;
   }
 
  private:
   bool is_sufficient_ = false;
-  bool has_unchanged_member_ = false;
-  bool are_all_required_ = false;
   bool is_any_awaited_ = false;
   std::optional<std::string_view> reopened_group_;
 };

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "common/ids.h"
-#include "twinstore/wire/cluster.pb.h"
+#include "cluster/cluster_map.h"
 
 // A forced recovery of the controllers starts a generation, which reuses no revision or epoch.
 namespace twinstore {
@@ -13,6 +12,17 @@ inline constexpr uint64_t kMinGenerationGap = uint64_t{1} << 24;
 // Whether a forced recovery followed `epoch`, so that the volume's history may lack its successors.
 inline bool is_of_earlier_generation(const wire::VolumeInfo& volume, Epoch epoch) {
   return epoch + kMinGenerationGap <= volume.config().epoch();
+}
+
+// The disks on which the controllers that a forced recovery replaced may have put a copy of `volume`, and
+// whose inventory the map lacks. They may hold its latest writes.
+inline std::set<DiskId> list_disks_without_inventory(const ClusterMap& map, const wire::VolumeInfo& volume) {
+  std::set<DiskId> disks;
+  if (volume.forced_recovery_revision() == 0) return disks;
+  for (const auto& [id, disk] : map.get_disks()) {
+    if (disk.inventory_revision() != 0) disks.insert(id);
+  }
+  return disks;
 }
 
 // For a volume created in `revision`. An earlier generation may have created one with the same id.

@@ -4,6 +4,7 @@
 
 #include "cluster/counter_service.h"
 #include "cluster/disk_history.h"
+#include "cluster/generation.h"
 #include "cluster/health_findings.h"
 #include "cluster/placement.h"
 #include "cluster/site_readiness.h"
@@ -147,6 +148,8 @@ class StatusBuilder {
     } else if (const auto report = volume_reports_.find(volume.id()); report != volume_reports_.end()) {
       disks.insert(report->second->awaited_disks().begin(), report->second->awaited_disks().end());
     }
+    // A site's disks in the row of every volume would make the status too large.
+    if (is_commit_log(volume.id()) || disks.empty()) disks.merge(list_disks_without_inventory(map_, volume));
     for (const DiskId id : disks) {
       if (const wire::DiskInfo* disk = map_.find_disk(id)) status.add_awaited_disks(disk->name());
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/disk_history.h"
+#include "cluster/generation.h"
 #include "cluster/health_findings.h"
 #include "cluster/status.h"
 #include "common/text.h"
@@ -47,13 +48,16 @@ Result<std::set<DiskId>> select_disks(const ClusterMap& map, std::string_view ki
   return disks;
 }
 
-bool has_copy_on(const wire::VolumeInfo& volume, const std::set<DiskId>& disks) {
-  return std::ranges::any_of(get_copy_disks(volume), [&](DiskId disk) { return disks.contains(disk); });
+bool has_copy_on(const ClusterMap& map, const wire::VolumeInfo& volume, const std::set<DiskId>& disks) {
+  const auto is_selected = [&](DiskId disk) { return disks.contains(disk); };
+  return std::ranges::any_of(get_copy_disks(volume), is_selected) ||
+         std::ranges::any_of(list_disks_without_inventory(map, volume), is_selected);
 }
 
 void fence_disk(wire::DiskInfo& row, std::string reason) {
   fence_absent_data(row);
   if (!row.uuid().empty() && !is_fenced(row, row.uuid())) row.add_fenced_uuids(row.uuid());
+  row.clear_inventory_revision();
   row.set_state(wire::DISK_STATE_FAILED);
   row.set_state_reason(std::move(reason));
 }

@@ -19,7 +19,8 @@ Result<std::set<DiskId>> select_disks(const ClusterMap& map, std::string_view ki
 
 // Fails, naming the volumes and commit logs, if `is_at_risk` selects any.
 Result<> check_volumes(const ClusterMap& map, std::string_view problem, const VolumePredicate& is_at_risk);
-bool has_copy_on(const wire::VolumeInfo& volume, const std::set<DiskId>& disks);
+// After a forced recovery, also true if one of `disks` may have a copy that the map does not list.
+bool has_copy_on(const ClusterMap& map, const wire::VolumeInfo& volume, const std::set<DiskId>& disks);
 
 // Fails the disk until it opens with another UUID.
 void fence_disk(wire::DiskInfo& row, std::string reason);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/admin_changes.h"
+#include "controller/inventory_planner.h"
 #include "controller/token_changes.h"
 
 namespace twinstore {
@@ -240,6 +241,8 @@ void Controller::decide() {
     return apply_admin_call(view);
   }
   if (disks == planned_disks_ && !is_routine_due) return;
+  if (std::optional<wire::MapUpdate> update = plan_inventories(get_map(), view))
+    return commit(std::move(*update), [](Result<>) {});
   planned_disks_ = std::move(disks);
   has_applied_call_since_plan_ = false;
   const Duration calm_time = now - last_disk_change_time_;

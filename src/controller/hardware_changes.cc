@@ -160,7 +160,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   if (!disks) return tl::unexpected(disks.error());
   const Result<> checked =
       check_volumes(map, fmt::format("have a copy on {} {}, which must be drained first", kind, name),
-                    [&](const wire::VolumeInfo& volume) { return has_copy_on(volume, *disks); })
+                    [&](const wire::VolumeInfo& volume) { return has_copy_on(map, volume, *disks); })
           .and_then([&] { return check_remaining_site(map, *disks); });
   if (!checked) return tl::unexpected(checked.error());
 
@@ -183,7 +183,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   const Placement placement(map);
   const Result<> checked = check_volumes(
       map, "would have in-sync copies in fewer than two disk groups", [&](const wire::VolumeInfo& volume) {
-        return has_copy_on(volume, *disks) &&
+        return has_copy_on(map, volume, *disks) &&
                placement.count_groups(list_other_copies(volume, view, *disks)) < 2;
       });
   if (!checked) return tl::unexpected(checked.error());
@@ -202,7 +202,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   if (!disks) return tl::unexpected(disks.error());
   const Result<> checked =
       check_volumes(map, "would lack an in-sync copy at one site", [&](const wire::VolumeInfo& volume) {
-        if (!request.is_suspended() || !has_copy_on(volume, *disks)) return false;
+        if (!request.is_suspended() || !has_copy_on(map, volume, *disks)) return false;
         std::set<SiteId> sites;
         for (const DiskId disk : list_other_copies(volume, view, *disks))
           sites.insert(map.get_disk_site(disk));

@@ -82,7 +82,8 @@ class CopyEvidence {
     for (const DiskId disk : get_copy_disks(volume_)) {
       if (get_disk_state(disk) == CopyState::kMayReturn || absent_disks_.contains(disk)) return disk;
     }
-    return 0;
+    const std::set<DiskId> disks = list_disks_without_inventory(map_, volume_);
+    return disks.empty() ? 0 : *disks.begin();
   }
 
   // Adds a line with `outcome`, and one for each copy.
@@ -159,6 +160,9 @@ wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, 
   const Epoch epoch = row.config().epoch() + 2;
   const bool is_repeated = row.salvage_epoch() > row.activated_epoch();
   if (!is_repeated) row.set_is_salvage_tail_complete(evidence.has_latest_writes(CopyState::kWorking));
+  // The members of the lost configurations are unknown, so all of the last one's may be lost.
+  if (row.forced_recovery_revision() != 0) row.clear_is_salvage_tail_complete();
+  row.clear_forced_recovery_revision();
   row.clear_lost_period();
   row.clear_history();
   row.clear_stale();
@@ -190,13 +194,15 @@ Result<> add_salvage(const ClusterMap& map, const ClusterView& view, const wire:
     return make_error(ErrorCode::kFailedPrecondition, "refused: no disk{} is up",
                       disk_name.empty() ? "" : " named " + quote_text(disk_name));
   }
-  const std::string time = format_utc_time(volume.degraded_since_seconds());
+  const std::string time = volume.forced_recovery_revision() != 0
+                               ? "THE MAP REVISION THAT `controller recover` CONTINUED"
+                               : format_utc_time(volume.degraded_since_seconds()) + " UTC";
   const bool has_full_copy = evidence.get_last_full_epoch(disk) != 0;
-  std::string loss = has_full_copy ? fmt::format("WRITES AFTER {} UTC MAY BE LOST", time)
+  std::string loss = has_full_copy ? fmt::format("WRITES AFTER {} MAY BE LOST", time)
                                    : "no disk has a full copy, so ALL ITS RECORDS MAY BE LOST";
   if (is_commit_log(volume.id())) {
     loss = fmt::format("{} MAY BE MISSING OR HALF APPLIED IN ANY VOLUME",
-                       has_full_copy ? fmt::format("TRANSACTIONS AFTER {} UTC", time)
+                       has_full_copy ? fmt::format("TRANSACTIONS AFTER {}", time)
                                      : "no disk has a full copy, so THE TRANSACTIONS THAT IT STILL HELD");
   }
   evidence.describe_volume(fmt::format("restarts on {} with everything that the working disks hold; {}",
@@ -248,9 +254,9 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   std::set<VolumeId> losing_volumes;
   for (const auto& [id, volume] : map.get_all_volumes()) {
     const CopyEvidence evidence(next_map, view, placement, volume);
-    if (!has_copy_on(volume, disks) || evidence.has_in_sync_member()) continue;
+    if (!has_copy_on(map, volume, disks) || evidence.has_in_sync_member()) continue;
     const bool is_recoverable = evidence.is_covered(CopyState::kWorking) && evidence.has_evidence();
-    if (is_recoverable && is_of_earlier_generation(volume, volume.activated_epoch())) {
+    if (volume.forced_recovery_revision() != 0 && evidence.is_covered(CopyState::kMayReturn)) {
       evidence.describe_volume(
           "MAY LOSE DATA; it restarts without any write that only the lost disks took before `controller "
           "recover`",

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "cluster/disk_history.h"
+#include "cluster/generation.h"
 #include "cluster/outvoted_copy.h"
 #include "controller/member_evidence.h"
 #include "controller/member_selection.h"
@@ -237,12 +238,14 @@ class RowEditor {
 // The changes that need no new epoch.
 void record_progress(const PlanContext& context, RowEditor& row, const wire::VolumeReport* report) {
   if (report != nullptr && report->is_activated() && report->epoch() > row.get().activated_epoch() &&
-      report->epoch() <= row.get().config().epoch()) {
+      report->epoch() <= row.get().config().epoch() &&
+      !is_of_earlier_generation(row.get(), report->epoch())) {
     if (report->has_lost_period() && row.get().salvage_epoch() > row.get().activated_epoch()) {
       wire::LostPeriod& period = *row.edit().mutable_lost_period() = report->lost_period();
       if (period.end_micros() == 0) period.set_end_micros(context.wall_micros);
     }
     row.edit().set_activated_epoch(report->epoch());
+    row.edit().clear_forced_recovery_revision();
     auto& history = *row.edit().mutable_history();
     history.erase(history.begin(), std::ranges::find_if(history, [&](const auto& config) {
                     return config.epoch() >= report->epoch();

@@ -33,14 +33,18 @@ void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) 
   context_.leases.enable_grants();
   disks_.emplace(disk.id, disk);
   for (const StoredVolume& stored : volumes) {
-    // Data of a volume that the map does not know is left alone.
-    if (context_.map.find_volume(stored.id) != nullptr) add_copy(disk, stored);
+    if (context_.map.find_volume(stored.id) != nullptr) {
+      add_copy(disk, stored);
+    } else {
+      unknown_volumes_[disk.id].insert(stored.id);
+    }
   }
   for (const auto& [id, info] : context_.map.get_all_volumes()) apply_volume(id);
 }
 
 void VolumeHost::detach_disk(DiskId disk) {
   disks_.erase(disk);
+  unknown_volumes_.erase(disk);
   for (auto entry = all_copies_.begin(); entry != all_copies_.end();) {
     const auto [volume, copy_disk] = (entry++)->first;
     if (copy_disk == disk) remove_copy(volume, disk);
@@ -96,12 +100,15 @@ void VolumeHost::apply_volume(VolumeId volume) {
   const std::set<DiskId> copy_disks = get_copy_disks(context_.map.get_volume(volume));
   for (const DiskId id : copy_disks) {
     const auto disk = disks_.find(id);
-    if (disk != disks_.end() && find_copy(volume, id) == nullptr) add_copy(disk->second, {.id = volume});
+    if (disk == disks_.end() || find_copy(volume, id) != nullptr) continue;
+    if (unknown_volumes_[id].erase(volume) > 0) disk->second.store.remove_volume(volume);
+    add_copy(disk->second, {.id = volume});
   }
   for (auto entry = all_copies_.lower_bound({volume, 0});
        entry != all_copies_.end() && entry->first.first == volume;) {
     HostedVolume& copy = *(entry++)->second;
-    if (!copy_disks.contains(copy.get_disk())) {
+    if (!copy_disks.contains(copy.get_disk()) &&
+        context_.map.get_disk(copy.get_disk()).inventory_revision() == 0) {
       TWINSTORE_PROBE("node.remove_copy");
       disks_.at(copy.get_disk()).store.remove_volume(volume);
       remove_copy(volume, copy.get_disk());
@@ -241,7 +248,24 @@ void VolumeHost::tick() {
   services_.outbox.flush();
 }
 
+void VolumeHost::fill_inventory(DiskId disk, wire::DiskInventory& inventory) {
+  for (const VolumeId volume : unknown_volumes_[disk]) inventory.add_copies()->set_volume(volume);
+  for (const auto& [key, copy] : all_copies_) {
+    if (copy->get_disk() != disk) continue;
+    const Replica& replica = copy->get_replication().get_replica();
+    wire::DiskInventory::Copy& entry = *inventory.add_copies();
+    entry.set_volume(replica.get_volume());
+    entry.set_last_epoch(replica.get_last().epoch);
+    entry.set_is_full(replica.is_base_usable() && !replica.find_gap_after(replica.get_contiguous_index()) &&
+                      replica.get_last().index >= replica.get_consistent_index());
+  }
+}
+
 void VolumeHost::fill_report(wire::NodeReport& report) {
+  for (wire::DiskReport& disk : *report.mutable_disks()) {
+    if (disks_.contains(disk.id()) && context_.map.get_disk(disk.id()).inventory_revision() != 0)
+      fill_inventory(disk.id(), *disk.mutable_inventory());
+  }
   for (HostedVolume* copy : ticks_.get_active_copies()) {
     if (auto volume = copy->get_replication().make_report()) *report.add_volumes() = std::move(*volume);
     const size_t blocked_count = count_blocked_transactions(*copy);

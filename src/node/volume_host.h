@@ -44,6 +44,7 @@ class VolumeHost final : public DiskSet::Listener {
   // Like find_owner(), for an event that may start a timer.
   HostedVolume* activate_owner(VolumeId volume);
   void sweep_copies();
+  void fill_inventory(DiskId disk, wire::DiskInventory& inventory);
   OwnerContext* find_owner_context(VolumeId volume);
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
 
@@ -55,6 +56,9 @@ class VolumeHost final : public DiskSet::Listener {
   absl::flat_hash_map<VolumeId, absl::InlinedVector<HostedVolume*, 1>> copies_;
   // The same copies, for visiting them all.
   std::map<std::pair<VolumeId, DiskId>, std::unique_ptr<HostedVolume>> all_copies_;
+  // Stored volumes that a forced recovery has dropped from the map. Their data stays until a new volume with
+  // the same id gets a copy on that disk.
+  std::map<DiskId, std::set<VolumeId>> unknown_volumes_;
   TickSchedule ticks_;
   // Volumes that this node owns and may not serve yet.
   std::set<VolumeId> new_owners_;

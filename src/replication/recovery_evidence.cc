@@ -30,8 +30,8 @@ bool is_last_entry_untrusted(const ClusterMap& map, const wire::VolumeInfo& volu
   return config != volume.history().end() && !holds_data(map.get_disk(reply.disk()), *config);
 }
 
-Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeInfo& volume,
-                        const wire::VolumeConfig& config, const std::map<DiskId, wire::SealReply>& replies) {
+Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeConfig& config,
+                        const std::map<DiskId, wire::SealReply>& replies) {
   if (config.owner() == 0) return Evidence::kSufficient;
   if (get_write_durability(map, config) == v1::DURABILITY_UNSPECIFIED) {
     return may_still_serve_reads(map, config, replies) ? Evidence::kMissing : Evidence::kSufficient;
@@ -51,8 +51,22 @@ Evidence weigh_evidence(const ClusterMap& map, const wire::VolumeInfo& volume,
       tally.add_awaited_member();
     }
   }
-  if (is_of_earlier_generation(volume, config.epoch())) tally.require_all_members();
   return tally.get_evidence();
+}
+
+// A forced recovery loses the member lists of the latest configurations, so every copy has to reply.
+bool has_evidence_for_lost_configs(const ClusterMap& map, const wire::VolumeInfo& volume,
+                                   const std::map<DiskId, wire::SealReply>& replies) {
+  if (volume.forced_recovery_revision() == 0) return true;
+  const auto is_sealed_or_lost = [&](DiskId id) {
+    const wire::DiskInfo& disk = map.get_disk(id);
+    const auto reply = replies.find(id);
+    return is_fenced(disk, disk.uuid()) ||
+           (reply != replies.end() && reply->second.incarnation() == disk.incarnation() &&
+            locate_data(disk, volume.forced_recovery_revision()) != DataLocation::kAbsent);
+  };
+  return std::ranges::all_of(get_copy_disks(volume), is_sealed_or_lost) &&
+         list_disks_without_inventory(map, volume).empty();
 }
 
 // `epoch`, or if a forced recovery lost its configuration, the epoch of the latest one before it.
@@ -81,7 +95,7 @@ RecoveryVerdict judge_highest_reply(const ClusterMap& map, const wire::VolumeInf
   const Epoch first_epoch = find_known_epoch(volume, verdict.winner->last_epoch());
   for (const wire::VolumeConfig& config : volume.history()) {
     if (config.epoch() < first_epoch) continue;
-    const Evidence evidence = weigh_evidence(map, volume, config, replies);
+    const Evidence evidence = weigh_evidence(map, config, replies);
     if (evidence == Evidence::kMissing) return {};
     verdict.uses_single_survivor |= evidence == Evidence::kSingleSurvivor;
   }
@@ -111,6 +125,7 @@ std::optional<LogRun> find_logged_run(const wire::SealReply& reply, const wire::
 
 RecoveryVerdict judge_recovery_evidence(const ClusterMap& map, const wire::VolumeInfo& volume,
                                         const std::map<DiskId, wire::SealReply>& replies) {
+  if (!has_evidence_for_lost_configs(map, volume, replies)) return {};
   // A damaged log may end in uncommitted entries behind a hole that no other copy can fill.
   const RecoveryVerdict verdict = judge_highest_reply(map, volume, replies, false);
   return verdict.winner != nullptr ? verdict : judge_highest_reply(map, volume, replies, true);

@@ -293,8 +293,10 @@ class LostMajorityTest(RunbookTestCase):
         self.confirm_command(
             f"controller recover --config lab/south-c{1 if '--confirm' in evidence else 2}/config.toml"
         )
-        self.wait_for_codes("SITE_DOWN")
+        self.wait_for_codes("SITE_DOWN", "RECOVERY_WAITING")
+        self.confirm_command("disk declare-lost north")
         self.run_command("put north/recovered yes --timeout 60")
+        self.inject_faults("wipe", *(f"node:north-{number:02}" for number in range(1, 5)))
         for target in ("controller:witness", "controller:north-c1", "all"):
             self.inject_faults("start", target)
             time.sleep(5)

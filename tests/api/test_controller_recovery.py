@@ -1,27 +1,20 @@
-"""`controller recover` on a site that was down while the other site acknowledged writes."""
+"""`controller recover` on a site that was down or cut off while the other site acknowledged writes."""
 
 import time
 import unittest
 
-from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, list_all_volumes
+from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, has_finding, list_all_volumes
 
 KEY = "north/license"
 
 
-class OutdatedSurvivorTestCase(MaintenanceTestCase):
+class RecoveryTestCase(MaintenanceTestCase):
     lab_options = "--nodes-per-site 2 --disk-groups 2 --volumes 2"
 
-    def setUp(self) -> None:
-        self.wait_until_healthy()
-        self.run_command(f"put {KEY} valid --timeout 60")
-        self.inject_faults("kill", "controller:south-c1", "controller:south-c2", "node:south-01", "node:south-02")
-        # The nodes may have applied a revision that South's controllers lack, which would stop the recovery.
-        for node in ("south-01", "south-02"):
-            (self.lab_directory / node / "state").unlink()
-        self.run_command(f"put {KEY} revoked --timeout 120")
-        self.inject_faults("kill", "controller:witness", "site:north")
-        self.inject_faults("start", "site:south")
+    def recover_and_expect_waiting_volumes(self) -> None:
         self.confirm_command(self.find_recovery_command())
+        self.wait_for_status(lambda status: has_finding(status, "SITE_DOWN"))
+        self.assertEqual(self.run_program("bash", "-c", f"twinstore get {KEY} --timeout 3 || true"), "")
         self.wait_for_status(
             lambda status: all(
                 volume.get("awaitedDisks") and volume.get("ownerSite") == "south" for volume in list_all_volumes(status)
@@ -29,17 +22,38 @@ class OutdatedSurvivorTestCase(MaintenanceTestCase):
         )
         self.assertEqual(self.run_program("bash", "-c", f"twinstore get {KEY} --timeout 3 || true"), "")
 
-    def find_recovery_command(self) -> str:
-        """Returns the command for the survivor with the latest log, once all of South reports to it."""
+    def find_recovery_command(self, node_count: int = 2) -> str:
+        """Returns the command for the survivor with the latest log, once `node_count` nodes report to it."""
         deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
         while True:
             for name in ("south-c1", "south-c2"):
                 line = f"controller recover --config {self.lab_directory / name / 'config.toml'}"
                 output = self.run_program("bash", "-c", f"twinstore {line} || true")
-                if "--confirm" in output and "\n2 nodes report" in output and output.count(" stopped ") == 2:
+                if (
+                    "--confirm" in output
+                    and f"\n{node_count} nodes report" in output
+                    and output.count(" stopped ") == 2
+                ):
                     return line
             self.assertLess(time.monotonic(), deadline, output)
             time.sleep(0.2)
+
+
+class OutdatedSurvivorTestCase(RecoveryTestCase):
+    def setUp(self) -> None:
+        self.wait_until_healthy()
+        self.run_command(f"put {KEY} valid --timeout 60")
+        self.inject_faults("kill", "controller:south-c1", "controller:south-c2", "node:south-01", "node:south-02")
+        # The nodes may have applied a revision that South's controllers lack, which would stop the recovery.
+        for node in ("south-01", "south-02"):
+            (self.lab_directory / node / "state").unlink()
+        self.write_in_north()
+        self.inject_faults("kill", "controller:witness", "site:north")
+        self.inject_faults("start", "site:south")
+        self.recover_and_expect_waiting_volumes()
+
+    def write_in_north(self) -> None:
+        self.run_command(f"put {KEY} revoked --timeout 120")
 
 
 class ReturningSiteTest(OutdatedSurvivorTestCase):
@@ -57,6 +71,68 @@ class LostSiteTest(OutdatedSurvivorTestCase):
         self.assertIn("MAY LOSE DATA", evidence)
         self.assertNotIn(": recovers", evidence)
         self.assertIn("valid", self.run_command(f"get {KEY} --timeout 60"))
+
+
+class LostKeyspaceTest(OutdatedSurvivorTestCase):
+    lab_options = RecoveryTestCase.lab_options + " --disks-per-node 1 --write-buffer-mib 1"
+
+    def write_in_north(self) -> None:
+        super().write_in_north()
+        self.run_command("keyspace add west --volumes 1")
+        self.run_command("put west/old value --timeout 60")
+        # These writes make the disks flush their cells.
+        self.write_records("filler", value_bytes=7000)
+
+    def test_lost_keyspace_is_reported_and_its_successor_starts_empty(self) -> None:
+        self.inject_faults("start", "controller:witness", "site:north")
+        self.wait_until_healthy()
+        self.run_command("keyspace add west --volumes 1")
+        self.run_command("put west/new value --timeout 60")
+        self.inject_faults("kill", "node:south-01", "node:south-02")
+        self.run_command("put west/new other --timeout 60")
+        self.assertNotIn("west/old", self.run_command("export west/"))
+        self.assertIn("VOLUMES_NOT_RECOVERED", self.run_command("events --limit 200"))
+
+
+class CutOffSurvivorTest(RecoveryTestCase):
+    def test_running_nodes_wait_for_the_writes_of_the_other_site(self) -> None:
+        self.wait_until_healthy()
+        self.run_command(f"put {KEY} valid --timeout 60")
+        self.inject_faults("kill", "controller:witness", "controller:south-c1", "controller:south-c2")
+        self.inject_faults("cut", "link")
+        # The restarted witness cannot connect to paused nodes, so they receive no later revision.
+        self.inject_faults("pause", "node:south-01", "node:south-02")
+        self.inject_faults("start", "controller:witness")
+        restart = f"controller confirm-restart --config {self.lab_directory / 'north-c1' / 'config.toml'}"
+        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+        while "--confirm" not in (output := self.run_program("bash", "-c", f"twinstore {restart} || true")):
+            self.assertLess(time.monotonic(), deadline, output)
+            time.sleep(0.2)
+        self.confirm_command(restart)
+        self.run_command(f"put {KEY} revoked --timeout 120")
+        self.inject_faults("kill", "controller:witness", "site:north")
+        self.inject_faults("resume", "node:south-01", "node:south-02")
+        self.inject_faults("start", "controller:south-c1", "controller:south-c2")
+        self.recover_and_expect_waiting_volumes()
+
+        self.inject_faults("heal", "link")
+        self.inject_faults("start", "controller:witness", "site:north")
+        self.wait_until_healthy()
+        self.assertIn("revoked", self.run_command(f"get {KEY} --timeout 60"))
+
+
+class LostControllerDisksTest(RecoveryTestCase):
+    def test_volumes_do_not_wait_for_a_single_disk_group(self) -> None:
+        self.wait_until_healthy()
+        self.inject_faults("kill", "node:north-01")
+        self.run_command(f"put {KEY} valid --timeout 60")
+        controllers = [f"controller:{name}" for name in ("south-c1", "south-c2", "witness", "north-c1", "north-c2")]
+        self.inject_faults("kill", *controllers)
+        self.inject_faults("wipe", *controllers)
+        self.inject_faults("start", *controllers[:2])
+        self.confirm_command(self.find_recovery_command(node_count=3))
+        self.wait_for_status(lambda status: int(status.get("mapRevision", 0)) > 1 << 24)
+        self.run_command(f"put {KEY} renewed --timeout 60")
 
 
 if __name__ == "__main__":

@@ -28,10 +28,16 @@ ClusterMap make_base_map() {
   return map;
 }
 
+std::map<DiskId, Incarnation> list_incarnations(const ClusterMap& map) {
+  std::map<DiskId, Incarnation> incarnations;
+  for (const auto& [id, disk] : map.get_disks()) incarnations[id] = disk.incarnation();
+  return incarnations;
+}
+
 TEST(RecoveredMap, SkipsTheRevisionsAndEpochsOfTheLostControllersWhateverTheClock) {
   for (const uint64_t generation : {3, 1'800'000'000}) {
     ClusterMap map = make_base_map();
-    ASSERT_TRUE(map.apply(make_recovered_map(map, generation, 0)));
+    ASSERT_TRUE(map.apply(make_recovered_map(map, list_incarnations(map), generation, 0)));
     EXPECT_GT(map.get_revision(), kMinGenerationGap);
     const wire::VolumeInfo& volume = map.get_volume(1);
     ASSERT_EQ(volume.history_size(), 1);
@@ -39,9 +45,24 @@ TEST(RecoveredMap, SkipsTheRevisionsAndEpochsOfTheLostControllersWhateverTheCloc
   }
 }
 
+TEST(RecoveredMap, DisksOfRestartedOrSilentNodesAreDownUntilTheyReport) {
+  wire::MapUpdate update = make_base_map().make_complete_update();
+  for (wire::DiskInfo& disk : *update.mutable_disks()) {
+    disk.set_state(wire::DISK_STATE_UP);
+    disk.set_incarnation(1);
+  }
+  ClusterMap map;
+  ASSERT_TRUE(map.apply(update));
+  ASSERT_TRUE(map.apply(make_recovered_map(map, {{1, 1}, {3, 2}}, 3, 0)));
+  for (const auto& [id, disk] : map.get_disks()) {
+    EXPECT_EQ(disk.state() == wire::DISK_STATE_UP, disk.node() == 1) << id;
+    EXPECT_EQ(disk.inventory_revision() == 0, disk.node() == 1) << id;
+  }
+}
+
 TEST(RecoveredMap, EmptiedDiskDoesNotBecomeAFullCopy) {
   ClusterMap map = make_base_map();
-  ASSERT_TRUE(map.apply(make_recovered_map(map, 3, 0)));
+  ASSERT_TRUE(map.apply(make_recovered_map(map, list_incarnations(map), 3, 0)));
   const wire::VolumeInfo& volume = map.get_volume(1);
   EXPECT_EQ(get_last_full_epoch(map.get_disk(1), volume), volume.config().epoch());
   EXPECT_EQ(get_last_full_epoch(map.get_disk(2), volume), 0);

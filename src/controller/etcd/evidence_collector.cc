@@ -23,7 +23,10 @@ void EvidenceCollector::record_relayed_status(Time now, const wire::SupervisorSt
 }
 
 void EvidenceCollector::record_report(Time now, NodeId node, const wire::NodeReport& report) {
-  nodes_[node] = {now, report.map_revision()};
+  NodeRecord& record = nodes_[node] = {.received_at = now, .loaded_revision = report.map_revision()};
+  for (const wire::DiskReport& disk : report.disks()) {
+    if (disk.incarnation() != 0) record.disk_incarnations[disk.id()] = disk.incarnation();
+  }
   highest_node_revision_ =
       std::max({highest_node_revision_, report.map_revision(), report.persisted_map_revision()});
 }
@@ -43,6 +46,7 @@ StartEvidence EvidenceCollector::collect_evidence(Time now, const wire::Supervis
   for (const auto& [node, record] : nodes_) {
     if (now - record.received_at >= kPresenceTimeout) continue;
     ++evidence.reporting_node_count;
+    evidence.disk_incarnations.insert(record.disk_incarnations.begin(), record.disk_incarnations.end());
     if (record.loaded_revision > evidence.loaded_node_revision) {
       evidence.loaded_node_revision = record.loaded_revision;
       evidence.loaded_node = node;

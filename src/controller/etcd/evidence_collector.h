@@ -31,6 +31,7 @@ class EvidenceCollector {
   struct NodeRecord {
     Time received_at{};
     Revision loaded_revision = 0;
+    std::map<DiskId, Incarnation> disk_incarnations;
   };
 
   const Topology& topology_;

@@ -12,18 +12,44 @@ namespace {
 // A generation is a Unix time, and etcd commits far fewer revisions in a second. The product is below 2^53.
 constexpr Revision kRevisionsPerSecond = 1'000'000;
 
-// Continues `volume` in a new epoch with the same owner and members.
-wire::VolumeInfo make_recovered_row(const ClusterMap& base, const wire::VolumeInfo& volume,
-                                    Revision revision) {
+// The disks that may have committed entries in configurations after `base`. A member applies its
+// configuration first, and a node that still has a disk open in the incarnation of `base` has forgotten none.
+std::set<DiskId> list_possible_members(const ClusterMap& base,
+                                       const std::map<DiskId, Incarnation>& incarnations) {
+  std::set<NodeId> unchanged_nodes;
+  for (const auto& [id, incarnation] : incarnations) {
+    const wire::DiskInfo* disk = base.find_disk(id);
+    if (disk != nullptr && disk->incarnation() == incarnation) unchanged_nodes.insert(disk->node());
+  }
+  std::set<DiskId> disks;
+  std::set<std::string_view> groups;
+  for (const auto& [id, disk] : base.get_disks()) {
+    if (unchanged_nodes.contains(disk.node())) continue;
+    disks.insert(id);
+    groups.insert(disk.group());
+  }
+  // Nothing commits in one disk group (C11).
+  if (groups.size() < 2) disks.clear();
+  return disks;
+}
+
+// Continues `volume` in a new epoch with the same owner and members. Unless `is_current`, none is in sync.
+wire::VolumeInfo make_recovered_row(const ClusterMap& base, const wire::VolumeInfo& volume, Revision revision,
+                                    bool is_current) {
   wire::VolumeInfo row = volume;
   *row.add_history() = volume.config();
   wire::VolumeConfig& config = *row.mutable_config();
   config.set_epoch(std::max(revision, config.epoch() + kMinGenerationGap));
   config.set_revision(revision);
+  if (!is_current) {
+    config.set_owner_since_epoch(config.epoch());
+    config.set_has_single_site_writes(true);
+    if (row.forced_recovery_revision() == 0) row.set_forced_recovery_revision(revision);
+  }
   // A configuration describes the data that its disks have at its revision.
   for (wire::Member& member : *config.mutable_members()) {
     const wire::DiskInfo& disk = base.get_disk(member.disk());
-    if (holds_data(disk, volume.config())) continue;
+    if (is_current && holds_data(disk, volume.config())) continue;
     member.set_is_in_sync(false);
     member.set_last_full_epoch(get_last_full_epoch(disk, volume));
   }
@@ -34,18 +60,27 @@ wire::VolumeInfo make_recovered_row(const ClusterMap& base, const wire::VolumeIn
 
 }  // namespace
 
-wire::MapUpdate make_recovered_map(const ClusterMap& base, uint64_t generation, uint64_t wall_micros) {
+wire::MapUpdate make_recovered_map(const ClusterMap& base, const std::map<DiskId, Incarnation>& incarnations,
+                                   uint64_t generation, uint64_t wall_micros) {
   const Revision revision =
       std::max(generation * kRevisionsPerSecond, base.get_revision() + kMinGenerationGap);
   wire::MapUpdate update = base.make_complete_update();
   update.clear_ancestor_hashes();
-  for (wire::VolumeInfo& row : *update.mutable_volumes()) row = make_recovered_row(base, row, revision);
-  wire::Event& event = add_event(
-      update, "CONTROLLERS_RECOVERED",
-      fmt::format(
-          "Generation {} continues from map revision {}; any later revision is lost, and so may be the "
-          "writes that were acknowledged under it",
-          generation, base.get_revision()));
+  const std::set<DiskId> possible_members = list_possible_members(base, incarnations);
+  for (wire::DiskInfo& row : *update.mutable_disks()) {
+    if (!possible_members.contains(row.id())) continue;
+    if (row.inventory_revision() == 0) row.set_inventory_revision(revision);
+    if (row.state() != wire::DISK_STATE_UP) continue;
+    // Otherwise a configuration could consist of disks that never return, and would need their evidence.
+    row.set_state(wire::DISK_STATE_DOWN);
+    row.set_state_reason("no report since `controller recover`");
+  }
+  for (wire::VolumeInfo& row : *update.mutable_volumes())
+    row = make_recovered_row(base, row, revision, possible_members.empty());
+  wire::Event& event =
+      add_event(update, "CONTROLLERS_RECOVERED",
+                fmt::format("Generation {} continues from map revision {}; any later revision is lost",
+                            generation, base.get_revision()));
   event.set_revision(revision);
   event.set_wall_micros(wall_micros);
   base.stamp_update(update);

@@ -31,6 +31,8 @@ struct StartEvidence {
   // The highest revision that a node has in memory, and that node.
   Revision loaded_node_revision = 0;
   NodeId loaded_node = 0;
+  // Of the open disks of the nodes that reported recently.
+  std::map<DiskId, Incarnation> disk_incarnations;
 };
 
 enum class StartAction : uint8_t {

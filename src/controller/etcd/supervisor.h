@@ -101,7 +101,7 @@ class EtcdSupervisor final : public MetadataStore, public PeerHandler {
   void extract_map();
   void restore_missing_map(const wire::MapUpdate& packed);
   void end_map_search(const Result<>& result);
-  Result<> start_generation(const ClusterMap& base);
+  Result<> start_generation(const ClusterMap& base, const StartEvidence& evidence);
   void start_recovering_member();
   void advance_recovery();
 

@@ -97,7 +97,8 @@ void EtcdSupervisor::advance_map_search(const StartEvidence& evidence) {
     if (needs_replacement_ && id != id_ && !status.needs_replacement() && has_current_data(evidence, status))
       required_revision = std::max(required_revision, status.state().map_revision());
   }
-  if (search.map.get_revision() >= required_revision) return end_map_search(start_generation(search.map));
+  if (search.map.get_revision() >= required_revision)
+    return end_map_search(start_generation(search.map, evidence));
   if (evidence.loaded_node_revision < required_revision) {
     return abandon_search(fmt::format(
         "map revision {} is needed, and this member and the running nodes hold at most {}; run the "
@@ -139,12 +140,13 @@ void EtcdSupervisor::end_map_search(const Result<>& result) {
   directory_->remove_copy();
 }
 
-Result<> EtcdSupervisor::start_generation(const ClusterMap& base) {
+Result<> EtcdSupervisor::start_generation(const ClusterMap& base, const StartEvidence& evidence) {
   // The clock orders this generation after one that only unreachable controllers know.
   const uint64_t wall_micros = runtime_.get_wall_micros();
   wire::SupervisorState state;
   state.set_generation(std::max(directory_->get_state().generation() + 2, wall_micros / 1'000'000));
-  const wire::MapUpdate recovered = make_recovered_map(base, state.generation(), wall_micros);
+  const wire::MapUpdate recovered =
+      make_recovered_map(base, evidence.disk_incarnations, state.generation(), wall_micros);
   state.add_admitted_controllers(id_);
   state.set_is_fenced(true);
   state.set_is_recovering(true);

@@ -1,0 +1,86 @@
+#include "controller/inventory_planner.h"
+
+#include <algorithm>
+
+#include "cluster/disk_history.h"
+#include "cluster/generation.h"
+#include "cluster/health_findings.h"
+#include "controller/revision_planner.h"
+
+namespace twinstore {
+namespace {
+
+// Whether a configuration that a forced recovery lost had `epoch`.
+bool is_lost_epoch(const wire::VolumeInfo& volume, Epoch epoch) {
+  return is_of_earlier_generation(volume, epoch) && epoch > volume.history(0).epoch() &&
+         std::ranges::count(volume.history(), epoch, &wire::VolumeConfig::epoch) == 0;
+}
+
+void record_copy(DiskId disk, const wire::DiskInventory::Copy& copy, wire::VolumeInfo& row) {
+  // The epoch may have committed entries, so no earlier history is served without `accept-loss`.
+  row.set_activated_epoch(std::max(row.activated_epoch(), copy.last_epoch()));
+  const auto update_entry = [&](auto& entry) {
+    entry.set_disk(disk);
+    entry.set_last_full_epoch(copy.is_full() ? copy.last_epoch() : 0);
+    entry.set_copy_start_epoch(copy.is_full() ? 0 : copy.last_epoch());
+  };
+  auto& members = *row.mutable_config()->mutable_members();
+  if (const auto member = std::ranges::find(members, disk, &wire::Member::disk); member != members.end())
+    return update_entry(*member);
+  const auto stale = std::ranges::find(*row.mutable_stale(), disk, &wire::StaleCopy::disk);
+  update_entry(stale != row.mutable_stale()->end() ? *stale : *row.add_stale());
+}
+
+// Returns the volumes of `inventory` that the map lacks.
+std::set<VolumeId> record_inventory(const ClusterMap& map, const wire::DiskInfo& disk,
+                                    const wire::DiskInventory& inventory,
+                                    std::map<VolumeId, wire::VolumeInfo>& rows) {
+  std::set<VolumeId> unknown_volumes;
+  for (const wire::DiskInventory::Copy& copy : inventory.copies()) {
+    const wire::VolumeInfo* volume = map.find_volume(copy.volume());
+    if (volume == nullptr) unknown_volumes.insert(copy.volume());
+    if (volume == nullptr || volume->forced_recovery_revision() == 0) continue;
+    wire::VolumeInfo& row = rows.try_emplace(copy.volume(), *volume).first->second;
+    if (is_lost_epoch(row, copy.last_epoch())) {
+      record_copy(disk.id(), copy, row);
+    } else if (copy.last_epoch() == 0 && row.activated_epoch() != 0) {
+      // A full copy is deleted only after a later epoch is activated.
+      row.set_activated_epoch(std::max(row.activated_epoch(), get_last_full_epoch(disk, row) + 1));
+    }
+  }
+  return unknown_volumes;
+}
+
+}  // namespace
+
+std::optional<wire::MapUpdate> plan_inventories(const ClusterMap& map, const ClusterView& view) {
+  wire::MapUpdate update;
+  std::map<VolumeId, wire::VolumeInfo> rows;
+  std::set<VolumeId> unknown_volumes;
+  for (const auto& [id, disk] : map.get_disks()) {
+    const wire::DiskReport* report = view.disks[id].report;
+    // Only a registered incarnation has been compared with the disk's UUID and write checkpoint.
+    if (disk.inventory_revision() == 0 || report == nullptr || !report->has_inventory() ||
+        report->incarnation() != disk.incarnation()) {
+      continue;
+    }
+    std::set<VolumeId> unknown_on_disk = record_inventory(map, disk, report->inventory(), rows);
+    if (locate_data(disk, disk.inventory_revision()) == DataLocation::kAbsent) continue;
+    (*update.add_disks() = disk).clear_inventory_revision();
+    unknown_volumes.merge(unknown_on_disk);
+  }
+  if (!unknown_volumes.empty()) {
+    add_event(
+        update, "VOLUMES_NOT_RECOVERED",
+        fmt::format(
+            "Volumes that only lost map revisions describe; restore their records from a backup ({}): {}",
+            unknown_volumes.size(), summarize_volumes(unknown_volumes)));
+  }
+  for (auto& [id, row] : rows) {
+    if (row.SerializeAsString() != map.get_volume(id).SerializeAsString())
+      *update.add_volumes() = std::move(row);
+  }
+  return update.ByteSizeLong() == 0 ? std::nullopt : std::optional(std::move(update));
+}
+
+}  // namespace twinstore

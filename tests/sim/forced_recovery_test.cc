@@ -1,0 +1,164 @@
+// `controller recover` continues from South's map, although North has served under later revisions.
+#include "controller/etcd/recovered_map.h"
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+// The parameter is the seed. It also selects whether South was cut off or had no power.
+class ForcedRecoveryTest : public ScenarioTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static bool does_south_keep_running() { return GetParam() % 2 == 0; }
+
+  void SetUp() override {
+    start_cluster({.seed = GetParam(), .nodes_per_site = 4, .groups_per_site = 4, .copies_per_site = 1});
+    ASSERT_TRUE(put_text("valid"));
+    for (const wire::Member& member : get_volume().config().members()) {
+      if (member.disk() != get_south_member()) north_member = member.disk();
+    }
+  }
+
+  // North moves volume 1 off its only copy that South knows, and acknowledges a write.
+  void write_to_rebuilt_copies() {
+    base = get_cluster().get_map().make_complete_update();
+    std::vector<PeerId> others = get_cluster().list_peers(kNorth);
+    others.push_back(kWitness);
+    const FaultId link_cut = cut(get_cluster().list_peers(kSouth), others);
+    if (!does_south_keep_running()) cut_power(get_cluster().list_peers(kSouth));
+    run_for(10s);
+    cut_power({north_member});
+    run_for(10s);
+    ASSERT_TRUE(put_text("revoked"));
+    run_for(3s);
+    for (const wire::Member& member : get_volume().config().members()) rebuilt_disks.push_back(member.disk());
+    cut_power(others);
+    run_for(2s);
+    get_network().remove_fault(link_cut);
+    recover_controllers(does_south_keep_running() ? get_cluster().list_nodes(kSouth) : std::vector<NodeId>());
+  }
+
+  void recover_controllers(const std::vector<NodeId>& unchanged_nodes) {
+    ClusterMap map;
+    ASSERT_TRUE(map.apply(base));
+    std::map<DiskId, Incarnation> incarnations;
+    for (const NodeId node : unchanged_nodes) incarnations[node] = map.get_disk(node).incarnation();
+    std::vector<PeerId> controllers = get_cluster().list_peers();
+    std::erase_if(controllers, [](PeerId peer) { return !is_controller(peer); });
+    cut_power(controllers);
+    get_cluster().get_metadata().replace_map(make_recovered_map(map, incarnations, 3, 0));
+    start_peers(controllers);
+    start_peers(get_cluster().list_nodes(kSouth));
+  }
+
+  void start_peers(const std::vector<PeerId>& peers) {
+    for (const PeerId peer : peers) get_cluster().start(peer);
+  }
+
+  void expect_volume_waits() {
+    run_for(10s);
+    const Result<v1::Record> record = get_scenario().get(kKey);
+    EXPECT_FALSE(record) << record->value().text();
+    const v1::GetStatusResponse status = get_scenario().get_status().value();
+    EXPECT_EQ(std::ranges::count(status.findings(), "RECOVERY_WAITING", &v1::HealthFinding::code), 1);
+  }
+
+  Result<v1::ChangeResponse> call_admin(const std::string& method, const google::protobuf::Message& request) {
+    Client& client = get_cluster().add_client(kSouth);
+    return get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { client.call_admin<v1::ChangeResponse>(method, request, {}, done); });
+  }
+
+  void expect_loss_needs_acceptance(const std::vector<DiskId>& lost_disks) {
+    for (const DiskId disk : lost_disks) ASSERT_TRUE(declare_disk_lost(disk));
+    run_for(10s);
+    EXPECT_FALSE(get_scenario().get(kKey));
+    v1::AcceptLossRequest request;
+    request.add_volumes(1);
+    request.set_is_dry_run(true);
+    EXPECT_TRUE(call_admin("AcceptLoss", request));
+    end_without_recovery();
+  }
+
+  wire::MapUpdate base;
+  DiskId north_member = 0;
+  std::vector<DiskId> rebuilt_disks;
+};
+
+TEST_P(ForcedRecoveryTest, KeepsTheWritesOfRebuiltCopiesUnderLoad) {
+  start_workload();
+  write_to_rebuilt_copies();
+  expect_volume_waits();
+  start_peers({north_member});
+  expect_volume_waits();
+  start_peers(get_cluster().list_nodes(kNorth));
+  EXPECT_EQ(read_value().text(), "revoked");
+}
+
+TEST_P(ForcedRecoveryTest, WaitsForRebuiltCopiesWhoseDisksAreNotMounted) {
+  write_to_rebuilt_copies();
+  std::map<DiskId, DiskImage> images;
+  for (const DiskId disk : rebuilt_disks) {
+    images[disk] = get_cluster().get_disk(disk).get_image();
+    get_cluster().get_disk(disk).restore_image({});
+  }
+  start_peers(get_cluster().list_nodes(kNorth));
+  expect_volume_waits();
+  cut_power(rebuilt_disks);
+  run_for(2s);
+  for (const auto& [disk, image] : images) get_cluster().get_disk(disk).restore_image(image);
+  start_peers(rebuilt_disks);
+  EXPECT_EQ(read_value().text(), "revoked");
+}
+
+TEST_P(ForcedRecoveryTest, RefusesToRemoveANodeThatMayHoldCopies) {
+  write_to_rebuilt_copies();
+  expect_volume_waits();
+  v1::RemoveDisksRequest request;
+  request.set_node(get_cluster().get_map().get_node(rebuilt_disks.front()).name());
+  const Result<v1::ChangeResponse> response = call_admin("RemoveDisks", request);
+  ASSERT_FALSE(response);
+  EXPECT_TRUE(response.error().message.find("3 volumes and 8 commit logs") != std::string::npos)
+      << response.error().message;
+}
+
+TEST_P(ForcedRecoveryTest, LossOfCopiesThatWereFoundNeedsAcceptLoss) {
+  write_to_rebuilt_copies();
+  start_peers(rebuilt_disks);
+  expect_volume_waits();
+  cut_power(rebuilt_disks);
+  run_for(3s);
+  expect_loss_needs_acceptance(get_cluster().list_nodes(kNorth));
+}
+
+// As after the deletion of the nodes' state files, both sites have followed the lost revisions.
+TEST_P(ForcedRecoveryTest, DeletedCopyProvesThatTheOtherMembersAreOutdated) {
+  base = get_cluster().get_map().make_complete_update();
+  const DiskId south_member = get_south_member();
+  for (const DiskId disk : {south_member, north_member}) {
+    cut_power({disk});
+    run_for(10s);
+  }
+  ASSERT_TRUE(put_text("revoked"));
+  start_peers({north_member});
+  run_for(10s);
+  for (const wire::Member& member : get_volume().config().members()) rebuilt_disks.push_back(member.disk());
+  std::vector<NodeId> nodes = get_cluster().list_nodes();
+  cut_power(nodes);
+  recover_controllers({});
+  start_peers(nodes);
+  cut_power(rebuilt_disks);
+  expect_volume_waits();
+  expect_loss_needs_acceptance(rebuilt_disks);
+}
+
+TEST_P(ForcedRecoveryTest, ServesIfOnlyOneDiskGroupIsMissing) {
+  base = get_cluster().get_map().make_complete_update();
+  cut_power({north_member});
+  recover_controllers(list_other_nodes(north_member));
+  EXPECT_TRUE(put_text("renewed"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ForcedRecoveryTest, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace twinstore::sim
