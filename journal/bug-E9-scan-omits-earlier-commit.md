@@ -28,5 +28,4 @@ A model that tested the fix found that in 26 of 2,237 scans. `SiteClockSkewTest`
 
 **Cost.** After a step back of S seconds, versions need 1.1 S instead of S to match the time again.
 
-**What remains, by reading.** Nodes learn of a jump of the median up to two heartbeats apart, and a scan in that period could still show the bug. With all clocks jumping by 1 s three times a second,
-none of 7,385 scans did, so no test shows it. With one clock 100 ms ahead, none of 3,557 did.
+With one clock 100 ms ahead, none of 3,557 scans showed the bug. `bug-E9-scan-during-clock-jump.md` covers a jump of the median.

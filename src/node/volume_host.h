@@ -50,7 +50,8 @@ class VolumeHost final : public DiskSet::Listener {
 
   const NodeContext& context_;
   RecordVolumeServices services_;
-  OwnerScanServer owner_scans_{context_, [this](VolumeId volume) { return find_owner_context(volume); }};
+  OwnerScanServer owner_scans_{context_, services_.clock,
+                               [this](VolumeId volume) { return find_owner_context(volume); }};
   std::map<DiskId, LocalDisk> disks_;
   // A node has more than one copy of a volume only while some are stale.
   absl::flat_hash_map<VolumeId, absl::InlinedVector<HostedVolume*, 1>> copies_;

@@ -7,16 +7,24 @@ namespace {
 
 // The clock of a peer that has been silent for this long, while others were not, no longer counts.
 constexpr Duration kPeerClockLifetime = 60s;
+// A larger correction is a jump. Clocks whose rates differ by 10% drift this far in two heartbeats.
+constexpr int64_t kMaxDriftMicros = 10ms / 1us;
 
 }  // namespace
 
-Timestamp HybridClock::generate_timestamp() {
+Timestamp HybridClock::get_current_micros() const {
   const Timestamp slow_micros = slow_offset_micros_ ? get_slow_micros() + *slow_offset_micros_ : 0;
-  observe(std::max({latest_ + 1, get_agreed_micros(), slow_micros}));
+  return std::max({latest_ + 1, get_agreed_micros(), slow_micros});
+}
+
+Timestamp HybridClock::generate_timestamp() {
+  observe(get_current_micros());
   return latest_;
 }
 
 void HybridClock::observe(Timestamp timestamp) {
+  if (timestamp > latest_ + kMaxDriftMicros && timestamp > get_current_micros() + kMaxDriftMicros)
+    jump_time_ = runtime_.now();
   latest_ = std::max(latest_, timestamp);
   slow_offset_micros_ =
       std::max(slow_offset_micros_.value_or(INT64_MIN), static_cast<int64_t>(timestamp) - get_slow_micros());
@@ -50,7 +58,16 @@ void HybridClock::add_peer_clock(NodeId peer, uint64_t wall_micros, Timestamp ti
     if (own_offset <= max_offsets[lower_index]) offset = std::max(offset, own_offset);
     offset = std::clamp(offset, min_offsets[lower_index], max_offsets[upper_index]);
   }
+  const int64_t previous_offset = median_offset_micros_.value_or(offset);
+  // Far below the timestamps, the median has no effect on them, and it varies with the round trip times.
+  if (std::abs(offset - previous_offset) > kMaxDriftMicros &&
+      std::max(offset, previous_offset) + kMaxDriftMicros > compute_offset(get_current_micros()))
+    jump_time_ = now;
   median_offset_micros_ = offset;
+}
+
+uint64_t HybridClock::get_jump_age_ms() const {
+  return jump_time_ ? (runtime_.now() - *jump_time_) / 1ms + 1 : 0;
 }
 
 uint64_t HybridClock::get_agreed_micros() const {

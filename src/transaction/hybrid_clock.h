@@ -13,7 +13,8 @@ namespace twinstore {
 // A node's source of timestamps. Correctness needs only that they exceed those observed. They follow the
 // median of the nodes' wall clocks, which makes them usable as times: timestamps never fall, so one clock
 // that was ahead for a moment would otherwise shift them for good. Two nodes differ by less than a message
-// between them takes, so a later transaction has a higher timestamp.
+// between them takes, so a later transaction has a higher timestamp, except while a jump of the median
+// spreads.
 class HybridClock {
  public:
   explicit HybridClock(const Runtime& runtime) : runtime_(runtime) {}
@@ -26,6 +27,8 @@ class HybridClock {
   // Call with the clocks in each heartbeat, and with its round trip time if it has one.
   void add_peer_clock(NodeId peer, uint64_t wall_micros, Timestamp timestamp,
                       std::optional<Duration> round_trip_time);
+  // Milliseconds since this clock or the median last jumped, rounded up; 0 if neither has.
+  [[nodiscard]] uint64_t get_jump_age_ms() const;
 
  private:
   struct PeerClock {
@@ -37,6 +40,8 @@ class HybridClock {
 
   // The median. 0 until a peer's clock is known.
   [[nodiscard]] uint64_t get_agreed_micros() const;
+  // The next timestamp.
+  [[nodiscard]] Timestamp get_current_micros() const;
   // While timestamps are ahead of the median they follow this clock, so they still order commits by time.
   [[nodiscard]] int64_t get_slow_micros() const { return runtime_.now() / 10us; }
 
@@ -47,6 +52,7 @@ class HybridClock {
   std::set<NodeId> expected_peers_;
   std::map<NodeId, PeerClock> peer_clocks_;
   std::optional<int64_t> median_offset_micros_;
+  std::optional<Time> jump_time_;
 };
 
 }  // namespace twinstore

@@ -110,6 +110,8 @@ void OwnerScanServer::send_reply(Round& round) {
   const bool is_bulk = round.request.is_background() && round.request.kind() == Request::KIND_READ;
   round.reply.set_kind(round.request.kind());
   round.reply.set_snapshot_id(round.request.snapshot_id());
+  if (round.request.kind() != Request::KIND_READ || round.request.instance() == 0)
+    round.reply.set_clock_jump_age_ms(clock_.get_jump_age_ms());
   wire::PeerMessage message;
   *message.mutable_owner_scan_reply() = std::move(round.reply);
   context_.transport.send(round.sender, is_bulk ? Lane::kBulk : Lane::kData, std::move(message));

@@ -13,8 +13,8 @@ class OwnerScanServer {
   // Returns null unless this node serves the volume.
   using OwnerFinder = std::function<OwnerContext*(VolumeId)>;
 
-  OwnerScanServer(const NodeContext& context, OwnerFinder find_owner)
-      : context_(context), find_owner_(std::move(find_owner)) {}
+  OwnerScanServer(const NodeContext& context, const HybridClock& clock, OwnerFinder find_owner)
+      : context_(context), clock_(clock), find_owner_(std::move(find_owner)) {}
 
   void handle_request(NodeId sender, wire::OwnerScanRequest request);
 
@@ -43,6 +43,7 @@ class OwnerScanServer {
   void send_reply(Round& round);
 
   const NodeContext& context_;
+  const HybridClock& clock_;
   const OwnerFinder find_owner_;
   // A slice is scheduled while it is not empty.
   std::deque<RoundPointer> background_rounds_;

@@ -19,6 +19,9 @@ constexpr int kMaxActiveFirstPageCount = 2;
 constexpr Duration kIdleCursorTimeout = 10s;
 // Reports that start within this time of each other share a snapshot.
 constexpr Duration kSnapshotSharingPeriod = 1s;
+// Heartbeats spread a jump of the clocks within this time. A node that has missed them jumps when it receives
+// the snapshot's timestamp.
+constexpr Duration kClockSettlingPeriod = 250ms;
 
 }  // namespace
 
@@ -153,6 +156,7 @@ void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan, bool is_on_owners) 
   scan.position.clear_owner_instance();
   scan.position.set_last_volume(scan.plan.volumes.empty() ? 0 : std::ranges::max(scan.plan.volumes));
   scan.confirmation_timestamp.reset();
+  scan.reopen_time.reset();
   scan.is_on_owners = is_on_owners;
   scan.is_snapshot_new = true;
   scan.snapshot_start_time = context_.runtime.now();
@@ -177,12 +181,31 @@ void ScanCoordinator::start_cursor(uint32_t id, Scan& scan) {
                           scan.request.priority);
 }
 
+// A snapshot is the commits up to a timestamp. A node whose clock lags could commit below that timestamp
+// after another node has acknowledged a commit above it.
+bool ScanCoordinator::confirm_stable_clock(Scan& scan, uint64_t clock_jump_age_ms) {
+  if (scan.reopen_time) return false;
+  const bool is_opening = !scan.cursor || scan.cursor->get_owner_instance() == 0;
+  if (clock_jump_age_ms == 0 || !is_opening) return true;
+  const Time settled_time =
+      context_.runtime.now() - static_cast<int64_t>(clock_jump_age_ms) * 1ms + kClockSettlingPeriod;
+  if (settled_time <= scan.snapshot_start_time) return true;
+  TWINSTORE_PROBE("scan.wait_for_clocks");
+  send_lease(scan, 0s);
+  scan.opener.reset();
+  scan.owner_opener.reset();
+  scan.cursor.reset();
+  scan.reopen_time = settled_time + kTickInterval;
+  return false;
+}
+
 void ScanCoordinator::handle_step_reply(const wire::SnapshotStepReply& reply) {
   const auto entry = scans_.find(reply.step().snapshot_id() >> 32);
   if (entry == scans_.end() || !entry->second.opener ||
       entry->second.position.snapshot_id() != reply.step().snapshot_id()) {
     return;
   }
+  if (!confirm_stable_clock(entry->second, reply.clock_jump_age_ms())) return;
   entry->second.opener->handle_reply(reply);
   advance(entry);
 }
@@ -199,6 +222,7 @@ void ScanCoordinator::handle_owner_reply(wire::OwnerScanReply& reply) {
   const auto entry = scans_.find(id >> 32);
   if (entry == scans_.end() || entry->second.position.snapshot_id() != reply.snapshot_id()) return;
   Scan& scan = entry->second;
+  if (!confirm_stable_clock(scan, reply.clock_jump_age_ms())) return;
   if (scan.owner_opener) scan.owner_opener->handle_reply(reply);
   if (scan.cursor) scan.cursor->handle_owner_reply(reply);
   const bool is_wide = scan.plan.volumes.size() > 1;
@@ -428,6 +452,10 @@ void ScanCoordinator::tick() {
     if (scan.queue_timeout_time) {
       if (now >= *scan.queue_timeout_time)
         finish_scan(entry, make_scan_busy_error("this node has too many scans of several volumes waiting"));
+      continue;
+    }
+    if (scan.reopen_time) {
+      if (now >= *scan.reopen_time) replace_snapshot(entry, scan.is_on_owners);
       continue;
     }
     if (scan.opener) scan.opener->tick();

@@ -30,7 +30,7 @@ class ScanCoordinator {
   void tick();
 
  private:
-  // It has one of the openers or a cursor, unless it is queued.
+  // It has one of the openers or a cursor, unless it is queued or waits for the clocks.
   struct Scan {
     ScanPlan plan;
     wire::ScanPosition position;
@@ -42,6 +42,8 @@ class ScanCoordinator {
     std::unique_ptr<ScanCursor> cursor;
     // Set while the first page of several volumes waits for its turn: when it gives up.
     std::optional<Time> queue_timeout_time;
+    // Set while the nodes' clocks may disagree after a jump: when the snapshot is opened again.
+    std::optional<Time> reopen_time;
     bool is_on_owners = false;
     // No token refers to the snapshot yet.
     bool is_snapshot_new = false;
@@ -79,6 +81,9 @@ class ScanCoordinator {
   void open_snapshot(uint32_t id, Scan& scan, bool is_on_owners);
   void start_cursor(uint32_t id, Scan& scan);
   void handle_open_snapshot(uint32_t id, Scan& scan);
+  // Whether timestamps have followed real time while the snapshot opened, as far as one owner's reply shows.
+  // Otherwise it releases the snapshot and sets `reopen_time`.
+  bool confirm_stable_clock(Scan& scan, uint64_t clock_jump_age_ms);
   // These may erase the scan.
   void advance(ScanMap::iterator entry);
   void handle_error(ScanMap::iterator entry, Error error);

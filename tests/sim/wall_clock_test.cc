@@ -76,6 +76,21 @@ TEST_P(WallClockTest, NodeWithAnotherClockRepeatsTheStalenessOfTheFirstPage) {
   EXPECT_EQ(wait_for_page(start_page(4, first.next_page_token())).staleness_ms(), first.staleness_ms());
 }
 
+// The wait for the map's confirmation varies, so the bounds are measured: the snapshot opened when the first
+// request arrived, and the staleness is its age at the reply.
+TEST_P(WallClockTest, StalenessOfTheWholeRangeIgnoresSteps) {
+  prefix = "";
+  step_wall_clock(4);
+  const World& world = get_scenario().get_world();
+  const Time start_time = world.now();
+  wait_for_page(start_page(1));
+  step_wall_clock(1);
+  run_for(600ms);
+  const v1::ScanResponse first = wait_for_page(start_page(1));
+  EXPECT_NEAR(first.staleness_ms(), (world.now() - start_time) / 1.0ms, 50);
+  EXPECT_EQ(wait_for_page(start_page(4, first.next_page_token())).staleness_ms(), first.staleness_ms());
+}
+
 TEST_P(WallClockTest, DegradedTimeIgnoresAStep) {
   cut_power(get_cluster().list_peers(kSouth));
   run_for(5s);

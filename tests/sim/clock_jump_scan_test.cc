@@ -1,0 +1,74 @@
+// Scans that open their snapshot while the nodes learn, one after another, that most wall clocks have jumped.
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+// The parameters are the step of the wall clocks and the scan's partition count.
+class ClockJumpScanTest : public ScenarioTest,
+                          public testing::WithParamInterface<std::tuple<Duration, uint32_t>> {
+ protected:
+  void commit_at_owner(VolumeId volume, const std::string& key) {
+    ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put(key, key, "text"), get_owner(volume)))));
+  }
+
+  FaultId hold_messages_to(NodeId node, std::function<bool(const Message&)> selector) {
+    return get_network().add_fault({.sources = get_cluster().list_peers(),
+                                    .targets = {node},
+                                    .is_symmetric = false,
+                                    .selector = std::move(selector),
+                                    .is_buffering = true});
+  }
+};
+
+TEST_P(ClockJumpScanTest, ScanWithACommitHoldsEveryEarlierOne) {
+  const auto [step, partition_count] = GetParam();
+  start_cluster(1);
+  run_for(2s);
+  // The owner of volume 1 gets ahead of that of volume 2.
+  const NodeId uninformed_node = get_owner(step > 0s ? 2 : 1);
+  const FaultId heartbeats = hold_messages_to(uninformed_node, &Message::has_heartbeat);
+  const FaultId pins = hold_messages_to(get_owner(2), [](const Message& message) {
+    return message.has_owner_scan_request() || message.has_snapshot_step();
+  });
+  for (const PeerId peer : get_cluster().list_peers())
+    get_cluster().get_machine(peer).set_wall_clock_skew(step);
+  run_for(60ms);
+  const FaultId later_heartbeats = hold_messages_to(get_owner(2), &Message::has_heartbeat);
+  run_for(100ms);
+
+  Client& client = get_cluster().add_client(kNorth, {get_owner(1)}, {.route_to_owners = false});
+  v1::ScanRequest request;
+  request.set_partition_count(partition_count);
+  std::optional<Result<v1::ScanResponse>> page;
+  const auto start_page = [&] {
+    page.reset();
+    client.scan(request, {.priority = WorkClass::kBatch}, [&](auto response) { page = std::move(response); });
+  };
+  start_page();
+  run_for(15ms);
+  commit_at_owner(1, "north/first");
+  commit_at_owner(2, "south/second");
+  get_network().remove_fault(pins);
+  run_for(10ms);
+  for (const FaultId fault : {heartbeats, later_heartbeats}) get_network().remove_fault(fault);
+  ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
+  if (partition_count != 0) {
+    request.clear_partition_count();
+    request.set_page_token(page->value().partition_tokens(0));
+    start_page();
+    ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
+  }
+  const auto count_records = [&](const std::string& key) {
+    return std::ranges::count(page->value().records(), key, &v1::Record::key);
+  };
+  EXPECT_EQ(count_records("south/second"), 1);
+  EXPECT_EQ(count_records("north/first"), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, ClockJumpScanTest,
+                         testing::Combine(testing::Values<Duration>(600s, 100ms, -100ms, -600s),
+                                          testing::Values(0, 1)));
+
+}  // namespace
+}  // namespace twinstore::sim
