@@ -9,5 +9,3 @@ Model-written. A model that tested scans found it: `transactions/one_failure_dom
 **Test.** `ScanOfSeveralPagesStaysOnTheOwner`.
 
 **Cost.** That snapshot does not survive a change of owner.
-
-**Open.** Partitioned scans and scans of outcomes, and so backups, still need two domains.

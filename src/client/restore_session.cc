@@ -4,6 +4,7 @@
 
 #include "client/stored_record_reader.h"
 #include "common/key_range.h"
+#include "common/page_token.h"
 #include "common/token.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -72,6 +73,13 @@ Result<> RestoreSession::begin_restore() {
     scan.set_release_snapshot(true);
     // If this fails, the snapshot expires.
     std::ignore = client_.scan_bulk_page(scan, options_, [] {});
+    // Partitions stay on the owners only if a volume refuses writes. An unfinished restore would fail
+    // resends.
+    if (const auto position = parse_page_token(scan.page_token());
+        position && position->owner_instance() != 0) {
+      return make_error(ErrorCode::kUnavailable,
+                        "a volume of the key range has one failure domain left, and a write needs two");
+    }
   }
   restore_.set_id(generate_random_hex(16));
   // A range without volumes has no snapshot.

@@ -38,7 +38,7 @@ void HostedRecordVolume::take_over_if_ready() {
   owner_->take_over(*std::exchange(unreleased_commits_, std::nullopt));
 }
 
-void HostedRecordVolume::read_before_takeover(NodeId sender, const wire::Read& read) {
+ReadOnlyOwner* HostedRecordVolume::find_read_only_owner() {
   Mirror* mirror = get_replication().find_readable_mirror();
   const auto has_one_domain = [&](const auto& log) {
     return get_write_durability(get_node().map, log.second.config()) == v1::DURABILITY_UNSPECIFIED;
@@ -46,12 +46,18 @@ void HostedRecordVolume::read_before_takeover(NodeId sender, const wire::Read& r
   // In any other case the takeover is about to finish.
   if (mirror == nullptr || is_taking_over_ ||
       (mirror->is_serving() && std::ranges::none_of(get_node().map.get_commit_logs(), has_one_domain)))
-    return;
+    return nullptr;
   if (!read_only_owner_) {
     read_only_owner_ = std::make_unique<ReadOnlyOwner>(get_node(), services_.clock, services_.outbox,
                                                        get_replication().get_replica(), *mirror, get_state());
   }
-  read_only_owner_->handle_read(sender, read);
+  return read_only_owner_.get();
+}
+
+OwnerContext* HostedRecordVolume::find_owner_context() {
+  if (is_serving()) return &owner_->get_context();
+  ReadOnlyOwner* owner = find_read_only_owner();
+  return owner == nullptr ? nullptr : &owner->get_context();
 }
 
 bool HostedRecordVolume::try_fill_gap(const GapEnd& end) {
@@ -79,7 +85,9 @@ bool HostedRecordVolume::try_handle_message(NodeId sender, wire::PeerMessage& me
     if (read_only_owner_) read_only_owner_->handle_reply(message.pending_writes_reply());
     return true;
   }
-  if (message.has_read()) read_before_takeover(sender, message.read());
+  if (message.has_read()) {
+    if (ReadOnlyOwner* owner = find_read_only_owner()) owner->handle_read(sender, message.read());
+  }
   return owner_ && owner_->handle_message(sender, message);
 }
 

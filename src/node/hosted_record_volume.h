@@ -34,8 +34,8 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   void tick() override;
 
   [[nodiscard]] uint32_t get_blocked_count() const { return owner_ ? owner_->get_blocked_count() : 0; }
-  // Null unless it serves.
-  [[nodiscard]] OwnerContext* find_owner_context() { return is_serving() ? &owner_->get_context() : nullptr; }
+  // Null unless it serves, or reads before its takeover.
+  [[nodiscard]] OwnerContext* find_owner_context();
   // Reads a snapshot; any copy that has it may answer.
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
 
@@ -43,7 +43,8 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   void handle_ownership(Mirror* mirror) override;
   bool try_handle_message(NodeId sender, wire::PeerMessage& message) override;
   void take_over_if_ready();
-  void read_before_takeover(NodeId sender, const wire::Read& read);
+  // Null unless the takeover cannot finish.
+  ReadOnlyOwner* find_read_only_owner();
   bool try_fill_gap(const GapEnd& end) override;
   std::optional<uint64_t> find_max_affected_version(uint64_t version) override;
   [[nodiscard]] VolumeState& get_state() const { return static_cast<VolumeState&>(get_state_machine()); }

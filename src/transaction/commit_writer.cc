@@ -28,6 +28,9 @@ void CommitWriter::write_commit(wire::Commit commit) {
   const LoggedCommit& logged = logged_.emplace_back(std::move(commit));
   owner_.records.add_writes(logged.writes);
   owner_.snapshots.record_commit(logged.commit.mutations(), logged.commit.timestamp());
+  for (const RecordWrite& write : logged.writes) {
+    if (write.key < kFirstRecordKey) owner_.snapshots.record_outcome(write);
+  }
   owner_.log.add_command(CommandKind::kCommit, logged.commit);
   if (logged.commit.sums().empty()) return;
   for (const RecordOperation& mutation : decode_operations(logged.commit.mutations())) {

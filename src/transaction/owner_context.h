@@ -46,6 +46,9 @@ struct OwnerContext {
   absl::btree_set<Timestamp> vote_timestamps;
   // No logged commit has a higher timestamp.
   Timestamp max_logged_timestamp = state.get_max_timestamp();
+  // Set before the takeover, when `records` may lack writes. It calls its argument at most once, with whether
+  // they lack none.
+  std::function<void(std::function<void(bool)>)> confirm_records;
 };
 
 }  // namespace twinstore

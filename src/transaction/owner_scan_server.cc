@@ -55,7 +55,10 @@ void OwnerScanServer::start_step(const RoundPointer& round, VolumeId volume) {
     return;
   }
   if (owner == nullptr) return finish_part(*round);
-  const auto finish_step = [this, round, volume](Timestamp timestamp) {
+  const auto finish_step = [this, round, volume, owner](Timestamp timestamp) {
+    round->reply.set_durable_timestamp(
+        std::max({round->reply.durable_timestamp(), owner->state.get_max_timestamp(),
+                  owner->snapshots.get_max_commit_timestamp()}));
     round->reply.add_volumes(volume);
     round->reply.set_max_timestamp(std::max(round->reply.max_timestamp(), timestamp));
     if (timestamp == 0) round->reply.set_is_lost(true);
@@ -63,7 +66,13 @@ void OwnerScanServer::start_step(const RoundPointer& round, VolumeId volume) {
   };
   if (request.kind() == Request::KIND_CLOSE)
     return owner->snapshots.close(request.snapshot_id(), request.instance(), finish_step);
-  owner->snapshots.pin(request.snapshot_id(), request.start_key(), request.end_key(), finish_step);
+  const auto pin_if_current = [this, round, &request, owner, finish_step](bool is_current) {
+    if (is_current)
+      return owner->snapshots.pin(request.snapshot_id(), request.start_key(), request.end_key(), finish_step);
+    round->reply.set_blocked_volume(owner->volume);
+    finish_part(*round);
+  };
+  owner->confirm_records ? owner->confirm_records(pin_if_current) : pin_if_current(true);
 }
 
 void OwnerScanServer::start_read(const RoundPointer& round, const wire::ScanRead& read) {
@@ -75,10 +84,17 @@ void OwnerScanServer::start_read(const RoundPointer& round, const wire::ScanRead
         instance == 0 ? wire::ScanReadReply::STATUS_NOT_READY : wire::ScanReadReply::STATUS_MISSING);
   }
   if (instance != 0) return read_records(round, read, *owner, instance);
-  owner->snapshots.open(round->request.snapshot_id(), read.start_key(), read.end_key(),
-                        [this, round, &read, owner](uint64_t opened_instance) {
-                          read_records(round, read, *owner, opened_instance);
-                        });
+  const auto open_if_current = [this, round, &read, owner](bool is_current) {
+    if (!is_current) {
+      round->reply.set_blocked_volume(owner->volume);
+      return finish_read(*round, read, wire::ScanReadReply::STATUS_NOT_READY);
+    }
+    owner->snapshots.open(round->request.snapshot_id(), read.start_key(), read.end_key(),
+                          [this, round, &read, owner](uint64_t opened_instance) {
+                            read_records(round, read, *owner, opened_instance);
+                          });
+  };
+  owner->confirm_records ? owner->confirm_records(open_if_current) : open_if_current(true);
 }
 
 void OwnerScanServer::read_records(const RoundPointer& round, const wire::ScanRead& read, OwnerContext& owner,

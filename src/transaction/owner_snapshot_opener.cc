@@ -38,6 +38,7 @@ void OwnerSnapshotOpener::handle_reply(const wire::OwnerScanReply& reply) {
     status_ = make_error(ErrorCode::kAborted, "a volume's owner changed while the scan began");
   for (const VolumeId volume : reply.volumes()) unanswered_volumes_.erase(volume);
   max_timestamp_ = std::max(max_timestamp_, reply.max_timestamp());
+  durable_timestamp_ = std::max(durable_timestamp_, reply.durable_timestamp());
   if (!status_ || !unanswered_volumes_.empty() || header_.kind() == wire::OwnerScanRequest::KIND_CLOSE)
     return;
   header_.set_kind(wire::OwnerScanRequest::KIND_CLOSE);

@@ -20,6 +20,11 @@ class OwnerSnapshotOpener {
   // Whether the snapshot is open, or why it cannot be opened; kAborted if an owner has lost it.
   [[nodiscard]] Result<bool> get_progress() const;
   [[nodiscard]] uint64_t get_instance() const { return header_.instance(); }
+  // The snapshot holds exactly the commits up to this. No log has the instance, so after a restart a commit
+  // could get a timestamp below that.
+  [[nodiscard]] Timestamp get_version() const {
+    return std::min<Timestamp>(get_instance(), durable_timestamp_);
+  }
 
  private:
   void start_round();
@@ -30,6 +35,8 @@ class OwnerSnapshotOpener {
   wire::OwnerScanRequest header_;
   std::set<VolumeId> unanswered_volumes_;
   Timestamp max_timestamp_ = 0;
+  // A version is never 0.
+  Timestamp durable_timestamp_ = 1;
   Duration timeout_{};
   Time resend_time_{};
   Result<> status_;

@@ -139,6 +139,7 @@ bool OwnerSnapshotSet::has_unclosed_snapshot(std::string_view key) {
 }
 
 void OwnerSnapshotSet::record_commit(std::string_view mutations, Timestamp commit_timestamp) {
+  max_commit_timestamp_ = std::max(max_commit_timestamp_, commit_timestamp);
   if (get_index(Group::kOpening).empty()) return;
   const RecordOperationList decoded = decode_operations(mutations);
   std::shared_ptr<const std::string> copy;
@@ -151,6 +152,14 @@ void OwnerSnapshotSet::record_commit(std::string_view mutations, Timestamp commi
     }
     if (!copy) copy = std::make_shared<const std::string>(mutations);
     snapshot.commits.emplace_back(copy, commit_timestamp);
+  }
+}
+
+void OwnerSnapshotSet::record_outcome(const RecordWrite& write) {
+  for (const auto& [expiry, id] : get_index(Group::kOpening)) {
+    const Snapshot& snapshot = snapshots_.at(id);
+    if (snapshot.records && snapshot.start_key <= write.key)
+      snapshot.records->write(write.key, make_cell(write.version, write.value));
   }
 }
 

@@ -39,6 +39,9 @@ class OwnerSnapshotSet {
 
   // Call when `mutations` become visible to reads, before their locks are released.
   void record_commit(std::string_view mutations, Timestamp commit_timestamp);
+  // As in SnapshotSet.
+  void record_outcome(const RecordWrite& write);
+  [[nodiscard]] Timestamp get_max_commit_timestamp() const { return max_commit_timestamp_; }
   // Call after locks may have been released.
   void advance();
   void tick();
@@ -85,6 +88,7 @@ class OwnerSnapshotSet {
   const LockTable& locks_;
   const RecordView& records_;
   std::map<SnapshotId, Snapshot> snapshots_;
+  Timestamp max_commit_timestamp_ = 0;
   // By group.
   std::array<ExpiryIndex, 3> expiry_indexes_;
 };

@@ -15,13 +15,18 @@ namespace {
 
 std::vector<uint64_t> list_key_hashes(const wire::CommitRecord& record) {
   std::vector<uint64_t> hashes;
-  for (const wire::CommitRecord::Part& part : record.parts()) append_key_hashes(part.mutations(), hashes);
+  for (const wire::CommitRecord::Part& part : record.parts()) {
+    append_key_hashes(part.mutations(), hashes);
+    hashes.push_back(hash_volume(part.volume()));
+  }
   return hashes;
 }
 
 }  // namespace
 
 uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+
+uint64_t hash_volume(VolumeId volume) { return XXH3_64bits_withSeed("", 0, volume); }
 
 void append_key_hashes(std::string_view mutations, std::vector<uint64_t>& hashes) {
   for (const RecordOperation& mutation : decode_operations(mutations))

@@ -9,6 +9,8 @@
 namespace twinstore {
 
 uint64_t hash_key(std::string_view key);
+// Stands for every key and outcome of `volume`.
+uint64_t hash_volume(VolumeId volume);
 // Appends the hash of each key that `mutations` write.
 void append_key_hashes(std::string_view mutations, std::vector<uint64_t>& hashes);
 

@@ -27,26 +27,37 @@ ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, Applie
     visit_commands(decode_entry_body(*entry.payload).command,
                    [&](CommandKind kind, std::string_view message) {
                      can_serve_ = can_serve_ && kind != CommandKind::kFormat2Prepare;
-                     if (kind == CommandKind::kCommit)
-                       append_key_hashes(parse_stored<wire::Commit>(message).mutations(), hashes);
+                     if (kind != CommandKind::kCommit) return;
+                     hashes.push_back(hash_volume(owner_.volume));
+                     append_key_hashes(parse_stored<wire::Commit>(message).mutations(), hashes);
                    });
   }
   unapplied_hashes_.insert(hashes.begin(), hashes.end());
-}
-
-bool ReadOnlyOwner::has_unapplied_write(const wire::Read& read) const {
-  // Outcomes are not among a record's mutations.
-  return std::ranges::any_of(read.keys(), [&](const std::string& key) {
-    return key.starts_with(kExpiringKeyPrefix) || unapplied_hashes_.contains(hash_key(key));
-  });
+  owner_.confirm_records =
+      std::bind_front(&ReadOnlyOwner::confirm_keys, this, std::vector{hash_volume(owner_.volume)});
 }
 
 void ReadOnlyOwner::handle_read(NodeId sender, const wire::Read& read) {
-  if (!can_serve_ || reads_.size() >= kMaxPendingReadCount || has_unapplied_write(read)) return;
+  std::vector<uint64_t> key_hashes;
+  for (const std::string& key : read.keys()) {
+    // Outcomes are not among a record's mutations.
+    if (key.starts_with(kExpiringKeyPrefix)) return;
+    key_hashes.push_back(hash_key(key));
+  }
+  confirm_keys(std::move(key_hashes), [this, sender, request = read](bool is_current) mutable {
+    if (is_current) server_.handle_read(sender, request);
+  });
+}
+
+void ReadOnlyOwner::confirm_keys(std::vector<uint64_t> key_hashes, std::function<void(bool)> done) {
+  if (!can_serve_ ||
+      std::ranges::any_of(key_hashes, [&](uint64_t hash) { return unapplied_hashes_.contains(hash); }))
+    return done(false);
+  if (reads_.size() >= kMaxPendingReadCount) return;
   Runtime& runtime = owner_.node.runtime;
   const uint64_t call_id = runtime.generate_random();
-  PendingRead& pending =
-      reads_[call_id] = {.sender = sender, .request = read, .expiry = runtime.now() + kReplyTimeout};
+  PendingRead& pending = reads_[call_id] = {
+      .key_hashes = std::move(key_hashes), .done = std::move(done), .expiry = runtime.now() + kReplyTimeout};
   for (const auto& [log, info] : owner_.node.map.get_commit_logs()) pending.logs.insert(log);
   send_requests(call_id, pending);
 }
@@ -59,7 +70,7 @@ void ReadOnlyOwner::send_requests(uint64_t call_id, PendingRead& read) const {
   wire::PendingWritesRequest& request = *message.mutable_pending_writes_request();
   request.set_volume(owner_.volume);
   request.set_call_id(call_id);
-  for (const std::string& key : read.request.keys()) request.add_key_hashes(hash_key(key));
+  request.mutable_key_hashes()->Add(read.key_hashes.begin(), read.key_hashes.end());
   for (const VolumeId log : read.logs) {
     request.set_log(log);
     owner_.node.send_to_owner(log, message);
@@ -73,13 +84,13 @@ void ReadOnlyOwner::handle_reply(const wire::PendingWritesReply& reply) {
   const auto is_applied = [&](Timestamp timestamp) {
     return owner_.state.has_applied(reply.log(), timestamp);
   };
-  if (std::ranges::all_of(reply.timestamps(), is_applied)) {
+  const bool is_current = std::ranges::all_of(reply.timestamps(), is_applied);
+  if (is_current) {
     read.logs.erase(reply.log());
     if (!read.logs.empty()) return;
     TWINSTORE_PROBE("read.serve_before_takeover");
-    server_.handle_read(read.sender, read.request);
   }
-  reads_.erase(entry);
+  reads_.extract(entry).mapped().done(is_current);
 }
 
 void ReadOnlyOwner::tick() {
@@ -89,6 +100,7 @@ void ReadOnlyOwner::tick() {
     if (now >= read.resend_time) send_requests(call_id, read);
   }
   server_.tick(now);
+  owner_.snapshots.tick();
 }
 
 }  // namespace twinstore

@@ -23,11 +23,13 @@ class ReadOnlyOwner {
   void handle_read(NodeId sender, const wire::Read& read);
   void handle_reply(const wire::PendingWritesReply& reply);
   void tick();
+  // For owner snapshots.
+  [[nodiscard]] OwnerContext& get_context() { return owner_; }
 
  private:
   struct PendingRead {
-    NodeId sender = 0;
-    wire::Read request;
+    std::vector<uint64_t> key_hashes;
+    std::function<void(bool)> done;
     Time expiry{};
     Time resend_time{};
     // Those that have not answered.
@@ -35,7 +37,8 @@ class ReadOnlyOwner {
   };
 
   void send_requests(uint64_t call_id, PendingRead& read) const;
-  [[nodiscard]] bool has_unapplied_write(const wire::Read& read) const;
+  // `done` receives whether the applied records are current for these keys, unless a log does not answer.
+  void confirm_keys(std::vector<uint64_t> key_hashes, std::function<void(bool)> done);
 
   OwnerContext owner_;
   ReadServer server_{owner_};

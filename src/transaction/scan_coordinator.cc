@@ -23,6 +23,9 @@ constexpr Duration kSnapshotSharingPeriod = 1s;
 // the snapshot's timestamp.
 constexpr Duration kClockSettlingPeriod = 250ms;
 
+// Otherwise the first read opens the owner snapshot.
+bool needs_two_rounds(const ScanPlan& plan) { return plan.volumes.size() > 1 || plan.partition_count != 0; }
+
 }  // namespace
 
 void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
@@ -54,11 +57,12 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
   } else {
     scan.position.set_range_hash(scan.plan.range_hash);
     if (share_recent_snapshot(id, scan)) return;
-    if (scan.plan.volumes.size() > 1 && !scan.plan.needs_replicas) {
+    const bool is_on_owners = !scan.plan.needs_replicas || !can_log_snapshot(scan.plan);
+    if (scan.plan.volumes.size() > 1 && is_on_owners) {
       scan.queue_timeout_time = (context_.runtime.now() + request.deadline) / 2;
       return start_queued_scans();
     }
-    open_snapshot(id, scan, !scan.plan.needs_replicas);
+    open_snapshot(id, scan, is_on_owners);
   }
   advance(entry);
 }
@@ -113,13 +117,17 @@ bool ScanCoordinator::make_room(bool is_wide) {
   return true;
 }
 
-bool ScanCoordinator::is_long(const Scan& scan) const {
+bool ScanCoordinator::can_log_snapshot(const ScanPlan& plan) const {
   const auto has_one_domain = [this](VolumeId volume) {
     return get_write_durability(context_.map, context_.map.get_volume(volume).config()) ==
            v1::DURABILITY_UNSPECIFIED;
   };
+  return std::ranges::none_of(plan.volumes, has_one_domain);
+}
+
+bool ScanCoordinator::is_long(const Scan& scan) const {
   return (scan.request.priority != WorkClass::kCounter || scan.plan.limit >= kDefaultScanLimit) &&
-         std::ranges::none_of(scan.plan.volumes, has_one_domain);
+         can_log_snapshot(scan.plan);
 }
 
 bool ScanCoordinator::can_restart(const Scan& scan) const {
@@ -163,7 +171,7 @@ void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan, bool is_on_owners) 
   if (!is_on_owners) {
     scan.opener = std::make_unique<SnapshotOpener>(context_, snapshot, scan.plan.volumes,
                                                    scan.request.priority, scan.plan.partition_count != 0);
-  } else if (scan.plan.volumes.size() > 1) {
+  } else if (needs_two_rounds(scan.plan)) {
     scan.owner_opener = std::make_unique<OwnerSnapshotOpener>(context_, snapshot, scan.plan);
   } else {
     start_cursor(id, scan);
@@ -223,6 +231,12 @@ void ScanCoordinator::handle_owner_reply(wire::OwnerScanReply& reply) {
   if (entry == scans_.end() || entry->second.position.snapshot_id() != reply.snapshot_id()) return;
   Scan& scan = entry->second;
   if (!confirm_stable_clock(scan, reply.clock_jump_age_ms())) return;
+  if (reply.blocked_volume() != 0) {
+    return finish_scan(
+        entry, make_error(ErrorCode::kUnavailable,
+                          "volume {} has pending writes, which it cannot apply with one failure domain left",
+                          reply.blocked_volume()));
+  }
   if (scan.owner_opener) scan.owner_opener->handle_reply(reply);
   if (scan.cursor) scan.cursor->handle_owner_reply(reply);
   const bool is_wide = scan.plan.volumes.size() > 1;
@@ -368,15 +382,18 @@ void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
   position.set_staleness_ms((context_.runtime.now() - scan.snapshot_start_time) / 1ms);
   v1::ScanResponse response;
   response.set_staleness_ms(position.staleness_ms());
-  response.set_snapshot_version(scan.opener->get_timestamp());
+  response.set_snapshot_version(scan.opener ? scan.opener->get_timestamp()
+                                            : scan.owner_opener->get_version());
+  if (scan.is_on_owners) position.set_owner_instance(scan.owner_opener->get_instance());
   for (uint32_t index = 0; index < position.partition_count(); ++index) {
     // Each partition has its own lease, so the snapshot lasts until the slowest has finished.
     position.set_scan_id(scan.position.scan_id() + 1 + index);
     position.set_partition_index(index);
-    broadcast_lease(position, kSnapshotLease, true);
+    if (!scan.is_on_owners) broadcast_lease(position, kSnapshotLease, true);
     response.add_partition_tokens(format_page_token(position));
   }
-  broadcast_lease(scan.position, 0s);
+  // An owner has one lease for each volume, and so for each partition.
+  send_lease(scan, scan.is_on_owners ? kSnapshotLease : 0s);
   scan.done(std::move(response));
 }
 
@@ -399,14 +416,21 @@ void ScanCoordinator::release_scan(const ScanPlan& plan) {
 
 void ScanCoordinator::send_lease(const Scan& scan, Duration duration) {
   if (!scan.is_on_owners) return broadcast_lease(scan.position, duration);
+  send_owner_lease(scan, scan.plan.volumes, duration);
+  // A partition is not idle while another is being read.
+  if (duration != 0s) send_owner_lease(scan, scan.plan.other_volumes, kSnapshotLease);
+}
+
+void ScanCoordinator::send_owner_lease(const Scan& scan, const std::vector<VolumeId>& volumes,
+                                       Duration duration) {
   wire::OwnerScanRequest header;
   header.set_kind(wire::OwnerScanRequest::KIND_LEASE);
   header.set_snapshot_id(scan.position.snapshot_id());
   header.set_lease_ms(duration / 1ms);
   // In the same queue as the pins, so that a release does not overtake them.
-  header.set_is_background(scan.plan.volumes.size() > 1);
+  header.set_is_background(needs_two_rounds(scan.plan));
   OwnerScanRound round(context_, std::move(header));
-  for (const VolumeId volume : scan.plan.volumes) round.add_volume(volume);
+  for (const VolumeId volume : volumes) round.add_volume(volume);
   round.send_requests();
 }
 

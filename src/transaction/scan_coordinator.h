@@ -72,6 +72,7 @@ class ScanCoordinator {
   ScanMap::iterator find_idle_scan(const ScanPlan& plan);
   // Evicts an idle cursor if needed. A wide scan reads more than one volume.
   bool make_room(bool is_wide);
+  [[nodiscard]] bool can_log_snapshot(const ScanPlan& plan) const;
   // Whether pages after the first need a replicated snapshot, and the volumes can log one.
   [[nodiscard]] bool is_long(const Scan& scan) const;
   [[nodiscard]] bool can_restart(const Scan& scan) const;
@@ -98,6 +99,7 @@ class ScanCoordinator {
   void release_shared_snapshots();
   // A lease shorter than the full one is the scan's last.
   void send_lease(const Scan& scan, Duration duration);
+  void send_owner_lease(const Scan& scan, const std::vector<VolumeId>& volumes, Duration duration);
   void broadcast_lease(const wire::ScanPosition& position, Duration duration, bool is_first_page = false);
   uint64_t generate_scan_id(uint32_t id);
 

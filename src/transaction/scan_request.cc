@@ -1,6 +1,5 @@
 #include "transaction/scan_request.h"
 
-#include <absl/strings/escaping.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -13,9 +12,6 @@
 namespace twinstore {
 namespace {
 
-constexpr uint32_t kTokenVersion = 1;
-// A token has one key and a few integers, in base64.
-constexpr size_t kMaxTokenBytes = 2 * kMaxKeyBytes;
 constexpr uint32_t kBusyRetryMs = 500;
 
 std::vector<VolumeId> find_volumes(const ClusterMap& map, const std::string& prefix, const KeyRange& range) {
@@ -37,22 +33,6 @@ bool can_gain_keyspace(const ClusterMap& map, const KeyRange& range) {
 }
 
 }  // namespace
-
-std::string format_page_token(wire::ScanPosition position) {
-  position.set_format_version(kTokenVersion);
-  return absl::WebSafeBase64Escape(position.SerializeAsString());
-}
-
-Result<wire::ScanPosition> parse_page_token(const std::string& token) {
-  std::string bytes;
-  wire::ScanPosition position;
-  if (token.size() > kMaxTokenBytes || !absl::WebSafeBase64Unescape(token, &bytes) ||
-      !position.ParseFromString(bytes) || position.format_version() != kTokenVersion ||
-      position.snapshot_id() == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "pageToken is not a nextPageToken from Scan");
-  }
-  return position;
-}
 
 void add_returned_page(wire::ReturnedRecords& returned, const v1::ScanResponse& page) {
   for (const v1::Record& record : page.records()) {
@@ -151,9 +131,10 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
   }
   if (position->partition_count() != 0) {
     std::vector<VolumeId> volumes;
-    for (size_t index = position->partition_index(); index < plan.volumes.size();
-         index += position->partition_count())
-      volumes.push_back(plan.volumes[index]);
+    for (size_t index = 0; index < plan.volumes.size(); ++index) {
+      const bool is_in_partition = index % position->partition_count() == position->partition_index();
+      (is_in_partition ? volumes : plan.other_volumes).push_back(plan.volumes[index]);
+    }
     plan.volumes = std::move(volumes);
   }
   plan.start_key = position->next_key();

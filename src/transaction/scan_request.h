@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "common/page_token.h"
 #include "common/runtime.h"
 #include "twinstore/v1/record.pb.h"
 #include "twinstore/wire/scan.pb.h"
@@ -28,13 +29,15 @@ struct ScanPlan {
   uint32_t limit = 0;
   // Those that may hold keys of the range, in order.
   std::vector<VolumeId> volumes;
+  // Those of the snapshot's other partitions.
+  std::vector<VolumeId> other_volumes;
   // The range is not within one keyspace, so a new keyspace can add volumes.
   bool can_gain_volumes = false;
   uint64_t range_hash = 0;
   // If not 0, the reply has up to this many partition tokens instead of records.
   uint32_t partition_count = 0;
   bool is_single_page = false;
-  // Even the first page reads a replicated snapshot.
+  // Even the first page reads a replicated snapshot, if the volumes can log one.
   bool needs_replicas = false;
   // From the page token.
   std::optional<wire::ScanPosition> position;
@@ -44,9 +47,6 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
 
 // Sets `plan.volumes` to those of its whole range in `map`. Returns whether they changed.
 bool update_volumes(const ClusterMap& map, ScanPlan& plan);
-
-std::string format_page_token(wire::ScanPosition position);
-Result<wire::ScanPosition> parse_page_token(const std::string& token);
 
 // Adds `page` to what a scan has returned.
 void add_returned_page(wire::ReturnedRecords& returned, const v1::ScanResponse& page);

@@ -21,6 +21,62 @@ class SingleDomainTest : public ScenarioTest {
     run_for(3s);
   }
 
+  Result<v1::ScanResponse> scan_page(const v1::ScanRequest& request) {
+    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+      get_cluster().add_client(kNorth).scan(request, {.priority = WorkClass::kBatch}, done);
+    });
+  }
+
+  // Empty `keyspace` selects all records, and any other its outcomes.
+  Result<v1::ScanResponse> open_partitions(const std::string& keyspace = "") {
+    v1::ScanRequest request;
+    request.set_outcome_keyspace(keyspace);
+    request.set_partition_count(2);
+    return scan_page(request);
+  }
+
+  Result<v1::ScanResponse> read_page(const std::string& page_token, const std::string& keyspace = "") {
+    v1::ScanRequest request;
+    request.set_outcome_keyspace(keyspace);
+    request.set_limit(1);
+    request.set_page_token(page_token);
+    return scan_page(request);
+  }
+
+  std::set<Timestamp> read_versions(const v1::ScanResponse& snapshot, const std::string& keyspace = "") {
+    std::set<Timestamp> versions;
+    for (std::string token : snapshot.partition_tokens()) {
+      while (!token.empty()) {
+        const v1::ScanResponse page = read_page(token, keyspace).value();
+        for (const v1::Record& record : page.records()) versions.insert(record.version());
+        token = page.next_page_token();
+      }
+    }
+    return versions;
+  }
+
+  void expect_complete_backup(DiskId survivor) {
+    std::set<Timestamp> versions;
+    for (const char* key : {"state/a", "south/a", "north/a", "north/b"})
+      versions.insert(get_scenario().put(key, "x").value().version());
+    run_for(2s);
+    fail_other_disks(survivor);
+    const Result<v1::ScanResponse> records = open_partitions();
+    ASSERT_TRUE(records) << records.error().message;
+    EXPECT_TRUE(std::ranges::includes(read_versions(*records), versions));
+    EXPECT_GE(records->snapshot_version(), *versions.rbegin());
+    EXPECT_TRUE(read_versions(open_partitions("north").value(), "north").contains(*versions.rbegin()));
+
+    // No log has the snapshot's timestamp, and a blackout makes every clock forget it.
+    const std::vector<PeerId> peers = get_cluster().list_peers();
+    cut_power(peers);
+    for (const PeerId peer : peers) get_cluster().get_machine(peer).set_wall_clock_skew(-600s);
+    run_for(5s);
+    get_scenario().heal_cluster();
+    EXPECT_GT(get_scenario().put(kKey, "later", kRecoveryTimeout).value().version(),
+              records->snapshot_version());
+  }
+
   DiskId former_owner_ = 0;
   DiskId survivor_ = 0;
 };
@@ -42,6 +98,8 @@ TEST_F(SingleDomainTest, L17KeyInACommitLogIsNotReadFromTheAppliedRecords) {
   fail_other_disks(survivor_);
   EXPECT_FALSE(get_scenario().get(kKey));
   EXPECT_TRUE(get_scenario().get("north/other"));
+  for (const char* keyspace : {"", "north"}) EXPECT_FALSE(open_partitions(keyspace));
+  EXPECT_TRUE(open_partitions("south"));
 }
 
 TEST_F(SingleDomainTest, L17KeyInAnUnappliedEntryIsNotReadFromTheAppliedRecords) {
@@ -56,6 +114,27 @@ TEST_F(SingleDomainTest, L17KeyInAnUnappliedEntryIsNotReadFromTheAppliedRecords)
   fail_other_disks(survivor_);
   EXPECT_FALSE(get_scenario().get(kKey));
   EXPECT_TRUE(get_scenario().get("north/other"));
+  for (const char* keyspace : {"", "north"}) EXPECT_FALSE(open_partitions(keyspace));
+  EXPECT_TRUE(open_partitions("south"));
+}
+
+TEST_F(SingleDomainTest, FormerOwnerServesPartitions) { expect_complete_backup(former_owner_); }
+
+TEST_F(SingleDomainTest, NewOwnerServesPartitions) { expect_complete_backup(survivor_); }
+
+TEST_F(SingleDomainTest, PartitionIsNotIdleWhileAnotherIsRead) {
+  for (const char* key : {"north/a", "north/b", "north/c", "south/a"}) ASSERT_TRUE(put_text("x", key));
+  run_for(2s);
+  fail_other_disks(survivor_);
+  const v1::ScanResponse snapshot = open_partitions().value();
+  std::string token = snapshot.partition_tokens(0);
+  for (int index = 0; index < 2; ++index) {
+    run_for(40s);
+    token = read_page(token).value().next_page_token();
+  }
+  EXPECT_TRUE(read_page(snapshot.partition_tokens(1)));
+  run_for(70s);
+  EXPECT_FALSE(read_page(snapshot.partition_tokens(0)));
 }
 
 TEST_F(SingleDomainTest, ScanOfSeveralPagesStaysOnTheOwner) {
