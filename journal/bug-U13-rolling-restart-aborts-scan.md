@@ -2,7 +2,7 @@
 
 Model-written. Found by a model that tested transactions and scans. Line numbers are those of commit d791b1c.
 
-**Open.** Its expected failure is `tests/known_issues/transactions/rolling_restart_aborts_scan.py`. No fix has been merged.
+**Open.** Its expected failure is `tests/known_issues/transactions/rolling_restart_aborts_scan.py`. Only `backup create` recovers.
 
 **Promises:** A16, O5.
 
@@ -17,3 +17,14 @@ Model-written. Found by a model that tested transactions and scans. Line numbers
 **Cause:** replicated snapshots exist only in memory (`volume_state.cc:61-76`), and a restarted copy does not get them back. `suspend` does not consider the last holder of a leased snapshot.
 
 **Same mistake (by reading):** drains that move all copies of a volume. A scan opened while a site was down does not survive the next failover, despite `isFailoverReady`.
+
+**Mitigation.** `backup create` starts again with a new snapshot, up to four times, and so repeats its work. `test_backup_across_restarts.py` fails without that. A continuous backup's base already continues from its last key.
+
+**Why scans still abort.** These designs were compared on paper, and none was built:
+
+| Design | Obstacle |
+|---|---|
+| Keep snapshots on disk | The store's snapshots end with the process. A durable one needs a checkpoint of each disk's database and value files, with its own space accounting. |
+| A restarted copy compares range digests with a holder | Both read the whole volume, which takes about as long as the scan. The next restart would have to wait for it. |
+| A holder sends the old values of the keys written since the pin | Both keep them in memory, without a bound while writes continue. |
+| `node suspend` waits for the last holder | Any reader could then block maintenance. |

@@ -13,6 +13,8 @@ namespace {
 // A chunk ends with the first page that reaches either limit.
 constexpr size_t kChunkBytes = size_t{16} << 20;
 constexpr int kChunkRecordCount = 100'000;
+// A run fails once it has lost this many snapshots.
+constexpr int kMaxSnapshotCount = 5;
 
 // Scans the unfinished partitions of `manifest` in parallel, and rewrites it after each chunk.
 class BackupWriter {
@@ -218,7 +220,7 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
                                            const BackupObserver& observer) {
   const auto client = create_client();
   if (!client) return tl::unexpected(client.error());
-  const auto routes = (*client)->get_routes(options);
+  auto routes = (*client)->get_routes(options);
   if (!routes) return tl::unexpected(routes.error());
   const Result<> created = create_private_directory(directory.get_path());
   if (!created && created.error().code != ErrorCode::kAlreadyExists) return tl::unexpected(created.error());
@@ -250,14 +252,21 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
     observer.report_notice(
         "the snapshot of the interrupted backup has expired; starting again with a new one");
   }
-  if (Result<> written = directory.write_manifest(manifest); !written) return tl::unexpected(written.error());
-  directory.remove_chunks();
-  return add_partitions(**client, options, range, manifest, observer)
-      .and_then([&] {
-        if (manifest.is_complete()) return directory.write_manifest(manifest);
-        return BackupWriter(create_client, options, directory, manifest, observer).write_remaining_chunks();
-      })
-      .map([&] { return manifest; });
+  for (int snapshot_count = 1;; ++snapshot_count) {
+    if (Result<> written = directory.write_manifest(manifest); !written)
+      return tl::unexpected(written.error());
+    directory.remove_chunks();
+    const Result<> saved = add_partitions(**client, options, range, manifest, observer).and_then([&] {
+      if (manifest.is_complete()) return directory.write_manifest(manifest);
+      return BackupWriter(create_client, options, directory, manifest, observer).write_remaining_chunks();
+    });
+    if (saved || saved.error().code != ErrorCode::kAborted || snapshot_count == kMaxSnapshotCount)
+      return saved.map([&] { return manifest; });
+    observer.report_notice("the cluster has lost the backup's snapshot; starting again with a new one");
+    routes = (*client)->get_routes(options);
+    if (!routes) return tl::unexpected(routes.error());
+    manifest = make_manifest(*routes, range);
+  }
 }
 
 Result<wire::BackupManifest> verify_backup(const BackupDirectory& directory, const BackupObserver& observer) {
