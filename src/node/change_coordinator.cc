@@ -192,10 +192,13 @@ void ChangeCoordinator::add_changes(Page& page, size_t turn, wire::ChangeReadRep
   if (page.is_opening())
     page.position.start_version = std::max(page.position.start_version, reply.max_timestamp());
   page.has_more |= reply.has_more();
+  const int first_index = page.response.changes_size();
   for (v1::Change& change : *reply.mutable_changes()) {
     page.change_bytes += change.ByteSizeLong();
     *page.response.add_changes() = std::move(change);
   }
+  for (const int index : reply.superseded_indexes())
+    page.superseded_records.push_back(page.response.mutable_changes(first_index + index)->mutable_record());
 }
 
 void ChangeCoordinator::advance_page(PageMap::iterator entry) {
@@ -239,6 +242,8 @@ void ChangeCoordinator::finish_page(PageMap::iterator entry) {
     return std::max(left->commit_version(), left->record().version()) <
            std::max(right->commit_version(), right->record().version());
   });
+  // No condition may hold for a value that was replaced under the same version.
+  for (v1::Record* record : page.superseded_records) record->set_version(record->version() - 1);
   page.response.set_start_version(position.start_version);
   page.response.set_complete_version(position.get_complete_version());
   page.response.set_next_token(position.format_token());

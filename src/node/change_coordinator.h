@@ -49,6 +49,8 @@ class ChangeCoordinator {
     // A volume of which no copy answered.
     std::optional<VolumeId> unread_volume;
     v1::ReadChangesResponse response;
+    // Of `response`. See wire::ChangeReadReply::superseded_indexes.
+    std::vector<v1::Record*> superseded_records;
     MemoryBudget::Reservation memory;
 
     [[nodiscard]] bool is_opening() const { return body.token().empty(); }

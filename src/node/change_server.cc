@@ -1,13 +1,5 @@
 #include "node/change_server.h"
 
-#include "common/keys.h"
-#include "common/stored_message.h"
-#include "replication/entry_body.h"
-#include "transaction/command_codec.h"
-#include "transaction/record_cell.h"
-#include "transaction/record_operation.h"
-#include "transaction/write_list.h"
-
 namespace twinstore {
 namespace {
 
@@ -15,63 +7,6 @@ namespace {
 constexpr Duration kCloseInterval = 2s;
 // Bounds the decoding in one turn of the event loop, unless a single entry is larger.
 constexpr size_t kMaxLogReadBytes = size_t{512} << 10;
-
-void add_changes(const wire::Commit& commit, const wire::ChangeRead& read, const std::string& keyspace,
-                 wire::ChangeReadReply& reply) {
-  const RecordOperationList mutations = decode_operations(commit.mutations());
-  size_t mutation_index = 0;
-  for (const RecordWrite& write : WriteList(commit)) {
-    const size_t index = mutation_index++;
-    const bool is_outcome = write.key.starts_with(kFirstOutcomeKey);
-    if (is_outcome ? !read.includes_outcomes() : !write.key.starts_with(read.prefix())) continue;
-    v1::Change& change = *reply.add_changes();
-    *change.mutable_record() = decode_record(make_cell(write.version, write.value));
-    change.mutable_record()->set_key(is_outcome ? qualify_outcome_key(keyspace, write.key)
-                                                : std::string(write.key));
-    change.set_commit_version(commit.timestamp());
-    if (is_outcome) continue;
-    change.set_transaction_id(commit.transaction_id());
-    if (mutations[index].is_add()) change.set_delta(mutations[index].delta);
-    if (mutations[index].kind == RecordOperation::Kind::kAddReturningValue) change.set_returns_value(true);
-  }
-}
-
-wire::ChangeReadReply decode_entry(const LogEntry& entry, const wire::ChangeRead& read,
-                                   const std::string& keyspace) {
-  wire::ChangeReadReply part;
-  visit_commands(decode_entry_body(*entry.payload).command, [&](CommandKind kind, std::string_view message) {
-    if (kind == CommandKind::kCommit) {
-      add_changes(parse_stored<wire::Commit>(message), read, keyspace, part);
-    } else if (kind == CommandKind::kSnapshotStep) {
-      part.set_closed_timestamp(
-          std::max(part.closed_timestamp(), parse_stored<wire::SnapshotStep>(message).timestamp()));
-    }
-  });
-  return part;
-}
-
-wire::ChangeReadReply decode_entries(const std::vector<LogEntry>& entries, const wire::ChangeRead& read,
-                                     const std::string& keyspace) {
-  wire::ChangeReadReply reply;
-  reply.set_status(wire::ChangeReadReply::STATUS_TRIMMED);
-  size_t byte_count = 0;
-  for (const LogEntry& entry : entries) {
-    wire::ChangeReadReply part = decode_entry(entry, read, keyspace);
-    byte_count += part.ByteSizeLong();
-    if (byte_count > read.max_bytes()) {
-      if (&entry != &entries.front()) break;
-      reply.set_status(wire::ChangeReadReply::STATUS_TOO_LARGE);
-      reply.set_needed_bytes(byte_count);
-      break;
-    }
-    for (v1::Change& change : *part.mutable_changes()) *reply.add_changes() = std::move(change);
-    reply.set_closed_timestamp(std::max(reply.closed_timestamp(), part.closed_timestamp()));
-    reply.set_epoch(entry.epoch);
-    reply.set_index(entry.index);
-    reply.set_status(wire::ChangeReadReply::STATUS_OK);
-  }
-  return reply;
-}
 
 }  // namespace
 
@@ -98,7 +33,10 @@ void ChangeServer::handle_read(NodeId sender, const wire::ChangeRead& read) {
   if (!read.is_opening() && read.index() != 0 && epoch != 0 &&
       (epoch != read.epoch() || get_nonce_at(replica.get_lineage(), read.index()) != read.nonce()))
     return send_status(sender, read, wire::ChangeReadReply::STATUS_DIVERGED);
-  if (!read.is_opening() && applied.index > read.index()) return read_entries(sender, read, replica);
+  if (!read.is_opening() && applied.index > read.index()) {
+    const std::string& keyspace = context_.map.find_volume_keyspace(read.volume())->name();
+    return read_entries(sender, std::make_shared<ChangeReplyBuilder>(read, keyspace), is_current_owner);
+  }
   // Another copy or a deposed owner cannot tell that nothing follows.
   if (!is_current_owner) return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
   wire::ChangeReadReply reply;
@@ -109,23 +47,35 @@ void ChangeServer::handle_read(NodeId sender, const wire::ChangeRead& read) {
   send_reply(sender, read, std::move(reply));
 }
 
-void ChangeServer::read_entries(NodeId sender, const wire::ChangeRead& read, const Replica& replica) {
-  const LogIndex first = read.index() + 1;
+void ChangeServer::read_entries(NodeId sender, const std::shared_ptr<ChangeReplyBuilder>& builder,
+                                bool is_current_owner) {
+  const wire::ChangeRead& read = builder->get_read();
+  HostedVolume* copy = volumes_.find_copy(read.volume(), read.disk());
+  if (copy == nullptr) return send_status(sender, read, wire::ChangeReadReply::STATUS_NOT_READY);
+  const Replica& replica = copy->get_replication().get_replica();
+  const LogIndex first = builder->get_next_index();
   const LogIndex last = replica.get_applied().index;
+  const uint32_t nonce = get_nonce_at(replica.get_lineage(), first);
+  auto add_entries = [=, this](const std::vector<LogEntry>& entries) {
+    builder->add_entries(entries, nonce);
+    const bool has_unread_entries = builder->get_next_index() <= last;
+    if (builder->has_unresolved_changes() && !entries.empty() && has_unread_entries)
+      return read_entries(sender, builder, is_current_owner);
+    wire::ChangeReadReply reply = builder->take_reply(last);
+    if (reply.status() == wire::ChangeReadReply::STATUS_OK && reply.index() == builder->get_read().index()) {
+      if (!is_current_owner) reply.set_status(wire::ChangeReadReply::STATUS_NOT_READY);
+      if (has_unread_entries) reply.set_status(wire::ChangeReadReply::STATUS_TRIMMED);
+    }
+    send_reply(sender, builder->get_read(), std::move(reply));
+  };
   const std::optional<LogRun> run =
       clip_run(replica.get_lineage(), {get_epoch_at(replica.get_lineage(), first), first, last});
-  if (!run) return send_status(sender, read, wire::ChangeReadReply::STATUS_TRIMMED);
-  const uint32_t nonce = get_nonce_at(replica.get_lineage(), first);
+  if (!run) return add_entries({});
   replica.get_disk().store.read_log(
-      read.volume(), *run, std::min<size_t>(read.max_bytes(), kMaxLogReadBytes),
-      static_cast<WorkClass>(read.priority()),
-      lifetime_.bind([this, sender, read, last, nonce](const std::vector<LogEntry>& entries) {
-        wire::ChangeReadReply reply =
-            decode_entries(entries, read, context_.map.find_volume_keyspace(read.volume())->name());
-        reply.set_nonce(nonce);
-        reply.set_has_more(reply.index() < last);
-        send_reply(sender, read, std::move(reply));
-      }));
+      read.volume(), *run,
+      builder->has_unresolved_changes() ? kMaxLogReadBytes
+                                        : std::min<size_t>(read.max_bytes(), kMaxLogReadBytes),
+      static_cast<WorkClass>(read.priority()), lifetime_.bind(std::move(add_entries)));
 }
 
 void ChangeServer::close_timestamp_if_due(VolumeId volume, HostedVolume& owner) {

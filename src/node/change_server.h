@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/change_reply_builder.h"
 #include "node/volume_host.h"
 
 namespace twinstore {
@@ -13,7 +14,7 @@ class ChangeServer {
   void handle_read(NodeId sender, const wire::ChangeRead& read);
 
  private:
-  void read_entries(NodeId sender, const wire::ChangeRead& read, const Replica& replica);
+  void read_entries(NodeId sender, const std::shared_ptr<ChangeReplyBuilder>& builder, bool is_current_owner);
   // Has the owner log a timestamp that all its later commits exceed.
   void close_timestamp_if_due(VolumeId volume, HostedVolume& owner);
   void send_reply(NodeId sender, const wire::ChangeRead& read, wire::ChangeReadReply reply) const;

@@ -57,6 +57,7 @@ void RecordView::add_sums(wire::Commit& commit) const {
     if (!mutation.is_add()) continue;
     wire::Sum& sum = *commit.add_sums() = compute_sum(mutation.key, mutation.delta);
     sum.set_version(std::max(sum.version(), commit.timestamp()));
+    sum.set_is_only_add(get_loaded_target(mutation.key).pin_count == 1);
   }
 }
 
