@@ -1,17 +1,23 @@
 #include "storage/cell_database.h"
 
 #include <rocksdb/compaction_filter.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 
 #include <algorithm>
+#include <bit>
+#include <thread>
 
 #include "disk/rocksdb_env.h"
 #include "storage/cell_batch.h"
 #include "storage/cell_cache.h"
 #include "storage/cell_iterator.h"
+#include "storage/compaction_limiter.h"
 #include "storage/compaction_monitor.h"
+#include "storage/compaction_step.h"
 #include "storage/disk_layout.h"
 #include "storage/mutex_monitor.h"
+#include "storage/record_counts.h"
 #include "storage/rocksdb_options.h"
 
 namespace twinstore {
@@ -21,6 +27,13 @@ constexpr int kReadOnlyOpenFileCount = 256;
 // Large values and ingested cells fill no memtable. A flush after this many bytes of them bounds what a
 // crash loses: the log's replay, and the header that records the progress of a copy.
 constexpr uint64_t kMaxBypassedBytes = uint64_t{128} << 20;
+// A full disk has 5% of its capacity free. A compaction of 8 flushes takes at most half of that.
+constexpr uint64_t kCapacityBytesPerFlushByte = 320;
+constexpr uint64_t kMinFlushBytes = uint64_t{256} << 10;
+// Neither a flush nor a compaction is limited if it may be this large.
+constexpr uint64_t kUnlimitedFlushBytes = uint64_t{128} << 20;
+constexpr uint64_t kUnlimitedCompactionBytes = 4 * kMaxCompactionBytes;
+constexpr Duration kCompactionPollInterval = 2ms;
 
 std::optional<CellHead> find_stored_head(std::string_view key, const CellValue& stored) {
   const auto reference = stored ? find_reference(key, *stored) : std::nullopt;
@@ -36,6 +49,11 @@ uint64_t read_property(rocksdb::DB& database, const std::string& name) {
   uint64_t value = 0;
   database.GetIntProperty(name, &value);
   return value;
+}
+
+uint64_t scale_bytes(uint64_t bytes, uint64_t numerator, uint64_t denominator) {
+  return static_cast<uint64_t>(static_cast<double>(bytes) * static_cast<double>(numerator) /
+                               static_cast<double>(std::max<uint64_t>(denominator, 1)));
 }
 
 // The generations that have entries in the value index, deleted or not.
@@ -96,6 +114,16 @@ Result<> CellDatabase::open(CellOpenMode mode) {
     options.avoid_unnecessary_blocking_io = false;
   }
   table_options_ = std::make_unique<const rocksdb::Options>(options);
+  max_flush_bytes_ = kUnlimitedFlushBytes;
+  scale_ = {};
+  if (mode != CellOpenMode::kReadOnly) {
+    // Opening restarts an interrupted compaction.
+    compaction_limiter_ = std::make_unique<CompactionLimiter>(*env_, disk_);
+    TWINSTORE_TRY_IO(compaction_limiter_->update_limit());
+    // Until limit_compactions() has checked the free space.
+    options.level0_stop_writes_trigger = kUnlimitedTableCount;
+    options.sst_file_manager = compaction_limiter_->get_file_manager();
+  }
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status = mode == CellOpenMode::kReadOnly
                                      ? rocksdb::DB::OpenForReadOnly(options, directory_, &database)
@@ -137,6 +165,7 @@ void CellDatabase::close() {
     for (const auto& [snapshot, pin] : std::exchange(snapshots_, {})) database_->ReleaseSnapshot(snapshot);
   }
   database_.reset();
+  compaction_limiter_.reset();
   env_.reset();
 }
 
@@ -191,13 +220,17 @@ Result<> CellDatabase::write_batch(CellBatch& batch) {
   rocksdb::WriteOptions options;
   options.disableWAL = true;
   TWINSTORE_TRY_IO(check_status(database_->Write(options, *encoded)));
+  buffered_bytes_ += (*encoded)->GetDataSize();
   return add_bypassed_bytes(batch.get_large_value_bytes());
 }
 
 Result<> CellDatabase::add_bypassed_bytes(uint64_t byte_count) {
   bypassed_bytes_ += byte_count;
-  if (bypassed_bytes_ < kMaxBypassedBytes) return {};
-  bypassed_bytes_ = 0;
+  const bool exceeds_flush_limit =
+      max_flush_bytes_ < kUnlimitedFlushBytes && buffered_bytes_ >= max_flush_bytes_;
+  if (bypassed_bytes_ < kMaxBypassedBytes && !exceeds_flush_limit) return {};
+  bypassed_bytes_ = buffered_bytes_ = 0;
+  if (exceeds_flush_limit) TWINSTORE_TRY_IO(drain_level0());
   rocksdb::FlushOptions options;
   options.wait = false;
   options.allow_write_stall = true;
@@ -321,27 +354,72 @@ Result<> CellDatabase::rebuild_expiring_filters() {
   return {};
 }
 
+Result<> CellDatabase::limit_compactions(uint64_t capacity_bytes) {
+  const Result<uint64_t> limit_bytes = compaction_limiter_->update_limit();
+  TWINSTORE_TRY_IO(limit_bytes);
+  // Rounded, because the capacity fluctuates, and each change of the options is stored.
+  max_flush_bytes_ = std::bit_floor(
+      std::clamp(capacity_bytes / kCapacityBytesPerFlushByte, kMinFlushBytes, kUnlimitedFlushBytes));
+  const CompactionScale scale{.flush_bytes = max_flush_bytes_,
+                              .may_lack_room = *limit_bytes < kUnlimitedCompactionBytes,
+                              .is_level0_blocked = is_level0_blocked_};
+  if (std::exchange(scale_, scale) != scale) {
+    rocksdb::Status status;
+    mutex_monitor_->run_as_holder(
+        [&] { status = database_->SetOptions(scale_compaction_options(*table_options_, scale)); });
+    TWINSTORE_TRY_IO(check_status(status));
+  }
+  return drain_level0();
+}
+
+Result<> CellDatabase::drain_level0() {
+  while (!is_compaction_cancelled_) {
+    const Result<uint64_t> limit_bytes = compaction_limiter_->update_limit();
+    TWINSTORE_TRY_IO(limit_bytes);
+    if (*limit_bytes >= kUnlimitedCompactionBytes) break;
+    rocksdb::ColumnFamilyMetaData metadata;
+    uint64_t base_level = 0;
+    mutex_monitor_->run_as_holder([&] {
+      database_->GetColumnFamilyMetaData(&metadata);
+      base_level = read_property(*database_, rocksdb::DB::Properties::kBaseLevel);
+    });
+    const std::optional<CompactionStep> step =
+        select_level0_step(metadata, static_cast<int>(base_level), *limit_bytes, max_flush_bytes_);
+    if (!step) break;
+    const Result<bool> is_compacted = compact_tables(step->table_names, step->output_level);
+    TWINSTORE_TRY_IO(is_compacted);
+    if (*is_compacted) continue;
+    if (!has_running_compaction(metadata)) {
+      is_level0_blocked_ = true;
+      return {};
+    }
+    std::this_thread::sleep_for(kCompactionPollInterval);
+  }
+  is_level0_blocked_ = false;
+  return {};
+}
+
 uint64_t CellDatabase::estimate_range_bytes(const EncodedKeyRange& range) {
   const rocksdb::Range keys(range.start, range.end);
   uint64_t bytes = 0;
   const rocksdb::SizeApproximationOptions options{.include_memtables = true};
   database_->GetApproximateSizes(options, database_->DefaultColumnFamily(), &keys, 1, &bytes)
       .PermitUncheckedError();
-  if (is_migrated_) return bytes;
-  // RocksDB does not know a range's share of the blob files, so it is taken to be its share of the tables.
-  const uint64_t table_bytes = read_property(*database_, rocksdb::DB::Properties::kLiveSstFilesSize);
-  const double blob_ratio = static_cast<double>(measure_live_blobs()) / static_cast<double>(table_bytes + 1);
-  return static_cast<uint64_t>(static_cast<double>(bytes) * (1 + blob_ratio));
+  return bytes;
 }
 
 uint64_t CellDatabase::estimate_space_bytes(CellSpace space, std::string_view start_key) {
-  return estimate_range_bytes(get_space_range(kCellKeyTag, space, start_key)) +
-         values_.estimate_bytes(space, start_key);
+  uint64_t bytes = estimate_range_bytes(get_space_range(kCellKeyTag, space, start_key));
+  if (!is_migrated_) {
+    bytes += scale_bytes(blob_sizes_.get_space_bytes(space), bytes,
+                         estimate_range_bytes(get_space_range(kCellKeyTag, space)));
+  }
+  return bytes + values_.estimate_bytes(space, start_key);
 }
 
 uint64_t CellDatabase::estimate_volume_bytes(VolumeId volume) {
   return estimate_range_bytes(get_prefix_range(encode_volume_key(kCellKeyTag, volume))) +
-         values_.estimate_volume_bytes(volume);
+         values_.estimate_volume_bytes(volume) + (is_migrated_ ? 0 : blob_sizes_.get_volume_bytes(volume));
 }
 
 CellIterator CellDatabase::create_iterator(EncodedKeyRange range, const rocksdb::Snapshot* snapshot) {
@@ -376,6 +454,22 @@ std::vector<CellFile> CellDatabase::list_tables() {
   }
   std::ranges::sort(files, {}, &CellFile::number);
   return files;
+}
+
+std::vector<SortedTable> CellDatabase::list_sorted_tables() {
+  rocksdb::ColumnFamilyMetaData metadata;
+  mutex_monitor_->run_as_holder([&] { database_->GetColumnFamilyMetaData(&metadata); });
+  std::vector<SortedTable> tables;
+  for (const rocksdb::LevelMetaData& level : std::span(metadata.levels).subspan(1)) {
+    std::string previous_key;
+    for (const rocksdb::SstFileMetaData& table : level.files) {
+      const std::string end = table.largestkey + '\0';
+      tables.push_back({.path = directory_ + table.name,
+                        .keys = {table.smallestkey, end},
+                        .seek_keys = {std::exchange(previous_key, table.largestkey), end}});
+    }
+  }
+  return tables;
 }
 
 Result<CellFile> CellDatabase::find_manifest() {
@@ -425,14 +519,27 @@ Result<> CellDatabase::open_upper_level() {
   mutex_monitor_->run_as_holder([&] { database_->GetColumnFamilyMetaData(&metadata); });
   const std::vector<rocksdb::SstFileMetaData>& tables = metadata.levels.at(0).files;
   if (tables.empty() || tables.back().being_compacted) return {};
+  return compact_tables({tables.back().name}, last_level - 1).map([](bool) {});
+}
+
+Result<bool> CellDatabase::compact_tables(const std::vector<std::string>& names, int output_level) {
+  if (names.empty()) return false;
   rocksdb::CompactionOptions options;
   options.compression = table_options_->compression_per_level.back();
-  options.output_file_size_limit = table_options_->target_file_size_base;
+  options.output_file_size_limit = std::min(table_options_->target_file_size_base, max_flush_bytes_.load());
   rocksdb::Status status;
-  mutex_monitor_->run_as_holder(
-      [&] { status = database_->CompactFiles(options, {tables.back().name}, last_level - 1); });
-  // Another compaction has taken the table meanwhile.
-  return status.IsAborted() || status.IsInvalidArgument() ? Result<>() : check_status(status);
+  mutex_monitor_->run_as_holder([&] { status = database_->CompactFiles(options, names, output_level); });
+  // Another compaction has taken a table meanwhile.
+  if (status.IsAborted() || status.IsInvalidArgument()) return false;
+  if (status.IsCompactionTooLarge()) return false;
+  return check_status(status).map([] { return true; });
+}
+
+Result<> CellDatabase::remove_volume_tables(VolumeId volume) {
+  const EncodedKeyRange range = get_prefix_range(encode_volume_key(kCellKeyTag, volume));
+  const rocksdb::Range keys(range.start, range.end);
+  return check_status(rocksdb::DeleteFilesInRange(database_.get(), database_->DefaultColumnFamily(),
+                                                  &keys.start, &keys.limit, false));
 }
 
 Result<> CellDatabase::ingest_files(CellSpace space, const IngestedFiles& files) {
@@ -479,14 +586,25 @@ Result<RangeSize> CellDatabase::measure_range(const EncodedKeyRange& range) {
       database_->GetPropertiesOfTablesInRange(database_->DefaultColumnFamily(), &keys, 1, &tables)));
   uint64_t total_bytes = 0;
   uint64_t total_count = 0;
+  uint64_t record_count = 0;
+  bool has_record_counts = range == get_record_range(decode_space(range.start));
   for (const auto& [path, table] : tables) {
     total_bytes += table->data_size + table->index_size + table->filter_size;
     total_count += table->num_entries - table->num_deletions;
+    const std::optional<uint64_t> count = find_record_count(*table, decode_space(range.start));
+    has_record_counts &= count.has_value();
+    record_count += count.value_or(0);
   }
   uint64_t table_bytes = 0;
   TWINSTORE_TRY_IO(check_status(database_->GetApproximateSizes(&keys, 1, &table_bytes)));
   const uint64_t mean_cell_bytes = (total_bytes / (total_count + 1)) + 1;
-  return RangeSize{.bytes = estimate_range_bytes(range), .cell_count = table_bytes / mean_cell_bytes};
+  // The blobs of deleted cells are not measured, so the range is given its share of the tables.
+  const uint64_t blob_bytes =
+      is_migrated_ ? 0
+                   : scale_bytes(measure_live_blobs(), table_bytes,
+                                 read_property(*database_, rocksdb::DB::Properties::kLiveSstFilesSize));
+  return RangeSize{.bytes = estimate_range_bytes(range) + blob_bytes,
+                   .cell_count = has_record_counts ? record_count : table_bytes / mean_cell_bytes};
 }
 
 Result<std::vector<EncodedKeyRange>> CellDatabase::list_expired_ranges() {
@@ -506,13 +624,30 @@ Result<std::vector<EncodedKeyRange>> CellDatabase::list_expired_ranges() {
   return ranges;
 }
 
-Result<> CellDatabase::compact_range(const EncodedKeyRange& range) {
+Result<bool> CellDatabase::compact_range(const EncodedKeyRange& range, uint64_t garbage_bytes) {
   const rocksdb::Range keys(range.start, range.end);
   uint64_t table_bytes = 0;
   TWINSTORE_TRY_IO(check_status(database_->GetApproximateSizes(&keys, 1, &table_bytes)));
-  if (table_bytes == 0) return {};
-  rocksdb::CompactRangeOptions options = create_compaction_options(is_compaction_cancelled_);
-  return check_status(database_->CompactRange(options, &keys.start, &keys.limit));
+  if (table_bytes == 0) return true;
+  return run_compaction(create_compaction_options(is_compaction_cancelled_), &keys.start, &keys.limit,
+                        garbage_bytes);
+}
+
+Result<bool> CellDatabase::run_compaction(const rocksdb::CompactRangeOptions& options,
+                                          const rocksdb::Slice* start, const rocksdb::Slice* end,
+                                          uint64_t garbage_bytes) {
+  const Result<bool> has_room = has_room_to_compact(garbage_bytes);
+  TWINSTORE_TRY_IO(has_room);
+  rocksdb::Status status;
+  const auto compact = [&] { status = database_->CompactRange(options, start, end); };
+  if (*has_room) {
+    TWINSTORE_TRY_IO(compaction_limiter_->run_without_limit(compact));
+  } else {
+    // Each of its steps may still fit.
+    compact();
+  }
+  if (status.IsCompactionTooLarge()) return false;
+  return check_status(status).map([] { return true; });
 }
 
 Result<bool> CellDatabase::has_room_to_compact(uint64_t garbage_bytes) {
@@ -528,6 +663,11 @@ uint64_t CellDatabase::measure_live_blobs() {
          std::min(total_bytes, read_property(*database_, rocksdb::DB::Properties::kLiveBlobFileGarbageSize));
 }
 
+Result<> CellDatabase::measure_blobs(VolumeId volume) {
+  if (is_migrated_) return {};
+  return check_result(blob_sizes_.measure_volume(*database_, volume, is_compaction_cancelled_));
+}
+
 Result<> CellDatabase::rewrite_cells(std::span<const std::string> encoded_keys) {
   const std::lock_guard lock(write_mutex_);
   CellBatch batch(values_, deletion_counts_);
@@ -538,24 +678,26 @@ Result<> CellDatabase::rewrite_cells(std::span<const std::string> encoded_keys) 
     TWINSTORE_TRY_IO(check_status(status));
     // The cell cache holds no value of this size, so it stays valid.
     if (stored.size() < kMinLargeValueBytes) continue;
+    blob_sizes_.subtract_bytes(decode_space(encoded_key), stored.size());
     TWINSTORE_TRY_IO(batch.add_cells(decode_space(encoded_key),
                                      {{encoded_key.substr(kCellKeyPrefixBytes), std::move(stored)}}));
   }
   return write_batch(batch);
 }
 
-Result<> CellDatabase::finish_migration() {
+Result<bool> CellDatabase::finish_migration() {
   rocksdb::CompactRangeOptions options = create_compaction_options(is_compaction_cancelled_);
   options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
   options.blob_garbage_collection_age_cutoff = 1;
-  TWINSTORE_TRY_IO(check_status(database_->CompactRange(options, nullptr, nullptr)));
+  if (Result<bool> is_compacted = run_compaction(options, nullptr, nullptr, 0); !is_compacted.value_or(false))
+    return is_compacted;
   TWINSTORE_TRY_IO(run_between_writes([this] {
     is_migrated_ = needs_migration_marker_ = true;
     CellBatch batch(values_, deletion_counts_);
     return write_batch(batch);
   }));
   TWINSTORE_TRY_IO(flush());
-  return {};
+  return true;
 }
 
 Result<> CellDatabase::check_status(const rocksdb::Status& status) {

@@ -8,6 +8,7 @@
 
 #include "disk/disk.h"
 #include "disk/thread_pool.h"
+#include "storage/blob_sizes.h"
 #include "storage/cell_file.h"
 #include "storage/cell_keys.h"
 #include "storage/expiring_key_filters.h"
@@ -17,9 +18,11 @@
 namespace rocksdb {
 class Cache;
 class CompactionFilter;
+struct CompactRangeOptions;
 class DB;
 class Env;
 struct Options;
+class Slice;
 class Snapshot;
 class Status;
 }  // namespace rocksdb
@@ -29,6 +32,7 @@ namespace twinstore {
 class CellBatch;
 class CellCache;
 class CellIterator;
+class CompactionLimiter;
 class CompactionMonitor;
 class MemtableTombstones;
 class MutexMonitor;
@@ -53,7 +57,7 @@ struct VolumeHeader {
 // An estimate that includes deleted cells and excludes value files.
 struct RangeSize {
   uint64_t bytes = 0;
-  // In tables only.
+  // In tables only. It is exact for the records of one generation.
   uint64_t cell_count = 0;
 };
 
@@ -66,6 +70,25 @@ struct IngestedFiles {
   std::vector<uint64_t> key_hashes;
   // Before compression.
   uint64_t byte_count = 0;
+};
+
+// A table below level 0.
+struct SortedTable {
+  std::string path;
+  EncodedKeyRange keys;
+  // A read of any of these keys may open the table. They include the gap before it.
+  EncodedKeyRange seek_keys;
+};
+
+// How compactions are adapted to a small or full disk.
+struct CompactionScale {
+  bool operator==(const CompactionScale&) const = default;
+
+  // A compaction usually reads at most 8 times as much.
+  uint64_t flush_bytes = 0;
+  bool may_lack_room = false;
+  // Not even the oldest table of level 0 can be compacted.
+  bool is_level0_blocked = false;
 };
 
 enum class CellOpenMode : uint8_t { kCreate, kExisting, kReadOnly };
@@ -119,6 +142,9 @@ class CellDatabase {
   Result<CellPage> scan(const CellScan& scan, const rocksdb::Snapshot* snapshot);
   // Call periodically, from one thread at a time. It makes reads of absent expiring cells fast.
   Result<> rebuild_expiring_filters();
+  // Call periodically, from one thread at a time. It keeps compactions small enough for a full disk of
+  // `capacity_bytes`, and postpones those that do not fit.
+  Result<> limit_compactions(uint64_t capacity_bytes);
   // The approximate stored bytes of the cells from `start_key` on.
   uint64_t estimate_space_bytes(CellSpace space, std::string_view start_key);
   uint64_t estimate_volume_bytes(VolumeId volume);
@@ -134,6 +160,7 @@ class CellDatabase {
   Result<ValueIndexSummary> read_value_index(CellSpace space);
   // The table and blob files in use, by ascending number.
   std::vector<CellFile> list_tables();
+  std::vector<SortedTable> list_sorted_tables();
   // RocksDB's current MANIFEST, with the size of its complete records.
   Result<CellFile> find_manifest();
   // Reads all tables and blob files, checking the checksum of each block.
@@ -145,6 +172,9 @@ class CellDatabase {
   // While the last level is small, RocksDB compacts level 0 straight into it, so every few flushes would
   // rewrite all ingested tables. It stops doing so once the level above holds a table, which this ensures.
   Result<> open_upper_level();
+  // Deletes the tables below level 0 that hold only cells of `volume`, which needs no free space. Earlier
+  // values may reappear, so remove the volume next.
+  Result<> remove_volume_tables(VolumeId volume);
   // Moves the tables into the database, durably. `space` has no cell in their range.
   Result<> ingest_files(CellSpace space, const IngestedFiles& files);
 
@@ -159,7 +189,8 @@ class CellDatabase {
   // The range of expiring cells in each table that starts with an expired one.
   Result<std::vector<EncodedKeyRange>> list_expired_ranges();
   // Frees the space of deleted cells. RocksDB alone does so only when later writes cause a compaction.
-  Result<> compact_range(const EncodedKeyRange& range);
+  // Returns false if it stopped for lack of space. See has_room_to_compact() for `garbage_bytes`.
+  Result<bool> compact_range(const EncodedKeyRange& range, uint64_t garbage_bytes = 0);
   // A compaction writes its output before it deletes its input, which may include tables of any range.
   // `garbage_bytes` of the tables are expected to be dropped.
   Result<bool> has_room_to_compact(uint64_t garbage_bytes);
@@ -168,10 +199,12 @@ class CellDatabase {
 
   [[nodiscard]] bool is_migrated() const { return is_migrated_; }
   uint64_t measure_live_blobs();
+  // Updates the volume's share of the blob files, which the estimates of its size include.
+  Result<> measure_blobs(VolumeId volume);
   // Writes the current values of `encoded_keys` again, which moves the large ones to value files.
   Result<> rewrite_cells(std::span<const std::string> encoded_keys);
-  // Rewrites all tables so that they refer to no blob file.
-  Result<> finish_migration();
+  // Rewrites all tables so that they refer to no blob file. Returns false if it stopped for lack of space.
+  Result<bool> finish_migration();
 
   // These return their argument's error, if any, and mark the database suspect if it is kDataLoss.
   Result<> check_status(const rocksdb::Status& status);
@@ -188,8 +221,15 @@ class CellDatabase {
   Result<> add_bypassed_bytes(uint64_t byte_count);
   // Reads what the tables hold for the cell, which may be a reference.
   rocksdb::Status read_stored(CellSpace space, std::string_view key, bool allows_io, CellValue& stored);
-  // The approximate bytes of `range` in tables, blob files and memtables.
+  // The approximate bytes of `range` in tables and memtables.
   uint64_t estimate_range_bytes(const EncodedKeyRange& range);
+  // On a disk with little free space, returns once level 0 is small, or no compaction of it fits. This
+  // replaces RocksDB's write stop, which would not end in that case.
+  Result<> drain_level0();
+  // Returns false if the tables are being compacted, or do not fit.
+  Result<bool> compact_tables(const std::vector<std::string>& names, int output_level);
+  Result<bool> run_compaction(const rocksdb::CompactRangeOptions& options, const rocksdb::Slice* start,
+                              const rocksdb::Slice* end, uint64_t garbage_bytes);
 
   Disk& disk_;
   const std::string directory_;
@@ -198,6 +238,7 @@ class CellDatabase {
   std::atomic<bool> is_compaction_cancelled_ = false;
   std::atomic<bool> is_migrated_ = false;
   std::unique_ptr<rocksdb::Env> env_;
+  std::unique_ptr<CompactionLimiter> compaction_limiter_;
   std::unique_ptr<rocksdb::CompactionFilter> expiry_filter_;
   std::shared_ptr<CompactionMonitor> compaction_monitor_;
   std::shared_ptr<MutexMonitor> mutex_monitor_;
@@ -208,6 +249,11 @@ class CellDatabase {
   std::unique_ptr<rocksdb::DB> database_;
   ValueCatalog values_;
   ReadPins read_pins_;
+  BlobSizes blob_sizes_;
+  // As limit_compactions() has last set them.
+  std::atomic<uint64_t> max_flush_bytes_ = 0;
+  CompactionScale scale_;
+  std::atomic<bool> is_level0_blocked_ = false;
 
   std::mutex write_mutex_;
   DeletionCounts deletion_counts_;
@@ -215,6 +261,8 @@ class CellDatabase {
   bool needs_migration_marker_ = false;
   // Stored outside the memtables since the last flush that they caused.
   uint64_t bypassed_bytes_ = 0;
+  // Stored in the memtables since then.
+  uint64_t buffered_bytes_ = 0;
 
   std::mutex snapshot_mutex_;
   std::map<const rocksdb::Snapshot*, std::unique_ptr<ReadPins::Pin>> snapshots_;

@@ -29,6 +29,8 @@ struct EncodedKeyRange {
     return start < other.end && other.start < end;
   }
 
+  bool operator==(const EncodedKeyRange&) const = default;
+
   std::string start;
   std::string end;
 };
@@ -68,6 +70,11 @@ inline EncodedKeyRange get_space_range(char tag, CellSpace space, std::string_vi
   EncodedKeyRange range = get_prefix_range(encode_space_key(tag, space));
   range.start += start_key;
   return range;
+}
+
+// The cells of `space` that do not expire.
+inline EncodedKeyRange get_record_range(CellSpace space) {
+  return get_space_range(kCellKeyTag, space, std::string(1, kExpiringKeyPrefix + 1));
 }
 
 }  // namespace twinstore

@@ -5,10 +5,11 @@
 namespace twinstore {
 namespace {
 
-constexpr int kJobCount = 4;
+constexpr int kJobCount = 5;
 // A periodic search pauses for this many times as long as it took.
 constexpr int kPauseFactor = 50;
 constexpr Duration kMaxPause = 60s;
+constexpr Duration kCompactionLimitInterval = 500ms;
 // The volumes are measured at least this often while the disk fills.
 constexpr uint64_t kMeasurementStepCount = 100;
 
@@ -25,6 +26,7 @@ CellMaintenance::CellMaintenance(AsyncExecutor& executor, const std::shared_ptr<
       reclaimer_(std::make_shared<SpaceReclaimer>(*database_)),
       migration_(std::make_shared<CellMigration>(*database_)),
       queue_(pool, kJobCount) {
+  executor_.post([this] { limit_compactions(); });
   executor_.schedule(interval_, [this] {
     reclaim_space();
     advance_migration();
@@ -60,6 +62,17 @@ void CellMaintenance::rebuild_filters() {
       [this] { executor_.schedule(interval_, [this] { rebuild_filters(); }); });
 }
 
+void CellMaintenance::limit_compactions() {
+  executor_.execute(
+      queue_, WorkClass::kBatch,
+      [database = database_, space = get_space_()] {
+        return database->limit_compactions(space.used_bytes + space.free_bytes);
+      },
+      [this] {
+        executor_.schedule(std::min(interval_, kCompactionLimitInterval), [this] { limit_compactions(); });
+      });
+}
+
 void CellMaintenance::update_large_volumes() {
   const DiskSpace space = get_space_();
   const uint64_t capacity_bytes = space.used_bytes + space.free_bytes;
@@ -90,8 +103,8 @@ void CellMaintenance::update_large_volumes() {
         usage.used_bytes = get_space_().used_bytes;
         usage_ = std::make_shared<const DiskUsage>(std::move(usage));
         is_measuring_ = false;
-        next_measurement_time_ =
-            executor_.get_runtime().now() + (large_volumes_.empty() ? kMaxPause : interval_);
+        next_measurement_time_ = executor_.get_runtime().now() +
+                                 (large_volumes_.empty() && database_->is_migrated() ? kMaxPause : interval_);
       });
 }
 

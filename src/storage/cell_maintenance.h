@@ -26,6 +26,7 @@ class CellMaintenance {
   void reclaim_space();
   void advance_migration();
   void rebuild_filters();
+  void limit_compactions();
 
   AsyncExecutor& executor_;
   const CellStore& cells_;
@@ -34,7 +35,7 @@ class CellMaintenance {
   const std::function<DiskSpace()> get_space_;
   const std::shared_ptr<SpaceReclaimer> reclaimer_;
   const std::shared_ptr<CellMigration> migration_;
-  // Each of the four jobs has at most one task in it.
+  // Each of the five jobs has at most one task in it.
   WorkQueue queue_;
   std::map<VolumeId, uint64_t> large_volumes_;
   std::shared_ptr<const DiskUsage> usage_;

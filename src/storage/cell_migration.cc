@@ -18,6 +18,7 @@ EncodedKeyRange get_all_cells() { return get_prefix_range({kCellKeyTag}); }
 
 Result<bool> CellMigration::advance_migration(DiskSpace space) {
   if (database_.is_migrated()) return false;
+  if (Result<bool> has_measured = measure_next_volume(); has_measured.value_or(true)) return has_measured;
   if (next_key_ && !is_search_finished_) return move_next_values().map([] { return true; });
   const Result<bool> has_room = database_.has_room_to_compact(0);
   TWINSTORE_TRY_IO(has_room);
@@ -38,9 +39,23 @@ Result<bool> CellMigration::advance_migration(DiskSpace space) {
     return true;
   }
   if (!*has_room) return false;
-  TWINSTORE_TRY_IO(database_.finish_migration());
+  if (Result<bool> is_finished = database_.finish_migration(); !is_finished.value_or(false))
+    return is_finished;
   spdlog::info("{} is migrated from disk format 2", database_.get_directory());
   return false;
+}
+
+Result<bool> CellMigration::measure_next_volume() {
+  if (!unmeasured_volumes_) {
+    const auto headers = database_.read_headers();
+    TWINSTORE_TRY_IO(database_.check_result(headers));
+    unmeasured_volumes_.emplace();
+    for (const auto& [volume, header] : *headers) unmeasured_volumes_->push_back(volume);
+  }
+  if (unmeasured_volumes_->empty() || database_.measure_live_blobs() == 0) return false;
+  TWINSTORE_TRY_IO(database_.measure_blobs(unmeasured_volumes_->back()));
+  unmeasured_volumes_->pop_back();
+  return true;
 }
 
 Result<> CellMigration::move_next_values() {

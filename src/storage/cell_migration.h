@@ -20,9 +20,13 @@ class CellMigration {
   Result<bool> advance_migration(DiskSpace space);
 
  private:
+  // Returns false once all are measured.
+  Result<bool> measure_next_volume();
   Result<> move_next_values();
 
   CellDatabase& database_;
+  // The volumes whose share of the blob files is not known yet. Empty before they are listed.
+  std::optional<std::vector<VolumeId>> unmeasured_volumes_;
   // Where the search for large values continues. Empty before it starts.
   std::optional<std::string> next_key_;
   bool is_search_finished_ = false;

@@ -6,11 +6,13 @@
 #include "storage/cell_verification.h"
 #include "storage/disk_layout.h"
 #include "storage/rocksdb_options.h"
+#include "storage/space_reclaimer.h"
 
 namespace twinstore {
 namespace {
 
-constexpr size_t kCopyBatchBytes = size_t{1} << 20;
+constexpr size_t kCopyBatchBytes = size_t{256} << 10;
+constexpr uint64_t kCapacityBytesPerMarginByte = 64;
 
 std::string get_replacement_directory(const Disk& disk) { return get_cell_directory(disk) += ".new"; }
 
@@ -21,6 +23,66 @@ Result<bool> has_space_for_copy(Disk& disk) {
   const auto cell_bytes = disk.measure_directory(get_cell_directory(disk));
   TWINSTORE_TRY_IO(cell_bytes);
   return disk.measure_free_space().map([&](uint64_t free_bytes) { return free_bytes > *cell_bytes / 4 * 5; });
+}
+
+// Exists in a cell directory whose copied volumes are being deleted. Its replacement is then never discarded.
+std::string get_incomplete_path(const std::string& directory) { return directory + "/INCOMPLETE"; }
+
+// Leaves room for the buffered cells, and for the log segment that the open starts.
+Result<> check_copy_space(CellDatabase& target) {
+  Disk& disk = target.get_values().get_directory().disk;
+  const Result<uint64_t> free_bytes = disk.measure_free_space();
+  TWINSTORE_TRY_IO(free_bytes);
+  const uint64_t capacity_bytes = disk.get_used_bytes() + *free_bytes;
+  if (*free_bytes < (4 * kCopyBatchBytes) + (capacity_bytes / kCapacityBytesPerMarginByte))
+    return make_error(ErrorCode::kResourceExhausted, "the disk has only {} free bytes", *free_bytes);
+  return target.limit_compactions(capacity_bytes);
+}
+
+// Deletes the files of `source` that only `copied_volumes` need, and that no read of `other_volumes` opens.
+Result<> remove_copied_files(CellDatabase& source, const std::set<VolumeId>& copied_volumes,
+                             const std::set<VolumeId>& other_volumes) {
+  const ValueDirectory& values = source.get_values().get_directory();
+  const auto is_copied = [&](const std::string& key) {
+    return key.starts_with(kCellKeyTag) && copied_volumes.contains(decode_space(key).volume);
+  };
+  std::vector<std::string> paths;
+  for (const SortedTable& table : source.list_sorted_tables()) {
+    if (is_copied(table.keys.start) && is_copied(table.keys.end) &&
+        std::ranges::none_of(other_volumes, [&](VolumeId volume) {
+          return table.seek_keys.overlaps(get_prefix_range(encode_volume_key(kCellKeyTag, volume)));
+        }))
+      paths.push_back(table.path);
+  }
+  for (const auto& [space, files] : source.get_values().list_files()) {
+    if (!copied_volumes.contains(space.volume)) continue;
+    for (const auto& [number, size] : files) paths.push_back(values.get_file_path(space, number));
+  }
+  for (const std::string& path : paths) TWINSTORE_TRY_IO(values.disk.remove_file(path));
+  // The file system frees the blocks once the deletion is durable, and the tables are closed.
+  TWINSTORE_TRY_IO(values.disk.sync_directory(source.get_directory()));
+  return source.open(CellOpenMode::kReadOnly);
+}
+
+Result<> discard_volume(CellDatabase& target, VolumeId volume) {
+  TWINSTORE_TRY_IO(target.remove_volume_tables(volume));
+  const CellMutation removal = VolumeRemoval{volume};
+  TWINSTORE_TRY_IO(target.write({&removal, 1}));
+  return SpaceReclaimer(target).reclaim_space(0).map([](Duration) {});
+}
+
+// Returns whether `target` has the whole volume.
+Result<bool> try_copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target) {
+  const Result<std::optional<VolumeHeader>> header = target.read_header(volume);
+  TWINSTORE_TRY_IO(header);
+  if (*header && !(*header)->header.empty()) return true;
+  if (*header) TWINSTORE_TRY_IO(discard_volume(target, volume));
+  const Result<> copied = copy_volume(source, volume, target);
+  if (copied || (!is_data_loss(copied) && copied.error().code != ErrorCode::kResourceExhausted))
+    return copied.map([] { return true; });
+  spdlog::error("volume {} in {} {}: {}", volume, source.get_directory(),
+                is_data_loss(copied) ? "is not readable" : "has no space for a copy", copied.error().message);
+  return discard_volume(target, volume).map([] { return false; });
 }
 
 Result<> copy_readable_volumes(Disk& disk, const CellDatabaseOptions& options, std::set<VolumeId> volumes,
@@ -35,23 +97,35 @@ Result<> copy_readable_volumes(Disk& disk, const CellDatabaseOptions& options, s
   TWINSTORE_TRY_IO(opened);
   const Result<bool> has_space = has_space_for_copy(disk);
   TWINSTORE_TRY_IO(has_space);
-  if (!*has_space) {
-    spdlog::error("the disk has no space to copy the readable volumes of {}", directory);
-    return {};
-  }
+  if (!*has_space) TWINSTORE_TRY_IO(disk.replace_file(get_incomplete_path(directory), ""));
   for (const auto& [id, header] : source.read_headers().value_or(VolumeHeaders())) volumes.insert(id);
-  for (const VolumeId volume : volumes) {
-    const Result<> copied = copy_volume(source, volume, target);
-    if (is_data_loss(copied)) {
-      spdlog::error("volume {} in {} is not readable: {}", volume, directory, copied.error().message);
-      const CellMutation removal = VolumeRemoval{volume};
-      TWINSTORE_TRY_IO(target.write({&removal, 1}));
-    } else {
-      TWINSTORE_TRY_IO(copied);
-    }
+  std::set<VolumeId> copied_volumes;
+  for (const VolumeId volume : std::set(volumes)) {
+    const Result<bool> is_copied = try_copy_volume(source, volume, target);
+    TWINSTORE_TRY_IO(is_copied);
+    if (!*is_copied || *has_space) continue;
+    TWINSTORE_TRY_IO(target.flush());
+    copied_volumes.insert(volumes.extract(volume));
+    TWINSTORE_TRY_IO(remove_copied_files(source, copied_volumes, volumes));
   }
   TWINSTORE_TRY_IO(target.flush());
   return {};
+}
+
+// Continues the replacement of an incomplete directory. A damaged replacement is quarantined.
+Result<> open_replacement(Disk& disk, CellDatabase& replacement,
+                          const std::filesystem::path& quarantine_directory) {
+  const std::filesystem::path directory = replacement.get_directory();
+  const Result<bool> exists = disk.has_path(directory);
+  TWINSTORE_TRY_IO(exists);
+  if (*exists) {
+    const auto headers = open_cells(replacement, CellOpenMode::kExisting, {.verify_checksums = true});
+    if (!is_data_loss(headers)) return headers.map([](const VolumeHeaders&) {});
+    replacement.close();
+    TWINSTORE_TRY_IO(disk.create_directory(quarantine_directory));
+    TWINSTORE_TRY_IO(disk.rename_file(directory, quarantine_directory / directory.filename()));
+  }
+  return replacement.open(CellOpenMode::kCreate);
 }
 
 }  // namespace
@@ -63,6 +137,7 @@ Result<> copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target
   const ReadPins::Pin pin(source.get_read_pins());
   CellIterator iterator = source.create_iterator(get_prefix_range(encode_volume_key(kCellKeyTag, volume)));
   do {
+    TWINSTORE_TRY_IO(check_copy_space(target));
     const CellSpace space = iterator.is_valid() ? decode_space(iterator.get_key()) : CellSpace{volume};
     ValueReader reader(source.get_values().get_directory(), space);
     const auto cells = std::make_shared<CellMap>();
@@ -75,16 +150,22 @@ Result<> copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target
       bytes += key.size() + value.size();
       cells->emplace(std::move(key), std::move(value));
     }
+    TWINSTORE_TRY_IO(convert_status(iterator.get_status()));
     const CellMutation batch = StoreBatch{.space = space,
                                           .cells = cells,
-                                          .header = (*header)->header,
+                                          .header = iterator.is_valid() ? "" : (*header)->header,
                                           .applied_index = (*header)->applied_index};
     TWINSTORE_TRY_IO(target.write({&batch, 1}));
   } while (iterator.is_valid());
-  return convert_status(iterator.get_status());
+  return {};
 }
 
 Result<> check_cells(CellDatabase& database, CellChecks checks) {
+  const Result<bool> is_incomplete =
+      database.get_values().get_directory().disk.has_path(get_incomplete_path(database.get_directory()));
+  TWINSTORE_TRY_IO(is_incomplete);
+  if (*is_incomplete)
+    return make_error(ErrorCode::kDataLoss, "the replacement of damaged cells is unfinished");
   if (database.get_sequence() < checks.min_sequence) {
     return make_error(ErrorCode::kDataLoss, "the cells end at sequence number {}, but {} was durable",
                       database.get_sequence(), checks.min_sequence);
@@ -118,7 +199,7 @@ Result<> replace_damaged_cells(Disk& disk, const CellDatabaseOptions& options, s
   if (!*has_cells) return CellDatabase(disk, directory, options).open(CellOpenMode::kCreate);
   {
     CellDatabase replacement(disk, get_replacement_directory(disk), options);
-    TWINSTORE_TRY_IO(replacement.open(CellOpenMode::kCreate));
+    TWINSTORE_TRY_IO(open_replacement(disk, replacement, quarantine_directory));
     TWINSTORE_TRY_IO(copy_readable_volumes(disk, options, std::move(volumes), replacement));
   }
   TWINSTORE_TRY_IO(disk.create_directory(quarantine_directory));
@@ -136,7 +217,9 @@ Result<> resolve_cell_replacement(Disk& disk) {
   if (!*has_replacement) return {};
   const Result<bool> has_original = disk.has_path(get_cell_directory(disk));
   TWINSTORE_TRY_IO(has_original);
-  // While the original exists, the replacement holds nothing but a partial copy of it.
+  const Result<bool> is_incomplete = disk.has_path(get_incomplete_path(get_cell_directory(disk)));
+  if (is_incomplete.value_or(true)) return is_incomplete.map([](bool) {});
+  // While the original is complete, the replacement holds nothing but a partial copy of it.
   TWINSTORE_TRY_IO(*has_original ? disk.remove_directory(replacement)
                                  : disk.rename_file(replacement, get_cell_directory(disk)));
   return disk.sync_directory(disk.get_directory());

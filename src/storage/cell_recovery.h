@@ -16,7 +16,8 @@ struct CellChecks {
   bool verify_checksums = false;
 };
 
-// Copies the volume's header and cells. After an error `target` may hold a part of them.
+// Copies the volume's header and cells. After an error `target` may hold a part of them, under an empty
+// header. Fails with kResourceExhausted before the disk is out of space.
 Result<> copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target);
 
 // Fails with kDataLoss if the open `database` is damaged.
@@ -26,12 +27,13 @@ Result<> check_cells(CellDatabase& database, CellChecks checks);
 // same damage, so a transient read error is kUnavailable.
 Result<VolumeHeaders> open_cells(CellDatabase& database, CellOpenMode mode, CellChecks checks);
 
-// Moves the damaged cell directory, unchanged, into `quarantine_directory`. Its replacement holds those of
-// `volumes` that can be read without error, if the disk has space for a second copy.
+// Moves the damaged cell directory into `quarantine_directory`. Its replacement holds those of `volumes` that
+// can be read without error, and fit into the free space one at a time. The directory is unchanged if the
+// disk has space for a second copy of it. Otherwise the files of each volume are deleted once it is copied.
 Result<> replace_damaged_cells(Disk& disk, const CellDatabaseOptions& options, std::set<VolumeId> volumes,
                                const std::filesystem::path& quarantine_directory);
 
-// Finishes or undoes a replacement that a crash interrupted.
+// Finishes or undoes a replacement that a crash interrupted, unless replace_damaged_cells() must resume it.
 Result<> resolve_cell_replacement(Disk& disk);
 
 }  // namespace twinstore

@@ -15,6 +15,7 @@
 
 #include "storage/encoding.h"
 #include "storage/range_tombstones.h"
+#include "storage/record_counts.h"
 
 namespace twinstore {
 namespace {
@@ -153,6 +154,24 @@ std::unique_ptr<rocksdb::CompactionFilter> create_expiry_filter(
   return std::make_unique<ExpiryFilter>(expiry_timestamp);
 }
 
+std::unordered_map<std::string, std::string> scale_compaction_options(const rocksdb::Options& options,
+                                                                      CompactionScale scale) {
+  const auto format_size = [](uint64_t first, uint64_t second) {
+    return std::to_string(std::min(first, second));
+  };
+  // A write that waits for a compaction without room would never end, and would hold back deletions.
+  const auto format_trigger = [](int count, bool is_disabled) {
+    return std::to_string(is_disabled ? kUnlimitedTableCount : count);
+  };
+  return {{"max_bytes_for_level_base", format_size(options.max_bytes_for_level_base, 4 * scale.flush_bytes)},
+          {"target_file_size_base", format_size(options.target_file_size_base, scale.flush_bytes)},
+          {"max_compaction_bytes", format_size(options.max_compaction_bytes, 8 * scale.flush_bytes)},
+          {"level0_slowdown_writes_trigger",
+           format_trigger(options.level0_slowdown_writes_trigger, scale.is_level0_blocked)},
+          {"level0_stop_writes_trigger",
+           format_trigger(options.level0_stop_writes_trigger, scale.may_lack_room)}};
+}
+
 rocksdb::Options create_rocksdb_options(const std::string& directory, const CellDatabaseOptions& options,
                                         std::function<void(const rocksdb::Status&)> on_background_error) {
   rocksdb::Options result;
@@ -161,6 +180,7 @@ rocksdb::Options create_rocksdb_options(const std::string& directory, const Cell
   result.listeners.push_back(std::make_shared<StallLogger>(directory));
   result.file_checksum_gen_factory = create_file_checksum_factory();
   result.table_properties_collector_factories.push_back(create_tombstone_collector_factory());
+  result.table_properties_collector_factories.push_back(create_record_count_collector_factory());
   result.max_bgerror_resume_count = 0;
   result.stats_dump_period_sec = 0;
   result.stats_persist_period_sec = 0;

@@ -4,6 +4,7 @@
 #include <rocksdb/options.h>
 
 #include <atomic>
+#include <unordered_map>
 
 #include "storage/cell_database.h"
 
@@ -18,6 +19,12 @@ rocksdb::CompactRangeOptions create_compaction_options(std::atomic<bool>& is_can
 // Drops expiring cells whose timestamp is below `expiry_timestamp`, which must outlive the filter.
 std::unique_ptr<rocksdb::CompactionFilter> create_expiry_filter(
     const std::atomic<uint64_t>& expiry_timestamp);
+
+inline constexpr int kUnlimitedTableCount = 1 << 20;
+
+// The mutable options for `scale`. No size exceeds its value in `options`.
+std::unordered_map<std::string, std::string> scale_compaction_options(const rocksdb::Options& options,
+                                                                      CompactionScale scale);
 
 rocksdb::Options create_rocksdb_options(const std::string& directory, const CellDatabaseOptions& options,
                                         std::function<void(const rocksdb::Status&)> on_background_error);

@@ -28,6 +28,12 @@ std::vector<ByteRange> find_holes(std::span<const ValueExtent> extents, uint64_t
   return holes;
 }
 
+// Expiring cells are deleted only with their whole generation or volume.
+EncodedKeyRange get_deleted_range(const std::string& prefix, uint64_t deletion_count) {
+  return deletion_count >= kRangeDeletionCount ? get_prefix_range(prefix)
+                                               : get_record_range(decode_space(prefix));
+}
+
 }  // namespace
 
 uint64_t SpaceReclaimer::Garbage::sum_value_bytes() const {
@@ -55,10 +61,6 @@ Result<Duration> SpaceReclaimer::reclaim_space(uint64_t used_bytes) {
       TWINSTORE_TRY_IO(find_table_garbage(prefix, count));
     search_time = SteadyClock::now() - start_time;
 
-    const Result<bool> has_room = database_.has_room_to_compact(garbage_.sum_table_bytes());
-    TWINSTORE_TRY_IO(has_room);
-    // An estimate from before a flush can omit part of the tombstones, so the next search measures again.
-    if (!*has_room) garbage_.tables.clear();
     const uint64_t garbage_bytes = garbage_.sum_value_bytes() + garbage_.sum_table_bytes();
     if (garbage_bytes <= used_bytes / kUsedBytesPerGarbageByte) return search_time;
     const ReadPins::Ticket ticket = database_.get_read_pins().get_next_ticket();
@@ -74,8 +76,6 @@ Result<> SpaceReclaimer::free_expired_cells() {
   if (std::exchange(searched_expiry_timestamp_, timestamp) == timestamp) return {};
   const Result<std::vector<EncodedKeyRange>> ranges = database_.list_expired_ranges();
   TWINSTORE_TRY_IO(ranges);
-  const Result<bool> has_room = database_.has_room_to_compact(0);
-  if (!has_room.value_or(false)) return has_room.map([](bool) {});
   for (const EncodedKeyRange& range : *ranges) TWINSTORE_TRY_IO(database_.compact_range(range));
   return {};
 }
@@ -121,7 +121,7 @@ Result<> SpaceReclaimer::find_table_garbage(const std::string& prefix, uint64_t 
   // An estimate reads the properties of every table in the range.
   const uint64_t new_count = deletion_count - table.deletion_count;
   if (new_count == 0 || new_count < table.deletion_count % kRangeDeletionCount / 16) return {};
-  const Result<RangeSize> size = database_.measure_range(get_prefix_range(prefix));
+  const Result<RangeSize> size = database_.measure_range(get_deleted_range(prefix, deletion_count));
   TWINSTORE_TRY_IO(size);
   const double deleted_fraction =
       static_cast<double>(deletion_count) / static_cast<double>(std::max(size->cell_count, deletion_count));
@@ -136,11 +136,10 @@ Result<> SpaceReclaimer::free_garbage() {
   for (const auto& [space, files] : std::exchange(garbage_.values, {})) {
     for (const FileGarbage& file : files) TWINSTORE_TRY_IO(free_value_garbage(space, file));
   }
-  const Result<bool> has_room = database_.has_room_to_compact(garbage_.sum_table_bytes());
-  if (!has_room.value_or(false)) return has_room.map([](bool) {});
   for (const auto& [prefix, table] : std::map(garbage_.tables)) {
     if (table.garbage_bytes == 0 && table.live_bytes != 0) continue;
     TWINSTORE_TRY_IO(free_table_garbage(prefix, table));
+    // If the space was lacking, the next search estimates the garbage again.
     garbage_.tables.erase(prefix);
   }
   return {};
@@ -157,8 +156,12 @@ Result<> SpaceReclaimer::free_value_garbage(CellSpace space, const FileGarbage& 
 }
 
 Result<> SpaceReclaimer::free_table_garbage(const std::string& prefix, const TableGarbage& table) {
-  TWINSTORE_TRY_IO(database_.compact_range(get_prefix_range(prefix)));
-  TWINSTORE_TRY_IO(database_.compact_range(get_prefix_range(kValueIndexTag + prefix.substr(1))));
+  for (const EncodedKeyRange& range : {get_deleted_range(prefix, table.deletion_count),
+                                       get_prefix_range(kValueIndexTag + prefix.substr(1))}) {
+    const Result<bool> is_compacted = database_.compact_range(range, garbage_.sum_table_bytes());
+    if (!is_compacted.value_or(false)) return is_compacted.map([](bool) {});
+  }
+  TWINSTORE_TRY_IO(database_.measure_blobs(decode_space(prefix).volume));
   return database_.subtract_deletions(prefix, table.deletion_count);
 }
 

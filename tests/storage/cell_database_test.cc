@@ -118,6 +118,21 @@ TEST_F(CellDatabaseTest, ReclaimerDropsExpiredCellsThatNoWriteOverlaps) {
   EXPECT_EQ(scan_cells().value().cells.size(), 40);
 }
 
+TEST_F(CellDatabaseTest, ReclaimerFreesDeletedRecordsBesideManySmallCells) {
+  const auto small_cells = std::make_shared<CellMap>();
+  for (int index = 0; index < 10'000; ++index)
+    (*small_cells)[kExpiringKeyPrefix + make_key(index)] = generate_bytes(index, 40);
+  write_mutation(StoreBatch{.space = kSpace, .cells = small_cells});
+  write_cells(0, 500, 7000);
+  ASSERT_TRUE(database_.flush());
+  const auto deletions = std::make_shared<CellMap>();
+  for (const auto& [key, value] : expected_) (*deletions)[key] = std::nullopt;
+  write_mutation(StoreBatch{.space = kSpace, .cells = deletions});
+  ASSERT_TRUE(SpaceReclaimer(database_).reclaim_space(0));
+  EXPECT_LT(database_.estimate_volume_bytes(kSpace.volume), 1'000'000);
+  EXPECT_EQ(scan_cells().value().cells.size(), small_cells->size());
+}
+
 TEST_F(CellDatabaseTest, ScanReportsDamageAtStartOfTable) {
   write_two_tables_in_one_level();
   damage_first_block_of_second_table();
@@ -156,7 +171,7 @@ TEST_F(CellDatabaseTest, CompactionReportsDamageAtStartOfTable) {
   write_two_tables_in_one_level();
   damage_first_block_of_second_table();
   ASSERT_TRUE(database_.open(CellOpenMode::kExisting));
-  const Result<> result = database_.compact_range(get_space_range(kCellKeyTag, kSpace));
+  const Result<bool> result = database_.compact_range(get_space_range(kCellKeyTag, kSpace));
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kDataLoss);
 }

@@ -234,9 +234,9 @@ TEST_F(CorruptionTest, OperatorSalvagesQuarantineThatDidNotFitTwice) {
 
   const fs::path quarantine = get_disk_path("quarantine") / disk_.uuid;
   stop_process();
-  fs::rename(get_disk_path("cells"), quarantine / "cells.replaced");
+  fs::rename(get_disk_path("cells"), get_disk_path("cells.new"));
   fs::rename(quarantine / "cells", get_disk_path("cells"));
-  ASSERT_TRUE(write_file_atomically(get_disk_path("cells.suspect"), ""));
+  ASSERT_TRUE(write_file_atomically(get_disk_path("cells/INCOMPLETE"), ""));
   restart_process();
   expect_intact_volumes({1, 3});
 }

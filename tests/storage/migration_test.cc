@@ -60,6 +60,8 @@ class MigrationTest : public StoreFixture {
         ASSERT_TRUE(database->Put({}, encode_space_key('c', {volume, 0}, key), value.value_or("")).ok());
       ASSERT_TRUE(database->Put({}, encode_volume_key('h', volume), std::string(8, '\0') + "header").ok());
     }
+    for (const auto& [key, value] : small_volume_cells_)
+      ASSERT_TRUE(database->Put({}, encode_space_key('c', {kVolumeCount, 0}, key), value.value_or("")).ok());
     ASSERT_TRUE(database->Flush({}).ok());
   }
 
@@ -85,6 +87,8 @@ class MigrationTest : public StoreFixture {
 
   std::string uuid_;
   CellMap cells_;
+  // Of the volume after the others, which has no header.
+  CellMap small_volume_cells_;
 };
 
 TEST_F(MigrationTest, ServesAtOnceAndReplacesBlobFiles) {
@@ -124,6 +128,21 @@ TEST_F(MigrationTest, SurvivesPowerLossAndKeepsConcurrentWrites) {
   }
   restart_process();
   expect_all_data();
+}
+
+TEST_F(MigrationTest, BlobsCountOnlyForTheirOwnVolumes) {
+  for (int index = 0; index < 1000; ++index)
+    small_volume_cells_[std::to_string(index)] = generate_bytes(index, 300);
+  write_old_cells();
+  options_.capacity_bytes = 12'000'000;
+  restart_process();
+  write_cells(kVolumeCount, {});
+  wait_until([this] { return !get_store().get_health().large_volumes.empty(); });
+  ASSERT_FALSE(get_store().get_health().large_volumes.contains(kVolumeCount));
+  wait_until([this] { return get_store().get_health().large_volumes.size() == kVolumeCount; });
+  for (const auto& [volume, bytes] : get_store().get_health().large_volumes)
+    EXPECT_NEAR(bytes, 3'030'000, 100'000) << volume;
+  EXPECT_TRUE(has_blob_files());
 }
 
 TEST_F(MigrationTest, WaitsForSpaceAndFreesDeletedBlobsMeanwhile) {

@@ -1,0 +1,43 @@
+#include "storage/compaction_limiter.h"
+
+#include <algorithm>
+
+namespace twinstore {
+namespace {
+
+// RocksDB fails a flush that exceeds the allowed space. Adding this to both that and the compaction buffer
+// limits only compactions.
+constexpr uint64_t kFlushAllowanceBytes = uint64_t{1} << 60;
+// The log and the flushes go on during a compaction, so it leaves this share of the free space to them.
+constexpr uint64_t kFreeBytesPerMarginByte = 4;
+
+}  // namespace
+
+CompactionLimiter::CompactionLimiter(rocksdb::Env& env, Disk& disk)
+    : disk_(disk), manager_(rocksdb::NewSstFileManager(&env)) {
+  manager_->SetCompactionBufferSize(kFlushAllowanceBytes);
+}
+
+Result<uint64_t> CompactionLimiter::update_limit() {
+  return disk_.measure_free_space().map([this](uint64_t free_bytes) {
+    const uint64_t limit_bytes = free_bytes - (free_bytes / kFreeBytesPerMarginByte);
+    const std::lock_guard lock(mutex_);
+    if (unlimited_count_ == 0)
+      manager_->SetMaxAllowedSpaceUsage(kFlushAllowanceBytes + manager_->GetTotalSize() + limit_bytes);
+    return limit_bytes;
+  });
+}
+
+Result<> CompactionLimiter::run_without_limit(absl::FunctionRef<void()> compact) {
+  std::unique_lock lock(mutex_);
+  ++unlimited_count_;
+  manager_->SetMaxAllowedSpaceUsage(0);
+  lock.unlock();
+  compact();
+  lock.lock();
+  --unlimited_count_;
+  lock.unlock();
+  return update_limit().map([](uint64_t) {});
+}
+
+}  // namespace twinstore

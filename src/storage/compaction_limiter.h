@@ -1,0 +1,30 @@
+#pragma once
+
+#include <rocksdb/sst_file_manager.h>
+
+#include <mutex>
+
+#include "disk/disk.h"
+
+namespace twinstore {
+
+// Makes RocksDB postpone a compaction whose input is larger than the disk's free space. A manual one then
+// fails with CompactionTooLarge. Thread-safe.
+class CompactionLimiter {
+ public:
+  CompactionLimiter(rocksdb::Env& env, Disk& disk);
+
+  [[nodiscard]] const std::shared_ptr<rocksdb::SstFileManager>& get_file_manager() const { return manager_; }
+  // Call periodically. Returns the bytes that a compaction may write now. Blocks.
+  Result<uint64_t> update_limit();
+  // For a compaction whose output is known to fit, because much of its input is deleted. Blocks.
+  Result<> run_without_limit(absl::FunctionRef<void()> compact);
+
+ private:
+  Disk& disk_;
+  const std::shared_ptr<rocksdb::SstFileManager> manager_;
+  std::mutex mutex_;
+  int unlimited_count_ = 0;
+};
+
+}  // namespace twinstore

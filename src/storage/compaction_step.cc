@@ -1,0 +1,41 @@
+#include "storage/compaction_step.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace twinstore {
+namespace {
+
+// Twice the count at which RocksDB starts a compaction.
+constexpr size_t kMaxLevel0TableCount = 8;
+
+}  // namespace
+
+std::optional<CompactionStep> select_level0_step(const rocksdb::ColumnFamilyMetaData& metadata,
+                                                 int base_level, uint64_t limit_bytes, uint64_t flush_bytes) {
+  const rocksdb::LevelMetaData& level0 = metadata.levels.at(0);
+  const rocksdb::LevelMetaData& base = metadata.levels.at(base_level);
+  if (level0.files.empty() ||
+      (level0.files.size() < kMaxLevel0TableCount && level0.size + base.size <= limit_bytes))
+    return std::nullopt;
+  CompactionStep step{.output_level = base_level};
+  uint64_t input_bytes = base.size;
+  for (auto table = level0.files.rbegin(); table != level0.files.rend(); ++table) {
+    input_bytes += table->size;
+    if (input_bytes <= limit_bytes) step.table_names.push_back(table->name);
+  }
+  const bool is_base_large = step.table_names.empty() || base.size > kMaxLevel0TableCount * flush_bytes;
+  if (is_base_large && !base.files.empty() && std::cmp_less(base_level + 1, metadata.levels.size())) {
+    const auto largest = std::ranges::max_element(base.files, {}, &rocksdb::SstFileMetaData::size);
+    return CompactionStep{{largest->name}, base_level + 1};
+  }
+  return step;
+}
+
+bool has_running_compaction(const rocksdb::ColumnFamilyMetaData& metadata) {
+  return std::ranges::any_of(metadata.levels, [](const rocksdb::LevelMetaData& level) {
+    return std::ranges::any_of(level.files, &rocksdb::SstFileMetaData::being_compacted);
+  });
+}
+
+}  // namespace twinstore
