@@ -11,4 +11,4 @@ Model-written.
 | Test | `ReclaimerDropsExpiredCellsThatNoWriteOverlaps`. Without the fix all 100 cells remain. |
 | Rerun | The script passes. |
 | Cost | Hourly compactions of such tables; not measured. |
-| Remains | A disk without room for one compaction skips them. |
+| Remains | A compaction that does not fit waits for the next hour. |

@@ -1,18 +1,14 @@
-# Filling small disks with small records fails them again and again
+# U6: compactions failed small disks again and again
 
-Model-written. Found by a model that tested storage. Line numbers are those of commit d791b1c.
+Model-written. A model that tested storage found it: `storage/compaction-fails-full-disks-forever`.
 
-**Open.** Its expected failure is `tests/known_issues/storage/compaction-fails-full-disks-forever.py`. Commit e2a1f83 in the history has a fix that is not applied: it is not linted, and the reproductions passed only on an earlier state of it.
+**Cause.** One compaction could rewrite more than the disk had free, and RocksDB restarted it at each open.
 
-**Promises:** O19, O20, F2. Plain use; no fault.
+**Fix.** Flushes, tables and levels scale with the capacity, so that a compaction fits into a full disk's last 5%. RocksDB's `SstFileManager` postpones one that does not fit.
+With under 4 GiB free, a writer waits until level 0 has fewer than 8 tables, and compacts the oldest ones itself.
 
-**Steps:** store 2 KB records on disks of 300 MiB, with the lab's default write buffers, until a commit is refused.
+**Failed attempts.** With RocksDB's write stop, a writer waited for ever for a postponed compaction, and the disk could not close. Without any stop, level 0 outgrew the free space.
 
-**Expected:** puts are refused at 95%; reads and deletions continue.
-**Got:** at 140 to 170 MiB stored, disks fail with ENOSPC on a `.sst`, and fail again after every reopen. Of the later read-and-delete pairs, 59 of 60 and 9 of 9 are `unavailable`.
+**Tests.** `FullDiskTest`.
 
-**Repeated:** 2 of 2, and 1 of 1 with 1,000 MiB disks (621 MiB stored). Control (30 KB values): exit 0.
-
-**Cause:** automatic compactions never check free space; only the reclaimer calls `has_room_to_compact` (`cell_database.cc:478`). Their output, up to 800 MiB (`rocksdb_options.cc:203-206`), is counted neither in the 95% threshold nor in the reserve (`space_reserve.cc:49`). RocksDB restarts the compaction at each open, and all copies fill alike.
-
-By reading, it needs 5% of the disk to be smaller than one compaction: disks under about 16 GB.
+**Cost.** Disks under 40 GiB flush and compact more often; not measured.

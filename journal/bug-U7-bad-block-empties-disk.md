@@ -1,17 +1,14 @@
-# One damaged byte empties a disk that is 62% full
+# U7: one damaged byte emptied a disk that was over 44% full
 
-Model-written. Found by a model that tested earlier suspicions. Line numbers are those of commit d791b1c.
+Model-written. A model that tested earlier suspicions showed it: `known/bad_block_empties_disk`.
 
-**Open.** Its expected failure is `tests/known_issues/known/bad_block_empties_disk.py`. Commit e2a1f83 in the history has a fix that is not applied: it is not linted, and the reproductions passed only on an earlier state of it.
+**Cause.** The repair copied all readable volumes or none.
 
-**Promises:** O18 (whose conditions admit it).
+**Fix.** Without room for all, it deletes each volume's old files once its copy is durable. A marker makes the next open resume the move.
+It keeps level 0, and each table that a read of another volume opens.
 
-**Steps:** Change one byte of one value file, and let verification find it.
+**Rejected.** Hard links would save only large values.
 
-**Got:** 0 of 12 volumes keep their cells.
+**Tests.** `DamagedFullDiskTest`, also with power losses; `OperatorSalvagesQuarantineThatDidNotFitTwice`.
 
-**Expected:** 11 of 12, as at 37% full.
-
-**Repeated:** 3 of 3. Control: exit 0.
-
-**Cause:** `src/storage/cell_recovery.cc:36-40` copies everything or nothing.
+**Cost.** The quarantine then lacks the copied volumes. A volume that is larger than the free space stays only there, and so do most volumes in the blob files of format 2.

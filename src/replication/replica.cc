@@ -162,12 +162,14 @@ void Replica::apply_committed() {
     const LogEntry entry = std::move(unapplied_.front());
     unapplied_.pop_front();
     unapplied_bytes_ -= entry.payload->size();
+    if (is_commit_log(volume_)) applied_record_bytes_ += entry.payload->size();
     cells_.set_exact(applied_.index >= get_consistent_index());
     applied_ = {entry.epoch, entry.index};
     const std::string_view command = decode_entry_body(*entry.payload).command;
     entry.epoch < header_.salvage().epoch() ? apply_salvaged(command) : state_machine_.apply(command, cells_);
   }
-  if (cells_.get_buffered_bytes() >= std::max(kCheckpointBytes, kCellBytesPerHeaderByte * header_bytes_))
+  if (cells_.get_buffered_bytes() + applied_record_bytes_ >=
+      std::max(kCheckpointBytes, kCellBytesPerHeaderByte * header_bytes_))
     write_checkpoint(nullptr);
 }
 
@@ -248,6 +250,7 @@ std::string Replica::make_header() {
 
 void Replica::write_checkpoint(Task on_visible) {
   checkpoint_index_ = applied_.index;
+  applied_record_bytes_ = 0;
   cells_.write_to_store(make_header(), applied_.index, std::move(on_visible));
   // A commit log's header holds its unreleased records, and can be large.
   next_checkpoint_time_ =

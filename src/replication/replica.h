@@ -139,6 +139,9 @@ class Replica {
 
   LogIndex checkpoint_index_ = 0;
   size_t header_bytes_ = 0;
+  // Of a commit log, since the checkpoint. It writes no cells, but its disk keeps its entries until the next
+  // one.
+  size_t applied_record_bytes_ = 0;
   Time next_checkpoint_time_;
   Lifetime lifetime_;
 };

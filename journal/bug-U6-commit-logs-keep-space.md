@@ -1,0 +1,11 @@
+# U6: commit logs held tens of MiB beyond the log retention
+
+Model-written. `test_disk_space.py` showed it, and had been given larger disks instead.
+
+**Cause.** A segment is trimmed after a checkpoint. Buffered cells trigger one, but a commit log has none, so it waited for a timer of one to several seconds.
+
+**Fix.** A commit log's applied bytes count like a volume's buffered cells.
+
+**Test.** `LargeTagTest`, on disks of 64 MiB again.
+
+**Cost.** Under load a commit log writes its header more often, adding at most about a quarter of its bytes.
