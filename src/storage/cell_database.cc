@@ -120,7 +120,7 @@ Result<> CellDatabase::open(CellOpenMode mode) {
     // Opening restarts an interrupted compaction.
     compaction_limiter_ = std::make_unique<CompactionLimiter>(*env_, disk_);
     TWINSTORE_TRY_IO(compaction_limiter_->update_limit());
-    // Until limit_compactions() has checked the free space.
+    // Until scale_compactions() has checked the free space.
     options.level0_stop_writes_trigger = kUnlimitedTableCount;
     options.sst_file_manager = compaction_limiter_->get_file_manager();
   }
@@ -130,6 +130,7 @@ Result<> CellDatabase::open(CellOpenMode mode) {
                                      : rocksdb::DB::Open(options, directory_, &database);
   database_.reset(database);
   TWINSTORE_TRY_IO(convert_status(status));
+  if (mode != CellOpenMode::kReadOnly) TWINSTORE_TRY_IO(scale_compactions(UINT64_MAX));
   return load_state(mode);
 }
 
@@ -355,6 +356,13 @@ Result<> CellDatabase::rebuild_expiring_filters() {
 }
 
 Result<> CellDatabase::limit_compactions(uint64_t capacity_bytes) {
+  return scale_compactions(capacity_bytes).and_then([this] { return drain_level0(); });
+}
+
+Result<> CellDatabase::scale_compactions(uint64_t capacity_bytes) {
+  const Result<uint64_t> free_bytes = disk_.measure_free_space();
+  TWINSTORE_TRY_IO(free_bytes);
+  capacity_bytes = std::min(capacity_bytes, disk_.get_used_bytes() + *free_bytes);
   const Result<uint64_t> limit_bytes = compaction_limiter_->update_limit();
   TWINSTORE_TRY_IO(limit_bytes);
   // Rounded, because the capacity fluctuates, and each change of the options is stored.
@@ -369,7 +377,7 @@ Result<> CellDatabase::limit_compactions(uint64_t capacity_bytes) {
         [&] { status = database_->SetOptions(scale_compaction_options(*table_options_, scale)); });
     TWINSTORE_TRY_IO(check_status(status));
   }
-  return drain_level0();
+  return {};
 }
 
 Result<> CellDatabase::drain_level0() {
@@ -383,13 +391,19 @@ Result<> CellDatabase::drain_level0() {
       database_->GetColumnFamilyMetaData(&metadata);
       base_level = read_property(*database_, rocksdb::DB::Properties::kBaseLevel);
     });
+    // Further writes could take the space that a running compaction still needs.
+    const uint64_t running_bytes = measure_running_compactions(metadata);
+    if (running_bytes > *limit_bytes) {
+      std::this_thread::sleep_for(kCompactionPollInterval);
+      continue;
+    }
     const std::optional<CompactionStep> step =
         select_level0_step(metadata, static_cast<int>(base_level), *limit_bytes, max_flush_bytes_);
     if (!step) break;
     const Result<bool> is_compacted = compact_tables(step->table_names, step->output_level);
     TWINSTORE_TRY_IO(is_compacted);
     if (*is_compacted) continue;
-    if (!has_running_compaction(metadata)) {
+    if (running_bytes == 0) {
       is_level0_blocked_ = true;
       return {};
     }

@@ -223,6 +223,7 @@ class CellDatabase {
   rocksdb::Status read_stored(CellSpace space, std::string_view key, bool allows_io, CellValue& stored);
   // The approximate bytes of `range` in tables and memtables.
   uint64_t estimate_range_bytes(const EncodedKeyRange& range);
+  Result<> scale_compactions(uint64_t capacity_bytes);
   // On a disk with little free space, returns once level 0 is small, or no compaction of it fits. This
   // replaces RocksDB's write stop, which would not end in that case.
   Result<> drain_level0();
@@ -250,7 +251,7 @@ class CellDatabase {
   ValueCatalog values_;
   ReadPins read_pins_;
   BlobSizes blob_sizes_;
-  // As limit_compactions() has last set them.
+  // As scale_compactions() has last set them.
   std::atomic<uint64_t> max_flush_bytes_ = 0;
   CompactionScale scale_;
   std::atomic<bool> is_level0_blocked_ = false;

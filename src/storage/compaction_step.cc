@@ -32,10 +32,12 @@ std::optional<CompactionStep> select_level0_step(const rocksdb::ColumnFamilyMeta
   return step;
 }
 
-bool has_running_compaction(const rocksdb::ColumnFamilyMetaData& metadata) {
-  return std::ranges::any_of(metadata.levels, [](const rocksdb::LevelMetaData& level) {
-    return std::ranges::any_of(level.files, &rocksdb::SstFileMetaData::being_compacted);
-  });
+uint64_t measure_running_compactions(const rocksdb::ColumnFamilyMetaData& metadata) {
+  uint64_t bytes = 0;
+  for (const rocksdb::LevelMetaData& level : metadata.levels) {
+    for (const rocksdb::SstFileMetaData& table : level.files) bytes += table.being_compacted ? table.size : 0;
+  }
+  return bytes;
 }
 
 }  // namespace twinstore

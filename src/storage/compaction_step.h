@@ -20,6 +20,7 @@ struct CompactionStep {
 std::optional<CompactionStep> select_level0_step(const rocksdb::ColumnFamilyMetaData& metadata,
                                                  int base_level, uint64_t limit_bytes, uint64_t flush_bytes);
 
-bool has_running_compaction(const rocksdb::ColumnFamilyMetaData& metadata);
+// The bytes of the tables that are being compacted.
+uint64_t measure_running_compactions(const rocksdb::ColumnFamilyMetaData& metadata);
 
 }  // namespace twinstore
