@@ -356,7 +356,15 @@ Result<> CellDatabase::rebuild_expiring_filters() {
 }
 
 Result<> CellDatabase::limit_compactions(uint64_t capacity_bytes) {
-  return scale_compactions(capacity_bytes).and_then([this] { return drain_level0(); });
+  TWINSTORE_TRY_IO(scale_compactions(capacity_bytes));
+  if (scale_.may_lack_room) {
+    const Result<uint64_t> limit_bytes = compaction_limiter_->update_limit();
+    TWINSTORE_TRY_IO(limit_bytes);
+    rocksdb::ColumnFamilyMetaData metadata;
+    mutex_monitor_->run_as_holder([&] { database_->GetColumnFamilyMetaData(&metadata); });
+    TWINSTORE_TRY_IO(compact_tables(select_split_step(metadata, *limit_bytes)));
+  }
+  return drain_level0();
 }
 
 Result<> CellDatabase::scale_compactions(uint64_t capacity_bytes) {
@@ -369,6 +377,9 @@ Result<> CellDatabase::scale_compactions(uint64_t capacity_bytes) {
   max_flush_bytes_ = std::bit_floor(
       std::clamp(capacity_bytes / kCapacityBytesPerFlushByte, kMinFlushBytes, kUnlimitedFlushBytes));
   const CompactionScale scale{.flush_bytes = max_flush_bytes_,
+                              .compaction_bytes = max_flush_bytes_ < kUnlimitedFlushBytes
+                                                      ? 4 * max_flush_bytes_
+                                                      : kMaxCompactionBytes,
                               .may_lack_room = *limit_bytes < kUnlimitedCompactionBytes,
                               .is_level0_blocked = is_level0_blocked_};
   if (std::exchange(scale_, scale) != scale) {
@@ -400,7 +411,7 @@ Result<> CellDatabase::drain_level0() {
     const std::optional<CompactionStep> step =
         select_level0_step(metadata, static_cast<int>(base_level), *limit_bytes, max_flush_bytes_);
     if (!step) break;
-    const Result<bool> is_compacted = compact_tables(step->table_names, step->output_level);
+    const Result<bool> is_compacted = compact_tables(*step);
     TWINSTORE_TRY_IO(is_compacted);
     if (*is_compacted) continue;
     if (running_bytes == 0) {
@@ -533,16 +544,18 @@ Result<> CellDatabase::open_upper_level() {
   mutex_monitor_->run_as_holder([&] { database_->GetColumnFamilyMetaData(&metadata); });
   const std::vector<rocksdb::SstFileMetaData>& tables = metadata.levels.at(0).files;
   if (tables.empty() || tables.back().being_compacted) return {};
-  return compact_tables({tables.back().name}, last_level - 1).map([](bool) {});
+  return compact_tables({{tables.back().name}, last_level - 1}).map([](bool) {});
 }
 
-Result<bool> CellDatabase::compact_tables(const std::vector<std::string>& names, int output_level) {
-  if (names.empty()) return false;
+Result<bool> CellDatabase::compact_tables(const CompactionStep& step) {
+  if (step.table_names.empty()) return false;
   rocksdb::CompactionOptions options;
   options.compression = table_options_->compression_per_level.back();
-  options.output_file_size_limit = std::min(table_options_->target_file_size_base, max_flush_bytes_.load());
+  options.output_file_size_limit =
+      std::min({table_options_->target_file_size_base, max_flush_bytes_.load(), step.max_table_bytes});
   rocksdb::Status status;
-  mutex_monitor_->run_as_holder([&] { status = database_->CompactFiles(options, names, output_level); });
+  mutex_monitor_->run_as_holder(
+      [&] { status = database_->CompactFiles(options, step.table_names, step.output_level); });
   // Another compaction has taken a table meanwhile.
   if (status.IsAborted() || status.IsInvalidArgument()) return false;
   if (status.IsCompactionTooLarge()) return false;

@@ -34,6 +34,7 @@ class CellCache;
 class CellIterator;
 class CompactionLimiter;
 class CompactionMonitor;
+struct CompactionStep;
 class MemtableTombstones;
 class MutexMonitor;
 
@@ -84,8 +85,9 @@ struct SortedTable {
 struct CompactionScale {
   bool operator==(const CompactionScale&) const = default;
 
-  // A compaction usually reads at most 8 times as much.
   uint64_t flush_bytes = 0;
+  // A compaction of a range may read twice as much.
+  uint64_t compaction_bytes = 0;
   bool may_lack_room = false;
   // Not even the oldest table of level 0 can be compacted.
   bool is_level0_blocked = false;
@@ -228,7 +230,7 @@ class CellDatabase {
   // replaces RocksDB's write stop, which would not end in that case.
   Result<> drain_level0();
   // Returns false if the tables are being compacted, or do not fit.
-  Result<bool> compact_tables(const std::vector<std::string>& names, int output_level);
+  Result<bool> compact_tables(const CompactionStep& step);
   Result<bool> run_compaction(const rocksdb::CompactRangeOptions& options, const rocksdb::Slice* start,
                               const rocksdb::Slice* end, uint64_t garbage_bytes);
 

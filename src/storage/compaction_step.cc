@@ -8,6 +8,9 @@ namespace {
 
 // Twice the count at which RocksDB starts a compaction.
 constexpr size_t kMaxLevel0TableCount = 8;
+// A table ends only at a block boundary.
+constexpr uint64_t kMinSplitBytes = uint64_t{12} << 10;
+constexpr uint64_t kSplitCount = 4;
 
 }  // namespace
 
@@ -30,6 +33,22 @@ std::optional<CompactionStep> select_level0_step(const rocksdb::ColumnFamilyMeta
     return CompactionStep{{largest->name}, base_level + 1};
   }
   return step;
+}
+
+CompactionStep select_split_step(const rocksdb::ColumnFamilyMetaData& metadata, uint64_t limit_bytes) {
+  for (int level = 1; std::cmp_less(level + 1, metadata.levels.size()); ++level) {
+    const std::vector<rocksdb::SstFileMetaData>& next_tables = metadata.levels[level + 1].files;
+    for (const rocksdb::SstFileMetaData& table : metadata.levels[level].files) {
+      uint64_t overlap_bytes = 0;
+      for (auto next = std::ranges::lower_bound(next_tables, table.smallestkey, {},
+                                                &rocksdb::SstFileMetaData::largestkey);
+           next != next_tables.end() && next->smallestkey <= table.largestkey; ++next)
+        overlap_bytes += next->size;
+      if (overlap_bytes > limit_bytes / 2 && table.size >= kMinSplitBytes && table.size < overlap_bytes / 16)
+        return {{table.name}, level, table.size / kSplitCount};
+    }
+  }
+  return {};
 }
 
 uint64_t measure_running_compactions(const rocksdb::ColumnFamilyMetaData& metadata) {

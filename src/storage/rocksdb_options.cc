@@ -165,7 +165,7 @@ std::unordered_map<std::string, std::string> scale_compaction_options(const rock
   };
   return {{"max_bytes_for_level_base", format_size(options.max_bytes_for_level_base, 4 * scale.flush_bytes)},
           {"target_file_size_base", format_size(options.target_file_size_base, scale.flush_bytes)},
-          {"max_compaction_bytes", format_size(options.max_compaction_bytes, 8 * scale.flush_bytes)},
+          {"max_compaction_bytes", format_size(options.max_compaction_bytes, scale.compaction_bytes)},
           {"level0_slowdown_writes_trigger",
            format_trigger(options.level0_slowdown_writes_trigger, scale.is_level0_blocked)},
           {"level0_stop_writes_trigger",
