@@ -10,6 +10,9 @@ namespace {
 constexpr uint64_t kFlushAllowanceBytes = uint64_t{1} << 60;
 // The log and the flushes go on during a compaction, so it leaves this share of the free space to them.
 constexpr uint64_t kFreeBytesPerMarginByte = 4;
+// RocksDB deletes a compaction's input with a delay, so successive ones could otherwise take all free space.
+constexpr uint64_t kUsedBytesPerMarginByte = 64;
+constexpr uint64_t kMaxFixedMarginBytes = uint64_t{256} << 20;
 
 }  // namespace
 
@@ -20,7 +23,10 @@ CompactionLimiter::CompactionLimiter(rocksdb::Env& env, Disk& disk)
 
 Result<uint64_t> CompactionLimiter::update_limit() {
   return disk_.measure_free_space().map([this](uint64_t free_bytes) {
-    const uint64_t limit_bytes = free_bytes - (free_bytes / kFreeBytesPerMarginByte);
+    const uint64_t margin_bytes =
+        std::max(free_bytes / kFreeBytesPerMarginByte,
+                 std::min(disk_.get_used_bytes() / kUsedBytesPerMarginByte, kMaxFixedMarginBytes));
+    const uint64_t limit_bytes = free_bytes - std::min(free_bytes, margin_bytes);
     const std::lock_guard lock(mutex_);
     if (unlimited_count_ == 0)
       manager_->SetMaxAllowedSpaceUsage(kFlushAllowanceBytes + manager_->GetTotalSize() + limit_bytes);
