@@ -6,6 +6,8 @@ Model-written. `test_disk_space.py` showed it, and had been given larger disks i
 
 **Fix.** A commit log's applied bytes count like a volume's buffered cells.
 
-**Test.** `LargeTagTest`, on disks of 64 MiB again.
+**Test.** None fails reliably without it. On its former disks of 64 MiB, `LargeTagTest` failed in 1 of 1 runs before, and in 2 of 5 after.
+
+**Open.** The log still exceeds its retention by a fraction of a second of writes, which at the test's rate takes such a disk over 85%. The test keeps its larger disks.
 
 **Cost.** Under load a commit log writes its header more often, adding at most about a quarter of its bytes.

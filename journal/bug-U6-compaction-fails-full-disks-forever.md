@@ -8,6 +8,7 @@ Model-written. A model that tested storage found it: `storage/compaction-fails-f
 With under 4 GiB free, a writer waits until level 0 has fewer than 8 tables, and compacts the oldest ones itself.
 
 **Failed attempts.** With RocksDB's write stop, a writer waited for ever for a postponed compaction, and the disk could not close. Without any stop, level 0 outgrew the free space.
+A table that overlapped megabytes of the next level blocked all compactions, so such tables are split.
 
 **Tests.** `FullDiskTest`.
 

@@ -11,6 +11,24 @@ constexpr size_t kMaxLevel0TableCount = 8;
 // A table ends only at a block boundary.
 constexpr uint64_t kMinSplitBytes = uint64_t{12} << 10;
 constexpr uint64_t kSplitCount = 4;
+// Splitting a table does not help if it overlaps only a few large ones.
+constexpr size_t kMinSplitOverlapCount = 4;
+
+struct Overlap {
+  size_t table_count = 0;
+  uint64_t bytes = 0;
+};
+
+Overlap measure_overlap(const rocksdb::SstFileMetaData& table, const rocksdb::LevelMetaData& level) {
+  Overlap overlap;
+  for (auto next = std::ranges::lower_bound(level.files, table.smallestkey, {},
+                                            &rocksdb::SstFileMetaData::largestkey);
+       next != level.files.end() && next->smallestkey <= table.largestkey; ++next) {
+    ++overlap.table_count;
+    overlap.bytes += next->size;
+  }
+  return overlap;
+}
 
 }  // namespace
 
@@ -29,22 +47,21 @@ std::optional<CompactionStep> select_level0_step(const rocksdb::ColumnFamilyMeta
   }
   const bool is_base_large = step.table_names.empty() || base.size > kMaxLevel0TableCount * flush_bytes;
   if (is_base_large && !base.files.empty() && std::cmp_less(base_level + 1, metadata.levels.size())) {
-    const auto largest = std::ranges::max_element(base.files, {}, &rocksdb::SstFileMetaData::size);
-    return CompactionStep{{largest->name}, base_level + 1};
+    const auto cheapest =
+        std::ranges::min_element(base.files, {}, [&](const rocksdb::SstFileMetaData& table) {
+          return measure_overlap(table, metadata.levels[base_level + 1]).bytes;
+        });
+    return CompactionStep{{cheapest->name}, base_level + 1};
   }
   return step;
 }
 
 CompactionStep select_split_step(const rocksdb::ColumnFamilyMetaData& metadata, uint64_t limit_bytes) {
   for (int level = 1; std::cmp_less(level + 1, metadata.levels.size()); ++level) {
-    const std::vector<rocksdb::SstFileMetaData>& next_tables = metadata.levels[level + 1].files;
     for (const rocksdb::SstFileMetaData& table : metadata.levels[level].files) {
-      uint64_t overlap_bytes = 0;
-      for (auto next = std::ranges::lower_bound(next_tables, table.smallestkey, {},
-                                                &rocksdb::SstFileMetaData::largestkey);
-           next != next_tables.end() && next->smallestkey <= table.largestkey; ++next)
-        overlap_bytes += next->size;
-      if (overlap_bytes > limit_bytes / 2 && table.size >= kMinSplitBytes && table.size < overlap_bytes / 16)
+      const Overlap overlap = measure_overlap(table, metadata.levels[level + 1]);
+      if (overlap.bytes > limit_bytes / 2 && overlap.table_count >= kMinSplitOverlapCount &&
+          table.size >= kMinSplitBytes)
         return {{table.name}, level, table.size / kSplitCount};
     }
   }
