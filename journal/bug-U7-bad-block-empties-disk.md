@@ -7,6 +7,8 @@ Model-written. A model that tested earlier suspicions showed it: `known/bad_bloc
 **Fix.** Without room for all, it deletes each volume's old files once its copy is durable. A marker makes the next open resume the move.
 It keeps level 0, and each table that a read of another volume opens.
 
+**Failed attempt.** A quarantine that an operator moved back was ignored for a volume whose rebuild had only begun. Such a rebuild is now replaced.
+
 **Rejected.** Hard links would save only large values.
 
 **Tests.** `DamagedFullDiskTest`, also with power losses; `OperatorSalvagesQuarantineThatDidNotFitTwice`.

@@ -75,7 +75,13 @@ Result<> discard_volume(CellDatabase& target, VolumeId volume) {
 Result<bool> try_copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target) {
   const Result<std::optional<VolumeHeader>> header = target.read_header(volume);
   TWINSTORE_TRY_IO(header);
-  if (*header && !(*header)->header.empty()) return true;
+  if (*header && !(*header)->header.empty()) {
+    if ((*header)->applied_index > 0) return true;
+    // An operator has moved the quarantine back, and the volume's rebuild has not finished.
+    const std::optional<VolumeHeader> original = source.read_header(volume).value_or(std::nullopt);
+    if (!original) return false;
+    if (original->applied_index == 0) return true;
+  }
   if (*header) TWINSTORE_TRY_IO(discard_volume(target, volume));
   const Result<> copied = copy_volume(source, volume, target);
   if (copied || (!is_data_loss(copied) && copied.error().code != ErrorCode::kResourceExhausted))

@@ -231,12 +231,14 @@ TEST_F(CorruptionTest, OperatorSalvagesQuarantineThatDidNotFitTwice) {
   set_faults({.capacity_bytes = used_bytes + 320000});
   disk_ = try_open_disk().value();
   expect_intact_volumes({});
+  // A rebuild has started, and its source is lost.
+  write_cells(3, {});
 
   const fs::path quarantine = get_disk_path("quarantine") / disk_.uuid;
   stop_process();
+  ASSERT_TRUE(write_file_atomically(quarantine / "cells/INCOMPLETE", ""));
   fs::rename(get_disk_path("cells"), get_disk_path("cells.new"));
   fs::rename(quarantine / "cells", get_disk_path("cells"));
-  ASSERT_TRUE(write_file_atomically(get_disk_path("cells/INCOMPLETE"), ""));
   restart_process();
   expect_intact_volumes({1, 3});
 }

@@ -120,6 +120,16 @@ TEST_P(DamagedFullDiskTest, PowerLossDuringTheReplacementLosesNoOtherVolume) {
   EXPECT_THAT(list_intact_volumes(), testing::ElementsAre(1, 2, 3, 5, 6, 7, 8));
 }
 
+TEST_P(DamagedFullDiskTest, VolumeWithDeletedFilesIsNeverCopiedInPart) {
+  restart_with_capacity(kCapacityBytes);
+  const fs::path quarantine = get_disk_path("quarantine") / disk_.uuid;
+  stop_process();
+  fs::remove_all(get_disk_path("cells"));
+  fs::rename(quarantine / "cells", get_disk_path("cells"));
+  restart_with_capacity(kCapacityBytes);
+  EXPECT_LT(list_intact_volumes().size(), kVolumeCount - 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(ValueBytes, DamagedFullDiskTest, testing::Values(2000, 25'000));
 
 }  // namespace
