@@ -35,7 +35,7 @@ class VolumeServiceAssessor {
  private:
   [[nodiscard]] bool are_writes_blocked(const v1::VolumeStatus& volume) const {
     if (volume.health() == v1::HEALTH_CRITICAL && volume.write_domain_count() < 2) return true;
-    if (map_.get_volume(volume.id()).size() == wire::VOLUME_SIZE_FULL) return true;
+    if (map_.get_volume(volume.id()).size() >= wire::VOLUME_SIZE_FULL) return true;
     return std::ranges::any_of(
         map_.get_volume(volume.id()).config().members(), [&](const wire::Member& member) {
           if (map_.get_disk(member.disk()).is_full() && !is_commit_log(volume.id())) return true;

@@ -10,6 +10,11 @@ namespace twinstore {
 namespace {
 
 constexpr int32_t kMaxLeavingCopiesPerDisk = 2;
+// A log-only second domain is replaced above kMaxCopyFraction, by a disk at or below this fraction.
+constexpr double kMaxLogStartFraction = 0.88;
+
+// What the disk of a second domain must have room for.
+enum class RequiredRoom : uint8_t { kCopy, kLog, kNone };
 
 DiskList get_disks(const CopyList& copies) {
   DiskList disks;
@@ -65,7 +70,9 @@ class MemberSelector {
     if (is_settled && !has_surplus && !is_join_deferred_ && !is_log()) start_move();
     if (!is_settled) keep_full_copies();
     const DiskId shed_disk = is_paced_ && !is_log() ? shed_copy() : 0;
-    if (count_domains() < 2 && !add_second_domain(true)) add_second_domain(false);
+    if (count_domains() < 2 && !add_second_domain(RequiredRoom::kCopy) &&
+        !add_second_domain(RequiredRoom::kLog))
+      add_second_domain(RequiredRoom::kNone);
     if (!is_log()) set_log_only_flags();
     return {std::move(members_), lacks_room_, shed_disk};
   }
@@ -253,9 +260,17 @@ class MemberSelector {
     return disk;
   }
 
+  // Whether `copy` is a good choice for a member that takes only the log, which it cannot trim.
+  [[nodiscard]] bool can_take_log(const Copy& copy) const {
+    const DiskView& view = get_view(copy.disk);
+    if (!is_in_service(copy.disk) || view.is_full) return false;
+    if (!copy.is_member && (is_draining(copy.disk) || (is_paced_ && !view.is_stable))) return false;
+    return view.report == nullptr ||
+           !is_filled_above(*view.report, copy.is_member ? kMaxCopyFraction : kMaxLogStartFraction);
+  }
+
   // Nothing commits in one disk group (C11), so any working disk of another group is better than none.
-  // Unless `needs_room`, that may be a disk that can take only the log.
-  bool add_second_domain(bool needs_room) {
+  bool add_second_domain(RequiredRoom room) {
     if (members_.empty()) return false;
     const auto get_copy = [&](DiskId disk) {
       const auto copy = std::ranges::find(copies_, disk, &Copy::disk);
@@ -266,14 +281,19 @@ class MemberSelector {
       const bool is_suspect =
           service_ == DiskCondition::kUp && get_view(disk).condition == DiskCondition::kSuspect;
       if (get_slot(disk).group == first.group || (!is_in_service(disk) && !is_suspect)) return -1;
-      if (needs_room && (get_view(disk).is_full || !can_complete(get_copy(disk)))) return -1;
+      if (room == RequiredRoom::kCopy && (get_view(disk).is_full || !can_complete(get_copy(disk)))) return -1;
+      if (room == RequiredRoom::kLog && !can_take_log(get_copy(disk))) return -1;
       const auto copy = std::ranges::find(copies_, disk, &Copy::disk);
       const int data_cost = copy == copies_.end() ? (get_view(disk).is_filling || is_draining(disk) ? 3 : 2)
                                                   : (copy->is_member ? 0 : 1);
       return (get_view(disk).is_full ? 16 : 0) + (is_suspect ? 8 : 0) +
              (get_slot(disk).node == first.node ? 4 : 0) + data_cost;
     };
-    for (const SiteId site : {first.site, 1 - first.site}) {
+    // A copy within the site spares the link. A log in the other site keeps the writes in two sites.
+    const SiteId other_site = 1 - first.site;
+    const SiteId preferred_site =
+        room == RequiredRoom::kLog && !context_.view.is_site_lost[other_site] ? other_site : first.site;
+    for (const SiteId site : {preferred_site, 1 - preferred_site}) {
       const DiskId disk = context_.placement.choose_disk(site, volume_.id(), get_cost);
       if (disk == 0) continue;
       members_.push_back(get_copy(disk));

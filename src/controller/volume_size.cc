@@ -10,6 +10,8 @@ namespace {
 // Fractions of a disk. Above the second, a stale copy could not be replaced beside its successor.
 constexpr double kLargeFraction = 0.25;
 constexpr double kMaxFraction = 0.5;
+// Below kFullFraction, at which all volumes of the disk would refuse writes.
+constexpr double kMaxLogFraction = 0.92;
 // A state lasts until its threshold is undercut by this much.
 constexpr double kHysteresis = 0.02;
 
@@ -27,6 +29,17 @@ double get_fraction(const wire::DiskReport& report, uint64_t bytes) {
   return static_cast<double>(bytes) / static_cast<double>(report.capacity_bytes());
 }
 
+// A log-only member cannot trim, because its entries are the second copy of acknowledged writes.
+bool is_log_full(const ClusterView& view, const wire::VolumeInfo& volume) {
+  const double margin = volume.size() == wire::VOLUME_SIZE_LOG_FULL ? kHysteresis : 0;
+  return volume.lacks_room() &&
+         std::ranges::any_of(volume.config().members(), [&](const wire::Member& member) {
+           const wire::DiskReport* report = view.disks[member.disk()].report;
+           return member.is_log_only() && report != nullptr &&
+                  is_filled_above(*report, kMaxLogFraction - margin);
+         });
+}
+
 }  // namespace
 
 uint64_t get_large_volume_bytes(const ClusterView& view, const wire::VolumeInfo& volume) {
@@ -39,6 +52,7 @@ uint64_t get_large_volume_bytes(const ClusterView& view, const wire::VolumeInfo&
 }
 
 wire::VolumeSize assess_volume_size(const ClusterView& view, const wire::VolumeInfo& volume) {
+  if (is_log_full(view, volume)) return wire::VOLUME_SIZE_LOG_FULL;
   const double large_margin = volume.size() == wire::VOLUME_SIZE_NORMAL ? 0 : kHysteresis;
   const double full_margin = volume.size() == wire::VOLUME_SIZE_FULL ? kHysteresis : 0;
   std::optional<wire::VolumeSize> size;

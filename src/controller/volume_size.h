@@ -11,7 +11,7 @@ namespace twinstore {
 // member does not count, because it may hold two generations.
 uint64_t get_large_volume_bytes(const ClusterView& view, const wire::VolumeInfo& volume);
 
-// Unchanged while no in-sync member reports.
+// Unchanged while no in-sync member reports, unless the log of a log-only member is full.
 wire::VolumeSize assess_volume_size(const ClusterView& view, const wire::VolumeInfo& volume);
 
 // Whether the disk is an in-sync member of a volume that takes much of it.

@@ -20,7 +20,7 @@ void SpaceGuard::apply_map() {
   is_any_full_ =
       std::ranges::any_of(map_.get_disks(), [](const auto& entry) { return entry.second.is_full(); }) ||
       std::ranges::any_of(map_.get_volumes(),
-                          [](const auto& entry) { return entry.second.size() == wire::VOLUME_SIZE_FULL; });
+                          [](const auto& entry) { return entry.second.size() >= wire::VOLUME_SIZE_FULL; });
 }
 
 Result<> SpaceGuard::check_commit(const v1::CommitRequest& request) const {
@@ -33,6 +33,12 @@ Result<> SpaceGuard::check_commit(const v1::CommitRequest& request) const {
           fmt::format("volume {}, which holds the key {:?}, is too large for its disks; delete records or "
                       "spread them over more tags",
                       volume->id(), mutation.key()));
+    }
+    if (volume->size() == wire::VOLUME_SIZE_LOG_FULL) {
+      return make_refusal(
+          fmt::format("volume {} has one full copy, and no disk has room for more of its log; "
+                      "restore the missing disks or add disks",
+                      volume->id()));
     }
     for (const wire::Member& member : volume->config().members()) {
       const wire::DiskInfo& disk = map_.get_disk(member.disk());

@@ -15,6 +15,29 @@ namespace {
 constexpr size_t kEntryFetchBytes = 256 << 10;
 constexpr size_t kChunkFetchBytes = 2 << 20;
 constexpr Duration kStallBackoff = 100ms;
+constexpr uint64_t kFreeBytesPerUnflushedByte = 8;
+
+// Fetched entries are trimmed only after a flush, and a gap can be much larger than the free space.
+uint64_t get_max_unflushed_bytes(const DiskStore& store) {
+  const DiskHealth health = store.get_health();
+  if (health.capacity_bytes == 0) return UINT64_MAX;
+  const uint64_t free_bytes = health.capacity_bytes - std::min(health.capacity_bytes, health.used_bytes);
+  return 1 + (free_bytes / kFreeBytesPerUnflushedByte);
+}
+
+// The lowest working disk above `previous` that is or was a member without being in sync now, or 0. Such a
+// disk keeps the entries that it could not apply.
+DiskId find_next_log_holder(const ClusterMap& map, const wire::VolumeInfo& volume, DiskId previous) {
+  std::set<DiskId> disks;
+  for (const wire::StaleCopy& stale : volume.stale()) disks.insert(stale.disk());
+  for (const wire::Member& member : volume.config().members()) {
+    if (member.is_log_only()) disks.insert(member.disk());
+  }
+  const auto next = std::find_if(disks.upper_bound(previous), disks.end(), [&](DiskId disk) {
+    return map.get_disk(disk).state() == wire::DISK_STATE_UP && !is_outvoted(volume, disk);
+  });
+  return next == disks.end() ? 0 : *next;
+}
 
 }  // namespace
 
@@ -179,6 +202,8 @@ void GapFetcher::send_fetch() {
     permit_.reset();
     is_busy_ = false;
     resume_time_ = context_.runtime.now() + kStallBackoff;
+    // The logs may still complete a stale copy, and need no space beside it.
+    if (replica_.is_base_usable() && replica_.get_contiguous_index() != 0) handle_failure();
     return;
   }
   if (!is_urgent_ && cursor_.step % sources_.size() == 0) {
@@ -186,8 +211,7 @@ void GapFetcher::send_fetch() {
       return context_.pacer.get_source_delay(context_.map.get_disk(source).node());
     });
   }
-  wire::PeerMessage message;
-  wire::Fetch& fetch = *message.mutable_fetch();
+  wire::Fetch fetch;
   fetch.set_volume(replica_.get_volume());
   fetch.set_source_disk(get_source());
   fetch.set_target_disk(replica_.get_disk().id);
@@ -197,8 +221,9 @@ void GapFetcher::send_fetch() {
   fetch.set_is_last_copy(!is_urgent_ && make_fetch_demand().full_copy_count <= 1);
 
   const std::optional<LogRun> gap = replica_.is_base_usable() ? replica_.find_gap(last_index_) : std::nullopt;
-  const auto request_entries = [&fetch](const LogRun& run) {
-    fetch.set_max_bytes(kEntryFetchBytes);
+  const auto request_entries = [&](const LogRun& run) {
+    fetch.set_max_bytes(
+        std::min<uint64_t>(kEntryFetchBytes, get_max_unflushed_bytes(replica_.get_disk().store)));
     fetch.mutable_entries()->set_epoch(run.epoch);
     fetch.mutable_entries()->set_first(run.first);
     fetch.mutable_entries()->set_last(run.last);
@@ -219,9 +244,29 @@ void GapFetcher::send_fetch() {
     // A source that is merely slow or busy is no reason for a full copy.
     return handle_failure();
   }
-  outstanding_ = fetch;
+  outstanding_ = std::move(fetch);
+  log_holder_ = 0;
+  send_outstanding();
+}
+
+void GapFetcher::send_outstanding() {
+  wire::PeerMessage message;
+  *message.mutable_fetch() = *outstanding_;
   timeout_time_ = context_.runtime.now() + kFetchTimeout;
-  context_.send_to_disk(get_source(), Lane::kData, std::move(message));
+  context_.send_to_disk(outstanding_->source_disk(), Lane::kData, std::move(message));
+}
+
+// Beside a volume's last full copy, a stale one is never deleted (C12), so a snapshot may never fit.
+bool GapFetcher::try_next_log_holder() {
+  if (!outstanding_->has_entries() || !outstanding_->is_last_copy() || is_commit_log(replica_.get_volume()))
+    return false;
+  log_holder_ =
+      find_next_log_holder(context_.map, context_.map.get_volume(replica_.get_volume()), log_holder_);
+  if (log_holder_ == 0) return false;
+  outstanding_->set_source_disk(log_holder_);
+  outstanding_->set_fetch_id(outstanding_->fetch_id() + 1);
+  send_outstanding();
+  return true;
 }
 
 void GapFetcher::handle_reply(wire::FetchReply& reply) {
@@ -232,7 +277,10 @@ void GapFetcher::handle_reply(wire::FetchReply& reply) {
                                 outstanding_->has_snapshot() && !outstanding_->snapshot().needs_state();
   cursor_.is_log_trimmed |= reply.status() == wire::FetchReply::STATUS_TRIMMED;
   cursor_.is_staging_gap_trimmed |= reply.status() == wire::FetchReply::STATUS_TRIMMED && is_snapshot_step();
-  if (reply.status() != wire::FetchReply::STATUS_OK) return handle_failure();
+  if (reply.status() != wire::FetchReply::STATUS_OK) {
+    if (!try_next_log_holder()) handle_failure();
+    return;
+  }
   if (outstanding_->has_entries()) {
     if (!store_entries(reply)) return handle_failure();
   } else {
@@ -259,8 +307,17 @@ bool GapFetcher::store_entries(wire::FetchReply& reply) {
   TWINSTORE_PROBE("resync.store_entries");
   if (permit_) permit_->record_progress(reply_bytes, static_cast<int64_t>(reply_bytes));
   mean_entry_bytes_ = reply_bytes / reply.entries_size();
-  replica_.append_fetched(std::move(entries), lifetime_.bind([this] { handle_success(); }));
+  unflushed_bytes_ += reply_bytes;
+  replica_.append_fetched(std::move(entries), lifetime_.bind([this] { finish_entries(); }));
   return true;
+}
+
+void GapFetcher::finish_entries() {
+  DiskStore& store = replica_.get_disk().store;
+  if (unflushed_bytes_ < get_max_unflushed_bytes(store)) return handle_success();
+  unflushed_bytes_ = 0;
+  replica_.write_checkpoint(nullptr);
+  store.flush(lifetime_.bind([this] { handle_success(); }));
 }
 
 bool GapFetcher::store_state(wire::FetchReply& reply) {

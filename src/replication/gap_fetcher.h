@@ -52,9 +52,13 @@ class GapFetcher {
   void request_replay();
   void replay_entries();
   void send_fetch();
+  void send_outstanding();
+  // Repeats a refused fetch of entries at a disk that may have taken only the log. False if none is left.
+  bool try_next_log_holder();
   void handle_failure();
   void handle_success();
   bool store_entries(wire::FetchReply& reply);
+  void finish_entries();
   bool store_state(wire::FetchReply& reply);
   bool store_chunk(wire::FetchReply& reply);
   void finish_chunk(const IngestResult& result, ChunkPosition next_position);
@@ -85,8 +89,12 @@ class GapFetcher {
   bool is_stalled_ = false;
   std::unique_ptr<ResyncPermit> permit_;
   std::optional<wire::Fetch> outstanding_;
+  // The disk that `outstanding_` went to instead of the source, or 0.
+  DiskId log_holder_ = 0;
   // In the latest reply; a guess before the first.
   size_t mean_entry_bytes_ = 1024;
+  // Of the entries fetched since this fetcher last flushed the store.
+  uint64_t unflushed_bytes_ = 0;
   Time timeout_time_{};
   Time resume_time_{};
   Lifetime lifetime_;

@@ -13,6 +13,8 @@ namespace {
 
 // An idle disk is probed at this interval, and a disk that stops being written within twice as long.
 constexpr Duration kMaintenanceInterval = 200ms;
+// Most entries are applied within this time, which makes a compaction of their segment needless.
+constexpr Duration kSegmentCompactionDelay = 500ms;
 // Bounds the size of the manifest.
 constexpr uint64_t kMaxDefaultRetentionBytes = uint64_t{64} << 30;
 
@@ -140,6 +142,8 @@ class DirectoryStore final : public DiskStore {
     log_.run_maintenance(options_.log_retention_bytes != 0
                              ? options_.log_retention_bytes
                              : std::min(get_capacity_bytes() / 10, kMaxDefaultRetentionBytes));
+    log_.compact_segments(std::min(options_.reclaim_interval, kSegmentCompactionDelay),
+                          verifier_.get_open_segment());
     verifier_.advance_verification();
     maintenance_.update_large_volumes();
     executor_.schedule(kMaintenanceInterval, [this] { run_maintenance(); });

@@ -6,6 +6,7 @@
 #include "common/batching_interval.h"
 #include "disk/aligned_buffer.h"
 #include "storage/disk_layout.h"
+#include "storage/segment_compaction.h"
 
 namespace twinstore {
 namespace {
@@ -17,6 +18,7 @@ constexpr Duration kLazySyncInterval = 40ms;
 constexpr size_t kMaxBacklogBytes = size_t{1} << 30;
 constexpr uint64_t kMinRetainedSegmentCount = 8;
 constexpr int kMaxRecycledCount = 2;
+constexpr size_t kMaxCompactingCount = 8;
 constexpr Duration kReaderCacheTimeout = 30s;
 // The latest write has this fraction of the weight in a moving average.
 constexpr int kAverageDivisor = 8;
@@ -256,50 +258,115 @@ std::set<SegmentId> DiskLog::select_trimmed_segments() {
     if (newer_bytes > retention_bytes_) segments.insert(item->first);
     newer_bytes += item->second;
   }
-  if (segments.empty()) return segments;
 
-  const SegmentId last_candidate = *segments.rbegin();
+  const SegmentId last_candidate = segments.empty() ? 0 : *segments.rbegin();
   std::set<SegmentId> unflushed;
+  for (auto& [segment, pinned] : pinned_segments_) pinned.unapplied_run_count = 0;
+  const PinnedSegment newly_pinned{.start_time = executor_.get_runtime().now()};
   for (const auto& [id, volume] : catalog_.volumes) {
     const AppliedIndexes applied = cells_.get_applied_indexes(id);
     for (const auto& [segment, run] : volume.runs) {
       if (segment > last_candidate) break;
       if (run.last > applied.written) {
         segments.erase(segment);
+        ++pinned_segments_.try_emplace(segment, newly_pinned).first->second.unapplied_run_count;
       } else if (run.last > applied.durable) {
         unflushed.insert(segment);
       }
     }
   }
-  const bool needs_flush = std::erase_if(segments, [&](SegmentId id) { return unflushed.contains(id); }) != 0;
-  if (needs_flush && !std::exchange(is_awaiting_flush_, true)) {
-    cells_.flush([this] {
-      is_awaiting_flush_ = false;
-      write_checkpoint();
-    });
-  }
+  std::erase_if(pinned_segments_, [](const auto& entry) { return entry.second.unapplied_run_count == 0; });
+  for (auto& [segment, pinned] : pinned_segments_) pinned.has_unflushed_run = unflushed.contains(segment);
+  for (const SegmentId segment : compacting_segments_) segments.erase(segment);
+  if (std::erase_if(segments, [&](SegmentId id) { return unflushed.contains(id); }) != 0) flush_cells();
   return segments;
+}
+
+void DiskLog::flush_cells() {
+  if (std::exchange(is_awaiting_flush_, true)) return;
+  cells_.flush([this] {
+    is_awaiting_flush_ = false;
+    write_checkpoint();
+  });
 }
 
 // Does nothing unless a segment was started or can be trimmed.
 void DiskLog::write_checkpoint() {
-  if (is_writing_checkpoint_) return;
+  if (manifest_write_count_ > 0) return;
   const std::set<SegmentId> trimmed = select_trimmed_segments();
   if (trimmed.empty() && checkpoint_segment_ == writer_->get_id()) return;
   std::map<SegmentId, uint64_t> trimmed_sizes;
   for (const SegmentId segment : trimmed) trimmed_sizes[segment] = catalog_.segment_ends.at(segment);
   catalog_.remove_segments(trimmed);
+  write_manifest([this, trimmed_sizes] {
+    for (const auto& [segment, size] : trimmed_sizes) remove_segment(segment, size);
+  });
+}
+
+void DiskLog::write_manifest(Task on_durable) {
   catalog_.cell_sequence = cells_.get_durable_sequence();
   checkpoint_segment_ = writer_->get_id();
-  is_writing_checkpoint_ = true;
+  ++manifest_write_count_;
   executor_.execute(
       maintenance_queue_, WorkClass::kBatch,
       [&disk = disk_, catalog = catalog_] {
         return disk.replace_file(get_manifest_path(disk), encode_manifest(catalog));
       },
-      [this, trimmed_sizes] {
-        is_writing_checkpoint_ = false;
-        for (const auto& [segment, size] : trimmed_sizes) remove_segment(segment, size);
+      [this, on_durable = std::move(on_durable)] {
+        --manifest_write_count_;
+        on_durable();
+      });
+}
+
+// The manifest drops the applied runs first. It then describes both the old file and the new one.
+void DiskLog::compact_segments(Duration delay, SegmentId excluded_segment) {
+  if (!compacting_segments_.empty()) return;
+  const Time now = executor_.get_runtime().now();
+  for (auto& [segment, pinned] : pinned_segments_) {
+    // The doubling bounds the rewrites of a segment that many rebuilds share.
+    const Duration age = now - pinned.start_time;
+    if (segment == excluded_segment || age < std::max(delay, 2 * pinned.compacted_age) ||
+        pinned.unapplied_run_count >= pinned.compacted_run_count)
+      continue;
+    if (pinned.has_unflushed_run) {
+      flush_cells();
+    } else if (compacting_segments_.size() < kMaxCompactingCount) {
+      compacting_segments_.insert(segment);
+      pinned.compacted_run_count = pinned.unapplied_run_count;
+      pinned.compacted_age = age;
+    }
+  }
+  if (compacting_segments_.empty()) return;
+  for (auto& [id, volume] : catalog_.volumes) {
+    const LogIndex durable_index = cells_.get_applied_indexes(id).durable;
+    std::erase_if(volume.runs, [&](const SegmentRun& item) {
+      return item.run.last <= durable_index && compacting_segments_.contains(item.segment);
+    });
+  }
+  // The new files must have the entries of this manifest, even of a volume that is removed meanwhile.
+  std::map<SegmentId, LogCatalog> retained;
+  for (const SegmentId segment : compacting_segments_) retained[segment] = catalog_.select_segment(segment);
+  write_manifest([this, retained = std::move(retained)] {
+    for (const auto& [segment, catalog] : retained) rewrite_segment(segment, catalog);
+  });
+}
+
+void DiskLog::rewrite_segment(SegmentId segment, LogCatalog retained) {
+  // Like a removal, it runs after every queued read of a dropped entry.
+  executor_.execute(
+      read_queue_, WorkClass::kScrub,
+      [&disk = disk_, reader = reader_, segment, retained = std::move(retained)] {
+        reader->evict_index(segment);
+        return compact_segment(disk, segment, retained);
+      },
+      [this, segment](std::optional<uint64_t> end_offset) {
+        compacting_segments_.erase(segment);
+        if (end_offset) {
+          catalog_.segment_ends.at(segment) = *end_offset;
+        } else {
+          // The next attempt follows after the delay.
+          pinned_segments_.erase(segment);
+        }
       });
 }
 

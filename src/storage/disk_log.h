@@ -29,6 +29,9 @@ class DiskLog {
   [[nodiscard]] const LogCatalog& get_catalog() const { return catalog_; }
   // Call periodically. Probes the device if the log was idle since the last call, and trims.
   void run_maintenance(uint64_t retention_bytes);
+  // Call periodically. Frees the applied entries of the segments that unapplied ones have kept beyond the
+  // retention for `delay`, except in `excluded_segment`.
+  void compact_segments(Duration delay, SegmentId excluded_segment);
   // Sets the write counter, stall, evidence age, sync latency and the log's queue delay.
   [[nodiscard]] DiskHealth get_health() const;
   // Returns a blocking task that waits for running work. Close the session first.
@@ -46,6 +49,16 @@ class DiskLog {
     std::vector<Task> callbacks;
   };
 
+  // A segment beyond the retention that has unapplied entries.
+  struct PinnedSegment {
+    Time start_time{};
+    size_t unapplied_run_count = 0;
+    // At its last compaction: the runs that it kept, and the time since `start_time`.
+    size_t compacted_run_count = SIZE_MAX;
+    Duration compacted_age{};
+    bool has_unflushed_run = false;
+  };
+
   Group& get_open_group(VolumeId volume);
   void add_record(LogRecord record, Payload payload);
   // When the next write is due. Requires a waiting group.
@@ -56,7 +69,10 @@ class DiskLog {
   void rotate_segment(size_t frame_bytes);
   void probe_device();
   std::set<SegmentId> select_trimmed_segments();
+  void flush_cells();
   void write_checkpoint();
+  void write_manifest(Task on_durable);
+  void rewrite_segment(SegmentId segment, LogCatalog retained);
   void remove_segment(SegmentId segment, uint64_t size);
   [[nodiscard]] uint64_t get_full_segment_bytes() const;
 
@@ -74,6 +90,9 @@ class DiskLog {
   std::vector<std::string> recycled_paths_;
   // Includes those still being renamed.
   int recycled_count_ = 0;
+  // As of the last select_trimmed_segments().
+  std::map<SegmentId, PinnedSegment> pinned_segments_;
+  std::set<SegmentId> compacting_segments_;
 
   // Waiting to be written. A frame takes the first of each, so a commit log never waits for a backlog of
   // other volumes.
@@ -103,7 +122,8 @@ class DiskLog {
   uint64_t last_maintenance_sequence_;
   SegmentId checkpoint_segment_;
   bool is_creating_spare_ = false;
-  bool is_writing_checkpoint_ = false;
+  // Queued or running. They run in order.
+  int manifest_write_count_ = 0;
   bool is_awaiting_flush_ = false;
 };
 

@@ -42,10 +42,9 @@ Result<bool> verify_segment(Disk& disk, SegmentId segment, LogCatalog expected) 
   LogCatalog readable;
   scan_frames(*data, *salt, kFirstFrameOffset,
               [&](const LogFrame& frame) { readable.add_entries(segment, frame); });
-  const std::set<VolumeId> damaged = expected.remove_unreadable_entries(segment, readable);
-  if (damaged.empty()) return true;
-  return report_corruption(disk, path,
-                           fmt::format("entries of volume {} fail their checksum", *damaged.begin()));
+  const Result<> checked = check_readable_entries(segment, std::move(expected), readable);
+  if (checked) return true;
+  return report_corruption(disk, path, checked.error().message);
 }
 
 }  // namespace
@@ -130,12 +129,14 @@ void DiskVerifier::verify_next_file() {
                     [this] { finish_file(); });
   }
   const SegmentId segment = progress_.segment = std::get<SegmentId>(pending.file);
+  open_segment_ = segment;
   run_step(
       [&disk = disk_, segment, expected = catalog_.select_segment(segment)]() -> Result<bool> {
         if (expected.segment_ends.empty()) return false;
         return verify_segment(disk, segment, expected);
       },
       [this, segment](bool exists) {
+        open_segment_ = 0;
         // A trimmed segment leaves the catalog before its file is deleted.
         if (!exists && catalog_.segment_ends.contains(segment)) {
           return executor_.get_session().fail(fmt::format("log segment {} is missing", segment));

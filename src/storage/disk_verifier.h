@@ -32,6 +32,8 @@ class DiskVerifier {
 
   // Call periodically. Starts the next step if it is due.
   void advance_verification();
+  // The segment that is being compared with the catalog, or 0.
+  [[nodiscard]] SegmentId get_open_segment() const { return open_segment_; }
   [[nodiscard]] uint64_t get_finish_micros() const { return progress_.finish_micros; }
   // Returns a blocking task that waits for running work. Close the session first.
   [[nodiscard]] Task create_close_task() const;
@@ -64,6 +66,7 @@ class DiskVerifier {
   Time next_file_time_{};
   Time last_save_time_;
   bool is_step_running_ = false;
+  SegmentId open_segment_ = 0;
 };
 
 }  // namespace twinstore

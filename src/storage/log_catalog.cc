@@ -129,6 +129,12 @@ std::optional<SegmentRun> LogCatalog::find_prefix(VolumeId volume, LogRun run) c
   return prefix;
 }
 
+Result<> check_readable_entries(SegmentId segment, LogCatalog expected, const LogCatalog& readable) {
+  const std::set<VolumeId> damaged = expected.remove_unreadable_entries(segment, readable);
+  if (damaged.empty()) return {};
+  return make_error(ErrorCode::kDataLoss, "entries of volume {} fail their checksum", *damaged.begin());
+}
+
 std::string encode_manifest(const LogCatalog& catalog) {
   std::string body;
   append_sized_bytes(body, catalog.uuid);

@@ -48,6 +48,9 @@ struct LogCatalog {
 // Adds one entry to `runs`, extending a recent run if possible.
 void add_entry_to_runs(std::vector<SegmentRun>& runs, SegmentId segment, Epoch epoch, LogIndex index);
 
+// Fails with kDataLoss unless `readable` has every entry that `expected` has in `segment`.
+Result<> check_readable_entries(SegmentId segment, LogCatalog expected, const LogCatalog& readable);
+
 std::string encode_manifest(const LogCatalog& catalog);
 // Fails as decode_envelope() does.
 Result<LogCatalog> decode_manifest(std::string_view data);

@@ -82,8 +82,12 @@ Result<std::vector<LogEntry>> SegmentReader::read_entries(VolumeId volume, Segme
   return report_corruption(disk_, get_segment_path(disk_, location.segment), entries.error().message);
 }
 
-Result<> SegmentReader::remove_segment(SegmentId segment, const std::string& recycled_path) {
+void SegmentReader::evict_index(SegmentId segment) {
   indexes_.remove_if([&](const SegmentIndex& index) { return index.segment == segment; });
+}
+
+Result<> SegmentReader::remove_segment(SegmentId segment, const std::string& recycled_path) {
+  evict_index(segment);
   const std::string path = get_segment_path(disk_, segment);
   return recycled_path.empty() ? disk_.remove_file(path) : disk_.rename_file(path, recycled_path);
 }

@@ -33,6 +33,8 @@ class SegmentReader {
                                              size_t max_bytes);
   // Deletes the file, or moves it to `recycled_path` if that is not empty.
   Result<> remove_segment(SegmentId segment, const std::string& recycled_path);
+  // Call when the segment's file is replaced.
+  void evict_index(SegmentId segment);
   void clear_cache() { indexes_.clear(); }
 
  private:

@@ -39,6 +39,24 @@ class RebuildSpaceTest : public ScenarioTest {
     }
   }
 
+  std::string find_volume_key(VolumeId volume) {
+    for (int tag = 0;; ++tag) {
+      std::string key = fmt::format("north/{{{}}}/counter", tag);
+      if (get_cluster().get_map().find_key_volume(key) == volume) return key;
+    }
+  }
+
+  // Each disk has two volumes, so the copies of disk 1 fit on no other. Returns one of its volumes.
+  VolumeId fail_disk_without_replacement() {
+    volume_count_ = 8;
+    start_filled_cluster(1, 76);
+    get_cluster().get_disk(1).fail();
+    run_for(5s);
+    VolumeId volume = 1;
+    while (!get_volume(volume).lacks_room()) ++volume;
+    return volume;
+  }
+
   // A simulated disk trims a random part of its logs at each flush, which needs a write.
   void trim_logs() {
     for (int round = 0; round < 5; ++round) {
@@ -84,10 +102,12 @@ class RebuildSpaceTest : public ScenarioTest {
     });
   }
 
-  bool is_lack_of_room_reported() {
+  bool has_finding(const std::string& code) {
     const v1::GetStatusResponse status = get_scenario().get_status().value();
-    return std::ranges::count(status.findings(), "COPIES_LACK_ROOM", &v1::HealthFinding::code) > 0;
+    return std::ranges::count(status.findings(), code, &v1::HealthFinding::code) > 0;
   }
+
+  bool is_lack_of_room_reported() { return has_finding("COPIES_LACK_ROOM"); }
 
   uint32_t volume_count_ = 24;
   uint64_t capacity_bytes_ = 0;
@@ -130,6 +150,58 @@ TEST_F(RebuildSpaceTest, SurvivorWithoutRoomLogsWritesInASecondGroup) {
   cut_power({5, 6, 7, 8});
   restart({5, 6, 7, 8});
   expect_no_full_disk(20s);
+}
+
+TEST_F(RebuildSpaceTest, LogOnlyMemberKeepsWritesInTwoSites) {
+  fail_disk_without_replacement();
+  EXPECT_TRUE(is_lack_of_room_reported());
+  for (VolumeId volume = 1; volume <= volume_count_; ++volume) {
+    const auto response = get_scenario().put(find_volume_key(volume), std::to_string(++write_count_));
+    ASSERT_TRUE(is_committed(response));
+    EXPECT_EQ(response->durability(), v1::DURABILITY_TWO_SITES) << volume;
+  }
+}
+
+TEST_F(RebuildSpaceTest, LogWithoutRoomStopsOnlyItsOwnVolume) {
+  const VolumeId log_volume = fail_disk_without_replacement();
+  constexpr size_t kOverwriteBytes = 4000;
+  const auto overwrite_record = [&](VolumeId volume) {
+    run_for(1s);
+    return get_scenario().put(find_volume_key(volume),
+                              fmt::format("{:x<{}}", ++write_count_, kOverwriteBytes));
+  };
+  uint64_t written_bytes = 0;
+  while (is_committed(overwrite_record(log_volume))) {
+    written_bytes += kOverwriteBytes;
+    ASSERT_LT(100 * get_max_used_bytes() / capacity_bytes_, 95);
+  }
+  // That is the free space of more than two disks.
+  EXPECT_GT(written_bytes, capacity_bytes_ / 2);
+  EXPECT_TRUE(has_finding("VOLUME_LOGS_FULL"));
+  for (VolumeId volume = 1; volume <= volume_count_; ++volume)
+    EXPECT_TRUE(get_volume(volume).lacks_room() || is_committed(overwrite_record(volume))) << volume;
+
+  get_scenario().require_recovery();
+  EXPECT_TRUE(is_committed(overwrite_record(log_volume)));
+}
+
+TEST_F(RebuildSpaceTest, LogThatMovedBetweenDisksSurvivesTheLossOfTheFullCopy) {
+  const VolumeId log_volume = fail_disk_without_replacement();
+  const std::string key = find_volume_key(log_volume);
+  std::string text;
+  // The stale copies are disk 1 and two former log-only members.
+  while (get_volume(log_volume).stale_size() < 3) {
+    text = fmt::format("{:x<4000}", ++write_count_);
+    ASSERT_TRUE(is_committed(get_scenario().put(key, text)));
+    run_for(1s);
+  }
+  const DiskId owner = get_owner(log_volume);
+  cut_power({owner});
+  get_cluster().get_disk(owner).wipe();
+  for (DiskId disk = 1; disk <= kDiskCount; ++disk)
+    get_cluster().get_disk(disk).set_capacity(2 * capacity_bytes_);
+  get_scenario().require_recovery();
+  EXPECT_EQ(read_value(key).text(), text);
 }
 
 TEST_F(RebuildSpaceTest, StaleCopiesAreReplacedAlthoughNoSnapshotFitsBesideThem) {

@@ -1,0 +1,93 @@
+// A log with a volume that cannot apply its entries, as a log-only member or an unfinished rebuild has.
+
+#include <gmock/gmock.h>
+
+#include "common/files.h"
+#include "tests/storage/store_fixture.h"
+
+namespace twinstore {
+namespace {
+
+constexpr VolumeId kAppliedVolume = 1;
+constexpr VolumeId kUnappliedVolume = 2;
+constexpr LogIndex kEntryCount = 400;
+constexpr size_t kUnappliedEntryBytes = 500;
+
+class SegmentCompactionTest : public StoreFixture {
+ protected:
+  // Each segment gets entries of both volumes: 8 MB of the first in all, and 200 KB of the second.
+  void SetUp() override {
+    options_.reclaim_interval = 20ms;
+    options_.scrub_interval = 100ms;
+    restart_process();
+    uuid_ = disk_.uuid;
+    get_store().write_metadata(kUnappliedVolume, "metadata");
+    for (LogIndex index = 1; index <= kEntryCount; ++index) {
+      const auto payload = std::make_shared<const std::string>(generate_bytes(~index, kUnappliedEntryBytes));
+      get_store().append(kUnappliedVolume, {{1, index, payload}}, [] {});
+      get_store().append(kAppliedVolume, {{1, index, create_payload(index)}}, [] {});
+      wait_for_task([this](Task done) { get_store().append(kAppliedVolume, {}, std::move(done)); });
+    }
+  }
+
+  void wait_for_compaction() {
+    wait_until([this] { return get_store().get_health().used_bytes < 4'000'000; });
+  }
+
+  void expect_unapplied_entries() {
+    for (LogIndex index = 1; index <= kEntryCount;) {
+      const std::vector<LogEntry> entries = read_run(kUnappliedVolume, {1, index, kEntryCount});
+      ASSERT_FALSE(entries.empty()) << index;
+      for (const LogEntry& entry : entries)
+        ASSERT_EQ(*entry.payload, generate_bytes(~index++, kUnappliedEntryBytes));
+    }
+  }
+
+  std::string uuid_;
+};
+
+TEST_F(SegmentCompactionTest, UnappliedEntriesRetainNoOtherVolumesEntries) {
+  // The reader caches the offsets from before the compaction.
+  expect_unapplied_entries();
+  write_cells(kAppliedVolume, {}, kEntryCount);
+  wait_for_compaction();
+  expect_unapplied_entries();
+}
+
+TEST_F(SegmentCompactionTest, PowerLossesKeepTheUnappliedEntries) {
+  write_cells(kAppliedVolume, {}, kEntryCount);
+  for (int count = 0; count < 10; ++count) {
+    // A compaction starts with the second maintenance step.
+    run_loop_for(200ms + (count * 2ms));
+    opener_->discard_unsynced_writes();
+    restart_process();
+  }
+  wait_for_compaction();
+  expect_unapplied_entries();
+  EXPECT_EQ(disk_.uuid, uuid_);
+}
+
+TEST_F(SegmentCompactionTest, LostManifestIsRebuiltFromCompactedSegments) {
+  write_cells(kAppliedVolume, {}, kEntryCount);
+  wait_for_compaction();
+  stop_process();
+  std::filesystem::remove(get_disk_path("manifest"));
+  restart_process();
+  expect_unapplied_entries();
+  EXPECT_EQ(disk_.volumes.at(1).metadata, "metadata");
+}
+
+TEST_F(SegmentCompactionTest, DamagedSegmentIsReportedAndNotReplaced) {
+  options_.scrub_interval = 1000h;
+  restart_process();
+  run_loop_for(100ms);
+  const std::filesystem::path path = find_files(get_disk_path("log"), ".segment").at(1);
+  flip_bit(path, 100'000);
+  const std::string damaged_bytes = read_file(path).value();
+  get_store().write({.space = {kAppliedVolume, 0}, .header = "header", .applied_index = kEntryCount}, [] {});
+  EXPECT_THAT(wait_for_failure(), testing::HasSubstr("corrupt data"));
+  EXPECT_TRUE(read_file(path).value() == damaged_bytes);
+}
+
+}  // namespace
+}  // namespace twinstore
