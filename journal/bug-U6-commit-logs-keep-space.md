@@ -1,13 +1,18 @@
-# U6: commit logs held tens of MiB beyond the log retention
+# U6: commit logs hold tens of MiB beyond the log retention
 
-Model-written. `test_disk_space.py` showed it, and had been given larger disks instead.
+Model-written. `test_disk_space.py` showed it. That test had been given larger disks, and had lost two assertions.
 
 **Cause.** A segment is trimmed after a checkpoint. Buffered cells trigger one, but a commit log has none, so it waited for a timer of one to several seconds.
 
 **Fix.** A commit log's applied bytes count like a volume's buffered cells.
 
-**Test.** None fails reliably without it. On its former disks of 64 MiB, `LargeTagTest` failed in 1 of 1 runs before, and in 2 of 5 after.
-
-**Open.** The log still exceeds its retention by a fraction of a second of writes, which at the test's rate takes such a disk over 85%. The test keeps its larger disks.
+**Test.** `LargeTagTest` again asserts that no disk is filling and that no copy moves. It does not fail reliably without the fix.
 
 **Cost.** Under load a commit log writes its header more often, adding at most about a quarter of its bytes.
+
+**Open.** A commit log's header holds its unreleased records. The log keeps four times that size, and level 0 several old headers.
+With four uploaders and 10 MB/s of photos, a log with a retention of 4 MiB peaked at 13 to 26 MiB, and the tables at 3 to 8 MiB. That took a disk of 64 MiB over 85% in 3 of 8 runs,
+which moved copies, and once refused writes early. On its original disks of that size, `LargeTagTest` passed 10 of 10 runs on a busy machine, but had failed 2 of 5 earlier ones.
+It therefore keeps disks of 256 MiB.
+
+**Failed attempt.** Pacing the log to a third of the free space per second delayed the releases. The headers grew, and the peaks did not fall.

@@ -13,8 +13,12 @@ import uuid
 from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, Status, has_finding
 
 PHOTO_BYTES = 400_000
-# Much more than the logs hold, which is a few seconds of uploads.
+# Uploads take up to 30 MiB beyond their data and the log retention (journal/bug-U6-commit-logs-keep-space.md).
 CAPACITY_BYTES = 256 << 20
+
+
+def list_copy_disks(status: Status) -> list[list[str]]:
+    return [sorted(replica["disk"] for replica in volume["replicas"]) for volume in status["volumes"]]
 
 
 class DiskSpaceTestCase(MaintenanceTestCase):
@@ -65,15 +69,15 @@ class LargeTagTest(DiskSpaceTestCase):
         while len(keys) * PHOTO_BYTES < CAPACITY_BYTES * 0.35:
             keys.append(f"north/{{office}}/{len(keys)}")
             self.assertEqual(self.put_photo(keys[-1]), "")
-        self.wait_for_status(lambda status: has_finding(status, "VOLUMES_LARGE"))
+        copy_disks = list_copy_disks(self.wait_for_status(lambda status: has_finding(status, "VOLUMES_LARGE")))
         while not (refusal := self.put_photo(key := f"north/{{office}}/{len(keys)}")):
             keys.append(key)
             self.assertLess(len(keys) * PHOTO_BYTES, CAPACITY_BYTES)
         self.assertIn("too large", refusal)
         status = self.wait_for_status(lambda status: has_finding(status, "VOLUMES_FULL"))
         self.assertEqual({disk["state"] for disk in status["disks"]}, {"COMPONENT_STATE_UP"})
-        # The commit logs' copies of the last photos take space until their next checkpoint.
-        self.wait_for_status(lambda status: not has_finding(status, "DISKS_FILLING"))
+        self.assertFalse(has_finding(status, "DISKS_FILLING"), status["disks"])
+        self.assertEqual(list_copy_disks(status), copy_disks)
         for index in range(8):
             self.assertEqual(self.put_photo(f"state/{index}"), "")
 
