@@ -20,9 +20,12 @@ Model-written. A model that tested the core found it: `storage/log_only_member_f
 
 **Tests.** `SegmentCompactionTest.UnappliedEntriesRetainNoOtherVolumesEntries`, `LogOnlyMemberKeepsWritesInTwoSites` and `LogWithoutRoomStopsOnlyItsOwnVolume` fail without the fix.
 
+**Rerun.** The reproduction and its control pass. With `--two-copies` no disk becomes full, but after 15 s the volumes without room refuse writes, in the end 60% of the commits.
+
 **Cost.** Such a segment is read and written once more, and again as its volumes catch up, at doubling intervals. Its file and manifest row remain.
 
 **Remains.**
 - A volume whose log fits nowhere refuses writes until a disk returns or is added. Its keyspace's outcomes still add to that log, so the disk can reach 95% later.
+- Writes of 5% of a disk per second (8 MB/s on disks of 160 MiB) outran these thresholds and filled the disks.
 - If a part of that log is lost too, and no snapshot fits beside the stale copy, the volume needs more capacity.
 - A second full copy in the same site is preferred to a log in the other one, because it survives the loss of the first. Its writes are acknowledged as `TWO_DISK_GROUPS`.

@@ -10,6 +10,6 @@ With under 4 GiB free, a writer waits until level 0 has fewer than 8 tables, and
 **Failed attempts.** With RocksDB's write stop, a writer waited for ever for a postponed compaction, and the disk could not close. Without any stop, level 0 outgrew the free space.
 A table that overlapped megabytes of the next level blocked all compactions, so such tables are split.
 
-**Tests.** `FullDiskTest`.
+**Tests.** Both cases of `FullDiskTest` fail without the fix. The reproduction and its control pass.
 
 **Cost.** Disks under 40 GiB flush and compact more often; not measured.

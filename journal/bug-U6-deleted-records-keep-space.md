@@ -6,6 +6,6 @@ Model-written. A model that tested storage found it: `storage/deleted-records-ke
 
 **Fix.** Each table counts its records by generation. The reclaimer measures and compacts only the records.
 
-**Test.** `ReclaimerFreesDeletedRecordsBesideManySmallCells`.
+**Test.** `ReclaimerFreesDeletedRecordsBesideManySmallCells` fails without the fix. The reproduction and its control pass.
 
 **Cost.** One table property. A range with a table of 0.2.0 keeps the estimate, over the records' keys only.

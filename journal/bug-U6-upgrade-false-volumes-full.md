@@ -6,6 +6,6 @@ Model-written. A model that tested the operator's tools found it: `operations/up
 
 **Fix.** The migration first adds up each volume's blob references. Moved values are subtracted, and a volume is measured again after its deletions are compacted.
 
-**Test.** `BlobsCountOnlyForTheirOwnVolumes`.
+**Test.** `BlobsCountOnlyForTheirOwnVolumes` fails without the fix. The reproduction and its control pass.
 
 **Cost.** One read of the tables at each start, until the migration ends. Meanwhile a volume's size omits its blobs.
