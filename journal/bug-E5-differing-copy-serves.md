@@ -2,12 +2,12 @@
 
 Model-written. A model that tested the known limits showed it: `known/differing_copy_serves_reads`.
 
-**Cause.** Only status used a scrub's result.
+**Cause.** Only status used a scrub's result. A first fix moved the ownership, but one revision after the mark, and the owner served until it had applied that revision.
 
-**Fix.** While an unmarked member is in sync, a marked copy loses the ownership at once, serves no scan and is no source of a resynchronization. A recovery fetches from it last.
+**Fix.** The revision that marks the owner's copy also replaces the owner. The owner runs the scrub, so it stops serving as soon as it has the result, before it reports it. An outvoted copy answers no scan and exports no snapshot. [The last in-sync copy](bug-E5-outvoted-copy-cloned-in-link-cut.md) has its own entry.
 
-**Test.** `OutvotedCopyNeitherServesReadsNorIsCopied`.
+**Tests.** `OutvotedCopyNeitherServesReadsNorIsCopied`, `LosesOwnershipInTheRevisionThatMarksIt`, `StopsServingBeforeItsNodeHasTheResultInItsMap`.
 
-**Open.** A marked copy still serves when no unmarked one is in sync. The result does not record whether a majority existed, and no command could release a volume that waited for lost copies.
+**Limit.** A copy that is not the owner learns the verdict from the map, and may answer a scan until its node has that revision.
 
-**Cost.** One change of owner, and perhaps a rebuild across the link.
+**Cost.** One change of owner, and perhaps a rebuild across the link. Without a quorum of controllers, a volume whose owner is outvoted waits.

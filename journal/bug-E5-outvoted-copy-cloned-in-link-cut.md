@@ -1,26 +1,22 @@
-# An outvoted copy is cloned during a link cut, and its wrong value then replaces the correct copies
+# E5: an outvoted copy was cloned in a link cut, and its wrong value replaced the correct copies
 
-Model-written. Found by a model that tested the fixes.
+Model-written. A model that tested the fixes found it: `known/outvoted_copy_cloned_in_link_cut`.
 
-**Open.** Its expected failure is `tests/known_issues/known/outvoted_copy_cloned_in_link_cut.py`. No fix has been tried.
+**Symptom.** A scrub marks one copy in North. The link is cut, and North's other disk is emptied. After the link heals, all four copies hold the wrong value, under `HEALTH_OK`.
 
-**Severity:** loss. The E5 fix is incomplete.
+**Cause.** A marked copy counted as outvoted only while an unmarked one was in sync. As the last in-sync copy it became the owner and the source of a clone. The clone had no mark, so South took its snapshot.
 
-A scrub has marked one copy as wrong. If the other disk of that site is rebuilt during a link cut, both sites end with the wrong value, `REPLICA_MISMATCH` disappears, and status says `HEALTH_OK`.
+**Fix.**
 
-**Promises:** B4, B7, O14 ("never served or mirrored"), O17; E5; the changelog's "a copy that a scrub has outvoted no longer serves or is copied". It goes beyond the stated remainder (a marked copy *serves* while no other is in sync): the damage is permanent and unreported.
+- The verdict depends only on the scrub's result, which records whether it had a majority. A result of 0.2.0 had one if it marks a single disk.
+- The planner treats an outvoted copy as in sync only beside another in-sync copy, and never makes it the owner. Otherwise the ordinary recovery runs on another disk, with the outvoted copy as evidence and as a source of log entries.
+- The copy refuses every snapshot fetch. A fetch in progress changes its sources when the mark arrives.
+- It has no vote in later scrubs, so a clone from before the verdict cannot cancel the majority.
+- Failover readiness, the choice of a link cut's winner, and the checks of `site drain`, hardware changes and `declare-lost` do not count it.
+- If only its cells hold the latest writes, the volume waits for `volume accept-loss`, which warns of wrong records. The salvage starts on another copy, and prefers other sources.
 
-**Steps:** Change one cell on north-01-d01 with valid checksums, as in `differing_copy_serves_reads`; the scrub marks that disk. Cut the link. Wipe north-02-d01. After 8 s heal the link, and wait for a scrub. Get. Cut North's power, and get again.
+**Rejected by reasoning.** A clone that inherits the mark leaves the wrong value served during the cut. An outvoted owner that only mirrors would log epoch starts, and trimming those would strand the correct copies. Rebuilding the copy automatically destroys the evidence.
 
-**Got:** `mismatchedDisks` is empty, `HEALTH_OK`, and both reads return `wrong`, also from South, whose two copies were correct and never failed. **Expected:** `right`, with the finding kept.
+**Tests.** `OutvotedCopyTest`, `OutvotedCopyFaultTest`.
 
-**Repeats:** 3 of 3 (two with the read from South). **Control** (the wipe without a link cut): `right` at both sites, the mark stays, exit 0.
-
-**Cause:** `src/cluster/outvoted_copy.h:15-20`: a marked copy is not outvoted while the correct ones are only stale, so `src/replication/gap_fetcher.cc:37` takes it as the source, and the clone does not inherit the mark.
-By reading (no log line shows it): after the cut the marked copy is excluded again, so South's only source is the clone, whose log starts after South's position; South therefore takes a snapshot over its correct data. The next scrub finds four equal copies.
-
-**Fix idea:** a copy whose source is marked is marked too, and an unmarked stale copy catches up by log entries only, also from a marked member.
-
-**Same mistake (by reading):** any absence of the other site (power loss, failed disks), and any cause of a rebuild (the sibling's node stops); `src/replication/recovery.cc:135` only orders marked sources last.
-
-**Also seen, once in 5 runs:** a Get just after status first showed the mark still returned `wrong` from the marked owner. `record_scrub` (`src/controller/revision_planner.cc:204`) seems to take one revision, and the change of owner the next.
+**Cost.** A volume whose only current copy is outvoted is unavailable. A replaced disk keeps its mark until the next scrub. Status still counts the copy in `healthyCopies`, under `HEALTH_CRITICAL`.

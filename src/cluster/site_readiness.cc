@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/outvoted_copy.h"
+
 namespace twinstore {
 namespace {
 
@@ -39,8 +41,8 @@ std::vector<std::string> list_storage_obstacles(const ClusterMap& map, SiteId si
     for (const wire::Member& member : volume.config().members()) {
       if (map.get_disk_site(member.disk()) != site) continue;
       const wire::DiskInfo& disk = map.get_disk(member.disk());
-      has_copy |=
-          member.is_in_sync() && member.incarnation() == disk.incarnation() && up_disks.contains(disk.id());
+      has_copy |= is_usable_copy(volume, member) && member.incarnation() == disk.incarnation() &&
+                  up_disks.contains(disk.id());
       has_full_disk |= disk.is_full();
     }
     (is_commit_log(id) ? missing_log_count : missing_count) += has_copy ? 0 : 1;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/health_findings.h"
+#include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
 #include "cluster/status.h"
 #include "common/text.h"
@@ -41,7 +42,7 @@ Result<AdminChange> plan_site_drain(const ClusterMap& map, const ClusterView& vi
   const Result<> checked =
       check_volumes(map, "have no in-sync copy at the other site", [&](const wire::VolumeInfo& volume) {
         return std::ranges::none_of(volume.config().members(), [&](const wire::Member& member) {
-          return member.is_in_sync() && map.get_disk_site(member.disk()) == other &&
+          return is_usable_copy(volume, member) && map.get_disk_site(member.disk()) == other &&
                  view.disks[member.disk()].condition == DiskCondition::kUp;
         });
       });

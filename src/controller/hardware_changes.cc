@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/health_findings.h"
+#include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
 #include "cluster/status.h"
 #include "common/address.h"
@@ -83,7 +84,7 @@ DiskList list_other_copies(const wire::VolumeInfo& volume, const ClusterView& vi
   DiskList copies;
   for (const wire::Member& member : volume.config().members()) {
     const DiskView& disk = view.disks[member.disk()];
-    if (member.is_in_sync() && disk.condition == DiskCondition::kUp &&
+    if (is_usable_copy(volume, member) && disk.condition == DiskCondition::kUp &&
         disk.incarnation == member.incarnation() && !excluded.contains(member.disk())) {
       copies.push_back(member.disk());
     }

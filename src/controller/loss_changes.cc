@@ -8,6 +8,7 @@
 #include "cluster/disk_history.h"
 #include "cluster/generation.h"
 #include "cluster/health_findings.h"
+#include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
 #include "common/text.h"
 #include "common/utc_time.h"
@@ -38,6 +39,7 @@ class CopyEvidence {
   }
 
   [[nodiscard]] Epoch get_last_full_epoch(DiskId disk) const {
+    if (is_outvoted(volume_, disk)) return 0;
     return twinstore::get_last_full_epoch(map_.get_disk(disk), volume_);
   }
 
@@ -72,7 +74,7 @@ class CopyEvidence {
 
   [[nodiscard]] bool has_in_sync_member() const {
     return std::ranges::any_of(volume_.config().members(), [&](const wire::Member& member) {
-      return member.is_in_sync() && get_disk_state(member.disk()) == CopyState::kWorking &&
+      return is_usable_copy(volume_, member) && get_disk_state(member.disk()) == CopyState::kWorking &&
              view_.disks[member.disk()].incarnation == member.incarnation();
     });
   }
@@ -97,11 +99,11 @@ class CopyEvidence {
         fmt::format("{}, last served in epoch {}: {}", name, volume_.activated_epoch(), outcome));
     for (const DiskId disk : get_copy_disks(volume_)) {
       const Epoch epoch = get_last_full_epoch(disk);
-      response.add_evidence(
-          fmt::format("  {}: {}, {}{}", map_.get_disk(disk).name(),
-                      kStateNames.at(static_cast<size_t>(get_disk_state(disk))),
-                      epoch == 0 ? "no full copy" : fmt::format("in sync in epoch {}", epoch),
-                      absent_disks_.contains(disk) ? ", its earlier data may return" : ""));
+      const std::string content = epoch == 0 ? "no full copy" : fmt::format("in sync in epoch {}", epoch);
+      response.add_evidence(fmt::format("  {}: {}, {}{}", map_.get_disk(disk).name(),
+                                        kStateNames.at(static_cast<size_t>(get_disk_state(disk))),
+                                        is_outvoted(volume_, disk) ? "outvoted by a scrub" : content,
+                                        absent_disks_.contains(disk) ? ", its earlier data may return" : ""));
     }
   }
 
@@ -204,6 +206,10 @@ Result<> add_salvage(const ClusterMap& map, const ClusterView& view, const wire:
     loss = fmt::format("{} MAY BE MISSING OR HALF APPLIED IN ANY VOLUME",
                        has_full_copy ? fmt::format("TRANSACTIONS AFTER {}", time)
                                      : "no disk has a full copy, so THE TRANSACTIONS THAT IT STILL HELD");
+  }
+  for (const DiskId copy : get_copy_disks(volume)) {
+    if (is_outvoted(volume, copy) && evidence.get_disk_state(copy) == CopyState::kWorking)
+      loss += fmt::format("; IT MAY TAKE WRONG RECORDS FROM {}", map.get_disk(copy).name());
   }
   evidence.describe_volume(fmt::format("restarts on {} with everything that the working disks hold; {}",
                                        map.get_disk(disk).name(), loss),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/outvoted_copy.h"
 #include "common/check.h"
 
 namespace twinstore {
@@ -29,7 +30,7 @@ SiteId choose_favoured_site(const ClusterMap& map) {
   for (const auto& [id, volume] : map.get_all_volumes()) {
     std::array<bool, 2> has_copy{};
     for (const wire::Member& member : volume.config().members()) {
-      if (member.is_in_sync()) has_copy[map.get_disk_site(member.disk())] = true;
+      if (is_usable_copy(volume, member)) has_copy[map.get_disk_site(member.disk())] = true;
     }
     for (const SiteId site : {0U, 1U})
       (is_commit_log(id) ? log_counts : volume_counts)[site] += has_copy[site] ? 1 : 0;
@@ -55,7 +56,8 @@ void add_copy_holders(const ClusterMap& map, ReachabilityGraph& graph) {
     ReachabilityGraph::Holders& holders = graph.copy_holders.emplace_back();
     for (const wire::Member& member : volume.config().members()) {
       const wire::DiskInfo& disk = map.get_disk(member.disk());
-      if (member.is_in_sync() && disk.state() != wire::DISK_STATE_FAILED) holders.push_back(disk.node());
+      if (is_usable_copy(volume, member) && disk.state() != wire::DISK_STATE_FAILED)
+        holders.push_back(disk.node());
     }
     if (holders.size() == 1) graph.nodes.at(holders.front()).has_last_copy = true;
   }

@@ -206,23 +206,13 @@ bool is_serving(const ClusterView& view, const wire::VolumeInfo& volume) {
          view.disks[config.owner()].condition >= DiskCondition::kSuspect;
 }
 
-void record_scrub(const wire::VolumeInfo& volume, const wire::VolumeReport* report,
-                  std::optional<wire::VolumeInfo>& row, EventBatch& events) {
-  // A report of an earlier epoch may come from a former owner, and be older than the recorded result.
-  if (report == nullptr || !report->has_scrub() || report->epoch() != volume.config().epoch() ||
-      is_same_scrub(report->scrub(), volume.last_scrub())) {
-    return;
-  }
-  if (!row) row = volume;
-  *row->mutable_last_scrub() = report->scrub();
-  if (!report->scrub().mismatched_disks().empty())
-    events.add_name("REPLICA_MISMATCH", "Volumes whose copies differ", std::to_string(volume.id()));
-}
-
 void add_volume_events(const ClusterView& view, const wire::VolumeInfo& before, const wire::VolumeInfo& after,
                        const wire::VolumeReport* report, EventBatch& events) {
   const std::string name = std::to_string(after.id());
   const wire::VolumeConfig& config = after.config();
+  if (!is_same_scrub(before.last_scrub(), after.last_scrub()) &&
+      !after.last_scrub().mismatched_disks().empty())
+    events.add_name("REPLICA_MISMATCH", "Volumes whose copies differ", name);
   if (after.size() == wire::VOLUME_SIZE_FULL && before.size() != after.size())
     events.add_name("VOLUMES_FULL", "Volumes that are too large to take more data", name);
   if (config.epoch() != before.config().epoch() && config.owner_since_epoch() == config.epoch()) {
@@ -276,7 +266,6 @@ wire::MapUpdate plan_revision(const ClusterMap& map, const ClusterView& view, co
     const auto entry = reports.find(id);
     const wire::VolumeReport* report = entry == reports.end() ? nullptr : entry->second;
     std::optional<wire::VolumeInfo> row = plan_volume(context, volume, report);
-    record_scrub(volume, report, row, events);
     was_degraded |= volume.degraded_since_seconds() != 0;
     is_degraded |= (row ? *row : volume).degraded_since_seconds() != 0;
     if (is_commit_log(id)) are_logs_serving &= is_serving(view, row ? *row : volume);

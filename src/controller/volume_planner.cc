@@ -64,6 +64,20 @@ CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
   return copies;
 }
 
+// An outvoted copy is in sync only beside another in-sync copy whose disk is in no worse a condition.
+// Otherwise the volume continues on that copy, or recovers on one that is not outvoted.
+void demote_outvoted_copies(const PlanContext& context, const wire::VolumeInfo& volume, CopyList& copies) {
+  DiskCondition best_condition = DiskCondition::kDown;
+  for (const Copy& copy : copies) {
+    if (copy.is_in_sync && !is_outvoted(volume, copy.disk))
+      best_condition = std::max(best_condition, context.view.disks[copy.disk].condition);
+  }
+  for (Copy& copy : copies) {
+    if (is_outvoted(volume, copy.disk) && context.view.disks[copy.disk].condition > best_condition)
+      copy.is_in_sync = false;
+  }
+}
+
 // Whether a recovery could find enough evidence. If not, a new configuration would only add to the
 // history, and would evict members that may return in sync. The recovering owner applies the exact rule.
 bool is_recovery_possible(const PlanContext& context, const wire::VolumeInfo& volume) {
@@ -108,13 +122,15 @@ DiskId choose_owner(PlanContext& context, const wire::VolumeInfo& volume, const 
   const Copy& best = *std::ranges::min_element(members, {}, [&](const Copy& copy) {
     const bool is_suspect = context.view.disks[copy.disk].condition == DiskCondition::kSuspect;
     const Epoch staleness = copy.is_in_sync ? 0 : ~copy.last_full_epoch;
-    return std::tuple(!copy.is_in_sync, staleness, is_mismatched(volume, copy.disk), is_suspect,
-                      may_change_site && is_slow(copy), get_slot(copy).site != site, is_slow(copy),
-                      get_slot(copy).node != volume.home_node(),
+    return std::tuple(is_outvoted(volume, copy.disk), !copy.is_in_sync, staleness,
+                      is_mismatched(volume, copy.disk), is_suspect, may_change_site && is_slow(copy),
+                      get_slot(copy).site != site, is_slow(copy), get_slot(copy).node != volume.home_node(),
                       copy.is_leaving || context.map.get_disk(copy.disk).is_draining(),
                       get_slot(copy).owned_count);
   });
-  if (current == members.end() || (best.is_in_sync && !current->is_in_sync)) return best.disk;
+  if (current == members.end() || is_outvoted(volume, current->disk) ||
+      (best.is_in_sync && !current->is_in_sync))
+    return best.disk;
   if (!best.is_in_sync) {
     // The volume serves nothing until its owner has closed its gap, so a more recent copy takes over.
     const bool is_recovered = volume.activated_epoch() >= volume.config().owner_since_epoch();
@@ -265,15 +281,21 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
   }
 }
 
+void record_scrub(RowEditor& row, const wire::VolumeReport* report) {
+  if (report != nullptr && report->has_scrub() && !is_same_scrub(report->scrub(), row.get().last_scrub()))
+    *row.edit().mutable_last_scrub() = report->scrub();
+}
+
 void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport* report) {
   const wire::VolumeInfo& volume = row.get();
   CopyList copies = list_copies(context, volume, report);
+  demote_outvoted_copies(context, volume, copies);
   DiskCondition best_condition = DiskCondition::kDown;
   Epoch best_full_epoch = 0;
   const Copy* owner_copy = nullptr;
   for (const Copy& copy : copies) {
     if (copy.is_in_sync) best_condition = std::max(best_condition, context.view.disks[copy.disk].condition);
-    if (!is_reachable(context, copy.disk)) continue;
+    if (!is_reachable(context, copy.disk) || is_outvoted(volume, copy.disk)) continue;
     best_full_epoch = std::max(best_full_epoch, copy.last_full_epoch);
     if (copy.is_member && copy.disk == volume.config().owner()) owner_copy = &copy;
   }
@@ -297,6 +319,7 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
   if (members.empty()) return;
   for (Copy& copy : copies) copy.is_out_of_space |= copy.disk == shed_disk;
   const DiskId owner = choose_owner(context, volume, members);
+  if (is_outvoted(volume, owner)) return;
   if (!is_same_config(volume.config(), members, owner) || (report != nullptr && report->needs_new_epoch()))
     start_epoch(context, row.edit(), copies, members, owner);
   if (lacks_room != row.get().lacks_room()) row.edit().set_lacks_room(lacks_room);
@@ -310,8 +333,12 @@ std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::Vo
   record_progress(context, row, report);
   if (const wire::VolumeSize size = assess_volume_size(context.view, volume); size != volume.size())
     row.edit().set_size(size);
-  reconfigure(context, row,
-              report != nullptr && report->epoch() == volume.config().epoch() ? report : nullptr);
+  // A report of an earlier epoch may come from a former owner, and be older than the recorded scrub.
+  const wire::VolumeReport* current_report =
+      report != nullptr && report->epoch() == volume.config().epoch() ? report : nullptr;
+  // The revision that marks the owner's copy also replaces the owner.
+  record_scrub(row, current_report);
+  reconfigure(context, row, current_report);
   const bool is_degraded = !has_target_copies(context, row.get().config());
   if (is_degraded != (row.get().degraded_since_seconds() != 0)) {
     row.edit().set_degraded_since_seconds(is_degraded ? std::max<uint64_t>(1, context.wall_micros / 1'000'000)

@@ -1,5 +1,6 @@
 #include "node/hosted_record_volume.h"
 
+#include "cluster/outvoted_copy.h"
 #include "replication/write_set.h"
 
 namespace twinstore {
@@ -11,7 +12,9 @@ void HostedRecordVolume::apply_map() {
   gap_filler_.reset();
   affected_adds_.reset();
   read_only_owner_.reset();
+  is_outvoted_ = is_outvoted(get_node().map.get_volume(volume), get_disk());
   HostedVolume::apply_map();
+  if (!get_replication().is_owner()) is_verdict_pending_ = false;
   if (!get_replication().is_owner() || std::exchange(tenure_, tenure) == tenure) return;
   // The barrier runs while the former owner's leases expire (L13).
   services_.barrier.add_volume(volume, lifetime_.bind([this](std::vector<wire::Commit> commits) {
@@ -81,6 +84,7 @@ std::optional<uint64_t> HostedRecordVolume::find_max_affected_version(uint64_t v
 }
 
 bool HostedRecordVolume::try_handle_message(NodeId sender, wire::PeerMessage& message) {
+  if (is_suspended()) return false;
   if (message.has_pending_writes_reply()) {
     if (read_only_owner_) read_only_owner_->handle_reply(message.pending_writes_reply());
     return true;
@@ -97,6 +101,8 @@ void HostedRecordVolume::handle_ack(const wire::AppendAck& ack) {
 }
 
 void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
+  if (is_suspended() && !read.is_digest())
+    return send_scan_status(get_node(), sender, read, wire::ScanReadReply::STATUS_MISSING);
   serve_snapshot_read(get_node(), get_state(), sender, read);
 }
 

@@ -28,7 +28,7 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
     get_state().set_gap_handler(this);
   }
 
-  [[nodiscard]] bool is_serving() const override { return owner_ && owner_->is_open(); }
+  [[nodiscard]] bool is_serving() const override { return owner_ && owner_->is_open() && !is_suspended(); }
   void apply_map() override;
   void handle_ack(const wire::AppendAck& ack) override;
   void tick() override;
@@ -38,8 +38,11 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   [[nodiscard]] OwnerContext* find_owner_context();
   // Reads a snapshot; any copy that has it may answer.
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
+  // While set, a scrub has outvoted this owner's copy, and the map does not have the result yet.
+  void set_verdict_pending(bool is_pending) { is_verdict_pending_ = is_pending; }
 
  private:
+  [[nodiscard]] bool is_suspended() const { return is_outvoted_ || is_verdict_pending_; }
   void handle_ownership(Mirror* mirror) override;
   bool try_handle_message(NodeId sender, wire::PeerMessage& message) override;
   void take_over_if_ready();
@@ -60,6 +63,9 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   // The takeover of `owner_` has begun.
   bool is_taking_over_ = false;
   std::unique_ptr<ReadOnlyOwner> read_only_owner_;
+  // According to the map.
+  bool is_outvoted_ = false;
+  bool is_verdict_pending_ = false;
   Lifetime lifetime_;
 };
 

@@ -47,7 +47,11 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
       reads_(context_),
       commits_(context_, clock_, reads_, std::bind_front(&VolumeHost::find_coordinator, &volumes_)),
       scans_(context_, clock_),
-      scrubber_(context_, options_.scrub_interval),
+      scrubber_(context_, options_.scrub_interval,
+                [this](VolumeId volume, bool is_result_pending) {
+                  if (HostedVolume* owner = volumes_.find_owner(volume))
+                    static_cast<HostedRecordVolume*>(owner)->set_verdict_pending(is_result_pending);
+                }),
       statistics_(
           context_, load_, admission_, pacer_, service_, [this] { return make_report(); },
           options_.get_certificate_expiry),

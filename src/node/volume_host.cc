@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/outvoted_copy.h"
 #include "common/check.h"
 
 namespace twinstore {
@@ -203,8 +202,7 @@ void VolumeHost::handle_message(NodeId sender, wire::PeerMessage& message) {
 
 void VolumeHost::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
   HostedRecordVolume* copy = as_record_volume(read.volume(), find_copy(read.volume(), read.disk()));
-  if (copy != nullptr &&
-      (read.is_digest() || !is_outvoted(context_.map.get_volume(read.volume()), read.disk()))) {
+  if (copy != nullptr) {
     copy->handle_scan_read(sender, read);
   } else {
     send_scan_status(context_, sender, read, wire::ScanReadReply::STATUS_MISSING);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/outvoted_copy.h"
 #include "common/check.h"
 
 namespace twinstore {
@@ -59,7 +60,8 @@ void FetchServer::handle_fetch(NodeId requester, const wire::Fetch& fetch) {
   active_reads_[fetch.fetch_id()] = {requester, fetch, context_.runtime.now() + kPendingNoticeInterval};
   if (fetch.has_entries()) {
     serve_entries(requester, fetch, work_class);
-  } else if (replica_.get_applied().index < fetch.snapshot().minimum_index()) {
+  } else if (replica_.get_applied().index < fetch.snapshot().minimum_index() ||
+             is_outvoted(context_.map.get_volume(fetch.volume()), replica_.get_disk().id)) {
     send_reply(requester, fetch, make_fetch_reply(fetch, wire::FetchReply::STATUS_UNAVAILABLE));
   } else {
     serve_chunk(requester, fetch, work_class);

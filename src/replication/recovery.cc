@@ -105,11 +105,13 @@ void Recovery::start_salvage(const wire::VolumeInfo& volume, const wire::SealRep
 
 bool Recovery::would_waste_snapshot() const {
   if (!last_index_ || replica_.find_staging() == nullptr) return false;
+  const wire::VolumeInfo& volume = context_.map.get_volume(replica_.get_volume());
   const wire::Lineage& lineage = replica_.get_lineage();
   LogIndex missing_index = replica_.is_base_usable() ? replica_.get_contiguous_index() + 1 : 1;
   for (LogIndex previous_index = 0; std::exchange(previous_index, missing_index) != missing_index;) {
     for (const auto& [disk, reply] : replies_) {
-      if (has_base_at(reply, lineage, missing_index)) missing_index = reply.applied_index() + 1;
+      if (has_base_at(reply, lineage, missing_index) && !is_outvoted(volume, disk))
+        missing_index = reply.applied_index() + 1;
       const std::optional<LogRun> run = find_logged_run(reply, lineage, missing_index);
       if (run && run->first == missing_index) missing_index = run->last + 1;
     }
@@ -132,8 +134,7 @@ void Recovery::update_sources() {
   std::ranges::stable_partition(sources, [&](DiskId disk) {
     return context_.map.get_disk_site(disk) == context_.map.get_disk_site(self);
   });
-  const wire::VolumeInfo& volume = context_.map.get_volume(replica_.get_volume());
-  std::ranges::stable_partition(sources, [&](DiskId disk) { return !is_mismatched(volume, disk); });
+  order_mismatched_last(context_.map.get_volume(replica_.get_volume()), sources);
   fetcher_.set_goal(std::move(sources), *last_index_, true);
 }
 

@@ -29,6 +29,8 @@ ReplicatedVolume::ReplicatedVolume(const NodeContext& context, LocalDisk disk, c
 
 void ReplicatedVolume::apply_map() {
   const wire::VolumeConfig& config = get_info().config();
+  // A scrub's result may exclude a source within an epoch.
+  if (config.epoch() == epoch_ && stream_) update_resync_sources();
   if (config.epoch() == epoch_) return;
   TWINSTORE_CHECK(config.epoch() > epoch_);
   epoch_ = config.epoch();
@@ -43,10 +45,11 @@ void ReplicatedVolume::apply_map() {
   stream_.reset();
   recovery_.reset();
   resync_sources_.clear();
-  if (is_member && !is_owner_)
-    resync_sources_ = choose_resync_sources(context_.map, replica_.get_volume(), disk.id);
-  // A fetch outlasts an epoch that keeps its sources, since its reply is checked against the lineage.
-  if (!fetcher_.has_sources(resync_sources_)) fetcher_.set_goal({}, 0, false);
+  if (is_member && !is_owner_) {
+    update_resync_sources();
+  } else {
+    fetcher_.set_goal({}, 0, false);
+  }
   if (mirror_ && is_owner_ && are_leases_released_ &&
       config.owner_since_epoch() <= mirror_->get_first_epoch()) {
     mirror_->start_epoch();
@@ -61,6 +64,12 @@ void ReplicatedVolume::apply_map() {
   } else if (is_member) {
     stream_ = std::make_unique<MemberStream>(context_, replica_, config);
   }
+}
+
+void ReplicatedVolume::update_resync_sources() {
+  resync_sources_ = choose_resync_sources(context_.map, replica_.get_volume(), replica_.get_disk().id);
+  // A fetch outlasts an epoch that keeps its sources, since its reply is checked against the lineage.
+  if (!fetcher_.has_sources(resync_sources_)) fetcher_.set_goal({}, 0, false);
 }
 
 void ReplicatedVolume::advance_ownership() {

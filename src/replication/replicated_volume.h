@@ -42,6 +42,7 @@ class ReplicatedVolume {
   [[nodiscard]] std::optional<wire::VolumeReport> make_report() const;
 
  private:
+  void update_resync_sources();
   [[nodiscard]] const wire::VolumeInfo& get_info() const {
     return context_.map.get_volume(replica_.get_volume());
   }

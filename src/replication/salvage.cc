@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/outvoted_copy.h"
 #include "common/check.h"
 #include "replication/recovery_evidence.h"
 
@@ -62,6 +63,7 @@ void Salvage::close_next_gap() {
       sources_.push_back(disk);
     }
   }
+  order_mismatched_last(context_.map.get_volume(replica_.get_volume()), sources_);
   fetcher_.set_goal(sources_, kMaxIndex, true);
   // A usable base loads the entries in its own log by itself.
   if (sources_.empty() && !(replica_.is_base_usable() && next_index == missing_index))

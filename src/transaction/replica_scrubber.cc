@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/outvoted_copy.h"
 #include "common/check.h"
 
 namespace twinstore {
@@ -31,8 +32,12 @@ ReplicaScrubber::Scrub::Scrub(const NodeContext& context, const wire::VolumeInfo
     copies[member.disk()].progress_time = context.runtime.now();
 }
 
-ReplicaScrubber::ReplicaScrubber(const NodeContext& context, Duration interval)
-    : context_(context), interval_(interval), start_seconds_(get_wall_seconds(context.runtime)) {}
+ReplicaScrubber::ReplicaScrubber(const NodeContext& context, Duration interval,
+                                 OutvotedOwnerListener listener)
+    : context_(context),
+      interval_(interval),
+      listener_(std::move(listener)),
+      start_seconds_(get_wall_seconds(context.runtime)) {}
 
 // Each volume has a fixed offset in the interval, which spreads the work and survives a change of owner.
 bool ReplicaScrubber::is_due(const wire::VolumeInfo& volume) const {
@@ -164,13 +169,26 @@ void ReplicaScrubber::send_leases(Duration duration) {
 void ReplicaScrubber::record_result() {
   TWINSTORE_PROBE("scrub.finish");
   std::map<uint64_t, size_t> digest_counts;
-  for (const auto& [disk, copy] : scrub_->copies) ++digest_counts[copy.digest];
+  const wire::VolumeInfo& volume = context_.map.get_volume(scrub_->volume);
+  size_t vote_count = 0;
+  for (const auto& [disk, copy] : scrub_->copies) {
+    // Together with a copy that was made from it before the verdict, it could cancel the majority.
+    if (is_outvoted(volume, disk)) continue;
+    ++digest_counts[copy.digest];
+    ++vote_count;
+  }
   wire::ScrubResult& result = unrecorded_results_[scrub_->volume];
   result.set_time_seconds(get_wall_seconds(context_.runtime));
   result.set_epoch(scrub_->epoch);
   for (const auto& [disk, copy] : scrub_->copies) {
-    if (2 * digest_counts[copy.digest] <= scrub_->copies.size()) result.add_mismatched_disks(disk);
+    if (2 * digest_counts[copy.digest] > vote_count) {
+      result.set_has_majority(true);
+    } else {
+      result.add_mismatched_disks(disk);
+    }
   }
+  if (result.has_majority() && std::ranges::count(result.mismatched_disks(), volume.config().owner()) > 0)
+    listener_(scrub_->volume, true);
 }
 
 void ReplicaScrubber::fill_report(wire::NodeReport& report) {
@@ -178,8 +196,10 @@ void ReplicaScrubber::fill_report(wire::NodeReport& report) {
   std::erase_if(unrecorded_results_, [&](const auto& entry) {
     const auto& [volume, result] = entry;
     // A new owner finds the volume still due.
-    return map.find_owner_node(volume) != context_.node ||
-           is_same_scrub(result, map.get_volume(volume).last_scrub());
+    const bool is_obsolete = map.find_owner_node(volume) != context_.node ||
+                             is_same_scrub(result, map.get_volume(volume).last_scrub());
+    if (is_obsolete) listener_(volume, false);
+    return is_obsolete;
   });
   for (const auto& [id, result] : unrecorded_results_) {
     const auto existing = std::ranges::find(*report.mutable_volumes(), id, &wire::VolumeReport::id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -12,7 +13,11 @@ namespace twinstore {
 // It finds what checksums cannot: copies that are each intact but hold different records.
 class ReplicaScrubber {
  public:
-  ReplicaScrubber(const NodeContext& context, Duration interval);
+  // Called with true when a result outvotes the owner's own copy, and with false when the map has that result
+  // or another node owns the volume.
+  using OutvotedOwnerListener = std::function<void(VolumeId volume, bool is_result_pending)>;
+
+  ReplicaScrubber(const NodeContext& context, Duration interval, OutvotedOwnerListener listener);
 
   // These ignore replies to other callers.
   void handle_step_reply(const wire::SnapshotStepReply& reply);
@@ -53,6 +58,7 @@ class ReplicaScrubber {
 
   const NodeContext& context_;
   const Duration interval_;
+  const OutvotedOwnerListener listener_;
   const uint64_t start_seconds_;
   std::optional<Scrub> scrub_;
   Time next_search_time_{};

@@ -1,0 +1,185 @@
+// One cell of the owner's copy in the north is altered, so a scrub outvotes that copy.
+#include "cluster/outvoted_copy.h"
+
+#include "sim/fault_injector.h"
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+class OutvotedCopyTest : public ScenarioTest {
+ protected:
+  void SetUp() override { start_with_altered_copy(1); }
+
+  void start_with_altered_copy(uint64_t seed) {
+    start_cluster({.seed = seed,
+                   .nodes_per_site = 2,
+                   .groups_per_site = 2,
+                   .disk = {.flush_interval = 100ms, .trim_probability = 1, .full_trim_probability = 1}});
+    end_without_recovery();
+    ASSERT_TRUE(put_text("right"));
+    run_for(5s);
+    altered_disk_ = get_owner();
+    sibling_disk_ = 3 - altered_disk_;
+    alter_cell(altered_disk_);
+  }
+
+  void alter_cell(DiskId id) {
+    Disk& disk = get_cluster().get_disk(id);
+    std::string cell = disk.get_visible_cells().find_volume(1)->generations.begin()->second.at(kKey);
+    cell.back() ^= 1;
+    disk.alter_cell(1, kKey, cell);
+  }
+
+  [[nodiscard]] bool wait_for_new_owner() {
+    return wait_until([&] { return get_owner() == sibling_disk_ && is_activated(); });
+  }
+
+  FaultId cut_link() {
+    const FaultId fault = cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+    EXPECT_TRUE(wait_until([&] { return !is_member(3) && !is_member(4) && is_activated(); }));
+    return fault;
+  }
+
+  // Waits for two results, because the first may come from an earlier snapshot.
+  std::vector<DiskId> wait_for_mismatched_disks() {
+    for (int count = 0; count < 2; ++count) {
+      const uint64_t seconds = get_volume().last_scrub().time_seconds();
+      EXPECT_TRUE(wait_until([&] { return get_volume().last_scrub().time_seconds() > seconds; }));
+    }
+    const auto& disks = get_volume().last_scrub().mismatched_disks();
+    return {disks.begin(), disks.end()};
+  }
+
+  void expect_no_answer() {
+    const Result<v1::Record> record = get_scenario().get(kKey);
+    EXPECT_FALSE(record) << record->value().text();
+  }
+
+  Result<v1::ChangeResponse> accept_loss() {
+    Client& client = get_cluster().add_client(kNorth);
+    v1::AcceptLossRequest request;
+    request.add_volumes(1);
+    const auto send_request = [&] {
+      return get_scenario().wait_for_call<v1::ChangeResponse>(
+          [&](auto done) { client.call_admin<v1::ChangeResponse>("AcceptLoss", request, {}, done); });
+    };
+    request.set_is_dry_run(true);
+    Result<v1::ChangeResponse> evidence = send_request();
+    if (!evidence) return evidence;
+    request.set_is_dry_run(false);
+    request.set_confirmation_code(evidence->confirmation_code());
+    return send_request();
+  }
+
+  DiskId altered_disk_ = 0;
+  DiskId sibling_disk_ = 0;
+};
+
+TEST_F(OutvotedCopyTest, LosesOwnershipInTheRevisionThatMarksIt) {
+  ASSERT_TRUE(wait_until([&] { return is_mismatched(get_volume(), altered_disk_); }));
+  EXPECT_EQ(get_owner(), sibling_disk_);
+}
+
+TEST_F(OutvotedCopyTest, StopsServingBeforeItsNodeHasTheResultInItsMap) {
+  RecordingClient& client = get_scenario().add_client({altered_disk_});
+  hold_messages(Message::kMapUpdate);
+  ASSERT_TRUE(wait_until([&] { return is_mismatched(get_volume(), altered_disk_); }));
+  EXPECT_FALSE(get_scenario().get(kKey, 1s, &client));
+}
+
+TEST_F(OutvotedCopyTest, NeitherServesNorIsCopiedAsTheLastInSyncCopy) {
+  ASSERT_TRUE(wait_for_new_owner());
+  get_cluster().get_disk(altered_disk_).disable_background_flush();
+  const FaultId fault = cut_link();
+  ASSERT_TRUE(put_text("during the cut", "north/y"));
+  run_for(3s);
+  get_cluster().get_disk(sibling_disk_).wipe();
+  run_for(10s);
+  expect_no_answer();
+  EXPECT_FALSE(is_in_sync(sibling_disk_));
+
+  get_network().remove_fault(fault);
+  EXPECT_EQ(read_value().text(), "right");
+  EXPECT_EQ(read_value("north/y").text(), "during the cut");
+  EXPECT_EQ(wait_for_mismatched_disks(), std::vector{altered_disk_});
+}
+
+TEST_F(OutvotedCopyTest, VolumeRecoversWhenTheSiblingRestarts) {
+  ASSERT_TRUE(wait_for_new_owner());
+  cut_link();
+  ASSERT_TRUE(put_text("during the cut", "north/y"));
+  cut_power({sibling_disk_});
+  run_for(10s);
+  expect_no_answer();
+  restart({sibling_disk_});
+  EXPECT_EQ(read_value().text(), "right");
+  EXPECT_EQ(read_value("north/y").text(), "during the cut");
+}
+
+TEST_F(OutvotedCopyTest, WritesThatOnlyItsCellsHoldNeedAcceptLoss) {
+  ASSERT_TRUE(wait_for_new_owner());
+  const FaultId fault = cut_link();
+  ASSERT_TRUE(put_text("during the cut", "north/y"));
+  run_for(5s);
+  get_cluster().get_disk(sibling_disk_).wipe();
+  run_for(5s);
+  get_network().remove_fault(fault);
+  run_for(30s);
+  expect_no_answer();
+
+  ASSERT_TRUE(declare_disk_lost(sibling_disk_));
+  // The invariants do not allow for a salvage.
+  ASSERT_EQ(get_scenario().get_world().get_violation(), std::nullopt);
+  get_scenario().get_world().ignore_violations();
+  const Result<v1::ChangeResponse> response = accept_loss();
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_NE(response->evidence(0).find("WRONG RECORDS"), std::string::npos);
+  EXPECT_EQ(read_value("north/y").text(), "during the cut");
+  EXPECT_TRUE(put_text("corrected"));
+  EXPECT_TRUE(wait_for_mismatched_disks().empty());
+}
+
+TEST_F(OutvotedCopyTest, DoesNotMakeItsSiteReadyForTakeover) {
+  ASSERT_TRUE(wait_for_new_owner());
+  hold_selected_messages([](const Message& message) { return message.fetch().volume() == 1; });
+  get_cluster().get_disk(sibling_disk_).wipe();
+  run_for(15s);
+  const v1::GetStatusResponse status = get_scenario().get_status().value();
+  ASSERT_EQ(status.sites(kNorth).takeover_obstacles_size(), 1);
+  EXPECT_EQ(status.sites(kNorth).takeover_obstacles(0), "it has no confirmed in-sync copy of 1 of 3 volumes");
+}
+
+TEST_F(OutvotedCopyTest, HasNoVoteInLaterScrubs) {
+  ASSERT_TRUE(wait_for_new_owner());
+  alter_cell(sibling_disk_);
+  EXPECT_EQ(wait_for_mismatched_disks(), (std::vector<DiskId>{1, 2}));
+  EXPECT_EQ(read_value().text(), "right");
+}
+
+// The parameter is the seed.
+class OutvotedCopyFaultTest : public OutvotedCopyTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  void SetUp() override { start_with_altered_copy(GetParam()); }
+
+  std::optional<FaultInjector> injector_;
+};
+
+// TearDown() checks the history of these requests.
+TEST_P(OutvotedCopyFaultTest, NoAnswerIsWrongUnderRandomFaults) {
+  ASSERT_TRUE(wait_until([&] { return is_mismatched(get_volume(), altered_disk_); }));
+  start_workload();
+  injector_.emplace(get_cluster(), FaultOptions{.interval = 700ms});
+  for (int count = 0; count < 40; ++count) {
+    std::ignore = get_scenario().get(kKey, 200ms);
+    run_for(200ms);
+  }
+  injector_->stop();
+  get_scenario().heal_cluster();
+  run_for(5s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OutvotedCopyFaultTest, testing::Range<uint64_t>(1, 25));
+
+}  // namespace
+}  // namespace twinstore::sim
