@@ -94,11 +94,14 @@ class CutCollector {
 
   void add_cuts(NodeId reporter) {
     const NodeRecord& record = reports_.get_records().at(reporter);
-    // A new process has not timed out on these yet, but a node may not return until it reaches them.
-    for (const NodeId target : record.report.uncontacted_nodes()) {
+    const auto block_return = [&](NodeId target) {
       if (is_peer(reporter, target) && !are_in_service(reporter, target))
         graph_.cuts.push_back({reporter, target, CutAge::kNew});
-    }
+    };
+    // A new process has not timed out on these yet, but a node may not return until it reaches them.
+    std::ranges::for_each(record.report.uncontacted_nodes(), block_return);
+    // Over such a path it would soon be evicted again.
+    std::ranges::for_each(record.report.unstable_nodes(), block_return);
     if (record.unreachable_since.empty()) return;
     const SiteCounts reached_counts = count_nodes(graph_, [&](NodeId id, const auto& node) {
       return id != reporter && node.is_reporting && !record.unreachable_since.contains(id);

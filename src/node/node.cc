@@ -269,6 +269,7 @@ wire::NodeReport Node::make_report() {
   for (const NodeId node : leases_.get_silent_nodes(options_.timing.suspicion_timeout / 2))
     report.add_silent_nodes(node);
   for (const NodeId node : leases_.get_uncontacted_nodes()) report.add_uncontacted_nodes(node);
+  for (const NodeId node : leases_.get_unstable_nodes()) report.add_unstable_nodes(node);
   report.set_timestamp(clock_.generate_timestamp());
   pauses_.record_progress(runtime_.now());
   report.set_max_pause_us(std::min<int64_t>(pauses_.get_max_pause() / 1us, UINT32_MAX));

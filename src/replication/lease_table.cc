@@ -16,6 +16,8 @@ constexpr Duration kConnectGracePeriod = 1s;
 constexpr Duration kMaxLatePeriod = 3s;
 // Reads wait while leases lapse, so a link that stays slower for longer than this counts as cut.
 constexpr Duration kMaxLinkDelayDuration = 5s;
+// A peer with a long round trip is stable once it has been reachable for this long.
+constexpr Duration kStablePeriod = 30s;
 
 }  // namespace
 
@@ -48,6 +50,7 @@ void LeaseTable::send_heartbeats(const wire::Heartbeat& base) {
     } else if (own_delay > 0ns && peer.reachable_until > last_send_time_) {
       peer.reachable_until += own_delay;
     }
+    if (now > peer.reachable_until) peer.last_unreachable_time = now;
     peer.is_data_lane_stalled = transport_.is_data_lane_stalled(id);
 
     wire::PeerMessage message;
@@ -222,6 +225,20 @@ std::vector<NodeId> LeaseTable::get_uncontacted_nodes() const {
     const bool is_known = peer != peers_.end() &&
                           (peer->second.echo_count > 0 || last_send_time_ > peer->second.reachable_until);
     if (id != node_ && !is_known) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> LeaseTable::get_unstable_nodes() const {
+  // An echo waits for up to one interval at the peer, and must last for another. The third is for jitter.
+  const Duration max_round_trip =
+      std::max(timing_.suspicion_timeout - 3 * timing_.heartbeat_interval, timing_.suspicion_timeout / 2);
+  std::vector<NodeId> nodes;
+  for (const auto& [id, peer] : peers_) {
+    if (last_send_time_ <= peer.reachable_until && peer.round_trip_time > max_round_trip &&
+        peer.last_unreachable_time > last_send_time_ - kStablePeriod) {
+      nodes.push_back(id);
+    }
   }
   return nodes;
 }

@@ -53,6 +53,8 @@ class LeaseTable {
   }
   // The nodes that have answered no heartbeat of this process, and are not yet unreachable.
   [[nodiscard]] std::vector<NodeId> get_uncontacted_nodes() const;
+  // The nodes that were unreachable recently, and whose round trip is still close to the suspicion timeout.
+  [[nodiscard]] std::vector<NodeId> get_unstable_nodes() const;
   // The latest heartbeat round trip, without the time that the echo waited at the peer.
   [[nodiscard]] Duration get_round_trip_time(NodeId node) const;
   // The median over the reachable nodes of `site` of each one's median recent round trip, if there is any.
@@ -80,6 +82,7 @@ class LeaseTable {
     Timestamp confirmed_timestamp = 0;
     Revision applied_revision = 0;
     Time reachable_until{};
+    Time last_unreachable_time = Time::min();
     // Since when every echo has come too late for its lease to be useful.
     std::optional<Time> late_since;
     bool is_data_lane_stalled = false;

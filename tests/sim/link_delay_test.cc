@@ -46,5 +46,23 @@ TEST_F(LinkDelayTest, LinkThatStaysTooSlowForLeasesCountsAsCut) {
   EXPECT_EQ(read_value().text(), "stored");
 }
 
+using LinkLatencyTest = ScenarioTest;
+
+TEST_F(LinkLatencyTest, RoundTripAtTheLimitOfTheTimeoutDoesNotFlap) {
+  start_cluster(ClusterOptions{});
+  start_workload();
+  const FaultId fault = get_network().add_fault({.sources = get_cluster().list_peers(kNorth),
+                                                 .targets = get_cluster().list_peers(kSouth),
+                                                 .extra_latency = 150ms});
+  run_for(15s);
+  const std::vector<Epoch> epochs = list_epochs();
+  run_for(45s);
+  EXPECT_EQ(list_epochs(), epochs);
+
+  get_network().remove_fault(fault);
+  run_for(5s);
+  EXPECT_TRUE(get_cluster().is_fully_redundant());
+}
+
 }  // namespace
 }  // namespace twinstore::sim
