@@ -4,7 +4,7 @@
 #include <array>
 
 #include "admission/admission_times.h"
-#include "admission/moving_average.h"
+#include "common/moving_average.h"
 
 namespace twinstore {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "admission/moving_average.h"
+#include "common/moving_average.h"
 
 namespace twinstore {
 namespace {

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "admission/admission_times.h"
-#include "admission/moving_average.h"
+#include "common/moving_average.h"
 
 namespace twinstore {
 namespace {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "disk/read_cost.h"
+
 namespace twinstore {
 namespace {
 
@@ -55,6 +57,7 @@ Result<> IoScheduler::perform(IoKind kind, size_t byte_count, absl::FunctionRef<
     const Duration duration = service_time + (mode_ == DiskMode::kReal ? SteadyClock::now() - start : 0ns);
     if (kind == IoKind::kSync || kind == IoKind::kWrite)
       transfer_sizer_.record_write(byte_count, kind == IoKind::kSync, duration);
+    if (kind == IoKind::kRead) thread_read_cost += {1, byte_count, duration};
   }
 
   --admitted_count_;

@@ -53,7 +53,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
                     static_cast<HostedRecordVolume*>(owner)->set_verdict_pending(is_result_pending);
                 }),
       statistics_(
-          context_, load_, admission_, pacer_, service_, [this] { return make_report(); },
+          context_, load_, admission_, pacer_, service_, disks_, [this] { return make_report(); },
           options_.get_certificate_expiry),
       admin_forwarder_(runtime, transport, context_.map, options_.controllers,
                        [this](auto done) { statistics_.collect_reports(std::move(done)); }),

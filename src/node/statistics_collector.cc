@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/disk_projection.h"
 #include "cluster/site_readiness.h"
 #include "common/connect_protocol.h"
 #include "common/version.h"
@@ -16,7 +17,17 @@ double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
+void add_disk_obstacle(const ClusterMap& map, const std::map<DiskId, double>& utilizations,
+                       v1::SiteReadiness& readiness) {
+  const auto busiest =
+      std::ranges::max_element(utilizations, {}, [](const auto& entry) { return entry.second; });
+  if (busiest == utilizations.end() || busiest->second < kSaturatedUtilization) return;
+  readiness.add_obstacles(fmt::format("counters would need {:.0f}% of the throughput of disk {}",
+                                      100 * busiest->second, map.get_disk(busiest->first).name()));
+}
+
 void add_site_readiness(const ClusterMap& map, SiteId site, const std::set<DiskId>& up_disks,
+                        const std::map<DiskId, wire::DiskLoad>& disk_loads,
                         v1::GetStatisticsResponse& response) {
   v1::SiteReadiness& readiness = *response.add_readiness();
   readiness.set_site(get_site_name(map, site));
@@ -33,12 +44,19 @@ void add_site_readiness(const ClusterMap& map, SiteId site, const std::set<DiskI
     readiness.add_obstacles(std::move(obstacle));
   if (counter_total >= kSaturatedUtilization)
     readiness.add_obstacles(fmt::format("counters would need {:.0f}% of its CPU", 100 * counter_total));
+  if (const auto utilizations =
+          project_disk_utilizations(map, site, disk_loads, total > 0 ? counter_total / total : 1)) {
+    add_disk_obstacle(map, *utilizations, readiness);
+  } else if (readiness.obstacles().empty()) {
+    return response.mutable_readiness()->RemoveLast();
+  }
   readiness.set_can_carry_counters(readiness.obstacles().empty());
   readiness.set_would_shed_deferrable_work(total >= kSaturatedUtilization || !readiness.can_carry_counters());
 }
 
 // Adds nothing if the total load is unknown, or if a site would look incapable only because it is unheard.
-void add_readiness(const ClusterMap& map, const NodeReports& reports, v1::GetStatisticsResponse& response) {
+void add_readiness(const ClusterMap& map, const NodeReports& reports,
+                   std::map<DiskId, wire::DiskLoad> disk_loads, v1::GetStatisticsResponse& response) {
   std::set<SiteId> heard_sites;
   std::set<DiskId> up_disks;
   for (const auto& [id, disk] : map.get_disks()) {
@@ -56,7 +74,8 @@ void add_readiness(const ClusterMap& map, const NodeReports& reports, v1::GetSta
       up_disks.insert(id);
   }
   if (heard_sites.size() < 2) return;
-  for (const SiteId site : heard_sites) add_site_readiness(map, site, up_disks, response);
+  std::erase_if(disk_loads, [&](const auto& entry) { return !up_disks.contains(entry.first); });
+  for (const SiteId site : heard_sites) add_site_readiness(map, site, up_disks, disk_loads, response);
 }
 
 }  // namespace
@@ -106,7 +125,7 @@ void StatisticsCollector::collect(Completion<v1::GetStatisticsResponse> done) {
     for (const auto& [id, node] : call.nodes) *response.add_nodes() = node;
     response.mutable_latency_bounds_ms()->Add(LatencyCounts::kBoundsMs.begin(),
                                               LatencyCounts::kBoundsMs.end());
-    add_readiness(context_.map, call.reports, response);
+    add_readiness(context_.map, call.reports, call.disk_loads, response);
     done(std::move(response));
   });
 }
@@ -130,6 +149,9 @@ void StatisticsCollector::handle_request(NodeId sender, const wire::StatisticsRe
   message.mutable_statistics_reply()->set_call_id(request.call_id());
   *message.mutable_statistics_reply()->mutable_statistics() = describe_node();
   *message.mutable_statistics_reply()->mutable_report() = make_report_();
+  for (const auto& [disk, health] : disks_.get_healths()) {
+    if (health.load) (*message.mutable_statistics_reply()->mutable_disk_loads())[disk] = *health.load;
+  }
   context_.transport.send(sender, Lane::kData, std::move(message));
 }
 
@@ -137,6 +159,7 @@ void StatisticsCollector::handle_reply(NodeId sender, const wire::StatisticsRepl
   if (call_.completions.empty() || reply.call_id() != call_id_) return;
   call_.nodes[sender] = reply.statistics();
   call_.reports[sender] = reply.report();
+  for (const auto& [disk, load] : reply.disk_loads()) call_.disk_loads[disk] = load;
   if (call_.nodes.size() + context_.leases.get_unreachable_nodes().size() >=
       context_.map.get_nodes().size()) {
     finish_call();

@@ -5,6 +5,7 @@
 #include "admission/admission_controller.h"
 #include "admission/repair_pacer.h"
 #include "cluster/status.h"
+#include "node/disk_set.h"
 #include "node/service_monitor.h"
 #include "node/statistics_source.h"
 #include "replication/context.h"
@@ -17,13 +18,15 @@ class StatisticsCollector final : public StatisticsSource {
  public:
   StatisticsCollector(const NodeContext& context, const LoadMonitor& load,
                       const AdmissionController& admission, const RepairPacer& pacer,
-                      const ServiceMonitor& service, std::function<wire::NodeReport()> make_report,
+                      const ServiceMonitor& service, const DiskSet& disks,
+                      std::function<wire::NodeReport()> make_report,
                       std::function<int64_t()> get_certificate_expiry)
       : context_(context),
         load_(load),
         admission_(admission),
         pacer_(pacer),
         service_(service),
+        disks_(disks),
         make_report_(std::move(make_report)),
         get_certificate_expiry_(std::move(get_certificate_expiry)) {}
 
@@ -37,6 +40,7 @@ class StatisticsCollector final : public StatisticsSource {
   struct Call {
     std::map<NodeId, v1::NodeStatistics> nodes;
     NodeReports reports;
+    std::map<DiskId, wire::DiskLoad> disk_loads;
     std::vector<std::function<void(const Call&)>> completions;
   };
 
@@ -48,6 +52,7 @@ class StatisticsCollector final : public StatisticsSource {
   const AdmissionController& admission_;
   const RepairPacer& pacer_;
   const ServiceMonitor& service_;
+  const DiskSet& disks_;
   std::function<wire::NodeReport()> make_report_;
   std::function<int64_t()> get_certificate_expiry_;
   // Concurrent requests share one collection.

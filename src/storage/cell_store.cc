@@ -143,18 +143,33 @@ void CellStore::start_flush() {
   });
 }
 
-void CellStore::read(CellSpace space, std::string key, WorkClass work_class,
-                     std::function<void(CellValue)> done) {
+template <typename Value, typename Work>
+void CellStore::execute_read(VolumeId volume, WorkClass work_class, Work work,
+                             std::function<void(Value)> done) {
   executor_.execute(
       get_read_queue(work_class), work_class,
+      [work = std::move(work)] {
+        thread_read_cost = {};
+        return work().map([](Value value) { return std::pair(std::move(value), thread_read_cost); });
+      },
+      [this, volume, work_class, done = std::move(done)](std::pair<Value, ReadCost> result) {
+        if (work_class == WorkClass::kCounter) read_costs_[volume] += result.second;
+        done(std::move(result.first));
+      });
+}
+
+void CellStore::read(CellSpace space, std::string key, WorkClass work_class,
+                     std::function<void(CellValue)> done) {
+  execute_read(
+      space.volume, work_class,
       [database = database_, space, key = std::move(key)] { return database->read(space, key); },
       std::move(done));
 }
 
 void CellStore::read_head(CellSpace space, std::string key, WorkClass work_class,
                           std::function<void(std::optional<CellHead>)> done) {
-  executor_.execute(
-      get_read_queue(work_class), work_class,
+  execute_read(
+      space.volume, work_class,
       [database = database_, space, key = std::move(key)] { return database->read_head(space, key); },
       std::move(done));
 }
@@ -162,8 +177,9 @@ void CellStore::read_head(CellSpace space, std::string key, WorkClass work_class
 void CellStore::scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) {
   const rocksdb::Snapshot* handle =
       scan.snapshot ? dynamic_cast<const CellSnapshot&>(*scan.snapshot).get_handle(database_) : nullptr;
-  executor_.execute(
-      get_read_queue(work_class), work_class,
+  const VolumeId volume = scan.space.volume;
+  execute_read(
+      volume, work_class,
       [database = database_, scan = std::move(scan), handle] { return database->scan(scan, handle); },
       std::move(done));
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "disk/read_cost.h"
 #include "storage/cell_database.h"
 #include "storage/disk_session.h"
 
@@ -29,6 +30,9 @@ class CellStore {
   void read_head(CellSpace space, std::string key, WorkClass work_class,
                  std::function<void(std::optional<CellHead>)> done);
   void scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done);
+
+  // The disk reads of counters since the previous call.
+  std::map<VolumeId, ReadCost> take_read_costs() { return std::exchange(read_costs_, {}); }
 
   // A task that is submitted to it as kCounter runs before every later write.
   [[nodiscard]] WorkQueue& get_write_queue() { return write_queue_; }
@@ -63,6 +67,9 @@ class CellStore {
   void start_write();
   void start_flush();
   WorkQueue& get_read_queue(WorkClass work_class);
+  // Runs the blocking `work`, and records its cost if it serves a counter.
+  template <typename Value, typename Work>
+  void execute_read(VolumeId volume, WorkClass work_class, Work work, std::function<void(Value)> done);
 
   AsyncExecutor& executor_;
   std::shared_ptr<CellDatabase> database_;
@@ -78,6 +85,7 @@ class CellStore {
   uint64_t durable_sequence_ = database_->get_sequence();
   bool is_flushing_ = false;
   std::map<VolumeId, AppliedIndexes> applied_indexes_;
+  std::map<VolumeId, ReadCost> read_costs_;
 };
 
 }  // namespace twinstore

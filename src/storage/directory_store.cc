@@ -5,6 +5,7 @@
 #include "storage/cell_maintenance.h"
 #include "storage/cell_store.h"
 #include "storage/cell_transfers.h"
+#include "storage/disk_load_meter.h"
 #include "storage/disk_log.h"
 #include "storage/space_reserve.h"
 
@@ -30,6 +31,7 @@ class DirectoryStore final : public DiskStore {
         verifier_(executor_, options_.pool, *options_.disk, log_.get_catalog(), recovered.database,
                   options_.scrub_interval, recovered.verification),
         space_(executor_, options_.pool, *options_.disk),
+        load_meter_(executor_, options_.pool, *options_.disk),
         maintenance_(executor_, options_.pool, cells_, recovered.database, options_.reclaim_interval,
                      [this] { return get_space(); }),
         transfers_(executor_, options_.pool, options_.bulk_pool, cells_, recovered.database),
@@ -42,7 +44,8 @@ class DirectoryStore final : public DiskStore {
     options_.session->close();
     std::vector<Task> close_tasks{log_.create_close_task(),       verifier_.create_close_task(),
                                   space_.create_close_task(),     maintenance_.create_close_task(),
-                                  transfers_.create_close_task(), cells_.create_close_task()};
+                                  transfers_.create_close_task(), load_meter_.create_close_task(),
+                                  cells_.create_close_task()};
     options_.close_queue.submit(WorkClass::kCounter, [disk = options_.disk, lock = std::move(directory_lock_),
                                                       close_tasks = std::move(close_tasks)] {
       for (const Task& close : close_tasks) close();
@@ -58,12 +61,14 @@ class DirectoryStore final : public DiskStore {
     health.capacity_bytes = get_capacity_bytes();
     health.large_volumes = maintenance_.get_large_volumes();
     health.usage = maintenance_.get_usage();
+    health.load = load_meter_.get_load();
     health.quarantined_bytes = quarantined_bytes_;
     health.last_verification_micros = verifier_.get_finish_micros();
     return health;
   }
 
   void append(VolumeId volume, std::vector<LogEntry> entries, Task on_synced) override {
+    for (const LogEntry& entry : entries) load_meter_.add_log_bytes(entry.payload->size());
     if (is_running()) log_.append(volume, std::move(entries), std::move(on_synced));
   }
   void write_metadata(VolumeId volume, std::string metadata) override {
@@ -146,6 +151,7 @@ class DirectoryStore final : public DiskStore {
                           verifier_.get_open_segment());
     verifier_.advance_verification();
     maintenance_.update_large_volumes();
+    load_meter_.update_load(cells_.take_read_costs());
     executor_.schedule(kMaintenanceInterval, [this] { run_maintenance(); });
   }
 
@@ -156,6 +162,7 @@ class DirectoryStore final : public DiskStore {
   DiskLog log_;
   DiskVerifier verifier_;
   SpaceMonitor space_;
+  DiskLoadMeter load_meter_;
   CellMaintenance maintenance_;
   CellTransfers transfers_;
   const uint64_t quarantined_bytes_;

@@ -18,6 +18,10 @@
 
 namespace twinstore {
 
+namespace wire {
+class DiskLoad;
+}
+
 using Payload = std::shared_ptr<const std::string>;
 
 // (volume, epoch, index) identifies an entry: appending it twice stores the same payload twice. Entries
@@ -152,6 +156,8 @@ struct DiskHealth {
   double sync_queue_length = 0;
   // How long work currently waits in the disk's queues.
   Duration queue_delay{};
+  // Null if the store does not measure it.
+  std::shared_ptr<const wire::DiskLoad> load;
   // The backlog of compactions, as a fraction of the one that stalls writes.
   double compaction_debt = 0;
   uint64_t used_bytes = 0;

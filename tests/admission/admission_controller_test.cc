@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "admission/moving_average.h"
+#include "common/moving_average.h"
 #include "tests/cluster/cluster_fakes.h"
 
 namespace twinstore {

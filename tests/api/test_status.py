@@ -79,6 +79,24 @@ class ReadinessTest(StatusTestCase):
         self.inject_faults("heal", "link")
         self.wait_for_value(lambda: self.get_readiness().get("north", {}).get("canCarryCounters"))
 
+    def test_site_whose_disks_are_too_slow_for_the_reads_carries_no_counters(self) -> None:
+        keys = [f"north/photo/{index}" for index in range(10)]
+        mutations = [{"key": key, "put": {"text": "x" * 200_000}} for key in keys]
+        commit = {"transactionId": "photos", "mutations": mutations}
+        self.fetch_text("/twinstore.v1.RecordService/Commit", json.dumps(commit).encode())
+
+        def read_and_list_obstacles() -> list[str]:
+            self.fetch_text("/twinstore.v1.RecordService/Get", json.dumps({"keys": keys}).encode())
+            obstacles = self.get_readiness().get("south", {}).get("obstacles", [])
+            return [obstacle for obstacle in obstacles if "of the throughput of disk south-" in obstacle]
+
+        self.run_lab("fault", "slow", "site:south", "--disk-mb-s", "1")
+        self.wait_for_value(read_and_list_obstacles)
+        self.inject_faults("heal", "all")
+        self.wait_for_value(
+            lambda: not read_and_list_obstacles() and self.get_readiness().get("south", {}).get("canCarryCounters")
+        )
+
     def test_cut_link_is_named(self) -> None:
         self.inject_faults("cut", "link")
         self.assertEqual(self.wait_for_service("SERVED", "LINK_DOWN")["linkState"], "COMPONENT_STATE_DOWN")
