@@ -11,5 +11,3 @@ Model-written. Found by a model that tested overload.
 **Tests.** `BusyReplyToALargeBodyKeepsTheConnection` and `test_commit_that_never_got_a_connection_applied_nothing`.
 
 **Cost.** The node decrypts the refused body, and replies only after it.
-
-**Open.** The fix is not confirmed on real processes, so the reproduction stays in `tests/known_issues/overload/`. In the last runs the surge had too low a reference rate to prove anything, and 1 of 55 refused batches still timed out.

@@ -21,8 +21,10 @@ constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 100ms;
 // A retry with less time left would probably just turn a refusal into an unknown outcome.
 constexpr Duration kMinRetryTimeout = 50ms;
-// A busy node answers slowly, so a retry after its refusal needs this fraction of the call's timeout.
+// A busy node answers slowly, so a retry after its refusal needs this fraction of the call's timeout, or this
+// multiple of the refusal's latency, up to half of the timeout.
 constexpr int kBusyRetryTimeoutDivisor = 10;
+constexpr int kBusyLatencyFactor = 4;
 constexpr Duration kMaxRoutesAge = 2s;
 constexpr Duration kMaxRoutesAgeAfterFailure = 200ms;
 
@@ -160,6 +162,8 @@ void CallDispatcher::send_attempt(const CallPointer& call, Endpoint& endpoint) {
   HttpRequest request{.target = call->request.target, .body = call->request.body};
   request.progress_time = {call, &call->progress_time};
   request.max_queue_time = timeout / 2;
+  if (call->send_deadline && !call->ambiguous_error)
+    request.max_send_delay = std::max<Duration>(*call->send_deadline - attempt.start_time, 0ns);
   request.headers.reserve(6);
   request.headers.emplace_back("authorization", authorization_);
   request.headers.emplace_back("content-type", get_content_type(Codec::kProtobuf));
@@ -206,7 +210,13 @@ void CallDispatcher::handle_response(const CallPointer& call, Attempt attempt,
   if (!response && call->last_error.message.find(endpoint.url) == std::string::npos) {
     call->last_error.message = fmt::format("{}: {}", endpoint.url, call->last_error.message);
   }
-  if (call->last_error.code == ErrorCode::kResourceExhausted) call->busy_error = call->last_error;
+  if (call->last_error.code == ErrorCode::kResourceExhausted) {
+    call->busy_error = call->last_error;
+    const Duration timeout = call->deadline - call->start_time;
+    const Duration margin = std::clamp(kBusyLatencyFactor * (runtime_.now() - attempt.start_time),
+                                       timeout / kBusyRetryTimeoutDivisor, timeout / 2);
+    call->send_deadline = std::min(call->send_deadline.value_or(call->deadline), call->deadline - margin);
+  }
   if (is_outcome_unknown(call->last_error)) {
     call->ambiguous_error = call->last_error;
   } else if (call->refusal_messages.size() < kMaxRefusalMessageCount &&
@@ -236,7 +246,7 @@ void CallDispatcher::plan_retry(Call& call, Endpoint& endpoint, const Error& err
     delay_retry(std::max<Duration>(backoff, std::chrono::milliseconds(error.retry_after_ms)));
     // Giving up would leave the outcome unknown. Like failover, these resends are bounded by the backoff.
     if (call.ambiguous_error && !call.request.is_read_only) return;
-    if (call.next_attempt_time > call.deadline - (call.deadline - call.start_time) / kBusyRetryTimeoutDivisor)
+    if (call.next_attempt_time > call.send_deadline)
       call.next_attempt_time = std::max(call.next_attempt_time, call.deadline);
     // While another attempt is in flight, the next one is a hedge, which pays for itself.
     if (call.attempts_in_flight.empty() && call.next_attempt_time < call.deadline && !take_retry_token()) {

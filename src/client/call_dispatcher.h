@@ -62,6 +62,8 @@ class CallDispatcher {
     // The latest failure after which the request may have been applied.
     std::optional<Error> ambiguous_error;
     std::optional<Error> busy_error;
+    // Set by a busy reply. An attempt that is sent later would probably get no reply.
+    std::optional<Time> send_deadline;
     // The first distinct messages of refused attempts.
     std::vector<std::string> refusal_messages;
     // Only the latest timer is current.

@@ -31,6 +31,8 @@ struct HttpRequest {
   // If set, a client fails the request with kResourceExhausted once it has waited this long for a connection
   // while the origin answered others.
   std::optional<Duration> max_queue_time = std::nullopt;
+  // The same, whether or not the origin answered: a busy node defers its handshakes.
+  std::optional<Duration> max_send_delay = std::nullopt;
 };
 
 struct HttpResponse {
@@ -61,6 +63,8 @@ class HttpHandler {
     WorkClass priority = WorkClass::kCounter;
     // If set, it is called instead of the handler when the server has no space for the body.
     std::function<void(const Error&)> record_refusal;
+    // If set, it is called, perhaps repeatedly, while the body arrives slowly or not at all.
+    std::function<void()> record_stall;
   };
 
   virtual ~HttpHandler() = default;

@@ -89,7 +89,7 @@ class PooledHttpClient final : public HttpClient {
   Result<Origin*> find_origin(const std::string& name);
   void assign_waiting_calls(Origin& origin);
   void expire_call(const std::shared_ptr<Call>& call, Duration timeout);
-  void refuse_waiting_call(const std::shared_ptr<Call>& call);
+  void refuse_waiting_call(const std::shared_ptr<Call>& call, bool is_known_busy);
   void close_idle_connections();
 
   EventLoop& loop_;
@@ -319,16 +319,20 @@ void PooledHttpClient::send(const std::string& origin_name, HttpRequest request,
     if (const auto expired_call = weak_call.lock()) expire_call(expired_call, timeout);
   });
   assign_waiting_calls(**origin);
-  if (call->connection == nullptr && call->request.max_queue_time) {
-    loop_.schedule(*call->request.max_queue_time, [this, weak_call = std::weak_ptr(call)] {
-      if (const auto waiting_call = weak_call.lock()) refuse_waiting_call(waiting_call);
+  const auto schedule_refusal = [&](std::optional<Duration> delay, bool is_known_busy) {
+    if (call->connection != nullptr || !delay) return;
+    loop_.schedule(*delay, [this, is_known_busy, weak_call = std::weak_ptr(call)] {
+      if (const auto waiting_call = weak_call.lock()) refuse_waiting_call(waiting_call, is_known_busy);
     });
-  }
+  };
+  schedule_refusal(call->request.max_queue_time, false);
+  schedule_refusal(call->request.max_send_delay, true);
 }
 
-void PooledHttpClient::refuse_waiting_call(const std::shared_ptr<Call>& call) {
+void PooledHttpClient::refuse_waiting_call(const std::shared_ptr<Call>& call, bool is_known_busy) {
   // A silent origin is not busy, and the caller must learn that it has failed.
-  if (call->connection != nullptr || call->origin->last_response_time <= call->start_time) return;
+  if (call->connection != nullptr || (!is_known_busy && call->origin->last_response_time <= call->start_time))
+    return;
   call->origin->waiting_calls.erase(call->waiting_position);
   call->done(make_error(ErrorCode::kResourceExhausted, "{} is busy: no connection was free within {} ms",
                         call->origin->name, (loop_.now() - call->start_time) / 1ms));

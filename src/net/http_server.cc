@@ -68,9 +68,14 @@ class TlsHttpServer final : public HttpServer {
 
   void close_timed_out_connections() {
     const Time now = state_.loop.now();
+    state_.stalled_uploads = {};
     for (auto position = state_.connections.begin(); position != state_.connections.end();) {
       HttpServerConnection& connection = **position++;
-      if (connection.has_timed_out(now)) connection.close();
+      if (connection.has_timed_out(now)) {
+        connection.close();
+      } else {
+        connection.record_upload_stall();
+      }
     }
     handshake_queue_.get_accept_backlog().drop_abandoned_tasks();
     const Duration interval = std::min(state_.options.progress_timeout, state_.options.idle_timeout) / 10;

@@ -14,6 +14,8 @@ namespace http = boost::beast::http;
 // Skipping this much input costs less than the handshake of a new connection.
 constexpr size_t kMaxSkippedBodyBytes = size_t{256} << 10;
 constexpr size_t kProgressBytes = size_t{64} << 10;
+// An upload is stalled after `progress_timeout` divided by this without kProgressBytes.
+constexpr int kStallTimeoutDivisor = 10;
 // Bodies above the first size may use three quarters of the buffer space, so that they cannot lock out
 // smaller ones. Those above the second may use half, and are transferred in the background.
 constexpr size_t kSmallBodyBytes = size_t{64} << 10;
@@ -86,11 +88,31 @@ std::optional<HttpResponse> HttpServerConnection::reserve_buffer(size_t byte_cou
   const size_t divisor = priority_ == WorkClass::kCounter ? 1 : priority_ == WorkClass::kBatch ? 4 : 8;
   const size_t quarter_count = byte_count <= kSmallBodyBytes ? 4 : byte_count <= kLargeBodyBytes ? 3 : 2;
   const size_t limit = server_.options.max_buffered_bytes / divisor / 4 * quarter_count;
-  if (byte_count == 0 ||
-      server_.buffered_bytes.at(static_cast<size_t>(priority_)) - buffered_bytes_ + byte_count <= limit) {
-    set_buffered_bytes(byte_count);
-    return std::nullopt;
+  const auto index = static_cast<size_t>(priority_);
+  auto& stalled_uploads = server_.stalled_uploads.at(index);
+  while (byte_count > 0 && server_.buffered_bytes.at(index) - buffered_bytes_ + byte_count > limit) {
+    if (stalled_uploads.empty()) return refuse_body(limit);
+    const std::shared_ptr<HttpServerConnection> other = stalled_uploads.back().lock();
+    stalled_uploads.pop_back();
+    if (other && other.get() != this && other->is_upload_stalled())
+      other->write_response(other->refuse_body(limit), false);
   }
+  set_buffered_bytes(byte_count);
+  return std::nullopt;
+}
+
+bool HttpServerConnection::is_upload_stalled() const {
+  return !is_closed_ && phase_ == Phase::kBody &&
+         server_.loop.now() - phase_start_time_ >= server_.options.progress_timeout / kStallTimeoutDivisor;
+}
+
+void HttpServerConnection::record_upload_stall() {
+  if (!is_upload_stalled()) return;
+  server_.stalled_uploads.at(static_cast<size_t>(priority_)).push_back(weak_from_this());
+  if (body_handler_.record_stall) body_handler_.record_stall();
+}
+
+HttpResponse HttpServerConnection::refuse_body(size_t limit) {
   const Error error{
       ErrorCode::kResourceExhausted,
       fmt::format("buffered bodies of this priority have reached the limit of {} bytes", limit)};
@@ -166,7 +188,7 @@ void HttpServerConnection::handle_head() {
   body_handler_ = std::move(*decision);
   priority_ = body_handler_.priority;
   if (std::optional<HttpResponse> refusal = reserve_buffer(body_size))
-    return refuse_request(std::move(*refusal), kMaxSkippedBodyBytes);
+    return refuse_request(std::move(*refusal), get_max_body_bytes());
   stream_->set_priority(get_transfer_priority(body_size));
   parser_->message.body.reserve(body_size);
   enter_phase(Phase::kBody, options.progress_timeout);

@@ -18,6 +18,8 @@ struct HttpServerState {
   HandshakeQueue& handshake_queue;
   // Counted against HttpServerOptions::max_buffered_bytes, by WorkClass.
   std::array<size_t, kWorkClassCount> buffered_bytes{};
+  // By WorkClass, the uploads that were stalled at the last sweep. They yield their buffer space to others.
+  std::array<std::vector<std::weak_ptr<HttpServerConnection>>, kWorkClassCount> stalled_uploads{};
   // A client waits for room under HttpServerOptions::max_connections.
   bool is_full = false;
   // Owns the connections, least recently active first.
@@ -37,6 +39,8 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   // Removes the connection from HttpServerState::connections, which may destroy it.
   void close();
   [[nodiscard]] bool has_timed_out(Time now);
+  // Adds a stalled upload to HttpServerState::stalled_uploads. Call after has_timed_out().
+  void record_upload_stall();
   // Whether it has no request, and has waited for its client for HttpServerOptions::min_idle_time.
   [[nodiscard]] bool is_idle(Time now) const;
 
@@ -69,6 +73,9 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   [[nodiscard]] size_t get_max_body_bytes() const;
   // Returns the response that refuses the request, if its priority has no space for `byte_count`.
   std::optional<HttpResponse> reserve_buffer(size_t byte_count);
+  [[nodiscard]] bool is_upload_stalled() const;
+  // Drops the body handler, and returns the busy response.
+  HttpResponse refuse_body(size_t limit);
 
   HttpServerState& server_;
   const uint32_t source_hash_;

@@ -227,6 +227,16 @@ TEST_F(ClientTest, WriteWithAnUnknownOutcomeIsResentOutsideTheBudget) {
   EXPECT_LE(calls.size(), 13);
 }
 
+TEST_F(ClientTest, SlowBusyRepliesDoNotEndInAnUnknownOutcome) {
+  for (Duration latency = 300ms; latency <= 900ms; latency += 100ms) {
+    set_both_sites({});
+    connect_client();
+    set_both_sites({.latency = latency, .error = Error{ErrorCode::kResourceExhausted, "busy", 20}});
+    EXPECT_EQ(commit().error().code, ErrorCode::kResourceExhausted) << latency / 1ms;
+    EXPECT_TRUE(calls.back().second.max_send_delay);
+  }
+}
+
 TEST_F(ClientTest, HonoursRetryAfter) {
   nodes[kOwner].error = Error{ErrorCode::kResourceExhausted, "busy", 700};
   runtime.schedule(10ms, [&] { nodes[kOwner].error.reset(); });

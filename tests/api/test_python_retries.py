@@ -2,7 +2,9 @@
 
 import pickle
 import threading
+import time
 import unittest
+from typing import Any
 from unittest import mock
 
 from twinstore import Add, Client, ClientConfig, TwinstoreError
@@ -64,6 +66,20 @@ class RetryTest(unittest.TestCase):
         with self.assertRaises(TwinstoreError) as raised:
             self.client.commit([Add("north/sum", 1)], timeout=5)
         self.assertFalse(raised.exception.is_outcome_unknown)
+
+    def test_hedge_that_connects_late_is_not_sent_after_a_slow_busy_reply(self) -> None:
+        def send_request(url: str, *arguments: Any) -> None:  # noqa: ANN401
+            deadline, may_send = arguments[3], arguments[-1]
+            if url == "https://north":
+                time.sleep(1)
+                raise TwinstoreError("resource_exhausted", "busy")
+            time.sleep(max(0, deadline - 1.5 - time.monotonic()))
+            raise TwinstoreError("deadline_exceeded" if may_send() else "unavailable", "")
+
+        self.send_request.side_effect = send_request
+        with self.assertRaises(TwinstoreError) as raised:
+            self.client.commit([Add("north/sum", 1)], timeout=5)
+        self.assertEqual(raised.exception.code, "resource_exhausted")
 
     def test_call_after_a_timeout_avoids_the_silent_node(self) -> None:
         is_finished = threading.Event()

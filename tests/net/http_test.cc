@@ -25,6 +25,7 @@ struct EchoHandler : HttpHandler {
     };
     if (head.target == "/report") handle_body.priority = WorkClass::kReport;
     handle_body.record_refusal = [this](const Error&) { ++refusal_count; };
+    handle_body.record_stall = [this] { ++stall_count; };
     ++accepted_count;
     return handle_body;
   }
@@ -35,6 +36,7 @@ struct EchoHandler : HttpHandler {
   HttpRequest last_head;
   int accepted_count = 0;
   int refusal_count = 0;
+  int stall_count = 0;
   std::vector<HttpResponder> held_responders;
 };
 
@@ -197,6 +199,24 @@ TEST_F(HttpTest, StalledReportsLeaveTheBufferSpaceOfCounters) {
   EXPECT_EQ(handler.refusal_count, 10);
 }
 
+TEST_F(HttpTest, StalledUploadYieldsItsBufferSpaceOnlyWhenAnotherRequestNeedsIt) {
+  start_server({.max_buffered_bytes = 400000});
+  const auto connection = send_raw("POST / HTTP/1.1\r\nContent-Length: 290000\r\n\r\n");
+  ASSERT_TRUE(wait_until([&] { return handler.stall_count > 0; }));
+  EXPECT_EQ(send_request("/", std::string(60000, 'b')).value().status, 200);
+  EXPECT_EQ(handler.refusal_count, 0);
+  EXPECT_EQ(send_request("/", std::string(100000, 'b')).value().status, 200);
+  EXPECT_TRUE(wait_until([&] { return connection->received.starts_with("HTTP/1.1 429"); }));
+}
+
+TEST_F(HttpTest, RefusalForLackOfBufferSpaceKeepsTheConnection) {
+  start_server({.max_buffered_bytes = 400000});
+  const auto connection = send_raw(format_post("/", std::string(500000, 'b')) + format_post("/", "next"));
+  ASSERT_TRUE(wait_until([&] { return connection->is_closed || connection->received.ends_with("next"); }));
+  EXPECT_THAT(connection->received, StartsWith("HTTP/1.1 429"));
+  EXPECT_FALSE(connection->is_closed);
+}
+
 // Returns the start of the response to a request that follows `update_count` TLS key updates.
 std::string send_key_updates(uint16_t port, int update_count) {
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
@@ -340,6 +360,16 @@ TEST_F(HttpTest, ClientSendsTheNewestOfABacklogAndRefusesTheOldestAsBusy) {
   ASSERT_EQ(find_header(handler.last_head.headers, "name"), "newest");
   ASSERT_TRUE(wait_until([&] { return results.contains("oldest"); }));
   EXPECT_EQ(results.at("oldest").error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(HttpTest, ClientDoesNotSendARequestAfterItsMaxSendDelay) {
+  client = make_http_client(loop, client_tls, {.max_connections_per_origin = 1});
+  client->send(origin, {.target = "/hold"}, 60s, [](const Result<HttpResponse>&) {});
+  std::optional<Result<HttpResponse>> result;
+  client->send(origin, {.target = "/", .max_send_delay = 50ms}, 60s,
+               [&](Result<HttpResponse> response) { result = std::move(response); });
+  ASSERT_TRUE(wait_until([&] { return result.has_value(); }));
+  EXPECT_EQ(result.value().error().code, ErrorCode::kResourceExhausted);
 }
 
 TEST_F(HttpTest, ClientReportsTheProgressOfLargeBodies) {

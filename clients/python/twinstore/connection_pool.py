@@ -76,14 +76,15 @@ class ConnectionPool:
         deadline: float,
         on_progress: Callable[[], None] = lambda: None,
         is_connecting: threading.Event | None = None,
+        may_send: Callable[[], bool] = lambda: True,
     ) -> JsonObject:
         """Raises TwinstoreError; its code is "unavailable" if no connection could be made.
 
         It calls `on_progress` while the request or the response is being transferred. If `is_connecting` is set at
-        any time after `deadline`, the request is never sent.
+        any time after `deadline`, the request is never sent. Nor is it if `may_send` returns false after a handshake.
         """
         try:
-            connection = self._take_connection(url, deadline, is_connecting or threading.Event())
+            connection = self._take_connection(url, deadline, is_connecting or threading.Event(), may_send)
         except OSError as error:
             raise TwinstoreError("unavailable", f"{url}: {error}") from error
         try:
@@ -105,7 +106,7 @@ class ConnectionPool:
             raise TwinstoreError("unknown", f"{url}: HTTP status {response.status} without a Connect body") from error
 
     def _take_connection(
-        self, url: str, deadline: float, is_connecting: threading.Event
+        self, url: str, deadline: float, is_connecting: threading.Event, may_send: Callable[[], bool]
     ) -> http.client.HTTPSConnection:
         idle = self._idle.get_value()
         with idle.lock:
@@ -124,7 +125,7 @@ class ConnectionPool:
         connection = http.client.HTTPSConnection(*host, context=self._context)
         connection.sock = start_tls(self._context, dialer.connect_host(host, deadline), host[0], deadline)
         is_connecting.clear()
-        if time.monotonic() >= deadline:
+        if time.monotonic() >= deadline or not may_send():
             self._release_connection(url, connection)
             raise TimeoutError("timed out")
         return connection

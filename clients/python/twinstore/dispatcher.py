@@ -25,8 +25,10 @@ SUSPICION_SECONDS = 5
 MAX_ATTEMPTS_IN_FLIGHT = 3
 # A retry with less time left would probably just turn a refusal into an unknown outcome.
 MIN_RETRY_TIMEOUT_SECONDS = 0.05
-# A busy node answers slowly, so a retry after its refusal needs this fraction of the call's timeout.
+# A busy node answers slowly, so a retry after its refusal needs this fraction of the call's timeout, or this multiple
+# of the refusal's latency, up to half of the timeout.
 BUSY_RETRY_TIMEOUT_FRACTION = 0.1
+BUSY_LATENCY_FACTOR = 4
 RETRY_RATIO = 0.1
 MAX_RETRY_TOKENS = 20.0
 
@@ -118,6 +120,11 @@ class Dispatcher:
         errors: list[TwinstoreError] = []
         is_ambiguous = is_stopped = False
         next_attempt_time = progress_time = -math.inf
+        # Set by a busy reply. An attempt that is sent later would probably get no reply.
+        send_deadline = math.inf
+
+        def may_send() -> bool:
+            return time.monotonic() <= send_deadline
 
         def record_progress() -> None:
             nonlocal progress_time
@@ -127,7 +134,7 @@ class Dispatcher:
             path = f"/twinstore.v1.{method}"
             try:
                 reply = self.pool.send_request(
-                    attempt.url, path, self._headers, body, deadline, record_progress, attempt.is_connecting
+                    attempt.url, path, self._headers, body, deadline, record_progress, attempt.is_connecting, may_send
                 )
                 replies.put((attempt, reply))
             except TwinstoreError as failure:
@@ -136,7 +143,7 @@ class Dispatcher:
         while (now := time.monotonic()) < deadline and (in_flight or next_attempt_time < deadline):
             if now >= next_attempt_time and in_flight:
                 # A hedge would take half of the link from an attempt that is transferring data.
-                next_attempt_time = max(next_attempt_time, progress_time + hedge_delay)
+                next_attempt_time = max(next_attempt_time, progress_time + hedge_delay) if may_send() else math.inf
             if now >= next_attempt_time:
                 # The first hedge is failover, which the budget never blocks.
                 if len(in_flight) < 2 or (len(in_flight) < MAX_ATTEMPTS_IN_FLIGHT and self._take_retry_token()):
@@ -157,9 +164,13 @@ class Dispatcher:
             is_stopped = is_stopped or delay == math.inf
             # A write whose outcome is unknown is resent outside the budget.
             needs_token = reply.code == "resource_exhausted" and (is_read_only or not is_ambiguous)
-            min_timeout = max(MIN_RETRY_TIMEOUT_SECONDS, BUSY_RETRY_TIMEOUT_FRACTION * timeout if needs_token else 0)
+            if needs_token:
+                margin = min(BUSY_LATENCY_FACTOR * (time.monotonic() - attempt.start_time), timeout / 2)
+                send_deadline = min(send_deadline, deadline - max(margin, BUSY_RETRY_TIMEOUT_FRACTION * timeout))
+            elif is_ambiguous:
+                send_deadline = math.inf
             next_attempt_time = time.monotonic() + delay
-            is_too_late = next_attempt_time > deadline - min_timeout
+            is_too_late = next_attempt_time > min(send_deadline, deadline - MIN_RETRY_TIMEOUT_SECONDS)
             if is_stopped or is_too_late or (needs_token and not self._take_retry_token()):
                 next_attempt_time = math.inf
 

@@ -1,7 +1,6 @@
 // Turns a call into attempts: site failover, hedging, backoff and the retry budget.
 
 import { readFileSync } from "node:fs";
-import { Agent } from "node:https";
 
 import { configureTextEncoding, getTextEncoding } from "@bufbuild/protobuf/wire";
 import { type CallOptions, Code, ConnectError, type Transport } from "@connectrpc/connect";
@@ -11,6 +10,7 @@ import { lookUpAddresses, prefetchNames } from "./address-cache.js";
 import type { ClientConfig } from "./config.js";
 import { type Download, monitorDownloads } from "./download-monitor.js";
 import { classifyError, combineErrors, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
+import { HandshakeAgent } from "./handshake-agent.js";
 
 const minHedgeDelayMs = 300;
 /** Node.js does not show an upload's progress, so a hedge allows for 2 Mb/s, within this fraction of the timeout. */
@@ -22,6 +22,8 @@ const maxAttemptsInFlight = 3;
 const minRetryTimeoutMs = 50;
 /** A busy node answers slowly, so a retry after its refusal needs this fraction of the call's timeout. */
 const busyRetryTimeoutFraction = 0.1;
+/** It also needs this multiple of the refusal's latency, up to half of the timeout. */
+const busyLatencyFactor = 4;
 const retryRatio = 0.1;
 const maxRetryTokens = 20;
 
@@ -53,7 +55,7 @@ export interface Call<Response> {
 }
 
 export class Dispatcher {
-  private readonly agent: Agent;
+  private readonly agent: HandshakeAgent;
   private readonly sites: Site[];
   private readonly headers: Record<string, string>;
   private readonly closure = new AbortController();
@@ -72,7 +74,7 @@ export class Dispatcher {
     sites.sort(([left], [right]) => Number(right === config.home_site) - Number(left === config.home_site));
     const crl = config.crl_file ? readFileSync(config.crl_file) : undefined;
     const socketOptions = { autoSelectFamily: true, lookup: lookUpAddresses };
-    this.agent = new Agent({ ca: readFileSync(config.ca_file), crl, keepAlive: true, ...socketOptions });
+    this.agent = new HandshakeAgent({ ca: readFileSync(config.ca_file), crl, keepAlive: true, ...socketOptions });
     const names = sites.flatMap(([, urls]) => urls.map((url) => new URL(url).hostname));
     void prefetchNames(names, this.closure.signal);
     this.sites = sites.map(([, urls]) => ({
@@ -106,13 +108,15 @@ export class Dispatcher {
     const errors: ConnectError[] = [];
     let isAmbiguous = false;
     let isStopped = false;
+    /** Set by a busy reply. An attempt that starts later would probably get no reply. */
+    let sendDeadline = deadline;
     let timer: NodeJS.Timeout | undefined;
 
     return new Promise<Response>((resolve, reject) => {
       // Every attempt ends by the deadline and then comes here, so a call needs no deadline timer.
       const scheduleAttempt = (delayMs: number): void => {
         clearTimeout(timer);
-        if (!isStopped && performance.now() + delayMs < deadline) {
+        if (!isStopped && performance.now() + delayMs < sendDeadline) {
           timer = setTimeout(startAttempt, delayMs);
         } else if (inFlight.size === 0) {
           reject(combineErrors(errors, call.isReadOnly));
@@ -128,8 +132,14 @@ export class Dispatcher {
         isStopped ||= delayMs === Infinity;
         // A write whose outcome is unknown is resent outside the budget.
         const needsToken = error.code === Code.ResourceExhausted && (call.isReadOnly || !isAmbiguous);
-        const minTimeoutMs = Math.max(minRetryTimeoutMs, needsToken ? busyRetryTimeoutFraction * call.timeoutMs : 0);
-        const isTooLate = performance.now() + delayMs > deadline - minTimeoutMs;
+        if (needsToken) {
+          this.agent.recordBusyReply();
+          const marginMs = Math.min(busyLatencyFactor * (performance.now() - attempt.startTime), call.timeoutMs / 2);
+          sendDeadline = Math.min(sendDeadline, deadline - Math.max(marginMs, busyRetryTimeoutFraction * call.timeoutMs));
+        } else if (isAmbiguous) {
+          sendDeadline = deadline;
+        }
+        const isTooLate = performance.now() + delayMs > Math.min(sendDeadline, deadline - minRetryTimeoutMs);
         scheduleAttempt(isTooLate || (needsToken && !this.takeRetryToken()) ? Infinity : delayMs);
       };
       const startAttempt = (): void => {
@@ -191,6 +201,7 @@ export class Dispatcher {
       if (overtaken.startTime < attempt.startTime) this.suspectNode(overtaken);
     }
     attempt.site.suspectUntil = 0;
+    this.agent.recordSuccess();
     this.meanLatencyMs += (performance.now() - attempt.startTime - this.meanLatencyMs) / 16;
   }
 

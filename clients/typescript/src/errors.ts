@@ -48,7 +48,9 @@ export function combineErrors(errors: ConnectError[], isReadOnly: boolean): Conn
   let error = errors.at(-1) ?? createRefusal("the timeout elapsed before the request was sent", Code.Unavailable);
   // The last attempt had only the rest of the timeout, so its failure must not hide why the others failed.
   if (transientCodes.includes(error.code)) {
-    if (isReadOnly) error = errors.filter(({ code }) => code === Code.ResourceExhausted).at(-1) ?? error;
+    if (isReadOnly || error.code === Code.Unavailable) {
+      error = errors.filter(({ code }) => code === Code.ResourceExhausted).at(-1) ?? error;
+    }
     const causes = new Set(errors.filter((failure) => !isOutcomeUnknown(failure)).map(({ rawMessage }) => rawMessage));
     causes.delete(error.rawMessage);
     const message = [error.rawMessage, ...[...causes].slice(0, maxEarlierCauseCount)].join("; an earlier attempt failed: ");

@@ -86,6 +86,22 @@ void test("a write with an unknown outcome is resent outside the budget", async 
   dispatcher.close();
 });
 
+void test("a busy commit whose retry gets no handshake fails as busy", async (context) => {
+  const server = createTcpServer((socket) => socket.resume()).listen(0, "127.0.0.1");
+  context.after(() => server.close());
+  await once(server, "listening");
+  const dispatcher = new Dispatcher({ ...config, sites: { north: [`https://127.0.0.1:${(server.address() as AddressInfo).port}`] } });
+  context.after(() => dispatcher.close());
+  let attemptCount = 0;
+  const send: Call<unknown>["send"] = (transport, options) =>
+    ++attemptCount === 1
+      ? Promise.reject(createRefusal("busy", Code.ResourceExhausted))
+      : createClient(RecordService, transport).commit({}, options);
+  const result = dispatcher.dispatchCall({ send, timeoutMs: 6000, isReadOnly: false, isIdempotent: true });
+  await assert.rejects(result, { code: Code.ResourceExhausted });
+  assert.ok(attemptCount > 1);
+});
+
 void test("calls leave a node that says it is slow", async () => {
   const dispatcher = new Dispatcher(config);
   const findTransport = (headers: Record<string, string>) =>
