@@ -10,8 +10,6 @@ Model-written. Found by a model that tested earlier suspicions.
 
 **Failed attempt.** Judging only by the state of the owner's disk. A reopened disk is up while its volume still waits; its incarnation tells.
 
-**Tests.** `SheddingTest.StoppedVolumeShedsNoWorkOnOtherVolumes`. The commit log tests run with admission again, except `CommitLogSpace`.
-
-**Remains.** A stall that the map does not show, as in `CommitLogSpace`, still lets waiting large writes fill their node's window.
+**Tests.** `SheddingTest.StoppedVolumeShedsNoWorkOnOtherVolumes`. The commit log tests run with admission again.
 
 **Cost.** While a volume is stopped, each key is hashed once more.

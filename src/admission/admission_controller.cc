@@ -34,7 +34,8 @@ AdmissionController::Ticket::~Ticket() {
   --state.counts.active_count;
   if (is_within_counter_limit_) controller.counter_limit_.remove_request(office_);
   if (is_running_counter_ && !is_blocked_) controller.add_running_counters(-1);
-  if (controller.is_enabled_ && !is_running_counter_ && !grant_) return;
+  if (position_) controller.started_tickets_.erase(*position_);
+  if (controller.is_enabled_ && !is_running_counter_ && !position_) return;
   state.counts.latencies.add_sample(controller.runtime_.now() - arrival_time_);
   state.counts.recent_cost += cost_;
   if (!grant_) return;
@@ -51,11 +52,22 @@ void AdmissionController::Ticket::charge(size_t operation_count, size_t bytes) {
   cost_ += static_cast<double>(operation_count) + static_cast<double>(bytes) / kBytesPerUnit;
 }
 
+void AdmissionController::Ticket::record_upload_stall() {
+  const auto self = controller_.lock();
+  if (!self || !std::exchange(is_within_counter_limit_, false)) return;
+  is_upload_stalled_ = true;
+  (*self)->counter_limit_.cancel_request(office_);
+}
+
 void AdmissionController::Ticket::wait_for_start(Completion<> done) {
   const auto self = controller_.lock();
   if (!self) return;
   AdmissionController& controller = **self;
   ClassState& state = controller.get_class(priority_);
+  if (is_upload_stalled_) {
+    is_within_counter_limit_ = controller.counter_limit_.try_add_request(office_, is_commit_);
+    if (!is_within_counter_limit_) return done(tl::unexpected(controller.make_refusal(priority_)));
+  }
   is_running_counter_ = is_within_counter_limit_ && cost_ < WorkWindow::kLargeCost;
   if (is_running_counter_ && !is_blocked_) controller.add_running_counters(1);
   if (is_running_counter_ || !controller.is_enabled_) {
@@ -63,17 +75,20 @@ void AdmissionController::Ticket::wait_for_start(Completion<> done) {
     return done({});
   }
   if (std::exchange(is_within_counter_limit_, false)) controller.counter_limit_.remove_request(office_);
+  if (list_volumes_) volumes_ = std::exchange(list_volumes_, nullptr)();
   WorkWindow& window = get_window(controller);
   // A read's bytes are known only from its reply.
   const WorkClass priority = priority_;
   const Duration max_wait = window.push_request(
-      is_commit_ ? cost_ : std::max(cost_, window.get_mean_cost()), deadline_,
+      is_commit_ ? cost_ : std::max(cost_, window.get_mean_cost()), deadline_, volumes_,
       [this, &controller, &state, done = std::move(done)](std::optional<WorkWindow::Grant> grant) {
         if (!grant) return done(tl::unexpected(controller.make_refusal(priority_)));
         ++state.counts.admitted_count;
         grant_ = grant;
+        position_ = controller.started_tickets_.insert(controller.started_tickets_.end(), this);
         done({});
       });
+  if (!controller.backlogged_volumes_.empty()) state.writes.refuse_requests(controller.backlogged_volumes_);
   controller.start_waiting_requests(priority);
   // Other requests are refused at the next adjustment, still well before their deadline.
   if (max_wait < kLoadSampleInterval)
@@ -159,17 +174,39 @@ void AdmissionController::add_running_counters(int count) {
   started_counter_count_ += std::max(count, 0);
 }
 
+void AdmissionController::release_stalled_writes() {
+  backlogged_volumes_.clear();
+  const std::set<VolumeId> stalled_volumes = load_.list_stalled_volumes();
+  if (stalled_volumes.empty()) return;
+  for (Ticket* ticket : started_tickets_) {
+    // A stalled volume takes commits without delay until its credit is used up.
+    if (ticket->is_blocked_ ||
+        (ticket->grant_ && runtime_.now() - ticket->grant_->start_time < kTargetLatency))
+      continue;
+    for (const VolumeId volume : ticket->volumes_) {
+      if (!stalled_volumes.contains(volume)) continue;
+      backlogged_volumes_.insert(volume);
+      if (const auto grant = std::exchange(ticket->grant_, std::nullopt))
+        ticket->get_window(*this).release_grant(*grant);
+    }
+  }
+  for (ClassState& state : classes_) state.writes.refuse_requests(backlogged_volumes_);
+}
+
 void AdmissionController::adjust(Duration elapsed) {
   if (elapsed <= 0ns) return;
   counter_limit_.adjust(elapsed);
+  release_stalled_writes();
   turn_.adjust();
   bool exceeds_minimum_share = false;
   // A window yields to those before it, so also reads to the commits without which they would be wasted.
   double queue_pressure = 0;
+  const double compaction_pressure = load_.get_compaction_debt() / kMaxCompactionDebt;
   for (const WorkClass priority : {WorkClass::kCounter, WorkClass::kBatch, WorkClass::kReport}) {
     ClassState& state = get_class(priority);
     const double pressure = std::max(load_.get_pressure(priority), queue_pressure);
-    state.writes.adjust(std::max(pressure, load_.get_compaction_debt() / kMaxCompactionDebt), elapsed);
+    const double higher_queue_pressure = queue_pressure;
+    state.writes.adjust(std::max(pressure, compaction_pressure), elapsed);
     queue_pressure = std::max(queue_pressure, state.writes.get_queue_pressure());
     state.reads.adjust(std::max(pressure, queue_pressure), elapsed);
     queue_pressure = std::max(queue_pressure, state.reads.get_queue_pressure());
@@ -177,6 +214,9 @@ void AdmissionController::adjust(Duration elapsed) {
     if (priority == WorkClass::kBatch)
       load_.get_own_load().set_is_shedding_batch_work(queue_pressure > 1 && state.reads.is_near_minimum() &&
                                                       load_.get_pressure(priority) > 0);
+    // Reports yield to compactions only to keep a write stall away from counters.
+    if (priority == WorkClass::kBatch && compaction_pressure >= 1 && load_.get_pressure(priority) == 0)
+      queue_pressure = higher_queue_pressure;
     for (WorkWindow* window : {&state.reads, &state.writes})
       exceeds_minimum_share |= window->take_excess_flag();
     update_average(state.counts.recent_cost, 0, elapsed, kSlowTimeConstant);

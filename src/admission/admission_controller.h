@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <list>
 #include <memory>
 
 #include "admission/counter_limit.h"
@@ -35,12 +36,20 @@ class AdmissionController {
     // Call before wait_for_start() if the request needs a volume that does not serve. Its wait then does not
     // count as load.
     void mark_as_blocked() { is_blocked_ = true; }
+    // For a commit. wait_for_start() calls `list_volumes` if the request needs a window.
+    void set_volume_lister(std::function<std::vector<VolumeId>()> list_volumes) {
+      list_volumes_ = std::move(list_volumes);
+    }
+    // The request does not count against the CounterLimit until wait_for_start(), which may then refuse it.
+    void record_upload_stall();
     // `done` holds the ticket. It may run inline, and fails as admit() does.
     void wait_for_start(Completion<> done);
     // Counts the reply in ClassCounts. `error` is null for a success.
     void record_reply(const Error* error);
 
    private:
+    friend class AdmissionController;
+
     [[nodiscard]] WorkWindow& get_window(AdmissionController& controller) const;
 
     const std::weak_ptr<AdmissionController*> controller_;
@@ -53,7 +62,13 @@ class AdmissionController {
     bool is_within_counter_limit_;
     bool is_running_counter_ = false;
     bool is_blocked_ = false;
+    bool is_upload_stalled_ = false;
+    std::function<std::vector<VolumeId>()> list_volumes_;
+    std::vector<VolumeId> volumes_;
+    // Released early if the request waits for a stalled volume.
     std::optional<WorkWindow::Grant> grant_;
+    // In `started_tickets_`.
+    std::optional<std::list<Ticket*>::iterator> position_;
   };
 
   struct ClassCounts {
@@ -104,6 +119,8 @@ class AdmissionController {
   void start_waiting_requests(WorkClass priority);
   [[nodiscard]] Task make_start_task(WorkClass priority) const;
   void add_running_counters(int count);
+  // Frees the windows of commits that wait for a stalled volume, and refuses those that would join them.
+  void release_stalled_writes();
 
   const bool is_enabled_;
   Runtime& runtime_;
@@ -112,6 +129,10 @@ class AdmissionController {
   WriteTurn turn_;
   // By WorkClass.
   std::array<ClassState, 3> classes_;
+  // The requests in progress that a window has started.
+  std::list<Ticket*> started_tickets_;
+  // The stalled volumes for which one of them waits.
+  std::set<VolumeId> backlogged_volumes_;
 
   // Of small counter requests: those in progress, and the starts and the time in progress since the last
   // adjustment.

@@ -48,8 +48,12 @@ double CounterLimit::count_competing_requests(const std::string& office) const {
 }
 
 void CounterLimit::remove_request(const std::string& office) {
-  --active_count_;
   ++finished_count_;
+  cancel_request(office);
+}
+
+void CounterLimit::cancel_request(const std::string& office) {
+  --active_count_;
   const auto entry = active_by_office_.find(office);
   if (--entry->second == 0) active_by_office_.erase(entry);
 }

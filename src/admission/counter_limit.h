@@ -17,6 +17,8 @@ class CounterLimit {
   // Counts the request as in progress, unless it must be refused.
   bool try_add_request(const std::string& office, bool is_commit);
   void remove_request(const std::string& office);
+  // Like remove_request(), but the request does not count as finished.
+  void cancel_request(const std::string& office);
   // Call after each sample of the load monitor.
   void adjust(Duration elapsed);
 

@@ -67,6 +67,7 @@ void LoadMonitor::add_to_cluster_load(const wire::NodeLoad& load) {
   total.set_is_shedding_batch_work(total.is_shedding_batch_work() || load.is_shedding_batch_work());
   total.set_has_link_backlog(total.has_link_backlog() || load.has_link_backlog());
   total.set_has_disk_stall(total.has_disk_stall() || load.has_disk_stall());
+  total.mutable_stalled_volumes()->MergeFrom(load.stalled_volumes());
   total.set_exceeds_minimum_share(total.exceeds_minimum_share() || load.exceeds_minimum_share());
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "admission/admission_times.h"
 #include "admission/counter_baseline.h"
@@ -53,6 +54,9 @@ class LoadMonitor {
   // Whether any node holds or awaits the turn for a large write.
   [[nodiscard]] bool is_turn_claimed() const { return cluster_load_.turn_claim() != 0; }
   [[nodiscard]] bool has_disk_stall() const { return cluster_load_.has_disk_stall(); }
+  [[nodiscard]] std::set<VolumeId> list_stalled_volumes() const {
+    return {cluster_load_.stalled_volumes().begin(), cluster_load_.stalled_volumes().end()};
+  }
   // Whether a peer was lost so recently that requests from its failover may still be queued.
   [[nodiscard]] bool has_failover_backlog() const { return runtime_.now() < failover_end_time_; }
   // Whether this node's NodeLoad.turn_claim precedes those of all other nodes.

@@ -35,7 +35,8 @@ double WorkWindow::get_queue_pressure() const {
 
 bool WorkWindow::is_near_minimum() const { return pressure_limit_ <= 4 * kMinimumShare * mean_cost_; }
 
-Duration WorkWindow::push_request(double cost, Time deadline, StartTask task) {
+Duration WorkWindow::push_request(double cost, Time deadline, std::span<const VolumeId> volumes,
+                                  StartTask task) {
   const Time now = runtime_.now();
   const Duration max_wait = (deadline - now) / kTimeoutDivisor;
   // A refusal is better than an unknown outcome. A request that would run alone refreshes the estimate.
@@ -43,7 +44,7 @@ Duration WorkWindow::push_request(double cost, Time deadline, StartTask task) {
   if (is_too_late || is_queue_full()) {
     task(std::nullopt);
   } else {
-    entries_.push_back({cost, now, now + max_wait, std::move(task)});
+    entries_.push_back({cost, now, now + max_wait, volumes, std::move(task)});
   }
   return max_wait;
 }
@@ -83,9 +84,21 @@ std::optional<WorkWindow::Grant> WorkWindow::try_grant(double cost) {
   return Grant{runtime_.now(), cost, active_cost_, needs_turn};
 }
 
-void WorkWindow::finish_request(const Grant& grant, double real_cost) {
+void WorkWindow::refuse_requests(const std::set<VolumeId>& volumes) {
+  for (Entry& entry : entries_) {
+    if (std::ranges::any_of(entry.volumes, [&](VolumeId id) { return volumes.contains(id); }))
+      entry.expiry = runtime_.now();
+  }
+  start_requests(/*is_paused=*/true);
+}
+
+void WorkWindow::release_grant(const Grant& grant, Duration turn_delay) {
   update_debt();
   active_cost_ = --active_count_ == 0 ? 0 : active_cost_ - grant.cost;
+  if (grant.holds_turn) turn_->release_after(turn_delay);
+}
+
+void WorkWindow::finish_request(const Grant& grant, double real_cost) {
   const Duration latency = runtime_.now() - grant.start_time;
   mean_concurrent_cost_ =
       std::lerp(mean_concurrent_cost_, grant.concurrent_cost - grant.cost + real_cost, kSampleWeight);
@@ -93,7 +106,7 @@ void WorkWindow::finish_request(const Grant& grant, double real_cost) {
   mean_latency_ = std::lerp(mean_latency_, divide_durations(latency, 1s), kSampleWeight);
   has_finished_request_ = true;
   // A write's volumes receive it after the reply, which takes a slow link about as long again.
-  if (grant.holds_turn) turn_->release_after(latency > kTargetLatency ? latency : 0ns);
+  release_grant(grant, latency > kTargetLatency ? latency : 0ns);
 }
 
 void WorkWindow::update_debt() {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <set>
+#include <span>
 
 #include "admission/write_turn.h"
 
@@ -37,10 +39,15 @@ class WorkWindow {
   // Of recent requests.
   [[nodiscard]] double get_mean_cost() const { return mean_cost_; }
   // Returns how long the request may wait. Only start_requests() starts it, or refuses it after that time.
-  Duration push_request(double cost, Time deadline, StartTask task);
+  // `volumes` stays valid as long as `task`.
+  Duration push_request(double cost, Time deadline, std::span<const VolumeId> volumes, StartTask task);
   // Refuses the requests that have waited too long. Unless `is_paused`, starts those that fit.
   void start_requests(bool is_paused);
   void finish_request(const Grant& grant, double real_cost);
+  // Like finish_request(), for a request whose latency says nothing about the capacity.
+  void release_grant(const Grant& grant, Duration turn_delay = 0ns);
+  // Refuses the waiting requests that need one of `volumes`.
+  void refuse_requests(const std::set<VolumeId>& volumes);
 
   // The limit shrinks while `pressure` exceeds 1, down to the minimum share, and grows while it is lower.
   void adjust(double pressure, Duration elapsed);
@@ -52,6 +59,7 @@ class WorkWindow {
     double cost;
     Time arrival_time;
     Time expiry;
+    std::span<const VolumeId> volumes;
     StartTask task;
   };
 

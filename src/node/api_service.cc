@@ -211,8 +211,10 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
     start_call(handler, call, std::move(body));
   };
   handle_body.priority = (*call)->context.priority;
-  if (AdmissionController::Ticket* ticket = (*call)->ticket.get())
+  if (AdmissionController::Ticket* ticket = (*call)->ticket.get()) {
     handle_body.record_refusal = [ticket](const Error& error) { ticket->record_reply(&error); };
+    handle_body.record_stall = [ticket] { ticket->record_upload_stall(); };
+  }
   return handle_body;
 }
 
@@ -390,6 +392,7 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
   if (is_limited_to_one_keyspace(*call.credential)) request.set_omits_condition_keyspaces(true);
   call.has_effects = true;
   mark_if_blocked(call, [&] { return list_volumes(backend_.get_map(), request); });
+  call.ticket->set_volume_lister([this, &request] { return list_volumes(backend_.get_map(), request); });
   call.start_work(request.conditions_size() + request.mutations_size(),
                   lifetime_.bind([this, &call, &request] {
                     backend_.commit(call.context, std::move(request), make_outcome_completion(call));

@@ -29,6 +29,7 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   }
 
   [[nodiscard]] bool is_serving() const override { return owner_ && owner_->is_open() && !is_suspended(); }
+  [[nodiscard]] bool is_stalled() const override { return owner_ && owner_->is_stalled(); }
   void apply_map() override;
   void handle_ack(const wire::AppendAck& ack) override;
   void tick() override;

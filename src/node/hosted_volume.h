@@ -14,6 +14,8 @@ class HostedVolume {
   [[nodiscard]] ReplicatedVolume& get_replication() { return replication_; }
   [[nodiscard]] DiskId get_disk() const { return disk_; }
   [[nodiscard]] virtual bool is_serving() const = 0;
+  // See CommitWriter::is_stalled().
+  [[nodiscard]] virtual bool is_stalled() const { return false; }
 
   // Call whenever the volume's row in the map changes, before handling any further event.
   virtual void apply_map() { replication_.apply_map(); }

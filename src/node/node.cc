@@ -242,7 +242,11 @@ void Node::schedule_deadline_tick(const RequestContext& request) {
   }));
 }
 
-void Node::adjust_to_load() { admission_.adjust(load_.sample(disks_.get_healths())); }
+void Node::adjust_to_load() {
+  const std::vector<VolumeId>& stalled_volumes = service_.get_stalled_volumes();
+  load_.get_own_load().mutable_stalled_volumes()->Assign(stalled_volumes.begin(), stalled_volumes.end());
+  admission_.adjust(load_.sample(disks_.get_healths()));
+}
 
 void Node::adjust_repair_rates() { pacer_.adjust(load_.get_live_traffic()); }
 

@@ -42,10 +42,12 @@ void ServiceMonitor::sample_volumes(Time now) {
   const Time start_time = has_sampled_map_ ? now : now - kMinStopDuration;
   has_sampled_map_ = context_.map.get_revision() > 0;
   std::map<VolumeId, Time> unserved_times;
+  stalled_volumes_.clear();
   for (const auto& [id, volume] : context_.map.get_all_volumes()) {
     if (volume.degraded_since_seconds() != 0) is_baseline_period_healthy_ = false;
     if (context_.map.find_owner_node(id) != context_.node) continue;
     const HostedVolume* owner = volumes_.find_owner(id);
+    if (owner != nullptr && owner->is_stalled()) stalled_volumes_.push_back(id);
     if (owner != nullptr && owner->is_serving() && context_.leases.has_leases(volume.config())) continue;
     unserved_times[id] = unserved_times_.try_emplace(id, start_time).first->second;
   }

@@ -20,6 +20,8 @@ class ServiceMonitor {
 
   // Call at least once per heartbeat interval.
   void fill_report(wire::NodeReport& report);
+  // See wire::NodeLoad.
+  [[nodiscard]] const std::vector<VolumeId>& get_stalled_volumes() const { return stalled_volumes_; }
   // See v1::PriorityStatistics::baseline_latency_counts.
   [[nodiscard]] const std::optional<Histogram>& get_baseline(WorkClass priority) const {
     return baselines_.at(static_cast<size_t>(priority)).latest;
@@ -55,6 +57,7 @@ class ServiceMonitor {
   bool has_sampled_map_ = false;
   // Since when each owned volume has been unserved in every sample.
   std::map<VolumeId, Time> unserved_times_;
+  std::vector<VolumeId> stalled_volumes_;
   // Totals, oldest first.
   std::deque<ReplySample> replies_;
   wire::ServiceReport::FailurePeriod latest_failures_;

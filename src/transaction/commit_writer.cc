@@ -24,6 +24,7 @@ void CommitWriter::write_commit(wire::Commit commit) {
   owner_.max_logged_timestamp = std::max(owner_.max_logged_timestamp, commit.timestamp());
   commit.set_earlier_commit_offset(owner_.max_logged_timestamp - commit.timestamp());
   owner_.records.add_sums(commit);
+  if (logged_.empty()) progress_time_ = owner_.node.runtime.now();
   logged_bytes_ += estimate_bytes(commit);
   const LoggedCommit& logged = logged_.emplace_back(std::move(commit));
   owner_.records.add_writes(logged.writes);
@@ -45,12 +46,18 @@ void CommitWriter::handle_applied_commit() {
   owner_.records.remove_writes(logged_.front().writes);
   logged_bytes_ -= estimate_bytes(commit);
   logged_.pop_front();
+  progress_time_ = owner_.node.runtime.now();
 }
 
 void CommitWriter::report_if_applied(VolumeId log, Timestamp timestamp) {
   if (!owner_.state.has_applied(log, timestamp)) return;
   owner_.outbox.add_record(log, owner_.volume, timestamp,
                            owner_.durability.get_durability(timestamp) == v1::DURABILITY_TWO_SITES);
+}
+
+bool CommitWriter::is_stalled() const {
+  constexpr Duration kMinStall = 500ms;
+  return !logged_.empty() && owner_.node.runtime.now() - progress_time_ >= kMinStall;
 }
 
 bool CommitWriter::has_credit(WorkClass work_class) const {

@@ -21,6 +21,8 @@ class CommitWriter final : private VolumeState::Observer {
 
   // Whether new writes of `work_class` may lock, or must wait for the volume's log to catch up (L11).
   [[nodiscard]] bool has_credit(WorkClass work_class) const;
+  // Whether commits wait for the volume's log, and it has lately committed none.
+  [[nodiscard]] bool is_stalled() const;
 
  private:
   struct LoggedCommit {
@@ -37,6 +39,8 @@ class CommitWriter final : private VolumeState::Observer {
   // Not yet committed, in log order.
   std::deque<LoggedCommit> logged_;
   size_t logged_bytes_ = 0;
+  // When the front of `logged_` last changed.
+  Time progress_time_{};
 };
 
 }  // namespace twinstore

@@ -26,6 +26,7 @@ class VolumeOwner {
   void handle_commit();
   void tick();
   [[nodiscard]] uint32_t get_blocked_count() const { return participant_.get_blocked_count(); }
+  [[nodiscard]] bool is_stalled() const { return writer_.is_stalled(); }
   [[nodiscard]] OwnerContext& get_context() { return context_; }
 
  private:

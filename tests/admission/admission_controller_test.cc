@@ -180,18 +180,20 @@ TEST_P(AdmissionTest, BoundsTheDelayThatBackgroundWorkCausesAndShedsReportsFirst
 
 TEST_P(AdmissionTest, LightCounterTrafficLeavesMoreRoom) {
   counters_per_second = 100;
-  get_counter_latency = [this] { return 5ms + 1ms * batch.running_count; };
+  get_counter_latency = [this] { return 5ms + 2ms * batch.running_count; };
   start_clients(batch, 16);
   runtime.run_for(10s);
   EXPECT_GT(measure_concurrency(batch, 10s), 0.95 * 16);
 }
 
-TEST_P(AdmissionTest, CompactionDebtOfAnyNodeLeavesWritesTheirMinimumShare) {
+TEST_P(AdmissionTest, CompactionDebtOfAnyNodeLeavesWritesTheirMinimumShareAndSparesReads) {
   second.disks[1] = {.sync_latency = 1ms, .compaction_debt = 1};
   batch.is_commit = true;
   start_clients(batch, 8);
+  start_clients(reports, 8);
   runtime.run_for(10s);
   EXPECT_NEAR(measure_concurrency(batch, 20s), 0.05, 0.01);
+  EXPECT_GT(measure_concurrency(reports, 1s), 0.95 * 8);
   second.disks.clear();
   runtime.run_for(3s);
   EXPECT_GT(measure_concurrency(batch, 1s), 0.95 * 8);
@@ -381,6 +383,18 @@ TEST_P(AdmissionTest, StormOfCommitsLeavesRoomForTheReadsOfOtherOffices) {
     queued_counters.push_back(*ticket);
   }
   EXPECT_FALSE(second.admission.admit({.office = "large", .is_commit = true}));
+}
+
+TEST_P(AdmissionTest, StalledUploadsCountAgainstTheCounterLimitOnlyWhenTheyResume) {
+  std::vector<TicketPointer> uploads;
+  while (auto ticket = second.admission.admit({.is_commit = true})) uploads.push_back(*ticket);
+  for (const TicketPointer& upload : uploads) upload->record_upload_stall();
+  const Result<TicketPointer> read = second.admission.admit({});
+  EXPECT_TRUE(read);
+  int refused_count = 0;
+  for (const TicketPointer& upload : uploads)
+    upload->wait_for_start([&](const Result<>& started) { refused_count += started ? 0 : 1; });
+  EXPECT_EQ(refused_count, 1);
 }
 
 TEST_P(AdmissionTest, ManyOfficesTogetherStayWithinTheLimit) {

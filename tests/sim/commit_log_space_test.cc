@@ -7,8 +7,6 @@ namespace {
 class CommitLogSpace : public CommitLogTest, public testing::WithParamInterface<std::string> {
  protected:
   void SetUp() override {
-    // The map does not show this stall, so writes that wait for it would fill their node's window.
-    admission = AdmissionLaw::kOff;
     CommitLogTest::SetUp();
     coordinator = find_coordinator();
     stall = hold_selected_messages([](const Message& message) { return message.append_ack().volume() == 1; });

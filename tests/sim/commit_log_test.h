@@ -11,10 +11,8 @@ class CommitLogTest : public ScenarioTest {
  protected:
   void SetUp() override {
     // A scrub would log timestamps of its own.
-    start_cluster({.copies_per_site = 1,
-                   .control = {.admission = admission},
-                   .scrub_interval = 24h,
-                   .network = {.link_bytes_per_second = 1'250'000'000}});
+    start_cluster(
+        {.copies_per_site = 1, .scrub_interval = 24h, .network = {.link_bytes_per_second = 1'250'000'000}});
   }
 
   // A node of `site` that holds no copy of `volume`, so that faults affect its messages to the owner.
@@ -70,8 +68,6 @@ class CommitLogTest : public ScenarioTest {
     add_condition(request, key, 0);
     return request;
   }
-
-  AdmissionLaw admission = AdmissionLaw::kWindow;
 };
 
 }  // namespace twinstore::sim
