@@ -459,10 +459,12 @@ class MonitoringTest(RunbookTestCase):
     def test_slow_or_refused_counters_and_revoked_scrape_token(self) -> None:
         self.run_lab("fault", "slow", "link", "--link-mbit", "3")
         self.prometheus.wait_for_alert("TwinstoreCountersSlow")
+        self.prometheus.wait_for_alert("TwinstoreCountersRefused")
         delays = self.prometheus.fetch_data("query?query=topk(1,twinstore_queueing_delay_seconds)")["result"]
         self.assertEqual(delays[0]["metric"]["resource"], "link")
         self.inject_faults("heal", "link")
         self.prometheus.wait_for_alert("TwinstoreCountersSlow", is_firing=False)
+        self.prometheus.wait_for_alert("TwinstoreCountersRefused", is_firing=False)
 
         nodes = [node["name"] for node in self.wait_until_healthy()["nodes"]]
         self.set_disk_capacity(1, *nodes)
