@@ -11,3 +11,5 @@ Model-written. Found by a model that tested overload.
 **Tests.** `BusyReplyToALargeBodyKeepsTheConnection` and `test_commit_that_never_got_a_connection_applied_nothing`.
 
 **Cost.** The node decrypts the refused body, and replies only after it.
+
+**Low goodput.** Runs in which almost no counter succeeds also occur with 0.2.0 on a loaded host. The generator's threads are then always running or runnable, and it gets almost no busy replies.
