@@ -7,6 +7,7 @@ Model-written.
 | Found by | A model that tested the clients. |
 | Symptom | The next run's output continued half a JSON line. |
 | Cause | The command had no signal handler. |
-| Fix | The first signal waits until the page and its token are written. A second ends the command at once. |
+| Failed attempt | Deferring the signal for a whole page. The reproduction then hung, because its consumer waits for the exit before it reads. |
+| Fix | Each change is flushed alone. Only a line that a pipe may take in part defers the first signal. |
 | Tests | `test_terminated_changes_ends_with_a_whole_line` fails without the fix. |
-| Cost | With a consumer that has stopped reading, it takes two signals. |
+| Cost | One `write` per change. If the consumer stops reading within a line of over 4 KiB, ending the command takes two signals. |

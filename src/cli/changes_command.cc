@@ -3,10 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <unistd.h>
 
+#include <climits>
+
 #include "cli/client_command.h"
 #include "cli/command.h"
 #include "cli/termination.h"
 #include "common/files.h"
+#include "common/message_codec.h"
 
 namespace twinstore {
 namespace {
@@ -16,6 +19,15 @@ struct ChangesArguments {
   std::string token_file;
   bool stops_when_caught_up = false;
 };
+
+// A signal leaves no partial line: a pipe takes up to PIPE_BUF bytes whole, and a longer line defers it.
+void print_change(const v1::Change& change) {
+  const std::string json = encode_message(change, Codec::kJson);
+  std::optional<TerminationDeferral> deferral;
+  if (json.size() >= PIPE_BUF) deferral.emplace();
+  fmt::print("{}\n", json);
+  std::fflush(stdout);
+}
 
 Result<int> print_changes(ChangesArguments arguments, const ClientArguments& client_arguments) {
   const auto client = client_arguments.create_client();
@@ -40,11 +52,10 @@ Result<int> print_changes(ChangesArguments arguments, const ClientArguments& cli
   }
   uint64_t complete_version = 0;
   const auto print_page = [&](const v1::ReadChangesResponse& page) -> Result<bool> {
-    const TerminationDeferral deferral;
-    for (const v1::Change& change : page.changes()) print_json(change);
+    for (const v1::Change& change : page.changes()) print_change(change);
     if (std::exchange(complete_version, page.complete_version()) != page.complete_version())
       fmt::print("{{\"completeVersion\":\"{}\"}}\n", complete_version);
-    if (std::fflush(stdout) != 0)
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
       return make_error(ErrorCode::kInternal, "cannot write the changes: {}", get_errno_message());
     // The changes must be durable before the token that skips them. A pipe or terminal gives EINVAL.
     if (!arguments.token_file.empty() && fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL)
