@@ -78,3 +78,42 @@ These had no second review.
 
 - `test_connections_opened_at_once_are_all_answered` opens its 2,000 connections from 40 processes instead of one. The one process needed 10 s of CPU, and on a
   loaded host it missed the node's documented 10 s handshake timeout: with only the client starved, every connection failed. The count and the assertion are unchanged.
+
+A model that wrote none of these changes reviewed them by reading `d791b1c..20cf67d`, without `tests/known_issues`. It ran only `sim/plant_bugs.py --check`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Planted bug `l8_ignore_the_timestamp_of_a_condition` | Its source line changed in `c40a937`, and its pattern did not. | It was weaker. `sim/plant_bugs.py` exits at the mismatch, so a full run plants nothing. CI does not run `--check`. **Restored,** and CI now checks the patterns. |
+| History checker (`lab/check/history.cc`) | Drops a conflict that has a version and no value. | It was weaker. `docs/api.md` justifies ignoring the value and the call's start, but a version that was never written now passes too. The audit still checks that version. **Restored:** the version is checked again. |
+| `SalvageTest` | Every trim is complete; 30% were partial. | Weaker workload. It ensures the snapshots that the assertions assume, but these tests no longer salvage after a partial trim. **Restored.** |
+| `ClockSkewTest` (new) | Steps 1 to 4 or 6 clocks instead of 1 to 5, and also by -600 s. | Weaker in one case: five of six clocks is dropped with no recorded reason. Otherwise stricter. **Restored.** |
+| `MigrationTest.ServesAtOnceAndReplacesBlobFiles` | Waits for usage below 11 MB instead of asserting it at once. | Weaker timing. The race with a file's removal needs a short wait, but this one allows 120 s. The wait is now at most 2 s. |
+| `WallClockTest`, two staleness tests | Scan one keyspace, with the same limits. | Justified: wider scans wait for the map (`docs/api.md`). `StalenessOfTheWholeRangeIgnoresSteps` covers them to 50 ms. |
+| Audit `recover_lost_majority`, runbook `LostMajorityTest` | Expect `RECOVERY_WAITING`, declare North lost, and wipe its nodes before they return. | Justified: the documented procedure changed. `ReturningSiteTest` and `CutOffSurvivorTest` cover a return with data, but without load or `declare-lost`. |
+| Simulator's epoch invariant | Allows a jump of at least `kMinGenerationGap` in a complete map. | Justified: forced recovery skips epochs. Other updates are checked as before. |
+| `RestartTest`, two forced recoveries | Expect a revision gap and the previous hash instead of the same revision. | Justified by the same change; continuity is still asserted. |
+| Conflict values in the audit and `lab/workload/answers.cc` | A conflict may lack its value. | Justified by `docs/api.md`. Only scripted tests, such as `FailedCheckTest`, now require the value where it is due. |
+| Conflict versions in the same checkers | Every conflict must fail its condition. The audit checks every report, and exempts no resend or concurrent write. | Stricter. |
+| Audit `check_durability` | Differing labels need two faults or an outage, not one site failure. | Stricter. |
+| Audit load | Short timeouts no longer pause while waiting for health. | Stricter. |
+| `MetricsTest`, wrong token | Expects 401 before the faults instead of after them. | Justified: a node with an unconfirmed map answers 503 (`docs/api.md`). |
+| `BackupTest`, expired snapshot | Sleeps 62 s instead of 17 s. | Justified: a snapshot lasts 60 s after its last page (`docs/backup.md`). |
+| `ContinuousBackupTest`, lost segments | The follower must start a new base instead of exiting; `verify` must name the gap. | Justified by the fix. "does not continue" is now asserted in `RepositoryTest`. |
+| `SnapshotLimitTest.AbandonedFirstPagesGiveWayToOtherScans` | Recognizes the eviction by a newer value instead of a refusal. | Justified: the refusal was bug N4. |
+| `CorruptionTest.OperatorSalvagesQuarantineThatDidNotFitTwice` | Other manual steps, over an unfinished rebuild. | Justified: they match `docs/disks.md`. Same assertion. |
+| `MigrationTest`, format version | Expects 4 instead of 3. | Justified by the documented format. A new test opens version 3. |
+| `UndoPlanTest` (new) | A put of the earlier value is listed as changed. `already_reverted` requires that no write of the job is in effect. | Justified by bug B20; the random check is stricter. |
+| `StartPolicy.FormerLeaderResumesWithEntriesOfTheCurrentTermOnly` (new) | Removed. | Justified: its rule was reverted, and bug U11 records the cost. |
+| `DescriptorLimitTest` | 40 processes open the 2,000 connections after a barrier, instead of one. | As strict: same count and assertion. |
+| `RestoreGuardTest` | Rewritten on a model of restores. | Stricter: both cases remain, with more assertions and 1,000 seeds. |
+| `LargeTagTest` | Asserts at once that `DISKS_FILLING` is absent, and that no copy moved. | Stricter. |
+| `SheddingTest` | The link's buffer is unbounded again. | Stricter. |
+| `CommitLogTest`, `CommitLogSpace` | Run with admission control. | Stricter. |
+| `L14ForwardedCommitThatWasRefusedIsNotRunAgain` | A second duplicate arrives after 70 s. | Stricter. |
+| `AdmissionTest`, three tests | 2 ms per batch request instead of 1; pauses of 700 ms instead of 500; reports must run during compaction debt. | Stricter. |
+| Random seeds | Some end with many epochs and a power loss. Failed seeds 348 and 478 are added, and none is removed. | Stricter. |
+| Eight other planted bugs | Patterns follow the changed source. | As strict by reading. They match, but were not planted again for this review. |
+| Simulated disks and metadata, `SimulatedLink` | New options and map replacement. | As strict: the defaults keep the former behaviour. |
+| New tests of controller recovery, repository faults, rollback, eviction and record estimates | Added assertions, or setups that reach the intended state. | As strict or stricter. |
+| New tests of skipped rounds and shared ids | The round count went from 2 to 4 and back. Shared ids use unrecorded clients. | As strict: the same values are asserted. |
+| `ScrubberTest`, `MutexMonitorTest`, `CellDatabaseTest`, `MapWriterTest`, `NameResolutionTest`, `ReleasedDataTest`, and HTTP, restore, dashboard and TypeScript fixtures | Signatures, shared setup and imports. | As strict. |

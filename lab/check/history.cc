@@ -71,9 +71,6 @@ void History::finish_commit(OperationIndex index, const Result<v1::CommitRespons
   std::vector<Access> returned;
   if (response) {
     append_reads(response->conflicts(), returned);
-    // A conflict without its value is from the check, which an earlier call may have made.
-    std::erase_if(returned,
-                  [](const Access& read) { return read.version != 0 && read.value == ValueDigest(); });
     for (const auto& result : response->results()) {
       returned.push_back({.key = intern_key(result.key()),
                           .kind = Access::Kind::kAddResult,

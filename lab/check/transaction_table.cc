@@ -122,8 +122,11 @@ void TransactionTable::collect_record_history(KeyIndex key, RecordHistory& recor
     if (access->kind == Access::Kind::kRead) {
       const Operation& call = history_.get_operations()[index];
       const bool is_snapshot = call.kind == Operation::Kind::kSnapshot;
-      record.observations.push_back(
-          {index, access, is_snapshot ? Time::min() : call.start, call.end, is_snapshot ? facts.version : 0});
+      const bool is_value_omitted =
+          call.kind == Operation::Kind::kCommit && access->version != 0 && access->value == ValueDigest();
+      record.observations.push_back({index, access,
+                                     is_snapshot || is_value_omitted ? Time::min() : call.start, call.end,
+                                     is_snapshot ? facts.version : 0, is_value_omitted});
     } else if (!access->is_write()) {
       if (facts.state == State::kCommitted)
         record.observations.push_back({index, access, facts.start, facts.end});

@@ -34,9 +34,13 @@ struct Observation {
   Time end{};
   // The highest version on the Scan page that this read is part of; 0 for other observations.
   Timestamp snapshot_version = 0;
+  // A conflict without its value is from the check, which an earlier call may have made.
+  bool is_value_omitted = false;
 
   [[nodiscard]] Timestamp get_version() const { return access->version; }
-  [[nodiscard]] bool has_value() const { return access->kind != Access::Kind::kCondition; }
+  [[nodiscard]] bool has_value() const {
+    return access->kind != Access::Kind::kCondition && !is_value_omitted;
+  }
   // Whether `write`, were it to commit at this version, could be the last write observed.
   [[nodiscard]] bool is_explained_by(const RecordWrite& write) const;
 };

@@ -5,6 +5,8 @@ foreach(first_seed 1 101 201 301 401)
            COMMAND twinstore-sim run --first-seed ${first_seed} --seeds 100 --jobs 1)
 endforeach()
 
+add_test(NAME PlantedBugs.MatchTheSource COMMAND python3 ${PROJECT_SOURCE_DIR}/sim/plant_bugs.py --check)
+
 # Every seed that has ever failed. journal/simulator-bugs.md tells why.
 file(STRINGS failed_seeds.txt failed_seeds)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed_seeds.txt)

@@ -21,7 +21,6 @@ class SalvageTest : public testing::TestWithParam<uint64_t> {
                   .scrub_interval = scrub_interval,
                   .disk = {.flush_interval = 100ms,
                            .trim_probability = needs_snapshots() ? 1.0 : 0.0,
-                           .full_trim_probability = 1,
                            .short_read_probability = 0.8,
                            .max_page_bytes = 100}}) {}
 

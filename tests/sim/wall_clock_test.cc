@@ -160,7 +160,7 @@ TEST_P(ClockSkewTest, LaterCommitHasAHigherVersion) {
 }
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, ClockSkewTest,
-                         testing::Combine(testing::Values(1, 2, 3, 4, 6), testing::Values(100ms, -600s)));
+                         testing::Combine(testing::Values(1, 2, 3, 4, 5, 6), testing::Values(100ms, -600s)));
 
 using SiteClockSkewTest = ScenarioTest;
 

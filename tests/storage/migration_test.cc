@@ -99,7 +99,9 @@ TEST_F(MigrationTest, ServesAtOnceAndReplacesBlobFiles) {
   wait_until([this] { return !has_blob_files(); });
   expect_all_data();
   // A file's name disappears before its removal returns and is counted.
-  wait_until([this] { return get_store().get_health().used_bytes < 11'000'000; });
+  for (int count = 0; count < 200 && get_store().get_health().used_bytes >= 11'000'000; ++count)
+    run_loop_for(10ms);
+  EXPECT_LT(get_store().get_health().used_bytes, 11'000'000);
   stop_process();
   EXPECT_THAT(inspect_disk(get_disk_path("")).value().damage, testing::IsEmpty());
   restart_process();
