@@ -136,16 +136,24 @@ Result<v1::ReadChangesResponse> BlockingClient::read_changes(const v1::ReadChang
 Result<> BlockingClient::follow_changes(
     v1::ReadChangesRequest request,
     const std::function<Result<bool>(const v1::ReadChangesResponse&)>& handle_page, CallOptions options) {
+  constexpr Duration kMaxPageTimeout = 600s;
+  const Duration initial_timeout = options.timeout;
   while (true) {
     const Result<v1::ReadChangesResponse> page = read_changes(request, options);
     if (!page && is_transient(page.error())) {
+      // A slow link may need longer for a large page.
+      if (page.error().code == ErrorCode::kDeadlineExceeded && options.timeout < kMaxPageTimeout)
+        options.timeout = std::min(2 * options.timeout, kMaxPageTimeout);
       std::this_thread::sleep_for(std::max<Duration>(page.error().retry_after_ms * 1ms, kChangePollInterval));
       continue;
     }
     const Result<bool> should_continue = page.and_then(handle_page);
     if (!should_continue.value_or(false)) return should_continue.map([](bool) {});
     request.set_token(page->next_token());
-    if (page->is_caught_up()) std::this_thread::sleep_for(kChangePollInterval);
+    if (page->is_caught_up()) {
+      options.timeout = initial_timeout;
+      std::this_thread::sleep_for(kChangePollInterval);
+    }
   }
 }
 

@@ -183,6 +183,8 @@ Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
     // Only written rows need a condition. One on a skipped row would let a busy record starve the batch.
     google::protobuf::RepeatedPtrField<v1::Condition> conditions;
     conditions.Swap(request.mutable_conditions());
+    // The id is never run again, so the keyspaces of skipped rows need no outcome.
+    request.set_omits_condition_keyspaces(true);
     is_inserting_ =
         std::ranges::all_of(stored.records(), [](const v1::Record& record) { return record.version() == 0; });
     for (size_t index = 0; index < rows.size(); ++index) {

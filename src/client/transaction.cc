@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <memory>
 
-#include "common/keys.h"
-
 namespace twinstore {
 namespace {
 
@@ -72,16 +70,21 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
     return request;
   }
 
-  // A Get of several keys is no snapshot, so `error` ends the transaction only if the versions still hold.
+  // `error` ends the transaction only if no earlier run has committed, and the records are consistent. Those
+  // of a Get with several keys, and cached ones, are consistent only if their versions still hold.
   void validate_build_error(const Error& error) {
-    if (transaction_.keys.size() == 1) return done_(tl::unexpected(error));
+    const bool is_consistent = transaction_.keys.size() == 1 && round_.number > cached_round_number_;
+    if (is_consistent && !is_rerunnable_) return done_(tl::unexpected(error));
     cached_round_number_ = 0;
-    client_.commit(make_round_request(), get_call_options(),
-                   [self = shared_from_this(), error](const Result<v1::CommitResponse>& result) {
-                     if (!result) return self->fail_read(result.error());
-                     if (result->outcome() == v1::OUTCOME_CONDITION_FAILED) return self->schedule_round();
-                     self->done_(tl::unexpected(error));
-                   });
+    client_.commit(
+        make_round_request(), get_call_options(),
+        [self = shared_from_this(), error, is_consistent](const Result<v1::CommitResponse>& result) {
+          if (!result) return self->fail_read(result.error());
+          if (result->outcome() == v1::OUTCOME_COMMITTED ||
+              (is_consistent && !result->has_next_round_number()))
+            return self->done_(tl::unexpected(error));
+          self->schedule_round(*result);
+        });
   }
 
   void commit_round() {
@@ -94,27 +97,24 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
       response.set_outcome(v1::OUTCOME_COMMITTED);
       return done_(std::move(response));
     }
-    lookup_keys_.clear();
-    for (const v1::Mutation& mutation : request.mutations()) add_lookup_key(mutation.key());
-    for (const std::string& key : transaction_.keys) add_lookup_key(key);
+    if (!request.omits_condition_keyspaces() &&
+        !std::ranges::equal(request.conditions(), transaction_.keys, {}, &v1::Condition::key))
+      request.mutable_read_keys()->Add(transaction_.keys.begin(), transaction_.keys.end());
     const TransactionRound sent_round = round_;
     // A commit without mutations stores nothing, so a later run could not skip its id.
     if (request.mutations().empty()) {
       cached_round_number_ = 0;
+      // The function may have recognized an earlier run's write, which is no error.
+      request.clear_round_number();
     } else {
       if (is_rerunnable_ && round_.number >= cached_round_number_)
         client_.get_round_cache().add_round(transaction_.id, round_);
       ++round_.number;
     }
     client_.commit(request, get_call_options(),
-                   [self = shared_from_this(), sent_round,
-                    round_id = request.transaction_id()](Result<v1::CommitResponse> result) {
-                     if (!result && result.error().code == ErrorCode::kAlreadyExists)
-                       return self->look_up_earlier_round(round_id);
-                     if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED) {
-                       self->round_.number = std::max(self->round_.number, result->next_round_number());
-                       return self->schedule_round();
-                     }
+                   [self = shared_from_this(), sent_round](Result<v1::CommitResponse> result) {
+                     if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED)
+                       return self->schedule_round(*result);
                      if (!result && !self->is_rerunnable_ && is_outcome_unknown(result.error())) {
                        // Only this error reveals the generated id.
                        self->client_.get_round_cache().add_round(self->transaction_.id, sent_round);
@@ -125,38 +125,8 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
                    });
   }
 
-  void add_lookup_key(const std::string& key) {
-    if (std::ranges::count(lookup_keys_, get_keyspace_name(key), get_keyspace_name) == 0)
-      lookup_keys_.push_back(key);
-  }
-
-  // An earlier run with the same id has sent other mutations in this round, and its conditions held.
-  void look_up_earlier_round(const std::string& round_id) {
-    v1::GetTransactionRequest lookup;
-    lookup.set_transaction_id(round_id);
-    lookup.set_may_be_condition_key(true);
-    lookup.set_key(lookup_keys_.front());
-    lookup_keys_.erase(lookup_keys_.begin());
-    client_.get_transaction(
-        lookup, get_call_options(), [self = shared_from_this(), round_id](Result<v1::CommitResponse> result) {
-          if (result && result->outcome() != v1::OUTCOME_COMMITTED && !self->lookup_keys_.empty())
-            return self->look_up_earlier_round(round_id);
-          if (result && result->outcome() == v1::OUTCOME_COMMITTED) {
-            return self->done_(make_error(
-                ErrorCode::kAlreadyExists,
-                "an earlier run committed other mutations as {} at version {}; this run applied nothing",
-                round_id, result->version()));
-          }
-          // kInvalidArgument is the stored outcome of a failed add.
-          if (!result && result.error().code == ErrorCode::kInvalidArgument)
-            return self->done_(std::move(result));
-          self->done_(make_error(ErrorCode::kUnknown,
-                                 "an earlier run may have committed; its lookup failed: {}",
-                                 result ? "not found" : result.error().message));
-        });
-  }
-
-  void schedule_round() {
+  void schedule_round(const v1::CommitResponse& failure) {
+    round_.number = std::max(round_.number, failure.next_round_number());
     Runtime& runtime = client_.get_runtime();
     const Duration max_delay = 1ms * (1 << std::min(round_count_, 7));
     const Duration delay(runtime.generate_random() % max_delay.count());
@@ -177,8 +147,6 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
   TransactionRound round_;
   // The rounds up to this one use the records of an earlier run.
   uint32_t cached_round_number_ = 0;
-  // A key in each keyspace of the current round, mutated ones first. An earlier run's outcome may be in any.
-  std::vector<std::string> lookup_keys_;
 };
 
 }  // namespace

@@ -28,15 +28,78 @@ bool is_failed_round(const wire::TransactionPlan& plan, std::span<const OutcomeC
   return has_failure;
 }
 
+Result<> check_failures_written(const Result<bool>& is_written) {
+  if (is_written.value_or(false)) return {};
+  // No record was written, whatever the error's code.
+  return make_error(ErrorCode::kUnavailable, "cannot renew the outcomes of earlier rounds: {}",
+                    is_written ? "a concurrent request changed them" : is_written.error().message);
+}
+
+bool has_old_slot(const OutcomeChain& chain, Timestamp min_version) {
+  return std::ranges::any_of(chain.slots, [&](const OutcomeChain::Slot& slot) {
+    return slot.version != 0 && slot.version < min_version;
+  });
+}
+
+// Appends the failures of `plan`'s helper in `source` that `target` lacks, and returns whether there was one.
+bool append_failures(const wire::TransactionPlan& plan, const OutcomeChain& source, OutcomeChain& target) {
+  const size_t slot_count = target.slots.size();
+  for (const OutcomeChain::Slot& slot : source.slots) {
+    const auto is_copy = [&](const OutcomeChain::Slot& other) {
+      return is_failed_condition(other.outcome) && has_same_read_keys(plan, other.outcome) &&
+             is_same_execution(other.outcome, slot.outcome);
+    };
+    if (is_copy(slot) && std::ranges::none_of(target.slots, is_copy)) target.slots.push_back({slot.outcome});
+  }
+  return target.slots.size() > slot_count;
+}
+
+struct RoundCopy {
+  const OutcomeBackend& backend;
+  RequestContext context;
+  wire::TransactionPlan plan;
+  std::vector<OutcomeQuery> queries;
+  uint32_t end_number;
+  Timestamp min_version;
+  std::function<void(Result<>)> done;
+};
+
+// Writes in ascending order, so a keyspace that has a round's failure has the earlier ones too.
+void copy_rounds(const std::shared_ptr<const RoundCopy>& copy, uint32_t first_number) {
+  if (first_number == copy->end_number) return copy->done({});
+  const uint32_t next_number = std::min(first_number + kMaxReadRoundCount, copy->end_number);
+  std::vector<OutcomeQuery> queries;
+  for (uint32_t number = first_number; number < next_number; ++number) {
+    for (const OutcomeQuery& query : copy->queries)
+      queries.push_back({query.key, make_round_id(query.transaction_id, number)});
+  }
+  const auto write_copies = [copy, next_number](const Result<std::vector<OutcomeChain>>& chains) {
+    if (!chains) return copy->done(tl::unexpected(chains.error()));
+    std::vector<OutcomeChain> changed_chains;
+    for (std::span rest(*chains); !rest.empty(); rest = rest.subspan(copy->queries.size())) {
+      const std::span round = rest.first(copy->queries.size());
+      for (OutcomeChain target : round) {
+        bool is_changed = has_old_slot(target, copy->min_version);
+        for (const OutcomeChain& source : round) is_changed |= append_failures(copy->plan, source, target);
+        if (is_changed) changed_chains.push_back(std::move(target));
+      }
+    }
+    // No rerun gets past a round without outcomes, so the stored rounds bound the work.
+    const bool is_last = chains->back().slots.empty();
+    write_chains(copy->backend, copy->context, changed_chains, [=](const Result<bool>& is_written) {
+      if (is_last || !is_written.value_or(false)) return copy->done(check_failures_written(is_written));
+      copy_rounds(copy, next_number);
+    });
+  };
+  read_chains(copy->backend, copy->context, queries, write_copies);
+}
+
 struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
   explicit RoundSearch(const OutcomeBackend& outcome_backend) : backend(outcome_backend) {}
 
   void skip_round(std::span<const OutcomeChain> chains) {
-    const auto is_old = [&](const OutcomeChain::Slot& slot) {
-      return slot.version != 0 && slot.version < min_version;
-    };
     for (const OutcomeChain& chain : chains) {
-      if (std::ranges::any_of(chain.slots, is_old)) old_chains.push_back(chain);
+      if (has_old_slot(chain, min_version)) old_chains.push_back(chain);
     }
     ++skipped_count;
   }
@@ -47,7 +110,7 @@ struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
     const uint32_t round_count = std::min(skipped_count * skipped_count, kMaxReadRoundCount);
     for (uint32_t index = 0; index < round_count; ++index) {
       for (const std::string& key : keys)
-        queries.push_back({key, id_prefix + std::to_string(first_number + skipped_count + index)});
+        queries.push_back({key, make_round_id(round_id, first_number + skipped_count + index)});
     }
     read_chains(backend, context, queries,
                 [this, self = shared_from_this()](const Result<std::vector<OutcomeChain>>& chains) {
@@ -61,13 +124,10 @@ struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
   }
 
   void renew_failures() {
-    write_chains(
-        backend, context, old_chains, [this, self = shared_from_this()](const Result<bool>& is_written) {
-          if (is_written.value_or(false)) return done(first_number + skipped_count);
-          // No record was written, whatever the error's code.
-          done(make_error(ErrorCode::kUnavailable, "cannot renew the outcomes of earlier rounds: {}",
-                          is_written ? "a concurrent request changed them" : is_written.error().message));
-        });
+    write_chains(backend, context, old_chains,
+                 [this, self = shared_from_this()](const Result<bool>& is_written) {
+                   done(check_failures_written(is_written).map([&] { return first_number + skipped_count; }));
+                 });
   }
 
   const OutcomeBackend& backend;
@@ -75,7 +135,7 @@ struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
   wire::TransactionPlan plan;
   // One in each keyspace that stores the rounds' outcomes.
   std::vector<std::string> keys;
-  std::string id_prefix;
+  std::string round_id;
   uint32_t first_number = 0;
   uint32_t skipped_count = 0;
   Timestamp min_version = 0;
@@ -97,13 +157,24 @@ void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
   search->plan = plan;
   if (context.write_prefixes != nullptr) *search->plan.mutable_write_prefixes() = *context.write_prefixes;
   for (const OutcomeChain& chain : chains) search->keys.push_back(chain.query.key);
-  const std::string& round_id = chains.front().query.transaction_id;
-  search->id_prefix = round_id.substr(0, round_id.rfind('.') + 1);
+  search->round_id = chains.front().query.transaction_id;
   search->first_number = round_number;
   search->min_version = min_version;
   search->done = std::move(done);
   search->skip_round(chains);
   search->read_next_rounds();
+}
+
+void copy_failed_rounds(const OutcomeBackend& backend, RequestContext context,
+                        const wire::TransactionPlan& plan, const std::vector<OutcomeQuery>& queries,
+                        uint32_t round_number, Timestamp min_version, std::function<void(Result<>)> done) {
+  copy_rounds(std::make_shared<RoundCopy>(
+                  RoundCopy{backend, context, plan, queries, round_number, min_version, std::move(done)}),
+              1);
+}
+
+std::string make_round_id(const std::string& round_id, uint32_t round_number) {
+  return round_id.substr(0, round_id.rfind('.') + 1) + std::to_string(round_number);
 }
 
 }  // namespace twinstore

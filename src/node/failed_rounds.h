@@ -1,7 +1,8 @@
 #pragma once
 
 // A rerun of a transaction helper finds its commit only through the stored failures of the earlier rounds.
-// Each of those must therefore outlast any commit that follows it.
+// Each of those must therefore outlast any commit that follows it, and be in each of its keyspaces,
+// because a restore may bring only one.
 
 #include "node/outcome_chain.h"
 
@@ -15,5 +16,14 @@ bool is_failed_condition(const wire::StoredOutcome& outcome);
 void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
                         const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains,
                         uint32_t round_number, Timestamp min_version, Completion<uint32_t> done);
+
+// Copies the helper's failures before round `round_number` to each keyspace of `queries` that lacks them.
+// `queries` are those of `plan`, that round. `backend` must outlive the call.
+void copy_failed_rounds(const OutcomeBackend& backend, RequestContext context,
+                        const wire::TransactionPlan& plan, const std::vector<OutcomeQuery>& queries,
+                        uint32_t round_number, Timestamp min_version, std::function<void(Result<>)> done);
+
+// The id of round `round_number` of the transaction that has the round `round_id`.
+std::string make_round_id(const std::string& round_id, uint32_t round_number);
 
 }  // namespace twinstore

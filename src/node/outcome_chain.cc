@@ -12,6 +12,7 @@ namespace {
 // A commit ends with the first cell that reaches either limit.
 constexpr size_t kCommitBytes = size_t{1} << 20;
 constexpr int kCommitCellCount = kMaxOperationCount / 2;
+constexpr size_t kMaxReadAheadSlotCount = 256;
 
 struct ChainRead {
   const OutcomeBackend& backend;
@@ -20,6 +21,8 @@ struct ChainRead {
   std::vector<OutcomeChain> chains;
   // The chains whose end has not been found.
   std::deque<size_t> open_indexes;
+  // Of each chain, the slots that this call has found.
+  std::vector<size_t> found_counts;
 };
 
 // Continues each chain that is shorter than another of its transaction id. Expiry may have left a gap in it.
@@ -35,29 +38,39 @@ void reopen_short_chains(ChainRead& read) {
   }
 }
 
-// Reads the next slot of up to `max_count` chains.
+// Reads the next slots of the open chains, up to `max_count` in all.
 void read_next_slots(const std::shared_ptr<ChainRead>& read, size_t max_count) {
   if (read->open_indexes.empty()) reopen_short_chains(*read);
   if (read->open_indexes.empty()) return read->done(std::move(read->chains));
   std::vector<OutcomeQuery> queries;
+  std::vector<size_t> query_counts;
   for (const size_t index : read->open_indexes) {
     if (queries.size() == max_count) break;
     const auto& [query, slots] = read->chains[index];
-    queries.push_back({query.key, make_slot_id(query.transaction_id, slots.size()),
-                       query.includes_format2 && slots.empty()});
+    // Most chains have one slot. A longer one is read ahead.
+    const size_t count =
+        slots.size() < 2 ? 1 : std::min(8 * (read->found_counts[index] + 1), kMaxReadAheadSlotCount);
+    query_counts.push_back(std::min(count, max_count - queries.size()));
+    for (size_t slot_index = slots.size(); slot_index < slots.size() + query_counts.back(); ++slot_index) {
+      queries.push_back({query.key, make_slot_id(query.transaction_id, slot_index),
+                         query.includes_format2 && slot_index == 0});
+    }
   }
-  const auto handle_cells = [read, max_count,
+  const auto handle_cells = [read, max_count, query_counts,
                              count = queries.size()](Result<std::vector<OutcomeCell>> cells) {
     // The cells exceed the size of one reply.
     if (!cells && cells.error().code == ErrorCode::kInvalidArgument && count > 1)
       return read_next_slots(read, count / 2);
     if (!cells) return read->done(tl::unexpected(cells.error()));
-    for (OutcomeCell& cell : *cells) {
+    auto cell = cells->begin();
+    for (const size_t query_count : query_counts) {
       const size_t index = read->open_indexes.front();
       read->open_indexes.pop_front();
-      if (!cell.outcome) continue;
-      read->chains[index].slots.push_back({std::move(*cell.outcome), cell.version});
-      read->open_indexes.push_back(index);
+      const auto end = cell + static_cast<ptrdiff_t>(query_count);
+      for (; cell != end && cell->outcome; ++cell, ++read->found_counts[index])
+        read->chains[index].slots.push_back({std::move(*cell->outcome), cell->version});
+      if (cell == end) read->open_indexes.push_back(index);
+      cell = end;
     }
     read_next_slots(read, max_count);
   };
@@ -93,12 +106,19 @@ std::string get_slot_transaction_id(const std::string& slot_id) {
 
 void read_chains(const OutcomeBackend& backend, RequestContext context,
                  const std::vector<OutcomeQuery>& queries, Completion<std::vector<OutcomeChain>> done) {
-  const auto read = std::make_shared<ChainRead>(ChainRead{backend, context, std::move(done), {}, {}});
-  for (const OutcomeQuery& query : queries) {
-    read->open_indexes.push_back(read->chains.size());
-    read->chains.push_back({.query = query});
-  }
-  read_next_slots(read, queries.size());
+  std::vector<OutcomeChain> chains;
+  chains.reserve(queries.size());
+  for (const OutcomeQuery& query : queries) chains.push_back({.query = query});
+  extend_chains(backend, context, std::move(chains), std::move(done));
+}
+
+void extend_chains(const OutcomeBackend& backend, RequestContext context, std::vector<OutcomeChain> chains,
+                   Completion<std::vector<OutcomeChain>> done) {
+  const size_t chain_count = chains.size();
+  const auto read = std::make_shared<ChainRead>(
+      ChainRead{backend, context, std::move(done), std::move(chains), {}, std::vector<size_t>(chain_count)});
+  for (size_t index = 0; index < chain_count; ++index) read->open_indexes.push_back(index);
+  read_next_slots(read, std::max(chain_count, kMaxReadAheadSlotCount));
 }
 
 void write_chains(const OutcomeBackend& backend, RequestContext context,

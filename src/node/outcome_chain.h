@@ -2,8 +2,8 @@
 
 // After a restore, a transaction id can have several outcomes in a keyspace: reverted ones, a replay's, and
 // those of other clusters. So it can if tokens with different prefixes use it. They form a chain of
-// consecutive slots. Slot 0 is the cell of the id itself. A slot is filled only after the earlier ones were
-// written again, so that none expires before it.
+// consecutive slots. Slot 0 is the cell of the id itself. A slot is filled only after the earlier ones that
+// are old were written again, so that none expires within 24 hours of it.
 
 #include "common/restore_identity.h"
 #include "transaction/commit_router.h"
@@ -39,6 +39,9 @@ struct OutcomeBackend {
 // `backend` must outlive the call, as in write_chains().
 void read_chains(const OutcomeBackend& backend, RequestContext context,
                  const std::vector<OutcomeQuery>& queries, Completion<std::vector<OutcomeChain>> done);
+// Like read_chains(), but reads only the slots after those that `chains` have.
+void extend_chains(const OutcomeBackend& backend, RequestContext context, std::vector<OutcomeChain> chains,
+                   Completion<std::vector<OutcomeChain>> done);
 // Writes all slots in order, each on the condition of its version. Returns false at the first that has
 // changed.
 void write_chains(const OutcomeBackend& backend, RequestContext context,

@@ -81,16 +81,21 @@ Result<> validate_distinct_keys(const v1::CommitRequest& request) {
                     duplicate[1].second, quote_text(duplicate->first), duplicate->second);
 }
 
-}  // namespace
-
-Result<> validate_request(const v1::GetRequest& request, const ClusterMap& map) {
-  if (auto valid = validate_operation_count("keys", request.keys_size()); !valid) return valid;
-  for (int index = 0; index < request.keys_size(); ++index) {
-    if (auto valid = validate_key(request.keys(index), map); !valid) {
-      return prepend_path(fmt::format("keys[{}]", index), valid.error());
+Result<> validate_keys(std::string_view field, const google::protobuf::RepeatedPtrField<std::string>& keys,
+                       const ClusterMap& map) {
+  if (auto valid = validate_operation_count(field, keys.size()); !valid) return valid;
+  for (int index = 0; index < keys.size(); ++index) {
+    if (auto valid = validate_key(keys[index], map); !valid) {
+      return prepend_path(fmt::format("{}[{}]", field, index), valid.error());
     }
   }
   return {};
+}
+
+}  // namespace
+
+Result<> validate_request(const v1::GetRequest& request, const ClusterMap& map) {
+  return validate_keys("keys", request.keys(), map);
 }
 
 Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& map) {
@@ -108,6 +113,9 @@ Result<> validate_request(const v1::CommitRequest& request, const ClusterMap& ma
         "roundNumber is {}; expected the number below 2^31 after the last \".\" of transactionId, "
         "and resendMayChangeConditions",
         number);
+  }
+  if (!request.read_keys().empty()) {
+    if (auto valid = validate_keys("readKeys", request.read_keys(), map); !valid) return valid;
   }
   for (int index = 0; index < request.conditions_size(); ++index) {
     if (auto valid = validate_key(request.conditions(index).key(), map); !valid) {

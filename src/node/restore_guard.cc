@@ -17,7 +17,7 @@
 namespace twinstore {
 namespace {
 
-// A further round follows only if a concurrent request has changed the id's chain.
+// Bounds the rounds in which the id's chain does not grow.
 constexpr int kMaxRoundCount = 8;
 constexpr uint32_t kConflictRetryMs = 50;
 
@@ -35,16 +35,47 @@ bool covers_key(const wire::StoredOutcome& outcome, std::string_view key) {
                              [&](const std::string& prefix) { return key.starts_with(prefix); });
 }
 
-// Removes the outcomes of other tokens with prefixes, unless the caller has none and they cover `key`.
+bool has_write_prefixes(const RequestContext& caller) {
+  return caller.write_prefixes != nullptr && !caller.write_prefixes->empty();
+}
+
+// Whether the token that stored `outcome` has the prefixes of `caller`, or both have none.
+bool is_own_outcome(const RequestContext& caller, const wire::StoredOutcome& outcome) {
+  return has_write_prefixes(caller)
+             ? std::ranges::is_permutation(outcome.write_prefixes(), *caller.write_prefixes)
+             : outcome.write_prefixes().empty();
+}
+
+// A token uses an id only for the requests that it could have sent itself. For a request without mutations,
+// it must be able to write all that `caller` may write, or all that the request has read.
+bool is_foreign_outcome(const RequestContext& caller, const v1::CommitRequest& request,
+                        const wire::StoredOutcome& outcome) {
+  const auto is_covered = [&](std::string_view key) { return covers_key(outcome, key); };
+  if (!request.mutations().empty())
+    return !std::ranges::all_of(request.mutations(), is_covered, &v1::Mutation::key);
+  if (has_write_prefixes(caller) && std::ranges::all_of(*caller.write_prefixes, is_covered)) return false;
+  return !std::ranges::all_of(list_read_keys(request), is_covered);
+}
+
+// Keeps the outcomes of the token that a lookup by `key` refers to, and those of their resends. Among the
+// tokens that could write `key`, it prefers one whose request may have mutated it, and then the caller's.
 void remove_foreign_outcomes(const RequestContext& caller, std::string_view key, OutcomeChain& chain) {
-  const auto is_own = [&](const OutcomeChain::Slot& slot) {
-    return caller.write_prefixes != nullptr && !caller.write_prefixes->empty() &&
-           std::ranges::is_permutation(slot.outcome.write_prefixes(), *caller.write_prefixes);
-  };
-  const bool has_own_outcome = std::ranges::any_of(chain.slots, is_own);
   std::erase_if(chain.slots, [&](const OutcomeChain::Slot& slot) {
-    return !slot.outcome.write_prefixes().empty() && !is_own(slot) &&
-           (has_own_outcome || !covers_key(slot.outcome, key));
+    return is_placeholder(slot.outcome) || !mutates_keyspace(slot.outcome, key) ||
+           (!covers_key(slot.outcome, key) && !is_own_outcome(caller, slot.outcome));
+  });
+  if (chain.slots.size() < 2) return;
+  const auto get_rank = [&](const OutcomeChain::Slot& slot) {
+    return std::pair(may_mutate_key(slot.outcome, key), is_own_outcome(caller, slot.outcome));
+  };
+  const std::vector<OutcomeChain::Slot> candidates = chain.slots;
+  const auto best_rank = get_rank(*std::ranges::max_element(candidates, {}, get_rank));
+  std::erase_if(chain.slots, [&](const OutcomeChain::Slot& slot) {
+    return std::ranges::none_of(candidates, [&](const OutcomeChain::Slot& best) {
+      return get_rank(best) == best_rank &&
+             (best.outcome.request_hash() == slot.outcome.request_hash() ||
+              std::ranges::is_permutation(best.outcome.write_prefixes(), slot.outcome.write_prefixes()));
+    });
   });
 }
 
@@ -128,52 +159,84 @@ Verdict judge_helper_commit(const RestoreHistory& history, const v1::CommitReque
                       "writes; check the records",
                       quote_text(request.transaction_id()));
   }
-  return tl::unexpected(make_used_id_error(request.transaction_id()));
+  return make_error(ErrorCode::kAlreadyExists,
+                    "an earlier run committed other mutations as {} at version {}; this run applied nothing",
+                    request.transaction_id(), outcome.response().version());
 }
 
-Verdict judge_commit(const RestoreHistory& history, const v1::CommitRequest& request,
-                     const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains) {
-  // A token uses an id only for the requests that it could have sent itself.
-  const auto is_foreign = [&](const wire::StoredOutcome& outcome) {
-    return std::ranges::any_of(request.mutations(), [&](const v1::Mutation& mutation) {
-      return !covers_key(outcome, mutation.key());
-    });
-  };
-  if (request.round_number() != 0) {
-    // After a failure the helper starts another round, so any commit that is not reverted comes first.
-    const Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
-      if (!is_committed(outcome) || is_foreign(outcome)) return nullptr;
-      return judge_helper_commit(history, request, plan, outcome);
-    });
-    if (!verdict || *verdict != nullptr) return verdict;
-  }
+// Judges the outcomes under the id of a transaction helper's `request`.
+Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
+                    const v1::CommitRequest& request, const wire::TransactionPlan& plan,
+                    const std::vector<OutcomeChain>& chains) {
+  // After a failure the helper starts another round, so any commit that is not reverted comes first.
+  Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+    if (!is_committed(outcome) || is_foreign_outcome(caller, request, outcome)) return nullptr;
+    return judge_helper_commit(history, request, plan, outcome);
+  });
+  if (!verdict || *verdict != nullptr) return verdict;
+  verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+    return is_failed_condition(outcome) && !is_foreign_outcome(caller, request, outcome) ? &outcome : nullptr;
+  });
+  if (*verdict != nullptr || request.mutations().empty()) return verdict;
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
-    if (request.round_number() != 0 && is_failed_condition(outcome) && !is_foreign(outcome)) return &outcome;
+    if (outcome.error().empty() || is_foreign_outcome(caller, request, outcome)) return nullptr;
+    if (is_outcome_of(plan, outcome) || !has_write_prefixes(caller) || is_own_outcome(caller, outcome))
+      return &outcome;
+    // The stored message may name a key outside the caller's prefixes.
+    return make_error(ErrorCode::kInvalidArgument, "an add of an earlier run with transactionId {} failed",
+                      quote_text(request.transaction_id()));
+  });
+}
+
+Verdict judge_commit(const RestoreHistory& history, const RequestContext& caller,
+                     const v1::CommitRequest& request, const wire::TransactionPlan& plan,
+                     const std::vector<OutcomeChain>& chains) {
+  if (request.round_number() != 0) return judge_round(history, caller, request, plan, chains);
+  return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (is_outcome_of(plan, outcome))
       return is_committed(outcome) ? judge_writes(history, request, outcome) : &outcome;
     if (is_committed(outcome) && (outcome.writes().keys_hash() == plan.writes().keys_hash()
                                       ? judge_writes(history, request, outcome).value_or(&outcome) == nullptr
                                       : history.is_reverted_for_all_keys(outcome)))
       return nullptr;
-    if (is_foreign(outcome)) return nullptr;
+    if (is_foreign_outcome(caller, request, outcome)) return nullptr;
     return tl::unexpected(make_used_id_error(request.transaction_id()));
   });
 }
 
-// One query for each keyspace in which `plan` stores its outcome.
-std::vector<OutcomeQuery> list_outcome_queries(const ClusterMap& map, const v1::CommitRequest& request,
-                                               const wire::TransactionPlan& plan) {
-  std::set<VolumeId> volumes;
-  for (const wire::Lock& part : plan.parts()) {
-    if (part.stores_outcome()) volumes.insert(part.volume());
-  }
+// Whether `keyspace` may hold unexpired outcomes from another cluster's backup.
+bool has_imported_outcomes(const wire::ClusterSettings& settings, const std::string& keyspace) {
+  const ClusterIdentity cluster = get_cluster_identity(settings);
+  return std::ranges::any_of(settings.restores(), [&](const v1::Restore& restore) {
+    return restore.end_version() >= get_expiry_timestamp(settings) &&
+           get_source_cluster(restore, cluster) != cluster &&
+           KeyRange::from_bounds(restore).overlaps_keyspace(keyspace);
+  });
+}
+
+// One query for each keyspace in which `request` stores its outcome. For one without mutations, these are the
+// keyspaces that have the outcomes of all rounds.
+std::vector<OutcomeQuery> list_outcome_queries(const ClusterMap& map, const RequestContext& caller,
+                                               const v1::CommitRequest& request) {
+  std::set<std::string> keyspaces;
   std::vector<OutcomeQuery> queries;
-  const auto add_query = [&](const auto& operation) {
-    if (volumes.erase(find_outcome_volume(map, operation.key(), request.transaction_id())) > 0)
-      queries.push_back({operation.key(), request.transaction_id(), queries.empty()});
+  const auto add_query = [&](std::string_view key) {
+    if (keyspaces.emplace(get_keyspace_name(key)).second)
+      queries.push_back({std::string(key), request.transaction_id(), queries.empty()});
   };
-  std::ranges::for_each(request.mutations(), add_query);
-  std::ranges::for_each(request.conditions(), add_query);
+  std::ranges::for_each(request.mutations(), add_query, &v1::Mutation::key);
+  if (request.omits_condition_keyspaces() && queries.empty() && has_write_prefixes(caller)) {
+    for (const std::string& prefix : *caller.write_prefixes) {
+      if (map.find_keyspace(get_keyspace_name(prefix)) != nullptr) add_query(prefix);
+    }
+  }
+  if (queries.empty() || (request.resend_may_change_conditions() && !request.omits_condition_keyspaces()))
+    std::ranges::for_each(list_read_keys(request), add_query);
+  if (!request.mutations().empty() || request.omits_condition_keyspaces()) return queries;
+  // A restore may have brought a mutated keyspace without those that were read.
+  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
+    if (has_imported_outcomes(map.get_settings(), keyspace.name())) add_query(keyspace.name() + '/');
+  }
   return queries;
 }
 
@@ -232,8 +295,57 @@ Result<> RestoreGuard::check_unfinished_restores(const v1::CommitRequest& reques
 
 void RestoreGuard::commit(RequestContext context, v1::CommitRequest request,
                           Completion<v1::CommitResponse> done) {
-  run_in_slot(std::make_shared<PendingCommit>(PendingCommit{context, std::move(request), std::move(done)}),
-              0);
+  const auto pending =
+      std::make_shared<PendingCommit>(PendingCommit{context, std::move(request), std::move(done)});
+  const uint32_t round_number = pending->request.round_number();
+  if (round_number != 0 && pending->request.mutations().empty()) return validate_round(pending);
+  if (round_number > 1 && !pending->request.omits_condition_keyspaces())
+    return run_after_failed_rounds(pending);
+  run_in_slot(pending, 0);
+}
+
+void RestoreGuard::run_after_failed_rounds(const CommitPointer& pending) {
+  const v1::CommitRequest& request = pending->request;
+  const std::vector<OutcomeQuery> queries = list_outcome_queries(map_, pending->context, request);
+  const std::vector<std::string_view> read_keys = list_read_keys(request);
+  // Every round has stored its failure in the keyspaces that it read.
+  std::vector<OutcomeQuery> previous_queries;
+  for (const OutcomeQuery& query : queries) {
+    if (std::ranges::count(read_keys, get_keyspace_name(query.key), get_keyspace_name) == 0)
+      previous_queries.push_back(
+          {query.key, make_round_id(query.transaction_id, request.round_number() - 1)});
+  }
+  if (previous_queries.empty()) return run_in_slot(pending, 0);
+  const auto handle_cells = [this, pending, queries](const Result<std::vector<OutcomeCell>>& cells) {
+    const wire::TransactionPlan plan = make_transaction_plan(map_, pending->request, 0);
+    const Timestamp min_version = get_latest_sample(map_.get_settings());
+    const auto has_recent_failure = [&](const OutcomeCell& cell) {
+      return cell.outcome && cell.version >= min_version && is_failed_condition(*cell.outcome) &&
+             has_same_read_keys(plan, *cell.outcome) && is_own_outcome(pending->context, *cell.outcome);
+    };
+    if (cells && std::ranges::all_of(*cells, has_recent_failure)) return run_in_slot(pending, 0);
+    copy_failed_rounds(backend_, pending->context, plan, queries, pending->request.round_number(),
+                       min_version, [this, pending](const Result<>& copied) {
+                         if (!copied) return pending->report_error(copied.error());
+                         run_in_slot(pending, 0);
+                       });
+  };
+  backend_.read_outcomes(pending->context, previous_queries, handle_cells);
+}
+
+void RestoreGuard::validate_round(const CommitPointer& pending) {
+  for (const std::string_view key : list_read_keys(pending->request)) {
+    if (const Result<> restored =
+            check_outcomes_restored(pending->request.transaction_id(), std::string(key));
+        !restored)
+      return pending->report_error(restored.error());
+  }
+  backend_.commit(pending->context, pending->request,
+                  [this, pending](Result<v1::CommitResponse> result, bool) {
+                    if (!result) return pending->done(std::move(result));
+                    pending->validation = std::move(*result);
+                    resolve_used_id(pending);
+                  });
 }
 
 void RestoreGuard::refuse_unless_stored(RequestContext context, v1::CommitRequest request, Error refusal,
@@ -264,28 +376,37 @@ void RestoreGuard::run_in_slot(const CommitPointer& pending, size_t slot_index) 
 void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
   if (++pending->round_count > kMaxRoundCount) return pending->report_error(make_conflict_error());
   wire::TransactionPlan plan = make_transaction_plan(map_, pending->request, 0);
-  const std::vector<OutcomeQuery> queries = list_outcome_queries(map_, pending->request, plan);
-  read_chains(backend_, pending->context, queries,
-              [this, pending, plan = std::move(plan)](Result<std::vector<OutcomeChain>> chains) {
-                if (!chains) return pending->report_error(chains.error());
-                // A restore's own transactions are not judged, and running one again finds its outcome.
-                if (pending->refusal && !chains->front().slots.empty() &&
-                    get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
-                  return run_in_slot(pending, 0);
-                const std::vector<OutcomeChain> related = hide_unrelated_outcomes(plan, *chains);
-                const Verdict verdict = judge_commit(get_history(), pending->request, plan, related);
-                if (!verdict) return pending->done(tl::unexpected(verdict.error()));
-                if (*verdict == nullptr && pending->refusal) return pending->report_error(*pending->refusal);
-                if (*verdict == nullptr) return run_after_chains(pending, *chains);
-                if (pending->request.round_number() != 0 && is_failed_condition(**verdict))
-                  return report_failed_round(pending, plan, *chains, **verdict);
-                report_whole_outcome(
-                    pending->context, pending->request.transaction_id(), **verdict,
-                    [pending, has_committed = is_committed(**verdict)](Result<v1::CommitResponse> response) {
-                      if (!response && has_committed) return pending->report_error(response.error());
-                      pending->done(std::move(response));
-                    });
-              });
+  std::vector<OutcomeChain> known_chains = std::exchange(pending->chains, {});
+  if (known_chains.empty()) {
+    for (OutcomeQuery& query : list_outcome_queries(map_, pending->context, pending->request))
+      known_chains.push_back({.query = std::move(query)});
+  }
+  const size_t known_slot_count = known_chains.front().slots.size();
+  extend_chains(
+      backend_, pending->context, std::move(known_chains),
+      [this, pending, known_slot_count, plan = std::move(plan)](Result<std::vector<OutcomeChain>> chains) {
+        if (!chains) return pending->report_error(chains.error());
+        if (known_slot_count > 0 && chains->front().slots.size() > known_slot_count) --pending->round_count;
+        // A restore's own transactions are not judged, and running one again finds its outcome.
+        if (pending->refusal && !chains->front().slots.empty() &&
+            get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
+          return run_in_slot(pending, 0);
+        const std::vector<OutcomeChain> related = hide_unrelated_outcomes(plan, *chains);
+        const Verdict verdict =
+            judge_commit(get_history(), pending->context, pending->request, plan, related);
+        if (!verdict) return pending->done(tl::unexpected(verdict.error()));
+        if (*verdict == nullptr && pending->refusal) return pending->report_error(*pending->refusal);
+        if (*verdict == nullptr && pending->validation) return pending->done(*pending->validation);
+        if (*verdict == nullptr) return run_after_chains(pending, *chains);
+        if (pending->request.round_number() != 0 && is_failed_condition(**verdict))
+          return report_failed_round(pending, plan, *chains, **verdict);
+        report_whole_outcome(
+            pending->context, pending->request.transaction_id(), **verdict,
+            [pending, has_committed = is_committed(**verdict)](Result<v1::CommitResponse> response) {
+              if (!response && has_committed) return pending->report_error(response.error());
+              pending->done(std::move(response));
+            });
+      });
 }
 
 void RestoreGuard::report_whole_outcome(const RequestContext& context, const std::string& transaction_id,
@@ -331,6 +452,17 @@ void RestoreGuard::report_failed_round(const CommitPointer& pending, const wire:
 
 void RestoreGuard::run_after_chains(const CommitPointer& pending, const std::vector<OutcomeChain>& chains) {
   const size_t slot_count = chains.front().slots.size();
+  // An outcome that is newer than the latest sample is kept for over 24 hours from now. Writing it again
+  // would fail the concurrent requests of other tokens.
+  const Timestamp min_version = get_latest_sample(map_.get_settings());
+  const auto is_recent = [&](const OutcomeChain& chain) {
+    return std::ranges::all_of(chain.slots,
+                               [&](const OutcomeChain::Slot& slot) { return slot.version > min_version; });
+  };
+  if (std::ranges::all_of(chains, is_recent)) {
+    pending->chains = chains;
+    return run_in_slot(pending, slot_count);
+  }
   write_chains(backend_, pending->context, chains,
                [this, pending, slot_count](const Result<bool>& is_written) {
                  if (!is_written) return pending->report_error(is_written.error());
@@ -343,9 +475,7 @@ void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionReq
                                    Completion<v1::CommitResponse> done) {
   const OutcomeQuery query{std::move(*request.mutable_key()), std::move(*request.mutable_transaction_id()),
                            true};
-  const auto judge_outcome = [this, query, may_be_condition_key = request.may_be_condition_key()](
-                                 const wire::StoredOutcome& outcome) -> Verdict {
-    if (!may_be_condition_key && !mutates_keyspace(outcome, query.key)) return nullptr;
+  const auto judge_outcome = [this, query](const wire::StoredOutcome& outcome) -> Verdict {
     if (!is_committed(outcome)) return &outcome;
     const WriteState state = get_history().get_write_state(outcome, query.key, std::nullopt);
     if (state == WriteState::kUncertain) return make_uncertain_error(query.transaction_id, query.key);

@@ -40,6 +40,10 @@ class RestoreGuard {
     bool has_committed = false;
     // Set if the request must not run.
     std::optional<Error> refusal = std::nullopt;
+    // The result of the conditions of a request without mutations.
+    std::optional<v1::CommitResponse> validation = std::nullopt;
+    // The chains after which the request last ran, if their versions are known.
+    std::vector<OutcomeChain> chains = {};
   };
   using CommitPointer = std::shared_ptr<PendingCommit>;
 
@@ -48,6 +52,10 @@ class RestoreGuard {
   Result<> check_outcomes_restored(const std::string& transaction_id, const std::string& key);
   // Fails if an unfinished restore forbids `request` to run now.
   Result<> check_unfinished_restores(const v1::CommitRequest& request);
+  // Runs a helper's round once each keyspace that it mutates has the failures of the earlier rounds.
+  void run_after_failed_rounds(const CommitPointer& pending);
+  // Answers a helper's round that has no mutations: with an earlier run's outcome, or else by its conditions.
+  void validate_round(const CommitPointer& pending);
   void run_in_slot(const CommitPointer& pending, size_t slot_index);
   // Answers a request whose id has stored outcomes, or runs it in the first slot after them.
   void resolve_used_id(const CommitPointer& pending);

@@ -53,6 +53,9 @@ Result<> check_scope(const Credential& credential, const v1::CommitRequest& requ
   for (const v1::Condition& condition : request.conditions()) {
     if (auto allowed = check_key(credential, Access::kRead, condition.key()); !allowed) return allowed;
   }
+  for (const std::string& key : request.read_keys()) {
+    if (auto allowed = check_key(credential, Access::kRead, key); !allowed) return allowed;
+  }
   for (const v1::Mutation& mutation : request.mutations()) {
     if (auto allowed = check_key(credential, Access::kWrite, mutation.key()); !allowed) return allowed;
   }

@@ -250,6 +250,7 @@ void CommitCoordinator::append_record(Transaction& transaction) {
   record->mutable_outcome()->set_request_hash(transaction.plan->request_hash());
   record->mutable_outcome()->set_condition_mode(transaction.plan->condition_mode());
   *record->mutable_outcome()->mutable_write_prefixes() = transaction.plan->write_prefixes();
+  record->mutable_outcome()->set_mutated_keys(transaction.plan->mutated_keys());
   if (transaction.plan->has_helper())
     *record->mutable_outcome()->mutable_helper() = transaction.plan->helper();
   record->mutable_parts()->Reserve(static_cast<int>(transaction.parts.size()));

@@ -71,13 +71,15 @@ wire::ConditionMode get_condition_mode(const v1::CommitRequest& request) {
   return request.conditions().empty() ? wire::CONDITION_MODE_EMPTY : wire::CONDITION_MODE_OMITTED;
 }
 
-// Four bits of HelperSummary.mutated_keyspaces. Stored data depends on this function.
-uint64_t compute_keyspace_bits(std::string_view key) {
-  uint64_t hash = hash_operations(get_keyspace_name(key), 0);
+// Four bits of a Bloom filter. Stored data depends on this function.
+uint64_t compute_filter_bits(std::string_view element) {
+  uint64_t hash = hash_operations(element, 0);
   uint64_t bits = 0;
   for (int index = 0; index < 4; ++index, hash /= 64) bits |= uint64_t{1} << hash % 64;
   return bits;
 }
+
+uint64_t compute_keyspace_bits(std::string_view key) { return compute_filter_bits(get_keyspace_name(key)); }
 
 // `source` is a plan or an outcome that uses its id in the keyspace of `key`.
 bool has_mutation_in_keyspace(const auto& source, std::string_view key) {
@@ -86,8 +88,9 @@ bool has_mutation_in_keyspace(const auto& source, std::string_view key) {
 
 wire::HelperSummary make_helper_summary(const v1::CommitRequest& request) {
   wire::HelperSummary summary;
-  for (const v1::Condition& condition : request.conditions())
-    summary.set_condition_keys_hash(summary.condition_keys_hash() + hash_operations(condition.key(), 0));
+  summary.set_omits_condition_keyspaces(request.omits_condition_keyspaces());
+  for (const std::string_view key : list_read_keys(request))
+    summary.set_condition_keys_hash(summary.condition_keys_hash() + hash_operations(key, 0));
   for (const v1::Mutation& mutation : request.mutations())
     summary.set_mutated_keyspaces(summary.mutated_keyspaces() | compute_keyspace_bits(mutation.key()));
   return summary;
@@ -101,6 +104,14 @@ void add_write(wire::WriteSummary& writes, const v1::Mutation& mutation) {
 }
 
 }  // namespace
+
+std::vector<std::string_view> list_read_keys(const v1::CommitRequest& request) {
+  if (!request.read_keys().empty()) return {request.read_keys().begin(), request.read_keys().end()};
+  std::vector<std::string_view> keys;
+  keys.reserve(request.conditions_size());
+  for (const v1::Condition& condition : request.conditions()) keys.emplace_back(condition.key());
+  return keys;
+}
 
 wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::CommitRequest& request,
                                             Timestamp age) {
@@ -137,8 +148,14 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
       add_operation(*get_part(volume).mutable_conditions(), located, !request.resend_may_change_conditions());
     });
   }
+  if (request.resend_may_change_conditions()) *plan.mutable_helper() = make_helper_summary(request);
   if (request.mutations().empty() || request.transaction_id().empty()) return plan;
 
+  // Only an id that has several outcomes needs the filter; see make_slot_id().
+  if (request.transaction_id().find('\0') != std::string::npos) {
+    for (const v1::Mutation& mutation : request.mutations())
+      plan.set_mutated_keys(plan.mutated_keys() | compute_filter_bits(mutation.key()));
+  }
   for (const wire::Lock& part : plan.parts()) {
     plan.set_format2_hash(
         hash_operations(part.conditions(), hash_operations(part.mutations(), plan.format2_hash())));
@@ -152,9 +169,8 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
     get_part(find_outcome_volume(map, mutation.key(), request.transaction_id())).set_stores_outcome(true);
   // A rerun of a transaction helper reads the same keys, but may mutate other keyspaces.
   if (request.resend_may_change_conditions() && !request.omits_condition_keyspaces()) {
-    *plan.mutable_helper() = make_helper_summary(request);
-    for (const v1::Condition& condition : request.conditions())
-      get_part(find_outcome_volume(map, condition.key(), request.transaction_id())).set_stores_outcome(true);
+    for (const std::string_view key : list_read_keys(request))
+      get_part(find_outcome_volume(map, key, request.transaction_id())).set_stores_outcome(true);
   }
   for (wire::Lock& part : *plan.mutable_parts()) {
     if (!part.mutations().empty() || part.stores_outcome()) part.set_transaction_id(request.transaction_id());
@@ -174,11 +190,23 @@ bool mutates_keyspace(const wire::StoredOutcome& outcome, std::string_view key) 
   return has_mutation_in_keyspace(outcome, key);
 }
 
+bool may_mutate_key(const wire::StoredOutcome& outcome, std::string_view key) {
+  return outcome.mutated_keys() == 0 || (compute_filter_bits(key) & ~outcome.mutated_keys()) == 0;
+}
+
+bool has_same_read_keys(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome) {
+  return plan.has_helper() && outcome.has_helper() &&
+         plan.helper().condition_keys_hash() == outcome.helper().condition_keys_hash();
+}
+
 bool is_related_outcome(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome,
                         std::string_view key) {
+  const bool omits_keyspaces = plan.helper().omits_condition_keyspaces();
+  if (!plan.has_writes())
+    return has_same_read_keys(plan, outcome) && (!omits_keyspaces || has_mutation_in_keyspace(outcome, key));
   return (has_mutation_in_keyspace(plan, key) && has_mutation_in_keyspace(outcome, key)) ||
-         (plan.has_helper() && outcome.has_helper() &&
-          plan.helper().condition_keys_hash() == outcome.helper().condition_keys_hash());
+         (has_same_read_keys(plan, outcome) && !omits_keyspaces &&
+          !outcome.helper().omits_condition_keyspaces());
 }
 
 Error make_used_id_error(std::string_view transaction_id) {

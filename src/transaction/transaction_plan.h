@@ -5,6 +5,9 @@
 
 namespace twinstore {
 
+// The keys that identify the runs of a transaction helper. They point into `request`.
+std::vector<std::string_view> list_read_keys(const v1::CommitRequest& request);
+
 // Divides `request` among the volumes of its keys, and those that store its outcome. A key whose volume does
 // not exist yet gets a part for volume 0.
 wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::CommitRequest& request,
@@ -14,6 +17,10 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
 bool is_outcome_of(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome);
 // Whether the request of `outcome`, which is stored in the keyspace of `key`, has a mutation there.
 bool mutates_keyspace(const wire::StoredOutcome& outcome, std::string_view key);
+// False only if the request of `outcome` has no mutation of `key`.
+bool may_mutate_key(const wire::StoredOutcome& outcome, std::string_view key);
+// Whether both are from transaction helpers that read the same keys.
+bool has_same_read_keys(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome);
 // Whether `outcome`, which is stored in the keyspace of `key`, has used the transaction id of `plan`: both
 // requests mutate that keyspace, or they are runs of a transaction helper that read the same keys.
 bool is_related_outcome(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome,

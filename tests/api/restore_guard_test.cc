@@ -81,6 +81,29 @@ TEST_F(RestoreGuardTest, ConcurrentResendsOfARevertedTransactionRunOnce) {
   EXPECT_EQ(cluster_.execution_count, 2);
 }
 
+TEST_F(RestoreGuardTest, OfficesThatShareAnIdDoNotRefuseEachOther) {
+  constexpr int kOfficeCount = 190;
+  const auto commit_as_office = [&](int office) {
+    google::protobuf::RepeatedPtrField<std::string> prefixes;
+    prefixes.Add(fmt::format("north/{}/", office));
+    RequestContext context;
+    context.write_prefixes = &prefixes;
+    return cluster_.commit(make_request("close", {prefixes[0] + "total"}), context);
+  };
+  // Each of the other offices overtakes office 0 once.
+  int next_office = 1;
+  const std::function<void()> commit_next_office = [&] {
+    EXPECT_TRUE(commit_as_office(next_office));
+    if (++next_office < kOfficeCount) cluster_.interleave_commit = commit_next_office;
+  };
+  cluster_.interleave_commit = commit_next_office;
+  ASSERT_TRUE(commit_as_office(0));
+  cluster_.read_count = 0;
+  EXPECT_TRUE(commit_as_office(0));
+  EXPECT_LE(cluster_.read_count, 5);
+  EXPECT_EQ(cluster_.execution_count, kOfficeCount);
+}
+
 TEST_F(RestoreGuardTest, RestoreMayResendItsBatchesUntilALaterOneBegins) {
   const auto backup = cluster_.create_backup();
   const std::string prefix =

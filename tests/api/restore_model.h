@@ -51,9 +51,9 @@ class RestoreModel {
     publish_map();
   }
 
-  Result<v1::CommitResponse> commit(const v1::CommitRequest& request) {
+  Result<v1::CommitResponse> commit(const v1::CommitRequest& request, RequestContext context = {}) {
     Result<v1::CommitResponse> result = make_error(ErrorCode::kInternal, "no reply");
-    guard_.commit({}, request, [&](Result<v1::CommitResponse> reply) { result = std::move(reply); });
+    guard_.commit(context, request, [&](Result<v1::CommitResponse> reply) { result = std::move(reply); });
     return result;
   }
 
@@ -126,6 +126,9 @@ class RestoreModel {
   int execution_count = 0;
   // Runs once, after the next read of outcomes and before its reply.
   std::function<void()> interleave_read;
+  // Runs once, before the next commit.
+  std::function<void()> interleave_commit;
+  int read_count = 0;
   std::optional<Error> read_error;
 
  private:
@@ -194,7 +197,8 @@ class RestoreModel {
     return response;
   }
 
-  void run_commit(RequestContext, const v1::CommitRequest& request, const CommitCompletion& done) {
+  void run_commit(RequestContext context, const v1::CommitRequest& request, const CommitCompletion& done) {
+    if (interleave_commit) std::exchange(interleave_commit, {})();
     if (request.transaction_id().empty()) return done(write_cells(request), false);
     const wire::TransactionPlan plan = make_transaction_plan(map_, request, 0);
     std::set<CellKey> cell_keys;
@@ -211,6 +215,7 @@ class RestoreModel {
     wire::StoredOutcome outcome;
     outcome.set_request_hash(plan.request_hash());
     outcome.set_condition_mode(plan.condition_mode());
+    if (context.write_prefixes != nullptr) *outcome.mutable_write_prefixes() = *context.write_prefixes;
     *outcome.mutable_writes() = plan.writes();
     outcome.mutable_response()->set_outcome(v1::OUTCOME_COMMITTED);
     outcome.mutable_response()->set_version(++version_);
@@ -226,6 +231,7 @@ class RestoreModel {
 
   void read_outcomes(RequestContext, const std::vector<OutcomeQuery>& queries,
                      const Completion<std::vector<OutcomeCell>>& done) {
+    ++read_count;
     if (read_error) return done(tl::unexpected(*read_error));
     std::vector<OutcomeCell> cells;
     cells.reserve(queries.size());

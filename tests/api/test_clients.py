@@ -121,6 +121,29 @@ class PythonClientTest(LabTestCase):
         with self.assertRaisesRegex(LookupError, "current"):
             self.client.run_transaction(["north/license", "south/license"], raise_value)
 
+    def test_rerun_whose_function_raises_reports_the_earlier_commit(self) -> None:
+        def add_fee(records: list[Record]) -> list[Add]:
+            if records[0].value != 2:
+                self.client.commit([Add("state/debit", 1)])
+            return [Add("north/debit-fee", 1)]
+
+        version = self.client.run_transaction(["state/debit"], add_fee, transaction_id="debit").version
+        with Client(self.config, timeout=30) as client:
+            with self.assertRaisesRegex(TwinstoreError, f"already_exists.*debit.3 at version {version}") as raised:
+                client.run_transaction(["state/debit"], mock.Mock(side_effect=ValueError), transaction_id="debit")
+            self.assertEqual(raised.exception.transaction_id, "debit.3")
+            self.assertTrue(client.run_transaction(["state/debit"], lambda _: [], transaction_id="debit").is_committed)
+
+    def test_exception_on_one_record_is_validated_only_if_that_is_cached(self) -> None:
+        def raise_value(records: list[Record]) -> list[Put]:
+            self.client.commit([Add("north/cached", 1)])
+            raise LookupError(records[0].value)
+
+        with self.assertRaisesRegex(TwinstoreError, "invalid_argument"):
+            self.client.run_transaction(["north/cached"], lambda _: [Put("invalid", 1)], transaction_id="cached")
+        with self.assertRaisesRegex(LookupError, "^1$"):
+            self.client.run_transaction(["north/cached"], raise_value, transaction_id="cached")
+
     def test_forked_child_opens_its_own_connection(self) -> None:
         # Without hedges the parent has exactly one connection.
         self.enterContext(mock.patch("twinstore.dispatcher.MIN_HEDGE_DELAY_SECONDS", 60))

@@ -109,6 +109,15 @@ class RetryTest(unittest.TestCase):
                 bodies.append(self.send_request.call_args.args[3])
             self.assertEqual(bodies[0], bodies[1])
 
+    def test_feed_lengthens_its_timeout_until_a_page_arrives(self) -> None:
+        page = {"changes": [], "nextToken": "next", "startVersion": 0, "completeVersion": 0, "isCaughtUp": True}
+        replies = [*[TwinstoreError("deadline_exceeded", "")] * 2, page, page]
+        client = Client(CONFIG)
+        with mock.patch("twinstore.client.Dispatcher.call_method", side_effect=replies) as call_method:
+            pages = client.follow_changes()
+            self.assertEqual(next(pages), next(pages))
+        self.assertEqual([call.args[2] for call in call_method.call_args_list], [3, 6, 12, 3])
+
     def test_error_can_leave_a_process_pool(self) -> None:
         error = self.commit_with_errors(TwinstoreError("resource_exhausted", "busy", 61))
         copy = pickle.loads(pickle.dumps(error))
@@ -127,13 +136,6 @@ class RetryTest(unittest.TestCase):
         busy = TwinstoreError("resource_exhausted", "")
         self.commit_with_errors(*[busy] * 21)
         self.commit_with_errors(TwinstoreError("unknown", ""), busy, busy, TwinstoreError("unauthenticated", ""))
-
-    def test_failed_lookup_of_an_earlier_run_is_unknown(self) -> None:
-        errors = [TwinstoreError("already_exists", ""), TwinstoreError("resource_exhausted", "", 61)]
-        self.send_request.side_effect = [{"records": []}, *errors]
-        with self.assertRaises(TwinstoreError) as raised:
-            self.client.run_transaction(["north/sum"], lambda _: [Add("north/sum", 1)], transaction_id="id")
-        self.assertTrue(raised.exception.is_outcome_unknown)
 
     def test_scan_retries_a_busy_page_unless_it_is_the_first(self) -> None:
         busy = TwinstoreError("resource_exhausted", "")

@@ -5,9 +5,10 @@ import json
 import subprocess
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from lab_test_case import LabTestCase
-from twinstore import Client, ClientConfig, Put, TwinstoreError
+from twinstore import Add, Client, ClientConfig, Put, Record, TwinstoreError
 
 LAB_OPTIONS = "--nodes-per-site 2 --disk-groups 2 --copies-per-site 1 --disk-mode modelled"
 
@@ -108,6 +109,29 @@ class RestoreResendTest(LabTestCase):
         with self.assertRaises(TwinstoreError) as raised:
             put_receipt(2)
         self.assertEqual(raised.exception.code, "failed_precondition")
+
+    def test_helper_rerun_applies_once_after_one_keyspace_is_restored_into_another_cluster(self) -> None:
+        source, target = (
+            self.enterContext(Client(ClientConfig.read_file(path), timeout=30))
+            for path in (self.config_path, self.directory / "new/client.json")
+        )
+        fee = [Add("north/customer/ledger", 100)]
+
+        def add_fee(records: list[Record]) -> list[Add]:
+            """Rounds 1 to 3 fail, and only the second of them mutates `north`."""
+            if records[0].value != 3:
+                source.commit([Add("state/customer", 1)])
+            return fee if records[0].value in (1, 3) else [Add("south/customer/ledger", 100)]
+
+        version = source.run_transaction(["state/customer"], add_fee, transaction_id="customer").version
+        self.run_command("backup create customer north/customer/")
+        self.run_command(f"backup restore customer {self.new_cluster}")
+        self.assertEqual(
+            target.run_transaction(["state/customer"], lambda _: fee, transaction_id="customer").version, version
+        )
+        self.assertEqual(self.get_integer("north/customer/ledger", self.new_cluster), 100)
+        with self.assertRaisesRegex(TwinstoreError, 'failed_precondition.*"customer.4" committed'):
+            target.run_transaction(["state/customer"], mock.Mock(side_effect=ValueError), transaction_id="customer")
 
     def convert_to_format_2(self, directory: Path) -> None:
         """Removes the outcomes, and the manifest's fields 11 to 13, as written before they existed."""

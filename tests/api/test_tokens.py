@@ -6,6 +6,7 @@ import json
 import time
 import unittest
 from collections.abc import Callable
+from unittest import mock
 
 from lab_test_case import LabTestCase
 from twinstore import Add, Client, ClientConfig, Delete, Put, TwinstoreError
@@ -46,6 +47,18 @@ class TokenTest(TokenTestCase):
             for _ in range(2):
                 office.run_transaction(["state/fee"], lambda _, result=mutations: result, transaction_id="receipt-1")
             self.assertEqual(office.get([f"{site}/fees/ledger"])[0].value, 4500)
+
+    def test_helper_whose_function_raises_reports_only_the_commit_of_its_own_office(self) -> None:
+        payer, other = (
+            self.create_client(name, f"--role writer --prefix north/{name}/ --read-prefix state/")
+            for name in ("payer", "neighbour")
+        )
+        payer.run_transaction(["state/fee"], lambda _: [Add("north/payer/fee", 1)], transaction_id="debit")
+        refuse_debit = mock.Mock(side_effect=ValueError)
+        with self.assertRaisesRegex(TwinstoreError, "already_exists"):
+            payer.run_transaction(["state/fee"], refuse_debit, transaction_id="debit")
+        with self.assertRaises(ValueError):
+            other.run_transaction(["state/fee"], refuse_debit, transaction_id="debit")
 
     def test_prefixes_limit_every_request(self) -> None:
         self.admin.commit([Put(key, 1) for key in ("north/own/a", "north/own/b", "north/owner", "north/x", "state/y")])
@@ -119,6 +132,23 @@ class TokenTest(TokenTestCase):
                     sender.commit([Add(prefix + "other", 1)], transaction_id="shared-id")
             self.assertEqual(client.get_transaction("shared-id", "state/ids/sum"), first)
         self.assertEqual(self.admin.get(["state/ids/sum"])[0].value, len(offices))
+
+    def test_lookup_returns_the_outcome_of_the_token_that_mutated_its_key(self) -> None:
+        office = self.create_client("lookup", "--role writer --prefix north/lookup/")
+        office_key, central_key = "north/lookup/a", "north/lookup/b"
+        for office_version, central_version in ((1, 0), (0, 1), (0, 0)):
+            transaction_id = f"lookup-{office_version}-{central_version}"
+            first = office.commit(
+                [Put(office_key, 1)], {"north/lookup/absent": office_version}, transaction_id=transaction_id
+            )
+            second = self.admin.commit(
+                [Put(central_key, 1), Put("north/renewal", 1)],
+                {"north/lookup/absent": central_version},
+                transaction_id=transaction_id,
+            )
+            for client in (office, self.admin):
+                self.assertEqual(client.get_transaction(transaction_id, office_key), first)
+            self.assertEqual(self.admin.get_transaction(transaction_id, central_key), second)
 
     def test_writer_cannot_restore(self) -> None:
         self.admin.commit([Put("state/restored", "old")])

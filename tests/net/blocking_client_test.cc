@@ -38,6 +38,16 @@ std::string build_response(const std::string& target, const std::string& body) {
 class BlockingClientTest : public ClusterFixture, public HttpHandler {
  public:
   tl::expected<BodyHandler, HttpResponse> accept_request(const HttpRequest& head) override {
+    if (head.target.ends_with("/ReadChanges")) {
+      return [this](const std::string&, const HttpResponder& respond) {
+        // The refusal ends a follower that makes no progress.
+        if (++page_request_count > 20)
+          return respond({403,
+                          {{"twinstore-not-applied", "true"}, {"content-type", "application/json"}},
+                          R"({"code": "permission_denied"})"});
+        loop.schedule(500ms, [respond] { respond({}); });
+      };
+    }
     return [target = head.target](const std::string& body, const HttpResponder& respond) {
       respond({200, {}, build_response(target, body)});
     };
@@ -62,6 +72,7 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
   }
 
   const CallOptions call_options{.timeout = 60s};
+  int page_request_count = 0;
   std::unique_ptr<HttpServer> server;
   std::unique_ptr<BlockingClient> client;
   std::thread server_thread;
@@ -76,6 +87,11 @@ TEST_F(BlockingClientTest, ExceptionOfBuildMutationsReachesTheCaller) {
     const Transaction transaction{"", keys, build_mutations};
     EXPECT_THROW(std::ignore = client->run_transaction(transaction, call_options), std::out_of_range);
   }
+}
+
+TEST_F(BlockingClientTest, FollowerReceivesAPageThatTakesLongerThanItsTimeout) {
+  const auto stop_following = [](const v1::ReadChangesResponse&) -> Result<bool> { return false; };
+  EXPECT_TRUE(client->follow_changes({}, stop_following, {.timeout = 200ms}));
 }
 
 TEST_F(BlockingClientTest, CallInAForkedChildFails) {

@@ -1,4 +1,6 @@
 // The client library's transaction helper, against real nodes.
+#include <gmock/gmock.h>
+
 #include "client/transaction.h"
 #include "cluster/timestamp_samples.h"
 #include "tests/sim/scenario_test.h"
@@ -48,6 +50,22 @@ TEST_F(TransactionHelperTest, ErrorEndsTheTransactionOnlyIfItsRecordsAreCurrent)
   }
 }
 
+TEST_F(TransactionHelperTest, ErrorOnOneCachedRecordIsValidated) {
+  start_cluster(1);
+  Client& client = get_cluster().add_client(kSouth);
+  auto stale_records = std::make_shared<v1::GetResponse>();
+  stale_records->add_records()->set_key(kKey);
+  stale_records->mutable_records(0)->set_version(1);
+  client.get_round_cache().add_round("id", {.records = stale_records});
+  const auto build_mutations = [](const v1::GetResponse& response, v1::CommitRequest&) -> Result<> {
+    return make_error(ErrorCode::kNotFound, "version {}", response.records(0).version());
+  };
+  const auto result = get_scenario().wait_for_call<v1::CommitResponse>(
+      [&](auto done) { run_transaction(client, {"id", {kKey}, build_mutations}, {}, std::move(done)); });
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().message, "version 0");
+}
+
 class TransactionRerunTest : public ScenarioTest {
  protected:
   using BuildText = std::function<std::string(const std::string& current_text)>;
@@ -75,7 +93,66 @@ class TransactionRerunTest : public ScenarioTest {
       run_transaction(get_cluster().add_client(kSouth), {"id", {kKey}, build_mutations}, {}, std::move(done));
     });
   }
+
+  // Runs `transaction` in a new client, and returns its error's message, or "version N;".
+  std::string describe_run(const Transaction& transaction) {
+    const auto result = get_scenario().wait_for_call<v1::CommitResponse>([&](auto done) {
+      run_transaction(get_cluster().add_client(kSouth), transaction, {}, std::move(done));
+    });
+    return result ? fmt::format("version {};", result->version()) : result.error().message;
+  }
 };
+
+// Returns a build_mutations function that puts `text`. Its first `conflict_count` rounds fail.
+auto make_put_builder(const std::string& key, const std::string& text, uint32_t conflict_count = 0) {
+  return [=](const v1::GetResponse&, v1::CommitRequest& request) -> Result<> {
+    if (request.round_number() <= conflict_count) request.mutable_conditions(0)->set_version(1);
+    *request.mutable_mutations() = make_put("", key, text).mutations();
+    return {};
+  };
+}
+
+Result<> refuse_debit(const v1::GetResponse&, v1::CommitRequest&) {
+  return make_error(ErrorCode::kNotFound, "insufficient funds");
+}
+
+TEST_F(TransactionRerunTest, RerunWhoseFunctionFailsReportsTheEarlierCommit) {
+  start_cluster(1);
+  for (const uint32_t conflict_count : {0, 3}) {
+    const std::string id = fmt::format("debit{}", conflict_count);
+    EXPECT_EQ(describe_run({id, {kKey}, refuse_debit}), "insufficient funds");
+    const std::string first = describe_run({id, {kKey}, make_put_builder("south/fee", "", conflict_count)});
+    EXPECT_THAT(describe_run({id, {kKey}, refuse_debit}),
+                testing::HasSubstr(fmt::format("{}.{} at {}", id, conflict_count + 1, first)));
+    EXPECT_EQ(describe_run({id, {"north/unrelated"}, refuse_debit}), "insufficient funds");
+  }
+}
+
+TEST_F(TransactionRerunTest, RerunDoesNotReportTheCommitOfAnUnrelatedHelper) {
+  start_cluster(1);
+  const auto add_to_text = [](const v1::GetResponse&, v1::CommitRequest& request) -> Result<> {
+    *request.mutable_mutations() = make_increments("", {kKey}).mutations();
+    return {};
+  };
+  for (const Transaction& transaction : {Transaction{"committed", {kKey}, make_put_builder(kKey, "first")},
+                                         Transaction{"failed", {kKey}, add_to_text}}) {
+    const std::string first = describe_run(transaction);
+    EXPECT_THAT(describe_run({transaction.id, {"north/unrelated"}, make_put_builder("south/fee", "")}),
+                testing::StartsWith("version"));
+    EXPECT_THAT(describe_run({transaction.id, {kKey}, make_put_builder(kKey, "second")}),
+                testing::HasSubstr(first));
+  }
+}
+
+TEST_F(TransactionRerunTest, RerunThatChangesItsConditionsAndKeyspaceFindsTheEarlierCommit) {
+  start_cluster(1);
+  const std::string first = describe_run({"id", {kKey}, make_put_builder("south/fee", "")});
+  const auto replace_condition = [](const v1::GetResponse& records, v1::CommitRequest& request) {
+    request.mutable_conditions(0)->set_key("state/fee");
+    return make_put_builder("state/fee", "")(records, request);
+  };
+  EXPECT_THAT(describe_run({"id", {kKey}, replace_condition}), testing::HasSubstr("id.1 at " + first));
+}
 
 TEST_F(TransactionRerunTest, RerunSkipsAFailedRoundThatMutatedAnotherKeyspace) {
   start_cluster(1);

@@ -31,6 +31,7 @@ from .round_cache import Round, RoundCache
 MAX_PAGE_PAUSE_SECONDS = 60
 RELEASE_TIMEOUT_SECONDS = 1
 CHANGE_POLL_SECONDS = 0.5
+MAX_CHANGE_TIMEOUT_SECONDS = 600
 
 
 class Client:
@@ -135,26 +136,31 @@ class Client:
                     raise
                 time.sleep(delay_seconds)
 
-    def read_changes(self, prefix: str = "", token: str = "") -> ChangePage:
+    def read_changes(self, prefix: str = "", token: str = "", *, timeout: float | None = None) -> ChangePage:
         """Returns the page of the change feed after `token`. Without a token, it starts a feed now."""
-        return decode_change_page(self._call_record_method("ReadChanges", {"prefix": prefix, "token": token}))
+        return decode_change_page(self._call_record_method("ReadChanges", {"prefix": prefix, "token": token}, timeout))
 
     def follow_changes(self, prefix: str = "", token: str = "") -> Generator[ChangePage, None, None]:
         """Yields pages without end. It pauses while the feed is caught up, or the cluster is busy or unreachable.
 
-        Raises "aborted" once the position has expired.
+        A slow link may need longer than the client's timeout for a large page, so each timeout doubles it until the
+        feed is caught up. Raises "aborted" once the position has expired.
         """
+        timeout = self._timeout
         while True:
             try:
-                page = self.read_changes(prefix, token)
+                page = self.read_changes(prefix, token, timeout=timeout)
             except TwinstoreError as error:
                 if error.code not in ("resource_exhausted", "unavailable") and not error.is_outcome_unknown:
                     raise
+                if error.code == "deadline_exceeded" and timeout < MAX_CHANGE_TIMEOUT_SECONDS:
+                    timeout = min(2 * timeout, MAX_CHANGE_TIMEOUT_SECONDS)
                 time.sleep(max(error.retry_after_seconds, CHANGE_POLL_SECONDS))
                 continue
             yield page
             token = page.next_token
             if page.is_caught_up:
+                timeout = self._timeout
                 time.sleep(CHANGE_POLL_SECONDS)
 
     def run_transaction(
@@ -172,6 +178,7 @@ class Client:
         outcome, run it again with the error's `transaction_id`.
 
         An exception from `build_mutations` is raised if its records are consistent; otherwise another round starts.
+        If an earlier run has committed, "already_exists" replaces it.
         """
         run_id = transaction_id or uuid.uuid4().hex
         try:
@@ -197,18 +204,22 @@ class Client:
             if cached_round and round_number > cached_round.number:
                 cached_round = None
             current_round = cached_round or Round(round_number, tuple(self._read_round(keys, deadline)))
+            # A Get of several keys is no snapshot, and a cached record may be outdated.
+            is_consistent = len(keys) == 1 and not cached_round
             build_error = None
             try:
                 mutations = list(build_mutations(list(current_round.records)))
             except Exception as error:
-                if len(keys) == 1:
+                if is_consistent and is_id_generated:
                     raise
-                # A Get of several keys is no snapshot, so a commit without mutations validates the records first.
+                # A round without mutations validates the records, and finds an earlier run's commit.
                 mutations, build_error = [], error
             round_id = f"{run_id}.{round_number}"
             conditions = {record.key: record.version for record in current_round.records}
             request = encode_commit_request(round_id, conditions, mutations)
-            request |= {"resendMayChangeConditions": True, "roundNumber": round_number}
+            # A function that returns no mutations may have recognized an earlier run's write, which is no error.
+            if mutations or build_error is not None:
+                request |= {"resendMayChangeConditions": True, "roundNumber": round_number}
             # A commit without mutations stores nothing, so a later run could not skip its id.
             round_number += bool(mutations)
             if not mutations:
@@ -221,13 +232,15 @@ class Client:
                 # Only an error reveals a generated id.
                 if mutations and is_id_generated:
                     self._round_cache.add_round(run_id, current_round)
-                if error.code != "already_exists":
-                    raise
-                lookup_keys = [*(mutation.key for mutation in mutations), *keys]
-                raise self._describe_earlier_round(round_id, lookup_keys, deadline) from error
-            if (result := decode_commit_result(response)).is_committed:
-                if build_error is not None:
-                    raise build_error
+                if error.code == "already_exists":
+                    error.transaction_id = round_id
+                raise
+            result = decode_commit_result(response)
+            if build_error is not None and (
+                result.is_committed or (is_consistent and "nextRoundNumber" not in response)
+            ):
+                raise build_error
+            if result.is_committed:
                 return result
             round_number = max(round_number, response.get("nextRoundNumber", 0))
             time.sleep(random.uniform(0, 0.001 * 2 ** min(round_count, 7)))
@@ -243,29 +256,6 @@ class Client:
             if error.is_outcome_unknown:
                 raise TwinstoreError("unavailable", error.message) from error
             raise
-
-    def _describe_earlier_round(self, round_id: str, keys: list[str], deadline: float) -> TwinstoreError:
-        """Returns the error for a round in which an earlier run sent other mutations, and its conditions held."""
-        cause = "not found"
-        # That round has a keyspace in common with this one, but it may be any.
-        first_keys: dict[str, str] = {}
-        for key in keys:
-            first_keys.setdefault(key.partition("/")[0], key)
-        try:
-            for key in first_keys.values():
-                request = {"transactionId": round_id, "key": key, "mayBeConditionKey": True}
-                response = self._call_record_method("GetTransaction", request, deadline - time.monotonic())
-                if response["outcome"] == "OUTCOME_COMMITTED":
-                    message = f"an earlier run committed other mutations as {round_id} at version {response['version']}"
-                    failure = TwinstoreError("already_exists", f"{message}; this run applied nothing")
-                    failure.transaction_id = round_id
-                    return failure
-        except TwinstoreError as error:
-            # This is the stored outcome of a failed add.
-            if error.code == "invalid_argument":
-                raise
-            cause = str(error)
-        return TwinstoreError("unknown", f"an earlier run may have committed; its lookup failed: {cause}")
 
     def call_admin(self, method: str, request: JsonObject | None = None) -> JsonObject:
         """Calls an AdminService method, such as "GetStatus", with its JSON messages."""

@@ -31,6 +31,7 @@ import { RoundCache } from "./round-cache.js";
 /** The server releases a snapshot after this long without a page. */
 const MAX_PAGE_PAUSE_MS = 60_000;
 const CHANGE_POLL_MS = 500;
+const MAX_CHANGE_TIMEOUT_MS = 600_000;
 const RELEASE_TIMEOUT_MS = 1000;
 
 export interface ClientOptions {
@@ -130,28 +131,36 @@ export class Client {
   }
 
   /** Returns the page of the change feed after `token`. Without a token, it starts a feed now. */
-  readChanges(prefix = "", token = ""): Promise<ReadChangesResponse> {
-    return this.callMethod(RecordService.method.readChanges, { prefix, token });
+  readChanges(prefix = "", token = "", timeoutMs?: number): Promise<ReadChangesResponse> {
+    return this.callMethod(RecordService.method.readChanges, { prefix, token }, timeoutMs);
   }
 
   /**
    * Yields pages without end. It pauses while the feed is caught up, or the cluster is busy or unreachable. It throws
-   * Code.Aborted once the position has expired.
+   * Code.Aborted once the position has expired. A slow link may need longer than the client's timeout for a large page,
+   * so each timeout doubles it until the feed is caught up.
    */
   async *followChanges(prefix = "", token = ""): AsyncGenerator<ReadChangesResponse> {
+    let timeoutMs = this.timeoutMs;
     for (;;) {
       let page;
       try {
-        page = await this.readChanges(prefix, token);
+        page = await this.readChanges(prefix, token, timeoutMs);
       } catch (error) {
         if (!(error instanceof ConnectError)) throw error;
         if (![Code.ResourceExhausted, Code.Unavailable].includes(error.code) && !isOutcomeUnknown(error)) throw error;
+        if (error.code === Code.DeadlineExceeded && timeoutMs < MAX_CHANGE_TIMEOUT_MS) {
+          timeoutMs = Math.min(2 * timeoutMs, MAX_CHANGE_TIMEOUT_MS);
+        }
         await sleep(Math.max(getRetryAfterMs(error), CHANGE_POLL_MS));
         continue;
       }
       token = page.nextToken;
       yield page;
-      if (page.isCaughtUp) await sleep(CHANGE_POLL_MS);
+      if (page.isCaughtUp) {
+        timeoutMs = this.timeoutMs;
+        await sleep(CHANGE_POLL_MS);
+      }
     }
   }
 
@@ -162,6 +171,7 @@ export class Client {
    * with the same mutations returns that commit, and any other throws Code.AlreadyExists. An absent or empty id is
    * replaced by a random one. To settle an unknown outcome, run it again with getTransactionId(error).
    * An exception from `buildMutations` is thrown if its records are consistent; otherwise another round starts.
+   * If an earlier run has committed, Code.AlreadyExists replaces it.
    */
   async runTransaction(
     keys: string[],
@@ -190,6 +200,8 @@ export class Client {
     for (let roundCount = 1; ; roundCount++) {
       if (cachedRound && roundNumber > cachedRound.number) cachedRound = undefined;
       const round = cachedRound ?? { number: roundNumber, records: await this.readRound(keys, deadline) };
+      // A Get of several keys is no snapshot, and a cached record may be outdated.
+      const isConsistent = keys.length === 1 && !cachedRound;
       // The function may change the records that it receives, and may reuse its result for a concurrent run.
       let mutations: Mutations = [];
       let buildFailure: { error: unknown } | undefined;
@@ -197,18 +209,18 @@ export class Client {
         const result = buildMutations(structuredClone(round.records));
         mutations = Array.isArray(result) ? result : await result;
       } catch (error) {
-        if (keys.length === 1) throw error;
-        // A Get of several keys is no snapshot, so a commit without mutations validates the records first.
+        if (isConsistent && isIdGenerated) throw error;
+        // A round without mutations validates the records, and finds an earlier run's commit.
         buildFailure = { error };
       }
       const request = {
         transactionId: `${runId}.${roundNumber}`,
         resendMayChangeConditions: true,
-        roundNumber,
+        // A function that returns no mutations may have recognized an earlier run's write, which is no error.
+        roundNumber: mutations.length > 0 || buildFailure ? roundNumber : 0,
         conditions: round.records.map(({ key, version }) => ({ key, version })),
         mutations,
       };
-      const requestKeys = [...request.mutations.map(({ key }) => key ?? ""), ...keys];
       // A commit without mutations stores nothing, so a later run could not skip its id.
       if (request.mutations.length > 0) {
         roundNumber++;
@@ -222,15 +234,11 @@ export class Client {
       } catch (error) {
         // Only an error reveals a generated id.
         if (isIdGenerated && roundNumber > round.number) this.roundCache.addRound(runId, round);
-        if (!(error instanceof ConnectError) || error.code !== Code.AlreadyExists) throw error;
-        const earlier = await this.lookUpEarlierRound(request.transactionId, requestKeys, deadline);
-        const message = `an earlier run committed other mutations as ${request.transactionId} at version ${earlier.version}`;
-        throw createRefusal(`${message}; this run applied nothing`, Code.AlreadyExists);
+        throw error;
       }
-      if (response.outcome === Outcome.COMMITTED) {
-        if (buildFailure) throw buildFailure.error;
-        return response;
-      }
+      const isCommitted = response.outcome === Outcome.COMMITTED;
+      if (buildFailure && (isCommitted || (isConsistent && !response.nextRoundNumber))) throw buildFailure.error;
+      if (isCommitted) return response;
       roundNumber = Math.max(roundNumber, response.nextRoundNumber ?? 0);
       await sleep(Math.random() * 2 ** Math.min(roundCount, 7));
       if (performance.now() >= deadline) {
@@ -244,28 +252,6 @@ export class Client {
     return this.get(keys, deadline - performance.now()).catch((error: unknown) => {
       throw isOutcomeUnknown(error) ? createRefusal(ConnectError.from(error).rawMessage, Code.Unavailable) : error;
     });
-  }
-
-  /** Returns the commit of a round in which an earlier run with the same id sent other mutations. */
-  private async lookUpEarlierRound(roundId: string, keys: string[], deadline: number): Promise<CommitResponse> {
-    let cause = "not found";
-    // That round has a keyspace in common with this one, but it may be any.
-    const keyspaces = new Set<string>();
-    try {
-      for (const key of keys) {
-        const [keyspace] = key.split("/", 1);
-        if (keyspaces.has(keyspace)) continue;
-        keyspaces.add(keyspace);
-        const request = { transactionId: roundId, key, mayBeConditionKey: true };
-        const response = await this.callMethod(RecordService.method.getTransaction, request, deadline - performance.now());
-        if (response.outcome === Outcome.COMMITTED) return response;
-      }
-    } catch (error) {
-      // This is the stored outcome of a failed add.
-      if (!(error instanceof ConnectError) || error.code === Code.InvalidArgument) throw error;
-      cause = error.message;
-    }
-    throw new ConnectError(`an earlier run may have committed; its lookup failed: ${cause}`, Code.Unknown);
   }
 
   /** Calls any method, such as AdminService.method.getStatus. */

@@ -7,6 +7,7 @@ import { type CallOptions, Code, ConnectError, type Transport } from "@connectrp
 import { createConnectTransport } from "@connectrpc/connect-node";
 
 import { lookUpAddresses, prefetchNames } from "./address-cache.js";
+import { disableNagleAlgorithm } from "./agent-options.js";
 import type { ClientConfig } from "./config.js";
 import { type Download, monitorDownloads } from "./download-monitor.js";
 import { classifyError, combineErrors, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
@@ -77,6 +78,7 @@ export class Dispatcher {
     this.agent = new HandshakeAgent({ ca: readFileSync(config.ca_file), crl, keepAlive: true, ...socketOptions });
     const names = sites.flatMap(([, urls]) => urls.map((url) => new URL(url).hostname));
     void prefetchNames(names, this.closure.signal);
+    disableNagleAlgorithm(this.agent);
     this.sites = sites.map(([, urls]) => ({
       transports: urls.map((baseUrl) =>
         createConnectTransport({ baseUrl, httpVersion: "1.1", nodeOptions: { agent: this.agent } }),

@@ -9,6 +9,7 @@ import { createServer } from "node:http";
 import { type AddressInfo, connect, createServer as createTcpServer } from "node:net";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { TLSSocket } from "node:tls";
 
 import { Code, ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
@@ -253,6 +254,43 @@ void test("an exception ends a transaction only if its records are current", asy
     throw new Error(version === 0n ? "stale" : "current");
   });
   await assert.rejects(run, { message: "current" });
+});
+
+void test("a rerun whose function throws reports the earlier commit", async () => {
+  const key = "north/typescript/debit";
+  const { version } = await client.runTransaction([key], () => makeAddRequest("", key).mutations, "typescript-debit");
+  const rerun = client.runTransaction([key], () => Promise.reject(new Error("insufficient funds")), "typescript-debit");
+  await assert.rejects(rerun, { code: Code.AlreadyExists, message: new RegExp(`debit.1 at version ${version}`) });
+  assert.equal((await client.runTransaction([key], () => [], "typescript-debit")).outcome, Outcome.COMMITTED);
+});
+
+void test("an exception on one record is validated only if that is cached", async () => {
+  const key = "north/typescript/cached";
+  await assert.rejects(client.runTransaction([key], () => makeAddRequest("", "invalid").mutations, "typescript-cached"));
+  const throwValue = async ([{ version }]: { version: bigint }[]) => {
+    await client.commit(makeAddRequest(`typescript-cached-${version}`, key));
+    throw new Error(version === 0n ? "cached" : "read");
+  };
+  await assert.rejects(client.runTransaction([key], throwValue, "typescript-cached"), { message: "read" });
+});
+
+void test("a feed lengthens its timeout until a page arrives", async (context) => {
+  const timeouts: number[] = [];
+  context.mock.method(Dispatcher.prototype, "dispatchCall", ({ timeoutMs }: Call<unknown>) =>
+    timeouts.push(timeoutMs) < 3 ? Promise.reject(new ConnectError("", Code.DeadlineExceeded)) : Promise.resolve({ isCaughtUp: true }),
+  );
+  const pages = client.followChanges();
+  await pages.next();
+  await pages.next();
+  assert.deepEqual(timeouts, [30_000, 60_000, 120_000, 30_000]);
+});
+
+void test("a connection disables Nagle's algorithm", async (context) => {
+  const { mock } = context.mock.method(TLSSocket.prototype, "setNoDelay");
+  const newClient = new Client(config, { timeoutMs: 30_000 });
+  context.after(() => newClient.close());
+  await newClient.get(["north/a"]);
+  assert.equal(mock.calls.at(-1)?.arguments[0], true);
 });
 
 void test("each transaction with an empty id applies", async () => {

@@ -1,0 +1,17 @@
+# `GetTransaction` said that a failed transaction had committed
+
+Model-written. Found by a model that tested the core.
+
+**How it showed.** An office's commit failed its condition, a token without prefixes then committed under the same id, and the office's lookup returned that commit. The reverse happened too.
+
+**Cause.** The fix for E15 let both use the id, but a lookup never excluded the outcome of a token without prefixes, nor preferred it for such a caller.
+
+**Fix.** A lookup chooses one token among those that could write its key: one whose request may have mutated the key, and then the caller's. For that, an outcome after the first slot of a chain has a 64-bit Bloom filter of its keys.
+
+**Rejected.** Preferring the caller's token alone: an operator who looks up an office's key would get the outcome of a central job.
+
+**What remains.** If both requests mutated the key, or one has so many keys that its filter matches, only the token that sent a request is sure to get its outcome.
+
+**Test.** `test_lookup_returns_the_outcome_of_the_token_that_mutated_its_key`.
+
+**Cost.** 9 bytes in such an outcome.
