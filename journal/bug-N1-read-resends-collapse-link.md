@@ -10,6 +10,4 @@ Model-written. Found by a model that tested the core under load.
 
 **Tests.** `ResendTest.QueuedReadReplyIsNotRepeated` and `LostReadReplyIsRepeated`.
 
-**Not changed.** Scans and the change feed also repeat a read after a second. Admission windows limit them at batch and report priority, and no collapse was shown.
-
-**Cost.** A reply that is lost with its connection is repeated only once the lane has drained.
+**Later.** [bug-N10-repeated-large-replies.md](bug-N10-repeated-large-replies.md) extends the guard to other messages, and gives its cost.

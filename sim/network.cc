@@ -27,6 +27,7 @@ class Network::Endpoint : public Transport {
 
   void send(PeerId peer, Lane lane, wire::PeerMessage message) override {
     if (peer != machine.get_id() && !lanes.contains(peer)) return;
+    accepted_bytes_[{peer, lane}] += message.ByteSizeLong();
     network_.send({machine.get_id(), peer, lane, std::move(message), network_.world_.now()});
   }
 
@@ -41,6 +42,16 @@ class Network::Endpoint : public Transport {
     return bytes;
   }
 
+  [[nodiscard]] uint64_t get_accepted_bytes(PeerId peer, Lane lane) const override {
+    const auto found = accepted_bytes_.find({peer, lane});
+    return found == accepted_bytes_.end() ? 0 : found->second;
+  }
+
+  [[nodiscard]] bool is_receiving_message(PeerId peer, Lane lane) const override {
+    const auto found = link_end_times_.find({peer, lane});
+    return found != link_end_times_.end() && network_.world_.now() < found->second;
+  }
+
   // Only what has crossed the link, at whose rate a message arrives gradually.
   [[nodiscard]] uint64_t get_received_data_bytes(PeerId peer) const override {
     const auto found = link_inputs_.find(peer);
@@ -52,7 +63,8 @@ class Network::Endpoint : public Transport {
                                  static_cast<double>(network_.options_.link_bytes_per_second));
   }
 
-  void add_link_period(PeerId sender, Time start, Time end) {
+  void add_link_period(PeerId sender, Lane lane, Time start, Time end) {
+    link_end_times_[{sender, lane}] = end;
     auto& [finished_duration, periods] = link_inputs_[sender];
     for (; !periods.empty() && periods.front().second <= network_.world_.now(); periods.pop_front())
       finished_duration += periods.front().second - periods.front().first;
@@ -73,6 +85,9 @@ class Network::Endpoint : public Transport {
 
   Network& network_;
   std::map<PeerId, LinkInput> link_inputs_;
+  // When the link will have carried each sender's latest message.
+  std::map<std::pair<PeerId, Lane>, Time> link_end_times_;
+  std::map<std::pair<PeerId, Lane>, uint64_t> accepted_bytes_;
 };
 
 Network::Network(World& world, NetworkOptions options) : world_(world), options_(options) {}
@@ -179,7 +194,7 @@ Duration Network::reserve_link(const Packet& packet) {
   const Time start_time = idle_time;
   idle_time +=
       Duration(1s) * static_cast<int64_t>(packet.message.ByteSizeLong()) / options_.link_bytes_per_second;
-  endpoints_.at(packet.receiver)->add_link_period(packet.sender, start_time, idle_time);
+  endpoints_.at(packet.receiver)->add_link_period(packet.sender, packet.lane, start_time, idle_time);
   return idle_time - world_.now();
 }
 

@@ -29,6 +29,12 @@ class Transport {
   // Bytes accepted by send() and not yet written to the network.
   [[nodiscard]] virtual size_t get_queued_bytes(PeerId peer, Lane lane) const = 0;
 
+  // All bytes that have entered that queue. The count never falls.
+  [[nodiscard]] virtual uint64_t get_accepted_bytes(PeerId /*peer*/, Lane /*lane*/) const { return 0; }
+
+  // Whether a message from `peer` has begun to arrive on `lane`, and is incomplete.
+  [[nodiscard]] virtual bool is_receiving_message(PeerId /*peer*/, Lane /*lane*/) const { return false; }
+
   // Whether the data lane to `peer` has carried no large message for seconds although the control lane works.
   [[nodiscard]] virtual bool is_data_lane_stalled(PeerId /*peer*/) const { return false; }
 

@@ -54,6 +54,7 @@ class PeerConnection final : private TlsStream::Observer {
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool has_input_ended() const { return stream_->has_input_ended(); }
   [[nodiscard]] uint64_t get_received_bytes() const { return stream_->get_received_bytes(); }
+  [[nodiscard]] bool has_partial_frame() const { return decoder_.has_partial_frame(); }
   [[nodiscard]] size_t get_unsent_bytes() const { return stream_->get_unsent_bytes(); }
 
  private:

@@ -35,6 +35,7 @@ struct Channel {
   // Messages that wait for a ready `sender`.
   std::vector<wire::PeerMessage> waiting_messages;
   size_t waiting_bytes = 0;
+  uint64_t accepted_bytes = 0;
   bool is_redial_delayed = false;
 };
 
@@ -105,6 +106,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
       return log_warning(peer, fmt::format("dropped a message of {} bytes behind {} queued bytes", size,
                                            get_queued_bytes(channel)));
     }
+    channel.accepted_bytes += kFrameHeaderBytes + size;
     if (channel.sender && channel.sender->is_ready()) return channel.sender->send(message, size);
     channel.waiting_messages.push_back(std::move(message));
     channel.waiting_bytes += kFrameHeaderBytes + size;
@@ -114,6 +116,19 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
   [[nodiscard]] size_t get_queued_bytes(PeerId peer, Lane lane) const override {
     const auto entry = peers_.find(peer);
     return entry == peers_.end() ? 0 : get_queued_bytes(entry->second.channels[static_cast<size_t>(lane)]);
+  }
+
+  [[nodiscard]] uint64_t get_accepted_bytes(PeerId peer, Lane lane) const override {
+    const auto entry = peers_.find(peer);
+    return entry == peers_.end() ? 0 : entry->second.channels[static_cast<size_t>(lane)].accepted_bytes;
+  }
+
+  [[nodiscard]] bool is_receiving_message(PeerId peer, Lane lane) const override {
+    const auto entry = peers_.find(peer);
+    if (entry == peers_.end()) return false;
+    const Channel& channel = entry->second.channels[static_cast<size_t>(lane)];
+    return (channel.accepted && channel.accepted->has_partial_frame()) ||
+           (channel.sender && channel.sender->has_partial_frame());
   }
 
   [[nodiscard]] bool is_data_lane_stalled(PeerId peer) const override {

@@ -263,6 +263,10 @@ void ChangeCoordinator::tick() {
       std::vector<size_t> overdue_turns;
       for (auto& [turn, read] : page.active_reads) {
         if (now < read.timeout_time) continue;
+        if (const std::vector<DiskId> disks = list_copies(page.get_cursor(turn).volume, read);
+            read.copy_index + 1 < disks.size() &&
+            context_.should_await_bulk_reply(read.disk, disks[read.copy_index + 1]))
+          continue;
         overdue_turns.push_back(turn);
         if (read.disk != 0 && !page.is_opening()) read.overdue_disks[read.copy_index] = read.disk;
       }

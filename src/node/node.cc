@@ -221,6 +221,7 @@ void Node::handle_map_update(const wire::MapUpdate& update) {
 
 void Node::tick() {
   pauses_.record_progress(runtime_.now());
+  context_.in_flight.tick();
   if (disks_.tick(volumes_)) send_report();
   volumes_.tick();
   scans_.tick();

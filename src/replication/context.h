@@ -5,6 +5,7 @@
 #include "common/memory_budget.h"
 #include "common/runtime.h"
 #include "common/transport.h"
+#include "replication/in_flight_messages.h"
 #include "replication/lease_table.h"
 #include "replication/resync_pacer.h"
 #include "storage/disk_store.h"
@@ -24,9 +25,20 @@ struct NodeContext {
   ResyncPacer& pacer;
   CommitLimits commit_limits{};
   MemoryBudget memory{};
+  mutable InFlightMessages in_flight{runtime, transport};
 
   void send_to_disk(DiskId disk, Lane lane, wire::PeerMessage message) const {
     transport.send(map.get_disk(disk).node(), lane, std::move(message));
+  }
+
+  // Whether a read that `asked_disk` has not answered in time must wait instead of going to `next_disk`: the
+  // reply may be arriving, and a second one would share the link with it.
+  [[nodiscard]] bool should_await_bulk_reply(DiskId asked_disk, DiskId next_disk) const {
+    const wire::DiskInfo* asked = map.find_disk(asked_disk);
+    return asked != nullptr && asked->state() == wire::DISK_STATE_UP &&
+           map.are_in_different_sites(node, map.get_disk(next_disk).node()) &&
+           leases.get_unreachable_duration(asked->node()) == 0ns &&
+           transport.is_receiving_message(asked->node(), Lane::kBulk);
   }
 
   // To every node, this one included.

@@ -77,6 +77,11 @@ void Mirror::propose(std::string command) {
   send_entries(nullptr, index, index, false);
 }
 
+InFlightMessages::Id Mirror::make_restart_id(const Follower& follower) const {
+  return {follower.get_next_hop(), wire::PeerMessage::kAppend, replica_.get_volume(),
+          uint64_t{config_.epoch()} << 32 | follower.disk};
+}
+
 void Mirror::restart_stream(Follower* follower) {
   const LogIndex last_index = replica_.get_contiguous_index();
   LogIndex first_index = std::max(follower != nullptr ? follower->synced_index : 0, get_commit_index()) + 1;
@@ -132,7 +137,12 @@ void Mirror::send_entries(Follower* follower, LogIndex first_index, LogIndex las
       append.add_entries(*replica_.get_unapplied()[index - get_commit_index() - 1].payload);
     }
     if (with_lineage) *append.mutable_lineage() = replica_.get_lineage();
-    context_.transport.send(node, Lane::kData, std::move(message));
+    if (follower != nullptr && !append.entries().empty()) {
+      const InFlightMessages::Id id = make_restart_id(*follower);
+      context_.in_flight.send_message(node, {&id, 1}, Lane::kData, std::move(message));
+    } else {
+      context_.transport.send(node, Lane::kData, std::move(message));
+    }
   }
 }
 
@@ -163,7 +173,9 @@ void Mirror::handle_ack(const wire::AppendAck& ack) {
   const Time now = context_.runtime.now();
   if (ack.needs_restart()) {
     // Every message after a lost one asks for a restart; one restart answers them all.
-    if (now - follower->last_progress_time >= kTickInterval) restart_stream(&*follower);
+    if (now - follower->last_progress_time >= kTickInterval &&
+        !context_.in_flight.contains(make_restart_id(*follower)))
+      restart_stream(&*follower);
     return;
   }
   follower->is_complete |= ack.is_complete();

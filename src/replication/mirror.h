@@ -65,6 +65,7 @@ class Mirror {
   LogEntry append_locally(std::string command);
   // A null `follower` means all of them.
   void restart_stream(Follower* follower);
+  [[nodiscard]] InFlightMessages::Id make_restart_id(const Follower& follower) const;
   void send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage);
   void send_sync_notice();
   void advance_commit();

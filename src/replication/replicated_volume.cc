@@ -120,11 +120,13 @@ void ReplicatedVolume::handle_seal(NodeId sender, const wire::Seal& seal) {
   reply.set_disk(replica_.get_disk().id);
   reply.set_incarnation(replica_.get_disk().incarnation);
   if (seal.has_salvage_read()) {
+    const InFlightMessages::Id reply_id{sender, wire::PeerMessage::kSealReply, seal.volume(),
+                                        std::hash<std::string>{}(seal.SerializeAsString())};
     return serve_salvage_read(
         replica_, seal.salvage_read(),
-        [&transport = context_.transport, sender, message](wire::SalvageRead read) mutable {
+        [&in_flight = context_.in_flight, reply_id, message](wire::SalvageRead read) mutable {
           *message.mutable_seal_reply()->mutable_salvage_read() = std::move(read);
-          transport.send(sender, Lane::kBulk, std::move(message));
+          in_flight.send_once(reply_id, Lane::kBulk, std::move(message));
         });
   }
   if (const wire::ReplicaHeader::Staging* staging = replica_.find_staging()) {

@@ -4,7 +4,6 @@
 #include "cluster/timestamp_samples.h"
 #include "common/check.h"
 #include "common/keys.h"
-#include "transaction/owner_call.h"
 
 namespace twinstore {
 namespace {
@@ -107,10 +106,7 @@ void Attempt::refuse(wire::Vote vote) {
 }
 
 void Attempt::handle_probe(bool stops_waiting) {
-  // A vote with results can be large.
-  if (stage_ == Stage::kVoted &&
-      (records_.get_results().empty() || has_room_for_resend(owner_.node, coordinator_)))
-    return send_approval();
+  if (stage_ == Stage::kVoted) return send_approval();
   if (stops_waiting && stage_ <= Stage::kLocking) refuse({});
 }
 
@@ -214,7 +210,12 @@ void send_vote(const OwnerContext& owner, NodeId coordinator, VolumeId log, Atte
   // The coordinator compares the tenure with its own map.
   message.set_required_revision(owner.mirror.get_config().revision());
   *message.mutable_vote() = std::move(vote);
-  owner.node.transport.send(coordinator, Lane::kData, std::move(message));
+  if (message.vote().results().empty())
+    return owner.node.transport.send(coordinator, Lane::kData, std::move(message));
+  // A vote with results can be large.
+  owner.node.in_flight.send_once(
+      {coordinator, wire::PeerMessage::kVote, owner.volume, static_cast<uint64_t>(attempt)}, Lane::kData,
+      std::move(message));
 }
 
 }  // namespace twinstore

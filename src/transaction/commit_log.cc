@@ -1,7 +1,6 @@
 #include "transaction/commit_log.h"
 
 #include "common/stored_message.h"
-#include "transaction/owner_call.h"
 #include "transaction/split_outcome.h"
 #include "transaction/transaction_plan.h"
 
@@ -102,6 +101,15 @@ void CommitLog::send_decision(const Delivery& delivery, const wire::CommitRecord
   // The previous owner's map may have had a keyspace that a rolled-back map lacks.
   if (node_.map.find_volume(part.volume()) == nullptr) return;
   const Timestamp timestamp = delivery.record->timestamp();
+  // A decision with results can be large.
+  const bool has_results = part.stores_outcome() && !delivery.record->outcome().response().results().empty();
+  InFlightMessages::Id message_id{.kind = wire::PeerMessage::kDecision,
+                                  .volume = part.volume(),
+                                  .call_id = delivery.record->attempt_id()};
+  if (has_results) {
+    message_id.receiver = node_.map.find_owner_node(part.volume());
+    if (message_id.receiver == 0 || node_.in_flight.contains(message_id)) return;
+  }
   wire::PeerMessage message;
   wire::Decision& decision = *message.mutable_decision();
   decision.set_volume(part.volume());
@@ -116,23 +124,19 @@ void CommitLog::send_decision(const Delivery& delivery, const wire::CommitRecord
   if (part.stores_outcome() && unapplied_.contains({part.volume(), timestamp}))
     decision.set_outcome(serialize_outcome(delivery, part.volume()));
   message.set_required_revision(mirror_.get_config().revision());
-  node_.send_to_owner(part.volume(), std::move(message));
-}
-
-// A decision with results can be large.
-void CommitLog::resend_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const {
-  if (node_.map.find_volume(part.volume()) == nullptr) return;
-  if (!part.stores_outcome() || delivery.record->outcome().response().results().empty() ||
-      has_room_for_resend(node_, node_.map.find_owner_node(part.volume()))) {
-    send_decision(delivery, part);
+  if (has_results) {
+    message.set_required_revision(
+        std::max(message.required_revision(), node_.map.get_volume(part.volume()).config().revision()));
+    return node_.in_flight.send_once(message_id, Lane::kData, std::move(message));
   }
+  node_.send_to_owner(part.volume(), std::move(message));
 }
 
 bool CommitLog::repeat_decision(AttemptId attempt, VolumeId volume) {
   for (const auto& [timestamp, delivery] : deliveries_) {
     if (AttemptId{delivery.record->attempt_id()} != attempt) continue;
     const auto part = std::ranges::find(delivery.record->parts(), volume, &wire::CommitRecord::Part::volume);
-    if (part != delivery.record->parts().end()) resend_decision(delivery, *part);
+    if (part != delivery.record->parts().end()) send_decision(delivery, *part);
     return true;
   }
   return std::ranges::any_of(uncommitted_,
@@ -184,6 +188,8 @@ void CommitLog::handle_barrier(NodeId sender, wire::BarrierRequest request) {
 }
 
 void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& request) const {
+  const InFlightMessages::Id reply_id{sender, wire::PeerMessage::kBarrierReply, id_, request.call_id()};
+  if (node_.in_flight.contains(reply_id)) return;
   wire::PeerMessage message;
   wire::BarrierReply& reply = *message.mutable_barrier_reply();
   reply.set_log(id_);
@@ -202,7 +208,7 @@ void CommitLog::answer_barrier(NodeId sender, const wire::BarrierRequest& reques
       if (part.stores_outcome()) commit.set_outcome(serialize_outcome(delivery, part.volume()));
     }
   }
-  node_.transport.send(sender, Lane::kData, std::move(message));
+  node_.in_flight.send_once(reply_id, Lane::kData, std::move(message));
 }
 
 void CommitLog::tick() {
@@ -217,7 +223,7 @@ void CommitLog::tick() {
     if (now < delivery.resend_time) continue;
     delivery.resend_time = now + kResendInterval;
     for (const wire::CommitRecord::Part& part : delivery.record->parts()) {
-      if (std::ranges::count(delivery.waiting_volumes, part.volume()) > 0) resend_decision(delivery, part);
+      if (std::ranges::count(delivery.waiting_volumes, part.volume()) > 0) send_decision(delivery, part);
     }
   }
   for (const Timestamp timestamp : release.timestamps()) deliveries_.erase(timestamp);

@@ -65,7 +65,6 @@ class CommitLog final : private CommitLogState::Observer {
   void commit_next_record() override;
   Delivery& start_delivery(RecordPointer record);
   void send_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
-  void resend_decision(const Delivery& delivery, const wire::CommitRecord::Part& part) const;
   [[nodiscard]] static wire::StoredOutcome make_outcome(const Delivery& delivery,
                                                         wire::StoredOutcome outcome);
   // The outcome that `volume` stores.

@@ -61,7 +61,7 @@ void CommitRouter::start_call(PendingCommit commit) {
   if (coordinator == nullptr) {
     TWINSTORE_PROBE("router.forward_commit");
     pending.forwarded.emplace();
-    return forward_commit(call_id, pending);
+    return forward_commit(call_id, pending, false);
   }
   coordinator->commit(pending.request, pending.plan, [this, call_id](wire::CommitResult result) {
     result.set_call_id(call_id);
@@ -69,7 +69,7 @@ void CommitRouter::start_call(PendingCommit commit) {
   });
 }
 
-void CommitRouter::forward_commit(uint64_t call_id, PendingCommit& commit) {
+void CommitRouter::forward_commit(uint64_t call_id, PendingCommit& commit, bool is_probe) {
   wire::PeerMessage message;
   // The coordinator must know the plan's volumes.
   message.set_required_revision(context_.map.get_revision());
@@ -81,11 +81,17 @@ void CommitRouter::forward_commit(uint64_t call_id, PendingCommit& commit) {
   // The margin lets a refusal arrive before this node's own deadline.
   const Duration remaining = commit.request.deadline - context_.runtime.now();
   forwarded.set_timeout_ms(std::max<int64_t>(0, remaining / 1ms * 9 / 10));
-  *forwarded.mutable_plan() = *commit.plan;
+  commit.is_probing = is_probe;
+  if (!is_probe) *forwarded.mutable_plan() = *commit.plan;
   commit.forwarded->send(context_, commit.log, std::move(message));
 }
 
 void CommitRouter::handle_result(wire::CommitResult& result) {
+  if (result.kind_case() == wire::CommitResult::KIND_NOT_SET) {
+    const auto call = calls_.find(result.call_id());
+    if (call != calls_.end() && call->second.is_probing) forward_commit(call->first, call->second, false);
+    return;
+  }
   const auto entry = calls_.extract(result.call_id());
   if (entry.empty()) return;
   PendingCommit& commit = entry.mapped();
@@ -122,7 +128,7 @@ void CommitRouter::tick() {
       continue;
     }
     if (commit.forwarded && commit.forwarded->needs_resend(context_, commit.log, now))
-      forward_commit(call_id, commit);
+      forward_commit(call_id, commit, true);
     ++entry;
   }
   for (PendingCommit& commit : unanswered) {

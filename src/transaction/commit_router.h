@@ -42,11 +42,13 @@ class CommitRouter {
     Tenure tenure{};
     // Empty if this node coordinates.
     std::optional<OwnerCall> forwarded;
+    // The latest message to the log was a probe, which omits the plan.
+    bool is_probing = false;
   };
 
   [[nodiscard]] Result<VolumeId> choose_log();
   void start_call(PendingCommit commit);
-  void forward_commit(uint64_t call_id, PendingCommit& commit);
+  void forward_commit(uint64_t call_id, PendingCommit& commit, bool is_probe);
   static void fail_commit(const PendingCommit& commit, Error error);
 
   const NodeContext& context_;

@@ -25,6 +25,7 @@ void ForwardedCommitServer::handle_commit(NodeId sender, wire::ForwardedCommit& 
       !results_.contains(call)) {
     return send_result(call, make_lost_result());
   }
+  if (!forwarded.has_plan() && !results_.contains(call)) return send_result(call, {});
   if (const auto [entry, is_new] = results_.try_emplace(call); !is_new) {
     if (entry->second) send_result(call, *entry->second);
     return;

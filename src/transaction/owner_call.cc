@@ -8,6 +8,14 @@ namespace {
 // An unreachable owner is normally replaced well within this time.
 constexpr Duration kFailoverWait = 1s;
 constexpr size_t kMaxQueuedBytesForResend = 1 << 20;
+// A counter's large reply that would make the data lane's queue longer takes the bulk lane, as other classes'
+// do.
+constexpr size_t kMaxQueuedDataBytes = size_t{1} << 20;
+
+// False while a repeated message to `node` could queue behind its own earlier copy.
+bool has_room_for_resend(const NodeContext& context, NodeId node) {
+  return context.transport.get_queued_bytes(node, Lane::kData) < kMaxQueuedBytesForResend;
+}
 
 std::string name_volume(VolumeId volume) {
   return fmt::format("{} {}", is_commit_log(volume) ? "commit log" : "volume", volume);
@@ -30,8 +38,10 @@ bool OwnerCall::needs_resend(const NodeContext& context, VolumeId volume, Time n
   return has_owner_changed(context, volume) || (now >= resend_time_ && has_room_for_resend(context, node_));
 }
 
-bool has_room_for_resend(const NodeContext& context, NodeId node) {
-  return context.transport.get_queued_bytes(node, Lane::kData) < kMaxQueuedBytesForResend;
+Lane choose_reply_lane(const NodeContext& context, NodeId node, WorkClass priority, size_t bytes) {
+  if (bytes <= MemoryBudget::kSmallBytes) return Lane::kData;
+  const bool has_room = bytes + context.transport.get_queued_bytes(node, Lane::kData) <= kMaxQueuedDataBytes;
+  return priority == WorkClass::kCounter && has_room ? Lane::kData : Lane::kBulk;
 }
 
 Result<> check_volume_available(const NodeContext& context, VolumeId volume, bool needs_log) {

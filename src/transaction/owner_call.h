@@ -21,8 +21,8 @@ class OwnerCall {
   Duration timeout_ = 150ms;
 };
 
-// False while a repeated message to `node` could queue behind its own earlier copy.
-bool has_room_for_resend(const NodeContext& context, NodeId node);
+// The lane for a reply to `node` that holds `bytes` of records.
+Lane choose_reply_lane(const NodeContext& context, NodeId node, WorkClass priority, size_t bytes);
 
 // Fails with kUnavailable if waiting for the volume is pointless, so that the client tries elsewhere.
 Result<> check_volume_available(const NodeContext& context, VolumeId volume, bool needs_log);

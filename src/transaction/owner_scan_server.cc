@@ -1,6 +1,7 @@
 #include "transaction/owner_scan_server.h"
 
 #include "common/check.h"
+#include "transaction/owner_call.h"
 
 namespace twinstore {
 namespace {
@@ -10,6 +11,11 @@ using Request = wire::OwnerScanRequest;
 constexpr int kSlicePartCount = 16;
 // Coordinators limit their scans, so only repeated requests can queue this many. New scans are then refused.
 constexpr size_t kMaxQueuedRoundCount = 256;
+
+// A cursor's call ids are unique across its volumes.
+InFlightMessages::Id make_reply_id(NodeId sender, uint64_t call_id) {
+  return {.receiver = sender, .kind = wire::PeerMessage::kOwnerScanReply, .call_id = call_id};
+}
 
 }  // namespace
 
@@ -76,6 +82,7 @@ void OwnerScanServer::start_step(const RoundPointer& round, VolumeId volume) {
 }
 
 void OwnerScanServer::start_read(const RoundPointer& round, const wire::ScanRead& read) {
+  if (context_.in_flight.contains(make_reply_id(round->sender, read.call_id()))) return finish_part(*round);
   OwnerContext* owner = find_owner_(read.volume());
   const uint64_t instance = round->request.instance();
   if (owner == nullptr) {
@@ -123,14 +130,30 @@ void OwnerScanServer::finish_part(Round& round) {
 }
 
 void OwnerScanServer::send_reply(Round& round) {
-  const bool is_bulk = round.request.is_background() && round.request.kind() == Request::KIND_READ;
+  const bool is_read = round.request.kind() == Request::KIND_READ;
+  // A repeated round may have answered some reads while this one waited for a disk.
+  auto& reads = *round.reply.mutable_reads();
+  std::vector<InFlightMessages::Id> ids;
+  for (int index = reads.size() - 1; index >= 0; --index) {
+    const InFlightMessages::Id id = make_reply_id(round.sender, reads[index].call_id());
+    if (context_.in_flight.contains(id)) {
+      reads.DeleteSubrange(index, 1);
+    } else if (reads[index].status() == wire::ScanReadReply::STATUS_OK) {
+      ids.push_back(id);
+    }
+  }
+  if (is_read && reads.empty()) return;
+  const Lane lane =
+      is_read && round.request.is_background()
+          ? Lane::kBulk
+          : choose_reply_lane(context_, round.sender, WorkClass::kCounter, round.reply.ByteSizeLong());
   round.reply.set_kind(round.request.kind());
   round.reply.set_snapshot_id(round.request.snapshot_id());
   if (round.request.kind() != Request::KIND_READ || round.request.instance() == 0)
     round.reply.set_clock_jump_age_ms(clock_.get_jump_age_ms());
   wire::PeerMessage message;
   *message.mutable_owner_scan_reply() = std::move(round.reply);
-  context_.transport.send(round.sender, is_bulk ? Lane::kBulk : Lane::kData, std::move(message));
+  context_.in_flight.send_message(round.sender, ids, lane, std::move(message));
 }
 
 }  // namespace twinstore

@@ -1,6 +1,7 @@
 #include "transaction/read_server.h"
 
 #include "common/check.h"
+#include "transaction/owner_call.h"
 
 namespace twinstore {
 namespace {
@@ -9,9 +10,6 @@ namespace {
 constexpr size_t kMaxPendingReadCount = 16384;
 // Per request, so that an oversized one is noticed before much of it is in memory.
 constexpr int kMaxActiveKeyCount = 4;
-// A counter's large reply that would make the data lane's queue longer takes the bulk lane, as other classes'
-// do.
-constexpr size_t kMaxQueuedDataBytes = size_t{1} << 20;
 constexpr size_t kMaxQueuedBulkBytes = size_t{32} << 20;
 // Counters' adds pass a waiting read of a lower priority, and may never leave the key without a holder.
 constexpr Duration kPromotionDelay = 100ms;
@@ -19,16 +17,13 @@ constexpr auto kCounterPriority = static_cast<uint32_t>(WorkClass::kCounter);
 
 }  // namespace
 
-bool ReadServer::is_reply_queued(ReadId id) const {
-  const auto reply = sent_replies_.find(id);
-  return reply != sent_replies_.end() &&
-         owner_.node.transport.get_queued_bytes(id.first, reply->second.lane) > 0;
+InFlightMessages::Id ReadServer::make_reply_id(ReadId id) const {
+  return {id.first, wire::PeerMessage::kReadReply, owner_.volume, id.second};
 }
 
 void ReadServer::handle_read(NodeId sender, wire::Read& read) {
   if (reads_.size() >= kMaxPendingReadCount) return;
-  // A second reply would lengthen the backlog that delays the first.
-  if (is_reply_queued({sender, read.read_id()})) return;
+  if (owner_.node.in_flight.contains(make_reply_id({sender, read.read_id()}))) return;
   const auto [entry, is_new] = reads_.try_emplace({sender, read.read_id()});
   // The first copy of a resent read is still in progress, and answers both.
   if (!is_new) return;
@@ -127,31 +122,23 @@ bool ReadServer::try_reply(PendingRead& read) {
       reply.mutable_records(index)->mutable_value()->set_data(outcome->SerializeAsString());
     }
   }
-  Transport& transport = owner_.node.transport;
   const NodeId coordinator = read.id.first;
   read.message.set_work_class(read.request.priority());
-  Lane lane = Lane::kData;
-  if (read.bytes > MemoryBudget::kSmallBytes &&
-      (static_cast<WorkClass>(read.request.priority()) != WorkClass::kCounter ||
-       read.bytes + transport.get_queued_bytes(coordinator, lane) > kMaxQueuedDataBytes)) {
-    lane = Lane::kBulk;
-    read.is_refused = read.is_refused || transport.get_queued_bytes(coordinator, lane) > kMaxQueuedBulkBytes;
-  }
+  Lane lane = choose_reply_lane(owner_.node, coordinator, static_cast<WorkClass>(read.request.priority()),
+                                read.bytes);
+  if (lane == Lane::kBulk && owner_.node.transport.get_queued_bytes(coordinator, lane) > kMaxQueuedBulkBytes)
+    read.is_refused = true;
   if (read.bytes > kMaxRequestBytes || read.is_refused) {
     lane = Lane::kData;
     reply.clear_records();
     reply.set_is_too_large(read.bytes > kMaxRequestBytes);
     reply.set_is_busy(read.is_refused);
   }
-  transport.send(coordinator, lane, std::move(read.message));
-  if (transport.get_queued_bytes(coordinator, lane) > MemoryBudget::kSmallBytes &&
-      sent_replies_.size() < kMaxPendingReadCount)
-    sent_replies_[read.id] = {lane, read.expiry};
+  owner_.node.in_flight.send_once(make_reply_id(read.id), lane, std::move(read.message));
   return true;
 }
 
 void ReadServer::tick(Time now) {
-  std::erase_if(sent_replies_, [now](const auto& entry) { return now >= entry.second.expiry; });
   // Releasing one read's locks can finish others, so each step looks its successor up again.
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     const ReadId id = entry->first;

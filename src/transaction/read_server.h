@@ -54,13 +54,7 @@ class ReadServer {
     Lifetime lifetime;
   };
 
-  struct SentReply {
-    Lane lane = Lane::kData;
-    Time expiry{};
-  };
-
-  // Whether a reply to `id` may still be in the queue to its coordinator.
-  [[nodiscard]] bool is_reply_queued(ReadId id) const;
+  [[nodiscard]] InFlightMessages::Id make_reply_id(ReadId id) const;
   void lock_key(KeyRead& key);
   void read_key(KeyRead& key);
   // Lets overdue keys wait in the order of a counter's read. It may finish and erase `read`.
@@ -72,8 +66,6 @@ class ReadServer {
 
   OwnerContext& owner_;
   std::map<ReadId, PendingRead> reads_;
-  // Those that were large, or sent behind a backlog.
-  std::map<ReadId, SentReply> sent_replies_;
 };
 
 }  // namespace twinstore

@@ -214,10 +214,19 @@ void ScanCursor::add_items(size_t source_index, wire::ScanReadReply& reply) {
   }
 }
 
+bool ScanCursor::should_await_reply(const Call& call) const {
+  const bool is_refused = call.resend_time == Time{};
+  if (owner_instance_ || is_refused) return false;
+  const std::vector<DiskId> candidates = get_candidates(call.read.volume());
+  const size_t next_index = sources_[call.source_index].copy_index + 1;
+  return !candidates.empty() &&
+         context_.should_await_bulk_reply(call.read.disk(), candidates[next_index % candidates.size()]);
+}
+
 void ScanCursor::tick() {
   const Time now = context_.runtime.now();
   for (auto& [id, call] : calls_) {
-    if (!status_ || now < call.resend_time) continue;
+    if (!status_ || now < call.resend_time || should_await_reply(call)) continue;
     ++call.failure_count;
     // Another node may reach the other copies, so the client must not wait for this one.
     if (!owner_instance_ && call.failure_count >= count_reachable_copies(call.read.volume()))

@@ -68,6 +68,7 @@ class ScanCursor {
   void start_call(Call call, const std::string& start_key, uint32_t max_count, size_t max_bytes);
   void send_call(Call& call);
   [[nodiscard]] size_t count_reachable_copies(VolumeId volume) const;
+  [[nodiscard]] bool should_await_reply(const Call& call) const;
   void send_owner_reads();
   bool reserve_memory();
   void handle_refusal(Call& call, wire::ScanReadReply::Status status);

@@ -7,12 +7,16 @@ namespace {
 
 constexpr size_t kMaxWaitingStepCount = 256;
 
+InFlightMessages::Id make_reply_id(NodeId sender, const wire::ScanRead& read) {
+  return {sender, wire::PeerMessage::kScanReadReply, read.volume(), read.call_id()};
+}
+
 void send_scan_reply(const NodeContext& context, NodeId sender, const wire::ScanRead& read,
                      wire::ScanReadReply reply) {
   reply.set_call_id(read.call_id());
   wire::PeerMessage message;
   *message.mutable_scan_read_reply() = std::move(reply);
-  context.transport.send(sender, Lane::kBulk, std::move(message));
+  context.in_flight.send_once(make_reply_id(sender, read), Lane::kBulk, std::move(message));
 }
 
 }  // namespace
@@ -26,6 +30,7 @@ void send_scan_status(const NodeContext& context, NodeId sender, const wire::Sca
 
 void serve_snapshot_read(const NodeContext& context, VolumeState& state, NodeId sender,
                          const wire::ScanRead& read) {
+  if (context.in_flight.contains(make_reply_id(sender, read))) return;
   const SnapshotSet::Snapshot* snapshot = state.get_snapshots().find_snapshot(read.snapshot_id());
   if (snapshot == nullptr)
     return send_scan_status(context, sender, read, wire::ScanReadReply::STATUS_MISSING);

@@ -223,6 +223,16 @@ TEST_F(PeerTransportTest, ControlOvertakesALargeDataMessage) {
   EXPECT_TRUE(second.last_payload == payload);
 }
 
+TEST_F(PeerTransportTest, ReportsTheProgressOfALargeMessage) {
+  ASSERT_TRUE(send_until_received(1));
+  const std::string payload(size_t{40} << 20, 'x');
+  first.send_number(2, 2, Lane::kBulk, payload);
+  ASSERT_TRUE(wait_until([&] { return second.transport->is_receiving_message(1, Lane::kBulk); }));
+  ASSERT_TRUE(wait_until([&] { return second.numbers.back() == 2; }));
+  EXPECT_FALSE(second.transport->is_receiving_message(1, Lane::kBulk));
+  EXPECT_NEAR(first.transport->get_accepted_bytes(2, Lane::kBulk), payload.size(), 100);
+}
+
 TEST_F(PeerTransportTest, DropsMessagesBeyondTheQueueBound) {
   start_endpoint(first, "north-01", {.id = 1, .max_queued_bytes = 10000});
   first.transport->set_peer_address(2, second.get_address());

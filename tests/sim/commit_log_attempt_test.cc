@@ -195,7 +195,7 @@ TEST_F(CommitLogAttempt, L14ForwardedCommitThatWasRefusedIsNotRunAgain) {
       wait_for_commit(start_commit(make_insert("holder"), find_coordinator(1, kSouth))).value().version();
   const auto forwarded = std::make_shared<std::pair<PeerId, Message>>();
   get_network().add_observer([forwarded](PeerId, PeerId receiver, const Message& message) {
-    if (message.has_forwarded_commit()) *forwarded = {receiver, message};
+    if (message.forwarded_commit().has_plan()) *forwarded = {receiver, message};
   });
   v1::CommitRequest request = make_increments("refused", {"north/sum"});
   add_condition(request, kKey, version);

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "common/transport.h"
+
+namespace twinstore {
+
+// Remembers the messages that are large or behind a backlog until they have probably arrived. Peers repeat
+// their requests on a timer, and a second reply would lengthen the backlog that delays the first.
+class InFlightMessages {
+ public:
+  // Equal for a message and its repetitions.
+  struct Id {
+    PeerId receiver = 0;
+    wire::PeerMessage::KindCase kind{};
+    VolumeId volume = 0;
+    uint64_t call_id = 0;
+
+    auto operator<=>(const Id&) const = default;
+  };
+
+  InFlightMessages(Runtime& runtime, Transport& transport) : runtime_(runtime), transport_(transport) {}
+
+  [[nodiscard]] bool contains(const Id& id) const { return entries_.contains(id); }
+  // Drops `message` if contains(id).
+  void send_once(const Id& id, Lane lane, wire::PeerMessage message);
+  // Sends one message that answers all of `ids`.
+  void send_message(PeerId receiver, std::span<const Id> ids, Lane lane, wire::PeerMessage message);
+  void tick();
+
+ private:
+  struct Entry {
+    Lane lane = Lane::kData;
+    // Transport::get_accepted_bytes() just after the message.
+    uint64_t end_offset = 0;
+    // How long the entry stays after the message has left the transport's queue.
+    Duration retention{};
+    Time last_queued_time{};
+  };
+
+  Runtime& runtime_;
+  Transport& transport_;
+  std::map<Id, Entry> entries_;
+};
+
+}  // namespace twinstore

@@ -1,0 +1,211 @@
+// A large message crosses the network once, however often a timer repeats its request meanwhile.
+#include "tests/sim/commit_log_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+constexpr size_t kLargeBytes = 200'000;
+
+class LargeMessageTest : public CommitLogTest {
+ protected:
+  std::shared_ptr<const int> count_large_messages(Message::KindCase kind) {
+    return count_messages([kind](const Message& message) {
+      return message.kind_case() == kind && message.ByteSizeLong() >= kLargeBytes;
+    });
+  }
+
+  // Keeps the messages of `kind` in their senders' queues until 2.5 s after the first large one. Returns the
+  // number of large ones.
+  int count_queued_copies(Message::KindCase kind, const Task& start_request) {
+    const auto count = count_large_messages(kind);
+    const FaultId fault = hold_messages(kind);
+    start_request();
+    EXPECT_TRUE(wait_until([&] { return *count > 0; }));
+    run_for(2500ms);
+    get_network().remove_fault(fault);
+    run_for(2s);
+    return *count;
+  }
+
+  // A partitioned scan reads any copies, and another scan the owner.
+  void start_scan(NodeId node, bool is_partitioned = false) {
+    Client& client = get_scenario().add_client({node}).get_client();
+    v1::ScanRequest request;
+    request.set_prefix("north/");
+    const CallOptions options{.priority = is_partitioned ? WorkClass::kBatch : WorkClass::kCounter,
+                              .timeout = 20s};
+    if (is_partitioned) {
+      request.set_partition_count(1);
+      const auto partitions = get_scenario().wait_for_call<v1::ScanResponse>(
+          [&](auto done) { client.scan(request, options, std::move(done)); });
+      request.clear_partition_count();
+      request.set_page_token(partitions.value().partition_tokens(0));
+    }
+    client.scan(request, options, [this](const Result<v1::ScanResponse>& page) {
+      scanned_count_ = page ? page->records_size() : -1;
+    });
+  }
+
+  static v1::CommitRequest make_request_with_large_results() {
+    v1::CommitRequest request;
+    request.set_transaction_id("results");
+    for (int index = 0; index < 250; ++index)
+      add_increment(request, fmt::format("north/{:x<900}", index), 1, true);
+    return request;
+  }
+
+  // Returns a node that must forward its commits.
+  NodeId fail_local_log() {
+    const NodeId node = find_coordinator();
+    EXPECT_TRUE(fail_owner(get_commit_log(node)));
+    run_for(1s);
+    return node;
+  }
+
+  const std::string value_ = std::string(kLargeBytes, 'x');
+  int scanned_count_ = 0;
+  PendingCommit commit_;
+};
+
+TEST_F(LargeMessageTest, QueuedOwnerScanReplyIsNotRepeated) {
+  ASSERT_TRUE(put_text(value_));
+  EXPECT_EQ(count_queued_copies(Message::kOwnerScanReply, [&] { start_scan(find_coordinator()); }), 1);
+  EXPECT_EQ(scanned_count_, 1);
+}
+
+TEST_F(LargeMessageTest, OwnerScanReplyThatIsLostFromTheQueueIsRepeated) {
+  ASSERT_TRUE(put_text(value_));
+  const FaultId queue = hold_messages(Message::kOwnerScanReply);
+  start_scan(find_coordinator());
+  run_for(1s);
+  const FaultId loss = drop_messages(Message::kOwnerScanReply);
+  get_network().remove_fault(queue);
+  get_network().remove_fault(loss);
+  run_for(100ms);
+  EXPECT_EQ(scanned_count_, 0);
+  run_for(1500ms);
+  EXPECT_EQ(scanned_count_, 1);
+}
+
+TEST_F(LargeMessageTest, EachCopyQueuesOneScanReply) {
+  ASSERT_TRUE(put_text(value_));
+  EXPECT_EQ(count_queued_copies(Message::kScanReadReply, [&] { start_scan(find_coordinator(), true); }), 2);
+  EXPECT_EQ(scanned_count_, 1);
+}
+
+TEST_F(LargeMessageTest, QueuedBarrierReplyIsNotRepeated) {
+  drop_messages(Message::kApplied);
+  // A rebuilt northern copy would take the volume over again, with a barrier of its own.
+  drop_messages(Message::kFetch);
+  ASSERT_TRUE(commit_at(find_coordinator(1, kSouth), make_put("put", kKey, value_)));
+  EXPECT_EQ(count_queued_copies(Message::kBarrierReply, [&] { EXPECT_TRUE(fail_owner(1)); }), 1);
+  EXPECT_TRUE(read_value().text() == value_);
+}
+
+TEST_F(LargeMessageTest, QueuedVoteIsNotRepeated) {
+  EXPECT_EQ(count_queued_copies(
+                Message::kVote,
+                [&] { commit_ = start_commit(make_request_with_large_results(), find_coordinator(), 10s); }),
+            1);
+  EXPECT_TRUE(is_committed(wait_for_commit(commit_)));
+}
+
+TEST_F(LargeMessageTest, QueuedDecisionIsNotRepeated) {
+  EXPECT_EQ(count_queued_copies(
+                Message::kDecision,
+                [&] { commit_ = start_commit(make_request_with_large_results(), find_coordinator(), 10s); }),
+            1);
+  EXPECT_TRUE(is_committed(wait_for_commit(commit_)));
+}
+
+TEST_F(LargeMessageTest, QueuedForwardedCommitIsNotRepeated) {
+  const NodeId node = fail_local_log();
+  EXPECT_EQ(count_queued_copies(Message::kForwardedCommit,
+                                [&] { commit_ = start_commit(make_put("put", kKey, value_), node, 10s); }),
+            1);
+  EXPECT_TRUE(is_committed(wait_for_commit(commit_)));
+}
+
+TEST_F(LargeMessageTest, LostForwardedCommitIsRepeatedOnce) {
+  const NodeId node = fail_local_log();
+  const auto count = count_large_messages(Message::kForwardedCommit);
+  const FaultId loss = drop_messages(Message::kForwardedCommit);
+  commit_ = start_commit(make_put("put", kKey, value_), node, 10s);
+  run_for(1500ms);
+  get_network().remove_fault(loss);
+  EXPECT_TRUE(is_committed(wait_for_commit(commit_)));
+  EXPECT_EQ(*count, 2);
+}
+
+TEST_F(LargeMessageTest, QueuedRestartOfAStreamIsNotRepeated) {
+  const NodeId node = find_coordinator();
+  const auto& members = get_volume(get_commit_log(node)).config().members();
+  const DiskId member =
+      std::ranges::find_if(members, [&](const wire::Member& candidate) {
+        return candidate.disk() != node && get_cluster().get_map().get_disk_site(candidate.disk()) == kNorth;
+      })->disk();
+  const auto is_large_append = [member](bool is_restart, const Message& message) {
+    return message.append().disk() == member && is_commit_log(message.append().volume()) &&
+           message.append().has_lineage() == is_restart && message.ByteSizeLong() >= kLargeBytes;
+  };
+  drop_selected_messages(std::bind_front(is_large_append, false));
+  const FaultId queue = hold_selected_messages(std::bind_front(is_large_append, true));
+  const auto restart_count = count_messages(std::bind_front(is_large_append, true));
+  commit_ = start_commit(make_put("put", kKey, value_), node, 10s);
+  run_for(1500ms);
+  get_network().remove_fault(queue);
+  EXPECT_TRUE(is_committed(wait_for_commit(commit_)));
+  EXPECT_EQ(*restart_count, 1);
+}
+
+class SlowLinkReadTest : public LargeMessageTest {
+ protected:
+  void SetUp() override {
+    start_cluster(
+        {.scrub_interval = 24h, .network = {.link_bytes_per_second = 2'500'000, .link_buffer = 20ms}});
+  }
+
+  // The link carries it in 1.6 s.
+  void put_large_value() {
+    commit_ = start_commit(make_put("put", kKey, std::string(4'000'000, 'x')), find_coordinator(), 20s);
+    ASSERT_TRUE(is_committed(wait_for_commit(commit_)));
+    run_for(10s);
+  }
+};
+
+TEST_F(SlowLinkReadTest, ScanAsksNoSecondRemoteCopyWhileAReplyArrives) {
+  put_large_value();
+  for (const NodeId node : get_cluster().list_nodes(kSouth)) get_cluster().get_disk(node).fail();
+  run_for(5s);
+  const auto count = count_large_messages(Message::kScanReadReply);
+  start_scan(get_cluster().list_nodes(kSouth).front(), true);
+  run_for(10s);
+  EXPECT_EQ(scanned_count_, 1);
+  EXPECT_EQ(*count, 1);
+}
+
+TEST_F(SlowLinkReadTest, FeedAsksNoSecondRemoteCopyWhileAReplyArrives) {
+  Client& client = get_scenario().add_client({find_coordinator(1, kSouth)}).get_client();
+  v1::ReadChangesRequest request;
+  request.set_prefix("north/");
+  const auto read_page = [&] {
+    return get_scenario()
+        .wait_for_call<v1::ReadChangesResponse>(
+            [&](auto done) { client.read_changes(request, {.timeout = 20s}, std::move(done)); })
+        .value();
+  };
+  request.set_token(read_page().next_token());
+  put_large_value();
+  const auto count = count_large_messages(Message::kChangeReadReply);
+  int change_count = 0;
+  for (int index = 0; index < 5; ++index) {
+    const v1::ReadChangesResponse page = read_page();
+    request.set_token(page.next_token());
+    change_count += page.changes_size();
+  }
+  EXPECT_EQ(change_count, 1);
+  EXPECT_EQ(*count, 1);
+}
+
+}  // namespace
+}  // namespace twinstore::sim
