@@ -12,6 +12,7 @@ Model-written. Found by a model that tested the core, as N10 and N11.
 |---|---|
 | Replies to reads, scans, barriers and salvage reads; votes and decisions with results; restarts of a mirror's stream | Not repeated while in flight |
 | A counter's scan reply | Takes the bulk lane by the same rule as `Get` |
+| Entries for a member behind a relay | The relay is not bypassed while they are queued for it. A direct probe overtook them after 2.4 s, and one 8 MB put crossed the link four to seven times instead of twice |
 | Forwarded commit | A timeout sends a probe; the plan follows only if the log lacks it |
 | Reads of replicated scans and the change feed | No further copy across the link is asked while a bulk message from the asked node is arriving |
 

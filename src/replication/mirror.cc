@@ -205,6 +205,12 @@ void Mirror::announce_commit() {
   send_entries(nullptr, last_index + 1, last_index, false);
 }
 
+bool Mirror::is_queued_for_relay(const Follower& follower) const {
+  const auto relay = std::ranges::find(followers_, follower.relay_node, &Follower::node);
+  return relay != followers_.end() && relay->synced_index <= follower.synced_index &&
+         context_.transport.get_queued_bytes(relay->node, Lane::kData) > MemoryBudget::kSmallBytes;
+}
+
 void Mirror::tick() {
   const Time now = context_.runtime.now();
   const LogIndex last_index = replica_.get_contiguous_index();
@@ -218,6 +224,7 @@ void Mirror::tick() {
     if (now - std::max(follower.last_progress_time, follower.last_probe_time) < follower.probe_timeout)
       continue;
     TWINSTORE_PROBE("mirror.probe_stream");
+    if (is_queued_for_relay(follower)) follower.probe_timeout = kFirstProbeTimeout;
     // The relay may be unable to reach the follower.
     if (follower.probe_timeout == kMaxProbeTimeout) follower.relay_node = 0;
     follower.probe_timeout = std::min(2 * follower.probe_timeout, kMaxProbeTimeout);

@@ -65,6 +65,9 @@ class Mirror {
   LogEntry append_locally(std::string command);
   // A null `follower` means all of them.
   void restart_stream(Follower* follower);
+  // Whether the entries that `follower` lacks may be in a backlog to its relay. A direct probe would overtake
+  // them, and make them cross the link twice.
+  [[nodiscard]] bool is_queued_for_relay(const Follower& follower) const;
   [[nodiscard]] InFlightMessages::Id make_restart_id(const Follower& follower) const;
   void send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage);
   void send_sync_notice();

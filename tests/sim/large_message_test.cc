@@ -158,6 +158,29 @@ TEST_F(LargeMessageTest, QueuedRestartOfAStreamIsNotRepeated) {
   EXPECT_EQ(*restart_count, 1);
 }
 
+TEST_F(LargeMessageTest, EntryThatIsQueuedForARelayIsNotAlsoSentDirectly) {
+  const auto is_relayed = [](const Message& message) {
+    return is_commit_log(message.append().volume()) && !message.append().forwarded_to().empty();
+  };
+  const NodeId node = find_coordinator();
+  // The relay is the first southern member, and its own probes share the queue.
+  const auto& members = get_volume(get_commit_log(node)).config().members();
+  const DiskId relay = std::ranges::find(members, kSouth, [&](const wire::Member& member) {
+                         return get_cluster().get_map().get_disk_site(member.disk());
+                       })->disk();
+  const FaultId queue = hold_selected_messages([is_relayed, relay](const Message& message) {
+    return is_relayed(message) || message.append().disk() == relay;
+  });
+  const auto restart_count = count_messages([](const Message& message) {
+    return message.append().has_lineage() && message.ByteSizeLong() >= kLargeBytes;
+  });
+  commit_ = start_commit(make_put("put", kKey, value_), node, 10s);
+  run_for(3500ms);
+  get_network().remove_fault(queue);
+  EXPECT_TRUE(is_committed(wait_for_commit(commit_)));
+  EXPECT_EQ(*restart_count, 0);
+}
+
 class SlowLinkReadTest : public LargeMessageTest {
  protected:
   void SetUp() override {
