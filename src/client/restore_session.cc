@@ -31,18 +31,6 @@ bool has_lagging_node(const v1::GetStatusResponse& status, const KeyRange& range
   });
 }
 
-// `value` is an outcome that the cluster lacks, from its own backup.
-void record_absence(const v1::Restore& restore, std::string& value) {
-  wire::StoredOutcome outcome;
-  if (!outcome.ParseFromString(value) || outcome.response().outcome() != v1::OUTCOME_COMMITTED ||
-      !outcome.response().origin_cluster_id().empty())
-    return;
-  wire::OutcomeAbsence& absence = *outcome.add_absences();
-  absence.set_source_version(restore.source_version());
-  absence.set_begin_version(restore.begin_version());
-  value = outcome.SerializeAsString();
-}
-
 }  // namespace
 
 Result<> RestoreSession::identify_clusters() {
@@ -142,7 +130,7 @@ Result<> RestoreSession::restore_outcomes(const std::string& keyspace, const Out
     v1::PutOutcomesRequest::Outcome& entry = *batch.add_outcomes();
     entry.set_transaction_id(outcome.key().substr(1));
     entry.set_value(std::move(*outcome.mutable_value()->mutable_data()));
-    if (source_ == cluster_) record_absence(restore_, *entry.mutable_value());
+    record_absence(restore_, cluster_, *entry.mutable_value());
     batch_bytes += entry.ByteSizeLong();
     if (batch.outcomes_size() < kMaxBatchOutcomeCount && batch_bytes < kMaxBatchBytes) return {};
     return send_batch(kMaxPendingBatchCount);

@@ -14,6 +14,7 @@ void append_entries(const RestoreList& restores, std::vector<ClusterIdentity>& t
         .restore = restore, .cluster = targets.back(), .range = KeyRange::from_bounds(restore)};
     entry.restore.clear_source_restores();
     if (!restore.cluster_id().empty()) entry.cluster = {restore.cluster_id(), restore.creation_micros()};
+    entry.is_discarded = !restore.cluster_id().empty() && entry.cluster == targets.front();
     entry.source = get_source_cluster(restore, entry.cluster);
     // Release 0.2.0 identified a cluster by its id alone.
     if (entry.source != entry.cluster) entry.source = get_source_cluster(restore, targets.front());
@@ -22,6 +23,10 @@ void append_entries(const RestoreList& restores, std::vector<ClusterIdentity>& t
     targets.pop_back();
     entries.push_back(std::move(entry));
   }
+}
+
+bool is_in_history(const RestoreEntry& entry, const ClusterIdentity& cluster) {
+  return entry.cluster == cluster && !entry.is_discarded && !entry.restore.is_summary();
 }
 
 // Follows the ancestry of one record backwards through the restores, to find whether it includes one write.
@@ -35,7 +40,15 @@ class WriteTracer {
     const google::protobuf::RepeatedPtrField<wire::OutcomeAbsence>* absences;
   };
 
-  WriteTracer(const std::vector<RestoreEntry>& entries, Write write) : write_(std::move(write)) {
+  // One history of a cluster. A rollback to a copy starts another.
+  struct Branch {
+    const ClusterIdentity& cluster;
+    // Of its latest restore. Release 0.2.0 recorded none, and any restore may then belong to the branch.
+    std::optional<Timestamp> begin_version;
+  };
+
+  WriteTracer(const std::vector<RestoreEntry>& entries, Write write)
+      : write_(std::move(write)), all_entries_(entries) {
     for (const RestoreEntry& entry : entries) {
       if (!entry.range.contains(write_.key)) continue;
       (entry.restore.is_summary() ? summaries_ : entries_).push_back(&entry);
@@ -43,17 +56,16 @@ class WriteTracer {
     states_.resize(entries_.size());
   }
 
-  // The state in `cluster` at `version`, given only the restores before `end_index`.
-  WriteState trace_write(const ClusterIdentity& cluster, Timestamp version, size_t end_index = SIZE_MAX) {
+  // The state in `branch` at `version`, given only the restores before `end_index`.
+  WriteState trace_write(const Branch& branch, Timestamp version, size_t end_index = SIZE_MAX) {
+    const ClusterIdentity& cluster = branch.cluster;
     const bool is_local = write_.cluster == cluster;
     if (is_local && write_.version > version) return WriteState::kReverted;
-    size_t count = std::min(end_index, entries_.size());
-    while (count > 0 && (entries_[count - 1]->cluster != cluster ||
-                         entries_[count - 1]->restore.begin_version() > version))
-      --count;
+    const auto [count, is_certain] = find_latest_entry(branch, version, end_index);
     const Timestamp begin_version = count == 0 ? 0 : entries_[count - 1]->restore.begin_version();
     if (has_summary(cluster, std::max(begin_version + 1, is_local ? write_.version : 0), version))
       return WriteState::kUncertain;
+    if (!is_certain && (!is_local || write_.version <= begin_version)) return WriteState::kUncertain;
     const WriteState state = trace_latest_restore(is_local, count, version);
     return state == WriteState::kInEffect && is_local && may_be_lost(begin_version, version)
                ? WriteState::kUncertain
@@ -65,6 +77,41 @@ class WriteTracer {
     WriteState during = WriteState::kUncertain;
     WriteState after = WriteState::kUncertain;
   };
+
+  static Branch get_previous_branch(const RestoreEntry& entry) {
+    if (!entry.restore.has_previous_begin_version()) return {entry.cluster, std::nullopt};
+    return {entry.cluster, entry.restore.previous_begin_version()};
+  }
+
+  static Branch get_source_branch(const RestoreEntry& entry) {
+    if (!entry.restore.has_source_begin_version()) return {entry.source, std::nullopt};
+    return {entry.source, entry.restore.source_begin_version()};
+  }
+
+  // Finds the latest of the first `end_index` entries that began in `branch` up to `version`. Returns its index
+  // plus 1, or 0, and whether it certainly belongs to the branch: a summarized restore leaves no link.
+  [[nodiscard]] std::pair<size_t, bool> find_latest_entry(const Branch& branch, Timestamp version,
+                                                          size_t end_index) const {
+    std::optional<Timestamp> next_version = branch.begin_version;
+    std::optional<Timestamp> current_version;
+    bool is_certain = true;
+    size_t index = entries_.size();
+    for (const RestoreEntry& entry : std::views::reverse(all_entries_)) {
+      if (index == 0) break;
+      const bool has_key = &entry == entries_[index - 1];
+      if (has_key) --index;
+      if (entry.cluster != branch.cluster || entry.restore.is_summary()) continue;
+      const Timestamp begin_version = entry.restore.begin_version();
+      if (begin_version != current_version) {
+        if (begin_version > next_version.value_or(UINT64_MAX)) continue;
+        is_certain &= begin_version == next_version.value_or(begin_version);
+        current_version = begin_version;
+        next_version = get_previous_branch(entry).begin_version;
+      }
+      if (has_key && index < end_index && begin_version <= version) return {index + 1, is_certain};
+    }
+    return {0, true};
+  }
 
   // Whether the write's cluster may have lost it after `begin_version` and before `version`.
   [[nodiscard]] bool may_be_lost(Timestamp begin_version, Timestamp version) const {
@@ -115,11 +162,11 @@ class WriteTracer {
     const RestoreEntry& entry = *entries_[index];
     const v1::Restore& restore = entry.restore;
     const WriteState source =
-        trace_write(entry.source, restore.source_version(), entry.source == entry.cluster ? index : SIZE_MAX);
+        trace_write(get_source_branch(entry), restore.source_version(), entry.source == entry.cluster ? index : SIZE_MAX);
     if (!restore.keeps_existing()) return {.after = source};
 
     // The record is either the source's or the existing one.
-    const WriteState existing = trace_write(entry.cluster, restore.begin_version(), index);
+    const WriteState existing = trace_write(get_previous_branch(entry), restore.begin_version(), index);
     if (existing == source || (existing == kInEffect && !may_overwrite(restore))) return {existing, existing};
     if (contains_key(restore.kept_keys())) return {existing, existing};
     // A record that was neither written nor kept equals the source's.
@@ -129,6 +176,7 @@ class WriteTracer {
   }
 
   const Write write_;
+  const std::vector<RestoreEntry>& all_entries_;
   // Those that contain the key.
   std::vector<const RestoreEntry*> entries_;
   std::vector<const RestoreEntry*> summaries_;
@@ -149,24 +197,48 @@ v1::ListRestoresResponse list_restores(const ClusterMap& map) {
   return response;
 }
 
-std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const ClusterIdentity& cluster) {
+std::vector<RestoreEntry> decode_all_restores(const RestoreList& restores, const ClusterIdentity& cluster) {
   std::vector<ClusterIdentity> targets{cluster};
   std::vector<RestoreEntry> entries;
   append_entries(restores, targets, entries);
+  for (RestoreEntry& entry : entries) {
+    if (is_in_history(entry, cluster)) {
+      entry.restore.set_previous_begin_version(
+          find_latest_begin_version(entries, cluster, entry.restore.begin_version()));
+    }
+  }
   return entries;
+}
+
+std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const ClusterIdentity& cluster) {
+  std::vector<RestoreEntry> entries = decode_all_restores(restores, cluster);
+  std::erase_if(entries, [](const RestoreEntry& entry) { return entry.is_discarded; });
+  return entries;
+}
+
+Timestamp find_latest_begin_version(const std::vector<RestoreEntry>& entries, const ClusterIdentity& cluster,
+                                    Timestamp limit) {
+  Timestamp latest = 0;
+  for (const RestoreEntry& entry : std::views::reverse(entries)) {
+    const Timestamp version = entry.restore.begin_version();
+    if (latest < version && version < limit && is_in_history(entry, cluster)) latest = version;
+  }
+  return latest;
 }
 
 v1::Restore encode_restore(const RestoreEntry& entry, const ClusterIdentity& cluster) {
   v1::Restore restore = entry.restore;
-  restore.set_cluster_id(entry.cluster == cluster ? "" : entry.cluster.id);
-  restore.set_creation_micros(entry.cluster == cluster ? 0 : entry.cluster.creation_micros);
+  const bool is_own = entry.cluster == cluster && !entry.is_discarded;
+  restore.set_cluster_id(is_own ? "" : entry.cluster.id);
+  restore.set_creation_micros(is_own ? 0 : entry.cluster.creation_micros);
+  if (is_own) restore.clear_previous_begin_version();
   restore.set_source_creation_micros(entry.source.creation_micros);
   if (entry.source == entry.cluster) restore.clear_source_creation_micros();
   return restore;
 }
 
 RestoreHistory::RestoreHistory(const wire::ClusterSettings& settings)
-    : cluster_(get_cluster_identity(settings)), entries_(decode_restores(settings.restores(), cluster_)) {
+    : cluster_(get_cluster_identity(settings)), entries_(decode_all_restores(settings.restores(), cluster_)), latest_begin_version_(find_latest_begin_version(entries_, cluster_)) {
   std::ranges::stable_sort(entries_, {},
                            [](const RestoreEntry& entry) { return entry.restore.begin_version(); });
   for (const wire::KeyspaceInfo& keyspace : settings.keyspaces())
@@ -183,7 +255,7 @@ WriteState RestoreHistory::get_write_state(const wire::StoredOutcome& outcome, s
   }
   return WriteTracer(entries_, {get_origin_cluster(outcome, cluster_), outcome.response().version(), key,
                                 *is_delete, &outcome.absences()})
-      .trace_write(cluster_, UINT64_MAX);
+      .trace_write({cluster_, latest_begin_version_}, UINT64_MAX);
 }
 
 bool RestoreHistory::has_state_for_all_keys(const wire::StoredOutcome& outcome, WriteState state) const {
@@ -200,7 +272,7 @@ bool RestoreHistory::has_state_for_all_keys(const wire::StoredOutcome& outcome, 
 
 const v1::Restore* RestoreHistory::find_latest_restore(std::string_view key) const {
   for (const RestoreEntry& entry : std::views::reverse(entries_)) {
-    if (entry.range.contains(key) && entry.cluster == cluster_ && !entry.restore.is_summary())
+    if (entry.range.contains(key) && is_in_history(entry, cluster_))
       return &entry.restore;
   }
   return nullptr;
@@ -208,7 +280,7 @@ const v1::Restore* RestoreHistory::find_latest_restore(std::string_view key) con
 
 const v1::Restore* RestoreHistory::find_transaction_restore(std::string_view transaction_id) const {
   for (const RestoreEntry& entry : entries_) {
-    if (is_restore_transaction(entry.restore, transaction_id) && entry.cluster == cluster_)
+    if (is_restore_transaction(entry.restore, transaction_id) && is_in_history(entry, cluster_))
       return &entry.restore;
   }
   return nullptr;

@@ -21,18 +21,25 @@ struct RestoreEntry {
   // Without source_restores.
   v1::Restore restore;
   ClusterIdentity cluster;
+  // It ran in the cluster that lists it, which was then rolled back. It only describes a backup.
+  bool is_discarded = false;
   ClusterIdentity source;
   KeyRange range;
 
   // Whether this restore is finished and covers the keys of `earlier`, which then counts as ended too.
   [[nodiscard]] bool ends_restore(const RestoreEntry& earlier) const {
-    return restore.end_version() != 0 && cluster == earlier.cluster &&
+    return restore.end_version() != 0 && !is_discarded && cluster == earlier.cluster &&
            range.intersect(earlier.range) == earlier.range;
   }
 };
 
 // The restores that `cluster` lists, including those that release 0.2.0 nested in source_restores.
+std::vector<RestoreEntry> decode_all_restores(const RestoreList& restores, const ClusterIdentity& cluster);
+// The same without the discarded ones.
 std::vector<RestoreEntry> decode_restores(const RestoreList& restores, const ClusterIdentity& cluster);
+// The highest begin_version below `limit` in the history of `cluster`, which lists `entries`; otherwise 0.
+Timestamp find_latest_begin_version(const std::vector<RestoreEntry>& entries, const ClusterIdentity& cluster,
+                                    Timestamp limit = UINT64_MAX);
 // `entry` as `cluster` lists it.
 v1::Restore encode_restore(const RestoreEntry& entry, const ClusterIdentity& cluster);
 
@@ -66,6 +73,8 @@ class RestoreHistory {
   ClusterIdentity cluster_;
   // In order of begin_version.
   std::vector<RestoreEntry> entries_;
+  // Of the restores that were not discarded.
+  Timestamp latest_begin_version_;
   std::vector<KeyRange> keyspace_ranges_;
 };
 

@@ -3,9 +3,26 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <tuple>
 
 namespace twinstore {
+namespace {
+
+// A lower bound for the version of the backup of `cluster` that gave the source of `restore` an outcome with
+// `commit_version`.
+uint64_t find_first_backup_version(const v1::Restore& restore, const ClusterIdentity& cluster,
+                                   uint64_t commit_version) {
+  uint64_t version = UINT64_MAX;
+  for (const v1::Restore& earlier : restore.source_restores()) {
+    if (earlier.is_summary() || !earlier.source_restores().empty()) return commit_version;
+    if (earlier.source_cluster_id() == cluster.id && earlier.source_version() >= commit_version)
+      version = std::min(version, earlier.source_version());
+  }
+  return version == UINT64_MAX ? commit_version : version;
+}
+
+}  // namespace
 
 ClusterIdentity get_origin_cluster(const wire::StoredOutcome& outcome, const ClusterIdentity& cluster) {
   if (outcome.response().origin_cluster_id().empty()) return cluster;
@@ -19,6 +36,20 @@ void convert_outcome(wire::StoredOutcome& outcome, const ClusterIdentity& source
   if (origin == target) origin = {};
   outcome.mutable_response()->set_origin_cluster_id(origin.id);
   outcome.set_origin_creation_micros(origin.creation_micros);
+}
+
+void record_absence(const v1::Restore& restore, const ClusterIdentity& cluster, std::string& value) {
+  const ClusterIdentity source = get_source_cluster(restore, cluster);
+  wire::StoredOutcome outcome;
+  if (!outcome.ParseFromString(value) || outcome.response().outcome() != v1::OUTCOME_COMMITTED ||
+      get_origin_cluster(outcome, source) != cluster)
+    return;
+  wire::OutcomeAbsence& absence = *outcome.add_absences();
+  absence.set_source_version(source == cluster
+                                 ? restore.source_version()
+                                 : find_first_backup_version(restore, cluster, outcome.response().version()));
+  absence.set_begin_version(restore.begin_version());
+  value = outcome.SerializeAsString();
 }
 
 bool is_same_execution(const wire::StoredOutcome& left, const wire::StoredOutcome& right) {

@@ -25,16 +25,21 @@ class RestoreLog {
     for (RestoreEntry& entry : entries) {
       const auto known = find_entry(entry.cluster, entry.restore.id());
       const auto summary = find_entry(entry.cluster, "");
+      // A cluster's own list is complete, so any other restore in its name was discarded by a rollback.
+      entry.is_discarded = entry.cluster == cluster_ && (entry.is_discarded || has_own_entries_);
       if (entry.restore.is_summary()) {
-        // Another cluster's summary of this one adds nothing.
-        if (entry.cluster != cluster_ || !has_own_entries_)
+        // Another cluster's summary of this one has no end if it saw an unfinished restore.
+        if (!entry.is_discarded || entry.restore.end_version() != UINT64_MAX)
           extend_summary(entry, entry.restore.end_version());
       } else if (known != entries_.end()) {
-        if (known->restore.end_version() == 0 && entry.restore.end_version() != 0)
-          known->restore = entry.restore;
+        if (known->cluster != cluster_ || known->is_discarded || !has_own_entries_)
+          update_restore(known->restore, entry.restore);
       } else if (summary == entries_.end() ||
                  entry.restore.begin_version() >= summary->restore.end_version()) {
         entries_.push_back(std::move(entry));
+      } else {
+        // The summary covers it already, unless they are from different sides of a rollback.
+        extend_summary(entry, entry.restore.end_version());
       }
     }
     has_own_entries_ = true;
@@ -43,7 +48,7 @@ class RestoreLog {
   Result<> append_entry(RestoreEntry entry) {
     // A range without volumes has no begin_version.
     const auto is_later = [&](const RestoreEntry& other) {
-      return other.cluster == cluster_ && !other.range.intersect(entry.range).is_empty() &&
+      return other.cluster == cluster_ && !other.is_discarded && !other.range.intersect(entry.range).is_empty() &&
              entry.restore.begin_version() != 0 &&
              other.restore.begin_version() > entry.restore.begin_version();
     };
@@ -93,6 +98,14 @@ class RestoreLog {
     return !restore.written_keys().hashes().empty() || !restore.kept_keys().hashes().empty();
   }
 
+  // `listed` is the same restore as `known`, from an earlier or later list.
+  static void update_restore(v1::Restore& known, const v1::Restore& listed) {
+    // A concurrent restore of other keys may be recorded later, with a lower begin_version.
+    const Timestamp previous = std::max(known.previous_begin_version(), listed.previous_begin_version());
+    if (known.end_version() == 0 && listed.end_version() != 0) known = listed;
+    if (previous != 0) known.set_previous_begin_version(previous);
+  }
+
   // A summary has an empty id.
   Iterator find_entry(const ClusterIdentity& cluster, std::string_view id) {
     return std::ranges::find_if(entries_, [&](const RestoreEntry& entry) {
@@ -130,11 +143,21 @@ class RestoreLog {
     restore.set_end_version(std::max(restore.end_version(), end_version));
   }
 
+  // The rollback ended an unfinished one before the next restore, which added it to the list.
+  [[nodiscard]] Timestamp get_discarded_end_version(Iterator entry) {
+    if (entry->restore.end_version() != 0) return entry->restore.end_version();
+    const auto next = std::find_if(entry, entries_.end(), [&](const RestoreEntry& later) {
+      return later.cluster == cluster_ && !later.is_discarded &&
+             later.restore.begin_version() > entry->restore.begin_version();
+    });
+    return next == entries_.end() ? UINT64_MAX : next->restore.begin_version();
+  }
+
   // Summarizes the oldest entries that `is_eligible` accepts, until the size is at most `max_bytes`.
   void summarize_entries(size_t max_bytes, const auto& is_eligible) {
     size_t bytes = count_bytes();
     for (auto entry = entries_.begin(); entry != entries_.end() && bytes > max_bytes;) {
-      const Timestamp end_version = get_end_version(entry);
+      const Timestamp end_version = entry->is_discarded ? get_discarded_end_version(entry) : get_end_version(entry);
       if (entry->restore.is_summary() || !is_eligible(*entry, end_version)) {
         ++entry;
         continue;
@@ -159,10 +182,12 @@ Result<> record_restore(wire::ClusterSettings& settings, v1::Restore restore) {
   const ClusterIdentity cluster = get_cluster_identity(settings);
   const ClusterIdentity source = get_source_cluster(restore, cluster);
   RestoreLog log(cluster);
-  log.merge_entries(decode_restores(settings.restores(), cluster));
-  log.merge_entries(decode_restores(restore.source_restores(), source));
+  log.merge_entries(decode_all_restores(settings.restores(), cluster));
+  std::vector<RestoreEntry> source_entries = decode_all_restores(restore.source_restores(), source);
+  restore.set_source_begin_version(find_latest_begin_version(source_entries, source));
+  log.merge_entries(std::move(source_entries));
   restore.clear_source_restores();
-  return log.append_entry({restore, cluster, source, KeyRange::from_bounds(restore)})
+  return log.append_entry({.restore = restore, .cluster = cluster, .source = source, .range = KeyRange::from_bounds(restore)})
       .and_then([&] { return log.limit_size(get_expiry_timestamp(settings)); })
       .map([&] { *settings.mutable_restores() = log.encode_entries(); });
 }

@@ -160,6 +160,28 @@ TEST_F(RestoreGuardTest, NestedHistoryOfReleasedMapsIsRead) {
   }
 }
 
+TEST_F(RestoreGuardTest, DiscardedRestoreAffectsOnlyTheBackupsThatListIt) {
+  const auto empty_backup = cluster_.create_backup();
+  ASSERT_TRUE(cluster_.commit(payment_));
+  const auto copy = cluster_.create_copy();
+  cluster_.restore_backup(empty_backup, "north/");
+  const auto discarded_backup = cluster_.create_backup();
+  cluster_.roll_back(copy);
+  const auto surviving_backup = cluster_.create_backup();
+  const auto get_outcome = [](RestoreModel& cluster) {
+    return cluster.get_transaction("payment", "north/a").value().outcome();
+  };
+  cluster_.restore_backup(discarded_backup, "south/");
+  EXPECT_EQ(get_outcome(cluster_), v1::OUTCOME_COMMITTED);
+  EXPECT_EQ(decode_restores(cluster_.get_settings().restores(), {"registry", 1}).size(), 1);
+  for (RestoreModel* target : {&cluster_, &other_}) {
+    target->restore_backup(discarded_backup, "north/");
+    EXPECT_EQ(get_outcome(*target), v1::OUTCOME_NOT_FOUND);
+    target->restore_backup(surviving_backup, "north/");
+    EXPECT_EQ(get_outcome(*target), v1::OUTCOME_COMMITTED);
+  }
+}
+
 // Random commits, resends, backups, restores and expiry in three clusters, two of which have one id.
 class ResendScenario {
  public:
@@ -196,10 +218,31 @@ class ResendScenario {
     }
   }
 
+  // Like run_step(), but may also copy a cluster, or roll one back to its latest copy.
+  void run_step_with_rollbacks() {
+    for (RestoreModel& cluster : clusters_) cluster.records_absences = true;
+    if (draw_index(6) != 0) return run_step();
+    RestoreModel& cluster = clusters_.at(draw_index(2) == 0 ? 0 : draw_index(clusters_.size()));
+    const bool is_rollback = copies_.contains(&cluster) && draw_index(2) == 0;
+    if (is_rollback) {
+      cluster.roll_back(copies_[&cluster]);
+    } else {
+      copies_[&cluster] = cluster.create_copy();
+    }
+    for (auto& [version, execution] : executions_) {
+      if (execution.origin == &cluster && !execution.is_copied)
+        (is_rollback ? execution.is_discarded : execution.is_copied) = true;
+    }
+  }
+
  private:
   struct Execution {
     const v1::CommitRequest* request;
     int hour;
+    const RestoreModel* origin;
+    // Whether it precedes the origin's latest copy.
+    bool is_copied = false;
+    bool is_discarded = false;
   };
   static constexpr std::array kKeys{"north/a", "north/b", "south/a"};
   static constexpr std::array kPrefixes{"", "", "north/", "north/a", "south/"};
@@ -211,6 +254,11 @@ class ResendScenario {
         executions_.at(version).request->mutations(), [&](const v1::Mutation& mutation) {
           return cluster.state.records[mutation.key()].ancestry.contains(version);
         }));
+  }
+
+  // Known issue B28: `cluster` may confirm such an execution without its writes.
+  bool is_discarded_elsewhere(const RestoreModel& cluster, Timestamp version) const {
+    return executions_.at(version).is_discarded && executions_.at(version).origin != &cluster;
   }
 
   // Whether `key` has the write of an execution under `transaction_id` from the last 24 hours.
@@ -230,7 +278,7 @@ class ResendScenario {
       EXPECT_FALSE(has_recent_write(cluster, transaction_id, key));
     } else if (std::ranges::count(executions_.at(lookup->version()).request->mutations(), key,
                                   &v1::Mutation::key) > 0) {
-      EXPECT_TRUE(cluster.state.records[key].ancestry.contains(lookup->version()));
+      EXPECT_TRUE(cluster.state.records[key].ancestry.contains(lookup->version()) || is_discarded_elsewhere(cluster, lookup->version()));
     }
   }
 
@@ -247,8 +295,9 @@ class ResendScenario {
     const Result<v1::CommitResponse> result = cluster.commit(request);
     if (cluster.execution_count > execution_count) {
       EXPECT_FALSE(is_id_in_effect) << request.transaction_id() << " applied twice";
-      executions_[result.value().version()] = {&request, hour_};
+      executions_[result.value().version()] = {&request, hour_, &cluster};
     } else if (result) {
+      if (is_discarded_elsewhere(cluster, result->version())) return;
       EXPECT_EQ(count_writes_in_effect(cluster, result->version()), request.mutations_size())
           << request.transaction_id() << " was acknowledged without its writes";
     } else {
@@ -261,6 +310,8 @@ class ResendScenario {
       const v1::CommitRequest& executed = *entry.second.request;
       if (executed.transaction_id() != request.transaction_id()) return false;
       if (error.code == ErrorCode::kAlreadyExists) return &executed != &request;
+      if (cluster.records_absences && (entry.second.is_discarded || entry.second.hour + 24 < hour_))
+        return error.code == ErrorCode::kFailedPrecondition;
       const int count = count_writes_in_effect(cluster, entry.first);
       return error.code == ErrorCode::kFailedPrecondition && count > 0 && count < executed.mutations_size();
     };
@@ -277,17 +328,24 @@ class ResendScenario {
   std::vector<v1::CommitRequest> requests_;
   std::vector<RestoreModel::Backup> backups_;
   std::map<Timestamp, Execution> executions_;
+  std::map<const RestoreModel*, RestoreModel::Copy> copies_;
   int hour_ = 0;
 };
 
-TEST(RestoreModelTest, AnswersMatchTheAncestryOfTheRecords) {
+void run_scenarios(void (ResendScenario::*run_step)()) {
   for (uint32_t seed = 0; seed < 1000; ++seed) {
     ResendScenario scenario(seed);
     for (int step = 0; step < 120; ++step) {
-      scenario.run_step();
-      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
+      (scenario.*run_step)();
+      ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed << ", step " << step;
     }
   }
+}
+
+TEST(RestoreModelTest, AnswersMatchTheAncestryOfTheRecords) { run_scenarios(&ResendScenario::run_step); }
+
+TEST(RestoreModelTest, AnswersMatchTheAncestryAfterRollbacks) {
+  run_scenarios(&ResendScenario::run_step_with_rollbacks);
 }
 
 }  // namespace

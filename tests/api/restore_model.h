@@ -35,6 +35,11 @@ class RestoreModel {
     v1::Restore description;
     State state;
   };
+  // Of all machines.
+  struct Copy {
+    State state;
+    RestoreList restores;
+  };
   enum class Progress : uint8_t { kBegun, kOutcomesStored, kRecordsWritten, kFinished };
 
   RestoreModel(const ClusterIdentity& identity, Timestamp first_version) : version_(first_version) {
@@ -102,6 +107,15 @@ class RestoreModel {
     return restore.id();
   }
 
+  Copy create_copy() { return {state, get_settings().restores()}; }
+
+  // Versions follow the clock, and go on increasing.
+  void roll_back(const Copy& copy) {
+    state = copy.state;
+    *get_settings().mutable_restores() = copy.restores;
+    publish_map();
+  }
+
   void advance_hours(int hour_count) {
     for (int hour = 0; hour < hour_count; ++hour) add_timestamp_sample(get_settings(), ++version_);
     publish_map();
@@ -124,6 +138,8 @@ class RestoreModel {
 
   State state;
   int execution_count = 0;
+  // Whether a restore marks the outcomes that the cluster lacks, as RestoreSession does.
+  bool records_absences = false;
   // Runs once, after the next read of outcomes and before its reply.
   std::function<void()> interleave_read;
   // Runs once, before the next commit.
@@ -139,6 +155,9 @@ class RestoreModel {
     request.set_source_creation_micros(description.source_creation_micros());
     request.add_outcomes()->set_transaction_id(key.second);
     request.mutable_outcomes(0)->set_value(cell.outcome.value_or(wire::StoredOutcome()).SerializeAsString());
+    // The guard ignores an outcome that the cluster has.
+    if (records_absences)
+      record_absence(description, get_cluster_identity(get_settings()), *request.mutable_outcomes(0)->mutable_value());
     Result<v1::PutOutcomesResponse> result = make_error(ErrorCode::kResourceExhausted, "not sent");
     while (!result && result.error().code == ErrorCode::kResourceExhausted)
       guard_.put_outcomes({}, request,
