@@ -160,7 +160,13 @@ Result<> add_partitions(BlockingClient& client, CallOptions options, const v1::S
   manifest.set_is_complete(manifest.partitions().empty());
   manifest.set_snapshot_micros(
       manifest.is_complete() ? std::chrono::system_clock::now().time_since_epoch() / 1us : *version);
-  for (const wire::BackupManifest::Keyspace& keyspace : manifest.keyspaces()) {
+  // The keyspaces are listed after the records' snapshot, so they include all of its keyspaces.
+  const auto volume_counts = client.get_volume_counts(options);
+  if (!volume_counts) return tl::unexpected(volume_counts.error());
+  for (const auto& [name, volume_count] : *volume_counts) {
+    wire::BackupManifest::Keyspace& keyspace = *manifest.add_keyspaces();
+    keyspace.set_name(name);
+    keyspace.set_volume_count(volume_count);
     if (manifest.is_complete() || !KeyRange::from_bounds(range).overlaps_keyspace(keyspace.name())) continue;
     v1::ScanRequest request;
     request.set_outcome_keyspace(keyspace.name());
@@ -182,11 +188,6 @@ wire::BackupManifest make_manifest(const v1::GetRoutesResponse& routes, const v1
   manifest.set_cluster_id(routes.cluster_id());
   *manifest.mutable_scan() = range;
   manifest.mutable_scan()->clear_partition_count();
-  for (const v1::GetRoutesResponse::Keyspace& route : routes.keyspaces()) {
-    wire::BackupManifest::Keyspace& keyspace = *manifest.add_keyspaces();
-    keyspace.set_name(route.name());
-    keyspace.set_volume_count(route.owners_size());
-  }
   return manifest;
 }
 
@@ -220,7 +221,7 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
                                            const BackupObserver& observer) {
   const auto client = create_client();
   if (!client) return tl::unexpected(client.error());
-  auto routes = (*client)->get_routes(options);
+  const auto routes = (*client)->get_routes(options);
   if (!routes) return tl::unexpected(routes.error());
   const Result<> created = create_private_directory(directory.get_path());
   if (!created && created.error().code != ErrorCode::kAlreadyExists) return tl::unexpected(created.error());
@@ -263,8 +264,6 @@ Result<wire::BackupManifest> create_backup(const ClientFactory& create_client, C
     if (saved || saved.error().code != ErrorCode::kAborted || snapshot_count == kMaxSnapshotCount)
       return saved.map([&] { return manifest; });
     observer.report_notice("the cluster has lost the backup's snapshot; starting again with a new one");
-    routes = (*client)->get_routes(options);
-    if (!routes) return tl::unexpected(routes.error());
     manifest = make_manifest(*routes, range);
   }
 }

@@ -102,10 +102,10 @@ Result<RestoreCounts> merge_backup(BlockingClient& client, CallOptions options, 
 // Calls `visit` with each keyspace of the cluster in `range`, until it fails.
 Result<> visit_keyspaces(BlockingClient& client, CallOptions options, const KeyRange& range,
                          const std::function<Result<>(const std::string&)>& visit) {
-  return client.get_routes(options).and_then([&](const v1::GetRoutesResponse& routes) {
+  return client.get_volume_counts(options).and_then([&](const auto& volume_counts) {
     Result<> visited;
-    for (const v1::GetRoutesResponse::Keyspace& keyspace : routes.keyspaces()) {
-      if (visited && range.overlaps_keyspace(keyspace.name())) visited = visit(keyspace.name());
+    for (const auto& [keyspace, volume_count] : volume_counts) {
+      if (visited && range.overlaps_keyspace(keyspace)) visited = visit(keyspace);
     }
     return visited;
   });
@@ -125,10 +125,12 @@ v1::Restore describe_restore(const RestoreSource& source, ExistingRecords existi
 
 Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options, const RestoreSource& source,
                                      const BackupObserver& observer) {
-  const auto verify_outcomes = [&](const std::string& keyspace) {
-    return source.read_outcomes(keyspace, [](v1::Record&) { return Result<>(); });
-  };
-  return visit_keyspaces(client, options, KeyRange::from_bounds(source.description), verify_outcomes)
+  Result<> verified;
+  for (const auto& [keyspace, volume_count] : source.volume_counts) {
+    if (verified && KeyRange::from_bounds(source.description).overlaps_keyspace(keyspace))
+      verified = source.read_outcomes(keyspace, [](v1::Record&) { return Result<>(); });
+  }
+  return verified
       .and_then([&] {
         return merge_backup(client, options, source, make_range_scan(source.description), "checked", observer,
                             [](const v1::Record&, bool) { return Result<>(); });

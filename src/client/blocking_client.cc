@@ -181,6 +181,18 @@ Result<v1::GetRoutesResponse> BlockingClient::get_routes(CallOptions options) {
       [&](Client& client, auto done) { client.get_routes(options, std::move(done)); });
 }
 
+Result<std::map<std::string, uint32_t>> BlockingClient::get_volume_counts(CallOptions options) {
+  const auto list = call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options);
+  if (!list) return tl::unexpected(list.error());
+  std::map<std::string, uint32_t> counts(list->volume_counts().begin(), list->volume_counts().end());
+  if (!counts.empty()) return counts;
+  // Release 0.2.0 lists its keyspaces only in the routes.
+  return get_routes(options).map([&](const v1::GetRoutesResponse& routes) {
+    for (const auto& keyspace : routes.keyspaces()) counts[keyspace.name()] = keyspace.owners_size();
+    return counts;
+  });
+}
+
 Result<v1::GetStatisticsResponse> BlockingClient::get_statistics(CallOptions options) {
   return wait_for_call<v1::GetStatisticsResponse>(
       [&](Client& client, auto done) { client.get_statistics(options, std::move(done)); });

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <future>
+#include <map>
 #include <memory>
 
 #include "client/busy_retry.h"
@@ -52,6 +53,8 @@ class BlockingClient {
   Result<v1::CommitResponse> run_transaction(Transaction transaction, CallOptions options = {});
 
   Result<v1::GetRoutesResponse> get_routes(CallOptions options = {});
+  // By keyspace. Unlike get_routes(), it omits no keyspace that had a commit before the call.
+  Result<std::map<std::string, uint32_t>> get_volume_counts(CallOptions options = {});
   Result<v1::GetStatisticsResponse> get_statistics(CallOptions options = {});
   Result<> put_outcomes(const v1::PutOutcomesRequest& request, CallOptions options = {});
   template <typename Response>

@@ -194,6 +194,8 @@ v1::ListRestoresResponse list_restores(const ClusterMap& map) {
   v1::ListRestoresResponse response;
   *response.mutable_restores() = map.get_settings().restores();
   response.set_creation_micros(map.get_settings().creation_micros());
+  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces())
+    (*response.mutable_volume_counts())[keyspace.name()] = keyspace.volume_count();
   return response;
 }
 
