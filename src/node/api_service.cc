@@ -323,7 +323,11 @@ Result<ApiService::CallPointer> ApiService::admit_call(const HttpRequest& head, 
   if (request.office.empty()) {
     request.office = find_header(head.headers, "twinstore-office").value_or(call->credential->name());
   }
-  return admission_.admit(request).map([&](auto ticket) {
+  auto admitted = admission_.admit(request);
+  // A client waits for a busy node, and an isolated one may stay busy.
+  if (!admitted && request.priority != WorkClass::kCounter && !backend_.is_map_recent())
+    return make_unconfirmed_map_error();
+  return std::move(admitted).map([&](auto ticket) {
     call->ticket = std::move(ticket);
     return std::move(call);
   });

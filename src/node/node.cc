@@ -116,7 +116,13 @@ void Node::commit(RequestContext context, v1::CommitRequest request, Completion<
 
 void Node::scan(RequestContext context, v1::ScanRequest request, Completion<v1::ScanResponse> done) {
   schedule_deadline_tick(context);
-  scans_.scan(context, request, std::move(done));
+  scans_.scan(context, request, [this, done = std::move(done)](Result<v1::ScanResponse> result) {
+    // The copies in an outdated map say nothing about the snapshot or the load of the current ones.
+    const bool depends_on_copies = !result && (result.error().code == ErrorCode::kAborted ||
+                                               result.error().code == ErrorCode::kResourceExhausted);
+    if (depends_on_copies && !is_map_recent()) return done(make_unconfirmed_map_error());
+    done(std::move(result));
+  });
 }
 
 void Node::get_transaction(RequestContext context, v1::GetTransactionRequest request,

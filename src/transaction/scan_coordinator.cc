@@ -17,6 +17,8 @@ constexpr size_t kMaxScanCount = 1024;
 // not count.
 constexpr int kMaxActiveFirstPageCount = 2;
 constexpr Duration kIdleCursorTimeout = 10s;
+// A snapshot may take this long to open while the node's map has been unconfirmed for as long.
+constexpr Duration kIsolationTimeout = 1s;
 // Reports that start within this time of each other share a snapshot.
 constexpr Duration kSnapshotSharingPeriod = 1s;
 // Heartbeats spread a jump of the clocks within this time. A node that has missed them jumps when it receives
@@ -480,6 +482,13 @@ void ScanCoordinator::tick() {
     }
     if (scan.reopen_time) {
       if (now >= *scan.reopen_time) replace_snapshot(entry, scan.is_on_owners);
+      continue;
+    }
+    // An isolated node reaches the owners in its outdated map, which never answer. The client must fail over.
+    if ((!scan.cursor || scan.confirmation_timestamp) &&
+        now >= scan.snapshot_start_time + kIsolationTimeout &&
+        context_.leases.get_map_confirmation() + kIsolationTimeout / 1us < clock_.generate_timestamp()) {
+      finish_scan(entry, make_unconfirmed_map_error());
       continue;
     }
     if (scan.opener) scan.opener->tick();

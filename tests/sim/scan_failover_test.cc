@@ -32,5 +32,31 @@ TEST_F(ScanFailoverTest, BatchScanContinuesThroughTheSiteThatWinsALinkCut) {
   EXPECT_EQ(record_count, kRecordCount);
 }
 
+TEST_F(ScanFailoverTest, PartitionedScanFailsOverFromAnIsolatedSite) {
+  start_cluster(2);
+  ASSERT_TRUE(put_text("text", "south/0"));
+  cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+  cut(get_cluster().list_peers(kNorth), {kWitness});
+  run_for(6s);
+  Client& client = get_cluster().add_client(kNorth);
+  for (const char* prefix : {"", "north/", "south/"}) {
+    v1::ScanRequest request;
+    const auto read_page = [&] {
+      return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+        client.scan(request, {.priority = WorkClass::kBatch, .timeout = 10s, .node_affinity = 0},
+                    std::move(done));
+      });
+    };
+    request.set_prefix(prefix);
+    request.set_partition_count(1);
+    const auto snapshot = read_page();
+    ASSERT_TRUE(snapshot) << prefix << ": " << snapshot.error().message;
+    request.clear_partition_count();
+    request.set_page_token(snapshot->partition_tokens(0));
+    const auto page = read_page();
+    EXPECT_TRUE(page) << prefix << ": " << page.error().message;
+  }
+}
+
 }  // namespace
 }  // namespace twinstore::sim
