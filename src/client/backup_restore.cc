@@ -130,11 +130,10 @@ Result<RestoreCounts> compare_backup(BlockingClient& client, CallOptions options
     if (verified && KeyRange::from_bounds(source.description).overlaps_keyspace(keyspace))
       verified = source.read_outcomes(keyspace, [](v1::Record&) { return Result<>(); });
   }
-  return verified
-      .and_then([&] {
-        return merge_backup(client, options, source, make_range_scan(source.description), "checked", observer,
-                            [](const v1::Record&, bool) { return Result<>(); });
-      });
+  return verified.and_then([&] {
+    return merge_backup(client, options, source, make_range_scan(source.description), "checked", observer,
+                        [](const v1::Record&, bool) { return Result<>(); });
+  });
 }
 
 Result<> check_resend_safety(BlockingClient& client, CallOptions options, const RestoreSource& source,

@@ -184,7 +184,8 @@ Result<v1::GetRoutesResponse> BlockingClient::get_routes(CallOptions options) {
 Result<std::map<std::string, uint32_t>> BlockingClient::get_volume_counts(CallOptions options) {
   const auto list = call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options);
   if (!list) return tl::unexpected(list.error());
-  std::map<std::string, uint32_t> counts(list->volume_counts().begin(), list->volume_counts().end());
+  std::map<std::string, uint32_t> counts;
+  for (const auto& keyspace : list->keyspaces()) counts[keyspace.name()] = keyspace.volume_count();
   if (!counts.empty()) return counts;
   // Release 0.2.0 lists its keyspaces only in the routes.
   return get_routes(options).map([&](const v1::GetRoutesResponse& routes) {

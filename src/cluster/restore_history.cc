@@ -88,8 +88,8 @@ class WriteTracer {
     return {entry.source, entry.restore.source_begin_version()};
   }
 
-  // Finds the latest of the first `end_index` entries that began in `branch` up to `version`. Returns its index
-  // plus 1, or 0, and whether it certainly belongs to the branch: a summarized restore leaves no link.
+  // Finds the latest of the first `end_index` entries that began in `branch` up to `version`. Returns its
+  // index plus 1, or 0, and whether it certainly belongs to the branch: a summarized restore leaves no link.
   [[nodiscard]] std::pair<size_t, bool> find_latest_entry(const Branch& branch, Timestamp version,
                                                           size_t end_index) const {
     std::optional<Timestamp> next_version = branch.begin_version;
@@ -161,8 +161,8 @@ class WriteTracer {
     using enum WriteState;
     const RestoreEntry& entry = *entries_[index];
     const v1::Restore& restore = entry.restore;
-    const WriteState source =
-        trace_write(get_source_branch(entry), restore.source_version(), entry.source == entry.cluster ? index : SIZE_MAX);
+    const WriteState source = trace_write(get_source_branch(entry), restore.source_version(),
+                                          entry.source == entry.cluster ? index : SIZE_MAX);
     if (!restore.keeps_existing()) return {.after = source};
 
     // The record is either the source's or the existing one.
@@ -194,8 +194,11 @@ v1::ListRestoresResponse list_restores(const ClusterMap& map) {
   v1::ListRestoresResponse response;
   *response.mutable_restores() = map.get_settings().restores();
   response.set_creation_micros(map.get_settings().creation_micros());
-  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces())
-    (*response.mutable_volume_counts())[keyspace.name()] = keyspace.volume_count();
+  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
+    v1::ListRestoresResponse::Keyspace& entry = *response.add_keyspaces();
+    entry.set_name(keyspace.name());
+    entry.set_volume_count(keyspace.volume_count());
+  }
   return response;
 }
 
@@ -240,7 +243,9 @@ v1::Restore encode_restore(const RestoreEntry& entry, const ClusterIdentity& clu
 }
 
 RestoreHistory::RestoreHistory(const wire::ClusterSettings& settings)
-    : cluster_(get_cluster_identity(settings)), entries_(decode_all_restores(settings.restores(), cluster_)), latest_begin_version_(find_latest_begin_version(entries_, cluster_)) {
+    : cluster_(get_cluster_identity(settings)),
+      entries_(decode_all_restores(settings.restores(), cluster_)),
+      latest_begin_version_(find_latest_begin_version(entries_, cluster_)) {
   std::ranges::stable_sort(entries_, {},
                            [](const RestoreEntry& entry) { return entry.restore.begin_version(); });
   for (const wire::KeyspaceInfo& keyspace : settings.keyspaces())
@@ -274,8 +279,7 @@ bool RestoreHistory::has_state_for_all_keys(const wire::StoredOutcome& outcome, 
 
 const v1::Restore* RestoreHistory::find_latest_restore(std::string_view key) const {
   for (const RestoreEntry& entry : std::views::reverse(entries_)) {
-    if (entry.range.contains(key) && is_in_history(entry, cluster_))
-      return &entry.restore;
+    if (entry.range.contains(key) && is_in_history(entry, cluster_)) return &entry.restore;
   }
   return nullptr;
 }

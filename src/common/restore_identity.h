@@ -34,7 +34,8 @@ ClusterIdentity get_origin_cluster(const wire::StoredOutcome& outcome, const Clu
 // Converts an outcome that is stored in `source` for storage in `target`.
 void convert_outcome(wire::StoredOutcome& outcome, const ClusterIdentity& source,
                      const ClusterIdentity& target);
-// `value` is an outcome in the backup of `restore` that `cluster` lacks. Marks it if it committed in `cluster`.
+// `value` is an outcome in the backup of `restore` that `cluster` lacks. Marks it if it committed in
+// `cluster`.
 void record_absence(const v1::Restore& restore, const ClusterIdentity& cluster, std::string& value);
 // Whether two outcomes of one transaction id in one cluster are from the same execution.
 bool is_same_execution(const wire::StoredOutcome& left, const wire::StoredOutcome& right);

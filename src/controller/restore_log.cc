@@ -48,8 +48,8 @@ class RestoreLog {
   Result<> append_entry(RestoreEntry entry) {
     // A range without volumes has no begin_version.
     const auto is_later = [&](const RestoreEntry& other) {
-      return other.cluster == cluster_ && !other.is_discarded && !other.range.intersect(entry.range).is_empty() &&
-             entry.restore.begin_version() != 0 &&
+      return other.cluster == cluster_ && !other.is_discarded &&
+             !other.range.intersect(entry.range).is_empty() && entry.restore.begin_version() != 0 &&
              other.restore.begin_version() > entry.restore.begin_version();
     };
     if (std::ranges::any_of(entries_, is_later))
@@ -157,7 +157,8 @@ class RestoreLog {
   void summarize_entries(size_t max_bytes, const auto& is_eligible) {
     size_t bytes = count_bytes();
     for (auto entry = entries_.begin(); entry != entries_.end() && bytes > max_bytes;) {
-      const Timestamp end_version = entry->is_discarded ? get_discarded_end_version(entry) : get_end_version(entry);
+      const Timestamp end_version =
+          entry->is_discarded ? get_discarded_end_version(entry) : get_end_version(entry);
       if (entry->restore.is_summary() || !is_eligible(*entry, end_version)) {
         ++entry;
         continue;
@@ -187,7 +188,9 @@ Result<> record_restore(wire::ClusterSettings& settings, v1::Restore restore) {
   restore.set_source_begin_version(find_latest_begin_version(source_entries, source));
   log.merge_entries(std::move(source_entries));
   restore.clear_source_restores();
-  return log.append_entry({.restore = restore, .cluster = cluster, .source = source, .range = KeyRange::from_bounds(restore)})
+  return log
+      .append_entry(
+          {.restore = restore, .cluster = cluster, .source = source, .range = KeyRange::from_bounds(restore)})
       .and_then([&] { return log.limit_size(get_expiry_timestamp(settings)); })
       .map([&] { *settings.mutable_restores() = log.encode_entries(); });
 }

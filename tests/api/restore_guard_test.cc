@@ -278,7 +278,8 @@ class ResendScenario {
       EXPECT_FALSE(has_recent_write(cluster, transaction_id, key));
     } else if (std::ranges::count(executions_.at(lookup->version()).request->mutations(), key,
                                   &v1::Mutation::key) > 0) {
-      EXPECT_TRUE(cluster.state.records[key].ancestry.contains(lookup->version()) || is_discarded_elsewhere(cluster, lookup->version()));
+      EXPECT_TRUE(cluster.state.records[key].ancestry.contains(lookup->version()) ||
+                  is_discarded_elsewhere(cluster, lookup->version()));
     }
   }
 

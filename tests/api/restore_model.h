@@ -157,7 +157,8 @@ class RestoreModel {
     request.mutable_outcomes(0)->set_value(cell.outcome.value_or(wire::StoredOutcome()).SerializeAsString());
     // The guard ignores an outcome that the cluster has.
     if (records_absences)
-      record_absence(description, get_cluster_identity(get_settings()), *request.mutable_outcomes(0)->mutable_value());
+      record_absence(description, get_cluster_identity(get_settings()),
+                     *request.mutable_outcomes(0)->mutable_value());
     Result<v1::PutOutcomesResponse> result = make_error(ErrorCode::kResourceExhausted, "not sent");
     while (!result && result.error().code == ErrorCode::kResourceExhausted)
       guard_.put_outcomes({}, request,

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "client/backup.h"
 #include "client/importer.h"
 #include "net/http_server.h"
 #include "tests/net/cluster_fixture.h"
@@ -24,6 +25,16 @@ std::string build_response(const std::string& target, const std::string& body) {
       record.set_key(key);
       record.set_version(key == kBusyKey ? 1 : 0);
     }
+    return response.SerializeAsString();
+  }
+  // The routes are from an outdated map, without any keyspace.
+  if (v1::ListRestoresResponse response; target.ends_with("/ListRestores")) {
+    response.add_keyspaces()->set_name("east");
+    return response.SerializeAsString();
+  }
+  if (v1::ScanRequest request; target.ends_with("/Scan") && request.ParseFromString(body)) {
+    v1::ScanResponse response;
+    if (request.page_token().empty()) response.add_partition_tokens("token");
     return response.SerializeAsString();
   }
   v1::CommitResponse response;
@@ -59,7 +70,6 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
     HttpServerOptions options;
     options.listen_address = "127.0.0.1:0";
     server = HttpServer::start(loop, load_tls(TlsRole::kHttpServer, "north-01"), options, *this).value();
-    ClientConfig config;
     config.sites["north"] = {fmt::format("https://127.0.0.1:{}", server->get_port())};
     config.ca_file = root / "ca/ca.pem";
     client = BlockingClient::create(config).value();
@@ -73,10 +83,21 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
 
   const CallOptions call_options{.timeout = 60s};
   int page_request_count = 0;
+  ClientConfig config;
   std::unique_ptr<HttpServer> server;
   std::unique_ptr<BlockingClient> client;
   std::thread server_thread;
 };
+
+TEST_F(BlockingClientTest, BackupHasTheOutcomesOfAKeyspaceThatTheRoutesLack) {
+  const auto ignore_message = [](const std::string&) {};
+  const Result<wire::BackupManifest> manifest =
+      create_backup([&] { return BlockingClient::create(config); }, call_options,
+                    BackupDirectory(root / "backup"), {}, {ignore_message, ignore_message});
+  ASSERT_TRUE(manifest) << manifest.error().message;
+  ASSERT_EQ(manifest->partitions_size(), 2);
+  EXPECT_EQ(manifest->partitions(1).outcome_keyspace(), "east");
+}
 
 TEST_F(BlockingClientTest, ExceptionOfBuildMutationsReachesTheCaller) {
   const auto build_mutations = [](const v1::GetResponse&, v1::CommitRequest&) -> Result<> {

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file twinstore/v1/restore.proto.
  */
 export const file_twinstore_v1_restore: GenFile = /*@__PURE__*/
-  fileDesc("Chp0d2luc3RvcmUvdjEvcmVzdG9yZS5wcm90bxIMdHdpbnN0b3JlLnYxIhsKCUtleUhhc2hlcxIOCgZoYXNoZXMYASADKAYi5AMKB1Jlc3RvcmUSCgoCaWQYASABKAkSDgoGcHJlZml4GAIgASgJEhEKCXN0YXJ0X2tleRgDIAEoCRIPCgdlbmRfa2V5GAQgASgJEhkKEXNvdXJjZV9jbHVzdGVyX2lkGAUgASgJEhYKDnNvdXJjZV92ZXJzaW9uGAYgASgEEi4KD3NvdXJjZV9yZXN0b3JlcxgHIAMoCzIVLnR3aW5zdG9yZS52MS5SZXN0b3JlEhYKDmtlZXBzX2V4aXN0aW5nGAggASgIEhUKDWJlZ2luX3ZlcnNpb24YCSABKAQSEwoLZW5kX3ZlcnNpb24YCiABKAQSIwoWc291cmNlX2NyZWF0aW9uX21pY3JvcxgLIAEoBEgAiAEBEhIKCmNsdXN0ZXJfaWQYDCABKAkSFwoPY3JlYXRpb25fbWljcm9zGA0gASgEEhYKDmxhY2tzX291dGNvbWVzGA4gASgIEi0KDHdyaXR0ZW5fa2V5cxgPIAEoCzIXLnR3aW5zdG9yZS52MS5LZXlIYXNoZXMSKgoJa2VwdF9rZXlzGBAgASgLMhcudHdpbnN0b3JlLnYxLktleUhhc2hlcxISCgppc19zdW1tYXJ5GBEgASgIQhkKF19zb3VyY2VfY3JlYXRpb25fbWljcm9zIlEKE0JlZ2luUmVzdG9yZVJlcXVlc3QSJgoHcmVzdG9yZRgBIAEoCzIVLnR3aW5zdG9yZS52MS5SZXN0b3JlEhIKCmlzX2RyeV9ydW4YAiABKAgixAEKFEZpbmlzaFJlc3RvcmVSZXF1ZXN0EgoKAmlkGAEgASgJEhMKC2VuZF92ZXJzaW9uGAIgASgEEhwKFGNoYW5nZWRfcmVjb3JkX2NvdW50GAMgASgEEhIKCmlzX2RyeV9ydW4YBCABKAgSLQoMd3JpdHRlbl9rZXlzGAUgASgLMhcudHdpbnN0b3JlLnYxLktleUhhc2hlcxIqCglrZXB0X2tleXMYBiABKAsyFy50d2luc3RvcmUudjEuS2V5SGFzaGVzIhUKE0xpc3RSZXN0b3Jlc1JlcXVlc3QiWAoUTGlzdFJlc3RvcmVzUmVzcG9uc2USJwoIcmVzdG9yZXMYASADKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRIXCg9jcmVhdGlvbl9taWNyb3MYAiABKAQi7wEKElB1dE91dGNvbWVzUmVxdWVzdBIQCghrZXlzcGFjZRgBIAEoCRIZChFzb3VyY2VfY2x1c3Rlcl9pZBgCIAEoCRI6CghvdXRjb21lcxgDIAMoCzIoLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1JlcXVlc3QuT3V0Y29tZRIjChZzb3VyY2VfY3JlYXRpb25fbWljcm9zGAQgASgESACIAQEaMAoHT3V0Y29tZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRINCgV2YWx1ZRgCIAEoDEIZChdfc291cmNlX2NyZWF0aW9uX21pY3JvcyIVChNQdXRPdXRjb21lc1Jlc3BvbnNlIpQBChBDb250aW51b3VzQmFja3VwEgwKBG5hbWUYASABKAkSGgoScmVzdG9yYWJsZV92ZXJzaW9uGAIgASgEEhUKDXNhdmVkX3ZlcnNpb24YAyABKAQSGAoLYWdlX3NlY29uZHMYBCABKARIAIgBARIVCg1yZXBvc2l0b3J5X2lkGAUgASgJQg4KDF9hZ2Vfc2Vjb25kcyKVAQoTUmVwb3J0QmFja3VwUmVxdWVzdBIMCgRuYW1lGAEgASgJEhoKEnJlc3RvcmFibGVfdmVyc2lvbhgCIAEoBBIVCg1zYXZlZF92ZXJzaW9uGAMgASgEEhIKCmlzX2RyeV9ydW4YBCABKAgSFQoNcmVwb3NpdG9yeV9pZBgFIAEoCRISCgppc19zdGFsbGVkGAYgASgIIjcKE0ZvcmdldEJhY2t1cFJlcXVlc3QSDAoEbmFtZRgBIAEoCRISCgppc19kcnlfcnVuGAIgASgIItIBChRBdWRpdFRyYW5zZmVyUmVxdWVzdBI1CgRraW5kGAEgASgOMicudHdpbnN0b3JlLnYxLkF1ZGl0VHJhbnNmZXJSZXF1ZXN0LktpbmQSDwoHc3ViamVjdBgCIAEoCRISCgppc19kcnlfcnVuGAMgASgIIl4KBEtpbmQSFAoQS0lORF9VTlNQRUNJRklFRBAAEg8KC0tJTkRfRVhQT1JUEAESDwoLS0lORF9JTVBPUlQQAhIPCgtLSU5EX0JBQ0tVUBADEg0KCUtJTkRfVU5ETxAEMmQKDlJlc3RvcmVTZXJ2aWNlElIKC1B1dE91dGNvbWVzEiAudHdpbnN0b3JlLnYxLlB1dE91dGNvbWVzUmVxdWVzdBohLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1Jlc3BvbnNlYgZwcm90bzM");
+  fileDesc("Chp0d2luc3RvcmUvdjEvcmVzdG9yZS5wcm90bxIMdHdpbnN0b3JlLnYxIhsKCUtleUhhc2hlcxIOCgZoYXNoZXMYASADKAYi4AQKB1Jlc3RvcmUSCgoCaWQYASABKAkSDgoGcHJlZml4GAIgASgJEhEKCXN0YXJ0X2tleRgDIAEoCRIPCgdlbmRfa2V5GAQgASgJEhkKEXNvdXJjZV9jbHVzdGVyX2lkGAUgASgJEhYKDnNvdXJjZV92ZXJzaW9uGAYgASgEEi4KD3NvdXJjZV9yZXN0b3JlcxgHIAMoCzIVLnR3aW5zdG9yZS52MS5SZXN0b3JlEhYKDmtlZXBzX2V4aXN0aW5nGAggASgIEhUKDWJlZ2luX3ZlcnNpb24YCSABKAQSEwoLZW5kX3ZlcnNpb24YCiABKAQSIwoWc291cmNlX2NyZWF0aW9uX21pY3JvcxgLIAEoBEgAiAEBEhIKCmNsdXN0ZXJfaWQYDCABKAkSFwoPY3JlYXRpb25fbWljcm9zGA0gASgEEhYKDmxhY2tzX291dGNvbWVzGA4gASgIEi0KDHdyaXR0ZW5fa2V5cxgPIAEoCzIXLnR3aW5zdG9yZS52MS5LZXlIYXNoZXMSKgoJa2VwdF9rZXlzGBAgASgLMhcudHdpbnN0b3JlLnYxLktleUhhc2hlcxISCgppc19zdW1tYXJ5GBEgASgIEiMKFnByZXZpb3VzX2JlZ2luX3ZlcnNpb24YEiABKARIAYgBARIhChRzb3VyY2VfYmVnaW5fdmVyc2lvbhgTIAEoBEgCiAEBQhkKF19zb3VyY2VfY3JlYXRpb25fbWljcm9zQhkKF19wcmV2aW91c19iZWdpbl92ZXJzaW9uQhcKFV9zb3VyY2VfYmVnaW5fdmVyc2lvbiJRChNCZWdpblJlc3RvcmVSZXF1ZXN0EiYKB3Jlc3RvcmUYASABKAsyFS50d2luc3RvcmUudjEuUmVzdG9yZRISCgppc19kcnlfcnVuGAIgASgIIsQBChRGaW5pc2hSZXN0b3JlUmVxdWVzdBIKCgJpZBgBIAEoCRITCgtlbmRfdmVyc2lvbhgCIAEoBBIcChRjaGFuZ2VkX3JlY29yZF9jb3VudBgDIAEoBBISCgppc19kcnlfcnVuGAQgASgIEi0KDHdyaXR0ZW5fa2V5cxgFIAEoCzIXLnR3aW5zdG9yZS52MS5LZXlIYXNoZXMSKgoJa2VwdF9rZXlzGAYgASgLMhcudHdpbnN0b3JlLnYxLktleUhhc2hlcyIVChNMaXN0UmVzdG9yZXNSZXF1ZXN0IsgBChRMaXN0UmVzdG9yZXNSZXNwb25zZRInCghyZXN0b3JlcxgBIAMoCzIVLnR3aW5zdG9yZS52MS5SZXN0b3JlEhcKD2NyZWF0aW9uX21pY3JvcxgCIAEoBBI+CglrZXlzcGFjZXMYAyADKAsyKy50d2luc3RvcmUudjEuTGlzdFJlc3RvcmVzUmVzcG9uc2UuS2V5c3BhY2UaLgoIS2V5c3BhY2USDAoEbmFtZRgBIAEoCRIUCgx2b2x1bWVfY291bnQYAiABKA0i7wEKElB1dE91dGNvbWVzUmVxdWVzdBIQCghrZXlzcGFjZRgBIAEoCRIZChFzb3VyY2VfY2x1c3Rlcl9pZBgCIAEoCRI6CghvdXRjb21lcxgDIAMoCzIoLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1JlcXVlc3QuT3V0Y29tZRIjChZzb3VyY2VfY3JlYXRpb25fbWljcm9zGAQgASgESACIAQEaMAoHT3V0Y29tZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRINCgV2YWx1ZRgCIAEoDEIZChdfc291cmNlX2NyZWF0aW9uX21pY3JvcyIVChNQdXRPdXRjb21lc1Jlc3BvbnNlIpQBChBDb250aW51b3VzQmFja3VwEgwKBG5hbWUYASABKAkSGgoScmVzdG9yYWJsZV92ZXJzaW9uGAIgASgEEhUKDXNhdmVkX3ZlcnNpb24YAyABKAQSGAoLYWdlX3NlY29uZHMYBCABKARIAIgBARIVCg1yZXBvc2l0b3J5X2lkGAUgASgJQg4KDF9hZ2Vfc2Vjb25kcyKVAQoTUmVwb3J0QmFja3VwUmVxdWVzdBIMCgRuYW1lGAEgASgJEhoKEnJlc3RvcmFibGVfdmVyc2lvbhgCIAEoBBIVCg1zYXZlZF92ZXJzaW9uGAMgASgEEhIKCmlzX2RyeV9ydW4YBCABKAgSFQoNcmVwb3NpdG9yeV9pZBgFIAEoCRISCgppc19zdGFsbGVkGAYgASgIIjcKE0ZvcmdldEJhY2t1cFJlcXVlc3QSDAoEbmFtZRgBIAEoCRISCgppc19kcnlfcnVuGAIgASgIItIBChRBdWRpdFRyYW5zZmVyUmVxdWVzdBI1CgRraW5kGAEgASgOMicudHdpbnN0b3JlLnYxLkF1ZGl0VHJhbnNmZXJSZXF1ZXN0LktpbmQSDwoHc3ViamVjdBgCIAEoCRISCgppc19kcnlfcnVuGAMgASgIIl4KBEtpbmQSFAoQS0lORF9VTlNQRUNJRklFRBAAEg8KC0tJTkRfRVhQT1JUEAESDwoLS0lORF9JTVBPUlQQAhIPCgtLSU5EX0JBQ0tVUBADEg0KCUtJTkRfVU5ETxAEMmQKDlJlc3RvcmVTZXJ2aWNlElIKC1B1dE91dGNvbWVzEiAudHdpbnN0b3JlLnYxLlB1dE91dGNvbWVzUmVxdWVzdBohLnR3aW5zdG9yZS52MS5QdXRPdXRjb21lc1Jlc3BvbnNlYgZwcm90bzM");
 
 /**
  * A set of keys, each as its XXH64.
@@ -112,6 +112,7 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
 
   /**
    * Set if it ran in another cluster, whose backup was restored here. Its versions are that cluster's.
+   * It names this cluster if a rollback discarded the restore.
    *
    * @generated from field: string cluster_id = 12;
    */
@@ -148,6 +149,20 @@ export type Restore = Message<"twinstore.v1.Restore"> & {
    * @generated from field: bool is_summary = 17;
    */
   isSummary: boolean;
+
+  /**
+   * A rollback to a copy forks a cluster's history. These tell the branches apart. Each is a `begin_version`, or 0
+   * for no restore: of the previous restore in this one's cluster, which is set only with `cluster_id`, and of the
+   * latest one that the source listed as its own.
+   *
+   * @generated from field: optional uint64 previous_begin_version = 18;
+   */
+  previousBeginVersion?: bigint;
+
+  /**
+   * @generated from field: optional uint64 source_begin_version = 19;
+   */
+  sourceBeginVersion?: bigint;
 };
 
 /**
@@ -257,6 +272,13 @@ export type ListRestoresResponse = Message<"twinstore.v1.ListRestoresResponse"> 
    * @generated from field: uint64 creation_micros = 2;
    */
   creationMicros: bigint;
+
+  /**
+   * Includes each keyspace that had a commit before the call. GetRoutes may answer from an older map.
+   *
+   * @generated from field: repeated twinstore.v1.ListRestoresResponse.Keyspace keyspaces = 3;
+   */
+  keyspaces: ListRestoresResponse_Keyspace[];
 };
 
 /**
@@ -265,6 +287,28 @@ export type ListRestoresResponse = Message<"twinstore.v1.ListRestoresResponse"> 
  */
 export const ListRestoresResponseSchema: GenMessage<ListRestoresResponse> = /*@__PURE__*/
   messageDesc(file_twinstore_v1_restore, 5);
+
+/**
+ * @generated from message twinstore.v1.ListRestoresResponse.Keyspace
+ */
+export type ListRestoresResponse_Keyspace = Message<"twinstore.v1.ListRestoresResponse.Keyspace"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: uint32 volume_count = 2;
+   */
+  volumeCount: number;
+};
+
+/**
+ * Describes the message twinstore.v1.ListRestoresResponse.Keyspace.
+ * Use `create(ListRestoresResponse_KeyspaceSchema)` to create a new message.
+ */
+export const ListRestoresResponse_KeyspaceSchema: GenMessage<ListRestoresResponse_Keyspace> = /*@__PURE__*/
+  messageDesc(file_twinstore_v1_restore, 5, 0);
 
 /**
  * @generated from message twinstore.v1.PutOutcomesRequest
