@@ -96,7 +96,9 @@ void Node::confirm_map(RequestContext context, Completion<> done) {
 
 void Node::wait_for_map_confirmation(RequestContext context, Timestamp timestamp, Completion<> done) {
   if (leases_.get_map_confirmation() >= timestamp) return done({});
-  if (is_due(context, runtime_.now())) return done(make_unconfirmed_map_error());
+  // This node may be isolated, and the client needs the rest of its timeout to fail over.
+  const bool is_overdue = clock_.generate_timestamp() > timestamp + options_.timing.lease_duration / 1us;
+  if (is_overdue || is_due(context, runtime_.now())) return done(make_unconfirmed_map_error());
   runtime_.schedule(kTickInterval, lifetime_.bind([this, context, timestamp, done = std::move(done)] {
     wait_for_map_confirmation(context, timestamp, done);
   }));
