@@ -49,8 +49,10 @@ TEST_F(ScanFailoverTest, PartitionedScanFailsOverFromAnIsolatedSite) {
     };
     request.set_prefix(prefix);
     request.set_partition_count(1);
+    const Time start_time = get_scenario().get_world().now();
     const auto snapshot = read_page();
     ASSERT_TRUE(snapshot) << prefix << ": " << snapshot.error().message;
+    EXPECT_LT(get_scenario().get_world().now() - start_time, 5s) << prefix;
     request.clear_partition_count();
     request.set_page_token(snapshot->partition_tokens(0));
     const auto page = read_page();
