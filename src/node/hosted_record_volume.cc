@@ -101,7 +101,10 @@ void HostedRecordVolume::handle_ack(const wire::AppendAck& ack) {
 }
 
 void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
-  if (is_suspended() && !read.is_digest())
+  const wire::ScrubResult& last_scrub = get_node().map.get_volume(read.volume()).last_scrub();
+  if (read.is_outvoted()) scrub_before_verdict_ = last_scrub;
+  const bool awaits_result = scrub_before_verdict_ && is_same_scrub(*scrub_before_verdict_, last_scrub);
+  if ((is_suspended() || awaits_result) && !read.is_digest())
     return send_scan_status(get_node(), sender, read, wire::ScanReadReply::STATUS_MISSING);
   serve_snapshot_read(get_node(), get_state(), sender, read);
 }

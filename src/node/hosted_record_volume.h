@@ -67,6 +67,9 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   // According to the map.
   bool is_outvoted_ = false;
   bool is_verdict_pending_ = false;
+  // The map's scrub result when the owner said that this copy is outvoted. It serves no scan until the map
+  // has a later result.
+  std::optional<wire::ScrubResult> scrub_before_verdict_;
   Lifetime lifetime_;
 };
 

@@ -81,6 +81,7 @@ void ReplicaScrubber::start_next_scrub() {
 
 void ReplicaScrubber::tick() {
   const Time now = context_.runtime.now();
+  send_verdicts();
   if (!scrub_) {
     if (now >= next_search_time_) start_next_scrub();
     return;
@@ -140,6 +141,8 @@ void ReplicaScrubber::handle_step_reply(const wire::SnapshotStepReply& reply) {
 }
 
 void ReplicaScrubber::handle_read_reply(const wire::ScanReadReply& reply) {
+  std::erase_if(unconfirmed_verdicts_,
+                [&](const Verdict& verdict) { return verdict.call_id == reply.call_id(); });
   if (!scrub_ || reply.call_id() == 0) return;
   const Time now = context_.runtime.now();
   for (auto& [disk, copy] : scrub_->copies) {
@@ -187,8 +190,37 @@ void ReplicaScrubber::record_result() {
       result.add_mismatched_disks(disk);
     }
   }
-  if (result.has_majority() && std::ranges::count(result.mismatched_disks(), volume.config().owner()) > 0)
-    listener_(scrub_->volume, true);
+  if (!result.has_majority()) return;
+  for (const DiskId disk : result.mismatched_disks()) {
+    if (disk == volume.config().owner()) {
+      listener_(scrub_->volume, true);
+    } else {
+      unconfirmed_verdicts_.push_back({.volume = scrub_->volume,
+                                       .disk = disk,
+                                       .call_id = context_.runtime.generate_random() | 1,
+                                       .send_time = context_.runtime.now(),
+                                       .expiry = context_.runtime.now() + kProgressTimeout});
+    }
+  }
+}
+
+void ReplicaScrubber::send_verdicts() {
+  const Time now = context_.runtime.now();
+  // An unreachable copy must not hide the finding.
+  std::erase_if(unconfirmed_verdicts_, [&](const Verdict& verdict) { return now >= verdict.expiry; });
+  for (Verdict& verdict : unconfirmed_verdicts_) {
+    if (now < verdict.send_time) continue;
+    verdict.send_time = now + kResendTimeout;
+    wire::PeerMessage message;
+    // The next scrub result that the copy's node applies is then this one or a later one.
+    message.set_required_revision(context_.map.get_revision());
+    wire::ScanRead& read = *message.mutable_scan_read();
+    read.set_volume(verdict.volume);
+    read.set_disk(verdict.disk);
+    read.set_call_id(verdict.call_id);
+    read.set_is_outvoted(true);
+    context_.send_to_disk(verdict.disk, Lane::kData, std::move(message));
+  }
 }
 
 void ReplicaScrubber::fill_report(wire::NodeReport& report) {
@@ -202,6 +234,7 @@ void ReplicaScrubber::fill_report(wire::NodeReport& report) {
     return is_obsolete;
   });
   for (const auto& [id, result] : unrecorded_results_) {
+    if (std::ranges::count(unconfirmed_verdicts_, id, &Verdict::volume) > 0) continue;
     const auto existing = std::ranges::find(*report.mutable_volumes(), id, &wire::VolumeReport::id);
     const bool is_new = existing == report.mutable_volumes()->end();
     wire::VolumeReport& volume = is_new ? *report.add_volumes() : *existing;

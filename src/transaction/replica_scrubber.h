@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "transaction/snapshot_opener.h"
 
@@ -48,6 +49,16 @@ class ReplicaScrubber {
     Time lease_renewal_time{};
   };
 
+  // A notice to an outvoted copy other than the owner. The result is reported once that copy has confirmed
+  // it.
+  struct Verdict {
+    VolumeId volume = 0;
+    DiskId disk = 0;
+    uint64_t call_id = 0;
+    Time send_time{};
+    Time expiry{};
+  };
+
   [[nodiscard]] bool is_due(const wire::VolumeInfo& volume) const;
   void start_next_scrub();
   // Returns false if the scrub cannot finish.
@@ -55,6 +66,7 @@ class ReplicaScrubber {
   void request_page(DiskId disk, Copy& copy);
   void send_leases(Duration duration);
   void record_result();
+  void send_verdicts();
 
   const NodeContext& context_;
   const Duration interval_;
@@ -65,6 +77,7 @@ class ReplicaScrubber {
   // When each volume may be tried again.
   std::map<VolumeId, Time> retry_times_;
   std::map<VolumeId, wire::ScrubResult> unrecorded_results_;
+  std::vector<Verdict> unconfirmed_verdicts_;
 };
 
 }  // namespace twinstore

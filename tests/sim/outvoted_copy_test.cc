@@ -88,6 +88,40 @@ TEST_F(OutvotedCopyTest, StopsServingBeforeItsNodeHasTheResultInItsMap) {
   EXPECT_FALSE(get_scenario().get(kKey, 1s, &client));
 }
 
+// The owner's copy is correct.
+class OutvotedMemberTest : public OutvotedCopyTest {
+ protected:
+  void SetUp() override {
+    OutvotedCopyTest::SetUp();
+    for (const DiskId disk : {altered_disk_, sibling_disk_}) alter_cell(disk);
+    std::swap(altered_disk_, sibling_disk_);
+  }
+};
+
+TEST_F(OutvotedMemberTest, AnswersNoScanBeforeItsNodeHasTheResultInItsMap) {
+  Client& client = get_cluster().add_client(kNorth);
+  const auto scan_page = [&](const v1::ScanRequest& request) {
+    return get_scenario().wait_for_call<v1::ScanResponse>(
+        [&](auto done) { client.scan(request, {.priority = WorkClass::kBatch}, done); });
+  };
+  hold_messages(Message::kMapUpdate);
+  ASSERT_TRUE(wait_until([&] { return is_mismatched(get_volume(), altered_disk_); }));
+  for (int count = 0; count < 8; ++count) {
+    v1::ScanRequest request;
+    request.set_prefix(kKey);
+    request.set_partition_count(1);
+    request.set_page_token(scan_page(request).value().partition_tokens(0));
+    request.clear_partition_count();
+    EXPECT_EQ(scan_page(request).value().records(0).value().text(), "right");
+  }
+}
+
+TEST_F(OutvotedMemberTest, IsMarkedAlthoughItNeverConfirmsTheVerdict) {
+  hold_selected_messages([](const Message& message) { return message.scan_read().is_outvoted(); });
+  run_for(30s);
+  EXPECT_TRUE(wait_until([&] { return is_mismatched(get_volume(), altered_disk_); }));
+}
+
 TEST_F(OutvotedCopyTest, NeitherServesNorIsCopiedAsTheLastInSyncCopy) {
   ASSERT_TRUE(wait_for_new_owner());
   get_cluster().get_disk(altered_disk_).disable_background_flush();
