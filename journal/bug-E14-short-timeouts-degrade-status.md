@@ -16,3 +16,5 @@ The metrics and the dashboard's error rate still count them. The audit no longer
 **Cost:** a latency between some clients' short timeouts and the others' long ones does not lower health. Without any commit with a long timeout, one client still can.
 
 **Still open:** without such a commit, nothing tells one client's timeout that is too short from a cluster that is too slow for all its clients. Requiring a second sign, such as a long queue, was considered and not built: it would report a cluster as serving while every commit fails. A fix needs commits that the cluster sends itself.
+
+`known/short_timeouts_lower_idle_health` shows it.

@@ -15,3 +15,5 @@ The record also holds the log's durability at the append. Syncing before sending
 
 **What remains.** The knowledge is in memory, and only in the other site. If one site fails, and the log's owner in the other fails or restarts before the volumes have the record, a resend can still say `TWO_DISK_GROUPS`.
 The survivors then cannot tell whether the failed site had synced it. The audit allows a changed label only around an outage, or a site failure with a second fault.
+
+`known/durability_changes_after_two_failures` shows it. Storing that knowledge would add a second sync to every commit, and repeating the record's label could overstate the durability.

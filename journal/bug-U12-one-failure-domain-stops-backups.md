@@ -14,5 +14,7 @@ No log holds that snapshot's timestamp, so `snapshotVersion` is the highest logg
 **Open.**
 
 - A volume with a pending write serves no scan, which is likely if the domains failed under load. A record in a commit log's uncommitted tail may have been acknowledged, or may be dropped by a later recovery, so a snapshot can neither hold nor omit it.
-  Writes that are known to be committed could be added to the snapshot; that was not built.
-- By reading: if the last copy is then lost and the other disks return, a log can recover an unacknowledged record that the last copy never had. Its version may be below that of the backup, which lacks it.
+  Writes that are known to be committed could be added to the snapshot; that was not built. `known/last_domain_refuses_pending_key` shows it.
+- If the last copy is then lost and the other disks return, a log can recover an unacknowledged record that the last copy never had. Its version may be below that of the backup, which lacks it.
+  `known/last_copy_backup_misses_lower_version` shows it. The returning disks cannot tell that record from an acknowledged one, so they may neither drop it nor change its version.
+  A lower `snapshotVersion` would be below writes that the backup holds. Only refusing the backup prevents it, and that would leave the last copy unsaved.

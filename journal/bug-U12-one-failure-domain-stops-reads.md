@@ -13,3 +13,5 @@ Model-written. A model that tested transactions found it: `transactions/one_fail
 **Cost.** One message to every commit log per read in that state. A recovery now also waits for an unreachable sole in-sync member that was a new owner, as it did for one that kept its ownership.
 
 **Open.** Such a volume serves no `GetTransaction` and no key with a pending write. An owner that had to recover, as after a restart, serves nothing.
+
+`known/last_domain_refuses_pending_key` and `known/last_domain_restart_stops_reads` show them. A reopened disk may have been rolled back, so serving from it alone could return outdated records.

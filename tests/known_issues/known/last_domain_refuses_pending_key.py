@@ -1,0 +1,30 @@
+"""G3: with one failure domain left, the key of a just acknowledged write cannot be read, scanned or backed up.
+
+The disks of three nodes fail right after the acknowledgement. --control waits 3 s first.
+"""
+
+import time
+
+from known_lab import IS_CONTROL, Lab, make_put, run_script
+
+KEY = "north/license"
+SURVIVOR = "south-01"
+
+
+def check_reads() -> bool:
+    with Lab("--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 1") as lab:
+        lab.commit_mutations(make_put(KEY, "valid"))
+        if IS_CONTROL:
+            time.sleep(3)
+        lab.set_disk_faults([f"{node}-d01" for node in lab.nodes if node != SURVIVOR], is_failed=True)
+        time.sleep(5)
+        lab.get_value("north/other", SURVIVOR)
+        has_bug = False
+        for method, body in (("Get", {"keys": [KEY]}), ("Scan", {"prefix": "north/", "partitionCount": 1})):
+            reply = lab.send_request(SURVIVOR, method, body)
+            print(f"{method}: expected ok, actual {reply}")
+            has_bug |= reply.code != "ok"
+        return has_bug
+
+
+run_script(check_reads)
