@@ -527,7 +527,8 @@ export const ReadChangesRequestSchema: GenMessage<ReadChangesRequest> = /*@__PUR
  */
 export type Change = Message<"twinstore.v1.Change"> & {
   /**
-   * The record after it. A deleted one has version 0 and no value.
+   * The record after it. A deleted one has version 0 and no value. If the next change is an add that keeps the
+   * stored version, this version is lower by 1, so that a condition on it fails.
    *
    * @generated from field: twinstore.v1.Record record = 1;
    */
