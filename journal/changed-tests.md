@@ -85,7 +85,7 @@ A model that wrote none of these changes reviewed them by reading `d791b1c..20cf
 |---|---|---|
 | Planted bug `l8_ignore_the_timestamp_of_a_condition` | Its source line changed in `c40a937`, and its pattern did not. | It was weaker. `sim/plant_bugs.py` exits at the mismatch, so a full run plants nothing. CI does not run `--check`. **Restored,** and CI now checks the patterns. |
 | History checker (`lab/check/history.cc`) | Drops a conflict that has a version and no value. | It was weaker. `docs/api.md` justifies ignoring the value and the call's start, but a version that was never written now passes too. The audit still checks that version. **Restored:** the version is checked again. |
-| `SalvageTest` | Every trim is complete; 30% were partial. | Weaker workload. It ensures the snapshots that the assertions assume, but these tests no longer salvage after a partial trim. **Restored.** |
+| `SalvageTest` | Every trim is complete; 30% were partial. | Weaker workload. It ensures the snapshots that the assertions assume, but these tests no longer salvage after a partial trim. **Restored,** except in `UndeliveredRecordTest`, as the reviewer proposed: one of its seeds then has no gap. |
 | `ClockSkewTest` (new) | Steps 1 to 4 or 6 clocks instead of 1 to 5, and also by -600 s. | Weaker in one case: five of six clocks is dropped with no recorded reason. Otherwise stricter. **Restored.** |
 | `MigrationTest.ServesAtOnceAndReplacesBlobFiles` | Waits for usage below 11 MB instead of asserting it at once. | Weaker timing. The race with a file's removal needs a short wait, but this one allows 120 s. The wait is now at most 2 s. |
 | `WallClockTest`, two staleness tests | Scan one keyspace, with the same limits. | Justified: wider scans wait for the map (`docs/api.md`). `StalenessOfTheWholeRangeIgnoresSteps` covers them to 50 ms. |

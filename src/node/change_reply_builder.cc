@@ -12,10 +12,15 @@
 namespace twinstore {
 namespace {
 
+// A feed that withholds an older change is not caught up. On a busy ledger it always withholds a newer one.
+constexpr Duration kMaxCaughtUpDelay = 100ms;
+
 struct DecodedEntry {
   wire::ChangeReadReply part;
   // For each change of `part`, whether a later add may keep its version.
   std::vector<bool> may_be_superseded;
+  // No later entry has a commit up to this timestamp.
+  Timestamp resolved_timestamp = 0;
 };
 
 void add_changes(const wire::Commit& commit, const wire::ChangeRead& read, const std::string& keyspace,
@@ -47,12 +52,16 @@ DecodedEntry decode_entry(const LogEntry& entry, const wire::ChangeRead& read, c
   wire::ChangeReadReply& part = decoded.part;
   visit_commands(decode_entry_body(*entry.payload).command, [&](CommandKind kind, std::string_view message) {
     if (kind == CommandKind::kCommit) {
-      add_changes(parse_stored<wire::Commit>(message), read, keyspace, decoded);
+      const auto commit = parse_stored<wire::Commit>(message);
+      add_changes(commit, read, keyspace, decoded);
+      decoded.resolved_timestamp =
+          std::max(decoded.resolved_timestamp, commit.timestamp() - commit.later_commit_offset() - 1);
     } else if (kind == CommandKind::kSnapshotStep) {
       part.set_closed_timestamp(
           std::max(part.closed_timestamp(), parse_stored<wire::SnapshotStep>(message).timestamp()));
     }
   });
+  decoded.resolved_timestamp = std::max(decoded.resolved_timestamp, part.closed_timestamp());
   return decoded;
 }
 
@@ -89,24 +98,22 @@ void ChangeReplyBuilder::add_entry(const LogEntry& entry) {
   for (int index = 0; index < part.changes_size(); ++index) {
     v1::Change& change = *part.mutable_changes(index);
     if (const auto previous = unresolved_changes_.extract(change.record().key())) {
-      const int change_index = previous.mapped().change_index;
-      if (reply_.changes(change_index).record().version() == change.record().version())
-        reply_.add_superseded_indexes(change_index);
+      if (previous.mapped().version == change.record().version())
+        reply_.add_superseded_indexes(previous.mapped().change_index);
     }
     if (is_full_) continue;
     if (decoded.may_be_superseded[index]) {
       unresolved_changes_[change.record().key()] = {reply_.changes_size(),
+                                                    change.record().version(),
                                                     previous_change_count,
                                                     {reply_.epoch(), reply_.index()},
                                                     reply_.closed_timestamp()};
     }
     *reply_.add_changes() = std::move(change);
   }
-  if (part.closed_timestamp() != 0) {
-    std::erase_if(unresolved_changes_, [&](const auto& unresolved) {
-      return reply_.changes(unresolved.second.change_index).record().version() <= part.closed_timestamp();
-    });
-  }
+  std::erase_if(unresolved_changes_, [&](const auto& unresolved) {
+    return unresolved.second.version <= decoded.resolved_timestamp;
+  });
   if (is_full_) return;
   reply_.set_closed_timestamp(std::max(reply_.closed_timestamp(), part.closed_timestamp()));
   reply_.set_epoch(entry.epoch);
@@ -114,9 +121,10 @@ void ChangeReplyBuilder::add_entry(const LogEntry& entry) {
   reply_.set_status(wire::ChangeReadReply::STATUS_OK);
 }
 
-wire::ChangeReadReply ChangeReplyBuilder::take_reply(LogIndex last_index) {
+wire::ChangeReadReply ChangeReplyBuilder::take_reply(LogIndex last_index, Timestamp now) {
   reply_.set_has_more(!has_unresolved_changes() && reply_.index() < last_index);
   for (const auto& [key, change] : unresolved_changes_) {
+    if (change.version + kMaxCaughtUpDelay / 1us < now) reply_.set_has_more(true);
     if (change.previous_change_count >= reply_.changes_size()) continue;
     reply_.mutable_changes()->erase(reply_.changes().begin() + change.previous_change_count,
                                     reply_.changes().end());

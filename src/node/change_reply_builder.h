@@ -23,11 +23,12 @@ class ChangeReplyBuilder {
   [[nodiscard]] LogIndex get_next_index() const { return next_index_; }
   [[nodiscard]] const wire::ChangeRead& get_read() const { return read_; }
   // The reply ends before the first entry with an unresolved change. The log ends at `last_index`.
-  wire::ChangeReadReply take_reply(LogIndex last_index);
+  wire::ChangeReadReply take_reply(LogIndex last_index, Timestamp now);
 
  private:
   struct UnresolvedChange {
     int change_index;
+    Timestamp version;
     // The reply before the change's entry.
     int previous_change_count;
     LogPosition previous_position;

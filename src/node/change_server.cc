@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kCloseInterval = 2s;
 // Bounds the decoding in one turn of the event loop, unless a single entry is larger.
 constexpr size_t kMaxLogReadBytes = size_t{512} << 10;
+// A reader that is not caught up asks again at once, even if the next change is withheld.
+constexpr Duration kWithheldReplyDelay = 100ms;
 
 }  // namespace
 
@@ -61,10 +63,15 @@ void ChangeServer::read_entries(NodeId sender, const std::shared_ptr<ChangeReply
     const bool has_unread_entries = builder->get_next_index() <= last;
     if (builder->has_unresolved_changes() && !entries.empty() && has_unread_entries)
       return read_entries(sender, builder, is_current_owner);
-    wire::ChangeReadReply reply = builder->take_reply(last);
+    wire::ChangeReadReply reply = builder->take_reply(last, clock_.generate_timestamp());
     if (reply.status() == wire::ChangeReadReply::STATUS_OK && reply.index() == builder->get_read().index()) {
       if (!is_current_owner) reply.set_status(wire::ChangeReadReply::STATUS_NOT_READY);
       if (has_unread_entries) reply.set_status(wire::ChangeReadReply::STATUS_TRIMMED);
+      if (reply.status() == wire::ChangeReadReply::STATUS_OK && reply.has_more()) {
+        return context_.runtime.schedule(kWithheldReplyDelay, lifetime_.bind([=, this] {
+          send_reply(sender, builder->get_read(), reply);
+        }));
+      }
     }
     send_reply(sender, builder->get_read(), std::move(reply));
   };

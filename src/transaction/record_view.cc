@@ -52,12 +52,14 @@ wire::Sum RecordView::compute_sum(std::string_view key, int64_t delta) const {
   return sum;
 }
 
-void RecordView::add_sums(wire::Commit& commit) const {
+void RecordView::add_sums(wire::Commit& commit) {
   for (const RecordOperation& mutation : decode_operations(commit.mutations())) {
     if (!mutation.is_add()) continue;
     wire::Sum& sum = *commit.add_sums() = compute_sum(mutation.key, mutation.delta);
     sum.set_version(std::max(sum.version(), commit.timestamp()));
-    sum.set_is_only_add(get_loaded_target(mutation.key).pin_count == 1);
+    AddTarget& target = add_targets_.find(mutation.key)->second;
+    target.has_concurrent_sum = target.pin_count > 1;
+    sum.set_is_only_add(!target.has_concurrent_sum);
   }
 }
 
@@ -69,7 +71,9 @@ void RecordView::end_add(std::string_view key, int64_t delta) {
 }
 
 void RecordView::unpin(AddTargets::iterator target) {
-  if (--target->second.pin_count == 0) add_targets_.erase(target);
+  if (--target->second.pin_count > 0) return;
+  has_unresolved_sum_ |= target->second.has_concurrent_sum;
+  add_targets_.erase(target);
 }
 
 void RecordView::add_writes(const WriteList& writes) {

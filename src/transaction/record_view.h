@@ -50,8 +50,10 @@ class RecordView {
   // failed check_add(); it then counts as 0, or wraps around.
   [[nodiscard]] wire::Sum compute_sum(std::string_view key, int64_t delta) const;
   // Appends the result of each of its adds to `commit`.
-  void add_sums(wire::Commit& commit) const;
+  void add_sums(wire::Commit& commit);
   void end_add(std::string_view key, int64_t delta);
+  // Whether, since the last call, all adds that were concurrent with a key's latest sum have aborted.
+  bool take_unresolved_sum_flag() { return std::exchange(has_unresolved_sum_, false); }
 
   // `writes` override the applied records, and must stay alive, until remove_writes().
   void add_writes(const WriteList& writes);
@@ -64,6 +66,8 @@ class RecordView {
   // A record with adds in progress.
   struct AddTarget {
     int pin_count = 0;
+    // The latest sum lacks wire::Sum::is_only_add.
+    bool has_concurrent_sum = false;
     // Absent until it is loaded.
     std::optional<RecordHead> record;
     // Totals of the positive and the negative deltas in progress.
@@ -79,6 +83,7 @@ class RecordView {
   // The latest write of each key.
   absl::flat_hash_map<std::string_view, const RecordWrite*> unapplied_;
   AddTargets add_targets_;
+  bool has_unresolved_sum_ = false;
   Lifetime lifetime_;
 };
 

@@ -67,6 +67,13 @@ void VolumeOwner::tick() {
   const Time now = context_.node.runtime.now();
   participant_.tick(now);
   read_server_.tick(now);
+  if (context_.records.take_unresolved_sum_flag()) {
+    // An abort is not logged, so only a closed timestamp tells the change feed that the sum is final.
+    wire::SnapshotStep step;
+    step.set_volume(context_.volume);
+    step.set_timestamp(context_.max_logged_timestamp);
+    scan_server_.handle_step(context_.node.node, std::move(step));
+  }
   scan_server_.advance_steps();
   context_.snapshots.tick();
   settler_.tick(now);

@@ -161,6 +161,43 @@ TEST_P(ChangeFeedTest, IsExactOrExpiresUnderRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangeFeedTest, testing::Range<uint64_t>(1, 21));
 
+using AbortedAddTest = ScenarioTest;
+
+TEST_F(AbortedAddTest, FeedWithholdsNoChangeAfterAConcurrentAddFails) {
+  start_cluster({.keyspaces = {{"north", kNorth, 8}, {"south", kSouth, 1}}, .scrub_interval = 24h});
+  Client& client = get_cluster().add_client(kNorth);
+  v1::ReadChangesRequest read;
+  read.set_prefix("north/");
+  const auto read_page = [&] {
+    return get_scenario()
+        .wait_for_call<v1::ReadChangesResponse>(
+            [&](auto done) { client.read_changes(read, {}, std::move(done)); })
+        .value();
+  };
+  read.set_token(read_page().next_token());
+  run_for(100ms);
+  const FaultId lost_locks = get_cluster().get_network().add_fault(
+      {.sources = get_cluster().list_nodes(kNorth),
+       .targets = get_cluster().list_nodes(kSouth),
+       .selector = [](const wire::PeerMessage& message) { return message.has_lock(); },
+       .loss_probability = 1});
+  for (const bool should_fail : {true, false}) {
+    v1::CommitRequest request;
+    request.set_transaction_id(fmt::format("add-{}", should_fail));
+    add_increment(request, "north/sum", 1);
+    if (should_fail) add_condition(request, "south/absent", 1);
+    client.commit(request, {}, [](const auto&) {});
+    run_for(50ms);
+  }
+  run_for(100ms);
+  const v1::ReadChangesResponse withheld = read_page();
+  EXPECT_EQ(withheld.changes_size(), 0);
+  EXPECT_FALSE(withheld.is_caught_up());
+  get_cluster().get_network().remove_fault(lost_locks);
+  run_for(1s);
+  EXPECT_EQ(read_page().changes_size(), 1);
+}
+
 class ChangeFeedExpiryTest : public ScenarioTest {
  protected:
   Result<v1::ReadChangesResponse> read_page() {

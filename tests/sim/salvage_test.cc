@@ -15,12 +15,14 @@ constexpr std::array kKeyspaces = {"north", "south", "state"};
 // its commit logs catch up.
 class SalvageTest : public testing::TestWithParam<uint64_t> {
  protected:
-  explicit SalvageTest(Duration scrub_interval = ClusterOptions().scrub_interval)
+  explicit SalvageTest(Duration scrub_interval = ClusterOptions().scrub_interval,
+                       double full_trim_probability = 0.7)
       : scenario({.seed = GetParam(),
                   .copies_per_site = 1 + static_cast<uint32_t>(GetParam() % 2),
                   .scrub_interval = scrub_interval,
                   .disk = {.flush_interval = 100ms,
                            .trim_probability = needs_snapshots() ? 1.0 : 0.0,
+                           .full_trim_probability = full_trim_probability,
                            .short_read_probability = 0.8,
                            .max_page_bytes = 100}}) {}
 
@@ -291,7 +293,8 @@ TEST_P(SalvageTest, AppliesCommitLogRecordsThatLieInTheGap) {
 // The snapshot of a scrub would make later adds wait for an undelivered one.
 class UndeliveredRecordTest : public SalvageTest {
  protected:
-  UndeliveredRecordTest() : SalvageTest(24h) {}
+  // After a partial trim, a copy could close from the log the gap that these tests need.
+  UndeliveredRecordTest() : SalvageTest(24h, 1) {}
 };
 
 // No volume ever logs this transaction, so the later sums and the unfinished snapshots lack its writes.
