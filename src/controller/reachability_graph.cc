@@ -100,8 +100,11 @@ class CutCollector {
     };
     // A new process has not timed out on these yet, but a node may not return until it reaches them.
     std::ranges::for_each(record.report.uncontacted_nodes(), block_return);
-    // Over such a path it would soon be evicted again.
-    std::ranges::for_each(record.report.unstable_nodes(), block_return);
+    for (const NodeId target : record.report.unstable_nodes()) {
+      if (is_peer(reporter, target) && (would_flap(reporter, graph_.nodes.at(target).site) ||
+                                        would_flap(target, graph_.nodes.at(reporter).site)))
+        block_return(target);
+    }
     if (record.unreachable_since.empty()) return;
     const SiteCounts reached_counts = count_nodes(graph_, [&](NodeId id, const auto& node) {
       return id != reporter && node.is_reporting && !record.unreachable_since.contains(id);
@@ -135,6 +138,27 @@ class CutCollector {
     return graph_.nodes.at(reporter).is_in_service && graph_.nodes.at(target).is_in_service;
   }
 
+  [[nodiscard]] bool reports_impaired_path(NodeId reporter, NodeId target) const {
+    if (!graph_.nodes.at(reporter).is_reporting) return false;
+    const NodeRecord& record = reports_.get_records().at(reporter);
+    return record.unreachable_since.contains(target) ||
+           std::ranges::count(record.report.unstable_nodes(), target) > 0;
+  }
+
+  // Whether `node` is evicted and most of its paths to `site` are unstable or cut, so that it would soon be
+  // evicted again. Timeouts on fewer paths are partial cuts, or evict the node at their other end.
+  bool would_flap(NodeId node, SiteId site) {
+    if (graph_.nodes.at(node).is_in_service) return false;
+    const auto [impaired_counts, is_new] = impaired_path_counts_.try_emplace(node);
+    if (is_new) {
+      impaired_counts->second = count_nodes(graph_, [&](NodeId id, const auto& peer) {
+        return peer.is_reporting && (reports_impaired_path(node, id) || reports_impaired_path(id, node));
+      });
+    }
+    const bool is_counted = graph_.nodes.at(node).is_reporting && graph_.nodes.at(node).site == site;
+    return 2 * impaired_counts->second[site] > reporting_counts_[site] - (is_counted ? 1 : 0);
+  }
+
   // A link cut and an isolated node break most connections to a site, and both ends report each of them.
   // Other cuts between live nodes are usually a retransmission, or a target that has resumed after a pause.
   [[nodiscard]] Duration get_confirmation_age(NodeId reporter, NodeId target,
@@ -155,6 +179,8 @@ class CutCollector {
   const Timing& timing_;
   Duration eviction_delay_;
   SiteCounts reporting_counts_;
+  // The cache of would_flap().
+  std::map<NodeId, SiteCounts> impaired_path_counts_;
 };
 
 }  // namespace

@@ -64,5 +64,23 @@ TEST_F(LinkLatencyTest, RoundTripAtTheLimitOfTheTimeoutDoesNotFlap) {
   EXPECT_TRUE(get_cluster().is_fully_redundant());
 }
 
+TEST_F(LinkLatencyTest, SlowNodeInServiceDoesNotBlockTheOtherSite) {
+  start_cluster(ClusterOptions{});
+  get_network().add_fault({.sources = {3}, .targets = {4, 5, 6}, .extra_latency = 130ms});
+  run_for(8s);
+  const FaultId fault = cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+  const auto count_up_disks = [&] {
+    return std::ranges::count_if(get_cluster().get_map().get_disks(), [](const auto& entry) {
+      return entry.second.state() == wire::DISK_STATE_UP;
+    });
+  };
+  ASSERT_EQ(count_up_disks(), 6);
+  run_for(3s);
+  ASSERT_EQ(count_up_disks(), 3);
+  get_network().remove_fault(fault);
+  run_for(8s);
+  EXPECT_EQ(count_up_disks(), 6);
+}
+
 }  // namespace
 }  // namespace twinstore::sim
