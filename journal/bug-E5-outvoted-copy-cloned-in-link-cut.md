@@ -19,4 +19,4 @@ Model-written. A model that tested the fixes found it: `known/outvoted_copy_clon
 
 **Tests.** `OutvotedCopyTest`, `OutvotedCopyFaultTest`.
 
-**Cost.** A volume whose only current copy is outvoted is unavailable. A replaced disk keeps its mark until the next scrub. Status still counts the copy in `healthyCopies`, under `HEALTH_CRITICAL`.
+**Cost.** A volume whose only current copy is outvoted is unavailable. A replaced disk keeps its mark until the next scrub.

@@ -6,6 +6,7 @@
 #include "cluster/disk_history.h"
 #include "cluster/generation.h"
 #include "cluster/health_findings.h"
+#include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
 #include "cluster/site_readiness.h"
 #include "common/text.h"
@@ -226,7 +227,7 @@ class StatusBuilder {
         state = member.is_in_sync() ? v1::REPLICA_STATE_IN_SYNC : v1::REPLICA_STATE_SYNCING;
         writable.push_back(member.disk());
       }
-      if (state == v1::REPLICA_STATE_IN_SYNC) {
+      if (state == v1::REPLICA_STATE_IN_SYNC && is_usable_copy(volume, member)) {
         healthy.push_back(member.disk());
         ++site_copy_counts[map_.get_disk_site(member.disk())];
       }

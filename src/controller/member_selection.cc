@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "cluster/outvoted_copy.h"
 #include "cluster/status.h"
 #include "controller/volume_size.h"
 
@@ -45,8 +46,9 @@ class MemberSelector {
       // A site that failed node by node leaves more stale copies than it needs. Empty, they differ only in
       // load.
       const int32_t load = copy.is_member || copy.has_data() ? 0 : get_slot(copy.disk).replica_count;
-      return std::tuple(!copy.is_in_sync, is_recovering ? staleness : 0, !is_owner, !copy.has_data(),
-                        copy.copy_start_epoch, !copy.is_member, copy.is_log_only, staleness, load, copy.disk);
+      return std::tuple(!copy.is_in_sync, !is_usable(copy), is_recovering ? staleness : 0, !is_owner,
+                        !copy.has_data(), copy.copy_start_epoch, !copy.is_member, copy.is_log_only, staleness,
+                        load, copy.disk);
     });
     is_recovering_ = is_recovering;
     const auto is_working = [&](const Copy& copy) { return copy.is_member && is_in_service(copy.disk); };
@@ -83,6 +85,9 @@ class MemberSelector {
   [[nodiscard]] bool is_in_service(DiskId disk) const { return get_view(disk).condition == service_; }
   [[nodiscard]] bool is_slow(DiskId disk) const { return get_view(disk).is_slow; }
   [[nodiscard]] bool is_draining(DiskId disk) const { return context_.map.get_disk(disk).is_draining(); }
+  [[nodiscard]] bool is_usable(const Copy& copy) const {
+    return copy.is_in_sync && !is_outvoted(volume_, copy.disk);
+  }
   [[nodiscard]] size_t count_domains() const { return context_.placement.count_groups(get_disks(members_)); }
 
   [[nodiscard]] bool is_log() const { return is_commit_log(volume_.id()); }
@@ -239,7 +244,7 @@ class MemberSelector {
   }
 
   // A disk that has taken over the copies of lost ones gives some up before it makes both sites refuse
-  // writes. Each site keeps an in-sync copy. The usage falls late, so the assigned bytes end the shedding.
+  // writes. Each site keeps a usable copy. The usage falls late, so the assigned bytes end the shedding.
   DiskId shed_copy() {
     if (volume_.activated_epoch() != volume_.config().epoch() ||
         !std::ranges::all_of(members_, &Copy::is_in_sync))
@@ -247,10 +252,13 @@ class MemberSelector {
     auto* const shed = std::ranges::find_if(members_, [&](const Copy& member) {
       const SiteId site = get_slot(member.disk).site;
       const wire::DiskReport* report = get_view(member.disk).report;
+      const bool has_usable_sibling = std::ranges::any_of(members_, [&](const Copy& other) {
+        return other.disk != member.disk && get_slot(other.disk).site == site && is_usable(other);
+      });
       return context_.view.has_lost_disk[site] && report != nullptr &&
              is_filled_above(*report, kMaxCopyFraction) &&
-             context_.space.get_member_fraction(member.disk) > kRoomFraction &&
-             count_site_members(site) > 1 && std::ranges::any_of(members_, [&](const Copy& other) {
+             context_.space.get_member_fraction(member.disk) > kRoomFraction && has_usable_sibling &&
+             std::ranges::any_of(members_, [&](const Copy& other) {
                return get_slot(other.disk).site != site && !get_view(other.disk).is_filling;
              });
     });
@@ -345,7 +353,8 @@ class MemberSelector {
     for (const Copy& member : members_) {
       if (!is_replacement(member) && !member.is_leaving) ++covered_counts[get_slot(member.disk).site];
     }
-    const bool is_last_copy = std::ranges::count_if(members_, &Copy::is_in_sync) <= 1;
+    const bool is_last_copy =
+        std::ranges::count_if(members_, [&](const Copy& member) { return is_usable(member); }) <= 1;
     for (Copy& member : members_) {
       if (&member != &members_.front() && !can_complete(member)) {
         member.is_log_only = lacks_room_ = true;

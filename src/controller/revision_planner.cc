@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "cluster/health_findings.h"
+#include "cluster/outvoted_copy.h"
 #include "cluster/status.h"
 #include "common/utc_time.h"
 #include "controller/volume_creation.h"
@@ -125,7 +126,7 @@ size_t count_current_volumes(const ClusterMap& map, const ClusterView& view, Sit
   return std::ranges::count_if(map.get_all_volumes(), [&](const auto& entry) {
     return std::ranges::any_of(entry.second.config().members(), [&](const wire::Member& member) {
       const DiskView& disk = view.disks[member.disk()];
-      return member.is_in_sync() && disk.condition == DiskCondition::kUp &&
+      return is_usable_copy(entry.second, member) && disk.condition == DiskCondition::kUp &&
              disk.incarnation == member.incarnation() && map.get_disk_site(member.disk()) == site;
     });
   });

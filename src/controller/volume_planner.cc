@@ -43,7 +43,7 @@ CopyList list_copies(const PlanContext& context, const wire::VolumeInfo& volume,
     copy.last_full_epoch = get_last_full_epoch(disk, volume);
     if (holds_data(disk, config)) {
       if (is_full) copy.last_full_epoch = config.epoch();
-      copy.copy_start_epoch = is_full ? 0 : member.copy_start_epoch();
+      copy.copy_start_epoch = is_full && !is_outvoted(volume, copy.disk) ? 0 : member.copy_start_epoch();
     }
     if (member.incarnation() == context.view.disks[copy.disk].incarnation) {
       copy.is_member = true;
@@ -166,26 +166,27 @@ bool is_same_config(const wire::VolumeConfig& config, const CopyList& members, D
          });
 }
 
-DiskList list_working_in_sync_disks(const PlanContext& context, const wire::VolumeConfig& config) {
+// Excludes outvoted copies.
+DiskList list_working_in_sync_disks(const PlanContext& context, const wire::VolumeInfo& volume) {
   DiskList disks;
-  for (const wire::Member& member : config.members()) {
+  for (const wire::Member& member : volume.config().members()) {
     const DiskView& view = context.view.disks[member.disk()];
     const bool is_working =
         view.condition >= DiskCondition::kCutOff && view.incarnation == member.incarnation();
-    if (member.is_in_sync() && is_working) disks.push_back(member.disk());
+    if (is_usable_copy(volume, member) && is_working) disks.push_back(member.disk());
   }
   return disks;
 }
 
-size_t count_min_site_copies(const PlanContext& context, const wire::VolumeConfig& config) {
+size_t count_min_site_copies(const PlanContext& context, const wire::VolumeInfo& volume) {
   std::array<size_t, 2> counts{};
-  for (const DiskId disk : list_working_in_sync_disks(context, config))
+  for (const DiskId disk : list_working_in_sync_disks(context, volume))
     ++counts[context.placement.get_slot(disk).site];
   return std::min(counts[0], counts[1]);
 }
 
-bool has_target_copies(const PlanContext& context, const wire::VolumeConfig& config) {
-  return count_min_site_copies(context, config) >= context.map.get_settings().copies_per_site();
+bool has_target_copies(const PlanContext& context, const wire::VolumeInfo& volume) {
+  return count_min_site_copies(context, volume) >= context.map.get_settings().copies_per_site();
 }
 
 bool has_both_sites(const ClusterMap& map, const wire::VolumeConfig& config, bool needs_in_sync) {
@@ -214,7 +215,7 @@ void start_epoch(PlanContext& context, wire::VolumeInfo& row, const CopyList& co
     member.set_is_log_only(copy.is_log_only);
     member.set_is_leaving(copy.is_leaving);
     if (!copy.is_in_sync) member.set_last_full_epoch(copy.last_full_epoch);
-    if (!copy.is_in_sync && !copy.is_log_only)
+    if (copy.is_in_sync ? copy.copy_start_epoch != 0 : !copy.is_log_only)
       member.set_copy_start_epoch(copy.has_data() ? copy.copy_start_epoch : config.epoch());
     if (copy.is_member && copy.disk == owner && owner == previous.owner()) {
       config.set_owner_since_epoch(previous.owner_since_epoch());
@@ -268,14 +269,14 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
                   }));
   }
   if (row.get().stale().empty() || !row.get().history().empty()) return;
-  if (has_target_copies(context, row.get().config())) return row.edit().clear_stale();
+  if (has_target_copies(context, row.get())) return row.edit().clear_stale();
   // Such a copy may take the space without which the volume never reaches its target.
   const auto is_obstacle = [&](const wire::StaleCopy& stale) {
     return stale.is_out_of_space() ||
            (stale.last_full_epoch() == 0 && context.view.disks[stale.disk()].is_filling);
   };
   if (std::ranges::any_of(row.get().stale(), is_obstacle) &&
-      context.placement.count_groups(list_working_in_sync_disks(context, row.get().config())) >= 2) {
+      context.placement.count_groups(list_working_in_sync_disks(context, row.get())) >= 2) {
     auto& stale = *row.edit().mutable_stale();
     stale.erase(std::remove_if(stale.begin(), stale.end(), is_obstacle), stale.end());
   }
@@ -339,7 +340,7 @@ std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::Vo
   // The revision that marks the owner's copy also replaces the owner.
   record_scrub(row, current_report);
   reconfigure(context, row, current_report);
-  const bool is_degraded = !has_target_copies(context, row.get().config());
+  const bool is_degraded = !has_target_copies(context, row.get());
   if (is_degraded != (row.get().degraded_since_seconds() != 0)) {
     row.edit().set_degraded_since_seconds(is_degraded ? std::max<uint64_t>(1, context.wall_micros / 1'000'000)
                                                       : 0);

@@ -188,7 +188,7 @@ ResyncDemand GapFetcher::make_demand(ResyncPath path) const {
   if (is_commit_log(demand.volume)) return demand;
   std::set<SiteId> sites;
   for (const wire::Member& member : config.members()) {
-    if (!member.is_in_sync()) continue;
+    if (!is_usable_copy(map.get_volume(demand.volume), member)) continue;
     ++demand.full_copy_count;
     sites.insert(map.get_disk_site(member.disk()));
   }

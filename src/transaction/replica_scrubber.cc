@@ -1,6 +1,7 @@
 #include "transaction/replica_scrubber.h"
 
 #include <algorithm>
+#include <array>
 
 #include "cluster/outvoted_copy.h"
 #include "common/check.h"
@@ -21,6 +22,44 @@ constexpr Duration kMaxRetryDelay = 10min;
 
 uint64_t get_wall_seconds(const Runtime& runtime) { return runtime.get_wall_micros() / 1'000'000; }
 
+// Whether a scrub of `volume` would lack a marked copy, or a copy of a site's target.
+bool has_absent_copy(const ClusterMap& map, const wire::VolumeInfo& volume) {
+  std::array<uint32_t, 2> in_sync_counts{};
+  for (const wire::Member& member : volume.config().members()) {
+    if (!member.is_in_sync()) return true;
+    ++in_sync_counts[map.get_disk_site(member.disk())];
+  }
+  const bool has_target = std::ranges::min(in_sync_counts) >= map.get_settings().copies_per_site();
+  return std::ranges::any_of(volume.stale(), [&](const wire::StaleCopy& stale) {
+    return !has_target || is_mismatched(volume, stale.disk());
+  });
+}
+
+// Whether the outvoted copy on `disk` began to copy the volume after its verdict, and is in sync.
+bool is_rebuilt(const wire::VolumeInfo& volume, DiskId disk) {
+  const wire::Member* member = find_member(volume.config(), disk);
+  return is_outvoted(volume, disk) && member != nullptr && member->is_in_sync() &&
+         member->copy_start_epoch() > volume.last_scrub().epoch();
+}
+
+// Only a scrub makes such a copy usable again, so absent copies do not defer that scrub.
+bool has_rebuilt_copy(const wire::VolumeInfo& volume) {
+  return std::ranges::any_of(volume.last_scrub().mismatched_disks(),
+                             [&](DiskId disk) { return is_rebuilt(volume, disk); });
+}
+
+// Adds the marks of `volume` that `result`, a comparison without the absent copies, cannot remove: all but
+// those of rebuilt copies that match its majority.
+void retain_verdicts(const wire::VolumeInfo& volume, wire::ScrubResult& result) {
+  if (!result.has_majority()) result.clear_mismatched_disks();
+  for (const DiskId disk : volume.last_scrub().mismatched_disks()) {
+    const bool is_decided = result.has_majority() && is_rebuilt(volume, disk);
+    if (!is_decided && std::ranges::count(result.mismatched_disks(), disk) == 0)
+      result.add_mismatched_disks(disk);
+  }
+  result.set_has_majority(true);
+}
+
 }  // namespace
 
 ReplicaScrubber::Scrub::Scrub(const NodeContext& context, const wire::VolumeInfo& info)
@@ -28,8 +67,9 @@ ReplicaScrubber::Scrub::Scrub(const NodeContext& context, const wire::VolumeInfo
       epoch(info.config().epoch()),
       snapshot(context.runtime.generate_random() | 1),
       opener(context, snapshot, {volume}, WorkClass::kScrub) {
-  for (const wire::Member& member : info.config().members())
-    copies[member.disk()].progress_time = context.runtime.now();
+  for (const wire::Member& member : info.config().members()) {
+    if (member.is_in_sync()) copies[member.disk()].progress_time = context.runtime.now();
+  }
 }
 
 ReplicaScrubber::ReplicaScrubber(const NodeContext& context, Duration interval,
@@ -43,7 +83,8 @@ ReplicaScrubber::ReplicaScrubber(const NodeContext& context, Duration interval,
 bool ReplicaScrubber::is_due(const wire::VolumeInfo& volume) const {
   const wire::ScrubResult& last = volume.last_scrub();
   // A comparison without the stale copies could clear the finding, or lose the majority.
-  if (!last.mismatched_disks().empty() && !volume.stale().empty()) return false;
+  if (!last.mismatched_disks().empty() && has_absent_copy(context_.map, volume) && !has_rebuilt_copy(volume))
+    return false;
   // The differing copy may have been replaced.
   if (!last.mismatched_disks().empty() && last.epoch() != volume.config().epoch()) return true;
   const uint64_t period = std::max<int64_t>(1, interval_ / 1s);
@@ -65,9 +106,12 @@ void ReplicaScrubber::start_next_scrub() {
         unrecorded_results_.contains(id) || !is_due(volume)) {
       continue;
     }
+    const bool may_skip_log_only = has_rebuilt_copy(volume);
     // A rebuild comes first.
     const bool is_ready = volume.activated_epoch() == config.epoch() && config.members_size() >= 2 &&
-                          std::ranges::all_of(config.members(), &wire::Member::is_in_sync);
+                          std::ranges::all_of(config.members(), [&](const wire::Member& member) {
+                            return member.is_in_sync() || (member.is_log_only() && may_skip_log_only);
+                          });
     if (is_ready &&
         (oldest == nullptr || volume.last_scrub().time_seconds() < oldest->last_scrub().time_seconds()))
       oldest = &volume;
@@ -190,8 +234,10 @@ void ReplicaScrubber::record_result() {
       result.add_mismatched_disks(disk);
     }
   }
+  if (has_rebuilt_copy(volume) && has_absent_copy(context_.map, volume)) retain_verdicts(volume, result);
   if (!result.has_majority()) return;
   for (const DiskId disk : result.mismatched_disks()) {
+    if (!scrub_->copies.contains(disk)) continue;
     if (disk == volume.config().owner()) {
       listener_(scrub_->volume, true);
     } else {

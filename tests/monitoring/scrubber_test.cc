@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "cluster/outvoted_copy.h"
 #include "sim/scenario.h"
 
 namespace twinstore::sim {
@@ -96,6 +97,24 @@ TEST_F(ScrubberTest, FindingOutlastsTheAbsenceOfTheDifferingCopy) {
   scenario_->get_world().run_for(15s);
   ASSERT_EQ(find_member(get_volume().config(), disk.get_id()), nullptr);
   EXPECT_EQ(get_mismatched_disks(), std::vector{disk.get_id()});
+}
+
+TEST_F(ScrubberTest, ComparesRebuiltCopyBesideLogOnlyMember) {
+  start_cluster(2);
+  Disk& disk = get_member_disk(0);
+  invert_last_bit(disk);
+  ASSERT_TRUE(wait_for_scrub());
+  Cluster& cluster = scenario_->get_cluster();
+  // Without a spare disk in the north, the copy is rebuilt on `disk`. Each node has the id of its disk.
+  for (const NodeId node : cluster.list_nodes(kNorth)) {
+    if (find_member(get_volume().config(), node) == nullptr) cluster.get_machine(node).pause();
+  }
+  cluster.get_machine(get_member_disk(3).get_id()).pause();
+  scenario_->get_world().run_for(3s);
+  disk.wipe();
+  scenario_->get_world().run_for(20s);
+  ASSERT_TRUE(std::ranges::any_of(get_volume().config().members(), &wire::Member::is_log_only));
+  EXPECT_FALSE(is_outvoted(get_volume(), disk.get_id()));
 }
 
 TEST_F(ScrubberTest, NamesBothCopiesOfPlainMirror) {

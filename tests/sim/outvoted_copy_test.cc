@@ -191,6 +191,63 @@ TEST_F(OutvotedCopyTest, HasNoVoteInLaterScrubs) {
   EXPECT_EQ(read_value().text(), "right");
 }
 
+TEST_F(OutvotedCopyTest, IsNotCountedAsHealthy) {
+  ASSERT_TRUE(wait_for_new_owner());
+  cut_link();
+  run_for(2s);
+  v1::GetStatusResponse status = get_scenario().get_status().value();
+  EXPECT_EQ(status.volumes(0).healthy_copies(), 1);
+  EXPECT_EQ(status.volumes(0).survivable_failure_count(), 0);
+  EXPECT_EQ(std::ranges::count(status.findings(), "VOLUMES_ON_LAST_COPY", &v1::HealthFinding::code), 1);
+
+  get_cluster().get_disk(sibling_disk_).fail();
+  run_for(3s);
+  status = get_scenario().get_status().value();
+  EXPECT_EQ(std::ranges::count(status.findings(), "VOLUMES_UNAVAILABLE", &v1::HealthFinding::code), 1);
+  EXPECT_EQ(status.volumes(0).awaited_disks_size(), 1);
+}
+
+TEST_F(OutvotedCopyTest, ServesAfterARebuildWhileAnotherCopyIsStale) {
+  ASSERT_TRUE(wait_for_new_owner());
+  cut_link();
+  get_cluster().get_disk(altered_disk_).wipe();
+  ASSERT_TRUE(wait_until([&] { return !is_mismatched(get_volume(), altered_disk_); }));
+  get_cluster().get_disk(sibling_disk_).fail();
+  run_for(3s);
+  EXPECT_EQ(read_value().text(), "right");
+}
+
+TEST_F(OutvotedCopyTest, PartialScrubKeepsTheMarkOfAnAbsentCopy) {
+  ASSERT_TRUE(wait_for_new_owner());
+  alter_cell(3);
+  ASSERT_EQ(wait_for_mismatched_disks(), (std::vector<DiskId>{altered_disk_, 3}));
+  cut_power({3});
+  get_cluster().get_disk(altered_disk_).wipe();
+  ASSERT_TRUE(wait_until([&] { return !is_mismatched(get_volume(), altered_disk_); }));
+  EXPECT_TRUE(is_outvoted(get_volume(), 3));
+}
+
+TEST_F(OutvotedCopyTest, PartialScrubWithoutAMajorityKeepsTheVerdict) {
+  ASSERT_TRUE(wait_for_new_owner());
+  cut_power({3});
+  run_for(3s);
+  alter_cell(4);
+  const Epoch epoch = get_volume().last_scrub().epoch();
+  get_cluster().get_disk(altered_disk_).wipe();
+  ASSERT_TRUE(wait_until([&] { return get_volume().last_scrub().epoch() > epoch; }));
+  EXPECT_TRUE(is_outvoted(get_volume(), altered_disk_));
+  EXPECT_FALSE(is_outvoted(get_volume(), sibling_disk_));
+}
+
+TEST_F(OutvotedCopyTest, EqualSiblingDoesNotEndTheVerdictInALinkCut) {
+  ASSERT_TRUE(wait_for_new_owner());
+  cut_link();
+  alter_cell(sibling_disk_);
+  run_for(30s);
+  EXPECT_TRUE(is_outvoted(get_volume(), altered_disk_));
+  alter_cell(sibling_disk_);
+}
+
 // The parameter is the seed.
 class OutvotedCopyFaultTest : public OutvotedCopyTest, public testing::WithParamInterface<uint64_t> {
  protected:
