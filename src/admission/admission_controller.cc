@@ -12,6 +12,9 @@ constexpr double kBytesPerUnit = 2048;
 // The compaction debt at which the pressure on writes is 1. Counters would show it only once writes stall.
 constexpr double kMaxCompactionDebt = 0.6;
 constexpr Duration kCounterRetryDelay = 100ms;
+// A volume's stall may outlast the transfer that caused it by this long: buffers drain, and heartbeats
+// arrive.
+constexpr Duration kTransferDrainTime = 500ms;
 
 }  // namespace
 
@@ -175,13 +178,17 @@ void AdmissionController::add_running_counters(int count) {
 }
 
 void AdmissionController::release_stalled_writes() {
+  if (load_.get_live_traffic().has_link_backlog || load_.has_disk_stall())
+    transfer_end_time_ = runtime_.now() + kTransferDrainTime;
+  // A large entry on a slow link or disk also stalls its volume. More commits would prolong that stall.
+  const bool is_transferring = runtime_.now() < transfer_end_time_;
   backlogged_volumes_.clear();
   const std::set<VolumeId> stalled_volumes = load_.list_stalled_volumes();
   if (stalled_volumes.empty()) return;
   for (Ticket* ticket : started_tickets_) {
     // A stalled volume takes commits without delay until its credit is used up.
     if (ticket->is_blocked_ ||
-        (ticket->grant_ && runtime_.now() - ticket->grant_->start_time < kTargetLatency))
+        (ticket->grant_ && (is_transferring || runtime_.now() - ticket->grant_->start_time < kTargetLatency)))
       continue;
     for (const VolumeId volume : ticket->volumes_) {
       if (!stalled_volumes.contains(volume)) continue;

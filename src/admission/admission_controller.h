@@ -133,6 +133,8 @@ class AdmissionController {
   std::list<Ticket*> started_tickets_;
   // The stalled volumes for which one of them waits.
   std::set<VolumeId> backlogged_volumes_;
+  // Until then, a backlog of the link or of a disk may explain a stalled volume.
+  Time transfer_end_time_ = Time::min();
 
   // Of small counter requests: those in progress, and the starts and the time in progress since the last
   // adjustment.

@@ -231,6 +231,29 @@ TEST_P(AdmissionTest, SlowLargeWritesTakeTurnsAcrossNodes) {
   EXPECT_GT(measure_concurrency(uploads, 10s), 0.95 * 4);
 }
 
+TEST_P(AdmissionTest, CommitToAStalledVolumeKeepsItsTurnWhileTheLinkOrADiskIsBacklogged) {
+  // The peer's load is set here, in place of its samples.
+  is_first_silent = true;
+  wire::Heartbeat heartbeat;
+  wire::NodeLoad& peer_load = *heartbeat.mutable_load();
+  repeat_task(timing.heartbeat_interval, [&] { second.load.handle_heartbeat(first.id, heartbeat); });
+  const TicketPointer ticket = *second.admission.admit(
+      {.priority = WorkClass::kBatch, .is_commit = true, .deadline = runtime.now() + 10s});
+  ticket->charge(4096, 0);
+  ticket->set_volume_lister([] { return std::vector<VolumeId>{1}; });
+  ticket->wait_for_start([](const Result<>& started) { EXPECT_TRUE(started); });
+  peer_load.add_stalled_volumes(1);
+  for (const bool has_link_backlog : {true, false}) {
+    peer_load.set_has_link_backlog(has_link_backlog);
+    peer_load.set_has_disk_stall(!has_link_backlog);
+    runtime.run_for(2s);
+    EXPECT_TRUE(second.load.is_turn_claimed());
+  }
+  peer_load.clear_has_disk_stall();
+  runtime.run_for(1s);
+  EXPECT_FALSE(second.load.is_turn_claimed());
+}
+
 TEST_P(AdmissionTest, LargeCounterRequestsWaitAndSmallOnesDoNot) {
   ClientGroup large{.priority = WorkClass::kCounter, .operation_count = 10000, .service_time = 400ms};
   counters_per_second = 100;
