@@ -10,6 +10,8 @@ namespace {
 constexpr double kMaxSnapshotFraction = 0.93;
 // Replaced copies return their space with a delay, so a shorter wait is not reported.
 constexpr Duration kSpaceWaitReportDelay = 15s;
+// Above this fraction, the waiting copies' unapplied entries may fill the disk within that delay.
+constexpr double kMaxSpaceWaitFraction = 0.94;
 // A copy that has not asked for this long has left its disk.
 constexpr Duration kSpaceWaitExpiry = 2s;
 
@@ -105,7 +107,12 @@ bool FetchScheduler::check_space(const ResyncDemand& demand, uint64_t used_bytes
   const Time now = runtime_.now();
   SpaceWait& wait = space_waits_[demand.target];
   if (wait.volume == 0 || now - wait.check_time > kSpaceWaitExpiry) wait = {demand.volume, now, now};
-  if (wait.volume == demand.volume) wait.check_time = now;
+  if (wait.volume != demand.volume) return false;
+  wait.check_time = now;
+  // Beside a last full copy, the logs of other copies may still complete this one.
+  if (demand.full_copy_count > 1 &&
+      static_cast<double>(used_bytes) > kMaxSpaceWaitFraction * static_cast<double>(capacity_bytes))
+    wait.start_time = now - kSpaceWaitReportDelay;
   return false;
 }
 

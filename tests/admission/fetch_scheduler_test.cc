@@ -66,6 +66,17 @@ TEST_F(FetchSchedulerTest, WaitingFetchesDoNotBlockALastCopy) {
   EXPECT_TRUE(permits.contains(9));
 }
 
+TEST_F(FetchSchedulerTest, NearlyFullDiskReportsARedundantWaitingCopyWithoutDelay) {
+  request_chunks(1, 2, ResyncPath::kLink);
+  request_permit({.volume = 3, .target = 3, .full_copy_count = 1});
+  runtime.run_for(1ms);
+  EXPECT_FALSE(permits.at(1)->check_space(935, 1000));
+  EXPECT_FALSE(permits.at(2)->check_space(945, 1000));
+  EXPECT_FALSE(permits.at(3)->check_space(945, 1000));
+  EXPECT_THAT(scheduler.make_report().out_of_space_copies(),
+              ElementsAre(testing::Property(&wire::RepairReport::Copy::volume, 2)));
+}
+
 TEST_F(FetchSchedulerTest, YieldingKeepsLastCopiesAndOneFetchPerPath) {
   scheduler.set_yielding(true);
   request_chunks(1, 5, ResyncPath::kLink);

@@ -1,0 +1,17 @@
+# S7: a returning site fills its disks, and the intact site refuses writes
+
+Model-written. Found by a model that tested the space and overload fixes. Shortened, and still open.
+
+**How it showed.** Disks of 200 MiB were 77% full. North returned over a 24 Mb/s link under 0.9 MB/s of overwrites, and reached 95%. All puts were refused for about 16 s.
+
+**Cause.** Syncing members keep their unapplied entries without a limit, and fetch no snapshot over 93%. A copy that waited for space was given up only after 15 s.
+
+**Partial fix.** Over 94%, a waiting copy whose volume has two full copies is reported at once. Puts are then refused for about 5 s.
+
+**Rejected.** Ignoring syncing members in `SpaceGuard` would run the disk out of space, and fail its in-sync copies. Stopping every former full copy on a full disk would delete copies that need only a few entries and have no room for a rebuild.
+
+**Tests.** `NearlyFullDiskReportsARedundantWaitingCopyWithoutDelay`. The known issue `storage/syncing_disk_stops_all_writes` shows the remainder.
+
+**Cost.** Over 94%, a stale copy is given up although space might have returned within 15 s.
+
+**Remains.** A disk reports one copy at a time, and stays full until it is below 90%. A complete fix needs a budget for unapplied entries. The finder also saw a full disk evicted and readmitted for over 3 minutes; that variant was not rerun.
