@@ -163,7 +163,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ChangeFeedTest, testing::Range<uint64_t>(1, 21))
 
 using AbortedAddTest = ScenarioTest;
 
-TEST_F(AbortedAddTest, FeedWithholdsNoChangeAfterAConcurrentAddFails) {
+TEST_F(AbortedAddTest, FeedWithholdsNoChangeAfterAConcurrentAddTimesOut) {
   start_cluster({.keyspaces = {{"north", kNorth, 8}, {"south", kSouth, 1}}, .scrub_interval = 24h});
   Client& client = get_cluster().add_client(kNorth);
   v1::ReadChangesRequest read;
@@ -186,15 +186,15 @@ TEST_F(AbortedAddTest, FeedWithholdsNoChangeAfterAConcurrentAddFails) {
     request.set_transaction_id(fmt::format("add-{}", should_fail));
     add_increment(request, "north/sum", 1);
     if (should_fail) add_condition(request, "south/absent", 1);
-    client.commit(request, {}, [](const auto&) {});
+    client.commit(request, {.timeout = 500ms}, [](const auto&) {});
     run_for(50ms);
   }
   run_for(100ms);
   const v1::ReadChangesResponse withheld = read_page();
   EXPECT_EQ(withheld.changes_size(), 0);
   EXPECT_FALSE(withheld.is_caught_up());
-  get_cluster().get_network().remove_fault(lost_locks);
   run_for(1s);
+  get_cluster().get_network().remove_fault(lost_locks);
   EXPECT_EQ(read_page().changes_size(), 1);
 }
 
