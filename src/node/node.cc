@@ -220,15 +220,17 @@ void Node::handle_map_update(const wire::MapUpdate& update) {
       handle_message(entry.sender, entry.message);
     }
   }
+  const Time now = runtime_.now();
   volumes_.resume_transactions();
   reads_.tick();
-  commits_.tick();
+  commits_.tick(now);
   // The new revision in a heartbeat releases this node's leases, which the new owners wait for.
   if (has_lost_ownership) send_heartbeats();
 }
 
 void Node::tick() {
-  pauses_.record_progress(runtime_.now());
+  const Time now = runtime_.now();
+  pauses_.record_progress(now);
   context_.in_flight.tick();
   if (disks_.tick(volumes_)) send_report();
   volumes_.tick();
@@ -236,7 +238,7 @@ void Node::tick() {
   changes_.tick();
   scrubber_.tick();
   reads_.tick();
-  commits_.tick();
+  commits_.tick(now);
 }
 
 void Node::schedule_deadline_tick(const RequestContext& request) {
@@ -246,8 +248,9 @@ void Node::schedule_deadline_tick(const RequestContext& request) {
     scans_.tick();
     changes_.tick();
     reads_.tick();
+    const Time tick_time = runtime_.now();
     volumes_.resume_transactions();
-    commits_.tick();
+    commits_.tick(tick_time);
   }));
 }
 

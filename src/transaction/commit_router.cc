@@ -80,7 +80,8 @@ void CommitRouter::forward_commit(uint64_t call_id, PendingCommit& commit, bool 
   forwarded.set_priority(static_cast<uint32_t>(commit.request.priority));
   // The margin lets a refusal arrive before this node's own deadline.
   const Duration remaining = commit.request.deadline - context_.runtime.now();
-  forwarded.set_timeout_ms(std::max<int64_t>(0, remaining / 1ms * 9 / 10));
+  const Duration margin = std::max(remaining / 10, std::min<Duration>(remaining / 2, 5 * kTickInterval));
+  forwarded.set_timeout_ms(std::max<int64_t>(0, (remaining - margin) / 1ms));
   commit.is_probing = is_probe;
   if (!is_probe) *forwarded.mutable_plan() = *commit.plan;
   commit.forwarded->send(context_, commit.log, std::move(message));
@@ -115,8 +116,7 @@ void CommitRouter::fail_commit(const PendingCommit& commit, Error error) {
   commit.done(tl::unexpected(std::move(error)), is_stored);
 }
 
-void CommitRouter::tick() {
-  const Time now = context_.runtime.now();
+void CommitRouter::tick(Time now) {
   std::vector<PendingCommit> unanswered;
   for (auto entry = calls_.begin(); entry != calls_.end();) {
     auto& [call_id, commit] = *entry;

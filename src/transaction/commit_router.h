@@ -29,7 +29,8 @@ class CommitRouter {
   void commit(RequestContext request, const v1::CommitRequest& body, CommitCompletion done);
   void handle_result(wire::CommitResult& result);
   // Also call after a map change.
-  void tick();
+  // `now` precedes the last tick of the local coordinators, so that they have refused every call that is due.
+  void tick(Time now);
 
  private:
   struct PendingCommit {

@@ -27,13 +27,18 @@ class FullControllerDiskTest(MaintenanceTestCase):
         list_command = f"controller list --config {self.lab_directory / 'witness/config.toml'}"
         self.wait_until_healthy()
 
-        with contextlib.suppress(OSError), (data_directory / "filler").open("wb", buffering=0) as filler:
-            while True:
-                filler.write(bytes(1 << 20))
+        def fill_file_system() -> None:
+            with contextlib.suppress(OSError), (data_directory / "filler").open("ab", buffering=0) as filler:
+                while True:
+                    filler.write(bytes(1 << 20))
+
+        fill_file_system()
         deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
         while "its file system is full" not in (output := self.run_command(list_command)):
             self.assertLess(time.monotonic(), deadline, output)
             self.assertFalse((data_directory / "etcd.retired").exists())
+            # A failed allocation of etcd returns its space.
+            fill_file_system()
             # Each token enlarges etcd's database.
             self.run_program("bash", "-c", f"twinstore token create t{time.monotonic_ns()} --role reader || true")
 

@@ -223,5 +223,21 @@ TEST_F(CommitLogAttempt, L14NodeThatNeverReturnsBlocksNoTakeover) {
   EXPECT_EQ(get_scenario().get(kKey, 3s).value().value().text(), "before");
 }
 
+TEST_F(CommitLogAttempt, RefusalOfAForwardedCommitPrecedesAShortDeadline) {
+  const NodeId node = find_coordinator();
+  ASSERT_TRUE(fail_owner(get_commit_log(node)));
+  run_for(1s);
+  const FaultId locks = hold_messages(Message::kLock);
+  get_network().add_fault({.sources = get_cluster().list_peers(),
+                           .targets = {node},
+                           .selector = [](const Message& message) { return message.has_commit_result(); },
+                           .extra_latency = 50ms});
+  const auto response =
+      wait_for_commit(start_single_call(make_increments("short", {"north/sum", "south/sum"}), node, 200ms));
+  ASSERT_FALSE(response);
+  EXPECT_FALSE(is_outcome_unknown(response.error())) << response.error().message;
+  get_network().remove_fault(locks);
+}
+
 }  // namespace
 }  // namespace twinstore::sim

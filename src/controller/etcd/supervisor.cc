@@ -35,7 +35,8 @@ constexpr Duration kEnvironmentCheckInterval = 2s;
 constexpr Duration kSubstituteDelay = 500ms;
 // See ChildProcess::poll_exit_code().
 constexpr int kFirstSignalExitCode = 128;
-// etcd's largest allocation is a log segment. With less free space, its exit may be due to ENOSPC.
+// etcd preallocates two log segments, and a failed allocation returns its space. With room for less than
+// both, its exit may be due to ENOSPC.
 constexpr uintmax_t kLogSegmentBytes = 64'000'000;
 
 bool add_admitted_controller(wire::SupervisorState& state, PeerId controller) {
@@ -212,7 +213,7 @@ void EtcdSupervisor::run_tick() {
 void EtcdSupervisor::handle_member_exit(int exit_code) {
   // etcd exits by itself if its data is damaged, if it has been removed, or if its machine fails it.
   needs_replacement_ |= exit_code < kFirstSignalExitCode &&
-                        check_free_space(config_, kLogSegmentBytes).has_value() &&
+                        check_free_space(config_, 2 * kLogSegmentBytes).has_value() &&
                         check_etcd_environment(config_).has_value();
   stop_member(fmt::format("it exited with code {}; see {}", exit_code, get_etcd_log_path(config_).string()));
 }
