@@ -26,7 +26,4 @@ Volumes and commit logs recover once every such disk has reported or is declared
 
 **Cost:** one disk that does not return stops all volumes until it is declared lost. Three new fields in the map and in reports.
 
-**Not fixed:** the recovered map lacks the nodes, disks and keyspaces that the lost revisions added, so their copies are not consulted. The event `VOLUMES_NOT_RECOVERED` names the volumes of such a keyspace. A later `keyspace add` reuses their ids, so a node deletes the old cells before it creates the new copy (`LostKeyspaceTest`).
-
-`operations/recover-ignores-added-nodes` shows that a volume that had moved to added nodes serves an older value, although those nodes run.
-A fix needs nodes to store which disks their maps had, and a way to admit those disks or declare them lost. Waiting only for unknown nodes that report would depend on the order of the starts. Neither was built.
+Nodes, disks and keyspaces that the lost revisions added have [their own fix](bug-D4-added-nodes.md).

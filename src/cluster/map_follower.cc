@@ -6,6 +6,7 @@
 #include <sstream>
 #include <utility>
 
+#include "cluster/map_outline.h"
 #include "cluster/update_codec.h"
 
 namespace twinstore {
@@ -39,7 +40,11 @@ MapFollower::MapFollower(Runtime& runtime, Transport& transport, StateFile& stat
     spdlog::error("the map state file is not in format version {}; any map revision is accepted",
                   kStateVersion);
     persisted_revision_ = 0;
+    return;
   }
+  // In release 0.2.0, nothing follows the first line.
+  if (!outline_.ParseFromString(state.substr(state.find('\n') + 1))) outline_.Clear();
+  serialized_outline_ = outline_.SerializeAsString();
 }
 
 bool MapFollower::has_conflict() const {
@@ -106,9 +111,7 @@ void MapFollower::apply_update(PeerId sender, const wire::MapUpdate& update, con
     return;
   }
   first_older_offer_time_.reset();
-  persisted_revision_ = map_.get_revision();
-  persisted_hash_ = map_.get_hash();
-  state_file_.store(fmt::format("{} {} {}\n", kStateVersion, persisted_revision_, persisted_hash_));
+  persist_state(update);
   if (update.is_complete()) {
     deltas_.clear();
     delta_bytes_ = 0;
@@ -117,6 +120,19 @@ void MapFollower::apply_update(PeerId sender, const wire::MapUpdate& update, con
   }
   set_peer_addresses(transport_, update);
   listener_(update);
+}
+
+void MapFollower::persist_state(const wire::MapUpdate& update) {
+  persisted_revision_ = map_.get_revision();
+  persisted_hash_ = map_.get_hash();
+  const bool was_outline_unmerged =
+      std::exchange(is_outline_unmerged_, find_recovery_lacking_outline(map_, outline_) != 0);
+  if (!is_outline_unmerged_ && (was_outline_unmerged || is_outline_outdated(outline_, map_, update))) {
+    outline_ = make_map_outline(map_);
+    serialized_outline_ = outline_.SerializeAsString();
+  }
+  state_file_.store(
+      fmt::format("{} {} {}\n{}", kStateVersion, persisted_revision_, persisted_hash_, serialized_outline_));
 }
 
 void MapFollower::retain_delta(wire::MapUpdate packed) {

@@ -12,7 +12,7 @@
 namespace twinstore {
 
 // Keeps a process's copy of the cluster map current, from controllers or from any peer (C9), and serves
-// updates to peers. It persists the latest revision and hash, and refuses an older or forked map. It
+// updates to peers. It persists the latest revision, hash and outline, and refuses an older or forked map. It
 // passes the addresses in the map to the transport.
 class MapFollower {
  public:
@@ -24,6 +24,10 @@ class MapFollower {
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // The highest revision that this process has applied, in this run or an earlier one.
   [[nodiscard]] Revision get_persisted_revision() const { return persisted_revision_; }
+  // The persisted map outline, if a forced recovery has yet to merge it into the map; otherwise null.
+  [[nodiscard]] const wire::MapUpdate* find_unmerged_outline() const {
+    return is_outline_unmerged_ ? &outline_ : nullptr;
+  }
   // A forked map was offered recently, or only maps older than the persisted one are on offer.
   [[nodiscard]] bool has_conflict() const;
 
@@ -39,6 +43,7 @@ class MapFollower {
  private:
   // `packed` is the form in which `update` travels.
   void apply_update(PeerId sender, const wire::MapUpdate& update, const wire::MapUpdate* packed);
+  void persist_state(const wire::MapUpdate& update);
   void retain_delta(wire::MapUpdate packed);
   void send_request();
 
@@ -50,6 +55,9 @@ class MapFollower {
 
   Revision persisted_revision_ = 0;
   uint64_t persisted_hash_ = 0;
+  wire::MapUpdate outline_;
+  std::string serialized_outline_;
+  bool is_outline_unmerged_ = false;
   std::optional<Time> fork_time_;
   std::optional<Time> first_older_offer_time_;
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/health_findings.h"
+#include "cluster/map_outline.h"
 #include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
 #include "cluster/status.h"
@@ -168,6 +169,14 @@ Result<AdminChange> plan_call(const ClusterMap& map, const ClusterView& view, co
 
 Result<AdminChange> plan_admin_change(const ClusterMap& map, const ClusterView& view,
                                       const wire::AdminCall& call) {
+  if (const wire::DiskInfo* disk = find_disk_without_inventory(map);
+      disk != nullptr && (call.method() == "AddKeyspace" || call.method() == "AddDisks")) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "refused: disk {} has not reported since `controller recover`, and its node may know of "
+        "earlier additions; bring it back or declare it lost",
+        disk->name());
+  }
   if (call.method() == "SetDraining") return plan_call<v1::SetDrainingRequest>(map, view, call);
   if (call.method() == "CreateToken") return plan_call<v1::CreateTokenRequest>(map, view, call);
   if (call.method() == "RevokeToken") return plan_call<v1::RevokeTokenRequest>(map, view, call);

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "cluster/map_outline.h"
 #include "controller/admin_changes.h"
 #include "controller/inventory_planner.h"
+#include "controller/outline_planner.h"
 #include "controller/token_changes.h"
 
 namespace twinstore {
@@ -99,7 +101,10 @@ void Controller::handle_message(PeerId sender, wire::PeerMessage& message) {
       peers_.add_report(sender, message.controller_report(), runtime_.now());
       return follower_.observe_revision(sender, message.controller_report().map_revision());
     case wire::PeerMessage::kMapUpdate:
-      return follower_.handle_update(sender, message.map_update());
+      if (!is_map_outline(message.map_update())) return follower_.handle_update(sender, message.map_update());
+      if (is_active() && message.map_update().revision() > offered_outline_.revision())
+        offered_outline_ = message.map_update();
+      return;
     case wire::PeerMessage::kMapRequest:
       return follower_.handle_request(sender, message.map_request());
     case wire::PeerMessage::kAdminCall:
@@ -241,6 +246,8 @@ void Controller::decide() {
     return apply_admin_call(view);
   }
   if (disks == planned_disks_ && !is_routine_due) return;
+  if (auto update = plan_outline_merge(get_map(), std::exchange(offered_outline_, {})))
+    return commit(std::move(*update), [](Result<>) {});
   if (std::optional<wire::MapUpdate> update = plan_inventories(get_map(), view))
     return commit(std::move(*update), [](Result<>) {});
   planned_disks_ = std::move(disks);

@@ -121,6 +121,8 @@ class Controller : public PeerHandler {
   Time latest_sample_time_;
   // The condition and incarnation of each disk when a revision was last planned.
   DiskConditions planned_disks_;
+  // The latest map outline that a node has sent since the last plan.
+  wire::MapUpdate offered_outline_;
   std::optional<PreparedFailover> failover_;
   // When each node that is behind this controller's map gets the missing updates.
   std::map<NodeId, Time> map_send_times_;

@@ -93,6 +93,8 @@ void MapWriter::commit(wire::MapUpdate update, Completion<> done) {
   TWINSTORE_CHECK(!is_committing_);
   const ClusterMap& map = follower_.get_map();
   for (wire::Event& event : *update.mutable_events()) {
+    // An event from a map outline keeps its revision and time.
+    if (event.revision() != 0) continue;
     event.set_revision(map.get_revision() + 1);
     event.set_wall_micros(runtime_.get_wall_micros());
   }

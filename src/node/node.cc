@@ -9,6 +9,7 @@ namespace {
 
 // In reports.
 constexpr uint64_t kRepairReportPeriod = 20;
+constexpr uint64_t kOutlineSendPeriod = 20;
 
 std::set<NodeId> list_working_peers(const ClusterMap& map, NodeId node) {
   std::set<NodeId> peers;
@@ -309,6 +310,15 @@ void Node::send_report() {
   if (report_sequence_ % kRepairReportPeriod == 1) {
     *report.mutable_repairs() = pacer_.get_scheduler().make_report();
     disks_.add_usage(report);
+  }
+  if (const wire::MapUpdate* outline = map_follower_.find_unmerged_outline()) {
+    // An inventory would end the volumes' wait before the map has the disks that only the outline names.
+    for (wire::DiskReport& disk : *report.mutable_disks()) disk.clear_inventory();
+    if (report_sequence_ % kOutlineSendPeriod == 0) {
+      wire::PeerMessage offer;
+      *offer.mutable_map_update() = *outline;
+      for (const PeerId controller : options_.controllers) transport_.send(controller, Lane::kData, offer);
+    }
   }
   for (const PeerId controller : options_.controllers) transport_.send(controller, Lane::kControl, message);
 }

@@ -35,7 +35,7 @@ void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) 
     if (context_.map.find_volume(stored.id) != nullptr) {
       add_copy(disk, stored);
     } else {
-      unknown_volumes_[disk.id].insert(stored.id);
+      unknown_volumes_[disk.id].emplace(stored.id, stored);
     }
   }
   for (const auto& [id, info] : context_.map.get_all_volumes()) apply_volume(id);
@@ -96,6 +96,11 @@ void VolumeHost::schedule_lease_release() {
 }
 
 void VolumeHost::apply_volume(VolumeId volume) {
+  // No volume is created while an inventory is awaited, so the map has regained the stored one.
+  for (auto& [disk, stored_volumes] : unknown_volumes_) {
+    if (context_.map.get_disk(disk).inventory_revision() == 0) continue;
+    if (const auto stored = stored_volumes.extract(volume)) add_copy(disks_.at(disk), stored.mapped());
+  }
   const std::set<DiskId> copy_disks = get_copy_disks(context_.map.get_volume(volume));
   for (const DiskId id : copy_disks) {
     const auto disk = disks_.find(id);
@@ -247,7 +252,7 @@ void VolumeHost::tick() {
 }
 
 void VolumeHost::fill_inventory(DiskId disk, wire::DiskInventory& inventory) {
-  for (const VolumeId volume : unknown_volumes_[disk]) inventory.add_copies()->set_volume(volume);
+  for (const auto& [volume, stored] : unknown_volumes_[disk]) inventory.add_copies()->set_volume(volume);
   for (const auto& [key, copy] : all_copies_) {
     if (copy->get_disk() != disk) continue;
     const Replica& replica = copy->get_replication().get_replica();

@@ -57,9 +57,9 @@ class VolumeHost final : public DiskSet::Listener {
   absl::flat_hash_map<VolumeId, absl::InlinedVector<HostedVolume*, 1>> copies_;
   // The same copies, for visiting them all.
   std::map<std::pair<VolumeId, DiskId>, std::unique_ptr<HostedVolume>> all_copies_;
-  // Stored volumes that a forced recovery has dropped from the map. Their data stays until a new volume with
-  // the same id gets a copy on that disk.
-  std::map<DiskId, std::set<VolumeId>> unknown_volumes_;
+  // Stored volumes that a forced recovery has dropped from the map. Their data stays until a map outline
+  // restores them, or a new volume with the same id gets a copy on that disk.
+  std::map<DiskId, std::map<VolumeId, StoredVolume>> unknown_volumes_;
   TickSchedule ticks_;
   // Volumes that this node owns and may not serve yet.
   std::set<VolumeId> new_owners_;

@@ -1,9 +1,16 @@
 """`controller recover` on a site that was down or cut off while the other site acknowledged writes."""
 
+import json
 import time
 import unittest
 
-from maintenance_test_case import WAIT_TIMEOUT_SECONDS, MaintenanceTestCase, has_finding, list_all_volumes
+from maintenance_test_case import (
+    WAIT_TIMEOUT_SECONDS,
+    MaintenanceTestCase,
+    find_free_addresses,
+    has_finding,
+    list_all_volumes,
+)
 
 KEY = "north/license"
 
@@ -42,7 +49,7 @@ class RecoveryTestCase(MaintenanceTestCase):
 class OutdatedSurvivorTestCase(RecoveryTestCase):
     def setUp(self) -> None:
         self.wait_until_healthy()
-        self.run_command(f"put {KEY} valid --timeout 60")
+        self.prepare_cluster()
         self.inject_faults("kill", "controller:south-c1", "controller:south-c2", "node:south-01", "node:south-02")
         # The nodes may have applied a revision that South's controllers lack, which would stop the recovery.
         for node in ("south-01", "south-02"):
@@ -51,6 +58,9 @@ class OutdatedSurvivorTestCase(RecoveryTestCase):
         self.inject_faults("kill", "controller:witness", "site:north")
         self.inject_faults("start", "site:south")
         self.recover_and_expect_waiting_volumes()
+
+    def prepare_cluster(self) -> None:
+        self.run_command(f"put {KEY} valid --timeout 60")
 
     def write_in_north(self) -> None:
         self.run_command(f"put {KEY} revoked --timeout 120")
@@ -84,6 +94,9 @@ class LostKeyspaceTest(OutdatedSurvivorTestCase):
         self.write_records("filler", value_bytes=7000)
 
     def test_lost_keyspace_is_reported_and_its_successor_starts_empty(self) -> None:
+        # Without their map outlines, North's nodes cannot describe the keyspace.
+        for node in ("north-01", "north-02"):
+            (self.lab_directory / node / "state").unlink()
         self.inject_faults("start", "controller:witness", "site:north")
         self.wait_until_healthy()
         self.run_command("keyspace add west --volumes 1")
@@ -92,6 +105,79 @@ class LostKeyspaceTest(OutdatedSurvivorTestCase):
         self.run_command("put west/new other --timeout 60")
         self.assertNotIn("west/old", self.run_command("export west/"))
         self.assertIn("VOLUMES_NOT_RECOVERED", self.run_command("events --limit 200"))
+
+
+class LostSettingsTest(OutdatedSurvivorTestCase):
+    def write_in_north(self) -> None:
+        super().write_in_north()
+        self.run_command("keyspace add west --volumes 3")
+        self.run_command("put west/old value --timeout 60")
+        self.run_command("token revoke clerk")
+        self.run_command("token create auditor --role reader")
+
+    def prepare_cluster(self) -> None:
+        # etcd persists a revision's commit index with a later entry, so the last token may be lost.
+        for name in ("clerk", "intern", "spare"):
+            self.run_command(f"token create {name} --role writer")
+        revision = int(self.wait_until_healthy()["mapRevision"])
+        super().prepare_cluster()
+        self.wait_for_status(lambda status: int(status["mapRevision"]) > revision)
+
+    def test_returning_nodes_restore_keyspaces_and_tokens(self) -> None:
+        self.assertIn("declare it lost", self.run_command("keyspace add east --volumes 1", exit_code=1))
+        self.run_command("token revoke intern")
+        self.run_command("token create rescuer --role admin")
+        self.inject_faults("start", "controller:witness", "site:north")
+        self.wait_until_healthy()
+        self.assertIn("value", self.run_command("get west/old --timeout 60"))
+        tokens = self.run_command("token list")
+        self.assertEqual(
+            [name for name in ("clerk", "intern", "auditor", "rescuer") if name in tokens], ["auditor", "rescuer"]
+        )
+
+
+class AddedNodesTest(OutdatedSurvivorTestCase):
+    lab_options = RecoveryTestCase.lab_options + " --disks-per-node 1"
+    added_nodes = ("north-03", "north-04")
+
+    def write_in_north(self) -> None:
+        self.run_command(f"put {KEY} renewed --timeout 120")
+        processes = []
+        for name in self.added_nodes:
+            peer_address, client_address = find_free_addresses()
+            self.run_command(
+                f"node add {name} d01 --directory lab --site north --disk-group {name}-group "
+                f"--peer-address {peer_address} --client-address {client_address}"
+            )
+            config_path = self.lab_directory / "client.json"
+            config = json.loads(config_path.read_text())
+            config["sites"]["north"].append(f"https://{client_address}")
+            config_path.write_text(json.dumps(config))
+            processes.append(self.start_node(name))
+            self.wait_for_disk_state(f"{name}-d01", "UP")
+        for name in ("north-01", "north-02"):
+            self.inject_faults("kill", f"node:{name}")
+            self.wait_for_disk_state(f"{name}-d01", "DOWN")
+            self.wait_for_status(
+                lambda status: all(volume.get("healthyCopies", 0) >= 2 for volume in list_all_volumes(status))
+            )
+        super().write_in_north()
+        for process in processes:
+            process.kill()
+            process.wait()
+
+    def test_volumes_wait_for_added_nodes_and_keep_their_writes(self) -> None:
+        self.inject_faults("start", "controller:witness", "site:north")
+        for name in ("north-01", "north-02"):
+            self.wait_for_disk_state(f"{name}-d01", "UP")
+        self.assertEqual(self.run_program("bash", "-c", f"twinstore get {KEY} --timeout 10 || true"), "")
+        self.wait_for_status(
+            lambda status: all("north-03-d01" in volume.get("awaitedDisks", []) for volume in status["commitLogs"])
+        )
+        for name in self.added_nodes:
+            self.start_node(name)
+        self.wait_until_healthy()
+        self.assertIn("revoked", self.run_command(f"get {KEY} --timeout 60"))
 
 
 class CutOffSurvivorTest(RecoveryTestCase):

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "cluster/cluster_map.h"
+
+// A map outline is what operators have made of the cluster: its nodes, disks, settings and volume ids, and
+// the event of their latest action. Nodes persist it, so that it outlives the controllers.
+namespace twinstore {
+
+wire::MapUpdate make_map_outline(const ClusterMap& map);
+// Unlike a revision of the map, an outline has no hash.
+inline bool is_map_outline(const wire::MapUpdate& update) {
+  return update.hash() == 0 && update.compressed().empty();
+}
+
+// Whether `outline` lacks something after `update` has produced `map`.
+bool is_outline_outdated(const wire::MapUpdate& outline, const ClusterMap& map,
+                         const wire::MapUpdate& update);
+
+// The revision of the forced recovery that dropped a part of `outline` from `map`, while that recovery still
+// waits for an inventory. Otherwise 0.
+Revision find_recovery_lacking_outline(const ClusterMap& map, const wire::MapUpdate& outline);
+
+// A disk that a forced recovery waits for, or null. Its node may know ids that `map` has not assigned.
+const wire::DiskInfo* find_disk_without_inventory(const ClusterMap& map);
+
+}  // namespace twinstore
