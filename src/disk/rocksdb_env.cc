@@ -5,6 +5,7 @@
 #include <rocksdb/perf_level.h>
 #include <unistd.h>
 
+#include <optional>
 #include <thread>
 
 #include "disk/direct_appender.h"
@@ -23,6 +24,8 @@ using rocksdb::IOStatus;
 using rocksdb::Slice;
 
 thread_local bool are_reads_refused = false;
+// Has a value on a compaction's thread.
+thread_local std::optional<std::chrono::microseconds> deferred_sleep;
 
 // A full disk is a plain I/O error, so that RocksDB does not try to resume by itself.
 template <typename T>
@@ -241,8 +244,21 @@ class DiskEnv final : public rocksdb::EnvWrapper {
     } else {
       compaction_queue_.submit(WorkClass::kResync, [this, job] {
         const bool is_urgent = hooks_.get_compaction_debt() >= kUrgentCompactionDebt;
-        run_with_niceness(is_urgent ? kUrgentCompactionNiceness : kCompactionNiceness, job);
+        run_with_niceness(is_urgent ? kUrgentCompactionNiceness : kCompactionNiceness, [&job] {
+          deferred_sleep.emplace(0);
+          job();
+          std::this_thread::sleep_for(deferred_sleep.value());
+        });
       });
+    }
+  }
+  // After postponing a compaction, RocksDB sleeps for 1 s within the job, and deletes no table that is newer
+  // than a running job. A sleep after the job delays the retry equally, without retaining obsolete tables.
+  void SleepForMicroseconds(int microseconds) override {
+    if (deferred_sleep) {
+      *deferred_sleep += std::chrono::microseconds(microseconds);
+    } else {
+      target()->SleepForMicroseconds(microseconds);
     }
   }
   // Jobs are never cancelled: one that starts during shutdown returns at once.

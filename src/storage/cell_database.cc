@@ -404,7 +404,10 @@ Result<> CellDatabase::drain_level0() {
     });
     // Further writes could take the space that a running compaction still needs.
     const uint64_t running_bytes = measure_running_compactions(metadata);
-    if (running_bytes > *limit_bytes) {
+    // The previous flush may still be running when the next one starts.
+    const bool has_room_to_flush = *limit_bytes >= 2 * max_flush_bytes_;
+    if (running_bytes > *limit_bytes ||
+        (!has_room_to_flush && compaction_limiter_->has_pending_deletions(metadata))) {
       std::this_thread::sleep_for(kCompactionPollInterval);
       continue;
     }
@@ -414,7 +417,7 @@ Result<> CellDatabase::drain_level0() {
     const Result<bool> is_compacted = compact_tables(*step);
     TWINSTORE_TRY_IO(is_compacted);
     if (*is_compacted) continue;
-    if (running_bytes == 0) {
+    if (running_bytes == 0 && !compaction_limiter_->has_pending_deletions(metadata)) {
       is_level0_blocked_ = true;
       return {};
     }

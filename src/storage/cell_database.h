@@ -226,8 +226,8 @@ class CellDatabase {
   // The approximate bytes of `range` in tables and memtables.
   uint64_t estimate_range_bytes(const EncodedKeyRange& range);
   Result<> scale_compactions(uint64_t capacity_bytes);
-  // On a disk with little free space, returns once level 0 is small, or no compaction of it fits. This
-  // replaces RocksDB's write stop, which would not end in that case.
+  // On a disk with little free space, returns once level 0 is small, or no compaction of it fits even after
+  // the pending deletions of tables. This replaces RocksDB's write stop, which would not end in that case.
   Result<> drain_level0();
   // Returns false if the tables are being compacted, or do not fit.
   Result<bool> compact_tables(const CompactionStep& step);

@@ -1,6 +1,7 @@
 #include "storage/compaction_limiter.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 namespace twinstore {
 namespace {
@@ -13,6 +14,8 @@ constexpr uint64_t kFreeBytesPerMarginByte = 4;
 // RocksDB deletes a compaction's input with a delay, so successive ones could otherwise take all free space.
 constexpr uint64_t kUsedBytesPerMarginByte = 64;
 constexpr uint64_t kMaxFixedMarginBytes = uint64_t{256} << 20;
+// RocksDB deletes an obsolete table only after every job that started before its creation has ended.
+constexpr Duration kDeletionTimeout = 5s;
 
 }  // namespace
 
@@ -44,6 +47,23 @@ Result<> CompactionLimiter::run_without_limit(absl::FunctionRef<void()> compact)
   --unlimited_count_;
   lock.unlock();
   return update_limit().map([](uint64_t) {});
+}
+
+bool CompactionLimiter::has_pending_deletions(const rocksdb::ColumnFamilyMetaData& metadata) {
+  std::unordered_set<std::string_view> live_names;
+  for (const rocksdb::LevelMetaData& level : metadata.levels) {
+    for (const rocksdb::SstFileMetaData& table : level.files) live_names.insert(table.relative_filename);
+  }
+  uint64_t obsolete_bytes = 0;
+  for (const auto& [path, size] : manager_->GetTrackedFiles()) {
+    const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
+    if (name.ends_with(".sst") && !live_names.contains(name)) obsolete_bytes += size;
+  }
+  const std::lock_guard lock(mutex_);
+  const auto now = SteadyClock::now();
+  if (std::exchange(obsolete_bytes_, obsolete_bytes) != obsolete_bytes)
+    deletion_deadline_ = now + kDeletionTimeout;
+  return obsolete_bytes != 0 && now < deletion_deadline_;
 }
 
 }  // namespace twinstore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <rocksdb/metadata.h>
 #include <rocksdb/sst_file_manager.h>
 
 #include <mutex>
@@ -19,12 +20,17 @@ class CompactionLimiter {
   Result<uint64_t> update_limit();
   // For a compaction whose output is known to fit, because much of its input is deleted. Blocks.
   Result<> run_without_limit(absl::FunctionRef<void()> compact);
+  // Whether tables that are not in `metadata` still take space. An iterator can retain them indefinitely, so
+  // this returns false once their size has not changed within a timeout.
+  bool has_pending_deletions(const rocksdb::ColumnFamilyMetaData& metadata);
 
  private:
   Disk& disk_;
   const std::shared_ptr<rocksdb::SstFileManager> manager_;
   std::mutex mutex_;
   int unlimited_count_ = 0;
+  uint64_t obsolete_bytes_ = 0;
+  SteadyClock::time_point deletion_deadline_;
 };
 
 }  // namespace twinstore

@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "common/files.h"
 #include "storage/cell_database.h"
+#include "storage/cell_iterator.h"
 #include "tests/storage/store_fixture.h"
 
 namespace twinstore {
@@ -82,6 +85,43 @@ TEST_F(FullDiskTest, CompactionThatDoesNotFitNeitherFailsTheDiskNorStopsWrites) 
   // More flushes than level 0 may usually hold.
   for (int count = 0; count < 40; ++count) ASSERT_NO_FATAL_FAILURE(write_round(2000));
   EXPECT_EQ(list_intact_volumes().size(), kVolumeCount);
+}
+
+TEST(FullDiskDatabaseTest, WriterWaitsForTheDeletionOfObsoleteTables) {
+  const TemporaryDirectory directory;
+  Disk disk(directory.get_path(), DiskMode::kModelledSsd, true);
+  disk.set_faults({.capacity_bytes = kCapacityBytes / 2});
+  CellDatabase database(disk, directory.get_path() / "cells",
+                        {.pool = std::make_shared<ThreadPool>(),
+                         .block_cache = create_block_cache(1 << 20),
+                         .write_buffer_bytes = 64 << 20,
+                         .on_background_error = [](const Error& error) { ADD_FAILURE() << error.message; }});
+  ASSERT_TRUE(database.open(CellOpenMode::kCreate));
+  std::mutex mutex;
+  // Each one delays the deletion of the tables that were live at its creation.
+  std::vector<std::unique_ptr<CellIterator>> iterators;
+  auto writer = std::async(std::launch::async, [&]() -> Result<> {
+    constexpr size_t kValueBytes = 2000;
+    for (uint64_t seed = 0; seed * kValueBytes < kCapacityBytes;) {
+      const auto cells = std::make_shared<CellMap>();
+      for (int index = 0; index < 150; ++index)
+        (*cells)[fmt::format("r{}", index)] = generate_bytes(++seed, kValueBytes);
+      const CellMutation mutation = StoreBatch{.space = {1, 0}, .cells = cells};
+      TWINSTORE_TRY_IO(database.write({&mutation, 1}));
+      TWINSTORE_TRY_IO(database.flush());
+      std::unique_ptr<CellIterator> iterator(
+          new CellIterator(database.create_iterator(get_prefix_range({kCellKeyTag}))));
+      const std::lock_guard lock(mutex);
+      iterators.push_back(std::move(iterator));
+    }
+    return {};
+  });
+  // Releases the tables whenever the writer stalls.
+  for (size_t previous_count = 0; writer.wait_for(300ms) == std::future_status::timeout;) {
+    const std::lock_guard lock(mutex);
+    if (std::exchange(previous_count, iterators.size()) == iterators.size()) iterators.clear();
+  }
+  EXPECT_TRUE(writer.get());
 }
 
 class DamagedFullDiskTest : public FullDiskTest, public testing::WithParamInterface<size_t> {
