@@ -13,8 +13,4 @@ Model-written.
 | Tests | `DiscardedRestoreAffectsOnlyTheBackupsThatListIt`, `AnswersMatchTheAncestryAfterRollbacks`. |
 | Cost | Up to 20 bytes for each restore in the map. An outcome that expired here and returns through another cluster may get `failed_precondition`. |
 
-## Open: B28
-
-The model with rollbacks shows one more cause, in 101 of 10,000 seeds. Cluster D restores a backup of C that has a commit. C is rolled back to before that commit, and D restores a
-later backup of C over the same keys. D keeps the outcome, and confirms a resend although the write is gone, because nothing tells it that C lost the commit. The model exempts exactly
-these answers, in `is_discarded_elsewhere`. A fix to try: a restore marks as absent each stored outcome of its source that is younger than 24 hours and missing from the backup.
+The model with rollbacks showed one more cause: [B28](bug-B28-discarded-commit-confirmed.md).

@@ -175,7 +175,8 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
   const Result<> has_outcomes =
       visit_keyspaces(client, options, KeyRange::from_bounds(scan), [&](const std::string& keyspace) {
         observer.report_progress("restoring the transaction outcomes of keyspace " + keyspace);
-        return session.restore_outcomes(keyspace, std::bind_front(source.read_outcomes, keyspace));
+        return session.restore_outcomes(keyspace, std::bind_front(source.read_outcomes, keyspace),
+                                        source.has_outcomes);
       });
   if (!has_outcomes) return tl::unexpected(has_outcomes.error());
   if (Result<> begun = session.begin_records(); !begun) return tl::unexpected(begun.error());

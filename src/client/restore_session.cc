@@ -4,7 +4,9 @@
 
 #include "client/stored_record_reader.h"
 #include "common/key_range.h"
+#include "common/outcome_merger.h"
 #include "common/page_token.h"
+#include "common/text.h"
 #include "common/token.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -29,6 +31,19 @@ bool has_lagging_node(const v1::GetStatusResponse& status, const KeyRange& range
     return (node.state() == v1::COMPONENT_STATE_UP || owner_nodes.contains(node.name())) &&
            node.map_revision() < revision;
   });
+}
+
+// The start of an outcome's key that all slots of its transaction id share. They are adjacent in key order.
+std::string_view get_chain_key(const v1::Record& outcome) {
+  return std::string_view(outcome.key()).substr(0, outcome.key().find('\0', 1));
+}
+
+Result<> parse_outcome(const v1::Record& record, OutcomeMerger::Outcomes& outcomes) {
+  const auto [entry, is_new] = outcomes.try_emplace(record.key().substr(1));
+  // An outcome from disk format 2 may be in two volumes of a keyspace.
+  if (!is_new || entry->second.ParseFromString(record.value().data())) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the value for transactionId {} is not a stored outcome",
+                    quote_text(entry->first));
 }
 
 }  // namespace
@@ -82,22 +97,18 @@ Result<> RestoreSession::announce_restore() {
   return change_map("BeginRestore", request);
 }
 
-bool RestoreSession::has_outcome(const v1::Record& stored, const v1::Record& restored) const {
-  wire::StoredOutcome stored_outcome;
-  wire::StoredOutcome restored_outcome;
-  if (stored.key() != restored.key() || !stored_outcome.ParseFromString(stored.value().data()) ||
-      !restored_outcome.ParseFromString(restored.value().data()))
-    return false;
-  convert_outcome(restored_outcome, source_, cluster_);
-  return is_same_execution(stored_outcome, restored_outcome);
-}
-
-Result<> RestoreSession::restore_outcomes(const std::string& keyspace, const OutcomeSource& read_outcomes) {
+Result<> RestoreSession::restore_outcomes(const std::string& keyspace, const OutcomeSource& read_outcomes,
+                                          bool has_outcomes) {
   StoredRecordReader stored(client_, options_, make_outcome_scan(keyspace));
   // Once the keyspace's owners have opened this snapshot, no former owner, whose map may lack the restore,
   // has a lease to serve outcomes.
   if (const Result<const v1::Record*> first = stored.peek_record(); !first)
     return tl::unexpected(first.error());
+  if (!has_outcomes || source_.id.empty()) return {};
+  const auto list =
+      client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options_);
+  if (!list) return tl::unexpected(list.error());
+  const OutcomeMerger merger(RestoreHistory(list->restores(), cluster_), restore_, keyspace);
   v1::PutOutcomesRequest batch;
   size_t batch_bytes = 0;
   std::deque<std::future<Result<>>> pending_batches;
@@ -117,25 +128,43 @@ Result<> RestoreSession::restore_outcomes(const std::string& keyspace, const Out
     }
     return {};
   };
-  std::string previous_key;
-  const auto add_outcome = [&](v1::Record& outcome) -> Result<> {
-    // An outcome from disk format 2 may be in two volumes of a keyspace.
-    if (std::exchange(previous_key, outcome.key()) == outcome.key()) return {};
-    Result<const v1::Record*> existing = stored.peek_record();
-    for (; existing && *existing != nullptr && (*existing)->key() < outcome.key();
-         existing = stored.peek_record())
-      stored.skip_record();
-    if (!existing) return tl::unexpected(existing.error());
-    if (*existing != nullptr && has_outcome(**existing, outcome)) return {};
-    v1::PutOutcomesRequest::Outcome& entry = *batch.add_outcomes();
-    entry.set_transaction_id(outcome.key().substr(1));
-    entry.set_value(std::move(*outcome.mutable_value()->mutable_data()));
-    record_absence(restore_, cluster_, *entry.mutable_value());
-    batch_bytes += entry.ByteSizeLong();
-    if (batch.outcomes_size() < kMaxBatchOutcomeCount && batch_bytes < kMaxBatchBytes) return {};
-    return send_batch(kMaxPendingBatchCount);
+  // Both sides pass their outcomes to add_outcome() in one order of chain keys.
+  std::string chain_key;
+  OutcomeMerger::Outcomes stored_chain;
+  OutcomeMerger::Outcomes restored_chain;
+  const auto merge_chains = [&]() -> Result<> {
+    for (auto& entry :
+         merger.merge_outcomes(std::exchange(stored_chain, {}), std::exchange(restored_chain, {}))) {
+      batch_bytes += entry.ByteSizeLong();
+      *batch.add_outcomes() = std::move(entry);
+      if (batch.outcomes_size() < kMaxBatchOutcomeCount && batch_bytes < kMaxBatchBytes) continue;
+      if (Result<> sent = send_batch(kMaxPendingBatchCount); !sent) return sent;
+    }
+    return {};
   };
-  return read_outcomes(add_outcome).and_then([&] { return send_batch(0); });
+  const auto add_outcome = [&](const v1::Record& outcome, OutcomeMerger::Outcomes& chain) -> Result<> {
+    if (get_chain_key(outcome) != chain_key) {
+      if (Result<> merged = merge_chains(); !merged) return merged;
+      chain_key = get_chain_key(outcome);
+    }
+    return parse_outcome(outcome, chain);
+  };
+  // Adds the cluster's outcomes up to the end of the chain of `limit`, or all if it is null.
+  const auto add_stored_outcomes = [&](const v1::Record* limit) -> Result<> {
+    for (;; stored.skip_record()) {
+      const Result<const v1::Record*> next = stored.peek_record();
+      if (!next) return tl::unexpected(next.error());
+      if (*next == nullptr || (limit != nullptr && get_chain_key(**next) > get_chain_key(*limit))) return {};
+      if (Result<> added = add_outcome(**next, stored_chain); !added) return added;
+    }
+  };
+  const auto add_restored_outcome = [&](const v1::Record& outcome) {
+    return add_stored_outcomes(&outcome).and_then([&] { return add_outcome(outcome, restored_chain); });
+  };
+  return read_outcomes(add_restored_outcome)
+      .and_then([&] { return add_stored_outcomes(nullptr); })
+      .and_then(merge_chains)
+      .and_then([&] { return send_batch(0); });
 }
 
 Result<> RestoreSession::begin_records() {

@@ -18,8 +18,10 @@ class RestoreSession {
 
   // Call these in this order. Compare and write records only between begin_records() and finish_restore().
   Result<> begin_restore();
-  // Stores the outcomes that the cluster lacks. Call it for each keyspace in the range.
-  Result<> restore_outcomes(const std::string& keyspace, const OutcomeSource& read_outcomes);
+  // Stores the outcomes that the cluster lacks, and marks those that the backup lacks. Call it for each
+  // keyspace in the range. `has_outcomes` is false for a backup format without outcomes.
+  Result<> restore_outcomes(const std::string& keyspace, const OutcomeSource& read_outcomes,
+                            bool has_outcomes);
   Result<> begin_records();
   // With keeps_existing: notes a key whose record differs from the backup's, and is either written or kept.
   void record_difference(std::string_view key, bool is_kept);
@@ -32,8 +34,6 @@ class RestoreSession {
   // Sets `cluster_` and `source_`.
   Result<> identify_clusters();
   Result<> announce_restore();
-  // Whether `stored`, the cluster's cell, already holds the outcome in `restored`, the backup's.
-  [[nodiscard]] bool has_outcome(const v1::Record& stored, const v1::Record& restored) const;
   // Returns once every running node, and every owner in the range's keyspaces, knows the change.
   Result<> change_map(std::string_view method, const google::protobuf::Message& request);
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "cluster/restore_history.h"
+#include "cluster/cluster_map.h"
+#include "common/restore_history.h"
 #include "common/text.h"
 
 namespace twinstore {

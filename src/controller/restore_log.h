@@ -1,6 +1,7 @@
 #pragma once
 
-#include "cluster/restore_history.h"
+#include "common/restore_history.h"
+#include "common/result.h"
 
 namespace twinstore {
 

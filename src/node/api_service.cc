@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
-#include "cluster/restore_history.h"
 #include "common/key_range.h"
+#include "common/restore_history.h"
 #include "common/text.h"
 #include "node/change_position.h"
 #include "node/dashboard.h"
@@ -469,7 +469,8 @@ Result<> ApiService::handle_list_restores(RpcCall& call, RpcCall::Message& /*mes
   backend_.confirm_map(
       call.context, lifetime_.bind([this, call = call.shared_from_this()](const Result<>& confirmed) {
         if (!confirmed) return call->send_error(confirmed.error());
-        call->send_message(std::make_shared<v1::ListRestoresResponse>(list_restores(backend_.get_map())));
+        call->send_message(
+            std::make_shared<v1::ListRestoresResponse>(list_restores(backend_.get_map().get_settings())));
       }));
   return {};
 }

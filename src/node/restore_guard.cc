@@ -8,6 +8,7 @@
 #include "cluster/restore_batch.h"
 #include "cluster/timestamp_samples.h"
 #include "common/keys.h"
+#include "common/outcome_merger.h"
 #include "common/text.h"
 #include "node/failed_rounds.h"
 #include "transaction/outcome_location.h"
@@ -240,16 +241,27 @@ std::vector<OutcomeQuery> list_outcome_queries(const ClusterMap& map, const Requ
   return queries;
 }
 
-// Appends the `outcomes` that `chain` lacks, and returns whether there was one.
+// Returns null if `chain` has no copy of `outcome`.
+auto* find_copy(auto& chain, const wire::StoredOutcome& outcome) {
+  const auto slot = std::ranges::find_if(chain.slots, [&](const OutcomeChain::Slot& other) {
+    return is_same_execution(other.outcome, outcome);
+  });
+  return slot == chain.slots.end() ? nullptr : &slot->outcome;
+}
+
+// Appends the `outcomes` that `chain` lacks, and merges the absences of the others. Returns whether it
+// changed.
 bool append_outcomes(OutcomeChain& chain, const std::vector<wire::StoredOutcome>& outcomes) {
-  const size_t slot_count = chain.slots.size();
+  bool is_changed = false;
   for (const wire::StoredOutcome& outcome : outcomes) {
-    const auto is_same = [&](const OutcomeChain::Slot& slot) {
-      return is_same_execution(slot.outcome, outcome);
-    };
-    if (std::ranges::none_of(chain.slots, is_same)) chain.slots.push_back({outcome});
+    if (wire::StoredOutcome* copy = find_copy(chain, outcome)) {
+      is_changed |= merge_absences(*copy, outcome);
+    } else {
+      chain.slots.push_back({outcome});
+      is_changed = true;
+    }
   }
-  return chain.slots.size() > slot_count;
+  return is_changed;
 }
 
 }  // namespace
@@ -260,9 +272,51 @@ void RestoreGuard::PendingCommit::report_error(Error error) const {
 }
 
 const RestoreHistory& RestoreGuard::get_history() {
-  if (std::exchange(history_map_hash_, map_.get_hash()) != map_.get_hash())
+  if (std::exchange(history_map_hash_, map_.get_hash()) != map_.get_hash()) {
     history_ = RestoreHistory(map_.get_settings());
+    source_backups_.clear();
+  }
   return history_;
+}
+
+const SourceBackups& RestoreGuard::get_source_backups(const std::string& keyspace) {
+  const RestoreHistory& history = get_history();
+  const auto [entry, is_new] = source_backups_.try_emplace(keyspace);
+  if (is_new)
+    entry->second = history.list_source_backups(keyspace, std::not_fn(&v1::Restore::lacks_outcomes));
+  return entry->second;
+}
+
+std::vector<OutcomeChain> RestoreGuard::combine_absences(std::vector<OutcomeChain> chains) {
+  if (map_.get_settings().restores().empty()) return chains;
+  const ClusterIdentity cluster = get_cluster_identity(map_.get_settings());
+  const auto combine_copies = [&](wire::StoredOutcome& outcome) {
+    std::set<std::string_view> copy_keyspaces;
+    for (const OutcomeChain& chain : chains) {
+      const wire::StoredOutcome* copy = find_copy(chain, outcome);
+      if (copy == nullptr) continue;
+      if (copy != &outcome) merge_absences(outcome, *copy);
+      copy_keyspaces.insert(get_keyspace_name(chain.query.key));
+    }
+    if (get_origin_cluster(outcome, cluster) == cluster) return;
+    SourceBackups other_backups;
+    SourceBackups compared_backups;
+    for (const wire::KeyspaceInfo& keyspace : map_.get_settings().keyspaces()) {
+      SourceBackups backups = get_source_backups(keyspace.name());
+      if (copy_keyspaces.contains(keyspace.name())) {
+        compared_backups.finished.merge(backups.finished);
+      } else {
+        other_backups.all.merge(backups.all);
+      }
+    }
+    add_uncertain_backups(outcome, cluster, other_backups, compared_backups);
+  };
+  for (OutcomeChain& chain : chains) {
+    for (OutcomeChain::Slot& slot : chain.slots) {
+      if (is_committed(slot.outcome)) combine_copies(slot.outcome);
+    }
+  }
+  return chains;
 }
 
 Result<> RestoreGuard::check_outcomes_restored(const std::string& transaction_id, const std::string& key) {
@@ -391,7 +445,7 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
         if (pending->refusal && !chains->front().slots.empty() &&
             get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
           return run_in_slot(pending, 0);
-        const std::vector<OutcomeChain> related = hide_unrelated_outcomes(plan, *chains);
+        const std::vector<OutcomeChain> related = hide_unrelated_outcomes(plan, combine_absences(*chains));
         const Verdict verdict =
             judge_commit(get_history(), pending->context, pending->request, plan, related);
         if (!verdict) return pending->done(tl::unexpected(verdict.error()));
@@ -423,12 +477,9 @@ void RestoreGuard::report_whole_outcome(const RequestContext& context, const std
                done = std::move(done)](const Result<std::vector<OutcomeChain>>& chains) mutable {
                 if (!chains) return done(tl::unexpected(chains.error()));
                 whole.mutable_response()->clear_results();
-                for (const auto& [query, slots] : *chains) {
-                  const auto slot = std::ranges::find_if(slots, [&](const OutcomeChain::Slot& other) {
-                    return is_same_execution(other.outcome, whole);
-                  });
-                  if (slot != slots.end())
-                    add_keyspace_results(slot->outcome, get_keyspace_name(query.key), whole);
+                for (const OutcomeChain& chain : *chains) {
+                  if (const wire::StoredOutcome* copy = find_copy(chain, whole))
+                    add_keyspace_results(*copy, get_keyspace_name(chain.query.key), whole);
                 }
                 backend_.report_outcome(context, std::move(whole), std::move(done));
               });

@@ -2,7 +2,8 @@
 
 #include <memory>
 
-#include "cluster/restore_history.h"
+#include "cluster/cluster_map.h"
+#include "common/restore_history.h"
 #include "node/outcome_chain.h"
 
 namespace twinstore {
@@ -24,7 +25,7 @@ class RestoreGuard {
                             Completion<v1::CommitResponse> done);
   void get_transaction(RequestContext context, v1::GetTransactionRequest request,
                        Completion<v1::CommitResponse> done);
-  // Appends each outcome to its id's chain, unless it is there already.
+  // Appends each outcome to its id's chain, or adds its absences to the copy that is there.
   void put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,
                     Completion<v1::PutOutcomesResponse> done);
 
@@ -48,6 +49,12 @@ class RestoreGuard {
   using CommitPointer = std::shared_ptr<PendingCommit>;
 
   const RestoreHistory& get_history();
+  // The backups from which the records of `keyspace` may derive.
+  const SourceBackups& get_source_backups(const std::string& keyspace);
+  // A restore marks only the copies of an outcome in its own keyspaces. Gives each copy in `chains` the marks
+  // of all, and marks the backups of the keyspaces in which `chains` has no copy of another cluster's
+  // outcome.
+  std::vector<OutcomeChain> combine_absences(std::vector<OutcomeChain> chains);
   // Fails while a restore of `key` has yet to store its backup's outcomes.
   Result<> check_outcomes_restored(const std::string& transaction_id, const std::string& key);
   // Fails if an unfinished restore forbids `request` to run now.
@@ -69,6 +76,8 @@ class RestoreGuard {
   const ClusterMap& map_;
   const OutcomeBackend backend_;
   RestoreHistory history_;
+  // By keyspace; computed from `history_` on first use.
+  std::map<std::string, SourceBackups> source_backups_;
   // The hash of the map that `history_` is from.
   std::optional<uint64_t> history_map_hash_;
 };

@@ -182,6 +182,85 @@ TEST_F(RestoreGuardTest, DiscardedRestoreAffectsOnlyTheBackupsThatListIt) {
   }
 }
 
+TEST_F(RestoreGuardTest, ExpiredOutcomeLooksLikeADiscardedOne) {
+  const v1::CommitRequest intact = make_request("intact", {"north/a", "south/a"});
+  const v1::CommitRequest discarded = make_request("discarded", {"north/b", "south/b"});
+  ASSERT_TRUE(cluster_.commit(intact));
+  const auto copy = cluster_.create_copy();
+  ASSERT_TRUE(cluster_.commit(discarded));
+  const auto discarded_backup = cluster_.create_backup();
+  cluster_.roll_back(copy);
+  cluster_.advance_hours(30);
+  cluster_.compact_cells([] { return true; });
+  ASSERT_TRUE(cluster_.state.cells.empty());
+  other_.restore_backup(cluster_.create_backup(), "south/");
+  other_.restore_backup(discarded_backup, "north/");
+  for (const v1::CommitRequest& request : {intact, discarded})
+    EXPECT_EQ(get_error_code(other_.commit(request)), ErrorCode::kFailedPrecondition);
+}
+
+// `cluster_` has a backup with `transfer_`, and a later one from after a rollback that discarded it.
+class DiscardedCommitTest : public RestoreGuardTest {
+ protected:
+  void SetUp() override {
+    other_.records_absences = true;
+    ASSERT_TRUE(cluster_.commit(payment_));
+    const auto copy = cluster_.create_copy();
+    ASSERT_TRUE(cluster_.commit(transfer_));
+    discarded_backup_ = cluster_.create_backup();
+    cluster_.roll_back(copy);
+    surviving_backup_ = cluster_.create_backup();
+  }
+
+  void check_resends() {
+    EXPECT_EQ(get_error_code(other_.commit(transfer_)), ErrorCode::kFailedPrecondition);
+    EXPECT_TRUE(other_.commit(payment_));
+    other_.restore_backup(discarded_backup_, "");
+    EXPECT_TRUE(other_.commit(transfer_));
+    EXPECT_EQ(other_.execution_count, 0);
+  }
+
+  const v1::CommitRequest transfer_ = make_request("transfer", {"north/b", "south/b"});
+  RestoreModel::Backup discarded_backup_;
+  RestoreModel::Backup surviving_backup_;
+};
+
+TEST_F(DiscardedCommitTest, LaterBackupReplacesOneKeyspace) {
+  other_.restore_backup(discarded_backup_, "");
+  other_.restore_backup(surviving_backup_, "south/");
+  check_resends();
+}
+
+TEST_F(DiscardedCommitTest, OutcomeArrivesAfterTheLaterBackup) {
+  other_.restore_backup(surviving_backup_, "");
+  for (const char* prefix : {"north/z", "south/z"}) other_.restore_backup(discarded_backup_, prefix);
+  check_resends();
+}
+
+TEST_F(DiscardedCommitTest, EachKeyspaceHasOneOfTheBackups) {
+  other_.restore_backup(discarded_backup_, "north/");
+  other_.restore_backup(surviving_backup_, "south/");
+  check_resends();
+}
+
+TEST_F(DiscardedCommitTest, LaterBackupArrivesThroughAnotherCluster) {
+  RestoreModel intermediate({"intermediate", 3}, 3 * kFirstVersion);
+  intermediate.restore_backup(surviving_backup_, "");
+  other_.restore_backup(discarded_backup_, "");
+  other_.restore_backup(intermediate.create_backup(), "");
+  check_resends();
+}
+
+TEST_F(DiscardedCommitTest, FurtherBackupsDoNotDelayTheExpiryOfTheOutcome) {
+  other_.restore_backup(discarded_backup_, "");
+  other_.restore_backup(surviving_backup_, "");
+  const RestoreModel::CellKey key{"north", "transfer"};
+  const Timestamp version = other_.state.cells.at(key).version;
+  other_.restore_backup(cluster_.create_backup(), "");
+  EXPECT_EQ(other_.state.cells.at(key).version, version);
+  check_resends();
+}
+
 // Random commits, resends, backups, restores and expiry in three clusters, two of which have one id.
 class ResendScenario {
  public:
@@ -256,11 +335,6 @@ class ResendScenario {
         }));
   }
 
-  // Known issue B28: `cluster` may confirm such an execution without its writes.
-  bool is_discarded_elsewhere(const RestoreModel& cluster, Timestamp version) const {
-    return executions_.at(version).is_discarded && executions_.at(version).origin != &cluster;
-  }
-
   // Whether `key` has the write of an execution under `transaction_id` from the last 24 hours.
   bool has_recent_write(RestoreModel& cluster, const std::string& transaction_id,
                         const std::string& key) const {
@@ -278,8 +352,7 @@ class ResendScenario {
       EXPECT_FALSE(has_recent_write(cluster, transaction_id, key));
     } else if (std::ranges::count(executions_.at(lookup->version()).request->mutations(), key,
                                   &v1::Mutation::key) > 0) {
-      EXPECT_TRUE(cluster.state.records[key].ancestry.contains(lookup->version()) ||
-                  is_discarded_elsewhere(cluster, lookup->version()));
+      EXPECT_TRUE(cluster.state.records[key].ancestry.contains(lookup->version()));
     }
   }
 
@@ -298,12 +371,25 @@ class ResendScenario {
       EXPECT_FALSE(is_id_in_effect) << request.transaction_id() << " applied twice";
       executions_[result.value().version()] = {&request, hour_, &cluster};
     } else if (result) {
-      if (is_discarded_elsewhere(cluster, result->version())) return;
       EXPECT_EQ(count_writes_in_effect(cluster, result->version()), request.mutations_size())
           << request.transaction_id() << " was acknowledged without its writes";
     } else {
       check_refusal(cluster, request, result.error());
     }
+  }
+
+  // Whether a keyspace that another cluster's execution mutated lacks its outcome, which may have expired.
+  // Nothing tells that from a rollback; see ExpiredOutcomeLooksLikeADiscardedOne.
+  bool has_expired_copy(const RestoreModel& cluster, Timestamp version) const {
+    const Execution& execution = executions_.at(version);
+    const auto lacks_outcome = [&](const v1::Mutation& mutation) {
+      return std::ranges::none_of(cluster.state.cells, [&](const auto& cell) {
+        return cell.first.first == get_keyspace_name(mutation.key()) && cell.second.outcome &&
+               cell.second.outcome->response().version() == version;
+      });
+    };
+    return execution.origin != &cluster && execution.hour + 24 < hour_ &&
+           std::ranges::any_of(execution.request->mutations(), lacks_outcome);
   }
 
   void check_refusal(RestoreModel& cluster, const v1::CommitRequest& request, const Error& error) const {
@@ -313,6 +399,7 @@ class ResendScenario {
       if (error.code == ErrorCode::kAlreadyExists) return &executed != &request;
       if (cluster.records_absences && (entry.second.is_discarded || entry.second.hour + 24 < hour_))
         return error.code == ErrorCode::kFailedPrecondition;
+      if (has_expired_copy(cluster, entry.first)) return error.code == ErrorCode::kFailedPrecondition;
       const int count = count_writes_in_effect(cluster, entry.first);
       return error.code == ErrorCode::kFailedPrecondition && count > 0 && count < executed.mutations_size();
     };

@@ -10,6 +10,7 @@
 
 #include "cluster/timestamp_samples.h"
 #include "common/keys.h"
+#include "common/outcome_merger.h"
 #include "controller/restore_log.h"
 #include "node/restore_guard.h"
 #include "transaction/outcome_location.h"
@@ -76,7 +77,7 @@ class RestoreModel {
     backup.description.set_source_cluster_id(get_settings().cluster_id());
     backup.description.set_source_creation_micros(get_settings().creation_micros());
     backup.description.set_source_version(++version_);
-    *backup.description.mutable_source_restores() = list_restores(map_).restores();
+    *backup.description.mutable_source_restores() = list_restores(map_.get_settings()).restores();
     return backup;
   }
 
@@ -94,8 +95,8 @@ class RestoreModel {
     publish_map();
     v1::Restore& restore = *get_settings().mutable_restores()->rbegin();
     if (progress >= Progress::kOutcomesStored) {
-      for (const auto& [key, cell] : backup.state.cells) {
-        if (KeyRange::from_prefix(prefix).overlaps_keyspace(key.first)) put_outcome(description, key, cell);
+      for (const char* keyspace : {"north", "south"}) {
+        if (KeyRange::from_prefix(prefix).overlaps_keyspace(keyspace)) restore_outcomes(backup, keyspace);
       }
       restore.clear_lacks_outcomes();
     }
@@ -138,7 +139,7 @@ class RestoreModel {
 
   State state;
   int execution_count = 0;
-  // Whether a restore marks the outcomes that the cluster lacks, as RestoreSession does.
+  // Whether a restore marks the outcomes that the cluster or the backup lacks, as RestoreSession does.
   bool records_absences = false;
   // Runs once, after the next read of outcomes and before its reply.
   std::function<void()> interleave_read;
@@ -148,17 +149,33 @@ class RestoreModel {
   std::optional<Error> read_error;
 
  private:
-  void put_outcome(const v1::Restore& description, const CellKey& key, const OutcomeCell& cell) {
+  static OutcomeMerger::Outcomes list_outcomes(const State& source, const std::string& keyspace) {
+    OutcomeMerger::Outcomes outcomes;
+    for (const auto& [key, cell] : source.cells) {
+      if (key.first == keyspace) outcomes[key.second] = cell.outcome.value_or(wire::StoredOutcome());
+    }
+    return outcomes;
+  }
+
+  void restore_outcomes(const Backup& backup, const std::string& keyspace) {
+    const OutcomeMerger::Outcomes outcomes = list_outcomes(backup.state, keyspace);
+    if (records_absences) {
+      const OutcomeMerger merger(RestoreHistory(get_settings()), backup.description, keyspace);
+      for (const auto& entry : merger.merge_outcomes(list_outcomes(state, keyspace), outcomes))
+        put_outcome(backup.description, {keyspace, entry.transaction_id()}, entry.value());
+    } else {
+      for (const auto& [slot_id, outcome] : outcomes)
+        put_outcome(backup.description, {keyspace, slot_id}, outcome.SerializeAsString());
+    }
+  }
+
+  void put_outcome(const v1::Restore& description, const CellKey& key, const std::string& value) {
     v1::PutOutcomesRequest request;
     request.set_keyspace(key.first);
     request.set_source_cluster_id(description.source_cluster_id());
     request.set_source_creation_micros(description.source_creation_micros());
     request.add_outcomes()->set_transaction_id(key.second);
-    request.mutable_outcomes(0)->set_value(cell.outcome.value_or(wire::StoredOutcome()).SerializeAsString());
-    // The guard ignores an outcome that the cluster has.
-    if (records_absences)
-      record_absence(description, get_cluster_identity(get_settings()),
-                     *request.mutable_outcomes(0)->mutable_value());
+    request.mutable_outcomes(0)->set_value(value);
     Result<v1::PutOutcomesResponse> result = make_error(ErrorCode::kResourceExhausted, "not sent");
     while (!result && result.error().code == ErrorCode::kResourceExhausted)
       guard_.put_outcomes({}, request,

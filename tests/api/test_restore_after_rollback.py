@@ -1,11 +1,12 @@
 """A cluster that was rolled back to a copy has lost transactions that its backup has."""
 
+import contextlib
 import shutil
 import subprocess
 import unittest
 
 from backup_test_case import BackupTestCase
-from twinstore import Add, Put, TwinstoreError
+from twinstore import Add, Client, ClientConfig, Delete, Put, TwinstoreError
 
 
 class RestoreAfterRollbackTest(BackupTestCase):
@@ -15,19 +16,51 @@ class RestoreAfterRollbackTest(BackupTestCase):
     def send_payment(self, name: str) -> None:
         self.assertTrue(self.client.commit([Add(f"north/{name}", 50)], transaction_id=name).is_committed)
 
-    def test_resend_is_confirmed_only_if_the_restore_brought_its_write_back(self) -> None:
-        self.client.commit([Put("north/in/kept", 100), Put("north/outside", 100)])
-        self.send_payment("in/survived")
+    def create_copy(self) -> None:
         self.run_lab("down")
         subprocess.run(["cp", "-a", self.lab_directory, self.directory / "copy"], check=True)
         self.run_lab("up")
-        for name in ("in/kept", "in/written", "outside"):
-            self.send_payment(name)
-        self.run_command("backup create monday north/in/")
+
+    def restore_copy(self) -> None:
         self.run_lab("down")
         shutil.rmtree(self.lab_directory)
         (self.directory / "copy").rename(self.lab_directory)
         self.run_lab("up")
+
+    def test_other_cluster_does_not_confirm_a_discarded_commit(self) -> None:
+        self.send_payment("sum/m")
+        self.create_copy()
+        # These ids come before and after all those of the surviving backup.
+        discarded_ids = ("a", "z")
+        for transaction_id in discarded_ids:
+            self.client.commit([Add("north/sum/m", 7)], transaction_id=transaction_id)
+        self.run_command("backup create discarded north/sum/")
+        self.restore_copy()
+        self.run_command("backup create surviving north/sum/")
+        self.client.commit([Delete("north/sum/m")])
+
+        directory = self.directory / "other"
+        self.addCleanup(subprocess.run, ["twinstore-lab", "down", "--destroy", "--dir", directory], check=True)
+        subprocess.run(["twinstore-lab", "up", *self.lab_options.split(), "--dir", directory], check=True)
+        config_path = directory / "client.json"
+        other = self.enterContext(Client(ClientConfig.read_file(config_path), timeout=30))
+        for name, expected in (("discarded", 64), ("surviving", 50), ("discarded", 64)):
+            self.run_command(f"backup restore {name} --existing replace --config {config_path}")
+            self.assertTrue(other.commit([Add("north/sum/m", 50)], transaction_id="sum/m").is_committed)
+            for transaction_id in discarded_ids:
+                refusal = self.assertRaisesRegex(TwinstoreError, "may have been lost")
+                with refusal if name == "surviving" else contextlib.nullcontext():
+                    self.assertTrue(other.commit([Add("north/sum/m", 7)], transaction_id=transaction_id).is_committed)
+            self.assertEqual(other.get(["north/sum/m"])[0].value, expected)
+
+    def test_resend_is_confirmed_only_if_the_restore_brought_its_write_back(self) -> None:
+        self.client.commit([Put("north/in/kept", 100), Put("north/outside", 100)])
+        self.send_payment("in/survived")
+        self.create_copy()
+        for name in ("in/kept", "in/written", "outside"):
+            self.send_payment(name)
+        self.run_command("backup create monday north/in/")
+        self.restore_copy()
 
         self.assertEqual(self.client.get(["north/in/kept"])[0].value, 100)
         self.run_command("backup restore monday --existing keep")

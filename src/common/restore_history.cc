@@ -1,5 +1,6 @@
-#include "cluster/restore_history.h"
+#include "common/restore_history.h"
 
+#include <algorithm>
 #include <ranges>
 #include <set>
 
@@ -29,6 +30,51 @@ bool is_in_history(const RestoreEntry& entry, const ClusterIdentity& cluster) {
   return entry.cluster == cluster && !entry.is_discarded && !entry.restore.is_summary();
 }
 
+// One history of a cluster. A rollback to a copy starts another.
+struct Branch {
+  const ClusterIdentity& cluster;
+  // Of its latest restore. Release 0.2.0 recorded none, and any restore may then belong to the branch.
+  std::optional<Timestamp> begin_version;
+};
+
+Branch get_previous_branch(const RestoreEntry& entry) {
+  if (!entry.restore.has_previous_begin_version()) return {entry.cluster, std::nullopt};
+  return {entry.cluster, entry.restore.previous_begin_version()};
+}
+
+Branch get_source_branch(const RestoreEntry& entry) {
+  if (!entry.restore.has_source_begin_version()) return {entry.source, std::nullopt};
+  return {entry.source, entry.restore.source_begin_version()};
+}
+
+// Follows the links between the restores of one branch.
+class BranchCursor {
+ public:
+  explicit BranchCursor(const Branch& branch)
+      : cluster_(branch.cluster), next_version_(branch.begin_version) {}
+
+  // Call it with every entry, in descending order of begin_version. Returns whether `entry` is in the branch.
+  bool visit_entry(const RestoreEntry& entry) {
+    if (entry.cluster != cluster_ || entry.restore.is_summary()) return false;
+    const Timestamp begin_version = entry.restore.begin_version();
+    if (begin_version == current_version_) return true;
+    if (begin_version > next_version_.value_or(UINT64_MAX)) return false;
+    is_certain_ &= begin_version == next_version_.value_or(begin_version);
+    current_version_ = begin_version;
+    next_version_ = get_previous_branch(entry).begin_version;
+    return true;
+  }
+
+  // False once it has passed a summarized restore, which leaves no link.
+  [[nodiscard]] bool is_certain() const { return is_certain_; }
+
+ private:
+  const ClusterIdentity& cluster_;
+  std::optional<Timestamp> next_version_;
+  std::optional<Timestamp> current_version_;
+  bool is_certain_ = true;
+};
+
 // Follows the ancestry of one record backwards through the restores, to find whether it includes one write.
 class WriteTracer {
  public:
@@ -38,13 +84,7 @@ class WriteTracer {
     std::string_view key;
     bool is_delete;
     const google::protobuf::RepeatedPtrField<wire::OutcomeAbsence>* absences;
-  };
-
-  // One history of a cluster. A rollback to a copy starts another.
-  struct Branch {
-    const ClusterIdentity& cluster;
-    // Of its latest restore. Release 0.2.0 recorded none, and any restore may then belong to the branch.
-    std::optional<Timestamp> begin_version;
+    const google::protobuf::RepeatedPtrField<wire::BackupVersionRange>* uncertain_backups;
   };
 
   WriteTracer(const std::vector<RestoreEntry>& entries, Write write)
@@ -78,37 +118,19 @@ class WriteTracer {
     WriteState after = WriteState::kUncertain;
   };
 
-  static Branch get_previous_branch(const RestoreEntry& entry) {
-    if (!entry.restore.has_previous_begin_version()) return {entry.cluster, std::nullopt};
-    return {entry.cluster, entry.restore.previous_begin_version()};
-  }
-
-  static Branch get_source_branch(const RestoreEntry& entry) {
-    if (!entry.restore.has_source_begin_version()) return {entry.source, std::nullopt};
-    return {entry.source, entry.restore.source_begin_version()};
-  }
-
   // Finds the latest of the first `end_index` entries that began in `branch` up to `version`. Returns its
   // index plus 1, or 0, and whether it certainly belongs to the branch: a summarized restore leaves no link.
   [[nodiscard]] std::pair<size_t, bool> find_latest_entry(const Branch& branch, Timestamp version,
                                                           size_t end_index) const {
-    std::optional<Timestamp> next_version = branch.begin_version;
-    std::optional<Timestamp> current_version;
-    bool is_certain = true;
+    BranchCursor cursor(branch);
     size_t index = entries_.size();
     for (const RestoreEntry& entry : std::views::reverse(all_entries_)) {
       if (index == 0) break;
       const bool has_key = &entry == entries_[index - 1];
       if (has_key) --index;
-      if (entry.cluster != branch.cluster || entry.restore.is_summary()) continue;
-      const Timestamp begin_version = entry.restore.begin_version();
-      if (begin_version != current_version) {
-        if (begin_version > next_version.value_or(UINT64_MAX)) continue;
-        is_certain &= begin_version == next_version.value_or(begin_version);
-        current_version = begin_version;
-        next_version = get_previous_branch(entry).begin_version;
-      }
-      if (has_key && index < end_index && begin_version <= version) return {index + 1, is_certain};
+      if (cursor.visit_entry(entry) && has_key && index < end_index &&
+          entry.restore.begin_version() <= version)
+        return {index + 1, cursor.is_certain()};
     }
     return {0, true};
   }
@@ -118,6 +140,15 @@ class WriteTracer {
     return std::ranges::any_of(*write_.absences, [&](const wire::OutcomeAbsence& absence) {
       return absence.source_version() < version && begin_version < absence.begin_version();
     });
+  }
+
+  // Whether the backup that `entry` restored may lack the write, whatever its version.
+  [[nodiscard]] bool has_uncertain_backup(const RestoreEntry& entry) const {
+    const Timestamp version = entry.restore.source_version();
+    return entry.source == write_.cluster &&
+           std::ranges::any_of(*write_.uncertain_backups, [&](const wire::BackupVersionRange& range) {
+             return range.start_version() <= version && version < range.end_version();
+           });
   }
 
   // The latest restore up to `version` is the last of the first `count` entries.
@@ -161,8 +192,9 @@ class WriteTracer {
     using enum WriteState;
     const RestoreEntry& entry = *entries_[index];
     const v1::Restore& restore = entry.restore;
-    const WriteState source = trace_write(get_source_branch(entry), restore.source_version(),
-                                          entry.source == entry.cluster ? index : SIZE_MAX);
+    WriteState source = trace_write(get_source_branch(entry), restore.source_version(),
+                                    entry.source == entry.cluster ? index : SIZE_MAX);
+    if (source == kInEffect && has_uncertain_backup(entry)) source = kUncertain;
     if (!restore.keeps_existing()) return {.after = source};
 
     // The record is either the source's or the existing one.
@@ -190,11 +222,11 @@ ClusterIdentity get_cluster_identity(const wire::ClusterSettings& settings) {
   return {settings.cluster_id(), settings.creation_micros()};
 }
 
-v1::ListRestoresResponse list_restores(const ClusterMap& map) {
+v1::ListRestoresResponse list_restores(const wire::ClusterSettings& settings) {
   v1::ListRestoresResponse response;
-  *response.mutable_restores() = map.get_settings().restores();
-  response.set_creation_micros(map.get_settings().creation_micros());
-  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
+  *response.mutable_restores() = settings.restores();
+  response.set_creation_micros(settings.creation_micros());
+  for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) {
     v1::ListRestoresResponse::Keyspace& entry = *response.add_keyspaces();
     entry.set_name(keyspace.name());
     entry.set_volume_count(keyspace.volume_count());
@@ -242,14 +274,49 @@ v1::Restore encode_restore(const RestoreEntry& entry, const ClusterIdentity& clu
   return restore;
 }
 
-RestoreHistory::RestoreHistory(const wire::ClusterSettings& settings)
-    : cluster_(get_cluster_identity(settings)),
-      entries_(decode_all_restores(settings.restores(), cluster_)),
+RestoreHistory::RestoreHistory(const RestoreList& restores, ClusterIdentity cluster)
+    : cluster_(std::move(cluster)),
+      entries_(decode_all_restores(restores, cluster_)),
       latest_begin_version_(find_latest_begin_version(entries_, cluster_)) {
   std::ranges::stable_sort(entries_, {},
                            [](const RestoreEntry& entry) { return entry.restore.begin_version(); });
+}
+
+RestoreHistory::RestoreHistory(const wire::ClusterSettings& settings)
+    : RestoreHistory(settings.restores(), get_cluster_identity(settings)) {
   for (const wire::KeyspaceInfo& keyspace : settings.keyspaces())
     keyspace_ranges_.push_back(KeyRange::from_prefix(keyspace.name() + '/'));
+}
+
+SourceBackups RestoreHistory::list_source_backups(
+    const std::string& keyspace, const std::function<bool(const v1::Restore&)>& is_selected) const {
+  SourceBackups backups;
+  // The restores whose sources have yet to be visited, each with whether its backup is in `finished`.
+  std::vector<std::pair<const RestoreEntry*, bool>> pending_entries;
+  const auto visit_branch = [&](const Branch& branch, Timestamp version, bool is_branch_finished,
+                                const auto& is_included) {
+    BranchCursor cursor(branch);
+    for (const RestoreEntry& entry : std::views::reverse(entries_)) {
+      const v1::Restore& restore = entry.restore;
+      if (!cursor.visit_entry(entry) || restore.begin_version() > version || entry.source.id.empty() ||
+          !entry.range.overlaps_keyspace(keyspace) || !is_included(restore))
+        continue;
+      const SourceBackup backup{entry.source, restore.source_version()};
+      const bool is_finished =
+          is_branch_finished && restore.end_version() != 0 && restore.end_version() <= version;
+      bool is_new = backups.all.insert(backup).second;
+      if (is_finished) is_new = backups.finished.insert(backup).second;
+      if (is_new) pending_entries.emplace_back(&entry, is_finished);
+    }
+  };
+  visit_branch({cluster_, latest_begin_version_}, UINT64_MAX, true, is_selected);
+  while (!pending_entries.empty()) {
+    const auto [entry, is_finished] = pending_entries.back();
+    pending_entries.pop_back();
+    visit_branch(get_source_branch(*entry), entry->restore.source_version(), is_finished,
+                 std::not_fn(&v1::Restore::lacks_outcomes));
+  }
+  return backups;
 }
 
 WriteState RestoreHistory::get_write_state(const wire::StoredOutcome& outcome, std::string_view key,
@@ -261,7 +328,7 @@ WriteState RestoreHistory::get_write_state(const wire::StoredOutcome& outcome, s
     return state == get_write_state(outcome, key, false) ? state : WriteState::kUncertain;
   }
   return WriteTracer(entries_, {get_origin_cluster(outcome, cluster_), outcome.response().version(), key,
-                                *is_delete, &outcome.absences()})
+                                *is_delete, &outcome.absences(), &outcome.uncertain_backups()})
       .trace_write({cluster_, latest_begin_version_}, UINT64_MAX);
 }
 

@@ -2,19 +2,24 @@
 
 // What the restores in the cluster map did to earlier transactions.
 
+#include <functional>
+#include <map>
 #include <optional>
+#include <set>
+#include <tuple>
 #include <vector>
 
-#include "cluster/cluster_map.h"
+#include "common/ids.h"
 #include "common/key_range.h"
 #include "common/restore_identity.h"
+#include "twinstore/wire/cluster.pb.h"
 
 namespace twinstore {
 
 using RestoreList = google::protobuf::RepeatedPtrField<v1::Restore>;
 
 ClusterIdentity get_cluster_identity(const wire::ClusterSettings& settings);
-v1::ListRestoresResponse list_restores(const ClusterMap& map);
+v1::ListRestoresResponse list_restores(const wire::ClusterSettings& settings);
 
 // A restore, independent of the cluster that lists it.
 struct RestoreEntry {
@@ -51,9 +56,33 @@ enum class WriteState : uint8_t {
   kUncertain,
 };
 
+struct SourceBackup {
+  ClusterIdentity cluster;
+  Timestamp version = 0;
+
+  bool operator<(const SourceBackup& other) const {
+    return std::tie(cluster.id, cluster.creation_micros, version) <
+           std::tie(other.cluster.id, other.cluster.creation_micros, other.version);
+  }
+};
+
+// The backups from which records may derive, directly or through other backups.
+struct SourceBackups {
+  std::set<SourceBackup> all;
+  // Those that came through finished restores only, which have compared all of their outcomes.
+  std::set<SourceBackup> finished;
+};
+
 class RestoreHistory {
  public:
   explicit RestoreHistory(const wire::ClusterSettings& settings);
+  // This history has no keyspaces for has_state_for_all_keys().
+  RestoreHistory(const RestoreList& restores, ClusterIdentity cluster);
+
+  [[nodiscard]] const ClusterIdentity& get_cluster() const { return cluster_; }
+  // The backups that reached `keyspace` through those of this cluster's restores that `is_selected` accepts.
+  [[nodiscard]] SourceBackups list_source_backups(
+      const std::string& keyspace, const std::function<bool(const v1::Restore&)>& is_selected) const;
 
   // The state of the write to `key` by the committed transaction with `outcome`. Without `is_delete`, the
   // write may be of any kind that the transaction has.

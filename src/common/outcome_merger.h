@@ -1,0 +1,42 @@
+#pragma once
+
+// After a rollback or an accepted loss, a cluster's later backups lack some of its earlier commits, and their
+// versions do not show it. The outcomes do: each backup that brought records of a keyspace either brought a
+// commit's outcome too, or is in that outcome's uncertain_backups.
+
+#include "common/restore_history.h"
+
+namespace twinstore {
+
+// Adds those of `backups` that follow the commit of `outcome` in its cluster to its uncertain_backups, except
+// the finished ones of `compared_backups`. `outcome` is stored in `cluster`. Returns whether it changed.
+bool add_uncertain_backups(wire::StoredOutcome& outcome, const ClusterIdentity& cluster,
+                           const SourceBackups& backups, const SourceBackups& compared_backups);
+// Adds the absences and uncertain_backups of `other`, a copy of `outcome`. Returns whether `outcome` changed.
+bool merge_absences(wire::StoredOutcome& outcome, const wire::StoredOutcome& other);
+
+// Compares a cluster's outcomes in one keyspace with those of the backup that it restores.
+class OutcomeMerger {
+ public:
+  // By slot id.
+  using Outcomes = std::map<std::string, wire::StoredOutcome>;
+
+  // `restore` has begun in the cluster of `history`, has its source_restores, and must outlive the merger.
+  OutcomeMerger(const RestoreHistory& history, const v1::Restore& restore, const std::string& keyspace);
+
+  // `stored`, the cluster's, and `restored`, the backup's, each have all slots of the same transaction ids.
+  // Returns the outcomes that the cluster must store or update, for a request that names the backup's
+  // cluster.
+  [[nodiscard]] std::vector<v1::PutOutcomesRequest::Outcome> merge_outcomes(const Outcomes& stored,
+                                                                            Outcomes restored) const;
+
+ private:
+  const v1::Restore& restore_;
+  const ClusterIdentity cluster_;
+  const ClusterIdentity source_;
+  // Those from which the cluster's records derive without `restore_`, and those that `restore_` brings.
+  const SourceBackups stored_backups_;
+  const SourceBackups restored_backups_;
+};
+
+}  // namespace twinstore
