@@ -293,10 +293,12 @@ std::vector<OutcomeChain> RestoreGuard::combine_absences(std::vector<OutcomeChai
   const auto combine_copies = [&](wire::StoredOutcome& outcome) {
     std::set<std::string_view> copy_keyspaces;
     for (const OutcomeChain& chain : chains) {
-      const wire::StoredOutcome* copy = find_copy(chain, outcome);
-      if (copy == nullptr) continue;
-      if (copy != &outcome) merge_absences(outcome, *copy);
-      copy_keyspaces.insert(get_keyspace_name(chain.query.key));
+      // A chain has two copies if one was stored in an expired slot before the other.
+      for (const OutcomeChain::Slot& slot : chain.slots) {
+        if (!is_same_execution(slot.outcome, outcome)) continue;
+        if (&slot.outcome != &outcome) merge_absences(outcome, slot.outcome);
+        copy_keyspaces.insert(get_keyspace_name(chain.query.key));
+      }
     }
     if (get_origin_cluster(outcome, cluster) == cluster) return;
     SourceBackups other_backups;
@@ -535,6 +537,7 @@ void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionReq
   read_chains(backend_, context, {query},
               [=, this, done = std::move(done)](Result<std::vector<OutcomeChain>> chains) {
                 if (!chains) return done(tl::unexpected(chains.error()));
+                *chains = combine_absences(std::move(*chains));
                 remove_foreign_outcomes(context, query.key, chains->front());
                 const Verdict verdict =
                     check_outcomes_restored(query.transaction_id, query.key).and_then([&] {

@@ -251,6 +251,16 @@ TEST_F(DiscardedCommitTest, LaterBackupArrivesThroughAnotherCluster) {
   check_resends();
 }
 
+TEST_F(DiscardedCommitTest, OutcomeFollowsAnExpiredSlot) {
+  other_.restore_backup(discarded_backup_, "");
+  auto cell = other_.state.cells.extract({"north", "transfer"});
+  cell.key().second = make_slot_id("transfer", 1);
+  other_.state.cells.insert(std::move(cell));
+  other_.restore_backup(surviving_backup_, "");
+  EXPECT_EQ(get_error_code(other_.get_transaction("transfer", "north/b")), ErrorCode::kFailedPrecondition);
+  check_resends();
+}
+
 TEST_F(DiscardedCommitTest, FurtherBackupsDoNotDelayTheExpiryOfTheOutcome) {
   other_.restore_backup(discarded_backup_, "");
   other_.restore_backup(surviving_backup_, "");
