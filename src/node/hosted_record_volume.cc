@@ -12,7 +12,10 @@ void HostedRecordVolume::apply_map() {
   gap_filler_.reset();
   affected_adds_.reset();
   read_only_owner_.reset();
-  is_outvoted_ = is_outvoted(get_node().map.get_volume(volume), get_disk());
+  const bool was_outvoted =
+      std::exchange(is_outvoted_, is_outvoted(get_node().map.get_volume(volume), get_disk()));
+  // The scrub that ends a verdict says nothing about earlier snapshots.
+  if (was_outvoted && !is_outvoted_) get_state().get_snapshots().release_closed_snapshots();
   HostedVolume::apply_map();
   if (!get_replication().is_owner()) is_verdict_pending_ = false;
   if (!get_replication().is_owner() || std::exchange(tenure_, tenure) == tenure) return;

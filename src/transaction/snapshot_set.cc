@@ -123,6 +123,10 @@ void SnapshotSet::release_expired(SnapshotLeases& leases, bool is_catching_up) {
   }
 }
 
+void SnapshotSet::release_closed_snapshots() {
+  std::erase_if(snapshots_, [](const auto& entry) { return entry.second.timestamp != 0; });
+}
+
 const SnapshotSet::Snapshot* SnapshotSet::find_snapshot(SnapshotId id) const {
   const auto found = snapshots_.find(id);
   return found == snapshots_.end() ? nullptr : &found->second;

@@ -68,6 +68,7 @@ class SnapshotSet {
   void record_outcome(std::string_view key, Timestamp commit_timestamp, std::string_view value);
   // A copy that is catching up replays the pins of scans that ended long ago, so they get no initial lease.
   void release_expired(SnapshotLeases& leases, bool is_catching_up);
+  void release_closed_snapshots();
 
   struct Snapshot {
     std::unique_ptr<RecordSnapshot> records;

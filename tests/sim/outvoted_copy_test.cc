@@ -116,6 +116,26 @@ TEST_F(OutvotedMemberTest, AnswersNoScanBeforeItsNodeHasTheResultInItsMap) {
   }
 }
 
+TEST_F(OutvotedMemberTest, AnswersNoEarlierScanAfterItsVerdictEnds) {
+  Client& client = get_cluster().add_client(kNorth);
+  v1::ScanRequest request;
+  const auto scan_page = [&] {
+    return get_scenario()
+        .wait_for_call<v1::ScanResponse>(
+            [&](auto done) { client.scan(request, {.priority = WorkClass::kBatch}, done); })
+        .value();
+  };
+  ASSERT_TRUE(wait_until([&] { return is_mismatched(get_volume(), altered_disk_); }));
+  request.set_prefix(kKey);
+  request.set_partition_count(1);
+  request.set_page_token(scan_page().partition_tokens(0));
+  request.clear_partition_count();
+  ASSERT_TRUE(put_text("overwritten", kKey));
+  ASSERT_TRUE(wait_until([&] { return !is_mismatched(get_volume(), altered_disk_); }));
+  run_for(100ms);
+  EXPECT_EQ(scan_page().records(0).value().text(), "right");
+}
+
 TEST_F(OutvotedMemberTest, IsMarkedAlthoughItNeverConfirmsTheVerdict) {
   hold_selected_messages([](const Message& message) { return message.scan_read().is_outvoted(); });
   run_for(30s);
