@@ -2,8 +2,6 @@
 """Starts a temporary lab cluster and `twinstore-lab workload` processes for the overload scripts."""
 
 import argparse
-import base64
-import http.client
 import json
 import os
 import shutil
@@ -18,7 +16,6 @@ from pathlib import Path
 
 BIN_DIRECTORY = Path("build/release/bin").resolve()
 LAB_PROGRAM = str(BIN_DIRECTORY / "twinstore-lab")
-CLI_PROGRAM = str(BIN_DIRECTORY / "twinstore")
 AVAILABLE_CPUS = sorted(os.sched_getaffinity(0))
 
 
@@ -126,45 +123,6 @@ class Lab:
     def inject_fault(self, arguments):
         run_command(LAB_PROGRAM, "fault", *arguments.split(), "--dir", self.directory)
 
-    def get_pid(self, name):
-        return int((self.directory / name / "pid").read_text().split()[0])
-
-    def open_connection(self, site="south", node_index=0, timeout=10):
-        host = self.config["sites"][site][node_index].removeprefix("https://")
-        connection = http.client.HTTPSConnection(host, context=self.tls_context, timeout=timeout)
-        connection.connect()
-        return connection
-
-    def call_method(self, connection, method, request, headers=None):
-        """Sends one attempt, and returns the HTTP status and the decoded body."""
-        headers = {
-            "content-type": "application/json",
-            "authorization": f"Bearer {self.config['token']}",
-            **(headers or {}),
-        }
-        body = request if isinstance(request, bytes) else json.dumps(request).encode()
-        connection.request("POST", f"/twinstore.v1.{method}", body, headers)
-        response = connection.getresponse()
-        return response.status, json.loads(response.read())
-
-    def run_cli(self, *arguments):
-        result = subprocess.run(
-            [CLI_PROGRAM, *arguments, "--config", self.config_path, "--json"],
-            capture_output=True,
-            text=True,
-            timeout=60,
-        )
-        return json.loads(result.stdout or "{}")
-
-    def get_status(self):
-        return self.run_cli("status")
-
-    def list_events(self, start_time):
-        """Returns (seconds since the wall time `start_time`, code, message) of each later event."""
-        events = self.run_cli("events", "--limit", "1000").get("events", [])
-        rows = [(int(event["timeMicros"]) / 1e6 - start_time, event["code"], event["message"]) for event in events]
-        return [row for row in rows if row[0] >= 0]
-
 
 def format_class(statistics):
     def format_latency(name):
@@ -193,30 +151,6 @@ def run_main(run_scenario, description):
         sys.exit(2)
     print("FAIL" if has_bug else "PASS")
     sys.exit(1 if has_bug else 0)
-
-
-def format_key(index, prefix="state/registration/"):
-    return f"{prefix}{index:07}"
-
-
-def store_records(lab, record_count, prefix="state/registration/", value_bytes=1000):
-    """Stores incompressible records in commits of 1,000, and returns each commit's version."""
-    connection = lab.open_connection(timeout=30)
-    versions = []
-    for first_index in range(0, record_count, 1000):
-        mutations = [
-            {
-                "key": format_key(index, prefix),
-                "put": {"text": base64.b64encode(os.urandom(value_bytes * 3 // 4)).decode()},
-            }
-            for index in range(first_index, first_index + 1000)
-        ]
-        request = {"transactionId": f"load-{first_index}", "mutations": mutations}
-        status, reply = lab.call_method(connection, "RecordService/Commit", request, {"connect-timeout-ms": "25000"})
-        if status != 200:
-            raise SetupError(f"the commit of first_index={first_index} returned {status}: {reply}")
-        versions.append(reply["version"])
-    return versions
 
 
 def fail_over_to_south(lab):

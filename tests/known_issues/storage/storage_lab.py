@@ -6,7 +6,6 @@ import http.client
 import json
 import os
 import random
-import re
 import shutil
 import signal
 import ssl
@@ -30,16 +29,6 @@ class ApiError(Exception):
     def __init__(self, code, message):
         super().__init__(f"{code}: {message}")
         self.code = code
-
-
-def wait_until(predicate, timeout_s, interval_s=0.2):
-    """Returns the first true result of `predicate`, or None after `timeout_s`."""
-    deadline = time.monotonic() + timeout_s
-    while time.monotonic() < deadline:
-        if result := predicate():
-            return result
-        time.sleep(interval_s)
-    return None
 
 
 def make_put(key, data):
@@ -82,32 +71,12 @@ class Lab:
     def inject_fault(self, *arguments, check=True):
         return self.run_lab_command("fault", *arguments, check=check)
 
-    def run_cli_command(self, *arguments):
-        command = [BINARY_DIRECTORY / "twinstore", *map(str, arguments), "--config", self.directory / "client.json"]
-        return subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)
-
-    def run_confirmed_command(self, *arguments):
-        evidence = self.run_cli_command(*arguments)
-        text = evidence.stdout + evidence.stderr
-        if not (match := re.search(r"--confirm (\w+)", text)):
-            raise SetupError(f"twinstore {arguments} printed no confirmation code: {text[-800:]}")
-        result = self.run_cli_command(*arguments, "--confirm", match[1])
-        if result.returncode != 0:
-            raise SetupError(f"twinstore {arguments} exited with {result.returncode}: {result.stderr[-600:]}")
-        return text
-
     def get_disk_directory(self, disk_name):
         node, _, disk = disk_name.rpartition("-")
         return self.directory / "disks" / node / disk
 
     def get_process_id(self, name):
         return int((self.directory / name / "pid").read_text().split()[0])
-
-    def is_running(self, name):
-        try:
-            return Path(f"/proc/{self.get_process_id(name)}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
-        except (OSError, IndexError):
-            return False
 
     def set_disk_faults(self, faults):
         """Gives every disk the fields `faults` of the node's fault plan (src/disk/fault_plan.h)."""
@@ -123,9 +92,6 @@ class Lab:
             for disk in self.get_status()["disks"]
             if "usedBytes" in disk
         }
-
-    def read_log(self, name):
-        return (self.directory / name / "log").read_text(errors="replace")
 
     def send_request(self, url, method, body, timeout_s=3):
         """Sends one attempt. Raises ApiError, with the code `transport` for a connection error."""
@@ -166,26 +132,8 @@ class Lab:
         request = {"transactionId": uuid.uuid4().hex, "mutations": mutations}
         return self.call_api("RecordService/Commit", request, timeout_s)
 
-    def get_records(self, keys, batch_size=50, timeout_s=60):
-        records = {}
-        for index in range(0, len(keys), batch_size):
-            reply = self.call_api("RecordService/Get", {"keys": keys[index : index + batch_size]}, timeout_s)
-            records.update((record["key"], record) for record in reply["records"])
-        return records
-
     def get_status(self):
         return self.call_api("AdminService/GetStatus", {})
-
-    def is_healthy(self):
-        status = self.get_status()
-        return status["health"] == "HEALTH_OK" and status["isFailoverReady"]
-
-    def wait_until_healthy(self, timeout_s=60):
-        if not wait_until(self.is_healthy, timeout_s):
-            raise SetupError(f"not healthy after {timeout_s} s: {self.list_findings()}")
-
-    def list_findings(self):
-        return [f"{finding['code']}: {finding['message']}" for finding in self.get_status()["findings"]]
 
 
 def fill_disks(lab, target_percent):

@@ -1,0 +1,11 @@
+# C28: a helper's rerun is refused after a restore of unrelated keys
+
+Model-written. Found by a model that tested the transaction helpers' reruns. Open; no fix was attempted.
+
+**How it shows.** A helper debits a balance in `north/`, and `south/c2/` is restored from an earlier backup. A rerun whose function fails gets `failed_precondition` instead of `already_exists`. It is a cost of the fix of [C19](bug-C19-helper-rerun-hides-commit.md).
+
+**Cause, from reading.** `judge_helper_commit` calls `RestoreHistory::has_state_for_all_keys`, which checks every keyspace and ignores the outcome's `mutated_keyspaces`.
+
+**Same mistake, not reproduced.** `is_reverted_for_all_keys` after a restore of one whole keyspace.
+
+**Test.** The known issue `operations/rerun_refused_after_unrelated_restore`.

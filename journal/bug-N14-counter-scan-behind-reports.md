@@ -1,0 +1,11 @@
+# N14: a counter's large scan waits behind reports
+
+Model-written. Found by a model that tested traffic across the link. Open; no fix was attempted.
+
+**How it shows.** On a 20 Mb/s link, two reports scan an 8 MB record. A counter's scan of 1.1 MB on the same node gets `resource_exhausted` in 6 of 8 attempts, while every report succeeds. 0.2.0 has the bug too.
+
+**Cause, from reading.** `choose_reply_lane` puts a counter's reply of over 1 MiB at the end of the bulk lane's FIFO queue, and admission control sheds no report for it.
+
+**Same mistake, not reproduced.** Counters' large `Get` replies, and every read of a counter's replicated scan.
+
+**Test.** The known issue `known/counter_scan_waits_behind_reports`.
