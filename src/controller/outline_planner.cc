@@ -41,6 +41,8 @@ void merge_volumes(const ClusterMap& map, const wire::MapUpdate& outline, Revisi
     row.set_forced_recovery_revision(recovery_revision);
     // Epoch 0, after which every epoch of the earlier generation counts as lost.
     row.add_history();
+    // The volume may have had writes, so an empty copy is no evidence.
+    row.set_activated_epoch(1);
     wire::VolumeConfig& config = *row.mutable_config();
     config.set_epoch(recovery_revision + kMinGenerationGap);
     config.set_owner_since_epoch(config.epoch());

@@ -80,7 +80,7 @@ void CommitRouter::forward_commit(uint64_t call_id, PendingCommit& commit, bool 
   forwarded.set_priority(static_cast<uint32_t>(commit.request.priority));
   // The margin lets a refusal arrive before this node's own deadline.
   const Duration remaining = commit.request.deadline - context_.runtime.now();
-  const Duration margin = std::max(remaining / 10, std::min<Duration>(remaining / 2, 5 * kTickInterval));
+  const Duration margin = std::max(remaining / 10, kTickInterval * 3 / 2);
   forwarded.set_timeout_ms(std::max<int64_t>(0, (remaining - margin) / 1ms));
   commit.is_probing = is_probe;
   if (!is_probe) *forwarded.mutable_plan() = *commit.plan;

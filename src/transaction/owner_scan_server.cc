@@ -108,7 +108,8 @@ void OwnerScanServer::read_records(const RoundPointer& round, const wire::ScanRe
                                    uint64_t instance) {
   RecordSnapshot* records = owner.snapshots.find_records(round->request.snapshot_id(), instance);
   if (records == nullptr) return finish_read(*round, read, wire::ScanReadReply::STATUS_MISSING);
-  records->read(read, [this, round, &read, &owner, instance](wire::ScanReadReply reply) {
+  if (records->is_reading(round->sender, read)) return finish_part(*round);
+  records->read(round->sender, read, [this, round, &read, &owner, instance](wire::ScanReadReply reply) {
     // The lease shows that no successor gave out a timestamp before every volume had closed the snapshot.
     if (!context_.leases.has_leases(owner.mirror.get_config()))
       return finish_read(*round, read, wire::ScanReadReply::STATUS_NOT_READY);

@@ -40,14 +40,18 @@ void RecordSnapshot::apply_mutation(const RecordOperation& mutation, Timestamp c
   change.add_version = std::max(change.add_version, commit_timestamp);
 }
 
-void RecordSnapshot::read(const wire::ScanRead& read, std::function<void(wire::ScanReadReply)> done) {
+void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
+                          std::function<void(wire::ScanReadReply)> done) {
+  active_calls_.emplace(sender, read.call_id());
   if (!stored_) {
-    waiting_reads_.emplace_back([this, read, done = std::move(done)] { this->read(read, done); });
+    waiting_reads_.emplace_back(
+        [this, sender, read, done = std::move(done)] { this->read(sender, read, done); });
     return;
   }
   store_.scan({space_, read.start_key(), read.end_key(), read.max_bytes(), read.max_count(), stored_},
               static_cast<WorkClass>(read.priority()),
-              lifetime_.bind([this, read, done = std::move(done)](CellPage page) {
+              lifetime_.bind([this, sender, read, done = std::move(done)](CellPage page) {
+                active_calls_.erase({sender, read.call_id()});
                 done(merge_page(read, std::move(page)));
               }));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/keys.h"
 #include "replication/cell_buffer.h"
@@ -19,7 +20,12 @@ class RecordSnapshot {
   void apply_mutation(const RecordOperation& mutation, Timestamp commit_timestamp);
 
   // `done` is not called if the snapshot is destroyed first, and it may destroy the snapshot.
-  void read(const wire::ScanRead& read, std::function<void(wire::ScanReadReply)> done);
+  void read(NodeId sender, const wire::ScanRead& read, std::function<void(wire::ScanReadReply)> done);
+  // Whether read() is in progress for this call. A repetition would lengthen the disk's backlog that delays
+  // it.
+  [[nodiscard]] bool is_reading(NodeId sender, const wire::ScanRead& read) const {
+    return active_calls_.contains({sender, read.call_id()});
+  }
 
  private:
   struct Change {
@@ -38,6 +44,7 @@ class RecordSnapshot {
   std::shared_ptr<const StoreSnapshot> stored_;
   // Reads that arrived before `stored_`.
   std::vector<Task> waiting_reads_;
+  std::set<std::pair<NodeId, uint64_t>> active_calls_;
   Lifetime lifetime_;
 };
 

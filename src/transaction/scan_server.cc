@@ -37,7 +37,8 @@ void serve_snapshot_read(const NodeContext& context, VolumeState& state, NodeId 
   if (snapshot->timestamp == 0) {
     return send_scan_status(context, sender, read, wire::ScanReadReply::STATUS_NOT_READY);
   }
-  snapshot->records->read(read, [&context, sender, read](wire::ScanReadReply reply) {
+  if (snapshot->records->is_reading(sender, read)) return;
+  snapshot->records->read(sender, read, [&context, sender, read](wire::ScanReadReply reply) {
     send_scan_reply(context, sender, read, std::move(reply));
   });
 }

@@ -231,11 +231,13 @@ TEST_F(CommitLogAttempt, RefusalOfAForwardedCommitPrecedesAShortDeadline) {
   get_network().add_fault({.sources = get_cluster().list_peers(),
                            .targets = {node},
                            .selector = [](const Message& message) { return message.has_commit_result(); },
-                           .extra_latency = 50ms});
-  const auto response =
-      wait_for_commit(start_single_call(make_increments("short", {"north/sum", "south/sum"}), node, 200ms));
-  ASSERT_FALSE(response);
-  EXPECT_FALSE(is_outcome_unknown(response.error())) << response.error().message;
+                           .extra_latency = 5ms});
+  for (Duration timeout = 80ms; timeout < 100ms; timeout += 1ms) {
+    const auto response = wait_for_commit(
+        start_single_call(make_increments("short", {"north/sum", "south/sum"}), node, timeout));
+    ASSERT_FALSE(response);
+    EXPECT_FALSE(is_outcome_unknown(response.error())) << response.error().message;
+  }
   get_network().remove_fault(locks);
 }
 
