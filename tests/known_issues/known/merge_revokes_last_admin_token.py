@@ -13,16 +13,16 @@ from known_lab import IS_CONTROL, Lab, describe_process, run_script
 from recovery_lab import recover_on_south, require_command, stop_south
 
 
-def create_token(lab, name, role):
+def create_token(lab: Lab, name: str, role: str) -> str:
     return max(require_command(lab, "token", "create", name, "--role", role).split(), key=len)
 
 
-def set_cli_token(lab, secret):
+def set_cli_token(lab: Lab, secret: str) -> None:
     config_path = lab.directory / "client.json"
     config_path.write_text(json.dumps(json.loads(config_path.read_text()) | {"token": secret}))
 
 
-def check_admin_tokens():
+def check_admin_tokens() -> bool:
     with Lab("--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 1") as lab:
         (first_name,) = re.findall(r"^(\S+)\s+admin\b", require_command(lab, "token", "list"), re.MULTILINE)
         second_secret = create_token(lab, "second", "admin")

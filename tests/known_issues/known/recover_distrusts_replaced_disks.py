@@ -15,12 +15,12 @@ KEYS = ["north/license", "north/balance", "north/deleted"]
 NODES = ("north-01", "north-02")
 
 
-def has_two_copies(lab):
+def has_two_copies(lab: Lab) -> bool:
     status = lab.get_status()
     return all(volume.get("healthyCopies") == 2 for volume in status["volumes"] + status["commitLogs"])
 
 
-def read_values(lab, description):
+def read_values(lab: Lab, description: str) -> list[object]:
     poll_until(lambda: lab.send_request("south-01", "Get", {"keys": KEYS}).code == "ok", 10)
     reply = lab.send_request("south-01", "Get", {"keys": KEYS}, timeout_ms=1000)
     values = [record.get("value") for record in reply.body.get("records", [])]
@@ -28,7 +28,7 @@ def read_values(lab, description):
     return values
 
 
-def check_reads():
+def check_reads() -> bool:
     with Lab("--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 1") as lab:
         lab.commit_mutations(*map(make_put, KEYS, ("valid", 1000, "present")))
         stop_south(lab)

@@ -5,16 +5,16 @@ import socket
 import subprocess
 import time
 
-from known_lab import BINARY_DIRECTORY, describe_process, wait_until
+from known_lab import BINARY_DIRECTORY, Lab, describe_process, wait_until
 
 
-def require_command(lab, *arguments):
+def require_command(lab: Lab, *arguments: object) -> str:
     if (process := lab.run_cli_command(*arguments)).returncode != 0:
         raise RuntimeError(f"twinstore {arguments}: {describe_process(process)}")
     return process.stdout
 
 
-def stop_south(lab):
+def stop_south(lab: Lab) -> None:
     """Powers off South once its controllers have persisted the revision that its nodes have applied."""
     for node in lab.nodes:
         if node.startswith("south"):
@@ -27,7 +27,7 @@ def stop_south(lab):
     time.sleep(3)
 
 
-def confirm_recovery(lab):
+def confirm_recovery(lab: Lab) -> bool:
     for name in ("south-c1", "south-c2"):
         config_path = lab.directory / name / "config.toml"
         command = [BINARY_DIRECTORY / "twinstore", "controller", "recover", "--config", config_path]
@@ -38,7 +38,7 @@ def confirm_recovery(lab):
     return False
 
 
-def recover_on_south(lab):
+def recover_on_south(lab: Lab) -> None:
     """South must be down. Powers off North and the witness, starts South, and recovers its controllers."""
     lab.inject_fault("power-loss", "site:north")
     lab.inject_fault("power-loss", "controller:witness")
@@ -51,7 +51,7 @@ def recover_on_south(lab):
     lab.reset_connections()
 
 
-def add_node(lab, name):
+def add_node(lab: Lab, name: str) -> None:
     with socket.create_server(("127.0.0.1", 0)) as peer, socket.create_server(("127.0.0.1", 0)) as client:
         peer_port, client_port = peer.getsockname()[1], client.getsockname()[1]
     line = (
@@ -62,7 +62,7 @@ def add_node(lab, name):
     lab.urls[name] = f"https://127.0.0.1:{client_port}"
 
 
-def start_added_node(lab, name):
+def start_added_node(lab: Lab, name: str) -> subprocess.Popen:
     command = [BINARY_DIRECTORY / "twinstore", "node", "run", "--config", lab.directory / name / "config.toml"]
     with (lab.directory / name / "log").open("a") as log_file:
         process = subprocess.Popen([*command, "--enable-fault-injection"], stdout=log_file, stderr=log_file)
