@@ -200,10 +200,11 @@ void EtcdClusterTest::set_link_cut(bool is_cut) {
 void EtcdClusterTest::move_leadership(ControllerIndex target) {
   ASSERT_TRUE(wait_until([&] {
     for (const ControllerIndex index : kAllControllers) {
-      get_supervisor(index).transfer_leadership(kFirstControllerId + target);
+      if (controllers_[index].supervisor)
+        get_supervisor(index).transfer_leadership(kFirstControllerId + target);
     }
     return std::ranges::all_of(kAllControllers, [&](ControllerIndex index) {
-      return get_supervisor(index).is_leader() == (index == target);
+      return !controllers_[index].supervisor || get_supervisor(index).is_leader() == (index == target);
     });
   }));
 }

@@ -33,7 +33,7 @@ class EtcdClusterTest : public testing::Test {
   void save_image(ControllerIndex index);
   void restore_image(ControllerIndex index);
   void set_link_cut(bool is_cut);
-  // Returns once `target` alone reports that it leads. All controllers must be running.
+  // Returns once `target` alone, of the running controllers, reports that it leads.
   void move_leadership(ControllerIndex target);
 
   EtcdSupervisor& get_supervisor(ControllerIndex index) { return *controllers_[index].supervisor; }

@@ -107,10 +107,11 @@ TEST_F(RestartTest, MemberRolledBackToAnEarlierTermStartsInTheCurrentTerm) {
   ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
   const uint64_t member_id = get_member_id(kWitness);
   save_image(kWitness);
-  // A long pause for the image elects another leader, which would then require the later entries.
-  ASSERT_NO_FATAL_FAILURE(move_leadership(kWitness));
   commit_next(kWitness);
   kill_controllers({kWitness});
+  // Any pause can elect another leader before the kill, which would require the witness's later entries.
+  // At least one of these two is elected after it.
+  for (const ControllerIndex index : {kNorth1, kNorth2}) ASSERT_NO_FATAL_FAILURE(move_leadership(index));
   restore_image(kWitness);
   const EtcdWalSummary image = read_etcd_wal(get_etcd_path(kWitness));
   ASSERT_NO_FATAL_FAILURE(start_and_wait_for_process(kWitness));
