@@ -119,3 +119,7 @@ A model that wrote none of these changes reviewed them by reading `d791b1c..20cf
 | `ScrubberTest`, `MutexMonitorTest`, `CellDatabaseTest`, `MapWriterTest`, `NameResolutionTest`, `ReleasedDataTest`, and HTTP, restore, dashboard and TypeScript fixtures | Signatures, shared setup and imports. | As strict. |
 | `LostKeyspaceTest` (later; run by another model that did not write it) | Deletes North's `state` files before North returns. | As strict: the assertions are unchanged, and `docs/controllers.md` states this case. The old set-up no longer loses the keyspace: with the files kept, `keyspace add west` answers that it exists, and North alone serves `west/old`. `LostSettingsTest` covers that recovery. |
 | `AnswersMatchTheAncestryOfTheRecords` (later; run by the same model) | Accepts `failed_precondition` for another cluster's commit that is over 24 hours old and lacks its outcome in a mutated keyspace. | **Weaker** for availability, and justified by bug B28: `ExpiredOutcomeLooksLikeADiscardedOne` shows the ambiguity. No check of a confirmation or a second execution was relaxed. In 1,000 seeds, 8 refusals need the exemption, each of a resend whose writes are intact and 36 to 106 hours old. It is wider than these need, because it also covers a different request under the id. |
+
+Another model that wrote none of them checked three later changes by reading. All keep their assertions.
+`test_controller_disk_space.py` keeps its disk full, and `test_resource_limits.py` runs alone: both are as strict.
+`MemberRolledBackToAnEarlierTermStartsInTheCurrentTerm` is narrower: its member no longer restarts during an election.

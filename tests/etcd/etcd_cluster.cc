@@ -198,6 +198,7 @@ void EtcdClusterTest::set_link_cut(bool is_cut) {
 }
 
 void EtcdClusterTest::move_leadership(ControllerIndex target) {
+  ASSERT_TRUE(controllers_[target].supervisor);
   ASSERT_TRUE(wait_until([&] {
     for (const ControllerIndex index : kAllControllers) {
       if (controllers_[index].supervisor)
