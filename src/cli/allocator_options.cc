@@ -1,5 +1,5 @@
-// jemalloc reads this symbol at start-up. Huge pages cut the page faults and TLB misses of memtables and
-// caches, and few arenas keep their cost in memory small (journal/throughput.md).
+// jemalloc reads this symbol at start-up. Huge pages are off, because the fault of one can block an event
+// loop for 20 ms (journal/bug-N18-huge-pages-block-event-loop.md). Few arenas retain little freed memory.
 extern "C" {
-const char* malloc_conf = "thp:always,metadata_thp:auto,narenas:4,dirty_decay_ms:30000";
+const char* malloc_conf = "thp:never,narenas:4,dirty_decay_ms:30000";
 }

@@ -8,5 +8,5 @@ foreach(script ${scripts})
   set_tests_properties(api.${name} PROPERTIES TIMEOUT 600 PROCESSORS 4 ENVIRONMENT_MODIFICATION
     "PATH=path_list_prepend:${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PATH=path_list_append:${PROJECT_SOURCE_DIR}/build/seaweedfs/bin;PYTHONPATH=set:${PROJECT_SOURCE_DIR}/clients/python")
 endforeach()
-# Its nodes touch gigabytes of new memory. Beside other labs, the page faults block their event loops.
+# Its 40 client processes and gigabytes of replies would disturb other labs.
 set_tests_properties(api.test_resource_limits PROPERTIES RUN_SERIAL TRUE)

@@ -126,17 +126,24 @@ class MemoryLimitTest(NodeTestCase):
     # The budget for large requests, the HTTP buffers, and the queues to three peers.
     MAX_PEAK_BYTES = 1536 * MEBIBYTE
 
-    def tearDown(self) -> None:
-        peaks = []
+    def read_node_sizes(self, file_name: str, field: str) -> list[int]:
+        """Returns a field of each node's file in /proc, in bytes."""
+        sizes = []
         for process in Path("/proc").glob("[0-9]*"):
             try:
                 arguments = (process / "cmdline").read_text().split("\0")
                 if arguments[1:3] == ["node", "run"] and str(self.directory) in " ".join(arguments):
-                    peaks.append(int((process / "status").read_text().split("VmHWM:")[1].split()[0]) << 10)
+                    sizes.append(int((process / file_name).read_text().split(f"{field}:")[1].split()[0]) << 10)
             except OSError:
                 continue
-        self.assertEqual(len(peaks), 4)
-        self.assertLess(max(peaks), self.MAX_PEAK_BYTES)
+        self.assertEqual(len(sizes), 4)
+        return sizes
+
+    def tearDown(self) -> None:
+        self.assertLess(max(self.read_node_sizes("status", "VmHWM")), self.MAX_PEAK_BYTES)
+
+    def test_nodes_use_no_huge_pages(self) -> None:
+        self.assertEqual(self.read_node_sizes("smaps_rollup", "AnonHugePages"), [0] * 4)
 
     def count_statuses(self, method: str, body: object, request_count: int) -> Counter[int]:
         """Sends all requests before it reads any response body."""
