@@ -39,6 +39,9 @@ class CellBuffer {
     }
   }
 
+  // Null unless the key has a write that the store does not show yet.
+  [[nodiscard]] const CellValue* find_recent_write(std::string_view key) const;
+
   // Hands the buffered writes to the store, atomically with `header`.
   void write_to_store(std::string header, LogIndex applied_index, Task on_visible);
   // Discards the buffered writes and switches to another generation.
@@ -64,8 +67,6 @@ class CellBuffer {
     std::variant<ValueCallback, HeadCallback> done;
   };
 
-  // Null unless the key has a write that the store does not show yet.
-  [[nodiscard]] const CellValue* find_recent_write(std::string_view key) const;
   bool try_read(std::string_view key, CellValue& value);
   bool try_read_head(std::string_view key, std::optional<CellHead>& head);
 

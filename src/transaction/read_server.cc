@@ -88,6 +88,15 @@ void ReadServer::read_key(KeyRead& key) {
   if (!key.keeps_lock) owner_.locks.release(key);
   const auto work_class =
       key.keeps_lock ? WorkClass::kCounter : static_cast<WorkClass>(read.request.priority());
+  if (owner_.records.get_recent_write_bytes(read.request.keys(key.index)) <= MemoryBudget::kSmallBytes)
+    return read_record(key, work_class);
+  // One task can start or grant hundreds of reads, and their copies of the value would delay heartbeats.
+  owner_.node.runtime.post_background(
+      work_class, read.lifetime.bind([this, &key, work_class] { read_record(key, work_class); }));
+}
+
+void ReadServer::read_record(KeyRead& key, WorkClass work_class) {
+  PendingRead& read = key.read;
   owner_.records.read(read.request.keys(key.index), work_class,
                       read.lifetime.bind([this, &key, &read](v1::Record record) {
                         // Without the lock, an integer may lack an add below its version (C8). It is cached

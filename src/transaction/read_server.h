@@ -57,6 +57,7 @@ class ReadServer {
   [[nodiscard]] InFlightMessages::Id make_reply_id(ReadId id) const;
   void lock_key(KeyRead& key);
   void read_key(KeyRead& key);
+  void read_record(KeyRead& key, WorkClass work_class);
   // Lets overdue keys wait in the order of a counter's read. It may finish and erase `read`.
   void promote_keys(PendingRead& read, Time now);
   // Starts further keys, and replies once none is left.

@@ -7,6 +7,12 @@
 
 namespace twinstore {
 
+size_t RecordView::get_recent_write_bytes(std::string_view key) const {
+  if (const auto found = unapplied_.find(key); found != unapplied_.end()) return found->second->value.size();
+  const CellValue* cell = cells_.find_recent_write(key);
+  return cell != nullptr && *cell ? (*cell)->size() : 0;
+}
+
 void RecordView::begin_add(std::string_view key, int64_t delta, Task done) {
   const auto entry = add_targets_.try_emplace(std::string(key)).first;
   AddTarget& target = entry->second;

@@ -29,6 +29,9 @@ class RecordView {
     }
   }
 
+  // The size of the value that read() would copy inline from a write that the store does not show yet, or 0.
+  [[nodiscard]] size_t get_recent_write_bytes(std::string_view key) const;
+
   // Like read() at a counter's priority, with a RecordHead. It reads no large value.
   template <typename Callback>
   void read_head(std::string_view key, Callback done) {

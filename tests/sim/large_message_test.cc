@@ -230,5 +230,34 @@ TEST_F(SlowLinkReadTest, FeedAsksNoSecondRemoteCopyWhileAReplyArrives) {
   EXPECT_EQ(*count, 1);
 }
 
+// N17: the reads wait for the write's lock, and are all granted by one task.
+TEST_F(LargeMessageTest, ReadsOfARecentWriteCopyItInSeparateTasks) {
+  constexpr size_t kReadCount = 4;
+  const NodeId coordinator = find_coordinator();
+  const FaultId fault = hold_commits(coordinator);
+  const PendingCommit put = start_commit(make_put("large", kKey, std::string(kLargeBytes, 'x')), coordinator);
+  run_for(50ms);
+  const auto reply_events = std::make_shared<std::set<uint64_t>>();
+  get_network().add_observer([this, reply_events](PeerId, PeerId, const Message& message) {
+    if (message.read_reply().ByteSizeLong() >= kLargeBytes)
+      reply_events->insert(get_scenario().get_world().get_event_count());
+  });
+  v1::GetRequest request;
+  request.add_keys(kKey);
+  const auto sizes = std::make_shared<std::vector<size_t>>();
+  for (size_t index = 0; index < kReadCount; ++index) {
+    get_scenario().add_client({coordinator}).get_client().get(request, {}, [sizes](const auto& response) {
+      sizes->push_back(response ? response->records(0).value().text().size() : 0);
+    });
+  }
+  run_for(20ms);
+  ASSERT_TRUE(sizes->empty());
+  get_network().remove_fault(fault);
+  ASSERT_TRUE(wait_until([&] { return sizes->size() == kReadCount; }));
+  EXPECT_EQ(*sizes, std::vector(kReadCount, kLargeBytes));
+  EXPECT_EQ(reply_events->size(), kReadCount);
+  EXPECT_TRUE(is_committed(wait_for_commit(put)));
+}
+
 }  // namespace
 }  // namespace twinstore::sim
