@@ -23,6 +23,7 @@ Result<std::unique_ptr<BlockingClient>> ClientArguments::create_client(ClientOpt
     }
     config->home_site = home_site;
   }
+  options.verify_unconfirmed_replies = true;
   return BlockingClient::create(std::move(*config), options);
 }
 

@@ -27,6 +27,8 @@ constexpr int kBusyRetryTimeoutDivisor = 10;
 constexpr int kBusyLatencyFactor = 4;
 constexpr Duration kMaxRoutesAge = 2s;
 constexpr Duration kMaxRoutesAgeAfterFailure = 200ms;
+// A node needs this long to try every controller.
+constexpr Duration kBetterReplyTimeout = 1500ms;
 
 size_t get_priority_index(std::optional<WorkClass> priority) {
   return static_cast<size_t>(priority.value_or(WorkClass::kCounter));
@@ -50,6 +52,7 @@ void CallDispatcher::start_call(CallRequest request, CallOptions options, Comple
   ++statistics_.call_count;
   retry_tokens_ = std::min(retry_tokens_ + options_.retry_ratio, options_.max_retry_tokens);
   Endpoint* owner = endpoints_.find_owner(std::exchange(request.routing_key, {}));
+  if (request.prefers_confirmed_node) owner = confirmed_endpoint_;
   if (options.node_affinity) owner = endpoints_.find_affine_endpoint(*options.node_affinity);
   const CallPointer call = create_call(std::move(request), options, std::move(done));
   call->preferred = owner;
@@ -76,6 +79,43 @@ void CallDispatcher::start_call(CallRequest request, CallOptions options, Comple
   send_attempt(call, owner != nullptr && !is_owner_suspect
                          ? *owner
                          : *endpoints_.select_endpoint(owner, [](const Endpoint&) { return false; }));
+}
+
+void CallDispatcher::start_ranked_call(const CallRequest& request, CallOptions options,
+                                       ReplyRanker rank_reply, Completion<std::string> done) {
+  start_call(request, options, [=, this, done = std::move(done)](Result<std::string> reply) mutable {
+    if (reply && rank_reply(*reply) != kConfirmedRank)
+      return find_better_reply(request, options, rank_reply, std::move(*reply), std::move(done));
+    if (reply) confirmed_endpoint_ = endpoints_.get_last_responder();
+    done(std::move(reply));
+  });
+}
+
+void CallDispatcher::find_better_reply(const CallRequest& request, CallOptions options,
+                                       ReplyRanker rank_reply, std::string reply,
+                                       Completion<std::string> done) {
+  struct Search {
+    uint32_t best_rank;
+    std::string best_reply;
+    size_t pending_count;
+    Completion<std::string> done;
+  };
+  const auto search = std::make_shared<Search>(
+      Search{rank_reply(reply), std::move(reply), endpoints_.get_endpoints().size(), std::move(done)});
+  const auto handle_reply = [this, search, rank_reply](Result<std::string> other) {
+    if (!search->done) return;
+    if (const uint32_t rank = other ? rank_reply(*other) : 0; other && rank >= search->best_rank) {
+      search->best_rank = rank;
+      search->best_reply = std::move(*other);
+    }
+    const bool is_confirmed = search->best_rank == kConfirmedRank;
+    if (is_confirmed) confirmed_endpoint_ = endpoints_.get_last_responder();
+    if (is_confirmed || --search->pending_count == 0)
+      std::exchange(search->done, nullptr)(std::move(search->best_reply));
+  };
+  options.timeout = std::min(options.timeout, kBetterReplyTimeout);
+  for (Endpoint& endpoint : endpoints_.get_endpoints())
+    send_attempt(create_call(request, options, handle_reply), endpoint);
 }
 
 CallDispatcher::CallPointer CallDispatcher::create_call(CallRequest request, CallOptions options,

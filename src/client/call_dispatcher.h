@@ -23,7 +23,13 @@ struct CallRequest {
   bool is_idempotent = true;
   // Its latency is normally short and predictable, so a slow attempt is a reason to try the other site.
   bool is_hedged = false;
+  // The call first goes to the node that gave the latest reply of kConfirmedRank.
+  bool prefers_confirmed_node = false;
 };
+
+// Ranks the body of a reply. No reply is better than one of kConfirmedRank.
+using ReplyRanker = uint32_t (*)(const std::string& body);
+inline constexpr uint32_t kConfirmedRank = UINT32_MAX;
 
 // Turns a call into attempts: chooses nodes, fails over, hedges and backs off. docs/clients.md has the rules.
 class CallDispatcher {
@@ -32,6 +38,10 @@ class CallDispatcher {
 
   // `done` receives the body of the first successful response.
   void start_call(CallRequest request, CallOptions options, Completion<std::string> done);
+  // Like start_call() for a read-only request. After a reply below kConfirmedRank, it asks every node, with a
+  // further timeout, and `done` receives the best reply.
+  void start_ranked_call(const CallRequest& request, CallOptions options, ReplyRanker rank_reply,
+                         Completion<std::string> done);
 
   [[nodiscard]] const ClientStatistics& get_statistics() const { return statistics_; }
 
@@ -78,6 +88,8 @@ class CallDispatcher {
   };
 
   CallPointer create_call(CallRequest request, CallOptions options, Completion<std::string> done);
+  void find_better_reply(const CallRequest& request, CallOptions options, ReplyRanker rank_reply,
+                         std::string reply, Completion<std::string> done);
   void advance_call(const CallPointer& call);
   void schedule_advance(const CallPointer& call, Duration delay);
   Endpoint* select_additional_endpoint(Call& call);
@@ -96,6 +108,7 @@ class CallDispatcher {
   ClientOptions options_;
   std::string authorization_;
   EndpointTable endpoints_;
+  Endpoint* confirmed_endpoint_ = nullptr;
   ClientStatistics statistics_;
   double retry_tokens_;
   // By priority.

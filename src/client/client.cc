@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/call_dispatcher.h"
+#include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
 namespace {
@@ -30,11 +31,23 @@ CallRequest make_record_call(std::string_view method, const google::protobuf::Me
           .is_hedged = true};
 }
 
+uint32_t rank_status(const std::string& body) {
+  v1::GetStatusResponse status;
+  if (!status.ParseFromString(body)) return 0;
+  return status.is_map_unconfirmed() ? status.counters().reporting_node_count() : kConfirmedRank;
+}
+
+uint32_t rank_events(const std::string& body) {
+  v1::ListEventsResponse events;
+  return events.ParseFromString(body) && !events.is_map_unconfirmed() ? kConfirmedRank : 0;
+}
+
 }  // namespace
 
 Client::Client(Runtime& runtime, HttpClient& http_client, ClientConfig config, ClientOptions options)
     : runtime_(runtime),
-      dispatcher_(std::make_unique<CallDispatcher>(runtime, http_client, std::move(config), options)) {}
+      dispatcher_(std::make_unique<CallDispatcher>(runtime, http_client, std::move(config), options)),
+      verifies_unconfirmed_replies_(options.verify_unconfirmed_replies) {}
 
 Client::~Client() = default;
 
@@ -78,8 +91,8 @@ void Client::get_routes(CallOptions options, Completion<v1::GetRoutesResponse> d
 
 void Client::get_statistics(CallOptions options, Completion<v1::GetStatisticsResponse> done) {
   dispatcher_->start_call(
-      {.target = fmt::format("{}GetStatistics", kMonitorServicePath), .is_read_only = true}, options,
-      decode_response(std::move(done)));
+      {.target = fmt::format("{}GetStatistics", kMonitorServicePath), .prefers_confirmed_node = true},
+      options, decode_response(std::move(done)));
 }
 
 void Client::put_outcomes(const v1::PutOutcomesRequest& request, CallOptions options,
@@ -93,11 +106,15 @@ void Client::put_outcomes(const v1::PutOutcomesRequest& request, CallOptions opt
 void Client::send_admin_call(std::string_view method, const google::protobuf::Message& request,
                              CallOptions options, Completion<std::string> done) {
   const bool is_read_only = is_read_only_admin_method(method);
-  dispatcher_->start_call({.target = std::string(kAdminServicePath).append(method),
-                           .body = request.SerializeAsString(),
-                           .is_read_only = is_read_only,
-                           .is_idempotent = is_read_only},
-                          options, std::move(done));
+  CallRequest call{.target = std::string(kAdminServicePath).append(method),
+                   .body = request.SerializeAsString(),
+                   .is_read_only = is_read_only,
+                   .is_idempotent = is_read_only,
+                   .prefers_confirmed_node = true};
+  if (verifies_unconfirmed_replies_ && (method == "GetStatus" || method == "ListEvents"))
+    return dispatcher_->start_ranked_call(call, options, method == "GetStatus" ? rank_status : rank_events,
+                                          std::move(done));
+  dispatcher_->start_call(std::move(call), options, std::move(done));
 }
 
 std::string Client::generate_transaction_id() {

@@ -29,6 +29,10 @@ struct ClientOptions {
   // the resend of a write whose outcome is unknown.
   double retry_ratio = 0.1;
   double max_retry_tokens = 20;
+  // A node that answers GetStatus or ListEvents with is_map_unconfirmed may be isolated. If this is set, the
+  // call then asks all other nodes, and returns a confirmed reply, or else the one that covers the most
+  // nodes.
+  bool verify_unconfirmed_replies = false;
 };
 
 struct CallOptions {
@@ -117,6 +121,7 @@ class Client {
 
   Runtime& runtime_;
   std::unique_ptr<CallDispatcher> dispatcher_;
+  const bool verifies_unconfirmed_replies_;
   RoundCache round_cache_;
 };
 

@@ -44,6 +44,8 @@ class EndpointTable {
   // not suspect, one at another site than `avoided`, one other than `avoided`, and one at the home site.
   Endpoint* select_endpoint(const Endpoint* avoided, const std::function<bool(const Endpoint&)>& is_excluded);
 
+  std::deque<Endpoint>& get_endpoints() { return endpoints_; }
+
   void record_reply(Endpoint& endpoint);
   // Null before the first reply.
   [[nodiscard]] Endpoint* get_last_responder() const { return last_responder_; }
