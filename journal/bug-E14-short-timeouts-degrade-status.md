@@ -11,10 +11,11 @@ status omits the former. Ignoring them always was rejected: a stalled cluster wh
 Requiring that half of the timeout had elapsed failed, because a commit's steps give up earlier.
 The metrics and the dashboard's error rate still count them. The audit no longer pauses its short timeouts.
 
-**Test:** `ServiceStatusTest.ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds`.
+In an idle cluster no such commit exists (`known/short_timeouts_lower_idle_health`). So after such a failure the node sends a probe commit: a transaction without keys,
+in the failed commit's volumes, with a timeout of 400 ms. It reports those failures only for 5 s after a probe has failed.
 
-**Cost:** a latency between some clients' short timeouts and the others' long ones does not lower health. Without any commit with a long timeout, one client still can.
+**Tests:** `ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds`, whose stall now outlasts the probe, and `TimeoutsBelowTheCommitLatencyDoNotLowerTheHealthOfAnIdleCluster`.
+`L3LogDecidesNothingBeforeItsEpochStartCommits` does not count the probe's decision.
 
-**Still open:** without such a commit, nothing tells one client's timeout that is too short from a cluster that is too slow for all its clients. Requiring a second sign, such as a long queue, was considered and not built: it would report a cluster as serving while every commit fails. A fix needs commits that the cluster sends itself.
-
-`known/short_timeouts_lower_idle_health` shows it.
+**Cost:** a latency between the clients' timeouts and 400 ms does not lower health, and a stall that only short timeouts show is reported about 0.5 s later.
+While such requests fail, a node commits up to four empty transactions per second.

@@ -52,6 +52,7 @@ TEST_F(ServiceStatusTest, ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds
   run_for(6s);
   const FaultId fault = drop_messages(Message::kAppend);
   ASSERT_FALSE(wait_for_commit(start_commit(make_put("short", kKey, "new"), get_owner(), 50ms)));
+  run_for(1s);
   get_network().remove_fault(fault);
   run_for(500ms);
   EXPECT_THAT(get_status().findings(), has_code("COUNTERS_REFUSED"));
@@ -59,6 +60,50 @@ TEST_F(ServiceStatusTest, ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds
   run_for(500ms);
   EXPECT_EQ(get_status().health(), v1::HEALTH_OK) << get_status().counters().message();
   EXPECT_EQ(get_status().counters().state(), v1::SERVICE_STATE_SERVED);
+}
+
+TEST_F(ServiceStatusTest, TimeoutsBelowTheCommitLatencyDoNotLowerTheHealthOfAnIdleCluster) {
+  start_cluster(1);
+  run_for(6s);
+  for (int index = 0; index < 20; ++index) {
+    const FaultId fault = hold_messages(Message::kAppend);
+    ASSERT_FALSE(
+        wait_for_commit(start_commit(make_put(std::to_string(index), kKey, "new"), get_owner(), 50ms)));
+    get_network().remove_fault(fault);
+    run_for(100ms);
+    const v1::GetStatusResponse status = get_status();
+    ASSERT_EQ(status.health(), v1::HEALTH_OK) << status.counters().message();
+  }
+}
+
+TEST_F(ServiceStatusTest, ClientDoesNotAcceptTheStatusOfAnIsolatedSite) {
+  start_cluster(1);
+  std::vector<PeerId> majority = get_cluster().list_peers(kSouth);
+  majority.push_back(kWitness);
+  cut(get_cluster().list_peers(kNorth), majority);
+  run_for(10s);
+  const auto call_from_north = [&]<typename Response>(const char* method,
+                                                      const google::protobuf::Message& request,
+                                                      Response& response) {
+    Client& client = get_cluster().add_client(kNorth, {}, {.verify_unconfirmed_replies = true});
+    response = get_scenario()
+                   .wait_for_call<Response>(
+                       [&](auto done) { client.call_admin<Response>(method, request, {}, done); })
+                   .value();
+  };
+  v1::GetStatusResponse status;
+  call_from_north("GetStatus", v1::GetStatusRequest(), status);
+  EXPECT_FALSE(status.is_map_unconfirmed());
+  EXPECT_EQ(status.counters().state(), v1::SERVICE_STATE_SERVED);
+  v1::ListEventsResponse events;
+  call_from_north("ListEvents", v1::ListEventsRequest(), events);
+  EXPECT_FALSE(events.is_map_unconfirmed());
+
+  cut_power({kWitness, 1});
+  run_for(10s);
+  call_from_north("GetStatus", v1::GetStatusRequest(), status);
+  EXPECT_TRUE(status.is_map_unconfirmed());
+  EXPECT_EQ(status.counters().reporting_node_count(), 3);
 }
 
 TEST_F(ServiceStatusTest, HungMemberStopsWritesWhileNoControllerCanEvictIt) {
