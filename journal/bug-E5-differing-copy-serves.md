@@ -8,6 +8,6 @@ Model-written. A model that tested the known limits showed it: `known/differing_
 
 **Tests.** `OutvotedCopyNeitherServesReadsNorIsCopied`, `LosesOwnershipInTheRevisionThatMarksIt`, `StopsServingBeforeItsNodeHasTheResultInItsMap`, `OutvotedMemberTest`.
 
-**Limit.** After 30 s without a confirmation the result is reported anyway. A copy that neither the owner nor a map update reaches for that long can still answer a scan.
+After 30 s without a confirmation the result is reported anyway. [That case](bug-S10-unreachable-outvoted-copy-serves.md) has its own entry.
 
 **Cost.** One field in a peer message, and a round trip before the finding. One change of owner, and perhaps a rebuild across the link. Without a quorum of controllers, a volume whose owner is outvoted waits.

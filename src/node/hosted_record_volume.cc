@@ -2,6 +2,7 @@
 
 #include "cluster/outvoted_copy.h"
 #include "replication/write_set.h"
+#include "transaction/replica_scrubber.h"
 
 namespace twinstore {
 
@@ -103,11 +104,21 @@ void HostedRecordVolume::handle_ack(const wire::AppendAck& ack) {
   if (owner_) owner_->handle_commit();
 }
 
+bool HostedRecordVolume::may_be_outvoted(VolumeId volume) const {
+  const NodeContext& node = get_node();
+  const auto is_latest = [&](const std::optional<wire::ScrubResult>& scrub) {
+    return scrub && is_same_scrub(*scrub, node.map.get_volume(volume).last_scrub());
+  };
+  return is_latest(scrub_before_verdict_) ||
+         (is_latest(scrub_before_digest_) &&
+          !node.leases.has_excluded_verdicts(node.map.find_owner_node(volume), kComparedCopyLease));
+}
+
 void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
   const wire::ScrubResult& last_scrub = get_node().map.get_volume(read.volume()).last_scrub();
   if (read.is_outvoted()) scrub_before_verdict_ = last_scrub;
-  const bool awaits_result = scrub_before_verdict_ && is_same_scrub(*scrub_before_verdict_, last_scrub);
-  if ((is_suspended() || awaits_result) && !read.is_digest())
+  if (read.is_digest()) scrub_before_digest_ = last_scrub;
+  if ((is_suspended() || may_be_outvoted(read.volume())) && !read.is_digest())
     return send_scan_status(get_node(), sender, read, wire::ScanReadReply::STATUS_MISSING);
   serve_snapshot_read(get_node(), get_state(), sender, read);
 }

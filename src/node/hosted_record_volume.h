@@ -44,6 +44,8 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
 
  private:
   [[nodiscard]] bool is_suspended() const { return is_outvoted_ || is_verdict_pending_; }
+  // Whether a scrub result that this node's map lacks may have outvoted this copy.
+  [[nodiscard]] bool may_be_outvoted(VolumeId volume) const;
   void handle_ownership(Mirror* mirror) override;
   bool try_handle_message(NodeId sender, wire::PeerMessage& message) override;
   void take_over_if_ready();
@@ -70,6 +72,8 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   // The map's scrub result when the owner said that this copy is outvoted. It serves no scan until the map
   // has a later result.
   std::optional<wire::ScrubResult> scrub_before_verdict_;
+  // The map's scrub result when this copy last sent a digest.
+  std::optional<wire::ScrubResult> scrub_before_digest_;
   Lifetime lifetime_;
 };
 

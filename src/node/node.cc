@@ -269,6 +269,7 @@ void Node::send_heartbeats() {
   heartbeat.set_wall_micros(runtime_.get_wall_micros());
   *heartbeat.mutable_load() = load_.get_own_load();
   pacer_.fill_heartbeat(heartbeat);
+  scrubber_.fill_heartbeat(heartbeat);
   heartbeat.set_is_link_delayed(link_delay_.detect_delay());
   if (heartbeat.is_link_delayed()) leases_.excuse_link_delay();
   leases_.send_heartbeats(heartbeat);

@@ -116,6 +116,9 @@ void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time 
   if (!heartbeat.is_grant()) return;
   accept_pending_grant(peer);
   peer.pending_grant = {heartbeat.map_revision(), lease_expiry};
+  if (heartbeat.map_revision() <= map_.get_revision() &&
+      std::ranges::count(heartbeat.outvoted_nodes(), node_) == 0)
+    peer.verdict_exclusion_time = std::max(peer.verdict_exclusion_time, request_time);
 }
 
 void LeaseTable::excuse_link_delay() {
@@ -202,6 +205,12 @@ Timestamp LeaseTable::get_map_confirmation() const {
     confirmation = std::max(confirmation, lowest.value_or(0));
   }
   return confirmation;
+}
+
+bool LeaseTable::has_excluded_verdicts(NodeId node, Duration period) const {
+  const auto found = peers_.find(node);
+  return node == node_ ||
+         (found != peers_.end() && runtime_.now() - period < found->second.verdict_exclusion_time);
 }
 
 Duration LeaseTable::get_unreachable_duration(NodeId node) const {

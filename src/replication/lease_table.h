@@ -44,6 +44,10 @@ class LeaseTable {
   // reached it, and its commits get higher ones (L16).
   [[nodiscard]] Timestamp get_map_confirmation() const;
 
+  // Whether, within the last `period`, `node` had no later map and no unconfirmed verdict on a copy of this
+  // node.
+  [[nodiscard]] bool has_excluded_verdicts(NodeId node, Duration period) const;
+
   // How long `node` has been unreachable; zero while it is reachable.
   [[nodiscard]] Duration get_unreachable_duration(NodeId node) const;
   // The nodes with which no heartbeat round trip completed within `timeout`.
@@ -80,6 +84,8 @@ class LeaseTable {
 
     // This node's latest timestamp that the peer had observed while its map was no later than this node's.
     Timestamp confirmed_timestamp = 0;
+    // See has_excluded_verdicts().
+    Time verdict_exclusion_time = Time::min();
     Revision applied_revision = 0;
     Time reachable_until{};
     Time last_unreachable_time = Time::min();

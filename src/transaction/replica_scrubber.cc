@@ -166,6 +166,8 @@ void ReplicaScrubber::request_page(DiskId disk, Copy& copy) {
   if (copy.call_id == 0) copy.call_id = context_.runtime.generate_random() | 1;
   copy.send_time = context_.runtime.now() + kResendTimeout;
   wire::PeerMessage message;
+  // The copy must not take the previous scrub's result for this one's.
+  message.set_required_revision(context_.map.get_revision());
   wire::ScanRead& read = *message.mutable_scan_read();
   read.set_volume(scrub_->volume);
   read.set_disk(disk);
@@ -245,15 +247,15 @@ void ReplicaScrubber::record_result() {
                                        .disk = disk,
                                        .call_id = context_.runtime.generate_random() | 1,
                                        .send_time = context_.runtime.now(),
-                                       .expiry = context_.runtime.now() + kProgressTimeout});
+                                       .expiry = context_.runtime.now() + kVerdictTimeout});
     }
   }
 }
 
 void ReplicaScrubber::send_verdicts() {
   const Time now = context_.runtime.now();
-  // An unreachable copy must not hide the finding.
-  std::erase_if(unconfirmed_verdicts_, [&](const Verdict& verdict) { return now >= verdict.expiry; });
+  std::erase_if(unconfirmed_verdicts_,
+                [&](const Verdict& verdict) { return !unrecorded_results_.contains(verdict.volume); });
   for (Verdict& verdict : unconfirmed_verdicts_) {
     if (now < verdict.send_time) continue;
     verdict.send_time = now + kResendTimeout;
@@ -269,6 +271,11 @@ void ReplicaScrubber::send_verdicts() {
   }
 }
 
+void ReplicaScrubber::fill_heartbeat(wire::Heartbeat& heartbeat) const {
+  for (const Verdict& verdict : unconfirmed_verdicts_)
+    heartbeat.add_outvoted_nodes(context_.map.get_disk(verdict.disk).node());
+}
+
 void ReplicaScrubber::fill_report(wire::NodeReport& report) {
   const ClusterMap& map = context_.map;
   std::erase_if(unrecorded_results_, [&](const auto& entry) {
@@ -280,7 +287,11 @@ void ReplicaScrubber::fill_report(wire::NodeReport& report) {
     return is_obsolete;
   });
   for (const auto& [id, result] : unrecorded_results_) {
-    if (std::ranges::count(unconfirmed_verdicts_, id, &Verdict::volume) > 0) continue;
+    // An unreachable copy must not hide the finding.
+    const auto is_awaited = [this, volume = id](const Verdict& verdict) {
+      return verdict.volume == volume && context_.runtime.now() < verdict.expiry;
+    };
+    if (std::ranges::any_of(unconfirmed_verdicts_, is_awaited)) continue;
     const auto existing = std::ranges::find(*report.mutable_volumes(), id, &wire::VolumeReport::id);
     const bool is_new = existing == report.mutable_volumes()->end();
     wire::VolumeReport& volume = is_new ? *report.add_volumes() : *existing;

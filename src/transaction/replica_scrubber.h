@@ -9,6 +9,12 @@
 
 namespace twinstore {
 
+// A result is reported after this long even if an outvoted copy has not confirmed it.
+inline constexpr Duration kVerdictTimeout = 30s;
+// A compared copy serves scans for this long after the owner last had no verdict on it. The difference from
+// kVerdictTimeout covers the clocks' rates.
+inline constexpr Duration kComparedCopyLease = kVerdictTimeout * 2 / 3;
+
 // Compares the in-sync copies of each volume that this node owns, once per interval and one volume at a
 // time. Every copy digests the same snapshot, so writes continue and only digests cross the network.
 // It finds what checksums cannot: copies that are each intact but hold different records.
@@ -26,6 +32,7 @@ class ReplicaScrubber {
   void tick();
   // Adds the results that the map does not hold yet.
   void fill_report(wire::NodeReport& report);
+  void fill_heartbeat(wire::Heartbeat& heartbeat) const;
 
  private:
   struct Copy {
@@ -50,7 +57,7 @@ class ReplicaScrubber {
   };
 
   // A notice to an outvoted copy other than the owner. The result is reported once that copy has confirmed
-  // it.
+  // it, or at `expiry`.
   struct Verdict {
     VolumeId volume = 0;
     DiskId disk = 0;

@@ -136,6 +136,24 @@ TEST_F(OutvotedMemberTest, AnswersNoEarlierScanAfterItsVerdictEnds) {
   EXPECT_EQ(scan_page().records(0).value().text(), "right");
 }
 
+TEST_F(OutvotedMemberTest, AnswersNoScanIfNeitherTheVerdictNorTheMapReachesIt) {
+  hold_selected_messages([](const Message& message) { return message.scan_read().is_outvoted(); });
+  Client& client = get_cluster().add_client(kNorth, {altered_disk_});
+  v1::ScanRequest request;
+  const auto scan_page = [&] {
+    return get_scenario().wait_for_call<v1::ScanResponse>(
+        [&](auto done) { client.scan(request, {.priority = WorkClass::kCounter}, done); });
+  };
+  run_for(25s);
+  request.set_prefix(kKey);
+  request.set_partition_count(1);
+  request.set_page_token(scan_page().value().partition_tokens(0));
+  request.clear_partition_count();
+  hold_messages(Message::kMapUpdate, {altered_disk_});
+  ASSERT_TRUE(wait_until([&] { return is_mismatched(get_volume(), altered_disk_); }));
+  EXPECT_EQ(scan_page().value().records(0).value().text(), "right");
+}
+
 TEST_F(OutvotedMemberTest, IsMarkedAlthoughItNeverConfirmsTheVerdict) {
   hold_selected_messages([](const Message& message) { return message.scan_read().is_outvoted(); });
   run_for(30s);
