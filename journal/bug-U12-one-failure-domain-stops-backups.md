@@ -9,12 +9,6 @@ No log holds that snapshot's timestamp, so `snapshotVersion` is the highest logg
 
 **Tests.** `SingleDomainTest`, of which five cases fail without the fix, and `test_backup_last_copy.py`.
 
-**Cost.** Two fields in a reply. The snapshot is lost with an owner. A backup's time is that of the last logged entry, which may be well before the backup.
+**Cost.** Two fields in a reply. The snapshot is lost with an owner.
 
-**Open.**
-
-- A volume with a pending write serves no scan, which is likely if the domains failed under load. A record in a commit log's uncommitted tail may have been acknowledged, or may be dropped by a later recovery, so a snapshot can neither hold nor omit it.
-  Writes that are known to be committed could be added to the snapshot; that was not built. `known/last_domain_refuses_pending_key` shows it.
-- If the last copy is then lost and the other disks return, a log can recover an unacknowledged record that the last copy never had. Its version may be below that of the backup, which lacks it.
-  `known/last_copy_backup_misses_lower_version` shows it. The returning disks cannot tell that record from an acknowledged one, so they may neither drop it nor change its version.
-  A lower `snapshotVersion` would be below writes that the backup holds. Only refusing the backup prevents it, and that would leave the last copy unsaved.
+Separate entries cover [the snapshot's version](bug-B29-one-domain-backup-version.md), [a later commit below it](bug-U12-commit-below-last-backup.md) and [pending writes](bug-U12-pending-writes-stop-reads.md).

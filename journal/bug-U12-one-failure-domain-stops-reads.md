@@ -12,6 +12,4 @@ Model-written. A model that tested transactions found it: `transactions/one_fail
 
 **Cost.** One message to every commit log per read in that state. A recovery now also waits for an unreachable sole in-sync member that was a new owner, as it did for one that kept its ownership.
 
-**Open.** Such a volume serves no `GetTransaction` and no key with a pending write. An owner that had to recover, as after a restart, serves nothing.
-
-`known/last_domain_refuses_pending_key` and `known/last_domain_restart_stops_reads` show them. A reopened disk may have been rolled back, so serving from it alone could return outdated records.
+**Open.** Such a volume serves no `GetTransaction`. Separate entries cover [pending writes](bug-U12-pending-writes-stop-reads.md) and [a restart](bug-U12-restart-of-last-copy-stops-reads.md).

@@ -49,15 +49,35 @@ void InvariantChecker::index_entry(VolumeId volume, const LogEntry& entry) {
     if (kind == CommandKind::kRecord) {
       const auto record = parse_stored<wire::CommitRecord>(message);
       records_[{volume, record.timestamp()}] = {position, record};
+      discarded_records_.erase({volume, record.timestamp()});
       transaction_records_[record.transaction_id()].emplace(volume, record.timestamp());
     } else if (kind == CommandKind::kCommit) {
       const auto commit = parse_stored<wire::Commit>(message);
       part_positions_[{{commit.log(), commit.timestamp()}, volume}].insert(position);
+      check_discard({commit.log(), commit.timestamp()});
     } else if (kind == CommandKind::kRelease) {
       const auto release = parse_stored<wire::Release>(message);
-      for (const Timestamp timestamp : release.timestamps()) check_release({volume, timestamp});
+      const bool is_epoch_start =
+          volumes_[volume].history.get_ancestor(position, entry.index - 1).epoch != entry.epoch;
+      for (const Timestamp timestamp : release.timestamps()) {
+        const RecordId id{volume, timestamp};
+        if (is_epoch_start) discarded_records_.insert(id);
+        is_epoch_start ? check_discard(id) : check_release(id);
+      }
     }
   });
+}
+
+void InvariantChecker::check_discard(RecordId id) {
+  if (!discarded_records_.contains(id)) return;
+  const wire::CommitRecord& record = records_.at(id).record;
+  const auto is_logged = [&](const wire::CommitRecord::Part& part) {
+    return !part_positions_[{id, part.volume()}].empty();
+  };
+  if (acknowledged_durabilities_.contains(id) || std::ranges::any_of(record.parts(), is_logged)) {
+    world_.report_violation("durability: commit log {} discarded transaction {}, which took effect", id.first,
+                            record.transaction_id());
+  }
 }
 
 void InvariantChecker::check_release(RecordId id) {
@@ -143,6 +163,7 @@ void InvariantChecker::check_acknowledgement(const std::string& transaction_id,
     }
     acknowledged_durabilities_[id] = std::max(acknowledged_durabilities_[id], response.durability());
     if (released_records_.contains(id)) check_release(id);
+    check_discard(id);
     add_committed(log, position);
     check_in_sync_members(log);
     for (const wire::CommitRecord::Part& part : records_.at(id).record.parts())

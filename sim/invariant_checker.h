@@ -68,6 +68,8 @@ class InvariantChecker : public DiskObserver {
   void index_entry(VolumeId volume, const LogEntry& entry);
   // Every volume of a released record holds it as durably as its client was told.
   void check_release(RecordId id);
+  // A record that an epoch start releases is neither acknowledged nor logged by a volume.
+  void check_discard(RecordId id);
   void add_committed(VolumeId volume, LogPosition position);
   [[nodiscard]] v1::Durability measure_durability(VolumeId volume, LogPosition position) const;
   void check_in_sync_members(VolumeId volume);
@@ -81,6 +83,7 @@ class InvariantChecker : public DiskObserver {
   std::map<std::string, std::set<RecordId>> transaction_records_;
   std::map<RecordId, v1::Durability> acknowledged_durabilities_;
   std::set<RecordId> released_records_;
+  std::set<RecordId> discarded_records_;
   // The last query for a decision: its volume and time.
   std::optional<std::pair<VolumeId, Time>> last_query_;
   // Where a volume logged its part of a record. The next owner logs an uncommitted one again.

@@ -339,6 +339,9 @@ std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::Vo
       report != nullptr && report->epoch() == volume.config().epoch() ? report : nullptr;
   // The revision that marks the owner's copy also replaces the owner.
   record_scrub(row, current_report);
+  if (current_report != nullptr &&
+      current_report->first_absent_version() > volume.config().first_absent_version())
+    row.edit().mutable_config()->set_first_absent_version(current_report->first_absent_version());
   reconfigure(context, row, current_report);
   const bool is_degraded = !has_target_copies(context, row.get());
   if (is_degraded != (row.get().degraded_since_seconds() != 0)) {

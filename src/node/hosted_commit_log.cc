@@ -18,7 +18,12 @@ void HostedCommitLog::apply_map() {
 }
 
 void HostedCommitLog::answer_pending_writes(NodeId sender, const wire::PendingWritesRequest& request) {
-  if (get_replication().find_readable_mirror() == nullptr) return;
+  const Mirror* mirror = get_replication().find_readable_mirror();
+  if (mirror == nullptr) return;
+  // An unacknowledged write may take effect after a Get, but not below the version of a snapshot (L17).
+  if (mirror->may_lack_recoverable_records() &&
+      std::ranges::count(request.key_hashes(), hash_volume(request.volume())) > 0)
+    return;
   wire::PeerMessage message;
   *message.mutable_pending_writes_reply() = pending_writes_.find_records(
       get_replication().get_replica(), static_cast<CommitLogState&>(get_state_machine()), request);

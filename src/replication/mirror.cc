@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "replication/entry_body.h"
+#include "replication/recovery_evidence.h"
 
 namespace twinstore {
 namespace {
@@ -15,6 +16,35 @@ constexpr Duration kFirstProbeTimeout = 200ms;
 constexpr Duration kMaxProbeTimeout = 1s;
 // An idle volume sends its commit index after this long, so that members can apply the last entries.
 constexpr Duration kIdleCommitDelay = 500ms;
+
+// See wire::VolumeConfig::first_absent_version.
+uint64_t compute_first_absent_version(Replica& replica) {
+  const StateMachine& state = replica.get_state_machine();
+  uint64_t max_version = state.get_max_version();
+  for (const LogEntry& entry : replica.get_unapplied()) {
+    for (const uint64_t version : state.list_versions(decode_entry_body(*entry.payload).command))
+      max_version = std::max(max_version, version);
+  }
+  return max_version + 1;
+}
+
+// Discards the records that a sole in-sync member lacked, and so its snapshots (L17). Empty if there is none.
+std::string make_discard_command(const wire::VolumeInfo& volume, Replica& replica) {
+  const StateMachine& state = replica.get_state_machine();
+  std::vector<uint64_t> versions;
+  for (const wire::VolumeConfig& config : volume.history()) {
+    if (config.first_absent_version() == 0) continue;
+    for (const LogEntry& entry : replica.get_unapplied()) {
+      if (entry.epoch >= config.epoch()) break;
+      std::ranges::copy_if(state.list_versions(decode_entry_body(*entry.payload).command),
+                           std::back_inserter(versions),
+                           [&](uint64_t version) { return version >= config.first_absent_version(); });
+    }
+  }
+  if (versions.empty()) return {};
+  TWINSTORE_PROBE("mirror.discard_absent_records");
+  return state.make_discard_command(versions);
+}
 
 }  // namespace
 
@@ -38,8 +68,9 @@ void Mirror::start_epoch() {
   replica_.adopt_lineage(std::move(lineage));
   // A syncing member's gap may end here, and a salvage then needs the state (L10).
   const bool has_syncing_member = in_sync_count < config_.members_size();
-  epoch_start_index_ =
-      append_locally(has_syncing_member ? replica_.get_state_machine().make_epoch_command() : "").index;
+  std::string command = make_discard_command(volume, replica_);
+  if (has_syncing_member) command += replica_.get_state_machine().make_epoch_command();
+  epoch_start_index_ = append_locally(std::move(command)).index;
 
   followers_.clear();
   for (const wire::Member& member : config_.members()) {
@@ -240,7 +271,13 @@ bool Mirror::is_backlogged() const {
          replica_.get_unapplied().size() >= kMaxUncommittedEntries;
 }
 
+bool Mirror::may_lack_recoverable_records() const {
+  return !is_serving_ && is_commit_log(replica_.get_volume()) && is_sole_in_sync_owner(config_) &&
+         context_.map.get_volume(replica_.get_volume()).config().first_absent_version() == 0;
+}
+
 void Mirror::fill_report(wire::VolumeReport& report) const {
+  if (may_lack_recoverable_records()) report.set_first_absent_version(compute_first_absent_version(replica_));
   if (get_commit_index() < epoch_start_index_) return;
   report.set_is_activated(true);
   for (const wire::Member& member : config_.members()) {

@@ -38,6 +38,10 @@ class Mirror {
   // Both sites have synced the commands of earlier owners up to this version. It may understate.
   [[nodiscard]] uint64_t get_two_site_version() const { return two_site_version_; }
   void fill_report(wire::VolumeReport& report) const;
+  // Whether this is a commit log's sole in-sync member, and a recovery without it could still commit a record
+  // that it lacks.
+  [[nodiscard]] bool may_lack_recoverable_records() const;
+  [[nodiscard]] bool has_synced_epoch_start() const { return local_synced_index_ >= epoch_start_index_; }
 
  private:
   struct Follower {

@@ -168,15 +168,29 @@ void ReplicatedVolume::tick() {
   advance_ownership();
 }
 
+bool ReplicatedVolume::has_recovered_last_copy() const {
+  const wire::VolumeInfo& volume = get_info();
+  if (is_in_sync_ || volume.config().members_size() != 1 || !mirror_ || !mirror_->has_synced_epoch_start())
+    return false;
+  // A recovery that may have lost entries is final only once its epoch start has committed.
+  if (used_single_survivor_ || volume.salvage_epoch() > volume.activated_epoch() ||
+      volume.forced_recovery_revision() != 0)
+    return false;
+  return std::ranges::any_of(volume.history(), [&](const wire::VolumeConfig& former) {
+    return is_sole_in_sync_owner(former) && former.owner() == volume.config().owner();
+  });
+}
+
 std::optional<wire::VolumeReport> ReplicatedVolume::make_report() const {
   if (!is_owner_) return std::nullopt;
   wire::VolumeReport report;
   if (recovery_) recovery_->fill_report(report);
   // Activation removes the former owners from the map.
   if (mirror_ && are_leases_released_) mirror_->fill_report(report);
+  if (has_recovered_last_copy()) report.add_caught_up_disks(replica_.get_disk().id);
   const bool is_newly_activated = report.is_activated() && get_info().activated_epoch() < epoch_;
   if (!is_newly_activated && report.caught_up_disks().empty() && report.awaited_disks().empty() &&
-      !report.needs_new_epoch())
+      !report.needs_new_epoch() && report.first_absent_version() == 0)
     return std::nullopt;
   report.set_id(replica_.get_volume());
   report.set_epoch(epoch_);

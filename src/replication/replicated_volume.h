@@ -43,6 +43,10 @@ class ReplicatedVolume {
 
  private:
   void update_resync_sources();
+  // Whether this copy was the sole in-sync member, was reopened, and has shown that it still has every
+  // committed entry. It then counts as in sync without a commit, so that it serves reads and a recovery waits
+  // for it (L17).
+  [[nodiscard]] bool has_recovered_last_copy() const;
   [[nodiscard]] const wire::VolumeInfo& get_info() const {
     return context_.map.get_volume(replica_.get_volume());
   }

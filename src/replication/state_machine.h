@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "replication/cell_buffer.h"
 
@@ -32,6 +33,13 @@ class StateMachine {
   [[nodiscard]] virtual uint64_t get_min_later_version() const { return get_max_version(); }
   // A salvage has copied cells with versions up to `version`.
   virtual void raise_max_version(uint64_t /*version*/) {}
+
+  // For a log whose uncommitted commands can be discarded: the versions that `command` commits at.
+  [[nodiscard]] virtual std::vector<uint64_t> list_versions(std::string_view /*command*/) const { return {}; }
+  // A command that cancels the earlier ones at `versions`, if it commits together with them.
+  [[nodiscard]] virtual std::string make_discard_command(const std::vector<uint64_t>& /*versions*/) const {
+    return {};
+  }
 
   // A command that changes nothing, and holds what try_fill_gap() needs of the current state.
   [[nodiscard]] virtual std::string make_epoch_command() const { return {}; }

@@ -31,6 +31,22 @@ void CommitLogState::apply(std::string_view command, CellBuffer& /*cells*/) {
   });
 }
 
+std::vector<uint64_t> CommitLogState::list_versions(std::string_view command) const {
+  std::vector<uint64_t> versions;
+  visit_commands(command, [&](CommandKind kind, std::string_view message) {
+    if (kind == CommandKind::kRecord) versions.push_back(read_timestamp(message));
+  });
+  return versions;
+}
+
+std::string CommitLogState::make_discard_command(const std::vector<uint64_t>& versions) const {
+  wire::Release release;
+  release.mutable_timestamps()->Assign(versions.begin(), versions.end());
+  std::string command;
+  append_command(command, CommandKind::kRelease, release);
+  return command;
+}
+
 std::string CommitLogState::save() const {
   wire::CommitLogCheckpoint checkpoint;
   for (const auto& [timestamp, record] : records_) checkpoint.add_unreleased(record);

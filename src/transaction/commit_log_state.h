@@ -25,6 +25,8 @@ class CommitLogState final : public StateMachine {
   void restore(const std::string& state) override;
   bool try_fill_gap(const GapEnd& end) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
+  [[nodiscard]] std::vector<uint64_t> list_versions(std::string_view command) const override;
+  [[nodiscard]] std::string make_discard_command(const std::vector<uint64_t>& versions) const override;
 
   void set_observer(Observer* observer) { observer_ = observer; }
   // Serialized, since only an owner reads them.

@@ -1,12 +1,32 @@
 #include "transaction/owner_snapshot_opener.h"
 
+#include "cluster/timestamp_samples.h"
 #include "transaction/owner_call.h"
 #include "transaction/owner_scan_round.h"
 
 namespace twinstore {
+namespace {
+
+// A version that every later owner's clock exceeds, even if the scanned volumes logged nothing since. A
+// snapshot with a lower version would appear to precede the end of a restore that changed only other volumes.
+Timestamp find_min_snapshot_version(const wire::ClusterSettings& settings) {
+  // A version is never 0.
+  Timestamp version = std::max<Timestamp>(1, get_latest_sample(settings));
+  for (const v1::Restore& restore : settings.restores()) {
+    // Such an end_version is that of a commit, so a commit log has it (L12).
+    if (restore.cluster_id().empty() && !restore.is_summary() &&
+        restore.end_version() > restore.begin_version())
+      version = std::max(version, restore.end_version());
+  }
+  return version;
+}
+
+}  // namespace
 
 OwnerSnapshotOpener::OwnerSnapshotOpener(const NodeContext& context, SnapshotId id, const ScanPlan& plan)
-    : context_(context), volumes_(plan.volumes) {
+    : context_(context),
+      volumes_(plan.volumes),
+      durable_timestamp_(find_min_snapshot_version(context.map.get_settings())) {
   header_.set_kind(wire::OwnerScanRequest::KIND_PIN);
   header_.set_snapshot_id(id);
   header_.set_start_key(plan.start_key);

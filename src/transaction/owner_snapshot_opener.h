@@ -35,8 +35,7 @@ class OwnerSnapshotOpener {
   wire::OwnerScanRequest header_;
   std::set<VolumeId> unanswered_volumes_;
   Timestamp max_timestamp_ = 0;
-  // A version is never 0.
-  Timestamp durable_timestamp_ = 1;
+  Timestamp durable_timestamp_;
   Duration timeout_{};
   Time resend_time_{};
   Result<> status_;

@@ -17,7 +17,7 @@ std::vector<uint64_t> list_key_hashes(const wire::CommitRecord& record) {
   std::vector<uint64_t> hashes;
   for (const wire::CommitRecord::Part& part : record.parts()) {
     append_key_hashes(part.mutations(), hashes);
-    hashes.push_back(hash_volume(part.volume()));
+    if (!part.mutations().empty() || part.stores_outcome()) hashes.push_back(hash_volume(part.volume()));
   }
   return hashes;
 }

@@ -22,19 +22,27 @@ ReadOnlyOwner::ReadOnlyOwner(const NodeContext& node, HybridClock& clock, Applie
     : owner_(node, clock, outbox, replica, mirror, state),
       can_serve_(replica.get_applied().index >= replica.get_consistent_index() &&
                  state.get_format2_attempts().get_prepares().empty()) {
-  std::vector<uint64_t> hashes;
   for (const LogEntry& entry : replica.get_unapplied()) {
     visit_commands(decode_entry_body(*entry.payload).command,
                    [&](CommandKind kind, std::string_view message) {
                      can_serve_ = can_serve_ && kind != CommandKind::kFormat2Prepare;
-                     if (kind != CommandKind::kCommit) return;
-                     hashes.push_back(hash_volume(owner_.volume));
-                     append_key_hashes(parse_stored<wire::Commit>(message).mutations(), hashes);
+                     if (kind == CommandKind::kCommit)
+                       add_unapplied_commit(parse_stored<wire::Commit>(message));
                    });
   }
-  unapplied_hashes_.insert(hashes.begin(), hashes.end());
   owner_.confirm_records =
       std::bind_front(&ReadOnlyOwner::confirm_keys, this, std::vector{hash_volume(owner_.volume)});
+}
+
+// A recovery may drop the entry, but its transaction has committed, so a commit log would deliver it again.
+void ReadOnlyOwner::add_unapplied_commit(wire::Commit commit) {
+  // In disk format 2, the entry itself decides the transaction.
+  can_serve_ = can_serve_ && commit.log() != 0;
+  unapplied_records_.emplace(commit.log(), commit.timestamp());
+  owner_.clock.observe(commit.timestamp());
+  owner_.snapshots.record_commit(commit.mutations(), commit.timestamp());
+  owner_.records.add_writes(
+      unapplied_writes_.emplace_back(unapplied_commits_.emplace_back(std::move(commit))));
 }
 
 void ReadOnlyOwner::handle_read(NodeId sender, const wire::Read& read) {
@@ -50,9 +58,7 @@ void ReadOnlyOwner::handle_read(NodeId sender, const wire::Read& read) {
 }
 
 void ReadOnlyOwner::confirm_keys(std::vector<uint64_t> key_hashes, std::function<void(bool)> done) {
-  if (!can_serve_ ||
-      std::ranges::any_of(key_hashes, [&](uint64_t hash) { return unapplied_hashes_.contains(hash); }))
-    return done(false);
+  if (!can_serve_) return done(false);
   if (reads_.size() >= kMaxPendingReadCount) return;
   Runtime& runtime = owner_.node.runtime;
   const uint64_t call_id = runtime.generate_random();
@@ -82,7 +88,8 @@ void ReadOnlyOwner::handle_reply(const wire::PendingWritesReply& reply) {
   if (entry == reads_.end()) return;
   PendingRead& read = entry->second;
   const auto is_applied = [&](Timestamp timestamp) {
-    return owner_.state.has_applied(reply.log(), timestamp);
+    return owner_.state.has_applied(reply.log(), timestamp) ||
+           unapplied_records_.contains({reply.log(), timestamp});
   };
   const bool is_current = std::ranges::all_of(reply.timestamps(), is_applied);
   if (is_current) {

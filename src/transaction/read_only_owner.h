@@ -1,16 +1,16 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
+#include <deque>
 #include <set>
 
 #include "transaction/read_server.h"
+#include "transaction/write_list.h"
 #include "twinstore/wire/pending_writes.pb.h"
 
 namespace twinstore {
 
-// Serves reads while a new owner's takeover cannot finish. Its applied records are current for each key that
-// neither its own unapplied entries nor any commit log's records write. A log may later recover a record that
+// Serves reads while a new owner's takeover cannot finish. Its applied records and unapplied entries are
+// current for each key that no further record of a commit log writes. A log may later recover a record that
 // its present owner lacks, so every read asks the logs again (L17).
 //
 // Destroy it before the takeover begins, and when the volume's row in the map changes.
@@ -36,14 +36,18 @@ class ReadOnlyOwner {
     std::set<VolumeId> logs;
   };
 
+  void add_unapplied_commit(wire::Commit commit);
   void send_requests(uint64_t call_id, PendingRead& read) const;
-  // `done` receives whether the applied records are current for these keys, unless a log does not answer.
+  // `done` receives whether the records are current for these keys, unless a log does not answer.
   void confirm_keys(std::vector<uint64_t> key_hashes, std::function<void(bool)> done);
 
+  // `owner_` refers to these.
+  std::deque<wire::Commit> unapplied_commits_;
+  std::deque<WriteList> unapplied_writes_;
   OwnerContext owner_;
   ReadServer server_{owner_};
-  // Of the keys that the unapplied entries write.
-  absl::flat_hash_set<uint64_t> unapplied_hashes_;
+  // The commit log and the timestamp of each of `unapplied_commits_`.
+  std::set<std::pair<VolumeId, Timestamp>> unapplied_records_;
   // False if the applied records are inexact, or transactions of disk format 2 may be undecided.
   bool can_serve_;
   // By call id.

@@ -7,9 +7,12 @@ namespace {
 
 class SingleDomainTest : public ScenarioTest {
  protected:
+  void SetUp() override { start_four_disks(1); }
+
   // Two disks in each site, so that each holds every volume and commit log.
-  void SetUp() override {
-    start_cluster(ClusterOptions{.nodes_per_site = 2, .groups_per_site = 2, .copies_per_site = 2});
+  void start_four_disks(uint64_t seed) {
+    start_cluster(
+        ClusterOptions{.seed = seed, .nodes_per_site = 2, .groups_per_site = 2, .copies_per_site = 2});
     former_owner_ = get_owner();
     survivor_ = get_south_member();
   }
@@ -112,10 +115,108 @@ TEST_F(SingleDomainTest, L17KeyInAnUnappliedEntryIsNotReadFromTheAppliedRecords)
   ASSERT_TRUE(put_text("new"));
   run_for(2s);
   fail_other_disks(survivor_);
-  EXPECT_FALSE(get_scenario().get(kKey));
-  EXPECT_TRUE(get_scenario().get("north/other"));
-  for (const char* keyspace : {"", "north"}) EXPECT_FALSE(open_partitions(keyspace));
-  EXPECT_TRUE(open_partitions("south"));
+  const Result<v1::Record> record = get_scenario().get(kKey);
+  ASSERT_TRUE(record) << record.error().message;
+  EXPECT_EQ(record->value().text(), "new");
+  for (const char* keyspace : {"", "north"}) {
+    const v1::ScanResponse snapshot = open_partitions(keyspace).value();
+    EXPECT_TRUE(read_versions(snapshot, keyspace).contains(record->version()));
+    EXPECT_GE(snapshot.snapshot_version(), record->version());
+  }
+}
+
+TEST_F(SingleDomainTest, L17ReturningDisksDiscardARecordThatTheLastCopyLacked) {
+  ASSERT_TRUE(put_text("old"));
+  run_for(2s);
+  // This member gets its appends from the coordinator's node, and relays none.
+  const NodeId coordinator = 7 - survivor_;
+  const FaultId fault =
+      hold_selected_messages([log = get_commit_log(coordinator), this](const Message& message) {
+        return message.append().volume() == log && message.append().disk() == survivor_;
+      });
+  const PendingCommit unacknowledged = start_commit(make_put("unacknowledged", kKey, "new"), coordinator);
+  run_for(100ms);
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put("later", "south/a", "x"), former_owner_))));
+  run_for(1500ms);
+  fail_other_disks(survivor_);
+  ASSERT_FALSE(wait_for_commit(unacknowledged));
+  const v1::ScanResponse snapshot = open_partitions().value();
+  const std::set<Timestamp> versions = read_versions(snapshot);
+
+  get_cluster().get_disk(survivor_).fail();
+  run_for(2s);
+  get_network().remove_fault(fault);
+  for (const DiskId disk : list_other_nodes(survivor_)) get_cluster().get_disk(disk).heal();
+  EXPECT_EQ(read_value().text(), "old");
+  EXPECT_TRUE(versions.contains(get_scenario().get(kKey).value().version()));
+  EXPECT_EQ(read_value("south/a").text(), "x");
+  EXPECT_GT(
+      wait_for_commit(start_commit(make_put("unacknowledged", kKey, "new"), coordinator)).value().version(),
+      snapshot.snapshot_version());
+}
+
+TEST_F(SingleDomainTest, L17SnapshotWaitsUntilTheMapHasTheEndOfEveryCommitLog) {
+  ASSERT_TRUE(put_text("x"));
+  run_for(2s);
+  const FaultId fault = hold_selected_messages([](const Message& message) {
+    return std::ranges::any_of(message.node_report().volumes(), [](const wire::VolumeReport& report) {
+      return report.first_absent_version() != 0;
+    });
+  });
+  fail_other_disks(survivor_);
+  EXPECT_TRUE(get_scenario().get(kKey));
+  EXPECT_FALSE(open_partitions());
+  get_network().remove_fault(fault);
+  run_for(1s);
+  EXPECT_TRUE(open_partitions());
+}
+
+TEST_F(SingleDomainTest, SnapshotVersionFollowsARestoreOfOtherVolumes) {
+  Client& admin = get_cluster().add_client(kNorth);
+  const auto change_map = [&](const char* method, const google::protobuf::Message& request) {
+    return get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { admin.call_admin<v1::ChangeResponse>(method, request, {}, done); });
+  };
+  v1::BeginRestoreRequest begin;
+  begin.mutable_restore()->set_id("restore");
+  begin.mutable_restore()->set_source_cluster_id(get_cluster().get_map().get_settings().cluster_id());
+  begin.mutable_restore()->set_begin_version(open_partitions().value().snapshot_version());
+  ASSERT_TRUE(change_map("BeginRestore", begin));
+  v1::FinishRestoreRequest finish;
+  finish.set_id("restore");
+  finish.set_end_version(get_scenario().put("south/a", "restored").value().version());
+  ASSERT_TRUE(change_map("FinishRestore", finish));
+  // A scrub would log a later timestamp in the scanned volume.
+  drop_messages(Message::kSnapshotStep);
+  run_for(2s);
+  fail_other_disks(survivor_);
+  EXPECT_GE(open_partitions("north").value().snapshot_version(), finish.end_version());
+}
+
+TEST_F(SingleDomainTest, LastCopyServesReadsAfterRestarts) {
+  ASSERT_TRUE(put_text("x"));
+  run_for(2s);
+  fail_other_disks(survivor_);
+  for (int count = 0; count < 2; ++count) {
+    cut_power({survivor_});
+    run_for(2s);
+    restart({survivor_});
+    EXPECT_EQ(read_value().text(), "x");
+    EXPECT_TRUE(open_partitions());
+  }
+}
+
+TEST_F(SingleDomainTest, L17RecoveryWaitsForARestartedLastCopy) {
+  ASSERT_TRUE(put_text("old"));
+  run_for(2s);
+  fail_other_disks(survivor_);
+  cut_power({survivor_});
+  restart({survivor_});
+  ASSERT_EQ(read_value().text(), "old");
+  isolate(survivor_);
+  for (const DiskId disk : list_other_nodes(survivor_)) get_cluster().get_disk(disk).heal();
+  run_for(15s);
+  EXPECT_FALSE(get_scenario().put(kKey, "new"));
 }
 
 TEST_F(SingleDomainTest, FormerOwnerServesPartitions) { expect_complete_backup(former_owner_); }
@@ -156,6 +257,35 @@ TEST_F(SingleDomainTest, ScanOfSeveralPagesStaysOnTheOwner) {
   } while (!request.page_token().empty());
   EXPECT_GE(record_count, 3);
 }
+
+// The parameter is the seed.
+class SingleDomainLoadTest : public SingleDomainTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  void SetUp() override { start_four_disks(GetParam()); }
+};
+
+// TearDown() checks the history of the workload.
+TEST_P(SingleDomainLoadTest, NoAnswerIsWrongIfTheLastCopyRestartsAndFails) {
+  const auto survivor = static_cast<DiskId>(1 + GetParam() % 4);
+  start_workload();
+  run_for(2s);
+  const FaultId fault = drop_messages(Message::kAppend, {survivor});
+  run_for(static_cast<int>(GetParam() % 3) * 40ms);
+  fail_other_disks(survivor);
+  get_network().remove_fault(fault);
+  cut_power({survivor});
+  restart({survivor});
+  run_for(8s);
+  EXPECT_TRUE(is_in_sync(survivor));
+  get_cluster().get_disk(survivor).fail();
+  run_for(1s);
+  for (const DiskId disk : list_other_nodes(survivor)) get_cluster().get_disk(disk).heal();
+  // If the disks were evicted one by one, the last of them cannot vouch for a volume until the survivor is
+  // healed.
+  run_for(10s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SingleDomainLoadTest, testing::Range<uint64_t>(1, 13));
 
 }  // namespace
 }  // namespace twinstore::sim
