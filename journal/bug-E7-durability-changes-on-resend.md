@@ -16,4 +16,13 @@ The record also holds the log's durability at the append. Syncing before sending
 **What remains.** The knowledge is in memory, and only in the other site. If one site fails, and the log's owner in the other fails or restarts before the volumes have the record, a resend can still say `TWO_DISK_GROUPS`.
 The survivors then cannot tell whether the failed site had synced it. The audit allows a changed label only around an outage, or a site failure with a second fault.
 
-`known/durability_changes_after_two_failures` shows it. Storing that knowledge would add a second sync to every commit, and repeating the record's label could overstate the durability.
+`known/durability_changes_after_two_failures` shows it.
+
+**One round of syncs cannot fix it.** A restarted site has the same disks whether the other site synced the record and `TWO_SITES` was acknowledged, or never synced it.
+`TWO_SITES` is false in the second history, `TWO_DISK_GROUPS` is a change in the first, and a refusal would last for the whole outage. So before any reply, each site must sync the fact that the other has synced.
+
+**Attempt, not adopted.** A second command in the commit log fixed each record's durability, and decisions, barriers and the reply waited for its commit. The reproduction and 500 seeds passed.
+With a 10 ms link at 200 tx/s on a busy machine, two runs each, the counters' median rose from 16 to 18 ms to 39 to 40 ms, and their p99 from 42 to 60 ms to 161 to 187 ms.
+Two fault tests failed, and were not traced: `LongerRouteShedsNothing` got busy replies, and `FailedGroupsAreRebuiltOnlyAsFarAsTheyFit` left a volume without a copy in North.
+
+**Left to try.** Sync in the owner's site, then in the other, then in the owner's again. That adds two syncs to each commit, but no round trip of the link.

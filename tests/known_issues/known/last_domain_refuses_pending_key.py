@@ -1,22 +1,27 @@
 """G3: with one failure domain left, the key of a just acknowledged write cannot be read, scanned or backed up.
 
-The disks of three nodes fail right after the acknowledgement. --control waits 3 s first.
+Three of four nodes are killed right after the acknowledgement. --control waits 3 s first.
 """
 
+import os
+import signal
 import time
 
 from known_lab import IS_CONTROL, Lab, make_put, run_script
 
 KEY = "north/license"
 SURVIVOR = "south-01"
+ROUND_COUNT = 4
 
 
 def check_reads() -> bool:
     with Lab("--nodes-per-site 2 --disks-per-node 1 --disk-groups 2 --volumes 1") as lab:
+        process_ids = [lab.get_process_id(node) for node in lab.nodes if node != SURVIVOR]
         lab.commit_mutations(make_put(KEY, "valid"))
         if IS_CONTROL:
             time.sleep(3)
-        lab.set_disk_faults([f"{node}-d01" for node in lab.nodes if node != SURVIVOR], is_failed=True)
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL)
         time.sleep(5)
         lab.get_value("north/other", SURVIVOR)
         has_bug = False
@@ -27,4 +32,5 @@ def check_reads() -> bool:
         return has_bug
 
 
-run_script(check_reads)
+# The volume may happen to log the write before the kill.
+run_script(lambda: any(check_reads() for _ in range(ROUND_COUNT)))
