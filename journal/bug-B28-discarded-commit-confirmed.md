@@ -14,6 +14,4 @@ Model-written.
 | Changed test | `AnswersMatchTheAncestryOfTheRecords` required a confirmation for another cluster's commit that is over 24 hours old and has no outcome in one of its keyspaces. A discarded commit looks the same, so the model now accepts a refusal there (`has_expired_copy`). |
 | Cost | An expired outcome looks like a discarded one. A resend that is over 24 hours old may get `failed_precondition` after two restores, and the second rewrites each such outcome once, with 21 more bytes. A helper's rerun with other keys may get that error instead of `already_exists` if the keyspaces come from different backups of another cluster. `restore_history` moved to `src/common/`, because the installed client library now needs it. |
 
-## Remaining
-
-Found by reading, not reproduced: two restores into one keyspace, from both sides of a rollback, that store their outcomes at the same time do not compare them with each other.
+Concurrent restores needed a further rule: [B31](bug-B31-parallel-restores-refuse-resends.md).

@@ -10,4 +10,4 @@ Model-written.
 | Fix | Each owner checks too, while it holds the batch's locks. The later restore reads only after the owners know of it, and its scan waits for locked writes, so it sees every batch that passed. |
 | Test | `RestoreTest.BatchInTransitDoesNotCommitAfterALaterRestoreHasBegun`. Without the fix the batch commits. |
 | Cost | An owner decodes the list of restores for each batch of a restore. |
-| Remains | The map summarizes a replaced restore after a day and about 100 others, or after about 1,000. A command that was paused for that long is no longer recognized. |
+| Same mistake | [B33](bug-B33-dropped-restore-continues.md), after the map has summarized either restore. |

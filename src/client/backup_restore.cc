@@ -172,14 +172,16 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
   RestoreSession session(client, options, describe_restore(source, existing, comparison));
   if (Result<> begun = session.begin_restore(); !begun) return tl::unexpected(begun.error());
   const v1::ScanRequest scan = make_range_scan(source.description);
-  const Result<> has_outcomes =
-      visit_keyspaces(client, options, KeyRange::from_bounds(scan), [&](const std::string& keyspace) {
-        observer.report_progress("restoring the transaction outcomes of keyspace " + keyspace);
-        return session.restore_outcomes(keyspace, std::bind_front(source.read_outcomes, keyspace),
-                                        source.has_outcomes);
-      });
-  if (!has_outcomes) return tl::unexpected(has_outcomes.error());
-  if (Result<> begun = session.begin_records(); !begun) return tl::unexpected(begun.error());
+  const auto restore_all_outcomes = [&] {
+    return visit_keyspaces(client, options, KeyRange::from_bounds(scan), [&](const std::string& keyspace) {
+      observer.report_progress("restoring the transaction outcomes of keyspace " + keyspace);
+      return session.restore_outcomes(keyspace, std::bind_front(source.read_outcomes, keyspace),
+                                      source.has_outcomes);
+    });
+  };
+  if (Result<> restored = restore_all_outcomes(); !restored) return tl::unexpected(restored.error());
+  if (Result<> begun = session.begin_records(restore_all_outcomes); !begun)
+    return tl::unexpected(begun.error());
 
   Importer importer(client, options, session.get_id_prefix(), existing == ExistingRecords::kReplace,
                     observer.report_progress);

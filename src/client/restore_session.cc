@@ -7,7 +7,6 @@
 #include "common/outcome_merger.h"
 #include "common/page_token.h"
 #include "common/text.h"
-#include "common/token.h"
 #include "twinstore/v1/admin.pb.h"
 
 namespace twinstore {
@@ -16,6 +15,7 @@ namespace {
 constexpr int kMaxBatchOutcomeCount = 2000;
 constexpr size_t kMaxBatchBytes = size_t{512} << 10;
 constexpr size_t kMaxPendingBatchCount = 8;
+constexpr Duration kMapPollInterval = 50ms;
 
 // Whether a node that is up, or that owns a volume of a keyspace in `range`, may lack map `revision`.
 bool has_lagging_node(const v1::GetStatusResponse& status, const KeyRange& range, uint64_t revision) {
@@ -48,24 +48,26 @@ Result<> parse_outcome(const v1::Record& record, OutcomeMerger::Outcomes& outcom
 
 }  // namespace
 
-Result<> RestoreSession::identify_clusters() {
-  const auto routes = client_.get_routes(options_);
+Result<ClusterIdentity> identify_clusters(BlockingClient& client, CallOptions options, v1::Restore& restore) {
+  const auto routes = client.get_routes(options);
   if (!routes) return tl::unexpected(routes.error());
   const auto list =
-      client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options_);
+      client.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options);
   if (!list) return tl::unexpected(list.error());
-  cluster_ = {routes->cluster_id(), list->creation_micros()};
+  ClusterIdentity cluster{routes->cluster_id(), list->creation_micros()};
   // A backup of release 0.2.0 has only the cluster's id. One from before this cluster's creation is
   // another's.
-  if (restore_.source_cluster_id() == cluster_.id && restore_.source_creation_micros() == 0 &&
-      restore_.source_version() >= cluster_.creation_micros)
-    restore_.set_source_creation_micros(cluster_.creation_micros);
-  source_ = get_source_cluster(restore_, cluster_);
-  return {};
+  if (restore.source_cluster_id() == cluster.id && restore.source_creation_micros() == 0 &&
+      restore.source_version() >= cluster.creation_micros)
+    restore.set_source_creation_micros(cluster.creation_micros);
+  return cluster;
 }
 
 Result<> RestoreSession::begin_restore() {
-  if (Result<> identified = identify_clusters(); !identified) return identified;
+  const Result<ClusterIdentity> cluster = identify_clusters(client_, options_, restore_);
+  if (!cluster) return tl::unexpected(cluster.error());
+  cluster_ = *cluster;
+  source_ = get_source_cluster(restore_, cluster_);
   v1::ScanRequest scan = make_range_scan(restore_);
   scan.set_partition_count(1);
   const Result<v1::ScanResponse> snapshot = client_.scan_bulk_page(scan, options_, [] {});
@@ -84,10 +86,10 @@ Result<> RestoreSession::begin_restore() {
                         "a volume of the key range has one failure domain left, and a write needs two");
     }
   }
-  restore_.set_id(generate_random_hex(16));
+  restore_.set_id(generate_restore_id());
   // A range without volumes has no snapshot.
   restore_.set_begin_version(snapshot->snapshot_version());
-  restore_.set_lacks_outcomes(source_ != cluster_ && !source_.id.empty());
+  restore_.set_lacks_outcomes(imports_outcomes(restore_, cluster_));
   return announce_restore();
 }
 
@@ -99,32 +101,44 @@ Result<> RestoreSession::announce_restore() {
 
 Result<> RestoreSession::restore_outcomes(const std::string& keyspace, const OutcomeSource& read_outcomes,
                                           bool has_outcomes) {
-  StoredRecordReader stored(client_, options_, make_outcome_scan(keyspace));
-  // Once the keyspace's owners have opened this snapshot, no former owner, whose map may lack the restore,
-  // has a lease to serve outcomes.
-  if (const Result<const v1::Record*> first = stored.peek_record(); !first)
-    return tl::unexpected(first.error());
-  if (!has_outcomes || source_.id.empty()) return {};
-  const auto list =
-      client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options_);
-  if (!list) return tl::unexpected(list.error());
-  const OutcomeMerger merger(RestoreHistory(list->restores(), cluster_), restore_, keyspace);
-  v1::PutOutcomesRequest batch;
+  while (true) {
+    const auto list =
+        client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(), options_);
+    if (!list) return tl::unexpected(list.error());
+    const OutcomeMerger merger(RestoreHistory(list->restores(), cluster_), restore_, keyspace);
+    StoredRecordReader stored(client_, options_, make_outcome_scan(keyspace));
+    // Once the keyspace's owners have opened this snapshot, no former owner, whose map may lack the restore,
+    // has a lease to serve outcomes.
+    if (const Result<const v1::Record*> first = stored.peek_record(); !first)
+      return tl::unexpected(first.error());
+    if (!has_outcomes || source_.id.empty()) return {};
+    bool is_stale = false;
+    Result<> merged = merge_outcomes(merger, stored, read_outcomes, is_stale);
+    if (!is_stale) return merged;
+    // The list may also be ahead of the map of the node that refused it.
+    std::this_thread::sleep_for(kMapPollInterval);
+  }
+}
+
+Result<> RestoreSession::merge_outcomes(const OutcomeMerger& merger, StoredRecordReader& stored,
+                                        const OutcomeSource& read_outcomes, bool& is_stale) {
+  v1::PutOutcomesRequest batch = merger.get_empty_batch();
   size_t batch_bytes = 0;
   std::deque<std::future<Result<>>> pending_batches;
   const auto send_batch = [&](size_t remaining_count) -> Result<> {
     if (!batch.outcomes().empty()) {
-      batch.set_keyspace(keyspace);
-      batch.set_source_cluster_id(source_.id);
-      batch.set_source_creation_micros(source_.creation_micros);
       batch_bytes = 0;
-      pending_batches.push_back(std::async(std::launch::async, [this, request = std::exchange(batch, {})] {
-        return retry_while_busy([&] { return client_.put_outcomes(request, options_); },
-                                [](const Error&) { return true; });
-      }));
+      pending_batches.push_back(
+          std::async(std::launch::async, [this, request = std::exchange(batch, merger.get_empty_batch())] {
+            return retry_while_busy([&] { return client_.put_outcomes(request, options_); },
+                                    [](const Error&) { return true; });
+          }));
     }
     for (; pending_batches.size() > remaining_count; pending_batches.pop_front()) {
-      if (Result<> sent = pending_batches.front().get(); !sent) return sent;
+      if (Result<> sent = pending_batches.front().get(); !sent) {
+        is_stale = sent.error().code == ErrorCode::kAborted;
+        return sent;
+      }
     }
     return {};
   };
@@ -167,10 +181,10 @@ Result<> RestoreSession::restore_outcomes(const std::string& keyspace, const Out
       .and_then([&] { return send_batch(0); });
 }
 
-Result<> RestoreSession::begin_records() {
+Result<> RestoreSession::begin_records(const std::function<Result<>()>& restore_all_outcomes) {
   if (!restore_.lacks_outcomes()) return {};
   restore_.clear_lacks_outcomes();
-  return announce_restore();
+  return announce_restore().and_then(restore_all_outcomes);
 }
 
 void RestoreSession::record_difference(std::string_view key, bool is_kept) {
@@ -205,7 +219,7 @@ Result<> RestoreSession::change_map(std::string_view method, const google::proto
       return make_error(ErrorCode::kDeadlineExceeded, "map revision {} has not reached every node",
                         change->map_revision());
     }
-    std::this_thread::sleep_for(50ms);
+    std::this_thread::sleep_for(kMapPollInterval);
   }
 }
 

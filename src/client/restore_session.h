@@ -5,6 +5,12 @@
 
 namespace twinstore {
 
+class OutcomeMerger;
+class StoredRecordReader;
+
+// Returns the identity of the cluster of `client`, and completes that of the source of `restore`.
+Result<ClusterIdentity> identify_clusters(BlockingClient& client, CallOptions options, v1::Restore& restore);
+
 // Tells the cluster about one run of a restore, so that it answers resends truthfully and keeps an audit
 // event.
 class RestoreSession {
@@ -22,7 +28,9 @@ class RestoreSession {
   // keyspace in the range. `has_outcomes` is false for a backup format without outcomes.
   Result<> restore_outcomes(const std::string& keyspace, const OutcomeSource& read_outcomes,
                             bool has_outcomes);
-  Result<> begin_records();
+  // `restore_all_outcomes` repeats the calls of restore_outcomes(). Until now, concurrent restores have
+  // stored outcomes without comparing them with this backup.
+  Result<> begin_records(const std::function<Result<>()>& restore_all_outcomes);
   // With keeps_existing: notes a key whose record differs from the backup's, and is either written or kept.
   void record_difference(std::string_view key, bool is_kept);
   Result<> finish_restore(const ImportCounts& counts);
@@ -31,9 +39,10 @@ class RestoreSession {
   [[nodiscard]] std::string get_id_prefix() const { return make_restore_id_prefix(restore_.id()); }
 
  private:
-  // Sets `cluster_` and `source_`.
-  Result<> identify_clusters();
   Result<> announce_restore();
+  // Sets `is_stale` if it fails because the keyspace's stored backups are not those that `merger` knows.
+  Result<> merge_outcomes(const OutcomeMerger& merger, StoredRecordReader& stored,
+                          const OutcomeSource& read_outcomes, bool& is_stale);
   // Returns once every running node, and every owner in the range's keyspaces, knows the change.
   Result<> change_map(std::string_view method, const google::protobuf::Message& request);
 

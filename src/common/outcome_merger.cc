@@ -1,5 +1,8 @@
 #include "common/outcome_merger.h"
 
+#include <fmt/format.h>
+#include <xxhash.h>
+
 #include <algorithm>
 
 namespace twinstore {
@@ -60,6 +63,15 @@ bool merge_absences(wire::StoredOutcome& outcome, const wire::StoredOutcome& oth
   return is_changed;
 }
 
+uint64_t hash_stored_backups(const RestoreHistory& history, const std::string& keyspace) {
+  const SourceBackups backups =
+      history.list_source_backups(keyspace, std::not_fn(&v1::Restore::lacks_outcomes));
+  std::string text;
+  for (const auto& [cluster, version] : backups.all)
+    text += fmt::format("{} {} {}\n", cluster.id, cluster.creation_micros, version);
+  return XXH64(text.data(), text.size(), 0) | 1;
+}
+
 OutcomeMerger::OutcomeMerger(const RestoreHistory& history, const v1::Restore& restore,
                              const std::string& keyspace)
     : restore_(restore),
@@ -69,7 +81,13 @@ OutcomeMerger::OutcomeMerger(const RestoreHistory& history, const v1::Restore& r
           keyspace,
           [&](const v1::Restore& other) { return other.id() != restore.id() && !other.lacks_outcomes(); })),
       restored_backups_(history.list_source_backups(
-          keyspace, [&](const v1::Restore& other) { return other.id() == restore.id(); })) {}
+          keyspace, [&](const v1::Restore& other) { return other.id() == restore.id(); })),
+      own_backup_{.finished = {{source_, restore.source_version()}}} {
+  empty_batch_.set_keyspace(keyspace);
+  empty_batch_.set_source_cluster_id(source_.id);
+  empty_batch_.set_source_creation_micros(source_.creation_micros);
+  empty_batch_.set_stored_backups_hash(hash_stored_backups(history, keyspace));
+}
 
 std::vector<v1::PutOutcomesRequest::Outcome> OutcomeMerger::merge_outcomes(const Outcomes& stored,
                                                                            Outcomes restored) const {
@@ -90,7 +108,7 @@ std::vector<v1::PutOutcomesRequest::Outcome> OutcomeMerger::merge_outcomes(const
       // Another slot may follow an expired one, where no lookup finds it.
       if (merge_absences(merged, outcome) || !is_in_same_slot) add_outcome(slot_id, std::move(merged), false);
     } else {
-      add_uncertain_backups(outcome, cluster_, stored_backups_, restored_backups_);
+      add_uncertain_backups(outcome, cluster_, stored_backups_, own_backup_);
       add_outcome(slot_id, outcome, true);
     }
   }
@@ -100,6 +118,7 @@ std::vector<v1::PutOutcomesRequest::Outcome> OutcomeMerger::merge_outcomes(const
     if (add_uncertain_backups(marked, cluster_, restored_backups_, stored_backups_))
       add_outcome(slot_id, std::move(marked), false);
   }
+  std::ranges::stable_sort(entries, {}, &v1::PutOutcomesRequest::Outcome::transaction_id);
   return entries;
 }
 

@@ -3,6 +3,12 @@
 // After a rollback or an accepted loss, a cluster's later backups lack some of its earlier commits, and their
 // versions do not show it. The outcomes do: each backup that brought records of a keyspace either brought a
 // commit's outcome too, or is in that outcome's uncertain_backups.
+//
+// A backup counts as stored once its restore is in the map without lacks_outcomes. Of a backup that is stored
+// and an outcome that is written, whichever comes second is responsible for the mark:
+// - A restore compares all outcomes after its backup is stored, and before it writes a record.
+// - An outcome is written only while the stored backups are those that were listed before it was found
+// absent.
 
 #include "common/restore_history.h"
 
@@ -14,6 +20,8 @@ bool add_uncertain_backups(wire::StoredOutcome& outcome, const ClusterIdentity& 
                            const SourceBackups& backups, const SourceBackups& compared_backups);
 // Adds the absences and uncertain_backups of `other`, a copy of `outcome`. Returns whether `outcome` changed.
 bool merge_absences(wire::StoredOutcome& outcome, const wire::StoredOutcome& other);
+// For PutOutcomesRequest.stored_backups_hash. Never 0.
+uint64_t hash_stored_backups(const RestoreHistory& history, const std::string& keyspace);
 
 // Compares a cluster's outcomes in one keyspace with those of the backup that it restores.
 class OutcomeMerger {
@@ -22,13 +30,15 @@ class OutcomeMerger {
   using Outcomes = std::map<std::string, wire::StoredOutcome>;
 
   // `restore` has begun in the cluster of `history`, has its source_restores, and must outlive the merger.
+  // `history` must have been read before the cluster's outcomes.
   OutcomeMerger(const RestoreHistory& history, const v1::Restore& restore, const std::string& keyspace);
 
   // `stored`, the cluster's, and `restored`, the backup's, each have all slots of the same transaction ids.
-  // Returns the outcomes that the cluster must store or update, for a request that names the backup's
-  // cluster.
+  // Returns the outcomes that the cluster must store or update, in order of slot id. Two may have one id.
   [[nodiscard]] std::vector<v1::PutOutcomesRequest::Outcome> merge_outcomes(const Outcomes& stored,
                                                                             Outcomes restored) const;
+  // A request for the results of merge_outcomes(), without outcomes.
+  [[nodiscard]] const v1::PutOutcomesRequest& get_empty_batch() const { return empty_batch_; }
 
  private:
   const v1::Restore& restore_;
@@ -37,6 +47,9 @@ class OutcomeMerger {
   // Those from which the cluster's records derive without `restore_`, and those that `restore_` brings.
   const SourceBackups stored_backups_;
   const SourceBackups restored_backups_;
+  // Has the backup of `restore_` in `finished`, so that no outcome is marked for the backup that brings it.
+  const SourceBackups own_backup_;
+  v1::PutOutcomesRequest empty_batch_;
 };
 
 }  // namespace twinstore

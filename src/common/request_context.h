@@ -17,6 +17,8 @@ struct RequestContext {
   // The prefixes that the caller's token may write; null or empty if there is no such limit. It is valid
   // until the request is answered.
   const google::protobuf::RepeatedPtrField<std::string>* write_prefixes = nullptr;
+  // Of a PutOutcomesRequest. The owners check it for each of the request's commits.
+  uint64_t stored_backups_hash = 0;
 };
 
 }  // namespace twinstore

@@ -359,4 +359,11 @@ const v1::Restore* RestoreHistory::find_transaction_restore(std::string_view tra
   return nullptr;
 }
 
+bool RestoreHistory::has_later_summary(std::string_view key, Timestamp version) const {
+  return std::ranges::any_of(entries_, [&](const RestoreEntry& entry) {
+    return entry.restore.is_summary() && entry.cluster == cluster_ && entry.range.contains(key) &&
+           entry.restore.end_version() > version;
+  });
+}
+
 }  // namespace twinstore

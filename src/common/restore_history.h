@@ -97,6 +97,8 @@ class RestoreHistory {
   // These return a restore in this cluster, or null.
   [[nodiscard]] const v1::Restore* find_latest_restore(std::string_view key) const;
   [[nodiscard]] const v1::Restore* find_transaction_restore(std::string_view transaction_id) const;
+  // Whether a summarized restore of `key` in this cluster may have begun after `version`.
+  [[nodiscard]] bool has_later_summary(std::string_view key, Timestamp version) const;
 
  private:
   ClusterIdentity cluster_;

@@ -6,8 +6,16 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/token.h"
+
 namespace twinstore {
 namespace {
+
+constexpr size_t kRandomIdByteCount = 8;
+
+std::string append_checksum(std::string_view text) {
+  return fmt::format("{}{:016x}", text, XXH64(text.data(), text.size(), 0));
+}
 
 // A lower bound for the version of the backup of `cluster` that gave the source of `restore` an outcome with
 // `commit_version`.
@@ -23,6 +31,11 @@ uint64_t find_first_backup_version(const v1::Restore& restore, const ClusterIden
 }
 
 }  // namespace
+
+bool imports_outcomes(const v1::Restore& restore, const ClusterIdentity& cluster) {
+  const ClusterIdentity source = get_source_cluster(restore, cluster);
+  return source != cluster && !source.id.empty();
+}
 
 ClusterIdentity get_origin_cluster(const wire::StoredOutcome& outcome, const ClusterIdentity& cluster) {
   if (outcome.response().origin_cluster_id().empty()) return cluster;
@@ -67,6 +80,18 @@ wire::StoredOutcome make_placeholder_outcome() {
 
 bool is_placeholder(const wire::StoredOutcome& outcome) {
   return outcome.response().outcome() == v1::OUTCOME_NOT_FOUND;
+}
+
+std::string generate_restore_id() { return append_checksum(generate_random_hex(kRandomIdByteCount)); }
+
+bool is_generated_restore_id(std::string_view restore_id) {
+  return restore_id == append_checksum(restore_id.substr(0, 2 * kRandomIdByteCount));
+}
+
+bool has_generated_restore_id(std::string_view transaction_id) {
+  if (!transaction_id.starts_with(kRestoreIdPrefix)) return false;
+  transaction_id.remove_prefix(kRestoreIdPrefix.size());
+  return is_generated_restore_id(transaction_id.substr(0, transaction_id.find('-')));
 }
 
 std::string make_restore_id_prefix(std::string_view restore_id) {

@@ -29,6 +29,9 @@ ClusterIdentity get_source_cluster(const auto& message, const ClusterIdentity& c
   return {message.source_cluster_id(), message.source_creation_micros()};
 }
 
+// Whether `restore` in `cluster` is of another cluster's backup, and so begins with lacks_outcomes.
+bool imports_outcomes(const v1::Restore& restore, const ClusterIdentity& cluster);
+
 // Where the transaction of `outcome`, which is stored in `cluster`, committed.
 ClusterIdentity get_origin_cluster(const wire::StoredOutcome& outcome, const ClusterIdentity& cluster);
 // Converts an outcome that is stored in `source` for storage in `target`.
@@ -43,6 +46,12 @@ bool is_same_execution(const wire::StoredOutcome& left, const wire::StoredOutcom
 wire::StoredOutcome make_placeholder_outcome();
 bool is_placeholder(const wire::StoredOutcome& outcome);
 
+// The `restore` command's ids end with a checksum, which identifies them after the map has dropped the
+// restore.
+std::string generate_restore_id();
+bool is_generated_restore_id(std::string_view restore_id);
+// Whether `transaction_id` starts with the prefix of a generated restore id.
+bool has_generated_restore_id(std::string_view transaction_id);
 // Starts the id of each transaction of the restore with `restore_id`.
 std::string make_restore_id_prefix(std::string_view restore_id);
 bool is_restore_transaction(const v1::Restore& restore, std::string_view transaction_id);

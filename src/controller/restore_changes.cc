@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/restore_batch.h"
 #include "common/text.h"
 #include "controller/admin_checks.h"
 #include "controller/restore_log.h"
@@ -40,6 +41,10 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
     *change.update.mutable_settings() = std::move(settings);
     return change;
   }
+  // The command begins a restore of another cluster's backup with lacks_outcomes, so this call continues one.
+  if (is_generated_restore_id(restore.id()) && !restore.lacks_outcomes() &&
+      imports_outcomes(restore, get_cluster_identity(settings)))
+    return make_dropped_restore_error();
   AdminChange change{.event_code = "RESTORE_STARTED",
                      .description = fmt::format("Restore {} to version {} of {}, {} existing records",
                                                 describe_keys(restore), restore.source_version(),

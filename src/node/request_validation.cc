@@ -151,10 +151,11 @@ Result<> validate_request(const v1::PutOutcomesRequest& request, const ClusterMa
   // An outcome holds the key of every result, so it may exceed kMaxValueBytes. kMaxRequestBytes bounds it.
   std::string_view previous_id;
   for (const v1::PutOutcomesRequest::Outcome& outcome : request.outcomes()) {
-    if (outcome.transaction_id() <= previous_id || outcome.transaction_id().size() >= kMaxKeyBytes) {
+    if (outcome.transaction_id().empty() || outcome.transaction_id() < previous_id ||
+        outcome.transaction_id().size() >= kMaxKeyBytes) {
       return make_error(
           ErrorCode::kInvalidArgument,
-          "transactionId {} is too long, or outcomes are not in ascending order of transactionId",
+          "transactionId {} is empty or too long, or outcomes are not in ascending order of transactionId",
           quote_text(outcome.transaction_id()));
     }
     previous_id = outcome.transaction_id();

@@ -574,17 +574,26 @@ void RestoreGuard::put_outcomes(RequestContext context, const v1::PutOutcomesReq
     if (*is_written) return done(v1::PutOutcomesResponse());
     done(tl::unexpected(make_conflict_error()));
   };
-  read_chains(backend_, context, queries,
-              [this, context, outcomes_by_id = std::move(outcomes_by_id),
-               finish_call = std::move(finish_call)](Result<std::vector<OutcomeChain>> chains) {
-                if (!chains) return finish_call(tl::unexpected(chains.error()));
-                std::vector<OutcomeChain> extended;
-                for (OutcomeChain& chain : *chains) {
-                  if (append_outcomes(chain, outcomes_by_id.at(chain.query.transaction_id)))
-                    extended.push_back(std::move(chain));
-                }
-                write_chains(backend_, context, extended, finish_call);
-              });
+  context.stored_backups_hash = request.stored_backups_hash();
+  read_chains(
+      backend_, context, queries,
+      [this, context, keyspace = request.keyspace(), outcomes_by_id = std::move(outcomes_by_id),
+       finish_call = std::move(finish_call)](Result<std::vector<OutcomeChain>> chains) {
+        if (!chains) return finish_call(tl::unexpected(chains.error()));
+        std::vector<OutcomeChain> extended;
+        for (OutcomeChain& chain : *chains) {
+          if (append_outcomes(chain, outcomes_by_id.at(chain.query.transaction_id)))
+            extended.push_back(std::move(chain));
+        }
+        if (!extended.empty() && context.stored_backups_hash != 0 &&
+            context.stored_backups_hash != hash_stored_backups(get_history(), keyspace)) {
+          return finish_call(make_error(
+              ErrorCode::kAborted,
+              "storedBackupsHash does not match the restores of keyspace {}; compare the outcomes again",
+              keyspace));
+        }
+        write_chains(backend_, context, extended, finish_call);
+      });
 }
 
 }  // namespace twinstore

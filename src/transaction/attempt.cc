@@ -4,6 +4,7 @@
 #include "cluster/timestamp_samples.h"
 #include "common/check.h"
 #include "common/keys.h"
+#include "common/outcome_merger.h"
 
 namespace twinstore {
 namespace {
@@ -18,16 +19,25 @@ Result<> check_restore_batch(const ClusterMap& map, const wire::Lock& lock) {
   const auto is_unfinished_sender = [&](const v1::Restore& restore) {
     return restore.end_version() == 0 && is_restore_transaction(restore, lock.transaction_id());
   };
-  if (!lock.transaction_id().starts_with(kRestoreIdPrefix) ||
-      std::ranges::none_of(map.get_settings().restores(), is_unfinished_sender))
-    return {};
+  if (!lock.transaction_id().starts_with(kRestoreIdPrefix)) return {};
+  const bool is_batch = has_generated_restore_id(lock.transaction_id());
+  if (!is_batch && std::ranges::none_of(map.get_settings().restores(), is_unfinished_sender)) return {};
   const RestoreHistory history(map.get_settings());
   const v1::Restore* sender = history.find_transaction_restore(lock.transaction_id());
   for (const RecordOperation& mutation : decode_operations(lock.mutations())) {
-    if (sender == nullptr || mutation.key < kFirstRecordKey) continue;
+    if (mutation.key < kFirstRecordKey) continue;
+    if (sender == nullptr) return is_batch ? make_dropped_restore_error() : Result<>();
     if (Result<> latest = check_restore_is_latest(history, *sender, mutation.key); !latest) return latest;
   }
   return {};
+}
+
+// Likewise, a restore's last comparison sees every batch of outcomes that was not compared with its backup.
+bool is_stale_outcome_batch(const ClusterMap& map, const wire::Lock& lock) {
+  if (lock.stored_backups_hash() == 0) return false;
+  const wire::KeyspaceInfo* keyspace = map.find_volume_keyspace(lock.volume());
+  return keyspace == nullptr || lock.stored_backups_hash() !=
+                                    hash_stored_backups(RestoreHistory(map.get_settings()), keyspace->name());
 }
 
 }  // namespace
@@ -71,6 +81,13 @@ void Attempt::finish_check() {
   if (const Result<> allowed = check_restore_batch(owner_.node.map, lock_); !allowed) {
     wire::Vote vote;
     vote.set_error(allowed.error().message);
+    return refuse(std::move(vote));
+  }
+  if (is_stale_outcome_batch(owner_.node.map, lock_)) {
+    // After a conflict the restore resends the batch, and its node answers kAborted.
+    wire::Vote vote;
+    vote.add_conflicts();
+    vote.add_condition_versions(0);
     return refuse(std::move(vote));
   }
   if (!lock_.mutations().empty() || lock_.stores_outcome()) {

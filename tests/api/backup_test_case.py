@@ -1,9 +1,13 @@
 """A lab cluster with a Python client, and helpers for continuous backups."""
 
+import contextlib
 import json
+import os
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 from lab_test_case import LabTestCase
@@ -42,6 +46,36 @@ class BackupTestCase(LabTestCase):
     def stop_follower(self, process: subprocess.Popen[bytes]) -> None:
         process.kill()
         process.wait()
+
+    def start_other_cluster(self) -> Path:
+        """Returns the path of its client configuration."""
+        directory = self.directory / "other"
+        self.addCleanup(subprocess.run, ["twinstore-lab", "down", "--destroy", "--dir", directory], check=True)
+        subprocess.run(["twinstore-lab", "up", *self.lab_options.split(), "--dir", directory], check=True)
+        return directory / "client.json"
+
+    @contextlib.contextmanager
+    def pause_restore(self, arguments: str, chunk_path: Path) -> Iterator[None]:
+        """Runs a restore that has begun, and blocks in its read of `chunk_path`, until the context ends."""
+        chunk = chunk_path.read_bytes()
+
+        def create_fifo() -> None:
+            chunk_path.unlink()
+            os.mkfifo(chunk_path)
+
+        create_fifo()
+        with ThreadPoolExecutor() as executor:
+            restore = executor.submit(self.run_command, f"backup restore {arguments}")
+            # The first read only verifies the chunk.
+            with chunk_path.open("wb") as fifo:
+                create_fifo()
+                fifo.write(chunk)
+            with chunk_path.open("wb") as fifo:
+                chunk_path.unlink()
+                chunk_path.write_bytes(chunk)
+                yield
+                fifo.write(chunk)
+            restore.result()
 
     def list_periods(self, location: str) -> list[tuple[int, int]]:
         """Returns the first and last restorable version of each period; none before the first base is complete."""

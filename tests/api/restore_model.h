@@ -12,6 +12,7 @@
 #include "common/keys.h"
 #include "common/outcome_merger.h"
 #include "controller/restore_log.h"
+#include "node/request_validation.h"
 #include "node/restore_guard.h"
 #include "transaction/outcome_location.h"
 #include "transaction/transaction_plan.h"
@@ -72,6 +73,15 @@ class RestoreModel {
     return result;
   }
 
+  Result<v1::PutOutcomesResponse> put_outcomes(const v1::PutOutcomesRequest& request) {
+    if (const Result<> valid = validate_request(request, map_); !valid) return tl::unexpected(valid.error());
+    Result<v1::PutOutcomesResponse> result = make_error(ErrorCode::kResourceExhausted, "not sent");
+    while (!result && result.error().code == ErrorCode::kResourceExhausted)
+      guard_.put_outcomes({}, request,
+                          [&](Result<v1::PutOutcomesResponse> reply) { result = std::move(reply); });
+    return result;
+  }
+
   Backup create_backup() {
     Backup backup{.state = state};
     backup.description.set_source_cluster_id(get_settings().cluster_id());
@@ -107,6 +117,8 @@ class RestoreModel {
     publish_map();
     return restore.id();
   }
+
+  Timestamp generate_version() { return ++version_; }
 
   Copy create_copy() { return {state, get_settings().restores()}; }
 
@@ -148,7 +160,6 @@ class RestoreModel {
   int read_count = 0;
   std::optional<Error> read_error;
 
- private:
   static OutcomeMerger::Outcomes list_outcomes(const State& source, const std::string& keyspace) {
     OutcomeMerger::Outcomes outcomes;
     for (const auto& [key, cell] : source.cells) {
@@ -157,6 +168,7 @@ class RestoreModel {
     return outcomes;
   }
 
+ private:
   void restore_outcomes(const Backup& backup, const std::string& keyspace) {
     const OutcomeMerger::Outcomes outcomes = list_outcomes(backup.state, keyspace);
     if (records_absences) {
@@ -176,11 +188,7 @@ class RestoreModel {
     request.set_source_creation_micros(description.source_creation_micros());
     request.add_outcomes()->set_transaction_id(key.second);
     request.mutable_outcomes(0)->set_value(value);
-    Result<v1::PutOutcomesResponse> result = make_error(ErrorCode::kResourceExhausted, "not sent");
-    while (!result && result.error().code == ErrorCode::kResourceExhausted)
-      guard_.put_outcomes({}, request,
-                          [&](Result<v1::PutOutcomesResponse> reply) { result = std::move(reply); });
-    EXPECT_TRUE(result);
+    EXPECT_TRUE(put_outcomes(request));
   }
 
   void write_records(std::map<std::string, Record>& source_records, v1::Restore& restore) {

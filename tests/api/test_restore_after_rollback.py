@@ -27,6 +27,28 @@ class RestoreAfterRollbackTest(BackupTestCase):
         (self.directory / "copy").rename(self.lab_directory)
         self.run_lab("up")
 
+    def test_concurrent_restores_do_not_confirm_a_discarded_commit(self) -> None:
+        config_path = self.start_other_cluster()
+        other = self.enterContext(Client(ClientConfig.read_file(config_path), timeout=30))
+        for paused, running in (("before", "after"), ("after", "before")):
+            with self.subTest(paused=paused):
+                intact_id, discarded_id = f"{paused}/after/intact", f"{paused}/after/discarded"
+                self.send_payment(intact_id)
+                self.create_copy()
+                self.send_payment(discarded_id)
+                self.run_command(f"backup create {paused}-before north/{paused}/before/")
+                self.restore_copy()
+                self.run_command(f"backup create {paused}-after north/{paused}/after/")
+                self.client.commit([Delete(f"north/{intact_id}")])
+
+                outcome_chunk_path = max(self.directory.glob(f"{paused}-{paused}/chunk-*"))
+                with self.pause_restore(f"{paused}-{paused} --config {config_path}", outcome_chunk_path):
+                    self.run_command(f"backup restore {paused}-{running} --config {config_path}")
+                self.assertTrue(other.commit([Add(f"north/{intact_id}", 50)], transaction_id=intact_id).is_committed)
+                self.assertEqual(other.get([f"north/{intact_id}"])[0].value, 50)
+                with self.assertRaisesRegex(TwinstoreError, "may have been lost"):
+                    other.commit([Add(f"north/{discarded_id}", 50)], transaction_id=discarded_id)
+
     def test_other_cluster_does_not_confirm_a_discarded_commit(self) -> None:
         self.send_payment("sum/m")
         self.create_copy()
@@ -39,10 +61,7 @@ class RestoreAfterRollbackTest(BackupTestCase):
         self.run_command("backup create surviving north/sum/")
         self.client.commit([Delete("north/sum/m")])
 
-        directory = self.directory / "other"
-        self.addCleanup(subprocess.run, ["twinstore-lab", "down", "--destroy", "--dir", directory], check=True)
-        subprocess.run(["twinstore-lab", "up", *self.lab_options.split(), "--dir", directory], check=True)
-        config_path = directory / "client.json"
+        config_path = self.start_other_cluster()
         other = self.enterContext(Client(ClientConfig.read_file(config_path), timeout=30))
         for name, expected in (("discarded", 64), ("surviving", 50), ("discarded", 64)):
             self.run_command(f"backup restore {name} --existing replace --config {config_path}")

@@ -1,0 +1,240 @@
+// Restores whose steps interleave.
+#include <array>
+#include <deque>
+#include <list>
+#include <random>
+
+#include "tests/api/restore_model.h"
+
+namespace twinstore {
+namespace {
+
+constexpr Timestamp kFirstVersion = 1'000'000;
+constexpr const char* kKeyspace = "north";
+constexpr std::array kKeys{"north/a", "north/b", "north/c"};
+
+v1::CommitRequest make_put(const std::string& transaction_id, const std::string& key) {
+  v1::CommitRequest request;
+  request.set_transaction_id(transaction_id);
+  request.add_mutations()->set_key(key);
+  request.mutable_mutations(0)->mutable_put()->set_integer(1);
+  return request;
+}
+
+// Restores one key with the calls of a RestoreSession, one call per step.
+class SteppedRestore {
+ public:
+  SteppedRestore(RestoreModel& cluster, RestoreModel::Backup backup, std::string key)
+      : cluster_(cluster),
+        backup_(std::move(backup)),
+        key_(std::move(key)),
+        id_(cluster.restore_backup(backup_, key_, false, RestoreModel::Progress::kBegun)) {
+    backup_.description.MergeFrom(get_map_entry());
+  }
+
+  // Returns false once the restore has ended.
+  bool run_step() {
+    if (next_step_ != nullptr) (this->*std::exchange(next_step_, nullptr))();
+    return next_step_ != nullptr;
+  }
+
+  void run_remaining_steps() {
+    while (run_step()) {
+    }
+  }
+
+ private:
+  v1::Restore& get_map_entry() {
+    return *std::ranges::find(*cluster_.get_settings().mutable_restores(), id_, &v1::Restore::id);
+  }
+
+  void read_history() {
+    merger_ = std::make_unique<OutcomeMerger>(RestoreHistory(cluster_.get_settings()), backup_.description,
+                                              kKeyspace);
+    next_step_ = &SteppedRestore::read_outcomes;
+  }
+
+  void read_outcomes() {
+    std::map<std::string, std::pair<OutcomeMerger::Outcomes, OutcomeMerger::Outcomes>> chains;
+    for (const auto& slot : RestoreModel::list_outcomes(cluster_.state, kKeyspace))
+      chains[get_slot_transaction_id(slot.first)].first.insert(slot);
+    for (const auto& slot : RestoreModel::list_outcomes(backup_.state, kKeyspace))
+      chains[get_slot_transaction_id(slot.first)].second.insert(slot);
+    batches_.clear();
+    for (const auto& [transaction_id, chain] : chains) {
+      const auto entries = merger_->merge_outcomes(chain.first, chain.second);
+      if (entries.empty()) continue;
+      batches_.emplace_back(merger_->get_empty_batch())
+          .mutable_outcomes()
+          ->Add(entries.begin(), entries.end());
+    }
+    next_step_ = &SteppedRestore::send_batch;
+  }
+
+  void send_batch() {
+    if (batches_.empty()) return get_map_entry().lacks_outcomes() ? announce_outcomes() : write_record();
+    const Result<v1::PutOutcomesResponse> result = cluster_.put_outcomes(batches_.front());
+    batches_.pop_front();
+    ASSERT_TRUE(result || result.error().code == ErrorCode::kAborted) << result.error().message;
+    next_step_ = result ? &SteppedRestore::send_batch : &SteppedRestore::read_history;
+  }
+
+  void announce_outcomes() {
+    get_map_entry().clear_lacks_outcomes();
+    cluster_.publish_map();
+    next_step_ = &SteppedRestore::read_history;
+  }
+
+  void write_record() {
+    if (RestoreHistory(cluster_.get_settings()).find_latest_restore(key_)->id() != id_) return;
+    cluster_.state.records[key_] = backup_.state.records[key_];
+    next_step_ = &SteppedRestore::finish_restore;
+  }
+
+  void finish_restore() {
+    get_map_entry().set_end_version(cluster_.generate_version());
+    cluster_.publish_map();
+  }
+
+  RestoreModel& cluster_;
+  RestoreModel::Backup backup_;
+  const std::string key_;
+  const std::string id_;
+  std::unique_ptr<OutcomeMerger> merger_;
+  std::deque<v1::PutOutcomesRequest> batches_;
+  void (SteppedRestore::*next_step_)() = &SteppedRestore::read_history;
+};
+
+TEST(ConcurrentRestoreTest, IdThatWasUsedAgainAfterItsExpiryIsRestored) {
+  RestoreModel source({"source", 1}, kFirstVersion);
+  RestoreModel target({"target", 2}, 2 * kFirstVersion);
+  const v1::CommitRequest request = make_put("daily", kKeys[0]);
+  for (int day = 0; day < 3; ++day) {
+    const Timestamp version = source.commit(request).value().version();
+    ASSERT_NO_FATAL_FAILURE(SteppedRestore(target, source.create_backup(), kKeys[0]).run_remaining_steps());
+    EXPECT_EQ(target.commit(request).value().version(), version);
+    source.advance_hours(30);
+    source.compact_cells([] { return true; });
+  }
+  EXPECT_EQ(source.execution_count, 3);
+}
+
+TEST(ConcurrentRestoreTest, OutcomeIsNotMarkedForTheBackupThatBringsIt) {
+  RestoreModel cluster({"source", 1}, kFirstVersion);
+  const auto copy = cluster.create_copy();
+  const v1::CommitRequest request = make_put("payment", kKeys[0]);
+  ASSERT_TRUE(cluster.commit(request));
+  const auto backup = cluster.create_backup();
+  cluster.roll_back(copy);
+  const SteppedRestore interrupted(cluster, backup, kKeys[0]);
+  SteppedRestore(cluster, backup, kKeys[0]).run_remaining_steps();
+  EXPECT_TRUE(cluster.commit(request));
+  EXPECT_EQ(cluster.execution_count, 1);
+}
+
+TEST(ConcurrentRestoreTest, SummarizedRestoreStillReplacesAPausedOne) {
+  RestoreModel cluster({"source", 1}, kFirstVersion);
+  const auto backup = cluster.create_backup();
+  const auto begin_restore = [&] {
+    return make_restore_id_prefix(cluster.restore_backup(backup, "", false, RestoreModel::Progress::kBegun));
+  };
+  const std::string prefix = begin_restore();
+  cluster.restore_backup(backup, "north/a");
+  cluster.advance_hours(30);
+  for (int index = 0; index < 30; ++index)
+    cluster.restore_backup(backup, fmt::format("north/b/{:x<900}", index));
+  EXPECT_FALSE(cluster.commit(make_put(prefix + "1", "north/a")));
+  EXPECT_TRUE(cluster.commit(make_put(prefix + "2", "north/0")));
+  EXPECT_TRUE(cluster.commit(make_put(begin_restore() + "1", "north/a")));
+}
+
+// A source commits, resends, is backed up and is rolled back. Concurrent restores, some of them interrupted,
+// then bring its backups to a target, which for every third seed is the source itself.
+class ConcurrentRestoreScenario {
+ public:
+  explicit ConcurrentRestoreScenario(uint32_t seed)
+      : random_(seed), target_(seed % 3 == 0 ? source_ : other_) {}
+
+  void create_backups() {
+    RestoreModel::Copy copy = source_.create_copy();
+    while (backups_.size() < 4) {
+      const size_t action = draw_index(8);
+      if (action == 0) {
+        copy = source_.create_copy();
+      } else if (action == 1) {
+        source_.roll_back(copy);
+      } else if (action < 4) {
+        backups_.push_back(source_.create_backup());
+      } else {
+        const size_t index = draw_index(2 * kKeys.size());
+        const v1::CommitRequest request =
+            make_put(fmt::format("id{}", index), kKeys.at(index % kKeys.size()));
+        requests_[source_.commit(request).value().version()] = request;
+      }
+    }
+    for (const auto& [version, request] : requests_) {
+      if (!is_in_effect(source_, version)) discarded_versions_.insert(version);
+    }
+  }
+
+  void run_step() {
+    const size_t action = draw_index(20);
+    if (action < 3 || restores_.empty()) {
+      restores_.emplace_back(target_, backups_[draw_index(backups_.size())],
+                             kKeys.at(draw_index(kKeys.size())));
+    } else {
+      const auto restore = std::next(restores_.begin(), static_cast<ptrdiff_t>(draw_index(restores_.size())));
+      if (action == 3 || !restore->run_step()) restores_.erase(restore);
+    }
+  }
+
+  void check_lookups() {
+    const RestoreHistory history(target_.get_settings());
+    for (const auto& [version, request] : requests_) {
+      const std::string& key = request.mutations(0).key();
+      const Result<v1::CommitResponse> lookup = target_.get_transaction(request.transaction_id(), key);
+      if (lookup && lookup->outcome() == v1::OUTCOME_COMMITTED) {
+        EXPECT_TRUE(is_in_effect(target_, lookup->version())) << "confirmed without its write";
+      } else if (lookup) {
+        EXPECT_FALSE(is_in_effect(target_, version)) << "not found despite its write";
+      } else {
+        const v1::Restore* restore = history.find_latest_restore(key);
+        EXPECT_TRUE((restore != nullptr && restore->end_version() == 0) || !is_in_effect(target_, version) ||
+                    (&target_ == &source_ && discarded_versions_.contains(version)))
+            << lookup.error().message;
+      }
+    }
+  }
+
+ private:
+  size_t draw_index(size_t count) { return random_() % count; }
+
+  bool is_in_effect(RestoreModel& cluster, Timestamp version) const {
+    return cluster.state.records[requests_.at(version).mutations(0).key()].ancestry.contains(version);
+  }
+
+  std::mt19937 random_;
+  RestoreModel source_{{"source", 1}, kFirstVersion};
+  RestoreModel other_{{"other", 2}, 2 * kFirstVersion};
+  RestoreModel& target_;
+  std::vector<RestoreModel::Backup> backups_;
+  // By commit version.
+  std::map<Timestamp, v1::CommitRequest> requests_;
+  std::set<Timestamp> discarded_versions_;
+  std::list<SteppedRestore> restores_;
+};
+
+TEST(ConcurrentRestoreTest, LookupsMatchTheAncestryInAnyOrderOfSteps) {
+  for (uint32_t seed = 0; seed < 1000; ++seed) {
+    ConcurrentRestoreScenario scenario(seed);
+    scenario.create_backups();
+    for (int step = 0; step < 100; ++step) {
+      scenario.run_step();
+      scenario.check_lookups();
+      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace twinstore
