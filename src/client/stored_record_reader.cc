@@ -23,13 +23,25 @@ Result<const v1::Record*> StoredRecordReader::peek_record() {
   return index_ < page_.records_size() ? &page_.records(index_) : nullptr;
 }
 
+Result<v1::ScanResponse> StoredRecordReader::scan_page() {
+  // A report may get another report's earlier snapshot, unless it asks for partitions.
+  if (request_.page_token().empty() && options_.priority == WorkClass::kReport) {
+    v1::ScanRequest partitioned = request_;
+    partitioned.set_partition_count(1);
+    Result<v1::ScanResponse> snapshot = client_.scan_bulk_page(partitioned, options_, [] {});
+    if (!snapshot || snapshot->partition_tokens().empty()) return snapshot;
+    request_.set_page_token(snapshot->partition_tokens(0));
+  }
+  return client_.scan_bulk_page(request_, options_, [] {});
+}
+
 Result<> StoredRecordReader::fetch_page() {
   if (!page_.records().empty()) last_key_ = page_.records().rbegin()->key();
-  Result<v1::ScanResponse> page = client_.scan_bulk_page(request_, options_, [] {});
+  Result<v1::ScanResponse> page = scan_page();
   if (!page && page.error().code == ErrorCode::kAborted) {
     request_.clear_page_token();
     if (!last_key_.empty()) request_.set_start_key(last_key_);
-    page = client_.scan_bulk_page(request_, options_, [] {});
+    page = scan_page();
   }
   if (!page) return tl::unexpected(page.error());
   page_ = std::move(*page);

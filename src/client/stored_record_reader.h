@@ -8,6 +8,7 @@ v1::ScanRequest make_range_scan(const v1::Restore& restore);
 v1::ScanRequest make_outcome_scan(const std::string& keyspace);
 
 // Reads the cluster's records in key order. It needs no single snapshot, so it may pause for any time.
+// It sees every commit that was acknowledged before its first read.
 class StoredRecordReader {
  public:
   StoredRecordReader(BlockingClient& client, CallOptions options, v1::ScanRequest request)
@@ -18,6 +19,7 @@ class StoredRecordReader {
   void skip_record() { ++index_; }
 
  private:
+  Result<v1::ScanResponse> scan_page();
   Result<> fetch_page();
 
   BlockingClient& client_;

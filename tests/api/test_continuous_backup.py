@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 from backup_test_case import BackupTestCase, wait_until
-from twinstore import Add, Change, Delete, Mutation, Put, TwinstoreError
+from twinstore import Add, Change, Client, ClientConfig, Delete, Mutation, Put, TwinstoreError
 
 
 class ContinuousBackupTest(BackupTestCase):
@@ -90,6 +90,18 @@ class ContinuousBackupTest(BackupTestCase):
         self.assertIn("none of the selected keys", self.run_backup("restore moved north/", 1))
         self.assertIn("needs --key-file", self.run_command("backup restore moved", 1))
         self.assertIn("choose another location", self.run_backup("follow moved north/", 1))
+
+    def test_restore_at_report_priority_sees_the_latest_commit(self) -> None:
+        reporter = self.enterContext(Client(ClientConfig.read_file(self.config_path), priority="report", timeout=30))
+        self.client.commit([Put("north/reported/a", "saved")])
+        self.run_command("backup create reported north/reported/")
+        for index in range(8):
+            self.client.commit([Put(f"north/reported/{index}", "later")])
+            self.run_command("backup restore reported --existing replace --priority report")
+            self.assertEqual(self.scan_values("north/reported/"), {"north/reported/a": "saved"})
+            # These leave snapshots that the next report may share.
+            for _ in range(16):
+                list(reporter.scan("north/reported/"))
 
     def test_resend_after_a_restore_to_a_moment(self) -> None:
         def add(delta: int) -> int:
