@@ -10,4 +10,5 @@ Model-written.
 | Fix | The source version of each unfinished restore in the follower's cluster is retained, for up to 30 days after the restore began. |
 | Test | `RestoreRetainsItsSourceUntilItIsFinishedOrAbandoned`, of the rule only. |
 | Cost | An abandoned restore delays expiry. |
-| Remains | The follower does not see a restore into another cluster, nor one that is still comparing. Those fail with an error if their moment expires. |
+| Same mistake | [B34](bug-B34-retention-and-other-cluster.md), for a restore into another cluster. |
+| Remains | The follower does not see a restore that is still comparing. It fails with nothing restored if its moment expires. |

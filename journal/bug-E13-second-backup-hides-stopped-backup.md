@@ -11,4 +11,4 @@ Model-written.
 | Rejected | Refusing the second follower would stop a backup that ran under 0.2.0. |
 | Test | `test_backups_with_one_name_have_a_status_each`. |
 | Cost | After a move to a new location, the former one needs `backup forget`. |
-| Remains | A copy of a repository has its id, so following both under one name still shares a row. |
+| Same mistake | [B36](bug-B36-repository-copy-shares-status.md), for a copy of a repository. |

@@ -205,10 +205,11 @@ class BackupFollower {
 
   Result<> advance_check() {
     if (is_ready(check_)) return check_.get().map([&](const ObjectCheck& check) { apply_check(check); });
-    if (!check_.valid() && Clock::now() >= next_check_time_)
+    if (check_.valid() || Clock::now() < next_check_time_) return {};
+    return compute_retained_version().map([&](Timestamp retained_version) {
       check_ = std::async(std::launch::async, check_objects, std::cref(repository_),
-                          repository_.get_catalog(), compute_retained_version());
-    return {};
+                          repository_.get_catalog(), retained_version);
+    });
   }
 
   void apply_check(const ObjectCheck& check) {
@@ -331,21 +332,22 @@ class BackupFollower {
     return write_catalog(catalog);
   }
 
-  [[nodiscard]] Timestamp compute_retained_version() const {
+  [[nodiscard]] Result<Timestamp> compute_retained_version() const {
     const Timestamp retention = options_.retention / 1us;
     // A base whose feed expired before it reached the base's version must not replace an older one.
     // Neither the cluster's clocks nor this machine's can shorten the retention alone.
     const Timestamp end =
         std::min<Timestamp>(restorable_version_, std::chrono::system_clock::now().time_since_epoch() / 1us);
-    return get_retained_version(repository_.get_catalog(), pending_.restores(),
-                                end - std::min(end, retention), end);
+    const Timestamp oldest_version = get_retained_version(repository_.get_catalog(), pending_.restores(),
+                                                          end - std::min(end, retention), end);
+    return read_marked_version(repository_, oldest_version, end);
   }
 
   // A full directory takes no catalog either, so this deletes the objects first.
   Result<> free_space() {
     wire::RepositoryCatalog catalog = repository_.get_catalog();
-    const Result<Timestamp> expiry_version =
-        find_expiry_version(repository_, catalog, compute_retained_version());
+    const Result<Timestamp> expiry_version = compute_retained_version().and_then(
+        [&](Timestamp version) { return find_expiry_version(repository_, catalog, version); });
     if (!expiry_version) return tl::unexpected(expiry_version.error());
     const bool has_expired = expire_bases(catalog, *expiry_version);
     return delete_expired_objects(repository_, catalog).and_then([&] {
@@ -358,7 +360,9 @@ class BackupFollower {
     // A check in progress would take the deleted objects for lost ones.
     if (check_.valid() || catalog.bases().empty()) return {};
     // A restore may have begun since the check.
-    if (expire_bases(catalog, expiry_version_ <= compute_retained_version() ? expiry_version_ : 0)) {
+    const Result<Timestamp> retained_version = expiry_version_ == 0 ? 0 : compute_retained_version();
+    if (!retained_version) return tl::unexpected(retained_version.error());
+    if (expire_bases(catalog, expiry_version_ <= *retained_version ? expiry_version_ : 0)) {
       if (Result<> written = write_catalog(catalog); !written) return written;
     }
     if (!catalog.expired_bases().empty())
@@ -371,7 +375,7 @@ class BackupFollower {
     request.set_name(options_.name);
     request.set_restorable_version(restorable_version_);
     request.set_saved_version(std::max(saved_version_, start_version_));
-    request.set_repository_id(repository_.get_catalog().repository_id());
+    request.set_repository_id(repository_.make_status_id());
     const uint64_t chunk_count = written_chunk_count_;
     const bool is_start = is_new_ && !request.repository_id().empty();
     request.set_is_stalled(restorable_version_ == 0 && !is_start && chunk_count == reported_chunk_count_);

@@ -1,6 +1,7 @@
 #include "backup/repository.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <xxhash.h>
 
 #include <deque>
@@ -14,6 +15,7 @@ namespace {
 
 constexpr const char* kCatalogName = "catalog";
 constexpr const char* kSegmentPrefix = "changes-";
+constexpr const char* kMarkerPrefix = "restore-";
 constexpr std::string_view kS3Scheme = "s3://";
 constexpr uint64_t kSegmentsPerDirectory = 10'000;
 constexpr size_t kReadAheadSegmentCount = 8;
@@ -32,6 +34,10 @@ std::string get_chunk_prefix(const RepositoryBase& base, int partition) {
 
 std::string get_chunk_name(const RepositoryBase& base, int partition, uint64_t index) {
   return fmt::format("{}{:08}", get_chunk_prefix(base, partition), index);
+}
+
+std::string get_marker_name(const RestoreMarker& marker) {
+  return fmt::format("{}{}-{}", kMarkerPrefix, marker.source_version, marker.begin_micros);
 }
 
 }  // namespace
@@ -122,6 +128,16 @@ Result<> Repository::load_catalog(std::string object) {
         catalog_ = std::move(catalog);
         catalog_object_ = std::move(object);
       });
+}
+
+std::string Repository::make_status_id() const {
+  if (id_.empty()) return {};
+  std::error_code error;
+  const std::filesystem::path path = location_.starts_with(kS3Scheme)
+                                         ? std::filesystem::path(location_)
+                                         : std::filesystem::absolute(location_, error);
+  const std::string text = id_ + (path / "").lexically_normal().string();
+  return fmt::format("{:016x}", XXH64(text.data(), text.size(), 0));
 }
 
 Result<> Repository::reload_catalog() {
@@ -249,6 +265,33 @@ Result<bool> Repository::has_all_chunks(const RepositoryBase& base) const {
 
 Result<uint64_t> Repository::count_chunks(const RepositoryBase& base, int partition) const {
   return list_chunks(base, partition).map(&IndexSet::get_end);
+}
+
+Result<std::vector<RestoreMarker>> Repository::list_markers() const {
+  const Result<std::vector<std::string>> names = pin_store().and_then(
+      [](const PinnedStore& pinned) { return pinned.store->list_names(kMarkerPrefix, ""); });
+  if (!names) return tl::unexpected(names.error());
+  std::vector<RestoreMarker> markers;
+  for (const std::string& name : *names) {
+    const std::vector<std::string> fields = absl::StrSplit(name, '-');
+    if (RestoreMarker marker; fields.size() == 3 && absl::SimpleAtoi(fields[1], &marker.source_version) &&
+                              absl::SimpleAtoi(fields[2], &marker.begin_micros))
+      markers.push_back(marker);
+  }
+  return markers;
+}
+
+Result<v1::Restore> Repository::read_marker(const RestoreMarker& marker) const {
+  return read_message<v1::Restore>(get_marker_name(marker));
+}
+
+Result<> Repository::create_marker(const RestoreMarker& marker, const v1::Restore& restore) const {
+  return create_message(get_marker_name(marker), restore);
+}
+
+Result<> Repository::remove_marker(const RestoreMarker& marker) const {
+  return pin_store().and_then(
+      [&](const PinnedStore& pinned) { return pinned.store->remove_object(get_marker_name(marker)); });
 }
 
 }  // namespace twinstore

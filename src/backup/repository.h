@@ -15,6 +15,13 @@ using RepositoryBase = wire::RepositoryCatalog::Base;
 // An object ends with the first page that reaches this size.
 inline constexpr size_t kTargetObjectBytes = size_t{16} << 20;
 
+// A restore into another cluster, which the follower's cluster does not list.
+struct RestoreMarker {
+  Timestamp source_version = 0;
+  // On the clock of the machine that runs the restore.
+  Timestamp begin_micros = 0;
+};
+
 // The objects of one continuous backup (docs/continuous-backup.md). The const methods are thread-safe.
 //
 // Every write first checks that the location still holds this backup. It fails with kUnavailable while the
@@ -28,6 +35,9 @@ class Repository {
 
   [[nodiscard]] const std::string& get_location() const { return location_; }
   [[nodiscard]] const wire::RepositoryCatalog& get_catalog() const { return catalog_; }
+  // Identifies the repository in the cluster's status. A copy at another location has another id. It is empty
+  // if there is no catalog.
+  [[nodiscard]] std::string make_status_id() const;
   Result<> reload_catalog();
   // The first call creates the repository, and chooses its id. A later one fails with kUnavailable if the
   // stored catalog is not get_catalog(). Call reload_catalog() after any failure.
@@ -57,6 +67,12 @@ class Repository {
   [[nodiscard]] Result<std::vector<std::string>> list_base_names(const RepositoryBase& base) const;
   // The number of chunks that the partition has so far.
   [[nodiscard]] Result<uint64_t> count_chunks(const RepositoryBase& base, int partition) const;
+
+  // It reads only names, because another user may own the objects.
+  [[nodiscard]] Result<std::vector<RestoreMarker>> list_markers() const;
+  [[nodiscard]] Result<v1::Restore> read_marker(const RestoreMarker& marker) const;
+  [[nodiscard]] Result<> create_marker(const RestoreMarker& marker, const v1::Restore& restore) const;
+  [[nodiscard]] Result<> remove_marker(const RestoreMarker& marker) const;
 
  private:
   // A store that holds this backup.

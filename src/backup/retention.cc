@@ -9,6 +9,10 @@ namespace {
 // An unfinished restore that began longer ago counts as abandoned.
 constexpr Duration kMaxRestoreDuration = 30 * 24h;
 
+bool is_abandoned(Timestamp begin_version, Timestamp current_version) {
+  return begin_version + kMaxRestoreDuration / 1us <= current_version;
+}
+
 }  // namespace
 
 Timestamp get_retained_version(const wire::RepositoryCatalog& catalog,
@@ -24,11 +28,38 @@ Timestamp get_retained_version(const wire::RepositoryCatalog& catalog,
     const bool may_read_repository =
         entry->cluster == cluster && !restore.is_summary() &&
         (restore.source_cluster_id().empty() || restore.source_cluster_id() == catalog.cluster_id());
-    if (may_read_repository && !has_ended &&
-        restore.begin_version() + kMaxRestoreDuration / 1us > current_version)
+    if (may_read_repository && !has_ended && !is_abandoned(restore.begin_version(), current_version))
       oldest_version = std::min(oldest_version, restore.source_version());
   }
   return oldest_version;
+}
+
+Result<Timestamp> read_marked_version(const Repository& repository, Timestamp oldest_version,
+                                      Timestamp current_version) {
+  return repository.list_markers().map([&](const std::vector<RestoreMarker>& markers) {
+    for (const RestoreMarker& marker : markers) {
+      if (!is_abandoned(marker.begin_micros, current_version))
+        oldest_version = std::min(oldest_version, marker.source_version);
+    }
+    return oldest_version;
+  });
+}
+
+Result<> remove_ended_markers(const Repository& repository, const v1::Restore& restore) {
+  const Result<std::vector<RestoreMarker>> markers = repository.list_markers();
+  if (!markers) return tl::unexpected(markers.error());
+  for (const RestoreMarker& marker : *markers) {
+    // Another restore may have removed it, or another user may own it.
+    const Result<v1::Restore> other = repository.read_marker(marker);
+    if (!other || marker.begin_micros > restore.begin_version()) continue;
+    const KeyRange range = KeyRange::from_bounds(*other);
+    if (other->cluster_id() != restore.cluster_id() ||
+        other->creation_micros() != restore.creation_micros() ||
+        KeyRange::from_bounds(restore).intersect(range) != range)
+      continue;
+    if (Result<> removed = repository.remove_marker(marker); !removed) return removed;
+  }
+  return {};
 }
 
 Result<Timestamp> find_expiry_version(const Repository& repository, const wire::RepositoryCatalog& catalog,

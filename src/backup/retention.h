@@ -10,6 +10,14 @@ Timestamp get_retained_version(const wire::RepositoryCatalog& catalog,
                                const google::protobuf::RepeatedPtrField<v1::Restore>& restores,
                                Timestamp oldest_version, Timestamp current_version);
 
+// The same for the restores that have a marker in `repository`.
+Result<Timestamp> read_marked_version(const Repository& repository, Timestamp oldest_version,
+                                      Timestamp current_version);
+
+// Removes the markers of `restore`, which has finished, and of the restores that it ends. It needs its key
+// range, its cluster, and its marker's time as begin_version.
+Result<> remove_ended_markers(const Repository& repository, const v1::Restore& restore);
+
 // The version of the newest base up to `oldest_version` that has all its chunks, and so can replace the
 // earlier ones. Returns 0 if there is none to replace.
 Result<Timestamp> find_expiry_version(const Repository& repository, const wire::RepositoryCatalog& catalog,

@@ -3,12 +3,14 @@
 #include <fmt/chrono.h>
 
 #include "backup/moment_source.h"
+#include "backup/retention.h"
 #include "backup/timeline.h"
 #include "cli/client_command.h"
 #include "cli/command.h"
 #include "cli/repository_arguments.h"
 #include "cli/termination.h"
 #include "client/backup.h"
+#include "client/restore_session.h"
 #include "common/text.h"
 
 namespace twinstore {
@@ -108,6 +110,34 @@ Result<RestoreSource> open_source(const BackupArguments& arguments, std::optiona
       });
 }
 
+// Makes the follower retain the moment of a restore into another cluster. Returns the marker's contents, or
+// nothing if it created none.
+Result<std::optional<v1::Restore>> retain_moment(BlockingClient& client, CallOptions options,
+                                                 const BackupArguments& arguments, v1::Restore restore) {
+  const Result<ClusterIdentity> cluster = identify_clusters(client, options, restore);
+  if (!cluster) return tl::unexpected(cluster.error());
+  // A restore under other keys names no source, and gets a marker in any cluster.
+  if (get_source_cluster(restore, *cluster) == *cluster) return std::nullopt;
+  Result<Repository> repository = arguments.open_existing();
+  if (!repository) return tl::unexpected(repository.error());
+  restore.clear_source_restores();
+  restore.set_cluster_id(cluster->id);
+  restore.set_creation_micros(cluster->creation_micros);
+  restore.set_begin_version(std::chrono::system_clock::now().time_since_epoch() / 1us);
+  const RestoreMarker marker{restore.source_version(), restore.begin_version()};
+  if (const Result<> created = repository->create_marker(marker, restore); !created) {
+    fmt::print(stderr, "twinstore: {}\nThe restore fails if a follower deletes its moment.\n",
+               created.error().message);
+    return std::nullopt;
+  }
+  // The moment may have expired before the marker existed.
+  const Result<Timeline> timeline = repository->reload_catalog().and_then(
+      [&] { return find_timeline(*repository, marker.source_version); });
+  if (timeline) return restore;
+  std::ignore = repository->remove_marker(marker);
+  return tl::unexpected(timeline.error());
+}
+
 Result<int> run_restore(const BackupArguments& arguments, const ClientArguments& client_arguments) {
   const auto client = client_arguments.create_client({});
   if (!client) return tl::unexpected(client.error());
@@ -132,8 +162,18 @@ Result<int> run_restore(const BackupArguments& arguments, const ClientArguments&
   }
   constexpr std::string_view kAdvice = "The restore may be partial. Run it again to continue.";
   if (!arguments.is_dry_run) {
+    const auto retained =
+        repository ? retain_moment(**client, options, arguments, source->description) : std::nullopt;
+    if (!retained)
+      return make_error(retained.error().code, "{}\nNothing was restored.", retained.error().message);
     exit_on_termination(kAdvice);
     counts = restore_backup(**client, options, *source, arguments.existing, *counts, make_backup_observer());
+    if (const std::optional<v1::Restore>& marked = *retained; repository && marked && counts) {
+      if (const Result<> removed = remove_ended_markers(*repository, *marked); !removed)
+        fmt::print(stderr, "twinstore: the restore's marker remains: {}\n", removed.error().message);
+    } else if (repository && marked && counts.error().code == ErrorCode::kPermissionDenied) {
+      std::ignore = repository->remove_marker({marked->source_version(), marked->begin_version()});
+    }
   }
   if (counts) return print_counts(*counts, arguments, client_arguments.is_json);
   if (counts.error().code == ErrorCode::kPermissionDenied)

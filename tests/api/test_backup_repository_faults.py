@@ -2,6 +2,7 @@
 
 import re
 import resource
+import shutil
 import signal
 import subprocess
 import time
@@ -126,6 +127,43 @@ class RepositoryFaultTest(BackupTestCase):
         self.assertGreater(self.list_periods("full")[-1][1], version)
         self.start_follower(arguments)
         self.wait_for_backup("full", self.client.commit([Put("north/full/a", 2)]).version)
+
+    def test_retention_keeps_the_moment_of_a_restore_into_another_cluster(self) -> None:
+        config_path = self.start_other_cluster()
+        self.client.commit([Put("north/retained/a", 1)])
+        arguments = "retained north/retained/ --name retained --partitions 1"
+        command = f"twinstore backup follow {arguments} --base-interval-days 0 --key-file key"
+        with subprocess.Popen(
+            [*command.split(), "--config", self.config_path], cwd=self.directory, stderr=subprocess.PIPE, text=True
+        ) as follower:
+            lines = (line for line in follower.stderr or () if "finished a base" in line)
+            moments = [next(lines).split()[-1] for _ in range(4)]
+            follower.kill()
+        first_base, needed_base, *_ = sorted(self.directory.glob("retained/base-*"))
+
+        restore_arguments = f"retained --key-file key --at {moments[1]} --config {config_path}"
+        with self.pause_restore(restore_arguments, min(needed_base.glob("*[0-9]"))):
+            self.start_follower(f"{arguments} --retention-days 0")
+            wait_until(lambda: not first_base.exists(), "the first base is deleted")
+            self.assertIn(moments[1], self.run_backup("list retained"))
+        wait_until(lambda: not needed_base.exists(), "the restored base is deleted")
+
+    def test_copy_of_a_repository_has_its_own_status(self) -> None:
+        def list_versions() -> list[int]:
+            backups = self.client.call_admin("GetStatus")["backups"]
+            return [int(backup["restorableVersion"]) for backup in backups if backup["name"].startswith("copied")]
+
+        def follow_until_current(location: str) -> list[bool]:
+            version = self.client.commit([Put("north/copied/a", 1)]).version
+            follower = self.start_follower(f"{location} north/copied/ --name copied")
+            wait_until(lambda: max(list_versions(), default=0) >= version, f"the status has {location}")
+            self.stop_follower(follower)
+            return [restorable >= version for restorable in list_versions()]
+
+        follow_until_current("original")
+        shutil.copytree(self.directory / "original", self.directory / "duplicate")
+        self.assertEqual(follow_until_current("duplicate"), [False, True])
+        self.assertEqual(follow_until_current("./original/"), [True, False])
 
     def test_backups_with_one_name_have_a_status_each(self) -> None:
         def list_versions() -> list[int]:

@@ -1,0 +1,13 @@
+Model-written.
+
+# Retention deleted the moment of a restore into another cluster
+
+| | |
+|---|---|
+| Found by | A model that read the code. Shown on real processes. |
+| Symptom | The follower deleted the base that a running restore read. |
+| Cause | It learned of restores only from its own cluster. |
+| Fix | Before its first write, such a restore creates a marker in the repository, and checks that its moment still exists. The follower retains marked moments for up to 30 days. A finished restore removes the markers of its cluster whose keys it covers. |
+| Test | `test_retention_keeps_the_moment_of_a_restore_into_another_cluster`. |
+| Cost | The follower lists the markers at each check and before a deletion. An abandoned restore delays expiry. |
+| Remains | A restore that cannot write to the repository only prints a warning. A marker that appears between the follower's last listing and its write of the catalog is missed. Either restore fails with an error if its moment expires. |
