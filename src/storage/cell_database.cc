@@ -680,6 +680,21 @@ Result<bool> CellDatabase::run_compaction(const rocksdb::CompactRangeOptions& op
   return check_status(status).map([] { return true; });
 }
 
+Result<> CellDatabase::delete_obsolete_tables() {
+  rocksdb::ColumnFamilyMetaData metadata;
+  mutex_monitor_->run_as_holder([&] { database_->GetColumnFamilyMetaData(&metadata); });
+  if (measure_running_compactions(metadata) != 0 ||
+      compaction_limiter_->measure_obsolete_tables(metadata) == 0)
+    return {};
+  rocksdb::Status status;
+  mutex_monitor_->run_as_holder([&] {
+    // The pair starts a search for obsolete files, unless RocksDB has itself disabled deletions.
+    status = database_->DisableFileDeletions();
+    if (status.ok()) status = database_->EnableFileDeletions(false);
+  });
+  return check_status(status);
+}
+
 Result<bool> CellDatabase::has_room_to_compact(uint64_t garbage_bytes) {
   const uint64_t table_bytes = read_property(*database_, rocksdb::DB::Properties::kLiveSstFilesSize);
   const uint64_t output_bytes =

@@ -147,6 +147,9 @@ class CellDatabase {
   // Call periodically, from one thread at a time. It keeps compactions small enough for a full disk of
   // `capacity_bytes`, and postpones those that do not fit.
   Result<> limit_compactions(uint64_t capacity_bytes);
+  // Call periodically. If a read was the last user of a compaction's input, RocksDB keeps it until the next
+  // flush or compaction.
+  Result<> delete_obsolete_tables();
   // The approximate stored bytes of the cells from `start_key` on.
   uint64_t estimate_space_bytes(CellSpace space, std::string_view start_key);
   uint64_t estimate_volume_bytes(VolumeId volume);

@@ -49,7 +49,7 @@ Result<> CompactionLimiter::run_without_limit(absl::FunctionRef<void()> compact)
   return update_limit().map([](uint64_t) {});
 }
 
-bool CompactionLimiter::has_pending_deletions(const rocksdb::ColumnFamilyMetaData& metadata) {
+uint64_t CompactionLimiter::measure_obsolete_tables(const rocksdb::ColumnFamilyMetaData& metadata) {
   std::unordered_set<std::string_view> live_names;
   for (const rocksdb::LevelMetaData& level : metadata.levels) {
     for (const rocksdb::SstFileMetaData& table : level.files) live_names.insert(table.relative_filename);
@@ -59,6 +59,11 @@ bool CompactionLimiter::has_pending_deletions(const rocksdb::ColumnFamilyMetaDat
     const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
     if (name.ends_with(".sst") && !live_names.contains(name)) obsolete_bytes += size;
   }
+  return obsolete_bytes;
+}
+
+bool CompactionLimiter::has_pending_deletions(const rocksdb::ColumnFamilyMetaData& metadata) {
+  const uint64_t obsolete_bytes = measure_obsolete_tables(metadata);
   const std::lock_guard lock(mutex_);
   const auto now = SteadyClock::now();
   if (std::exchange(obsolete_bytes_, obsolete_bytes) != obsolete_bytes)

@@ -20,6 +20,8 @@ class CompactionLimiter {
   Result<uint64_t> update_limit();
   // For a compaction whose output is known to fit, because much of its input is deleted. Blocks.
   Result<> run_without_limit(absl::FunctionRef<void()> compact);
+  // The size of the table files that are not in `metadata`.
+  uint64_t measure_obsolete_tables(const rocksdb::ColumnFamilyMetaData& metadata);
   // Whether tables that are not in `metadata` still take space. An iterator can retain them indefinitely, so
   // this returns false once their size has not changed within a timeout.
   bool has_pending_deletions(const rocksdb::ColumnFamilyMetaData& metadata);

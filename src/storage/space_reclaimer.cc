@@ -53,7 +53,8 @@ uint64_t SpaceReclaimer::Garbage::sum_table_bytes() const {
 Result<Duration> SpaceReclaimer::reclaim_space(uint64_t used_bytes) {
   TWINSTORE_TRY_IO(free_expired_cells());
   const auto start_time = SteadyClock::now();
-  Duration search_time{};
+  TWINSTORE_TRY_IO(database_.delete_obsolete_tables());
+  Duration search_time = SteadyClock::now() - start_time;
   if (!ticket_) {
     for (const CellSpace changed : database_.get_values().list_changed_spaces())
       TWINSTORE_TRY_IO(find_value_garbage(changed));

@@ -165,6 +165,29 @@ TEST_F(StoreFaultTest, FullDiskFreesSpaceOfRemovedVolumeAndRestoresReserve) {
   write_cells(2, {{"key", generate_bytes(2, 1'000'000)}});
 }
 
+// S20: a read holds the last reference to the compaction's input.
+TEST_F(StoreFaultTest, FreesSpaceOfVolumeThatIsRemovedDuringReads) {
+  constexpr int kCellCount = 1000;
+  CellMap cells;
+  for (int index = 0; index < kCellCount; ++index) cells[std::to_string(index)] = generate_bytes(index, 4000);
+  write_cells(1, cells);
+  write_cells(2, cells);
+  restart_process();
+  const uint64_t used_bytes = get_store().get_health().used_bytes;
+  set_faults({.latency_ms = 50});
+  int read_count = 0;
+  int finished_count = 0;
+  get_store().remove_volume(1);
+  wait_until([&] {
+    while (read_count < finished_count + 4) {
+      get_store().read({2, 0}, std::to_string(read_count++ % kCellCount), WorkClass::kCounter,
+                       [&](const auto&) { ++finished_count; });
+    }
+    return get_store().get_health().used_bytes < used_bytes - 3'000'000;
+  });
+  wait_until([&] { return finished_count == read_count; });
+}
+
 TEST_F(StoreFaultTest, CapacityExcludesFilesOfOtherPrograms) {
   wait_until([this] {
     return get_store().get_health().capacity_bytes < std::filesystem::space(root_.get_path()).capacity;
