@@ -70,7 +70,12 @@ void SpaceLedger::count_config(VolumeId volume, const wire::VolumeConfig& config
     if (member.is_log_only()) continue;
     DiskBytes& disk = disks_[member.disk()];
     disk.member_bytes += bytes;
-    if (!member.is_in_sync()) disk.pending_bytes += sign * get_missing_bytes(member.disk(), volume);
+    const int64_t missing_bytes = get_missing_bytes(member.disk(), volume);
+    // A copy may have been completed after the last measurement of its disk.
+    const wire::DiskReport* report = view_.disks[member.disk()].report;
+    const bool is_unmeasured =
+        report != nullptr && report->has_usage() && 2 * missing_bytes > get_volume_bytes(volume);
+    if (!member.is_in_sync() || is_unmeasured) disk.pending_bytes += sign * missing_bytes;
     if (view_.disks[member.disk()].condition >= DiskCondition::kCutOff)
       has_copy[map_.get_disk_site(member.disk())] = true;
   }

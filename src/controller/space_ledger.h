@@ -33,7 +33,7 @@ class SpaceLedger {
 
  private:
   struct DiskBytes {
-    // Still to be fetched by its syncing members.
+    // What its members still had to fetch when its usage was measured.
     int64_t pending_bytes = 0;
     int64_t member_bytes = 0;
   };
