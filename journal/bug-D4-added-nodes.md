@@ -24,8 +24,5 @@ and added volumes and commit logs are rebuilt from the inventories. No id is ass
 
 **Cost:** the state file, written in the background at each revision, grows from one line to the size of the outline. `keyspace add`, `node add` and `disk add` are refused while a disk is awaited.
 
-**Not fixed** (by reading):
-
-- Volumes do not wait if only one known disk group is missing, although that group could have committed together with added nodes.
-- An outline is missing if the state file was deleted or last written by 0.2.0, and outdated if the power failed before the background write.
-- The lost periods and scrub verdicts of lost revisions are not in the outline.
+**Remainders:** [P14](bug-P14-outline-only-in-state-file.md), [P15](bug-P15-single-group-continues-with-added-disks.md) and [P17](bug-P17-recover-forgets-fences-and-verdicts.md) are fixed.
+The lost periods that `accept-loss` stated in lost revisions are not in the outline.

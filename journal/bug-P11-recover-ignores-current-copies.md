@@ -1,12 +1,14 @@
-# P11: recover ignores current copies
+# P11: recover ignored current copies
 
 Model-written. Found by a model that tested controller recovery.
 
-**Open.** No fix has been attempted. Its expected failure is `tests/known_issues/known/recover_ignores_current_copies.py`.
+**Symptom.** In the lost revisions a volume moves off all the disks that the recovered map lists. Those are declared lost. The evidence shows two current copies, but nothing serves.
 
-Severity: outage of every volume (O10, O11); a remainder of D4.
+**Cause.** The planner and the recovering owner required evidence from the recovered configurations, although an inventory showed a later epoch.
 
-The recovered map has South evicted. In the lost revisions North got two nodes, and its first two failed in turn and were rebuilt on them. After `controller recover` the added nodes return intact, and the first two are declared lost. The evidence lists two working copies "in sync in epoch 6", the last served epoch. Yet nothing serves, status says "no working full copy", the owner stays on a lost disk, and RECOVERY_WAITING advises `declare-lost` for the disks just declared lost.
+**Fix.** An entry of a lost epoch supersedes the earlier configurations. Those of the new generation cannot have committed while an inventory is awaited. `supersede_configs` makes the members of both stale copies.
+Each copy must still reply or be declared lost.
 
-Cause (by reading): src/controller/volume_planner.cc:82-100 (`is_recovery_possible`) needs a member of the recovered configuration, although the inventories show a later activated epoch. loss_changes.cc `has_latest_writes` and `has_evidence` do the same.
-Elsewhere (not run): a volume that moved to disks that the map has, or whose old disks were drained and removed.
+**Cost.** One more epoch for each such volume.
+
+**Test.** `ForcedRecoveryTest.RecoversFromCurrentCopiesIfAllKnownMembersAreLost`.

@@ -1,12 +1,13 @@
-# P12: merge revokes last admin token
+# P12: the merge revoked the last admin token
 
 Model-written. Found by a model that tested controller recovery.
 
-**Open.** No fix has been attempted. Its expected failure is `tests/known_issues/known/merge_revokes_last_admin_token.py`.
+**Symptom.** One of two admin tokens is revoked in the lost revisions, and the other after `controller recover`. A returning node's outline left no admin token.
 
-Severity: outage of administration (X7), from 1c48920.
+**Cause.** `merge_tokens` lacked the check of `token revoke`.
 
-There are two admin tokens. One is revoked while South is down. After `controller recover` both are valid, so revoking the other is accepted (an operator may revoke the token that the lost site held). When a North node returns, the merge applies both revocations, and no admin token is left: neither can run `token create`, or any other administrative change.
+**Fix.** If no admin token without an expiry would remain, the valid ones stay. `LOST_CHANGES_RECOVERED` names them, and the tokens that the merge revokes.
 
-Cause: src/controller/outline_planner.cc:56-71 (`merge_tokens`) lacks the check of token_changes.cc:105.
-Elsewhere (read only): the merge also drops, without naming it, the token that the recovering operator is using, if that was rotated in the lost revisions.
+**Cost.** The operator has to repeat that revocation, after creating another admin token.
+
+**Test.** `OutlinePlanner.KeepsTheLastAdminToken`.

@@ -110,7 +110,7 @@ void SimulatedStore::append(VolumeId volume, std::vector<LogEntry> entries, Task
 }
 
 void SimulatedStore::write_metadata(VolumeId volume, std::string metadata) {
-  disk_.observer_.observe_metadata(volume, metadata);
+  if (volume != kOutlineVolumeId) disk_.observer_.observe_metadata(volume, metadata);
   add_log_write({volume, Metadata{std::move(metadata)}});
 }
 

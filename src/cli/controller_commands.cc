@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <thread>
 
 #include "cli/command.h"
 #include "controller/controller.h"
@@ -109,6 +110,18 @@ constexpr std::array kControlCommands = {
                    "The member stops and rejoins empty. The cluster has one voter fewer meanwhile."},
 };
 
+// Polls until the forced recovery that `reply` confirmed has stored its map or has failed.
+Result<> wait_for_recovered_map(const ProcessConfig& config, Result<wire::ControlReply> reply) {
+  constexpr Duration kPollInterval = 100ms;
+  while (reply && reply->is_searching_map()) {
+    std::this_thread::sleep_for(kPollInterval);
+    reply = send_control_request(get_data_directory(config), {});
+  }
+  if (!reply) return tl::unexpected(reply.error());
+  if (reply->recovery_failure().empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "{}", reply->recovery_failure());
+}
+
 Result<int> run_control_command(const ControlCommand& command, const std::string& config_file,
                                 const std::string& evidence_code, bool is_dry_run) {
   const Result<ProcessConfig> config = load_controller_config(config_file);
@@ -129,6 +142,10 @@ Result<int> run_control_command(const ControlCommand& command, const std::string
     fmt::print("\n{}\nNothing has changed. To proceed, repeat the command with --confirm {}\n",
                command.warning, reply->evidence_code());
     return is_dry_run ? 0 : 2;
+  }
+  if (command.action == wire::ControlRequest::ACTION_RECOVER) {
+    if (const Result<> recovered = wait_for_recovered_map(*config, reply); !recovered)
+      return tl::unexpected(recovered.error());
   }
   fmt::print("\nConfirmed. Follow the progress with `twinstore controller list`.\n");
   return 0;

@@ -6,6 +6,8 @@ namespace twinstore {
 namespace {
 
 constexpr int kMaxPeriodCount = 16;
+// Nodes generate only odd incarnations.
+constexpr Incarnation kUnknownIncarnation = 2;
 
 bool contains_revision(const wire::DiskPeriod& period, Revision revision) {
   return period.first_revision() <= revision && revision < period.end_revision();
@@ -39,6 +41,20 @@ bool holds_data_at(const wire::DiskInfo& disk, Revision revision) {
          });
 }
 
+// Calls `visit(disk, revision)` for the data that list_absent_disks() describes.
+void visit_absent_data(const ClusterMap& map, const wire::VolumeInfo& volume, const auto& visit) {
+  const auto check_disk = [&](DiskId disk, Revision revision) {
+    if (locate_data(map.get_disk(disk), revision) == DataLocation::kAbsent) visit(disk, revision);
+  };
+  const auto check_members = [&](const wire::VolumeConfig& config) {
+    for (const wire::Member& member : config.members()) check_disk(member.disk(), config.revision());
+  };
+  check_members(volume.config());
+  std::ranges::for_each(volume.history(), check_members);
+  if (volume.forced_recovery_revision() == 0) return;
+  for (const DiskId disk : get_copy_disks(volume)) check_disk(disk, volume.forced_recovery_revision());
+}
+
 }  // namespace
 
 bool holds_data(const wire::DiskInfo& disk, const wire::VolumeConfig& config) {
@@ -66,20 +82,38 @@ std::optional<Incarnation> find_last_incarnation(const wire::DiskInfo& disk, std
 
 std::set<DiskId> list_absent_disks(const ClusterMap& map, const wire::VolumeInfo& volume) {
   std::set<DiskId> disks;
-  const auto add_members = [&](const wire::VolumeConfig& config) {
-    for (const wire::Member& member : config.members()) {
-      if (locate_data(map.get_disk(member.disk()), config) == DataLocation::kAbsent)
-        disks.insert(member.disk());
-    }
-  };
-  add_members(volume.config());
-  std::ranges::for_each(volume.history(), add_members);
-  if (volume.forced_recovery_revision() == 0) return disks;
-  for (const DiskId disk : get_copy_disks(volume)) {
-    if (locate_data(map.get_disk(disk), volume.forced_recovery_revision()) == DataLocation::kAbsent)
-      disks.insert(disk);
-  }
+  visit_absent_data(map, volume, [&](DiskId disk, Revision) { disks.insert(disk); });
   return disks;
+}
+
+std::map<DiskId, Revision> list_awaited_revisions(const ClusterMap& map) {
+  std::map<DiskId, Revision> revisions;
+  const auto add_revision = [&](DiskId disk, Revision revision) {
+    Revision& earliest = revisions.try_emplace(disk, revision).first->second;
+    earliest = std::min(earliest, revision);
+  };
+  for (const auto& [id, volume] : map.get_all_volumes()) visit_absent_data(map, volume, add_revision);
+  for (const auto& [id, disk] : map.get_disks()) {
+    const Revision revision = disk.inventory_revision();
+    if (revision != 0 && locate_data(disk, revision) == DataLocation::kAbsent) add_revision(id, revision);
+  }
+  return revisions;
+}
+
+void rewind_disk(wire::DiskInfo& disk, Revision revision) {
+  disk.set_incarnation_revision(revision);
+  disk.set_trusted_since_revision(revision);
+  // Data without a period has been rolled back, so every later open counts as a rollback.
+  disk.set_write_checkpoint(UINT64_MAX);
+  disk.set_incarnation(kUnknownIncarnation);
+  for (const wire::DiskPeriod& period : disk.earlier_periods()) {
+    if (!contains_revision(period, revision)) continue;
+    disk.set_uuid(period.uuid());
+    disk.set_trusted_since_revision(period.first_revision());
+    disk.set_write_checkpoint(period.write_checkpoint());
+    disk.set_incarnation(period.last_incarnation());
+  }
+  remove_periods(disk, [&](const wire::DiskPeriod& period) { return period.end_revision() > revision; });
 }
 
 Epoch get_last_full_epoch(const wire::DiskInfo& disk, const wire::VolumeInfo& volume) {

@@ -28,6 +28,10 @@ std::optional<Incarnation> find_last_incarnation(const wire::DiskInfo& disk, std
 // The members of the volume's configuration and history whose data is kAbsent. Until the volume is activated
 // after a forced recovery, any of its copies may have been a member.
 std::set<DiskId> list_absent_disks(const ClusterMap& map, const wire::VolumeInfo& volume);
+// For each disk with kAbsent data that a volume waits for, the earliest revision whose data is awaited.
+std::map<DiskId, Revision> list_awaited_revisions(const ClusterMap& map);
+// Makes the kAbsent data that `disk` had at `revision` its registered data again.
+void rewind_disk(wire::DiskInfo& disk, Revision revision);
 // The last epoch in which the data that `disk` holds now was in sync; 0 if none.
 Epoch get_last_full_epoch(const wire::DiskInfo& disk, const wire::VolumeInfo& volume);
 

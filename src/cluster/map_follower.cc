@@ -43,8 +43,21 @@ MapFollower::MapFollower(Runtime& runtime, Transport& transport, StateFile& stat
     return;
   }
   // In release 0.2.0, nothing follows the first line.
-  if (!outline_.ParseFromString(state.substr(state.find('\n') + 1))) outline_.Clear();
+  if (wire::MapUpdate outline; outline.ParseFromString(state.substr(state.find('\n') + 1)))
+    set_outline(std::move(outline));
+}
+
+void MapFollower::set_outline(wire::MapUpdate outline) {
+  outline_ = std::move(outline);
   serialized_outline_ = outline_.SerializeAsString();
+  outline_digest_ = compute_outline_digest(outline_);
+}
+
+void MapFollower::offer_outline(wire::MapUpdate outline) {
+  if (is_outline_unmerged_ && outline.revision() <= outline_.revision()) return;
+  if (find_recovery_lacking_outline(map_, outline) == 0) return;
+  is_outline_unmerged_ = true;
+  set_outline(std::move(outline));
 }
 
 bool MapFollower::has_conflict() const {
@@ -127,10 +140,8 @@ void MapFollower::persist_state(const wire::MapUpdate& update) {
   persisted_hash_ = map_.get_hash();
   const bool was_outline_unmerged =
       std::exchange(is_outline_unmerged_, find_recovery_lacking_outline(map_, outline_) != 0);
-  if (!is_outline_unmerged_ && (was_outline_unmerged || is_outline_outdated(outline_, map_, update))) {
-    outline_ = make_map_outline(map_);
-    serialized_outline_ = outline_.SerializeAsString();
-  }
+  if (!is_outline_unmerged_ && (was_outline_unmerged || is_outline_outdated(outline_, map_, update)))
+    set_outline(make_map_outline(map_));
   state_file_.store(
       fmt::format("{} {} {}\n{}", kStateVersion, persisted_revision_, persisted_hash_, serialized_outline_));
 }

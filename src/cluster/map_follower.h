@@ -28,6 +28,11 @@ class MapFollower {
   [[nodiscard]] const wire::MapUpdate* find_unmerged_outline() const {
     return is_outline_unmerged_ ? &outline_ : nullptr;
   }
+  // The outline to persist: the unmerged one, or else that of the map.
+  [[nodiscard]] const wire::MapUpdate& get_outline() const { return outline_; }
+  [[nodiscard]] uint64_t get_outline_digest() const { return outline_digest_; }
+  // Makes `outline`, which a disk has stored, the unmerged one if it is the latest that the map lacks.
+  void offer_outline(wire::MapUpdate outline);
   // A forked map was offered recently, or only maps older than the persisted one are on offer.
   [[nodiscard]] bool has_conflict() const;
 
@@ -44,6 +49,7 @@ class MapFollower {
   // `packed` is the form in which `update` travels.
   void apply_update(PeerId sender, const wire::MapUpdate& update, const wire::MapUpdate* packed);
   void persist_state(const wire::MapUpdate& update);
+  void set_outline(wire::MapUpdate outline);
   void retain_delta(wire::MapUpdate packed);
   void send_request();
 
@@ -57,6 +63,7 @@ class MapFollower {
   uint64_t persisted_hash_ = 0;
   wire::MapUpdate outline_;
   std::string serialized_outline_;
+  uint64_t outline_digest_ = 0;
   bool is_outline_unmerged_ = false;
   std::optional<Time> fork_time_;
   std::optional<Time> first_older_offer_time_;

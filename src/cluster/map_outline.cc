@@ -1,6 +1,10 @@
 #include "cluster/map_outline.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+
+#include "cluster/disk_history.h"
 
 namespace twinstore {
 namespace {
@@ -20,6 +24,8 @@ auto count_volumes(const ClusterMap& map) {
   return std::ssize(map.get_volumes()) + std::ssize(map.get_commit_logs());
 }
 
+bool has_mismatch(const wire::VolumeInfo& volume) { return !volume.last_scrub().mismatched_disks().empty(); }
+
 }  // namespace
 
 wire::MapUpdate make_map_outline(const ClusterMap& map) {
@@ -32,10 +38,21 @@ wire::MapUpdate make_map_outline(const ClusterMap& map) {
   for (const auto* disks : {&map.get_disks(), &map.get_removed_disks()}) {
     for (const auto& [id, disk] : *disks) *outline.add_disks() = disk;
   }
+  const std::map<DiskId, Revision> awaited_revisions = list_awaited_revisions(map);
+  for (wire::DiskInfo& disk : *outline.mutable_disks()) {
+    if (awaited_revisions.contains(disk.id())) rewind_disk(disk, awaited_revisions.at(disk.id()));
+  }
   for (const auto& [id, volume] : map.get_all_volumes()) {
     wire::VolumeInfo& row = *outline.add_volumes();
     row.set_id(id);
     row.set_home_node(volume.home_node());
+    row.set_activated_epoch(volume.activated_epoch());
+    if (!volume.has_last_scrub()) continue;
+    wire::ScrubResult& scrub = *row.mutable_last_scrub() = volume.last_scrub();
+    if (scrub.epoch() > volume.salvage_epoch()) continue;
+    // A salvage ends the verdict.
+    scrub.set_epoch(volume.salvage_epoch());
+    scrub.clear_mismatched_disks();
   }
   if (const wire::Event& action = get_latest_action(map.get_events()); is_action(action))
     *outline.add_events() = action;
@@ -44,9 +61,72 @@ wire::MapUpdate make_map_outline(const ClusterMap& map) {
 
 bool is_outline_outdated(const wire::MapUpdate& outline, const ClusterMap& map,
                          const wire::MapUpdate& update) {
+  const auto has_other_registration = [&](const wire::DiskInfo& disk) {
+    const wire::DiskInfo* row = map.find_disk(disk.id());
+    return row != nullptr && row->incarnation_revision() != disk.incarnation_revision();
+  };
   return update.is_complete() || update.has_settings() || outline.volumes_size() != count_volumes(map) ||
          std::ranges::any_of(update.events(), is_action) ||
-         std::ranges::count(update.disks(), update.revision(), &wire::DiskInfo::incarnation_revision) > 0;
+         std::ranges::count(update.disks(), update.revision(), &wire::DiskInfo::incarnation_revision) > 0 ||
+         std::ranges::any_of(outline.disks(), has_other_registration) ||
+         std::ranges::any_of(update.volumes(), has_mismatch) ||
+         std::ranges::any_of(outline.volumes(), has_mismatch);
+}
+
+uint64_t compute_outline_digest(const wire::MapUpdate& outline) {
+  wire::MapUpdate summary;
+  *summary.mutable_settings()->mutable_keyspaces() = outline.settings().keyspaces();
+  *summary.mutable_settings()->mutable_tokens() = outline.settings().tokens();
+  *summary.mutable_settings()->mutable_restores() = outline.settings().restores();
+  for (const wire::DiskInfo& disk : outline.disks()) {
+    wire::DiskInfo& row = *summary.add_disks();
+    row.set_incarnation_revision(disk.incarnation_revision());
+    *row.mutable_fenced_uuids() = disk.fenced_uuids();
+  }
+  for (const wire::VolumeInfo& volume : outline.volumes()) {
+    wire::VolumeInfo& row = *summary.add_volumes();
+    if (has_mismatch(volume)) *row.mutable_last_scrub() = volume.last_scrub();
+  }
+  const std::string bytes = summary.SerializeAsString();
+  return XXH64(bytes.data(), bytes.size(), 0);
+}
+
+std::vector<const wire::DiskInfo*> list_disks_ahead(const ClusterMap& map, const wire::MapUpdate& outline) {
+  std::vector<const wire::DiskInfo*> disks;
+  std::set<SiteId> unfenced_sites;
+  for (const wire::DiskInfo& disk : outline.disks()) {
+    const wire::DiskInfo* row = map.find_disk(disk.id());
+    if (row == nullptr || disk.is_removed()) continue;
+    if (disk.incarnation() != 0 && !is_fenced(disk, disk.uuid()))
+      unfenced_sites.insert(map.get_disk_site(disk.id()));
+    const auto is_missing = [&](const std::string& uuid) { return !is_fenced(*row, uuid); };
+    if (disk.incarnation_revision() > row->recovered_incarnation_revision() ||
+        std::ranges::any_of(disk.fenced_uuids(), is_missing)) {
+      disks.push_back(&disk);
+    }
+  }
+  // A site that was declared lost as a whole may be the one that has recovered, and hold the only copies.
+  std::erase_if(disks, [&](const wire::DiskInfo* disk) {
+    return !unfenced_sites.contains(map.get_disk_site(disk->id()));
+  });
+  return disks;
+}
+
+bool is_scrub_ahead(const ClusterMap& map, const wire::VolumeInfo& lost_row) {
+  const wire::VolumeInfo* row = map.find_volume(lost_row.id());
+  const auto get_order = [](const wire::ScrubResult& scrub) {
+    return std::pair(scrub.epoch(), scrub.time_seconds());
+  };
+  return row != nullptr && (has_mismatch(lost_row) || has_mismatch(*row)) &&
+         get_order(lost_row.last_scrub()) > get_order(row->last_scrub());
+}
+
+bool are_actions_ahead(const ClusterMap& map, const wire::MapUpdate& outline, Revision recovery_revision) {
+  const Revision map_action = get_latest_action(map.get_events(), recovery_revision).revision();
+  const Revision outline_action = get_latest_action(outline.events()).revision();
+  // Volumes are created some revisions after the action that asks for them.
+  return outline_action > map_action ||
+         (outline_action == map_action && outline.volumes_size() > count_volumes(map));
 }
 
 Revision find_recovery_lacking_outline(const ClusterMap& map, const wire::MapUpdate& outline) {
@@ -59,11 +139,10 @@ Revision find_recovery_lacking_outline(const ClusterMap& map, const wire::MapUpd
       outline.settings().creation_micros() != map.get_settings().creation_micros()) {
     return 0;
   }
-  const Revision map_action = get_latest_action(map.get_events(), recovery_revision).revision();
-  const Revision outline_action = get_latest_action(outline.events()).revision();
-  // Volumes are created some revisions after the action that asks for them.
-  const bool is_outline_ahead = outline_action > map_action ||
-                                (outline_action == map_action && outline.volumes_size() > count_volumes(map));
+  const bool is_outline_ahead =
+      are_actions_ahead(map, outline, recovery_revision) || !list_disks_ahead(map, outline).empty() ||
+      std::ranges::any_of(outline.volumes(),
+                          [&](const wire::VolumeInfo& row) { return is_scrub_ahead(map, row); });
   return is_outline_ahead ? recovery_revision : 0;
 }
 

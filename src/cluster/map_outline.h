@@ -3,7 +3,9 @@
 #include "cluster/cluster_map.h"
 
 // A map outline is what operators have made of the cluster: its nodes, disks, settings and volume ids, and
-// the event of their latest action. Nodes persist it, so that it outlives the controllers.
+// the event of their latest action. It also has each volume's activated epoch and last scrub. A disk whose
+// earlier data a volume waits for appears with that data. Nodes persist the outline, so that it outlives the
+// controllers.
 namespace twinstore {
 
 wire::MapUpdate make_map_outline(const ClusterMap& map);
@@ -15,6 +17,17 @@ inline bool is_map_outline(const wire::MapUpdate& update) {
 // Whether `outline` lacks something after `update` has produced `map`.
 bool is_outline_outdated(const wire::MapUpdate& outline, const ClusterMap& map,
                          const wire::MapUpdate& update);
+
+// Ignores the fields that change in routine operation.
+uint64_t compute_outline_digest(const wire::MapUpdate& outline);
+
+// The rows of `outline` with a registration or a fenced UUID that the same disk's row in `map` lacks.
+std::vector<const wire::DiskInfo*> list_disks_ahead(const ClusterMap& map, const wire::MapUpdate& outline);
+// Whether the outline's `lost_row` has a later scrub than the volume's row in `map`, and either has a
+// mismatch.
+bool is_scrub_ahead(const ClusterMap& map, const wire::VolumeInfo& lost_row);
+// Whether `outline` has the result of an action that the forced recovery in `recovery_revision` dropped.
+bool are_actions_ahead(const ClusterMap& map, const wire::MapUpdate& outline, Revision recovery_revision);
 
 // The revision of the forced recovery that dropped a part of `outline` from `map`, while that recovery still
 // waits for an inventory. Otherwise 0.

@@ -6,6 +6,7 @@
 #include "cluster/generation.h"
 #include "cluster/health_findings.h"
 #include "controller/revision_planner.h"
+#include "controller/volume_planner.h"
 
 namespace twinstore {
 namespace {
@@ -14,6 +15,35 @@ namespace {
 bool is_lost_epoch(const wire::VolumeInfo& volume, Epoch epoch) {
   return is_of_earlier_generation(volume, epoch) && epoch > volume.history(0).epoch() &&
          std::ranges::count(volume.history(), epoch, &wire::VolumeConfig::epoch) == 0;
+}
+
+// An entry of `lost_epoch` follows all that earlier configurations committed, and those of this generation
+// commit nothing while an inventory is awaited. So recovery needs the evidence of neither. This makes their
+// members stale copies, and starts a configuration with only `disk`, to which the planner adds members.
+void supersede_configs(const ClusterMap& map, const wire::DiskInfo& disk, Epoch lost_epoch,
+                       wire::VolumeInfo& row) {
+  const auto is_superseded = [&](const wire::VolumeConfig& config) {
+    return config.epoch() < lost_epoch && !config.members().empty();
+  };
+  // A row describes the data that its disks have at the revision of its configuration.
+  if (std::ranges::none_of(row.history(), is_superseded) && holds_data(disk, row.config())) return;
+  const wire::VolumeInfo previous = row;
+  row.clear_stale();
+  for (const DiskId id : get_copy_disks(previous)) {
+    if (id == disk.id()) continue;
+    wire::StaleCopy& stale = *row.add_stale();
+    stale.set_disk(id);
+    stale.set_last_full_epoch(get_last_full_epoch(map.get_disk(id), previous));
+  }
+  row.clear_history();
+  for (const wire::VolumeConfig& config : previous.history()) {
+    if (!is_of_earlier_generation(previous, config.epoch())) break;
+    wire::VolumeConfig& kept = *row.add_history() = config;
+    if (!is_superseded(config)) continue;
+    kept.clear_members();
+    kept.clear_owner();
+  }
+  *row.mutable_config() = make_single_member_config(map, disk, map.get_volume(row.id()).config().epoch() + 1);
 }
 
 void record_copy(DiskId disk, const wire::DiskInventory::Copy& copy, wire::VolumeInfo& row) {
@@ -42,6 +72,7 @@ std::set<VolumeId> record_inventory(const ClusterMap& map, const wire::DiskInfo&
     if (volume == nullptr || volume->forced_recovery_revision() == 0) continue;
     wire::VolumeInfo& row = rows.try_emplace(copy.volume(), *volume).first->second;
     if (is_lost_epoch(row, copy.last_epoch())) {
+      supersede_configs(map, disk, copy.last_epoch(), row);
       record_copy(disk.id(), copy, row);
     } else if (copy.last_epoch() == 0 && row.activated_epoch() != 0) {
       // A full copy is deleted only after a later epoch is activated.

@@ -14,6 +14,7 @@
 #include "common/utc_time.h"
 #include "controller/admin_checks.h"
 #include "controller/member_evidence.h"
+#include "controller/volume_planner.h"
 
 namespace twinstore {
 namespace {
@@ -174,17 +175,9 @@ wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, 
   }
   row.set_salvage_epoch(epoch - 1);
   row.set_salvage_disk(disk);
-  wire::VolumeConfig& config = *row.mutable_config() = {};
-  config.set_epoch(epoch);
-  config.set_revision(map.get_revision() + 1);
-  config.set_owner(disk);
-  config.set_owner_since_epoch(epoch);
-  config.set_has_single_site_writes(true);
-  wire::Member& member = *config.add_members();
-  member.set_disk(disk);
-  member.set_incarnation(map.get_disk(disk).incarnation());
+  *row.mutable_config() = make_single_member_config(map, map.get_disk(disk), epoch);
   // The planner keeps recovery on the copy with the highest value.
-  member.set_last_full_epoch(epoch - 1);
+  row.mutable_config()->mutable_members(0)->set_last_full_epoch(epoch - 1);
   return row;
 }
 

@@ -2,12 +2,23 @@
 
 #include <algorithm>
 
+#include "cluster/disk_history.h"
 #include "cluster/generation.h"
+#include "cluster/health_findings.h"
 #include "cluster/map_outline.h"
+#include "controller/admin_checks.h"
 #include "controller/revision_planner.h"
+#include "controller/token_changes.h"
+#include "controller/volume_planner.h"
 
 namespace twinstore {
 namespace {
+
+void await_inventory(wire::DiskInfo& row, Revision recovery_revision) {
+  row.set_inventory_revision(recovery_revision);
+  row.set_state(wire::DISK_STATE_DOWN);
+  row.set_state_reason("no report since `controller recover`");
+}
 
 void merge_hardware(const ClusterMap& map, const wire::MapUpdate& outline, Revision recovery_revision,
                     wire::MapUpdate& update) {
@@ -23,10 +34,60 @@ void merge_hardware(const ClusterMap& map, const wire::MapUpdate& outline, Revis
       *update.add_nodes() = map.get_node(disk.node());
       row.set_is_removed(true);
     }
-    if (row.is_removed() || is_fenced(row, row.uuid())) continue;
-    row.set_inventory_revision(recovery_revision);
-    row.set_state(wire::DISK_STATE_DOWN);
-    row.set_state_reason("no report since `controller recover`");
+    row.set_recovered_incarnation_revision(disk.incarnation_revision());
+    if (!row.is_removed() && !is_fenced(row, row.uuid())) await_inventory(row, recovery_revision);
+  }
+}
+
+// Makes `row` expect the data of `lost_row`. This undoes a registration since the recovery, so the failure
+// detector compares the open disk with that data's UUID and write checkpoint.
+void merge_disk_data(const wire::DiskInfo& lost_row, Revision recovery_revision, Revision next_revision,
+                     wire::DiskInfo& row) {
+  for (const std::string& uuid : lost_row.fenced_uuids()) {
+    if (!is_fenced(row, uuid)) row.add_fenced_uuids(uuid);
+  }
+  const bool is_registration_lost = lost_row.incarnation_revision() > row.recovered_incarnation_revision();
+  if (is_registration_lost) row.set_recovered_incarnation_revision(lost_row.incarnation_revision());
+  if (is_registration_lost && !is_fenced(row, lost_row.uuid())) {
+    row.set_uuid(lost_row.uuid());
+    row.set_incarnation(lost_row.incarnation());
+    row.set_incarnation_revision(next_revision);
+    row.set_write_checkpoint(lost_row.write_checkpoint());
+    row.set_trusted_since_revision(lost_row.trusted_since_revision());
+    row.set_lost_before_revision(lost_row.lost_before_revision());
+    *row.mutable_earlier_periods() = lost_row.earlier_periods();
+    await_inventory(row, recovery_revision);
+  } else if (is_fenced(row, row.uuid())) {
+    fence_disk(row, "replaced or declared lost");
+  } else if (is_fenced(row, lost_row.uuid())) {
+    fence_absent_data(row);
+  }
+}
+
+// Forgets the copies of `row` that the earlier data of `disks` had.
+void forget_copies(const std::set<DiskId>& disks, wire::VolumeInfo& row) {
+  const auto forget_entries = [&](auto& entries) {
+    for (auto& entry : entries) {
+      if (disks.contains(entry.disk())) entry.clear_last_full_epoch();
+    }
+  };
+  forget_entries(*row.mutable_stale());
+  forget_entries(*row.mutable_config()->mutable_members());
+  for (wire::VolumeConfig& config : *row.mutable_history()) forget_entries(*config.mutable_members());
+}
+
+// For the volumes that `map` has. `reset_disks` got other data in the lost revisions.
+void merge_volume_states(const ClusterMap& map, const wire::MapUpdate& outline,
+                         const std::set<DiskId>& reset_disks, wire::MapUpdate& update) {
+  for (const wire::VolumeInfo& lost_row : outline.volumes()) {
+    const wire::VolumeInfo* volume = map.find_volume(lost_row.id());
+    if (volume == nullptr) continue;
+    wire::VolumeInfo row = *volume;
+    // A merged fence may end the wait for the only copies of that epoch, whose loss needs `accept-loss`.
+    row.set_activated_epoch(std::max(row.activated_epoch(), lost_row.activated_epoch()));
+    if (is_scrub_ahead(map, lost_row)) *row.mutable_last_scrub() = lost_row.last_scrub();
+    forget_copies(reset_disks, row);
+    if (row.SerializeAsString() != volume->SerializeAsString()) *update.add_volumes() = std::move(row);
   }
 }
 
@@ -42,22 +103,15 @@ void merge_volumes(const ClusterMap& map, const wire::MapUpdate& outline, Revisi
     // Epoch 0, after which every epoch of the earlier generation counts as lost.
     row.add_history();
     // The volume may have had writes, so an empty copy is no evidence.
-    row.set_activated_epoch(1);
-    wire::VolumeConfig& config = *row.mutable_config();
-    config.set_epoch(recovery_revision + kMinGenerationGap);
-    config.set_owner_since_epoch(config.epoch());
-    config.set_revision(map.get_revision() + 1);
-    config.set_has_single_site_writes(true);
-    config.set_owner(disk.id());
-    wire::Member& member = *config.add_members();
-    member.set_disk(disk.id());
-    member.set_incarnation(disk.incarnation());
+    row.set_activated_epoch(std::max<Epoch>(row.activated_epoch(), 1));
+    *row.mutable_config() = make_single_member_config(map, disk, recovery_revision + kMinGenerationGap);
   }
 }
 
-// A token that was created or revoked after the recovery stays so.
-void merge_tokens(const ClusterMap& map, const wire::ClusterSettings& lost_settings,
-                  Revision recovery_revision, wire::ClusterSettings& settings) {
+// A token that was created or revoked after the recovery stays so. Returns a description of the lost
+// revocations.
+std::string merge_tokens(const ClusterMap& map, const wire::ClusterSettings& lost_settings,
+                         Revision recovery_revision, wire::ClusterSettings& settings) {
   const auto is_changed_since_recovery = [&](const wire::TokenInfo& token) {
     return std::ranges::any_of(map.get_events(), [&](const wire::Event& event) {
       return event.revision() > recovery_revision && event.code().starts_with("TOKEN_") &&
@@ -71,6 +125,23 @@ void merge_tokens(const ClusterMap& map, const wire::ClusterSettings& lost_setti
   for (const wire::TokenInfo& token : map.get_settings().tokens()) {
     if (is_changed_since_recovery(token)) *settings.add_tokens() = token;
   }
+  auto& tokens = *settings.mutable_tokens();
+  const bool lacks_admin = std::ranges::none_of(tokens, is_permanent_admin);
+  std::vector<std::string> revoked_names;
+  std::vector<std::string> kept_names;
+  for (const wire::TokenInfo& token : map.get_settings().tokens()) {
+    if (std::ranges::count(tokens, token.hash(), &wire::TokenInfo::hash) > 0) continue;
+    const bool is_kept = lacks_admin && is_permanent_admin(token);
+    (is_kept ? kept_names : revoked_names).push_back(token.name());
+    if (!is_kept) continue;
+    const auto successor = std::ranges::find(tokens, token.name(), &wire::TokenInfo::name);
+    (successor != tokens.end() ? *successor : *tokens.Add()) = token;
+  }
+  std::string description;
+  if (!revoked_names.empty()) description += "; revoked tokens: " + summarize_names(revoked_names);
+  if (!kept_names.empty())
+    description += "; revoked admin tokens that stay valid as the last ones: " + summarize_names(kept_names);
+  return description;
 }
 
 // A restore that began after the recovery stays listed.
@@ -85,6 +156,22 @@ void merge_restores(const ClusterMap& map, const wire::ClusterSettings& lost_set
   }
 }
 
+// Returns a description of the changes.
+std::string merge_actions(const ClusterMap& map, const wire::MapUpdate& outline, Revision recovery_revision,
+                          wire::MapUpdate& update) {
+  wire::ClusterSettings& settings = *update.mutable_settings() = map.get_settings();
+  *settings.mutable_keyspaces() = outline.settings().keyspaces();
+  const std::string revocations = merge_tokens(map, outline.settings(), recovery_revision, settings);
+  merge_restores(map, outline.settings(), settings);
+  // The action keeps its revision, which tells the nodes how much of their outlines the map has.
+  for (const wire::Event& action : outline.events()) {
+    if (std::ranges::count(map.get_events(), action.revision(), &wire::Event::revision) == 0)
+      *update.add_events() = action;
+  }
+  return fmt::format(", {} keyspaces, and its tokens and restores{}",
+                     settings.keyspaces_size() - map.get_settings().keyspaces_size(), revocations);
+}
+
 }  // namespace
 
 std::optional<wire::MapUpdate> plan_outline_merge(const ClusterMap& map, const wire::MapUpdate& outline) {
@@ -93,21 +180,18 @@ std::optional<wire::MapUpdate> plan_outline_merge(const ClusterMap& map, const w
   wire::MapUpdate update;
   merge_hardware(map, outline, recovery_revision, update);
   merge_volumes(map, outline, recovery_revision, update);
-  wire::ClusterSettings& settings = *update.mutable_settings() = map.get_settings();
-  *settings.mutable_keyspaces() = outline.settings().keyspaces();
-  merge_tokens(map, outline.settings(), recovery_revision, settings);
-  merge_restores(map, outline.settings(), settings);
-  // The action keeps its revision, which tells the nodes how much of their outlines the map has.
-  for (const wire::Event& action : outline.events()) {
-    if (std::ranges::count(map.get_events(), action.revision(), &wire::Event::revision) == 0)
-      *update.add_events() = action;
+  std::set<DiskId> reset_disks;
+  for (const wire::DiskInfo* disk : list_disks_ahead(map, outline)) {
+    wire::DiskInfo& row = *update.add_disks() = map.get_disk(disk->id());
+    if (disk->trusted_since_revision() > row.recovered_incarnation_revision()) reset_disks.insert(row.id());
+    merge_disk_data(*disk, recovery_revision, map.get_revision() + 1, row);
   }
-  add_event(
-      update, "LOST_CHANGES_RECOVERED",
-      fmt::format("Recovered {} nodes, {} disks, {} keyspaces, and the tokens and restores of the lost map "
-                  "revision {}",
-                  update.nodes_size(), update.disks_size(),
-                  settings.keyspaces_size() - map.get_settings().keyspaces_size(), outline.revision()));
+  merge_volume_states(map, outline, reset_disks, update);
+  std::string message = fmt::format("Recovered from the lost map revision {}: {} nodes, {} disks",
+                                    outline.revision(), update.nodes_size(), update.disks_size());
+  if (are_actions_ahead(map, outline, recovery_revision))
+    message += merge_actions(map, outline, recovery_revision, update);
+  add_event(update, "LOST_CHANGES_RECOVERED", std::move(message));
   return update;
 }
 

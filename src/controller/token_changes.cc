@@ -44,10 +44,6 @@ Result<> validate_limits(const ClusterMap& map, const v1::Token& token) {
                     token.expiry_seconds(), kMaxExpirySeconds);
 }
 
-bool is_permanent_admin(const wire::TokenInfo& token) {
-  return token.role() == wire::ROLE_ADMIN && token.expiry_seconds() == 0;
-}
-
 template <typename Source, typename Target>
 void copy_limits(const Source& source, Target& target) {
   *target.mutable_prefixes() = source.prefixes();
@@ -56,6 +52,10 @@ void copy_limits(const Source& source, Target& target) {
 }
 
 }  // namespace
+
+bool is_permanent_admin(const wire::TokenInfo& token) {
+  return token.role() == wire::ROLE_ADMIN && token.expiry_seconds() == 0;
+}
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
                                 const v1::CreateTokenRequest& request) {

@@ -11,6 +11,9 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::RevokeTokenRequest& request);
 
+// A cluster always keeps one such token.
+bool is_permanent_admin(const wire::TokenInfo& token);
+
 v1::ListTokensResponse list_tokens(const ClusterMap& map);
 
 }  // namespace twinstore

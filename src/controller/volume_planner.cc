@@ -328,6 +328,19 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
 
 }  // namespace
 
+wire::VolumeConfig make_single_member_config(const ClusterMap& map, const wire::DiskInfo& disk, Epoch epoch) {
+  wire::VolumeConfig config;
+  config.set_epoch(epoch);
+  config.set_revision(map.get_revision() + 1);
+  config.set_owner(disk.id());
+  config.set_owner_since_epoch(epoch);
+  config.set_has_single_site_writes(true);
+  wire::Member& member = *config.add_members();
+  member.set_disk(disk.id());
+  member.set_incarnation(disk.incarnation());
+  return config;
+}
+
 std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::VolumeInfo& volume,
                                             const wire::VolumeReport* report) {
   RowEditor row(volume);

@@ -31,6 +31,9 @@ struct PlanContext {
   SpaceLedger space{map, view};
 };
 
+// A configuration for the revision after `map`, whose only member `disk` has to recover.
+wire::VolumeConfig make_single_member_config(const ClusterMap& map, const wire::DiskInfo& disk, Epoch epoch);
+
 // Returns the next row of `volume`, or nothing if it stays as it is. `report` is the latest report of its
 // owner, or null. docs/failover.md states the rules.
 std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::VolumeInfo& volume,

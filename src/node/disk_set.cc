@@ -6,6 +6,7 @@
 
 #include "cluster/disk_history.h"
 #include "cluster/timestamp_samples.h"
+#include "cluster/update_codec.h"
 #include "node/disk_identity_check.h"
 
 namespace twinstore {
@@ -24,6 +25,16 @@ void add_volume_bytes(const std::map<VolumeId, uint64_t>& volumes,
     row.set_volume(volume);
     row.set_bytes(bytes);
   }
+}
+
+// Removes the entry of kOutlineVolumeId from `volumes`, and returns its map outline.
+std::optional<wire::MapUpdate> extract_outline(std::vector<StoredVolume>& volumes) {
+  const auto stored = std::ranges::find(volumes, kOutlineVolumeId, &StoredVolume::id);
+  if (stored == volumes.end()) return std::nullopt;
+  wire::MapUpdate packed;
+  const bool is_valid = packed.ParseFromString(stored->metadata);
+  volumes.erase(stored);
+  return is_valid ? unpack_if_compressed(packed) : std::nullopt;
 }
 
 }  // namespace
@@ -81,7 +92,8 @@ std::optional<Error> DiskSet::find_error(DiskId id, const Slot& slot) const {
   return std::nullopt;
 }
 
-void DiskSet::attach_registered_disks(Listener& listener) {
+void DiskSet::attach_registered_disks(Listener& listener, MapFollower& follower) {
+  std::vector<DiskId> new_disks;
   for (auto& [id, slot] : slots_) {
     open_disk_if_due(id, slot);
     if (slot.opened.store) slot.opened.store->set_expiry_timestamp(get_expiry_timestamp(map_.get_settings()));
@@ -90,7 +102,24 @@ void DiskSet::attach_registered_disks(Listener& listener) {
       continue;
     }
     slot.is_attached = true;
+    slot.outline_digest = 0;
+    if (auto outline = extract_outline(slot.opened.volumes)) follower.offer_outline(std::move(*outline));
+    new_disks.push_back(id);
+  }
+  store_outline(follower);
+  for (const DiskId id : new_disks) {
+    Slot& slot = slots_.at(id);
     listener.attach_disk({id, slot.incarnation, *slot.opened.store}, std::move(slot.opened.volumes));
+  }
+}
+
+void DiskSet::store_outline(const MapFollower& follower) {
+  std::string metadata;
+  for (auto& [id, slot] : slots_) {
+    if (!slot.is_attached || slot.outline_digest == follower.get_outline_digest()) continue;
+    slot.outline_digest = follower.get_outline_digest();
+    if (metadata.empty()) metadata = pack_update(follower.get_outline()).SerializeAsString();
+    slot.opened.store->write_metadata(kOutlineVolumeId, metadata);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/map_follower.h"
 #include "common/timing.h"
 #include "replication/context.h"
 
@@ -23,8 +24,9 @@ class DiskSet {
   DiskSet(const std::vector<DiskId>& disks, Timing timing, Runtime& runtime, const ClusterMap& map,
           DiskOpener& opener);
 
-  // Call after each map change.
-  void attach_registered_disks(Listener& listener);
+  // Call after each map change, before any volume applies it. Each disk thus stores the outline of `follower`
+  // before any entry of a new configuration.
+  void attach_registered_disks(Listener& listener, MapFollower& follower);
   // Returns true if the controllers need a report now: a disk has failed or has begun to stall.
   bool tick(Listener& listener);
   void fill_report(wire::NodeReport& report) const;
@@ -38,6 +40,8 @@ class DiskSet {
     OpenedDisk opened;
     Incarnation incarnation = 0;
     uint64_t write_counter_at_open = 0;
+    // Of the map outline that the attached disk stores.
+    uint64_t outline_digest = 0;
     bool is_opening = false;
     bool is_attached = false;
     std::string error;
@@ -49,6 +53,7 @@ class DiskSet {
   };
 
   void open_disk_if_due(DiskId id, Slot& slot);
+  void store_outline(const MapFollower& follower);
   void fail_disk(DiskId id, Slot& slot, Error error);
   [[nodiscard]] std::optional<Error> find_error(DiskId id, const Slot& slot) const;
 

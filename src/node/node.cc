@@ -211,7 +211,7 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
 void Node::handle_map_update(const wire::MapUpdate& update) {
   clock_.observe(get_latest_sample(get_map().get_settings()));
   clock_.set_expected_peers(list_working_peers(get_map(), options_.id));
-  disks_.attach_registered_disks(volumes_);
+  disks_.attach_registered_disks(volumes_, map_follower_);
   space_guard_.apply_map();
   const bool has_lost_ownership = volumes_.apply_map(update);
   for (MessageQueue::Entry& entry : early_messages_.take_all()) {

@@ -49,6 +49,7 @@ Result<DiskInspection> inspect_disk(const std::filesystem::path& directory) {
                             .damage = std::move(log->damage)};
   for (const auto& [id, volume] : log->catalog.volumes)
     inspection.volumes[id].runs = log->catalog.get_runs(id);
+  inspection.volumes.erase(kOutlineVolumeId);
   if (const Result<> cells = inspect_cells(disk, log->catalog.cell_sequence, inspection); !cells) {
     if (cells.error().code != ErrorCode::kDataLoss) return tl::unexpected(cells.error());
     inspection.damage.push_back(cells.error().message);

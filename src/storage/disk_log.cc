@@ -81,6 +81,8 @@ void DiskLog::remove_volume(VolumeId volume) {
 
 DiskLog::Group& DiskLog::get_open_group(VolumeId volume) {
   std::deque<Group>& groups = is_commit_log(volume) ? commit_groups_ : volume_groups_;
+  // The next frame takes the first group, so no later entry of a commit log overtakes the outline.
+  if (volume == kOutlineVolumeId && !groups.empty()) return groups.front();
   if (groups.empty() ||
       groups.back().byte_count >= (is_commit_log(volume) ? kMaxCommitGroupBytes : kMaxVolumeGroupBytes))
     groups.push_back({.start_time = executor_.get_runtime().now()});

@@ -24,6 +24,9 @@ class DiskLoad;
 
 using Payload = std::shared_ptr<const std::string>;
 
+// No volume has this id. Its metadata is the node's map outline.
+inline constexpr VolumeId kOutlineVolumeId = 0;
+
 // (volume, epoch, index) identifies an entry: appending it twice stores the same payload twice. Entries
 // of different epochs may share an index, and indexes may arrive in any order.
 struct LogEntry {

@@ -93,18 +93,13 @@ class LostKeyspaceTest(OutdatedSurvivorTestCase):
         # These writes make the disks flush their cells.
         self.write_records("filler", value_bytes=7000)
 
-    def test_lost_keyspace_is_reported_and_its_successor_starts_empty(self) -> None:
-        # Without their map outlines, North's nodes cannot describe the keyspace.
+    def test_disks_restore_the_keyspace_without_state_files(self) -> None:
         for node in ("north-01", "north-02"):
             (self.lab_directory / node / "state").unlink()
         self.inject_faults("start", "controller:witness", "site:north")
         self.wait_until_healthy()
-        self.run_command("keyspace add west --volumes 1")
-        self.run_command("put west/new value --timeout 60")
-        self.inject_faults("kill", "node:south-01", "node:south-02")
-        self.run_command("put west/new other --timeout 60")
-        self.assertNotIn("west/old", self.run_command("export west/"))
-        self.assertIn("VOLUMES_NOT_RECOVERED", self.run_command("events --limit 200"))
+        self.assertIn("value", self.run_command("get west/old --timeout 60"))
+        self.assertNotIn("VOLUMES_NOT_RECOVERED", self.run_command("events --limit 200"))
 
 
 class LostSettingsTest(OutdatedSurvivorTestCase):
@@ -180,6 +175,13 @@ class AddedNodesTest(OutdatedSurvivorTestCase):
         self.assertIn("revoked", self.run_command(f"get {KEY} --timeout 60"))
 
 
+class AddedNodesWithoutStateFilesTest(AddedNodesTest):
+    def write_in_north(self) -> None:
+        super().write_in_north()
+        for node in ("north-01", "north-02", *self.added_nodes):
+            (self.lab_directory / node / "state").unlink()
+
+
 class CutOffSurvivorTest(RecoveryTestCase):
     def test_running_nodes_wait_for_the_writes_of_the_other_site(self) -> None:
         self.wait_until_healthy()
@@ -219,6 +221,22 @@ class LostControllerDisksTest(RecoveryTestCase):
         self.confirm_command(self.find_recovery_command(node_count=3))
         self.wait_for_status(lambda status: int(status.get("mapRevision", 0)) > 1 << 24)
         self.run_command(f"put {KEY} renewed --timeout 60")
+
+
+class NoRecentMapTest(RecoveryTestCase):
+    def test_confirmed_recovery_reports_its_failure(self) -> None:
+        self.wait_until_healthy()
+        self.inject_faults("kill", "controller:south-c1", "controller:south-c2")
+        # Repeated until a controller is active, and a node has persisted the revision that South's controllers lack.
+        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+        while b"auditor" not in (self.lab_directory / "south-01" / "state").read_bytes():
+            self.assertLess(time.monotonic(), deadline)
+            self.run_program("bash", "-c", "twinstore token create auditor --role reader || true")
+        self.inject_faults("kill", "site:north", "node:south-01", "node:south-02", "controller:witness")
+        self.inject_faults("start", "site:south")
+        command = self.find_recovery_command()
+        code = self.run_command(command, exit_code=2).split()[-1]
+        self.assertIn("failed and changed nothing", self.run_command(f"{command} --confirm {code}", exit_code=1))
 
 
 if __name__ == "__main__":

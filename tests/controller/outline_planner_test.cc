@@ -4,6 +4,8 @@
 
 #include "cluster/generation.h"
 #include "cluster/map_outline.h"
+#include "cluster/outvoted_copy.h"
+#include "controller/inventory_planner.h"
 
 namespace twinstore {
 namespace {
@@ -75,6 +77,94 @@ TEST(OutlinePlanner, MergesACommitLogThatWasCreatedAfterTheLatestAction) {
   ASSERT_TRUE(merge_outline(map, lost_map));
   EXPECT_EQ(list_disks_without_inventory(map, map.get_volume(kFirstCommitLogId)), std::set<DiskId>{1});
   EXPECT_FALSE(merge_outline(map, lost_map));
+}
+
+void add_admin_token(wire::MapUpdate& update, const std::string& name) {
+  wire::TokenInfo& token = *update.mutable_settings()->add_tokens();
+  token.set_name(name);
+  token.set_hash(name);
+  token.set_role(wire::ROLE_ADMIN);
+}
+
+TEST(OutlinePlanner, KeepsTheLastAdminToken) {
+  wire::MapUpdate recovered = make_map_update(kMinGenerationGap, 5);
+  add_admin_token(recovered, "second");
+  wire::Event& revocation = *recovered.add_events();
+  revocation.set_revision(kMinGenerationGap + 1);
+  revocation.set_code("TOKEN_REVOKED");
+  revocation.set_message("Revoke token first");
+  wire::MapUpdate lost_map = make_map_update(9, 8);
+  add_admin_token(lost_map, "first");
+  ClusterMap map = make_map(recovered);
+  ASSERT_TRUE(merge_outline(map, lost_map));
+  ASSERT_EQ(map.get_settings().tokens_size(), 1);
+  EXPECT_EQ(map.get_settings().tokens(0).name(), "second");
+  EXPECT_TRUE(map.get_events().back().message().ends_with("stay valid as the last ones: second"));
+}
+
+TEST(OutlinePlanner, MergesTheLatestScrubVerdict) {
+  wire::MapUpdate recovered = make_map_update(kMinGenerationGap, 5);
+  recovered.add_volumes()->set_id(1);
+  wire::MapUpdate lost_map = make_map_update(9, 5);
+  wire::ScrubResult& scrub = *(*lost_map.add_volumes() = recovered.volumes(0)).mutable_last_scrub();
+  scrub.set_epoch(2);
+  scrub.add_mismatched_disks(1);
+  ClusterMap map = make_map(recovered);
+  EXPECT_TRUE(merge_outline(map, lost_map));
+  EXPECT_TRUE(is_outvoted(map.get_volume(1), 1));
+  EXPECT_FALSE(merge_outline(map, lost_map));
+  scrub.set_epoch(3);
+  scrub.clear_mismatched_disks();
+  EXPECT_TRUE(merge_outline(map, lost_map));
+  EXPECT_FALSE(is_outvoted(map.get_volume(1), 1));
+}
+
+TEST(OutlinePlanner, MergesFencesUnlessTheyCoverAWholeSite) {
+  wire::MapUpdate recovered = make_map_update(kMinGenerationGap, 5);
+  (*recovered.add_disks() = recovered.disks(0)).set_id(2);
+  for (wire::DiskInfo& disk : *recovered.mutable_disks()) {
+    disk.set_uuid(std::to_string(disk.id()));
+    disk.set_incarnation(1);
+  }
+  wire::MapUpdate lost_map = make_map_update(9, 5);
+  *lost_map.mutable_disks() = recovered.disks();
+  for (wire::DiskInfo& disk : *lost_map.mutable_disks()) {
+    disk.add_fenced_uuids(disk.uuid());
+    ClusterMap map = make_map(recovered);
+    merge_outline(map, lost_map);
+    EXPECT_EQ(is_fenced(map.get_disk(1), "1"), disk.id() == 1);
+    EXPECT_FALSE(merge_outline(map, lost_map));
+  }
+}
+
+TEST(OutlinePlanner, AwaitsAMemberThatWasRolledBackInTheLostRevisions) {
+  wire::MapUpdate lost_map = make_map_update(9, 5);
+  wire::DiskInfo& disk = *lost_map.mutable_disks(0);
+  disk.set_uuid("1");
+  disk.set_incarnation(1);
+  disk.set_incarnation_revision(9);
+  disk.set_trusted_since_revision(9);
+  wire::VolumeInfo& volume = *lost_map.add_volumes();
+  volume.set_id(1);
+  volume.mutable_config()->set_revision(8);
+  volume.mutable_config()->add_members()->set_disk(1);
+  ClusterMap map = make_map(make_map_update(kMinGenerationGap, 5));
+  ASSERT_TRUE(merge_outline(map, lost_map));
+  EXPECT_EQ(map.get_disk(1).write_checkpoint(), UINT64_MAX);
+  // The volume has continued without that data.
+  volume.mutable_config()->set_revision(9);
+  ASSERT_TRUE(merge_outline(map, lost_map));
+  EXPECT_EQ(map.get_disk(1).write_checkpoint(), 0);
+}
+
+TEST(InventoryPlanner, ReportsVolumesThatNoOutlineDescribes) {
+  wire::DiskReport report;
+  report.mutable_inventory()->add_copies()->set_volume(7);
+  const std::optional<wire::MapUpdate> update =
+      plan_inventories(make_map(make_map_update(kMinGenerationGap, 5)), {.disks = {{}, {.report = &report}}});
+  const auto events = update.value_or(wire::MapUpdate()).events();
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0].code(), "VOLUMES_NOT_RECOVERED");
 }
 
 }  // namespace

@@ -42,6 +42,7 @@ TEST(RecoveredMap, SkipsTheRevisionsAndEpochsOfTheLostControllersWhateverTheCloc
     const wire::VolumeInfo& volume = map.get_volume(1);
     ASSERT_EQ(volume.history_size(), 1);
     EXPECT_TRUE(is_of_earlier_generation(volume, volume.history(0).epoch()));
+    EXPECT_TRUE(is_of_earlier_generation(volume, volume.history(0).epoch() + 1000));
   }
 }
 

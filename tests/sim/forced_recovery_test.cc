@@ -1,4 +1,5 @@
 // `controller recover` continues from South's map, although North has served under later revisions.
+#include "cluster/disk_history.h"
 #include "controller/etcd/recovered_map.h"
 #include "tests/sim/scenario_test.h"
 
@@ -18,23 +19,52 @@ class ForcedRecoveryTest : public ScenarioTest, public testing::WithParamInterfa
     }
   }
 
-  // North moves volume 1 off its only copy that South knows, and acknowledges a write.
-  void write_to_rebuilt_copies() {
+  // Runs `change` while South is evicted. Then powers off North, and recovers from South's map.
+  void lose_revisions(const std::function<void()>& change) {
     base = get_cluster().get_map().make_complete_update();
     std::vector<PeerId> others = get_cluster().list_peers(kNorth);
     others.push_back(kWitness);
     const FaultId link_cut = cut(get_cluster().list_peers(kSouth), others);
     if (!does_south_keep_running()) cut_power(get_cluster().list_peers(kSouth));
     run_for(10s);
-    cut_power({north_member});
-    run_for(10s);
-    ASSERT_TRUE(put_text("revoked"));
+    change();
     run_for(3s);
     for (const wire::Member& member : get_volume().config().members()) rebuilt_disks.push_back(member.disk());
     cut_power(others);
     run_for(2s);
     get_network().remove_fault(link_cut);
     recover_controllers(does_south_keep_running() ? get_cluster().list_nodes(kSouth) : std::vector<NodeId>());
+  }
+
+  // North moves volume 1 off its only copy that South knows, and acknowledges a write.
+  void write_to_rebuilt_copies() {
+    lose_revisions([&] {
+      cut_power({north_member});
+      run_for(10s);
+      ASSERT_TRUE(put_text("revoked"));
+    });
+  }
+
+  // North's disks are replaced by empty ones and rebuilt in turn, and then acknowledge a write.
+  void write_to_replaced_disks() {
+    lose_revisions([&] {
+      for (const DiskId disk : get_cluster().list_nodes(kNorth)) swap_images({{disk, {}}});
+      ASSERT_TRUE(put_text("revoked"));
+    });
+  }
+
+  // Restarts the disks' nodes on `images`, and returns the previous images.
+  std::map<DiskId, DiskImage> swap_images(const std::map<DiskId, DiskImage>& images) {
+    std::map<DiskId, DiskImage> previous_images;
+    for (const auto& [disk, image] : images) cut_power({disk});
+    run_for(2s);
+    for (const auto& [disk, image] : images) {
+      previous_images[disk] = get_cluster().get_disk(disk).get_image();
+      get_cluster().get_disk(disk).restore_image(image);
+      start_peers({disk});
+    }
+    run_for(10s);
+    return previous_images;
   }
 
   void recover_controllers(const std::vector<NodeId>& unchanged_nodes) {
@@ -62,8 +92,11 @@ class ForcedRecoveryTest : public ScenarioTest, public testing::WithParamInterfa
     EXPECT_EQ(std::ranges::count(status.findings(), "RECOVERY_WAITING", &v1::HealthFinding::code), 1);
   }
 
-  Result<v1::ChangeResponse> call_admin(const std::string& method, const google::protobuf::Message& request) {
-    Client& client = get_cluster().add_client(kSouth);
+  Result<v1::ChangeResponse> call_admin(const std::string& method, const google::protobuf::Message& request,
+                                        SiteId site = kSouth) {
+    std::vector<NodeId> nodes = get_cluster().list_nodes(site);
+    std::erase_if(nodes, [&](NodeId node) { return !get_cluster().get_machine(node).is_up(); });
+    Client& client = get_cluster().add_client(site, nodes);
     return get_scenario().wait_for_call<v1::ChangeResponse>(
         [&](auto done) { client.call_admin<v1::ChangeResponse>(method, request, {}, done); });
   }
@@ -151,9 +184,102 @@ TEST_P(ForcedRecoveryTest, DeletedCopyProvesThatTheOtherMembersAreOutdated) {
   expect_loss_needs_acceptance(rebuilt_disks);
 }
 
-TEST_P(ForcedRecoveryTest, ServesIfOnlyOneDiskGroupIsMissing) {
+TEST_P(ForcedRecoveryTest, ContinuesOnDisksThatTheLostRevisionsReplaced) {
+  write_to_replaced_disks();
+  start_peers(get_cluster().list_nodes(kNorth));
+  EXPECT_EQ(read_value().text(), "revoked");
+}
+
+TEST_P(ForcedRecoveryTest, ReadsTheMapOutlineFromTheDisksOfNodesWithoutStateFiles) {
+  write_to_replaced_disks();
+  for (const NodeId node : get_cluster().list_nodes(kNorth))
+    get_cluster().get_machine(node).erase_state_file();
+  start_peers(get_cluster().list_nodes(kNorth));
+  EXPECT_EQ(read_value().text(), "revoked");
+}
+
+TEST_P(ForcedRecoveryTest, WaitsForDisksThatTheLostRevisionsWereWaitingFor) {
+  std::map<DiskId, DiskImage> images;
+  lose_revisions([&] {
+    swap_images({{north_member, {}}});
+    ASSERT_TRUE(put_text("revoked"));
+    run_for(3s);
+    for (const wire::Member& member : get_volume().config().members()) images[member.disk()] = {};
+    images = swap_images(images);
+  });
+  start_peers(get_cluster().list_nodes(kNorth));
+  expect_volume_waits();
+  swap_images(images);
+  EXPECT_EQ(read_value().text(), "revoked");
+}
+
+// The repair of a damaged disk renews its UUID.
+TEST_P(ForcedRecoveryTest, CopiesOnRepairedDisksCountAsCurrent) {
+  write_to_rebuilt_copies();
+  for (const DiskId disk : get_cluster().list_nodes(kNorth)) {
+    DiskImage image = get_cluster().get_disk(disk).get_image();
+    image.uuid += "-repaired";
+    get_cluster().get_disk(disk).restore_image(image);
+  }
+  start_peers(get_cluster().list_nodes(kNorth));
+  expect_volume_waits();
+  for (const DiskId disk : rebuilt_disks) {
+    EXPECT_EQ(get_last_full_epoch(get_cluster().get_map().get_disk(disk), get_volume()),
+              get_volume().activated_epoch());
+  }
+  for (const DiskId disk : get_cluster().list_nodes(kNorth)) ASSERT_TRUE(declare_disk_lost(disk));
+  EXPECT_EQ(read_value().text(), "revoked");
+}
+
+TEST_P(ForcedRecoveryTest, RecoversFromCurrentCopiesIfAllKnownMembersAreLost) {
+  const DiskId south_member = get_south_member();
+  write_to_rebuilt_copies();
+  cut_power({south_member});
+  std::vector<NodeId> nodes = get_cluster().list_nodes(kNorth);
+  std::erase(nodes, north_member);
+  start_peers(nodes);
+  expect_volume_waits();
+  for (const DiskId disk : {south_member, north_member}) {
+    ASSERT_TRUE(declare_disk_lost(disk));
+    get_cluster().get_disk(disk).restore_image({});
+  }
+  EXPECT_EQ(read_value().text(), "revoked");
+}
+
+TEST_P(ForcedRecoveryTest, DataThatTheLostRevisionsDeclaredLostStaysFenced) {
+  lose_revisions([&] {
+    cut_power({north_member});
+    run_for(10s);
+    v1::DeclareLostRequest request;
+    request.add_names(get_cluster().get_map().get_disk(north_member).name());
+    request.set_is_dry_run(true);
+    request.set_confirmation_code(call_admin("DeclareLost", request, kNorth).value().confirmation_code());
+    request.set_is_dry_run(false);
+    ASSERT_TRUE(call_admin("DeclareLost", request, kNorth));
+    ASSERT_TRUE(put_text("revoked"));
+  });
+  start_peers({north_member});
+  expect_volume_waits();
+  start_peers(get_cluster().list_nodes(kNorth));
+  EXPECT_EQ(read_value().text(), "revoked");
+  EXPECT_EQ(get_cluster().get_map().get_disk(north_member).state(), wire::DISK_STATE_FAILED);
+  swap_images({{north_member, {}}});
+}
+
+// Together with nodes that only the lost revisions have, the member may have committed entries.
+TEST_P(ForcedRecoveryTest, WaitsForASingleDiskGroupThatHasAMember) {
   base = get_cluster().get_map().make_complete_update();
   cut_power({north_member});
+  recover_controllers(list_other_nodes(north_member));
+  expect_volume_waits();
+  start_peers({north_member});
+  EXPECT_TRUE(put_text("renewed"));
+}
+
+TEST_P(ForcedRecoveryTest, ServesIfOnlyOneEvictedDiskGroupIsMissing) {
+  cut_power({north_member});
+  run_for(10s);
+  base = get_cluster().get_map().make_complete_update();
   recover_controllers(list_other_nodes(north_member));
   EXPECT_TRUE(put_text("renewed"));
 }

@@ -11,6 +11,25 @@ namespace {
 
 // A generation is a Unix time, and etcd commits far fewer revisions in a second. The product is below 2^53.
 constexpr Revision kRevisionsPerSecond = 1'000'000;
+// The gap must also follow the lost epochs, which are less than kMinGenerationGap above the recovered ones.
+constexpr uint64_t kMinIncrement = 2 * kMinGenerationGap;
+
+// Whether a volume could have continued with the evidence of only `disks`.
+bool can_continue_on(const ClusterMap& map, const std::set<DiskId>& disks) {
+  const auto has_member = [&](const wire::VolumeConfig& config) {
+    return std::ranges::any_of(config.members(),
+                               [&](const wire::Member& member) { return disks.contains(member.disk()); });
+  };
+  return std::ranges::any_of(map.get_all_volumes(), [&](const auto& entry) {
+    const wire::VolumeInfo& volume = entry.second;
+    std::set<std::string_view> groups;
+    for (const wire::Member& member : volume.config().members())
+      groups.insert(map.get_disk(member.disk()).group());
+    // A recovery needs no evidence from a configuration in one disk group.
+    return has_member(volume.config()) ||
+           (groups.size() < 2 && std::ranges::any_of(volume.history(), has_member));
+  });
+}
 
 // The disks that may have committed entries in configurations after `base`. A member applies its
 // configuration first, and a node that still has a disk open in the incarnation of `base` has forgotten none.
@@ -28,8 +47,8 @@ std::set<DiskId> list_possible_members(const ClusterMap& base,
     disks.insert(id);
     groups.insert(disk.group());
   }
-  // Nothing commits in one disk group (C11).
-  if (groups.size() < 2) disks.clear();
+  // Nothing commits in one disk group (C11), but a member may have continued with disks that `base` lacks.
+  if (groups.size() < 2 && !can_continue_on(base, disks)) disks.clear();
   return disks;
 }
 
@@ -39,7 +58,7 @@ wire::VolumeInfo make_recovered_row(const ClusterMap& base, const wire::VolumeIn
   wire::VolumeInfo row = volume;
   *row.add_history() = volume.config();
   wire::VolumeConfig& config = *row.mutable_config();
-  config.set_epoch(std::max(revision, config.epoch() + kMinGenerationGap));
+  config.set_epoch(std::max(revision, config.epoch() + kMinIncrement));
   config.set_revision(revision);
   if (!is_current) {
     config.set_owner_since_epoch(config.epoch());
@@ -62,12 +81,12 @@ wire::VolumeInfo make_recovered_row(const ClusterMap& base, const wire::VolumeIn
 
 wire::MapUpdate make_recovered_map(const ClusterMap& base, const std::map<DiskId, Incarnation>& incarnations,
                                    uint64_t generation, uint64_t wall_micros) {
-  const Revision revision =
-      std::max(generation * kRevisionsPerSecond, base.get_revision() + kMinGenerationGap);
+  const Revision revision = std::max(generation * kRevisionsPerSecond, base.get_revision() + kMinIncrement);
   wire::MapUpdate update = base.make_complete_update();
   update.clear_ancestor_hashes();
   const std::set<DiskId> possible_members = list_possible_members(base, incarnations);
   for (wire::DiskInfo& row : *update.mutable_disks()) {
+    if (row.inventory_revision() == 0) row.set_recovered_incarnation_revision(row.incarnation_revision());
     if (!possible_members.contains(row.id())) continue;
     if (row.inventory_revision() == 0) row.set_inventory_revision(revision);
     if (row.state() != wire::DISK_STATE_UP) continue;

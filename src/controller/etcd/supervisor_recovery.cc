@@ -55,6 +55,8 @@ wire::ControlReply EtcdSupervisor::handle_control_request(const wire::ControlReq
     needs_replacement_ = true;
     stop_member("an operator asked for its replacement");
   }
+  reply.set_is_searching_map(map_search_.has_value());
+  reply.set_recovery_failure(recovery_failure_);
   return reply;
 }
 
