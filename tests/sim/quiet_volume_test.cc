@@ -26,6 +26,7 @@ class QuietVolumeTest : public ScenarioTest, public testing::WithParamInterface<
     for (Disk& disk : get_cluster().get_disks()) {
       DiskImage image = disk.get_image();
       for (auto& [volume, log] : image.logs) {
+        if (volume == kOutlineVolumeId) continue;
         auto lineage = parse_stored<wire::Lineage>(log.metadata);
         prune_lineage(lineage, *lineage.first_indexes().rbegin() - 1);
         log.metadata = lineage.SerializeAsString();
