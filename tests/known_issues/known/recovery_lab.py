@@ -1,7 +1,6 @@
 """The documented `controller recover` procedure, and the commands that precede it."""
 
 import re
-import socket
 import subprocess
 import time
 
@@ -49,22 +48,3 @@ def recover_on_south(lab: Lab) -> None:
     wait_until(lambda: any("forced recovery finished" in path.read_text() for path in log_paths), "recovery ends", 15)
     time.sleep(2)
     lab.reset_connections()
-
-
-def add_node(lab: Lab, name: str) -> None:
-    with socket.create_server(("127.0.0.1", 0)) as peer, socket.create_server(("127.0.0.1", 0)) as client:
-        peer_port, client_port = peer.getsockname()[1], client.getsockname()[1]
-    line = (
-        f"node add {name} d01 --directory lab --site north --disk-group {name}-group "
-        f"--peer-address 127.0.0.1:{peer_port} --client-address 127.0.0.1:{client_port}"
-    )
-    require_command(lab, *line.split())
-    lab.urls[name] = f"https://127.0.0.1:{client_port}"
-
-
-def start_added_node(lab: Lab, name: str) -> subprocess.Popen:
-    command = [BINARY_DIRECTORY / "twinstore", "node", "run", "--config", lab.directory / name / "config.toml"]
-    with (lab.directory / name / "log").open("a") as log_file:
-        process = subprocess.Popen([*command, "--enable-fault-injection"], stdout=log_file, stderr=log_file)
-    lab._processes.append(process)
-    return process
