@@ -11,6 +11,9 @@
 
 namespace twinstore {
 
+// Nodes reduce a longer Connect-Timeout-Ms to this.
+inline constexpr Duration kMaxTimeout = 60s;
+
 inline constexpr std::string_view kRecordServicePath = "/twinstore.v1.RecordService/";
 inline constexpr std::string_view kMonitorServicePath = "/twinstore.v1.MonitorService/";
 inline constexpr std::string_view kAdminServicePath = "/twinstore.v1.AdminService/";

@@ -61,6 +61,8 @@ class HttpHandler {
 
     // Each priority has its own buffer space.
     WorkClass priority = WorkClass::kCounter;
+    // For a refusal that is decided later: the server need not buffer the body, and may pass an empty one.
+    bool ignores_body = false;
     // If set, it is called instead of the handler when the server has no space for the body.
     std::function<void(const Error&)> record_refusal;
     // If set, it is called, perhaps repeatedly, while the body arrives slowly or not at all.

@@ -186,6 +186,7 @@ void HttpServerConnection::handle_head() {
   }
 
   body_handler_ = std::move(*decision);
+  if (body_handler_.ignores_body) return skip_body(kMaxSkippedBodyBytes);
   priority_ = body_handler_.priority;
   if (std::optional<HttpResponse> refusal = reserve_buffer(body_size))
     return refuse_request(std::move(*refusal), get_max_body_bytes());
@@ -196,24 +197,26 @@ void HttpServerConnection::handle_head() {
 }
 
 void HttpServerConnection::refuse_request(HttpResponse response, size_t max_skipped_bytes) {
-  if (parser_->is_done()) return write_response(std::move(response), parser_->keep_alive());
-  if (parser_->content_length().value_or(0) > max_skipped_bytes || expects_continue(*parser_)) {
-    return write_response(std::move(response), false);
-  }
   refusal_ = std::move(response);
+  skip_body(max_skipped_bytes);
+}
+
+void HttpServerConnection::skip_body(size_t max_skipped_bytes) {
+  if (parser_->is_done()) return answer_request({}, parser_->keep_alive());
+  if (parser_->content_length().value_or(0) > max_skipped_bytes || expects_continue(*parser_)) {
+    return answer_request({}, false);
+  }
   skipped_bytes_ = 0;
   max_skipped_bytes_ = max_skipped_bytes;
   enter_phase(Phase::kSkippingBody, server_.options.progress_timeout);
 }
 
 void HttpServerConnection::handle_body_progress() {
-  const HttpServerOptions& options = server_.options;
   std::string& body = parser_->message.body;
   if (phase_ == Phase::kSkippingBody) {
     skipped_bytes_ += std::exchange(body, {}).size();
     if (!parser_->is_done() && skipped_bytes_ <= max_skipped_bytes_) return;
-    return write_response(*std::exchange(refusal_, std::nullopt),
-                          parser_->is_done() && parser_->keep_alive());
+    return answer_request({}, parser_->is_done() && parser_->keep_alive());
   }
   // A chunked body's size is known only as it arrives.
   if (body.size() > get_max_body_bytes())
@@ -222,14 +225,18 @@ void HttpServerConnection::handle_body_progress() {
     if (std::optional<HttpResponse> refusal = reserve_buffer(body.size()))
       return write_response(std::move(*refusal), false);
   }
-  if (!parser_->is_done()) return;
+  if (parser_->is_done()) answer_request(std::move(body), parser_->keep_alive());
+}
 
-  enter_phase(Phase::kHandling, options.idle_timeout);
-  std::exchange(body_handler_, nullptr)(
-      std::move(body), [weak_self = weak_from_this()](HttpResponse response) {
-        const auto self = weak_self.lock();
-        if (self && !self->is_closed_) self->write_response(std::move(response), self->parser_->keep_alive());
-      });
+void HttpServerConnection::answer_request(std::string body, bool is_keep_alive) {
+  if (refusal_) return write_response(*std::exchange(refusal_, std::nullopt), is_keep_alive);
+  enter_phase(Phase::kHandling, server_.options.idle_timeout);
+  std::exchange(body_handler_, nullptr)(std::move(body),
+                                        [weak_self = weak_from_this(), is_keep_alive](HttpResponse response) {
+                                          const auto self = weak_self.lock();
+                                          if (self && !self->is_closed_)
+                                            self->write_response(std::move(response), is_keep_alive);
+                                        });
 }
 
 void HttpServerConnection::write_response(HttpResponse response, bool is_keep_alive) {

@@ -67,6 +67,9 @@ class HttpServerConnection final : public std::enable_shared_from_this<HttpServe
   void handle_body_progress();
   // Keeps the connection if the body has at most `max_skipped_bytes`.
   void refuse_request(HttpResponse response, size_t max_skipped_bytes);
+  void skip_body(size_t max_skipped_bytes);
+  // Sends `refusal_` if it is set, and otherwise calls `body_handler_`.
+  void answer_request(std::string body, bool is_keep_alive);
   void write_response(HttpResponse response, bool is_keep_alive);
   void enter_phase(Phase phase, Duration timeout);
   void set_buffered_bytes(size_t byte_count);

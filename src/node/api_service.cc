@@ -21,7 +21,6 @@ namespace {
 namespace protobuf = google::protobuf;
 
 constexpr Duration kDefaultTimeout = 3s;
-constexpr Duration kMaxTimeout = 60s;
 // Any token may make a read-only admin call, and a controller then parses it on its event loop.
 constexpr size_t kMaxReadOnlyAdminBytes = size_t{64} << 10;
 
@@ -203,7 +202,7 @@ tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_request(
         {{"accept-post", supported}}));
   }
   Result<CallPointer> call = parse_call(head, route->second, *codec);
-  if (!call) return tl::unexpected(make_error_response(call.error()));
+  if (!call) return refuse_request(head, call.error());
 
   BodyHandler handle_body = [this, handler = route->second.handler, call = *call](std::string body,
                                                                                   HttpResponder respond) {
@@ -243,11 +242,30 @@ Result<std::shared_ptr<const Credential>> ApiService::authenticate(const HttpHea
   return credential;
 }
 
+tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::refuse_request(const HttpRequest& head,
+                                                                                const Error& error) {
+  if (!error.depends_on_map) return tl::unexpected(make_error_response(error));
+  const Duration timeout = parse_timeout(head.headers).value_or(kDefaultTimeout);
+  const RequestContext context{.deadline =
+                                   runtime_.now() + timeout - get_reply_margin(WorkClass::kCounter, timeout)};
+  BodyHandler send_refusal = [this, context, headers = head.headers](const std::string&,
+                                                                     const HttpResponder& respond) {
+    backend_.confirm_map(context, lifetime_.bind([this, headers, respond](const Result<>& confirmed) {
+      // If the token has become known, the client must resend the skipped body.
+      const auto credential = authenticate(headers);
+      respond(make_error_response(confirmed && !credential ? credential.error()
+                                                           : make_unconfirmed_map_error().value()));
+    }));
+  };
+  send_refusal.ignores_body = true;
+  return send_refusal;
+}
+
 tl::expected<HttpHandler::BodyHandler, HttpResponse> ApiService::accept_metrics_request(
     const HttpRequest& head) {
   if (head.method != "GET") return tl::unexpected(make_method_refusal(head, "GET"));
   const auto credential = authenticate(head.headers);
-  if (!credential) return tl::unexpected(make_error_response(credential.error()));
+  if (!credential) return refuse_request(head, credential.error());
   if (has_prefixes(**credential))
     return tl::unexpected(make_error_response(make_prefix_refusal(**credential, "/metrics")));
   return [this](const std::string&, HttpResponder respond) {
@@ -491,11 +509,21 @@ Result<> ApiService::handle_admin_call(RpcCall& call, RpcCall::Message& message)
   forwarded.set_request(message.SerializeAsString());
   forwarded.set_token_name(call.credential->name());
   admin_forwarder_.forward_call(std::move(forwarded), call.context.deadline,
-                                [call = call.shared_from_this()](Result<std::string> reply) {
-                                  reply ? call->send_serialized_message(std::move(*reply))
+                                [this, call = call.shared_from_this()](Result<std::string> reply) {
+                                  reply ? send_admin_reply(call, std::move(*reply))
                                         : call->send_error(reply.error());
                                 });
   return {};
+}
+
+void ApiService::send_admin_reply(const CallPointer& call, std::string reply) {
+  v1::ChangeResponse change;
+  if (call->method.name() != "CreateToken" || !change.ParseFromString(reply))
+    return call->send_serialized_message(std::move(reply));
+  // Nodes that all lack the token would confirm each other's map. The token exists even if this wait fails.
+  backend_.wait_for_map_propagation(
+      call->context, change.map_revision(),
+      [call, reply = std::move(reply)](const Result<>&) { call->send_serialized_message(reply); });
 }
 
 }  // namespace twinstore

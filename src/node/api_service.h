@@ -48,6 +48,8 @@ class ApiService : public HttpHandler {
 
   [[nodiscard]] HttpResponse serve_page(const HttpRequest& head, std::string_view path) const;
   tl::expected<BodyHandler, HttpResponse> accept_metrics_request(const HttpRequest& head);
+  // An unknown token is refused only once the map is confirmed.
+  tl::expected<BodyHandler, HttpResponse> refuse_request(const HttpRequest& head, const Error& error);
   Result<CallPointer> parse_call(const HttpRequest& head, const Route& route, Codec codec);
   Result<CallPointer> admit_call(const HttpRequest& head, const Route& route, CallPointer call);
   void start_call(Handler handler, const CallPointer& call, std::string body);
@@ -71,6 +73,7 @@ class ApiService : public HttpHandler {
   Result<> handle_list_restores(RpcCall& call, RpcCall::Message& message);
   Result<> handle_get_statistics(RpcCall& call, RpcCall::Message& message);
   Result<> handle_admin_call(RpcCall& call, RpcCall::Message& message);
+  void send_admin_reply(const CallPointer& call, std::string reply);
 
   Runtime& runtime_;
   RecordBackend& backend_;

@@ -12,9 +12,6 @@
 namespace twinstore {
 namespace {
 
-// A feed that withholds an older change is not caught up. On a busy ledger it always withholds a newer one.
-constexpr Duration kMaxCaughtUpDelay = 100ms;
-
 struct DecodedEntry {
   wire::ChangeReadReply part;
   // For each change of `part`, whether a later add may keep its version.
@@ -121,10 +118,10 @@ void ChangeReplyBuilder::add_entry(const LogEntry& entry) {
   reply_.set_status(wire::ChangeReadReply::STATUS_OK);
 }
 
-wire::ChangeReadReply ChangeReplyBuilder::take_reply(LogIndex last_index, Timestamp now) {
+wire::ChangeReadReply ChangeReplyBuilder::take_reply(LogIndex last_index, Timestamp overdue_version) {
   reply_.set_has_more(!has_unresolved_changes() && reply_.index() < last_index);
   for (const auto& [key, change] : unresolved_changes_) {
-    if (change.version + kMaxCaughtUpDelay / 1us < now) reply_.set_has_more(true);
+    if (change.version < overdue_version) reply_.set_has_more(true);
     if (change.previous_change_count >= reply_.changes_size()) continue;
     reply_.mutable_changes()->erase(reply_.changes().begin() + change.previous_change_count,
                                     reply_.changes().end());

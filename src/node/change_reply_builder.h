@@ -23,7 +23,8 @@ class ChangeReplyBuilder {
   [[nodiscard]] LogIndex get_next_index() const { return next_index_; }
   [[nodiscard]] const wire::ChangeRead& get_read() const { return read_; }
   // The reply ends before the first entry with an unresolved change. The log ends at `last_index`.
-  wire::ChangeReadReply take_reply(LogIndex last_index, Timestamp now);
+  // A reply that withholds a change below `overdue_version` is not caught up.
+  wire::ChangeReadReply take_reply(LogIndex last_index, Timestamp overdue_version);
 
  private:
   struct UnresolvedChange {

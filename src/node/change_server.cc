@@ -9,6 +9,8 @@ constexpr Duration kCloseInterval = 2s;
 constexpr size_t kMaxLogReadBytes = size_t{512} << 10;
 // A reader that is not caught up asks again at once, even if the next change is withheld.
 constexpr Duration kWithheldReplyDelay = 100ms;
+// A feed that withholds an older change is not caught up. On a busy ledger it always withholds a newer one.
+constexpr Duration kMaxCaughtUpDelay = 100ms;
 
 }  // namespace
 
@@ -63,7 +65,8 @@ void ChangeServer::read_entries(NodeId sender, const std::shared_ptr<ChangeReply
     const bool has_unread_entries = builder->get_next_index() <= last;
     if (builder->has_unresolved_changes() && !entries.empty() && has_unread_entries)
       return read_entries(sender, builder, is_current_owner);
-    wire::ChangeReadReply reply = builder->take_reply(last, clock_.generate_timestamp());
+    wire::ChangeReadReply reply =
+        builder->take_reply(last, clock_.estimate_past_timestamp(kMaxCaughtUpDelay));
     if (reply.status() == wire::ChangeReadReply::STATUS_OK && reply.index() == builder->get_read().index()) {
       if (!is_current_owner) reply.set_status(wire::ChangeReadReply::STATUS_NOT_READY);
       if (has_unread_entries) reply.set_status(wire::ChangeReadReply::STATUS_TRIMMED);

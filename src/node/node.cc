@@ -10,6 +10,8 @@ namespace {
 // In reports.
 constexpr uint64_t kRepairReportPeriod = 20;
 constexpr uint64_t kOutlineSendPeriod = 20;
+// All members of a commit log may be down.
+constexpr Duration kMapPropagationTimeout = 2s;
 
 std::set<NodeId> list_working_peers(const ClusterMap& map, NodeId node) {
   std::set<NodeId> peers;
@@ -88,20 +90,29 @@ bool Node::is_slow() const {
 }
 
 bool Node::is_map_recent() {
-  return clock_.generate_timestamp() <= leases_.get_map_confirmation() + options_.timing.lease_duration / 1us;
+  return leases_.get_map_confirmation_time() >= runtime_.now() - options_.timing.lease_duration;
 }
 
 void Node::confirm_map(RequestContext context, Completion<> done) {
-  wait_for_map_confirmation(context, clock_.generate_timestamp(), std::move(done));
+  // This node may be isolated, and the client needs the rest of its timeout to fail over.
+  context.deadline = std::min(context.deadline, runtime_.now() + options_.timing.lease_duration);
+  const Timestamp timestamp = clock_.generate_timestamp();
+  wait_for_map_confirmation(
+      context, [this, timestamp] { return leases_.get_map_confirmation() >= timestamp; }, std::move(done));
 }
 
-void Node::wait_for_map_confirmation(RequestContext context, Timestamp timestamp, Completion<> done) {
-  if (leases_.get_map_confirmation() >= timestamp) return done({});
-  // This node may be isolated, and the client needs the rest of its timeout to fail over.
-  const bool is_overdue = clock_.generate_timestamp() > timestamp + options_.timing.lease_duration / 1us;
-  if (is_overdue || is_due(context, runtime_.now())) return done(make_unconfirmed_map_error());
-  runtime_.schedule(kTickInterval, lifetime_.bind([this, context, timestamp, done = std::move(done)] {
-    wait_for_map_confirmation(context, timestamp, done);
+void Node::wait_for_map_propagation(RequestContext context, Revision revision, Completion<> done) {
+  context.deadline = std::min(context.deadline, runtime_.now() + kMapPropagationTimeout);
+  wait_for_map_confirmation(
+      context, [this, revision] { return leases_.has_revision_reached_logs(revision); }, std::move(done));
+}
+
+void Node::wait_for_map_confirmation(RequestContext context, const std::function<bool()>& is_confirmed,
+                                     Completion<> done) {
+  if (is_confirmed()) return done({});
+  if (is_due(context, runtime_.now())) return done(make_unconfirmed_map_error());
+  runtime_.schedule(kTickInterval, lifetime_.bind([this, context, is_confirmed, done = std::move(done)] {
+    wait_for_map_confirmation(context, is_confirmed, done);
   }));
 }
 

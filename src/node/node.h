@@ -55,7 +55,9 @@ class Node final : public PeerHandler, private RecordBackend {
   [[nodiscard]] bool is_slow() const override;
   [[nodiscard]] bool is_map_recent() override;
   void confirm_map(RequestContext context, Completion<> done) override;
-  void wait_for_map_confirmation(RequestContext context, Timestamp timestamp, Completion<> done);
+  void wait_for_map_propagation(RequestContext context, Revision revision, Completion<> done) override;
+  void wait_for_map_confirmation(RequestContext context, const std::function<bool()>& is_confirmed,
+                                 Completion<> done);
   void get(RequestContext context, v1::GetRequest request, Completion<v1::GetResponse> done) override;
   void commit(RequestContext context, v1::CommitRequest request,
               Completion<v1::CommitResponse> done) override;

@@ -19,6 +19,11 @@ class RecordBackend {
   [[nodiscard]] virtual bool is_map_recent() { return true; }
   // Succeeds once the map is known to hold every keyspace that had a commit before this call.
   virtual void confirm_map(RequestContext /*context*/, Completion<> done) { done({}); }
+  // Succeeds once no node's confirm_map() can succeed with a map before `revision`.
+  virtual void wait_for_map_propagation(RequestContext /*context*/, Revision /*revision*/,
+                                        Completion<> done) {
+    done({});
+  }
   // A suspended or removed node is about to stop. It takes no record calls, so it leaves no orphaned prepare.
   [[nodiscard]] virtual bool is_suspended() const { return false; }
   // A slow node serves every call, and asks clients and load balancers to use another node.

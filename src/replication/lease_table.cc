@@ -109,6 +109,8 @@ void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time 
   // A peer that answers, but lets this node neither read nor write, must be evicted like a silent one.
   if (!peer.is_data_lane_stalled && now - peer.late_since.value_or(now) < kMaxLatePeriod)
     peer.reachable_until = std::max(peer.reachable_until, request_time + timing_.suspicion_timeout);
+  if (heartbeat.map_revision() <= map_.get_revision())
+    peer.confirmed_time = std::max(peer.confirmed_time, request_time);
   peer.round_trip_time = std::max(0ns, now - request_time - heartbeat.echo_delay_us() * 1us);
   peer.round_trip_samples[peer.echo_count++ % kRoundTripSampleCount] = peer.round_trip_time;
   if (heartbeat.map_revision() <= map_.get_revision())
@@ -191,18 +193,20 @@ std::optional<Time> LeaseTable::find_next_release_time() const {
 
 // A new volume serves only after the owner of every commit log has applied the map that created it, and a log
 // gets another owner only after one of its members has applied a later map. One log is therefore enough.
-Timestamp LeaseTable::get_map_confirmation() const {
-  Timestamp confirmation = 0;
+template <typename Value>
+Value LeaseTable::find_confirmed_value(Value Peer::* field, Value own_value) const {
+  static const Peer kUnknownPeer;
+  Value confirmation = kUnknownPeer.*field;
   for (const auto& [id, log] : map_.get_commit_logs()) {
-    std::optional<Timestamp> lowest;
+    std::optional<Value> lowest;
     for (const wire::Member& member : log.config().members()) {
       const NodeId node = map_.get_disk(member.disk()).node();
       const auto peer = peers_.find(node);
-      const Timestamp confirmed =
-          node == node_ ? sent_timestamp_ : (peer == peers_.end() ? 0 : peer->second.confirmed_timestamp);
+      const Value confirmed =
+          node == node_ ? own_value : (peer == peers_.end() ? kUnknownPeer : peer->second).*field;
       lowest = std::min(lowest.value_or(confirmed), confirmed);
     }
-    confirmation = std::max(confirmation, lowest.value_or(0));
+    confirmation = std::max(confirmation, lowest.value_or(confirmation));
   }
   return confirmation;
 }
@@ -217,6 +221,25 @@ Duration LeaseTable::get_unreachable_duration(NodeId node) const {
   const auto found = peers_.find(node);
   // Measured at the last send, so that a pause of this node does not make its peers look unreachable.
   return found == peers_.end() ? 0ns : std::max(0ns, last_send_time_ - found->second.reachable_until);
+}
+
+Timestamp LeaseTable::get_map_confirmation() const {
+  return find_confirmed_value(&Peer::confirmed_timestamp, sent_timestamp_);
+}
+
+Time LeaseTable::get_map_confirmation_time() const {
+  return find_confirmed_value(&Peer::confirmed_time, last_send_time_);
+}
+
+bool LeaseTable::has_revision_reached_logs(Revision revision) const {
+  const auto has_applied = [&](const wire::Member& member) {
+    const NodeId node = map_.get_disk(member.disk()).node();
+    const auto peer = peers_.find(node);
+    return node == node_ || (peer != peers_.end() && peer->second.applied_revision >= revision);
+  };
+  return map_.get_revision() >= revision && std::ranges::all_of(map_.get_commit_logs(), [&](const auto& log) {
+           return std::ranges::any_of(log.second.config().members(), has_applied);
+         });
 }
 
 std::vector<NodeId> LeaseTable::get_silent_nodes(Duration timeout) const {

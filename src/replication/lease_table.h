@@ -40,6 +40,12 @@ class LeaseTable {
   // The next expiry of a grant from before the current revision, which may release a volume.
   [[nodiscard]] std::optional<Time> find_next_release_time() const;
 
+  // Whether every commit log has a member that has applied `revision`. No earlier map is confirmed after
+  // that.
+  [[nodiscard]] bool has_revision_reached_logs(Revision revision) const;
+  // When this node sent the heartbeat of get_map_confirmation(). Durations need this, because timestamps
+  // advance slowly after the wall clocks step back.
+  [[nodiscard]] Time get_map_confirmation_time() const;
   // A timestamp of this node's clock. A keyspace that this node's map lacks had no commit when the clock
   // reached it, and its commits get higher ones (L16).
   [[nodiscard]] Timestamp get_map_confirmation() const;
@@ -82,6 +88,8 @@ class LeaseTable {
     Time receive_time{};
     Timestamp timestamp = 0;
 
+    // When this node sent `confirmed_timestamp`.
+    Time confirmed_time = Time::min();
     // This node's latest timestamp that the peer had observed while its map was no later than this node's.
     Timestamp confirmed_timestamp = 0;
     // See has_excluded_verdicts().
@@ -105,6 +113,9 @@ class LeaseTable {
     std::deque<Grant> issued_grants;
   };
 
+  // The highest value of `field` that all members of one commit log have reached.
+  template <typename Value>
+  Value find_confirmed_value(Value Peer::* field, Value own_value) const;
   void handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time now);
   void record_issued_grant(Peer& peer, Time now);
   void accept_pending_grant(Peer& peer) const;

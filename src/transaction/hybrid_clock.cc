@@ -22,6 +22,12 @@ Timestamp HybridClock::generate_timestamp() {
   return latest_;
 }
 
+Timestamp HybridClock::estimate_past_timestamp(Duration age) const {
+  const Timestamp current = get_current_micros();
+  const bool is_slow = current > get_agreed_micros() + kMaxDriftMicros;
+  return current - std::min<Timestamp>(current, age / (is_slow ? kSlowTickDuration : 1us));
+}
+
 void HybridClock::observe(Timestamp timestamp) {
   if (timestamp > latest_ + kMaxDriftMicros && timestamp > get_current_micros() + kMaxDriftMicros)
     jump_time_ = runtime_.now();

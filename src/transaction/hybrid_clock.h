@@ -21,6 +21,8 @@ class HybridClock {
 
   // Greater than every timestamp generated or observed so far.
   Timestamp generate_timestamp();
+  // About what generate_timestamp() returned `age` ago, at the rate at which timestamps advance now.
+  [[nodiscard]] Timestamp estimate_past_timestamp(Duration age) const;
   void observe(Timestamp timestamp);
   // The other nodes that the map shows as working. Until one's clock is known, it may be any time.
   void set_expected_peers(std::set<NodeId> peers) { expected_peers_ = std::move(peers); }
@@ -31,6 +33,8 @@ class HybridClock {
   [[nodiscard]] uint64_t get_jump_age_ms() const;
 
  private:
+  static constexpr Duration kSlowTickDuration = 10us;
+
   struct PeerClock {
     Time arrival_time{};
     // Bounds of its wall clock minus this node's monotonic clock.
@@ -43,7 +47,7 @@ class HybridClock {
   // The next timestamp.
   [[nodiscard]] Timestamp get_current_micros() const;
   // While timestamps are ahead of the median they follow this clock, so they still order commits by time.
-  [[nodiscard]] int64_t get_slow_micros() const { return runtime_.now() / 10us; }
+  [[nodiscard]] int64_t get_slow_micros() const { return runtime_.now() / kSlowTickDuration; }
 
   const Runtime& runtime_;
   Timestamp latest_ = 0;

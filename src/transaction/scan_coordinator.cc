@@ -487,7 +487,7 @@ void ScanCoordinator::tick() {
     // An isolated node reaches the owners in its outdated map, which never answer. The client must fail over.
     if ((!scan.cursor || scan.confirmation_timestamp) &&
         now >= scan.snapshot_start_time + kIsolationTimeout &&
-        context_.leases.get_map_confirmation() + kIsolationTimeout / 1us < clock_.generate_timestamp()) {
+        context_.leases.get_map_confirmation_time() < now - kIsolationTimeout) {
       finish_scan(entry, make_unconfirmed_map_error());
       continue;
     }

@@ -20,10 +20,11 @@ struct EchoHandler : HttpHandler {
     if (head.target == "/refuse") return tl::unexpected(HttpResponse{429, {}, "refused"});
     last_head = head;
     BodyHandler handle_body = [this, target = head.target](std::string body, HttpResponder respond) {
-      if (target == "/hold") return held_responders.push_back(std::move(respond));
+      if (target.starts_with("/hold")) return held_responders.push_back(std::move(respond));
       respond({200, {{"x-text", "a\r\nb"}}, std::move(body)});
     };
     if (head.target == "/report") handle_body.priority = WorkClass::kReport;
+    handle_body.ignores_body = head.target == "/hold-without-body";
     handle_body.record_refusal = [this](const Error&) { ++refusal_count; };
     handle_body.record_stall = [this] { ++stall_count; };
     ++accepted_count;
@@ -171,6 +172,19 @@ TEST_F(HttpTest, RefusesMalformedRequests) {
   EXPECT_THAT(
       read_until_closed("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" + std::string(20000, 'h')),
       HasSubstr("16384 bytes"));
+}
+
+TEST_F(HttpTest, DeferredRefusalNeedsNoBufferSpace) {
+  start_server({.max_buffered_bytes = 1000});
+  for (const size_t body_size : {2000, 4000000}) {
+    const auto connection =
+        send_raw(format_post("/hold-without-body", std::string(body_size, 'b')) + format_post("/", "next"));
+    ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));
+    std::exchange(handler.held_responders, {})[0]({401, {}, "refused"});
+    ASSERT_TRUE(wait_until([&] { return connection->is_closed || connection->received.ends_with("next"); }));
+    EXPECT_THAT(connection->received, StartsWith("HTTP/1.1 401"));
+    EXPECT_EQ(connection->received.ends_with("next"), body_size == 2000);
+  }
 }
 
 TEST_F(HttpTest, HeadResponseHasNoBody) {

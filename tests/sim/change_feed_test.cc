@@ -161,9 +161,12 @@ TEST_P(ChangeFeedTest, IsExactOrExpiresUnderRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangeFeedTest, testing::Range<uint64_t>(1, 21));
 
-using AbortedAddTest = ScenarioTest;
+// The parameter is the step of all wall clocks before the adds.
+class AbortedAddTest : public ScenarioTest, public testing::WithParamInterface<Duration> {};
 
-TEST_F(AbortedAddTest, FeedWithholdsNoChangeAfterAConcurrentAddTimesOut) {
+INSTANTIATE_TEST_SUITE_P(Steps, AbortedAddTest, testing::Values<Duration>(0s, -60s));
+
+TEST_P(AbortedAddTest, FeedWithholdsNoChangeAfterAConcurrentAddTimesOut) {
   start_cluster({.keyspaces = {{"north", kNorth, 8}, {"south", kSouth, 1}}, .scrub_interval = 24h});
   Client& client = get_cluster().add_client(kNorth);
   v1::ReadChangesRequest read;
@@ -175,6 +178,8 @@ TEST_F(AbortedAddTest, FeedWithholdsNoChangeAfterAConcurrentAddTimesOut) {
         .value();
   };
   read.set_token(read_page().next_token());
+  for (const PeerId peer : get_cluster().list_peers())
+    get_cluster().get_machine(peer).set_wall_clock_skew(GetParam());
   run_for(100ms);
   const FaultId lost_locks = get_cluster().get_network().add_fault(
       {.sources = get_cluster().list_nodes(kNorth),
