@@ -27,6 +27,11 @@ void add_mutation(const v1::Record& record, v1::CommitRequest& request) {
   }
 }
 
+bool are_all_absent(const v1::GetResponse& stored) {
+  return std::ranges::all_of(stored.records(),
+                             [](const v1::Record& record) { return record.version() == 0; });
+}
+
 }  // namespace
 
 bool is_same_value(const v1::Value& left, const v1::Value& right) {
@@ -155,56 +160,71 @@ Result<ImportCounts> Importer::write_batch(std::span<const Row> rows) {
   });
 }
 
-Result<v1::CommitResponse> Importer::insert_rows(std::span<const Row> rows) const {
-  v1::CommitRequest request;
-  request.set_transaction_id(job_id_ + client_.generate_transaction_id());
-  for (const Row& row : rows) {
-    v1::Condition& condition = *request.add_conditions();
-    condition.set_key(row.record.key());
-    condition.set_version(0);
-    add_mutation(row.record, request);
+Result<v1::GetResponse> Importer::read_rows(std::span<const Row> rows) {
+  if (is_inserting_ && std::ranges::all_of(rows, [](const Row& row) { return row.record.has_value(); })) {
+    v1::GetResponse absent;
+    for (const Row& row : rows) absent.add_records()->set_key(row.record.key());
+    return absent;
   }
-  return client_.commit(request, options_);
+  v1::GetRequest request;
+  size_t byte_count = 0;
+  for (const Row& row : rows) {
+    request.add_keys(row.record.key());
+    byte_count += row.record.ByteSizeLong();
+  }
+  Result<v1::GetResponse> stored =
+      read_window_.run_call(byte_count, [&] { return client_.get(request, options_); });
+  if (stored) is_inserting_ = are_all_absent(*stored);
+  return stored;
+}
+
+ImportCounts Importer::plan_commit(std::span<const Row> rows, const v1::GetResponse& stored,
+                                   v1::CommitRequest& request) const {
+  ImportCounts counts;
+  // Only written rows need a condition. One on a skipped row would let a busy record starve the batch.
+  request.clear_conditions();
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const v1::Record& record = stored.records().at(static_cast<int>(index));
+    if (is_same_value(record.value(), rows[index].record.value())) {
+      ++counts.unchanged_count;
+    } else if (record.version() != 0 && !should_overwrite_) {
+      counts.add_counts({.conflict_count = 1, .first_conflict_line = rows[index].line_number});
+    } else {
+      ++counts.written_count;
+      v1::Condition& condition = *request.add_conditions();
+      condition.set_key(record.key());
+      condition.set_version(record.version());
+      add_mutation(rows[index].record, request);
+    }
+  }
+  return counts;
 }
 
 Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
-  if (is_inserting_ && std::ranges::all_of(rows, [](const Row& row) { return row.record.has_value(); })) {
-    const Result<v1::CommitResponse> inserted = insert_rows(rows);
-    if (!inserted) return tl::unexpected(inserted.error());
-    if (inserted->outcome() == v1::OUTCOME_COMMITTED)
-      return ImportCounts{.written_count = rows.size(), .max_version = inserted->version()};
-  }
-  ImportCounts counts;
-  Transaction transaction;
-  transaction.id = job_id_ + client_.generate_transaction_id();
-  for (const Row& row : rows) transaction.keys.push_back(row.record.key());
-  transaction.build_mutations = [&](const v1::GetResponse& stored, v1::CommitRequest& request) -> Result<> {
-    counts = {};
-    // Only written rows need a condition. One on a skipped row would let a busy record starve the batch.
-    google::protobuf::RepeatedPtrField<v1::Condition> conditions;
-    conditions.Swap(request.mutable_conditions());
-    // The id is never run again, so the keyspaces of skipped rows need no outcome.
-    request.set_omits_condition_keyspaces(true);
-    is_inserting_ =
-        std::ranges::all_of(stored.records(), [](const v1::Record& record) { return record.version() == 0; });
-    for (size_t index = 0; index < rows.size(); ++index) {
-      const v1::Record& record = stored.records().at(static_cast<int>(index));
-      if (is_same_value(record.value(), rows[index].record.value())) {
-        ++counts.unchanged_count;
-      } else if (record.version() != 0 && !should_overwrite_) {
-        counts.add_counts({.conflict_count = 1, .first_conflict_line = rows[index].line_number});
-      } else {
-        ++counts.written_count;
-        *request.add_conditions() = conditions.at(static_cast<int>(index));
-        add_mutation(rows[index].record, request);
-      }
-    }
-    return {};
+  v1::CommitRequest first_request;
+  Result<ImportCounts> counts = read_rows(rows).map(
+      [&](const v1::GetResponse& stored) { return plan_commit(rows, stored, first_request); });
+  if (!counts || counts->written_count == 0) return counts;
+  first_request.set_transaction_id(job_id_ + client_.generate_transaction_id());
+  const auto commit_batch = [&]() -> Result<v1::CommitResponse> {
+    Result<v1::CommitResponse> response = client_.commit(first_request, options_);
+    if (!response || response->outcome() == v1::OUTCOME_COMMITTED) return response;
+    Transaction transaction;
+    transaction.id = job_id_ + client_.generate_transaction_id();
+    for (const Row& row : rows) transaction.keys.push_back(row.record.key());
+    transaction.build_mutations = [&](const v1::GetResponse& stored, v1::CommitRequest& request) -> Result<> {
+      // The id is never run again, so the keyspaces of skipped rows need no outcome.
+      request.set_omits_condition_keyspaces(true);
+      is_inserting_ = are_all_absent(stored);
+      counts = plan_commit(rows, stored, request);
+      return {};
+    };
+    return client_.run_transaction(std::move(transaction), options_);
   };
-  return client_.run_transaction(std::move(transaction), options_)
+  return write_window_.run_call(first_request.ByteSizeLong(), commit_batch)
       .map([&](const v1::CommitResponse& response) {
-        if (counts.written_count > 0) counts.max_version = response.version();
-        return counts;
+        if (counts->written_count > 0) counts->max_version = response.version();
+        return *counts;
       });
 }
 

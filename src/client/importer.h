@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "client/blocking_client.h"
+#include "client/transfer_window.h"
 
 namespace twinstore {
 
@@ -75,8 +76,11 @@ class Importer {
   [[nodiscard]] Result<ImportCounts> run_batch(std::span<const Row> rows);
   [[nodiscard]] Result<ImportCounts> write_batch(std::span<const Row> rows);
   [[nodiscard]] Result<ImportCounts> commit_rows(std::span<const Row> rows);
-  // Commits `rows` without reading them first. Its condition fails if any of their keys exists.
-  [[nodiscard]] Result<v1::CommitResponse> insert_rows(std::span<const Row> rows) const;
+  // Returns the stored records of `rows`, or presumes that they are absent if that writes every row.
+  [[nodiscard]] Result<v1::GetResponse> read_rows(std::span<const Row> rows);
+  // Sets the conditions and mutations of `request` for the rows that must be written.
+  ImportCounts plan_commit(std::span<const Row> rows, const v1::GetResponse& stored,
+                           v1::CommitRequest& request) const;
 
   BlockingClient& client_;
   CallOptions options_;
@@ -89,8 +93,11 @@ class Importer {
   std::optional<Error> first_error_;
   // The latest busy refusal that has not been reported.
   std::string busy_message_;
-  // None of the last batch's keys existed, so the next batch tries insert_rows().
+  // None of the last batch's keys existed, so the next batch is not read first.
   std::atomic<bool> is_inserting_ = false;
+  // The two directions of a link may have different rates, and a rerun uses only one at first.
+  TransferWindow read_window_{options_.timeout};
+  TransferWindow write_window_{options_.timeout};
   // Last, because destroying them waits for the unfinished batches.
   std::map<std::string, std::vector<Partition>, std::less<>> keyspace_partitions_;
   std::deque<Batch> batches_;

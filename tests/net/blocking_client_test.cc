@@ -56,11 +56,16 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
           return respond({403,
                           {{"twinstore-not-applied", "true"}, {"content-type", "application/json"}},
                           R"({"code": "permission_denied"})"});
-        loop.schedule(500ms, [respond] { respond({}); });
+        v1::ReadChangesResponse page;
+        page.set_is_caught_up(true);
+        loop.schedule(500ms, [respond, page] { respond({200, {}, page.SerializeAsString()}); });
       };
     }
-    return [target = head.target](const std::string& body, const HttpResponder& respond) {
-      respond({200, {}, build_response(target, body)});
+    return [this, target = head.target](const std::string& body, const HttpResponder& respond) {
+      uplink_idle_time =
+          std::max(uplink_idle_time, loop.now()) + upload_time_per_byte.load() * std::ssize(body);
+      loop.schedule(uplink_idle_time - loop.now(),
+                    [respond, reply = build_response(target, body)] { respond({200, {}, reply}); });
     };
   }
   [[nodiscard]] HandlerLoad get_load() const override { return HandlerLoad::kNormal; }
@@ -83,6 +88,9 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
 
   const CallOptions call_options{.timeout = 60s};
   int page_request_count = 0;
+  // All requests share one modelled uplink.
+  std::atomic<Duration> upload_time_per_byte{};
+  Time uplink_idle_time{};
   ClientConfig config;
   std::unique_ptr<HttpServer> server;
   std::unique_ptr<BlockingClient> client;
@@ -130,6 +138,23 @@ TEST_F(BlockingClientTest, CallInAForkedChildFails) {
   ASSERT_EQ(waitpid(child, &status, 0), child);
   EXPECT_EQ(status, 0);
   EXPECT_TRUE(client->get(request, call_options));
+}
+
+TEST_F(BlockingClientTest, ImportSucceedsOnAnUplinkThatCannotCarryAllBatchesWithinTheTimeout) {
+  // The upload takes 12 s.
+  constexpr uint64_t kRowCount = 12000;
+  upload_time_per_byte = 1us;
+  Importer importer(*client, {.timeout = 9s}, "job-", false, [](const std::string&) {});
+  for (uint64_t index = 0; index < 4 * kRowCount; ++index) {
+    v1::Record record;
+    record.set_key(fmt::format("north/{}", index));
+    // As in a rerun, the first rows are unchanged, so their batches say nothing about the uplink.
+    if (index >= 3 * kRowCount) record.mutable_value()->mutable_data()->resize(1000);
+    ASSERT_TRUE(importer.add_row(index + 1, record));
+  }
+  const Result<> finished = importer.finish_import();
+  ASSERT_TRUE(finished) << finished.error().message;
+  EXPECT_EQ(importer.get_counts().written_count, kRowCount);
 }
 
 TEST_F(BlockingClientTest, ImportSkipsTheRowOfABusyRecord) {

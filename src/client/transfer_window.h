@@ -1,0 +1,44 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <mutex>
+
+#include "common/runtime.h"
+
+namespace twinstore {
+
+// Limits the bytes of concurrent calls to what the link transfers in a fraction of their timeout. Otherwise
+// calls that share a slow link would all time out together. Thread-safe.
+class TransferWindow {
+ public:
+  explicit TransferWindow(Duration call_timeout);
+
+  // Waits until `byte_count` fits the window or no other call is in flight, and returns the Result of `call`.
+  template <typename Call>
+  auto run_call(size_t byte_count, const Call& call) {
+    const Transfer transfer = start_transfer(byte_count);
+    auto result = call();
+    finish_transfer(transfer, result.has_value());
+    return result;
+  }
+
+ private:
+  struct Transfer {
+    size_t byte_count = 0;
+    std::chrono::steady_clock::time_point start_time;
+    uint64_t delivered_bytes_at_start = 0;
+  };
+
+  Transfer start_transfer(size_t byte_count);
+  void finish_transfer(const Transfer& transfer, bool is_delivered);
+
+  const Duration target_duration_;
+  std::mutex mutex_;
+  std::condition_variable transfer_finished_;
+  size_t window_bytes_;
+  size_t in_flight_bytes_ = 0;
+  uint64_t delivered_bytes_ = 0;
+};
+
+}  // namespace twinstore
