@@ -231,7 +231,7 @@ class JobUndo {
               complete_version = page.complete_version();
               return !is_last_page(page);
             },
-            options_.call_options)
+            options_.call_options, /*fails_when_stalled=*/true)
         .map([&] { return complete_version; });
   }
 

@@ -70,7 +70,9 @@ Result<int> print_changes(ChangesArguments arguments, const ClientArguments& cli
   const Result<bool> should_continue = first_page.and_then(print_page);
   if (!should_continue.value_or(false)) return should_continue.map([](bool) { return 0; });
   arguments.request.set_token(first_page->next_token());
-  return (*client)->follow_changes(arguments.request, print_page, options).map([] { return 0; });
+  return (*client)
+      ->follow_changes(arguments.request, print_page, options, arguments.stops_when_caught_up)
+      .map([] { return 0; });
 }
 
 void add_changes_command(CLI::App& app) {

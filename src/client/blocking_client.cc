@@ -135,11 +135,32 @@ Result<v1::ReadChangesResponse> BlockingClient::read_changes(const v1::ReadChang
 
 Result<> BlockingClient::follow_changes(
     v1::ReadChangesRequest request,
-    const std::function<Result<bool>(const v1::ReadChangesResponse&)>& handle_page, CallOptions options) {
+    const std::function<Result<bool>(const v1::ReadChangesResponse&)>& handle_page, CallOptions options,
+    bool fails_when_stalled) {
   constexpr Duration kMaxPageTimeout = 600s;
+  // A working feed's complete_version advances every 2 s.
+  constexpr Duration kMinStallTimeout = 10s;
   const Duration initial_timeout = options.timeout;
+  uint64_t complete_version = 0;
+  Duration stall_duration{};
   while (true) {
+    if (fails_when_stalled && stall_duration >= std::max(initial_timeout, kMinStallTimeout)) {
+      return make_error(ErrorCode::kDeadlineExceeded,
+                        "the change feed's completeVersion has not advanced for {} s; a volume may be "
+                        "unavailable or refuse writes, which `twinstore status` shows",
+                        stall_duration / 1s);
+    }
+    const auto start_time = std::chrono::steady_clock::now();
     const Result<v1::ReadChangesResponse> page = read_changes(request, options);
+    const Duration read_duration = std::chrono::steady_clock::now() - start_time;
+    if (page && page->complete_version() > complete_version) {
+      complete_version = page->complete_version();
+      stall_duration = {};
+    } else if (page ? page->is_caught_up() : page.error().code == ErrorCode::kUnavailable) {
+      stall_duration += read_duration + kChangePollInterval;
+    } else if (page && page->next_token() == request.token()) {
+      stall_duration += read_duration;
+    }
     if (!page && is_transient(page.error())) {
       // A slow link may need longer for a large page.
       if (page.error().code == ErrorCode::kDeadlineExceeded && options.timeout < kMaxPageTimeout)

@@ -44,10 +44,12 @@ class BlockingClient {
                                                CallOptions options = {});
   // Passes each page of a change feed to `handle_page`, until that returns false or an error. It pauses
   // while the feed is caught up, or the cluster is busy or unreachable. It fails with kAborted once the
-  // position has expired.
+  // position has expired. A reader that waits for a complete_version sets `fails_when_stalled`: the call then
+  // fails with kDeadlineExceeded once that has not advanced for `options.timeout`, and at least 10 s, not
+  // counting the time spent on a backlog or a busy cluster.
   Result<> follow_changes(v1::ReadChangesRequest request,
                           const std::function<Result<bool>(const v1::ReadChangesResponse&)>& handle_page,
-                          CallOptions options = {});
+                          CallOptions options = {}, bool fails_when_stalled = false);
   // `transaction.build_mutations` runs on the event loop thread, and must not call this client. Its
   // exception is treated as an error that it returns, and is rethrown on the calling thread.
   Result<v1::CommitResponse> run_transaction(Transaction transaction, CallOptions options = {});

@@ -123,6 +123,12 @@ TEST_F(BlockingClientTest, FollowerReceivesAPageThatTakesLongerThanItsTimeout) {
   EXPECT_TRUE(client->follow_changes({}, stop_following, {.timeout = 200ms}));
 }
 
+TEST_F(BlockingClientTest, FollowerFailsWhenTheCompleteVersionStalls) {
+  const auto keep_following = [](const v1::ReadChangesResponse&) -> Result<bool> { return true; };
+  const Result<> result = client->follow_changes({}, keep_following, {.timeout = 10s}, true);
+  EXPECT_EQ(result.error().code, ErrorCode::kDeadlineExceeded);
+}
+
 TEST_F(BlockingClientTest, CallInAForkedChildFails) {
   v1::GetRequest request;
   request.add_keys("north/a");
