@@ -33,7 +33,11 @@ Result<int> print_changes(ChangesArguments arguments, const ClientArguments& cli
   const auto client = client_arguments.create_client();
   if (!client) return tl::unexpected(client.error());
   const CallOptions options = client_arguments.get_call_options();
+  Result<std::shared_ptr<void>> lock;
   if (!arguments.token_file.empty()) {
+    // Each page replaces the token file, so that cannot hold the lock.
+    lock = lock_file(arguments.token_file + ".lock");
+    if (!lock) return tl::unexpected(lock.error());
     const Result<std::string> token = read_file(arguments.token_file);
     if (!token && token.error().code != ErrorCode::kNotFound) return tl::unexpected(token.error());
     arguments.request.set_token(std::string(absl::StripAsciiWhitespace(token.value_or(""))));

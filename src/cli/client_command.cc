@@ -24,7 +24,15 @@ Result<std::unique_ptr<BlockingClient>> ClientArguments::create_client(ClientOpt
     config->home_site = home_site;
   }
   options.verify_unconfirmed_replies = true;
-  return BlockingClient::create(std::move(*config), options);
+  auto client = BlockingClient::create(std::move(*config), options);
+  if (!client || is_priority_final || priority != "batch") return client;
+  const auto routes = retry_while_busy([&] { return (*client)->get_routes(get_call_options()); },
+                                       [](const Error&) { return true; });
+  if (!routes && routes.error().code != ErrorCode::kPermissionDenied) return tl::unexpected(routes.error());
+  // Every token may call GetRoutes, so only the priority can have been refused.
+  if (!routes) priority = "report";
+  is_priority_final = true;
+  return client;
 }
 
 std::shared_ptr<ClientArguments> add_client_options(CLI::App& command, ClientArguments defaults) {
@@ -35,6 +43,7 @@ std::shared_ptr<ClientArguments> add_client_options(CLI::App& command, ClientArg
   command.add_option("--home-site", arguments->home_site, "The site to try first");
   command.add_option("--priority", arguments->priority, "Request priority; if unset, the token's highest")
       ->check(CLI::IsMember({"counter", "batch", "report"}))
+      ->each([arguments](const std::string&) { arguments->is_priority_final = true; })
       ->capture_default_str();
   command.add_option("--timeout", arguments->timeout_seconds, "Seconds per request, retries included")
       ->check(CLI::Range(0.001, 86400.0))

@@ -19,9 +19,11 @@ inline constexpr int kExitOutcomeUnknown = 3;
 struct ClientArguments {
   std::string config_path;
   std::string home_site;
-  std::string priority;
+  // The first create_client() lowers a command's default that is above the token's highest priority.
+  mutable std::string priority;
   double timeout_seconds = 10;
   bool is_json = false;
+  mutable bool is_priority_final = false;
 
   [[nodiscard]] CallOptions get_call_options() const;
   [[nodiscard]] Result<std::unique_ptr<BlockingClient>> create_client(ClientOptions options = {

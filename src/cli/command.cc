@@ -6,6 +6,7 @@
 #include <system_error>
 #include <vector>
 
+#include "cli/termination.h"
 #include "common/version.h"
 
 namespace twinstore {
@@ -24,17 +25,22 @@ void reserve_standard_descriptors() {
   }
 }
 
+bool is_read_command(const CLI::App& command) {
+  const std::string& name = command.get_name();
+  return name == "get" || name == "scan" || name == "export" || name == "changes";
+}
+
 // Exit code 1 says that nothing was applied, so only the commands that read records use it.
 int report_output_error(const CLI::App& command, int error_number) {
-  const std::string& name = command.get_name();
-  const bool is_read_only = name == "get" || name == "scan" || name == "export" || name == "changes";
-  fmt::print(stderr, "twinstore: cannot write standard output: {}{}\n",
+  const bool is_read_only = is_read_command(command);
+  fmt::print(stderr, "twinstore: cannot write standard output: {}{}\n{}",
              std::generic_category().message(error_number),
-             is_read_only ? "" : "; the command may have taken effect");
+             is_read_only ? "" : "; the command may have taken effect", get_exit_advice());
   return is_read_only ? 1 : 3;
 }
 
 Result<int> run_action(const CLI::App& command, const std::function<Result<int>()>& action) {
+  if (!is_read_command(command)) exit_on_broken_pipe();
   try {
     return action().map([&](int exit_code) {
       if (std::fflush(stdout) != 0) return report_output_error(command, errno);

@@ -33,6 +33,8 @@ Result<int> run_follow(const Arguments& arguments, const ClientArguments& client
   FollowOptions options = arguments.follow;
   options.base_interval = convert_days(arguments.base_interval_days);
   options.retention = convert_days(arguments.retention_days);
+  // This settles the priority.
+  if (const auto created = client.create_client(); !created) return tl::unexpected(created.error());
   options.call_options = client.get_call_options();
   return tl::unexpected(
       follow_cluster([&] { return client.create_client(); }, *repository, options, make_backup_observer()));

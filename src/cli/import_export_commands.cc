@@ -3,11 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <deque>
 #include <set>
+#include <tuple>
 #include <unordered_map>
 
 #include "cli/client_command.h"
@@ -109,9 +111,21 @@ Result<LastLineNumbers> find_repeated_keys(const FileArguments& arguments, std::
   });
 }
 
+// The result differs after `path` has been written, replaced or removed.
+auto read_file_identity(const std::string& path) {
+  struct stat status{};
+  std::ignore = stat(path.c_str(), &status);
+  return std::tuple(status.st_dev, status.st_ino, status.st_size, status.st_mtim.tv_sec,
+                    status.st_mtim.tv_nsec);
+}
+
 Result<int> import_file(const FileArguments& arguments) {
   const auto client = arguments.client->create_client({});
   if (!client) return tl::unexpected(client.error());
+  const auto check_file_unchanged = [&, identity = read_file_identity(arguments.path)]() -> Result<> {
+    if (read_file_identity(arguments.path) == identity) return {};
+    return make_error(ErrorCode::kAborted, "{} was modified while import was reading it", arguments.path);
+  };
   std::deque<size_t> key_hashes;
   const Result<uint64_t> row_count = validate_file(arguments, **client, key_hashes);
   const Result<LastLineNumbers> repeated_keys =
@@ -125,6 +139,8 @@ Result<int> import_file(const FileArguments& arguments) {
   fmt::print(stderr, "The transaction ids start with {}\n", job_id);
   audit_transfer(**client, v1::AuditTransferRequest::KIND_IMPORT,
                  fmt::format("{} rows as {} from {}", *row_count, job_id, arguments.path));
+  if (const Result<> unchanged = check_file_unchanged(); !unchanged)
+    return make_error(unchanged.error().code, "{}\nNothing was imported.", unchanged.error().message);
   Importer importer(**client, arguments.client->get_call_options(), job_id, arguments.should_overwrite,
                     [&](const std::string& message) { progress.print_progress("{}", message); });
   const ImportCounts& counts = importer.get_counts();
@@ -140,10 +156,9 @@ Result<int> import_file(const FileArguments& arguments) {
     }
     return importer.add_row(line_number, std::move(record));
   };
-  const Result<> imported =
-      read_record_file(arguments.path, arguments.get_format(), import_row).and_then([&] {
-        return importer.finish_import();
-      });
+  const Result<> imported = read_record_file(arguments.path, arguments.get_format(), import_row)
+                                .and_then(check_file_unchanged)
+                                .and_then([&] { return importer.finish_import(); });
   if (!imported) {
     fmt::print(stderr, "twinstore: {}\nThe import may be partial. Run it again; no row is applied twice.\n",
                imported.error().message);

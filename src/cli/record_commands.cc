@@ -4,6 +4,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/termination.h"
 #include "common/files.h"
 #include "common/keys.h"
 #include "common/text.h"
@@ -82,13 +83,12 @@ Result<int> commit_request(const WriteArguments& arguments, v1::CommitRequest re
   if (!client) return tl::unexpected(client.error());
   if (!arguments.transaction_id.empty()) request.set_transaction_id(arguments.transaction_id);
   if (request.transaction_id().empty()) request.set_transaction_id((*client)->generate_transaction_id());
+  const std::string advice = fmt::format(
+      "Run the command again with --transaction-id {}; it applies at most once.", request.transaction_id());
+  exit_on_termination(advice);
   auto response = (*client)->commit(request, arguments.client->get_call_options());
   if (!response) {
-    if (is_outcome_unknown(response.error())) {
-      response.error().message +=
-          fmt::format("\nRun the command again with --transaction-id {}; it applies at most once.",
-                      request.transaction_id());
-    }
+    if (is_outcome_unknown(response.error())) response.error().message += "\n" + advice;
     return report_write_error(response.error());
   }
   const bool is_committed = response->outcome() == v1::OUTCOME_COMMITTED;

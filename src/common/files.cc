@@ -41,6 +41,15 @@ Result<> write_synced_file(const std::filesystem::path& path, std::string_view c
   return {};
 }
 
+Result<std::shared_ptr<void>> lock_path(const std::filesystem::path& path, int open_flags) {
+  const int descriptor = open(path.c_str(), open_flags | O_CLOEXEC, 0600);
+  if (descriptor < 0) return make_file_error("open", path);
+  std::shared_ptr<void> lock(nullptr, [descriptor](void*) { close(descriptor); });
+  if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) return make_file_error("lock", path);
+  return make_error(ErrorCode::kAborted, "another process is using {}", path.string());
+}
+
 }  // namespace
 
 std::string get_errno_message() { return std::generic_category().message(errno); }
@@ -102,12 +111,11 @@ Result<> append_to_file(const std::filesystem::path& path, std::string_view cont
 }
 
 Result<std::shared_ptr<void>> lock_directory(const std::filesystem::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return make_file_error("open", path);
-  std::shared_ptr<void> lock(nullptr, [descriptor](void*) { close(descriptor); });
-  if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return lock;
-  if (errno != EWOULDBLOCK) return make_file_error("lock", path);
-  return make_error(ErrorCode::kAborted, "another process is using {}", path.string());
+  return lock_path(path, O_RDONLY | O_DIRECTORY);
+}
+
+Result<std::shared_ptr<void>> lock_file(const std::filesystem::path& path) {
+  return lock_path(path, O_RDWR | O_CREAT);
 }
 
 Result<> create_private_directory(const std::filesystem::path& path) {

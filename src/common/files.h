@@ -29,6 +29,8 @@ Result<> create_private_directory(const std::filesystem::path& path);
 // Takes an exclusive advisory lock on the directory `path`, or fails at once with kAborted. The lock lasts
 // until the result is destroyed or the process ends.
 Result<std::shared_ptr<void>> lock_directory(const std::filesystem::path& path);
+// The same for a file, which it creates with mode 0600 if it does not exist.
+Result<std::shared_ptr<void>> lock_file(const std::filesystem::path& path);
 
 // Describes the current value of errno.
 std::string get_errno_message();

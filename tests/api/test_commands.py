@@ -4,6 +4,7 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import unittest
 
@@ -170,6 +171,65 @@ class CommandTest(MaintenanceTestCase):
         line = "LD_PRELOAD=./fail_sync.so twinstore changes --token-file sync.token --until-now >changes.jsonl"
         self.assertIn("cannot sync the changes", self.run_program("sh", "-c", line, exit_code=1))
         self.assertFalse((self.directory / "sync.token").exists())
+
+    def test_terminated_commit_names_its_transaction_id(self) -> None:
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        listener.settimeout(60)
+        sites = {"north": [f"https://127.0.0.1:{listener.getsockname()[1]}"]}
+        config_path = self.config_path.with_name("unresponsive.json")
+        config_path.write_text(json.dumps(json.loads(self.config_path.read_text()) | {"sites": sites}))
+        command = ["twinstore", "put", "north/a", "text", "--timeout", "60", "--config", str(config_path)]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process, listener.accept()[0]:
+            process.terminate()
+            self.assertRegex(process.communicate()[1], r"--transaction-id \w+")
+        self.assertEqual(process.returncode, 3)
+
+    def test_closed_pipe_exits_with_3_and_names_the_transaction_id(self) -> None:
+        read_descriptor, write_descriptor = os.pipe()
+        os.close(read_descriptor)
+        self.addCleanup(os.close, write_descriptor)
+        command = ["twinstore", "put", "north/pipe", "text", "--config", str(self.config_path)]
+        process = subprocess.run(command, stdout=write_descriptor, stderr=subprocess.PIPE, text=True, check=False)
+        self.assertEqual(process.returncode, 3)
+        self.assertIn("--transaction-id", process.stderr)
+        output = self.run_program("sh", "-c", "twinstore put north/pipe text >/dev/full", exit_code=3)
+        self.assertIn("--transaction-id", output)
+
+    def test_default_priority_is_within_the_limit_of_the_token(self) -> None:
+        token = self.run_command("token create reports --role writer --highest-priority report").strip()
+        config_path = self.config_path.with_name("reports.json")
+        config_path.write_text(json.dumps(json.loads(self.config_path.read_text()) | {"token": token}))
+        (self.directory / "report.csv").write_text("key,value\nnorth/report/a,x\n")
+        self.assertIn("1 written", self.run_command(f"import report.csv --config {config_path}"))
+        line = f"export north/report/ --config {config_path}"
+        self.assertIn("north/report/a", self.run_command(line))
+        self.assertIn("is limited to report", self.run_command(f"{line} --priority batch", exit_code=1))
+
+    def test_import_detects_a_file_that_changes_between_its_passes(self) -> None:
+        (self.directory / "changed.csv").write_text("key,value\nnorth/changed/a,12345\n")
+        # The command prints its id prefix between the passes.
+        source = """#include <string.h>
+            #include <unistd.h>
+            size_t fwrite(const void* data, size_t size, size_t count, void* file) {
+              if (strncmp(data, "The transaction", 15) == 0) truncate("changed.csv", 28);
+              return write(2, data, size * count) / size;
+            }"""
+        self.run_program("cc", "-shared", "-fPIC", "-o", "truncate.so", "-xc", "-", stdin=source)
+        output = self.run_program("sh", "-c", "LD_PRELOAD=./truncate.so twinstore import changed.csv", exit_code=1)
+        self.assertIn("changed.csv was modified", output)
+        self.run_command("get north/changed/a", exit_code=2)
+
+    def test_changes_refuses_a_token_file_that_is_in_use(self) -> None:
+        line = "changes north/shared/ --token-file shared.token"
+        command = ["twinstore", *line.split(), "--config", str(self.config_path)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, cwd=self.directory) as process:
+            assert process.stdout is not None
+            try:
+                process.stdout.readline()
+                self.assertIn("another process", self.run_command(f"{line} --until-now", exit_code=1))
+            finally:
+                process.kill()
+        self.run_command(f"{line} --until-now")
 
     def test_a_healthy_status(self) -> None:
         # On a loaded machine a stalled disk rightly degrades the health for a moment.
