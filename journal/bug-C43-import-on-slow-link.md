@@ -4,7 +4,7 @@ Model-written. Found by a model that tested the clients.
 
 **How it showed.** Every import of 18 MB over 2 Mb/s timed out.
 
-**Cause.** Up to 64 batches shared the link, so all exceeded the timeout together. `backup restore` writes its records in the same way.
+**Cause.** Up to 64 batches shared the link, so all exceeded the timeout together. `backup restore` wrote its records and outcomes in the same way.
 
 **Fix.** A `TransferWindow` limits the bytes in flight to what the link delivers in an eighth of the timeout. It starts at 512 KiB and at most doubles per round trip. Reads and writes have separate windows, because the unchanged rows of a rerun say nothing about the uplink.
 
@@ -13,5 +13,3 @@ Model-written. Found by a model that tested the clients.
 **Tests.** `ImportSucceedsOnAnUplinkThatCannotCarryAllBatchesWithinTheTimeout`.
 
 **Cost.** About six round trips until an import has its full concurrency.
-
-**Open.** A restore still sends 8 batches of outcomes at once, which needs about 0.6 Mb/s.

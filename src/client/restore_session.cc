@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/stored_record_reader.h"
+#include "client/transfer_window.h"
 #include "common/key_range.h"
 #include "common/outcome_merger.h"
 #include "common/page_token.h"
@@ -124,13 +125,15 @@ Result<> RestoreSession::merge_outcomes(const OutcomeMerger& merger, StoredRecor
                                         const OutcomeSource& read_outcomes, bool& is_stale) {
   v1::PutOutcomesRequest batch = merger.get_empty_batch();
   size_t batch_bytes = 0;
+  TransferWindow window(options_.timeout);
   std::deque<std::future<Result<>>> pending_batches;
   const auto send_batch = [&](size_t remaining_count) -> Result<> {
     if (!batch.outcomes().empty()) {
       batch_bytes = 0;
-      pending_batches.push_back(
-          std::async(std::launch::async, [this, request = std::exchange(batch, merger.get_empty_batch())] {
-            return retry_while_busy([&] { return client_.put_outcomes(request, options_); },
+      pending_batches.push_back(std::async(
+          std::launch::async, [this, &window, request = std::exchange(batch, merger.get_empty_batch())] {
+            const auto put_outcomes = [&] { return client_.put_outcomes(request, options_); };
+            return retry_while_busy([&] { return window.run_call(request.ByteSizeLong(), put_outcomes); },
                                     [](const Error&) { return true; });
           }));
     }
