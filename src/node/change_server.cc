@@ -76,6 +76,8 @@ void ChangeServer::read_entries(NodeId sender, const std::shared_ptr<ChangeReply
         }));
       }
     }
+    // Another copy or a deposed owner cannot tell that nothing follows.
+    if (!is_current_owner) reply.set_has_more(true);
     send_reply(sender, builder->get_read(), std::move(reply));
   };
   const std::optional<LogRun> run =

@@ -303,10 +303,14 @@ TEST_F(ChangeFeedExpiryTest, CutOffNodeNeverReportsThatItIsCaughtUp) {
     reader_ = &get_cluster().add_client(kNorth, {node});
     request_.clear_token();
     request_.set_token(read_page().value().next_token());
+    ASSERT_TRUE(put_text(fmt::format("with-{}", node)));
+    run_for(1s);
     const FaultId fault = isolate(node);
     ASSERT_TRUE(put_text(fmt::format("without-{}", node)));
-    // The first page may hold entries from before the cut.
-    if (const auto page = read_page()) request_.set_token(page->next_token());
+    const v1::ReadChangesResponse first_page = read_page().value();
+    EXPECT_EQ(first_page.changes_size(), 1);
+    EXPECT_FALSE(first_page.is_caught_up());
+    request_.set_token(first_page.next_token());
     const auto page = read_page();
     ASSERT_FALSE(page) << page->is_caught_up();
     EXPECT_EQ(page.error().code, ErrorCode::kUnavailable) << page.error().message;
