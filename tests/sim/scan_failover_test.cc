@@ -32,6 +32,37 @@ TEST_F(ScanFailoverTest, BatchScanContinuesThroughTheSiteThatWinsALinkCut) {
   EXPECT_EQ(record_count, kRecordCount);
 }
 
+// N27: an isolated node's renewals of the snapshot's lease do not reach the serving site.
+TEST_F(ScanFailoverTest, ScanInAnIsolatedSiteKeepsItsSnapshotInTheOther) {
+  start_cluster(2);
+  constexpr int kRecordCount = 20;
+  for (int index = 0; index < kRecordCount; ++index)
+    ASSERT_TRUE(put_text("text", fmt::format("north/{}", index)));
+  Client& client = get_cluster().add_client(kNorth);
+  v1::ScanRequest request;
+  const auto read_page = [&] {
+    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+      client.scan(request, {.priority = WorkClass::kBatch, .timeout = 10s, .node_affinity = 0},
+                  std::move(done));
+    });
+  };
+  request.set_prefix("north/");
+  request.set_partition_count(1);
+  request.set_page_token(read_page().value().partition_tokens(0));
+  request.clear_partition_count();
+  request.set_limit(1);
+  cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+  cut(get_cluster().list_peers(kNorth), {kWitness});
+  for (int index = 0; index < kRecordCount; ++index) {
+    if (index == kRecordCount - 1) cut_power(get_cluster().list_peers(kNorth));
+    const auto page = read_page();
+    ASSERT_TRUE(page) << index << ": " << page.error().message;
+    ASSERT_EQ(page->records_size(), 1);
+    request.set_page_token(page->next_page_token());
+    run_for(5s);
+  }
+}
+
 TEST_F(ScanFailoverTest, PartitionedScanFailsOverFromAnIsolatedSite) {
   start_cluster(2);
   ASSERT_TRUE(put_text("text", "south/0"));
