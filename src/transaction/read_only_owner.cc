@@ -49,8 +49,7 @@ void ReadOnlyOwner::handle_read(NodeId sender, const wire::Read& read) {
   std::vector<uint64_t> key_hashes;
   for (const std::string& key : read.keys()) {
     // Outcomes are not among a record's mutations.
-    if (key.starts_with(kExpiringKeyPrefix)) return;
-    key_hashes.push_back(hash_key(key));
+    key_hashes.push_back(key.starts_with(kExpiringKeyPrefix) ? hash_volume(owner_.volume) : hash_key(key));
   }
   confirm_keys(std::move(key_hashes), [this, sender, request = read](bool is_current) mutable {
     if (is_current) server_.handle_read(sender, request);

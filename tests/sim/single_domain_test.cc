@@ -24,6 +24,14 @@ class SingleDomainTest : public ScenarioTest {
     run_for(3s);
   }
 
+  Result<v1::CommitResponse> get_transaction(const std::string& transaction_id) {
+    v1::GetTransactionRequest request;
+    request.set_transaction_id(transaction_id);
+    request.set_key(kKey);
+    return get_scenario().wait_for_call<v1::CommitResponse>(
+        [&](auto done) { get_cluster().add_client(kNorth).get_transaction(request, {}, done); });
+  }
+
   Result<v1::ScanResponse> scan_page(const v1::ScanRequest& request) {
     return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
       get_cluster().add_client(kNorth).scan(request, {.priority = WorkClass::kBatch}, done);
@@ -91,6 +99,20 @@ TEST_F(SingleDomainTest, NewOwnerServesReads) {
   const auto record = get_scenario().get(kKey);
   ASSERT_TRUE(record) << record.error().message;
   EXPECT_EQ(record->value().text(), "x");
+}
+
+TEST_F(SingleDomainTest, NewOwnerServesOutcomes) {
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put("applied", kKey, "x"), survivor_))));
+  run_for(2s);
+  fail_other_disks(survivor_);
+  EXPECT_TRUE(is_committed(get_transaction("applied")));
+}
+
+TEST_F(SingleDomainTest, L17OutcomeInACommitLogIsNotReportedAsAbsent) {
+  drop_messages(Message::kDecision);
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put("pending", kKey, "x"), survivor_))));
+  fail_other_disks(survivor_);
+  EXPECT_FALSE(get_transaction("pending"));
 }
 
 TEST_F(SingleDomainTest, L17KeyInACommitLogIsNotReadFromTheAppliedRecords) {
