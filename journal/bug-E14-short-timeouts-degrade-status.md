@@ -11,11 +11,15 @@ status omits the former. Ignoring them always was rejected: a stalled cluster wh
 Requiring that half of the timeout had elapsed failed, because a commit's steps give up earlier.
 The metrics and the dashboard's error rate still count them. The audit no longer pauses its short timeouts.
 
-In an idle cluster no such commit exists (`known/short_timeouts_lower_idle_health`). So after such a failure the node sends a probe commit: a transaction without keys,
-in the failed commit's volumes, with a timeout of 400 ms. It reports those failures only for 5 s after a probe has failed.
+**Test:** `ServiceStatusTest.ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds`.
 
-**Tests:** `ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds`, whose stall now outlasts the probe, and `TimeoutsBelowTheCommitLatencyDoNotLowerTheHealthOfAnIdleCluster`.
-`L3LogDecidesNothingBeforeItsEpochStartCommits` does not count the probe's decision.
+**Cost:** a latency between some clients' short timeouts and the others' long ones does not lower health. Without any commit with a long timeout, one client still can.
 
-**Cost:** a latency between the clients' timeouts and 400 ms does not lower health, and a stall that only short timeouts show is reported about 0.5 s later.
-While such requests fail, a node commits up to four empty transactions per second.
+**Still open:** without such a commit, nothing tells one client's timeout that is too short from a cluster that is too slow for all its clients. Requiring a second sign, such as a long queue, was considered and not built: it would report a cluster as serving while every commit fails. A fix needs commits that the cluster sends itself.
+
+`known/short_timeouts_lower_idle_health` shows it.
+
+**Failed attempt, undone.** After such a failure, the node sent an empty commit with a timeout of 400 ms, and reported the failures only if that failed too.
+The script passed. But a model that tested the change raised the round trip to 220 ms under counters with a timeout of 200 ms: every commit failed, and status said `HEALTH_OK`.
+The probe would also miss lock waits and slow reads. That false reassurance is worse than the false alarm. The two cases give a node the same evidence,
+all requests failing at a timeout below the commit latency, so only a stated minimum timeout could separate them.

@@ -109,7 +109,7 @@ class Node final : public PeerHandler, private RecordBackend {
   ChangeServer change_server_{context_, clock_, volumes_};
   ChangeCoordinator changes_{context_};
   ReplicaScrubber scrubber_;
-  ServiceMonitor service_{context_, volumes_, admission_, commits_};
+  ServiceMonitor service_{context_, volumes_, admission_};
   StatisticsCollector statistics_;
   AdminForwarder admin_forwarder_;
   ApiService api_service_;

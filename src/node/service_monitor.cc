@@ -11,8 +11,6 @@ constexpr Duration kMinStopDuration = 1s;
 constexpr Duration kBaselinePeriod = 10s;
 // A failure after a longer pause starts a new wire::ServiceReport::FailurePeriod.
 constexpr Duration kMaxFailurePause = 60s;
-// About the longest timeout that counts as short.
-constexpr Duration kProbeCommitTimeout = 400ms;
 
 }  // namespace
 
@@ -33,10 +31,6 @@ void ServiceMonitor::fill_report(wire::NodeReport& report) {
   service.set_failed_count(replies_.back().failed_count - replies_.front().failed_count);
   service.set_short_timeout_failed_count(replies_.back().short_timeout_failed_count -
                                          replies_.front().short_timeout_failed_count);
-  if (probe_failure_time_ < now - kCounterWindow) {
-    service.set_failed_count(service.failed_count() - service.short_timeout_failed_count());
-    service.clear_short_timeout_failed_count();
-  }
   service.set_long_timeout_commit_count(replies_.back().long_timeout_commit_count -
                                         replies_.front().long_timeout_commit_count);
   if (latest_failures_.request_count() > 0) *service.mutable_latest_failures() = latest_failures_;
@@ -63,20 +57,10 @@ void ServiceMonitor::sample_volumes(Time now) {
 void ServiceMonitor::sample_replies(Time now) {
   const AdmissionController::ClassCounts& counts = admission_.get_counts(WorkClass::kCounter);
   const uint64_t previous_count = replies_.empty() ? 0 : replies_.back().count_unserved();
-  if (!replies_.empty() && counts.short_timeout_failed_count > replies_.back().short_timeout_failed_count)
-    start_probe_commit(now);
   replies_.push_back({now, counts.succeeded_count, counts.refused_count, counts.failed_count,
                       counts.short_timeout_failed_count, counts.long_timeout_commit_count});
   extend_failure_period(replies_.back().count_unserved() - previous_count);
   while (replies_.size() > 2 && now - replies_[1].time >= kCounterWindow) replies_.pop_front();
-}
-
-void ServiceMonitor::start_probe_commit(Time now) {
-  if (std::exchange(is_probing_, true)) return;
-  commits_.send_probe_commit(now + kProbeCommitTimeout, [this](const Result<>& result) {
-    is_probing_ = false;
-    if (!result) probe_failure_time_ = context_.runtime.now();
-  });
 }
 
 void ServiceMonitor::extend_failure_period(uint64_t request_count) {

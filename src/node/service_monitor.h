@@ -6,7 +6,6 @@
 
 #include "admission/admission_controller.h"
 #include "node/volume_host.h"
-#include "transaction/commit_router.h"
 
 namespace twinstore {
 
@@ -16,9 +15,8 @@ class ServiceMonitor {
  public:
   using Histogram = decltype(LatencyCounts::counts);
 
-  ServiceMonitor(const NodeContext& context, VolumeHost& volumes, const AdmissionController& admission,
-                 CommitRouter& commits)
-      : context_(context), volumes_(volumes), admission_(admission), commits_(commits) {}
+  ServiceMonitor(const NodeContext& context, VolumeHost& volumes, const AdmissionController& admission)
+      : context_(context), volumes_(volumes), admission_(admission) {}
 
   // Call at least once per heartbeat interval.
   void fill_report(wire::NodeReport& report);
@@ -49,17 +47,12 @@ class ServiceMonitor {
 
   void sample_volumes(Time now);
   void sample_replies(Time now);
-  // Tells a timeout that is too short from a cluster that is too slow.
-  void start_probe_commit(Time now);
   void extend_failure_period(uint64_t request_count);
   void finish_baseline_period(Time now);
 
   const NodeContext& context_;
   VolumeHost& volumes_;
   const AdmissionController& admission_;
-  CommitRouter& commits_;
-  bool is_probing_ = false;
-  Time probe_failure_time_ = Time::min();
   Time next_sample_time_ = Time::min();
   bool has_sampled_map_ = false;
   // Since when each owned volume has been unserved in every sample.

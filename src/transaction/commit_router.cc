@@ -17,23 +17,6 @@ void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body,
               .done = std::move(done)});
 }
 
-void CommitRouter::send_probe_commit(Time deadline, Completion<> done) {
-  const auto& volumes = context_.map.get_volumes();
-  if (volumes.empty()) return done(make_error(ErrorCode::kUnavailable, "no volume has been created yet"));
-  if (failed_volumes_.empty()) {
-    const auto index = static_cast<ptrdiff_t>(context_.runtime.generate_random() % volumes.size());
-    failed_volumes_.push_back(std::next(volumes.begin(), index)->first);
-  }
-  wire::TransactionPlan plan;
-  plan.set_age(clock_.generate_timestamp());
-  for (const VolumeId volume : std::exchange(failed_volumes_, {})) plan.add_parts()->set_volume(volume);
-  start_call({.request = {.priority = WorkClass::kCounter, .deadline = deadline},
-              .plan = std::make_shared<const wire::TransactionPlan>(std::move(plan)),
-              .done = [done = std::move(done)](const Result<v1::CommitResponse>& result, bool /*is_stored*/) {
-                done(result.map([](const v1::CommitResponse&) {}));
-              }});
-}
-
 Result<VolumeId> CommitRouter::choose_log() {
   const ClusterMap& map = context_.map;
   // A log keeps a hung owner only if no member works. An attempt there would keep its locks.
@@ -131,10 +114,6 @@ void CommitRouter::fail_commit(const PendingCommit& commit, Error error) {
   if (commit.has_unknown_call && is_refusal)
     error = {ErrorCode::kUnknown, error.message + "; resend the same request"};
   const bool is_stored = error.code == ErrorCode::kAlreadyExists;
-  if (!is_stored) {
-    failed_volumes_.clear();
-    for (const wire::Lock& part : commit.plan->parts()) failed_volumes_.push_back(part.volume());
-  }
   commit.done(tl::unexpected(std::move(error)), is_stored);
 }
 
@@ -155,10 +134,10 @@ void CommitRouter::tick(Time now) {
   }
   for (PendingCommit& commit : unanswered) {
     if (is_due(commit.request, now)) {
-      fail_commit(commit,
-                  {ErrorCode::kDeadlineExceeded,
-                   fmt::format("commit log {} did not answer before the deadline; resend the same request",
-                               commit.log)});
+      commit.done(
+          make_error(ErrorCode::kDeadlineExceeded,
+                     "commit log {} did not answer before the deadline; resend the same request", commit.log),
+          false);
       continue;
     }
     TWINSTORE_PROBE("router.resend_commit");

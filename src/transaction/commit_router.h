@@ -27,9 +27,6 @@ class CommitRouter {
 
   // `done` runs by the deadline, possibly inline.
   void commit(RequestContext request, const v1::CommitRequest& body, CommitCompletion done);
-  // Commits a transaction without keys, in the volumes of the last commit that failed since the previous
-  // probe, or else in a random volume. `done` runs by `deadline`, possibly inline.
-  void send_probe_commit(Time deadline, Completion<> done);
   void handle_result(wire::CommitResult& result);
   // Also call after a map change.
   // `now` precedes the last tick of the local coordinators, so that they have refused every call that is due.
@@ -53,7 +50,7 @@ class CommitRouter {
   [[nodiscard]] Result<VolumeId> choose_log();
   void start_call(PendingCommit commit);
   void forward_commit(uint64_t call_id, PendingCommit& commit, bool is_probe);
-  void fail_commit(const PendingCommit& commit, Error error);
+  static void fail_commit(const PendingCommit& commit, Error error);
 
   const NodeContext& context_;
   HybridClock& clock_;
@@ -63,8 +60,6 @@ class CommitRouter {
   VolumeId local_log_ = 0;
   uint64_t next_call_id_;
   std::map<uint64_t, PendingCommit> calls_;
-  // For the next probe commit.
-  std::vector<VolumeId> failed_volumes_;
 };
 
 }  // namespace twinstore

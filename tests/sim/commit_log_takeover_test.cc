@@ -59,14 +59,9 @@ TEST_F(CommitLogTakeover, L3LogDecidesNothingBeforeItsEpochStartCommits) {
   const FaultId appends =
       drop_selected_messages([log](const Message& message) { return message.append().volume() == log; },
                              get_cluster().list_nodes(kSouth));
-  const auto answer_count =
-      count_messages([log, probe_attempts = std::set<uint64_t>()](const Message& message) mutable {
-        // The short timeout makes the node send a probe commit, which has no transaction id.
-        if (message.has_lock() && message.lock().transaction_id().empty())
-          probe_attempts.insert(message.lock().attempt_id());
-        return (message.has_decision() && !probe_attempts.contains(message.decision().attempt_id())) ||
-               message.barrier_reply().log() == log;
-      });
+  const auto answer_count = count_messages([log](const Message& message) {
+    return message.has_decision() || message.barrier_reply().log() == log;
+  });
   EXPECT_FALSE(wait_for_commit(start_commit(make_insert("first", "south/x"), coordinator, 100ms)));
   ASSERT_TRUE(fail_owner(log));
   const DiskId successor = get_owner(log);

@@ -52,7 +52,6 @@ TEST_F(ServiceStatusTest, ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds
   run_for(6s);
   const FaultId fault = drop_messages(Message::kAppend);
   ASSERT_FALSE(wait_for_commit(start_commit(make_put("short", kKey, "new"), get_owner(), 50ms)));
-  run_for(1s);
   get_network().remove_fault(fault);
   run_for(500ms);
   EXPECT_THAT(get_status().findings(), has_code("COUNTERS_REFUSED"));
@@ -60,20 +59,6 @@ TEST_F(ServiceStatusTest, ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds
   run_for(500ms);
   EXPECT_EQ(get_status().health(), v1::HEALTH_OK) << get_status().counters().message();
   EXPECT_EQ(get_status().counters().state(), v1::SERVICE_STATE_SERVED);
-}
-
-TEST_F(ServiceStatusTest, TimeoutsBelowTheCommitLatencyDoNotLowerTheHealthOfAnIdleCluster) {
-  start_cluster(1);
-  run_for(6s);
-  for (int index = 0; index < 20; ++index) {
-    const FaultId fault = hold_messages(Message::kAppend);
-    ASSERT_FALSE(
-        wait_for_commit(start_commit(make_put(std::to_string(index), kKey, "new"), get_owner(), 50ms)));
-    get_network().remove_fault(fault);
-    run_for(100ms);
-    const v1::GetStatusResponse status = get_status();
-    ASSERT_EQ(status.health(), v1::HEALTH_OK) << status.counters().message();
-  }
 }
 
 TEST_F(ServiceStatusTest, ClientDoesNotAcceptTheStatusOfAnIsolatedSite) {
