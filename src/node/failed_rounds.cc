@@ -1,5 +1,7 @@
 #include "node/failed_rounds.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <span>
 
@@ -13,19 +15,45 @@ constexpr uint32_t kMaxReadRoundCount = 64;
 constexpr uint32_t kMaxSkippedRoundCount = 256;
 
 // A commit ends the search even if a restore has reverted it, because only its own request can be judged.
-bool is_failed_round(const wire::TransactionPlan& plan, std::span<const OutcomeChain> chains) {
-  bool has_failure = false;
+// Returns null unless the round of `chains` is known to have failed.
+const wire::StoredOutcome* find_round_failure(const wire::TransactionPlan& plan,
+                                              std::span<const OutcomeChain> chains) {
+  const wire::StoredOutcome* failure = nullptr;
   for (const OutcomeChain& chain : chains) {
     for (const OutcomeChain::Slot& slot : chain.slots) {
       if (is_placeholder(slot.outcome) || !is_related_outcome(plan, slot.outcome, chain.query.key)) continue;
-      if (!is_failed_condition(slot.outcome)) return false;
+      if (!is_failed_condition(slot.outcome)) return nullptr;
       // Only the round's request shows whether another token's outcome counts for it.
       const auto& prefixes = slot.outcome.write_prefixes();
-      if (!prefixes.empty() && !std::ranges::is_permutation(prefixes, plan.write_prefixes())) return false;
-      has_failure = true;
+      if (!prefixes.empty() && !std::ranges::is_permutation(prefixes, plan.write_prefixes())) return nullptr;
+      failure = &slot.outcome;
     }
   }
-  return has_failure;
+  return failure;
+}
+
+// Whether `chain` has a failure that answers each run of `plan`'s helper, whatever the run mutates.
+bool has_own_failure(const wire::TransactionPlan& plan, const OutcomeChain& chain) {
+  return std::ranges::any_of(chain.slots, [&](const OutcomeChain::Slot& slot) {
+    return is_failed_condition(slot.outcome) && has_same_read_keys(plan, slot.outcome) &&
+           slot.outcome.helper().omits_condition_keyspaces() == plan.helper().omits_condition_keyspaces() &&
+           std::ranges::is_permutation(slot.outcome.write_prefixes(), plan.write_prefixes());
+  });
+}
+
+// Returns `failure` as an outcome of `plan`'s helper and token.
+wire::StoredOutcome make_own_failure(const wire::TransactionPlan& plan, wire::StoredOutcome failure) {
+  *failure.mutable_helper() = plan.helper();
+  *failure.mutable_write_prefixes() = plan.write_prefixes();
+  failure.set_condition_mode(plan.condition_mode());
+  failure.set_mutated_keys(0);
+  // Such a round has chains only in the keyspaces that its token may mutate.
+  if (!plan.has_writes() && plan.helper().omits_condition_keyspaces() && !plan.write_prefixes().empty())
+    failure.mutable_helper()->set_mutated_keyspaces(UINT64_MAX);
+  // A restore would merge it with the original if their hashes were equal.
+  const std::string bytes = failure.SerializeAsString();
+  failure.set_request_hash(XXH3_64bits(bytes.data(), bytes.size()));
+  return failure;
 }
 
 Result<> check_failures_written(const Result<bool>& is_written) {
@@ -97,9 +125,11 @@ void copy_rounds(const std::shared_ptr<const RoundCopy>& copy, uint32_t first_nu
 struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
   explicit RoundSearch(const OutcomeBackend& outcome_backend) : backend(outcome_backend) {}
 
-  void skip_round(std::span<const OutcomeChain> chains) {
+  void skip_round(std::span<const OutcomeChain> chains, const wire::StoredOutcome& failure) {
     for (const OutcomeChain& chain : chains) {
-      if (has_old_slot(chain, min_version)) old_chains.push_back(chain);
+      const bool lacks_failure = !has_own_failure(plan, chain);
+      if (lacks_failure || has_old_slot(chain, min_version)) changed_chains.push_back(chain);
+      if (lacks_failure) changed_chains.back().slots.push_back({make_own_failure(plan, failure)});
     }
     ++skipped_count;
   }
@@ -116,15 +146,16 @@ struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
                 [this, self = shared_from_this()](const Result<std::vector<OutcomeChain>>& chains) {
                   if (!chains) return done(tl::unexpected(chains.error()));
                   for (std::span rest(*chains); !rest.empty(); rest = rest.subspan(keys.size())) {
-                    if (!is_failed_round(plan, rest.first(keys.size()))) return renew_failures();
-                    skip_round(rest.first(keys.size()));
+                    const wire::StoredOutcome* failure = find_round_failure(plan, rest.first(keys.size()));
+                    if (failure == nullptr) return renew_failures();
+                    skip_round(rest.first(keys.size()), *failure);
                   }
                   read_next_rounds();
                 });
   }
 
   void renew_failures() {
-    write_chains(backend, context, old_chains,
+    write_chains(backend, context, changed_chains,
                  [this, self = shared_from_this()](const Result<bool>& is_written) {
                    done(check_failures_written(is_written).map([&] { return first_number + skipped_count; }));
                  });
@@ -139,7 +170,7 @@ struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
   uint32_t first_number = 0;
   uint32_t skipped_count = 0;
   Timestamp min_version = 0;
-  std::vector<OutcomeChain> old_chains;
+  std::vector<OutcomeChain> changed_chains;
   Completion<uint32_t> done;
 };
 
@@ -151,7 +182,8 @@ bool is_failed_condition(const wire::StoredOutcome& outcome) {
 
 void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
                         const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains,
-                        uint32_t round_number, Timestamp min_version, Completion<uint32_t> done) {
+                        const wire::StoredOutcome& failure, uint32_t round_number, Timestamp min_version,
+                        Completion<uint32_t> done) {
   const auto search = std::make_shared<RoundSearch>(backend);
   search->context = context;
   search->plan = plan;
@@ -161,7 +193,7 @@ void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
   search->first_number = round_number;
   search->min_version = min_version;
   search->done = std::move(done);
-  search->skip_round(chains);
+  search->skip_round(chains, failure);
   search->read_next_rounds();
 }
 

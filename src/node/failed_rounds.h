@@ -13,9 +13,13 @@ bool is_failed_condition(const wire::StoredOutcome& outcome);
 // `chains` are those of `plan`, the failed round `round_number`. Returns the first later round that is not
 // known to have failed. It writes the failures before that round again if their version is below
 // `min_version`. `backend` must outlive the call.
+//
+// `failure` answers the round. If it is of another token or helper, or only in some keyspaces, a rerun with
+// other mutations would miss it. So each skipped round gets a failure of `plan`'s helper in all its chains.
 void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
                         const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains,
-                        uint32_t round_number, Timestamp min_version, Completion<uint32_t> done);
+                        const wire::StoredOutcome& failure, uint32_t round_number, Timestamp min_version,
+                        Completion<uint32_t> done);
 
 // Copies the helper's failures before round `round_number` to each keyspace of `queries` that lacks them.
 // `queries` are those of `plan`, that round. `backend` must outlive the call.

@@ -492,7 +492,7 @@ void RestoreGuard::report_failed_round(const CommitPointer& pending, const wire:
                                        const wire::StoredOutcome& failure) {
   // An outcome that is newer than the latest sample is kept for over 24 hours from now.
   skip_failed_rounds(
-      backend_, pending->context, plan, chains, pending->request.round_number(),
+      backend_, pending->context, plan, chains, failure, pending->request.round_number(),
       get_latest_sample(map_.get_settings()), [this, pending, failure](const Result<uint32_t>& next_number) {
         if (!next_number) return pending->report_error(next_number.error());
         backend_.report_outcome(pending->context, failure,
