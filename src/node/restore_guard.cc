@@ -144,6 +144,39 @@ Verdict choose_verdict(const std::vector<OutcomeChain>& chains,
   return best;
 }
 
+// Returns null if `chain` has no copy of `outcome`.
+auto* find_copy(auto& chain, const wire::StoredOutcome& outcome) {
+  const auto slot = std::ranges::find_if(chain.slots, [&](const OutcomeChain::Slot& other) {
+    return is_same_execution(other.outcome, outcome);
+  });
+  return slot == chain.slots.end() ? nullptr : &slot->outcome;
+}
+
+// Whether `outcome` is stored in a keyspace that `request` mutates.
+bool is_in_mutated_keyspace(const v1::CommitRequest& request, const std::vector<OutcomeChain>& chains,
+                            const wire::StoredOutcome& outcome) {
+  return std::ranges::any_of(chains, [&](const OutcomeChain& chain) {
+    const auto is_in_keyspace = [&](const v1::Mutation& mutation) {
+      return get_keyspace_name(mutation.key()) == get_keyspace_name(chain.query.key);
+    };
+    return find_copy(chain, outcome) != nullptr && std::ranges::any_of(request.mutations(), is_in_keyspace);
+  });
+}
+
+// For a commit that may be of an earlier run of the helper of `request`, or of another transaction.
+tl::unexpected<Error> make_ambiguous_commit_error(const v1::CommitRequest& request,
+                                                  const wire::StoredOutcome& outcome,
+                                                  std::string_view origin) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "transactionId {} committed at version {} {}, in an earlier run or in another "
+                    "transaction; this run applied nothing; check the records",
+                    quote_text(request.transaction_id()), outcome.response().version(), origin);
+}
+
+bool is_already_exists(const Verdict& verdict) {
+  return !verdict && verdict.error().code == ErrorCode::kAlreadyExists;
+}
+
 // Judges a commit under the id of a transaction helper's `request`. The helper reports kAlreadyExists as a
 // commit of its transaction, so that error requires writes that are known to be in effect.
 Verdict judge_helper_commit(const RestoreHistory& history, const v1::CommitRequest& request,
@@ -172,7 +205,11 @@ Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
   // After a failure the helper starts another round, so any commit that is not reverted comes first.
   Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (!is_committed(outcome) || is_foreign_outcome(caller, request, outcome)) return nullptr;
-    return judge_helper_commit(history, request, plan, outcome);
+    Verdict commit = judge_helper_commit(history, request, plan, outcome);
+    if (is_already_exists(commit) && has_unknown_read_keys(outcome) &&
+        !is_in_mutated_keyspace(request, chains, outcome))
+      return make_ambiguous_commit_error(request, outcome, "on an earlier release");
+    return commit;
   });
   if (!verdict || *verdict != nullptr) return verdict;
   verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
@@ -239,14 +276,6 @@ std::vector<OutcomeQuery> list_outcome_queries(const ClusterMap& map, const Requ
     if (has_imported_outcomes(map.get_settings(), keyspace.name())) add_query(keyspace.name() + '/');
   }
   return queries;
-}
-
-// Returns null if `chain` has no copy of `outcome`.
-auto* find_copy(auto& chain, const wire::StoredOutcome& outcome) {
-  const auto slot = std::ranges::find_if(chain.slots, [&](const OutcomeChain::Slot& other) {
-    return is_same_execution(other.outcome, outcome);
-  });
-  return slot == chain.slots.end() ? nullptr : &slot->outcome;
 }
 
 // Appends the `outcomes` that `chain` lacks, and merges the absences of the others. Returns whether it

@@ -199,8 +199,13 @@ bool has_same_read_keys(const wire::TransactionPlan& plan, const wire::StoredOut
          plan.helper().condition_keys_hash() == outcome.helper().condition_keys_hash();
 }
 
+bool has_unknown_read_keys(const wire::StoredOutcome& outcome) {
+  return outcome.condition_mode() == wire::CONDITION_MODE_UNSPECIFIED && !outcome.has_helper();
+}
+
 bool is_related_outcome(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome,
                         std::string_view key) {
+  if (plan.has_helper() && has_unknown_read_keys(outcome)) return true;
   const bool omits_keyspaces = plan.helper().omits_condition_keyspaces();
   if (!plan.has_writes())
     return has_same_read_keys(plan, outcome) && (!omits_keyspaces || has_mutation_in_keyspace(outcome, key));

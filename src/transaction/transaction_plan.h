@@ -21,8 +21,10 @@ bool mutates_keyspace(const wire::StoredOutcome& outcome, std::string_view key);
 bool may_mutate_key(const wire::StoredOutcome& outcome, std::string_view key);
 // Whether both are from transaction helpers that read the same keys.
 bool has_same_read_keys(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome);
+// Whether `outcome` is from release 0.2.0 or earlier, and so may be of any transaction helper.
+bool has_unknown_read_keys(const wire::StoredOutcome& outcome);
 // Whether `outcome`, which is stored in the keyspace of `key`, has used the transaction id of `plan`: both
-// requests mutate that keyspace, or they are runs of a transaction helper that read the same keys.
+// requests mutate that keyspace, or they may be runs of a transaction helper that read the same keys.
 bool is_related_outcome(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome,
                         std::string_view key);
 Error make_used_id_error(std::string_view transaction_id);
