@@ -238,6 +238,12 @@ Verdict judge_commit(const RestoreHistory& history, const RequestContext& caller
                                       : history.is_reverted_for_all_keys(outcome)))
       return nullptr;
     if (is_foreign_outcome(caller, request, outcome)) return nullptr;
+    // After kAlreadyExists, a helper of release 0.2.0 calls GetTransaction with its first mutation's key.
+    const OutcomeChain& first_chain = chains.front();
+    if (plan.has_helper() && !is_committed(outcome) &&
+        (is_failed_condition(outcome) || is_own_outcome(caller, outcome)) &&
+        (find_copy(first_chain, outcome) == nullptr || !mutates_keyspace(outcome, first_chain.query.key)))
+      return &outcome;
     return tl::unexpected(make_used_id_error(request.transaction_id()));
   });
 }

@@ -217,7 +217,7 @@ bool is_related_outcome(const wire::TransactionPlan& plan, const wire::StoredOut
 Error make_used_id_error(std::string_view transaction_id) {
   return {ErrorCode::kAlreadyExists,
           fmt::format("transactionId \"{}\" was already used for a different request, which may have "
-                      "committed; GetTransaction returns its outcome",
+                      "committed; GetTransaction returns its outcome for a key that it mutates",
                       transaction_id)};
 }
 
