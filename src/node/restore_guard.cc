@@ -48,14 +48,24 @@ bool is_own_outcome(const RequestContext& caller, const wire::StoredOutcome& out
 }
 
 // A token uses an id only for the requests that it could have sent itself. For a request without mutations,
-// it must be able to write all that `caller` may write, or all that the request has read.
+// it must be able to write all that `caller` may write.
 bool is_foreign_outcome(const RequestContext& caller, const v1::CommitRequest& request,
                         const wire::StoredOutcome& outcome) {
   const auto is_covered = [&](std::string_view key) { return covers_key(outcome, key); };
   if (!request.mutations().empty())
     return !std::ranges::all_of(request.mutations(), is_covered, &v1::Mutation::key);
-  if (has_write_prefixes(caller) && std::ranges::all_of(*caller.write_prefixes, is_covered)) return false;
-  return !std::ranges::all_of(list_read_keys(request), is_covered);
+  return has_write_prefixes(caller) ? !std::ranges::all_of(*caller.write_prefixes, is_covered)
+                                    : !outcome.write_prefixes().empty();
+}
+
+// Whether `caller` and the token that stored `outcome` may write a common key.
+bool has_common_write_key(const RequestContext& caller, const wire::StoredOutcome& outcome) {
+  const auto overlaps_outcome = [&](const std::string& prefix) {
+    return covers_key(outcome, prefix) ||
+           std::ranges::any_of(outcome.write_prefixes(),
+                               [&](const std::string& other) { return other.starts_with(prefix); });
+  };
+  return !has_write_prefixes(caller) || std::ranges::any_of(*caller.write_prefixes, overlaps_outcome);
 }
 
 // Keeps the outcomes of the token that a lookup by `key` refers to, and those of their resends. Among the
@@ -198,6 +208,18 @@ Verdict judge_helper_commit(const RestoreHistory& history, const v1::CommitReque
                     request.transaction_id(), outcome.response().version());
 }
 
+// Judges the foreign outcomes under the id of a round without mutations. Nothing tells whether a token whose
+// prefixes overlap the caller's is another office's, or one that the caller's has replaced.
+Verdict judge_overlapping_tokens(const RestoreHistory& history, const RequestContext& caller,
+                                 const v1::CommitRequest& request, const std::vector<OutcomeChain>& chains) {
+  return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+    if (!has_common_write_key(caller, outcome)) return nullptr;
+    if (is_failed_condition(outcome)) return &outcome;
+    if (!is_committed(outcome) || history.is_reverted_for_all_keys(outcome)) return nullptr;
+    return make_ambiguous_commit_error(request, outcome, "under a token with other prefixes");
+  });
+}
+
 // Judges the outcomes under the id of a transaction helper's `request`.
 Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
                     const v1::CommitRequest& request, const wire::TransactionPlan& plan,
@@ -215,7 +237,8 @@ Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
   verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     return is_failed_condition(outcome) && !is_foreign_outcome(caller, request, outcome) ? &outcome : nullptr;
   });
-  if (*verdict != nullptr || request.mutations().empty()) return verdict;
+  if (*verdict != nullptr) return verdict;
+  if (request.mutations().empty()) return judge_overlapping_tokens(history, caller, request, chains);
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (outcome.error().empty() || is_foreign_outcome(caller, request, outcome)) return nullptr;
     if (is_outcome_of(plan, outcome) || !has_write_prefixes(caller) || is_own_outcome(caller, outcome))
