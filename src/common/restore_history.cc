@@ -332,7 +332,8 @@ WriteState RestoreHistory::get_write_state(const wire::StoredOutcome& outcome, s
       .trace_write({cluster_, latest_begin_version_}, UINT64_MAX);
 }
 
-bool RestoreHistory::has_state_for_all_keys(const wire::StoredOutcome& outcome, WriteState state) const {
+bool RestoreHistory::has_state_for_all_keys(const wire::StoredOutcome& outcome, WriteState state,
+                                            const std::function<bool(std::string_view)>& is_selected) const {
   // The state is the same for all keys from one of these to the next.
   std::set<std::string_view> bounds;
   for (const KeyRange& range : keyspace_ranges_) bounds.insert(range.start);
@@ -340,7 +341,7 @@ bool RestoreHistory::has_state_for_all_keys(const wire::StoredOutcome& outcome, 
   return std::ranges::all_of(bounds, [&](std::string_view key) {
     return std::ranges::none_of(keyspace_ranges_,
                                 [&](const KeyRange& range) { return range.contains(key); }) ||
-           get_write_state(outcome, key, std::nullopt) == state;
+           (is_selected && !is_selected(key)) || get_write_state(outcome, key, std::nullopt) == state;
   });
 }
 

@@ -92,7 +92,10 @@ class RestoreHistory {
   [[nodiscard]] bool is_reverted_for_all_keys(const wire::StoredOutcome& outcome) const {
     return has_state_for_all_keys(outcome, WriteState::kReverted);
   }
-  [[nodiscard]] bool has_state_for_all_keys(const wire::StoredOutcome& outcome, WriteState state) const;
+  // If `is_selected` is set, only the keyspaces whose keys it accepts count.
+  [[nodiscard]] bool has_state_for_all_keys(
+      const wire::StoredOutcome& outcome, WriteState state,
+      const std::function<bool(std::string_view key)>& is_selected = nullptr) const;
 
   // These return a restore in this cluster, or null.
   [[nodiscard]] const v1::Restore* find_latest_restore(std::string_view key) const;

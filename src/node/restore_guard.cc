@@ -187,6 +187,15 @@ bool is_already_exists(const Verdict& verdict) {
   return !verdict && verdict.error().code == ErrorCode::kAlreadyExists;
 }
 
+// Whether the commit with `outcome` is in effect for all keys that it may have mutated.
+bool is_commit_in_effect(const RestoreHistory& history, const wire::StoredOutcome& outcome) {
+  // Another cluster's commit may have mutated a keyspace that this cluster lacks.
+  const bool is_imported = get_origin_cluster(outcome, history.get_cluster()) != history.get_cluster();
+  return history.has_state_for_all_keys(outcome, WriteState::kInEffect, [&](std::string_view key) {
+    return is_imported || mutates_keyspace(outcome, key);
+  });
+}
+
 // Judges a commit under the id of a transaction helper's `request`. The helper reports kAlreadyExists as a
 // commit of its transaction, so that error requires writes that are known to be in effect.
 Verdict judge_helper_commit(const RestoreHistory& history, const v1::CommitRequest& request,
@@ -197,7 +206,7 @@ Verdict judge_helper_commit(const RestoreHistory& history, const v1::CommitReque
       return verdict;
   } else if (history.is_reverted_for_all_keys(outcome)) {
     return nullptr;
-  } else if (!history.has_state_for_all_keys(outcome, WriteState::kInEffect)) {
+  } else if (!is_commit_in_effect(history, outcome)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "transactionId {} committed with other keys, and a restore may have reverted its "
                       "writes; check the records",
