@@ -1,6 +1,6 @@
 # C27: a helper's rerun hides a commit of 0.2.0
 
-Model-written. Found by a model that tested the transaction helpers' reruns. Open; no fix was attempted.
+Model-written. Found by a model that tested the transaction helpers' reruns.
 
 **How it shows.** On 0.2.0, a helper debits 80 from a balance of 100. After the upgrade, a rerun with the same id raises its function's "insufficient funds" instead of `already_exists`. This wrong answer is possible for 24 hours after the upgrade. It is a remainder of [C19](bug-C19-helper-rerun-hides-commit.md).
 
@@ -8,4 +8,12 @@ Model-written. Found by a model that tested the transaction helpers' reruns. Ope
 
 **Same mistake, not reproduced.** Outcomes from a backup of 0.2.0.
 
-**Test.** None. CI has no programs of 0.2.0, and `tests/upgrade/format-3.tar.xz` has no helper's commit: none of its transaction ids ends in a round number. A test needs an archive with one.
+**C32, same cause.** Found by a model that tested the clients. A rerun that mutated another keyspace than 0.2.0's commit applied twice.
+
+**Fix.** An outcome of an earlier release counts for every helper that finds it. A failure is skipped. A commit in a keyspace that the round only reads may be another transaction's, so it gives `failed_precondition` with its version.
+
+**Cost.** Until those outcomes expire, an unrelated helper with the same id is refused too.
+
+**Test.** `HelperRoundTest.ReleasedCommitInAReadKeyspaceRefusesTheRerun`.
+
+**Open: C36, from reading.** 0.2.0 stored no outcome in a keyspace that it only read. A rerun that neither reads nor mutates a keyspace of that commit applies twice, as on 0.2.0. It has no test, because CI has no programs of 0.2.0.

@@ -1,6 +1,6 @@
 # C28: a helper's rerun is refused after a restore of unrelated keys
 
-Model-written. Found by a model that tested the transaction helpers' reruns. Open; no fix was attempted.
+Model-written. Found by a model that tested the transaction helpers' reruns.
 
 **How it shows.** A helper debits a balance in `north/`, and `south/c2/` is restored from an earlier backup. A rerun whose function fails gets `failed_precondition` instead of `already_exists`. It is a cost of the fix of [C19](bug-C19-helper-rerun-hides-commit.md).
 
@@ -8,4 +8,8 @@ Model-written. Found by a model that tested the transaction helpers' reruns. Ope
 
 **Same mistake, not reproduced.** `is_reverted_for_all_keys` after a restore of one whole keyspace.
 
-**Test.** The known issue `operations/rerun_refused_after_unrelated_restore`.
+**Fix.** `is_commit_in_effect` checks only the mutated keyspaces. Another cluster's commit is still checked in all, because a mutated keyspace may be missing here.
+
+**Cost.** None. The outcome does not list its keys, so a restore of other keys in a mutated keyspace still gives `failed_precondition`. `is_reverted_for_all_keys` is unchanged.
+
+**Test.** `HelperRoundTest.OnlyARestoreOfAMutatedKeyspaceMakesACommitUncertain`.

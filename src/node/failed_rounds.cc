@@ -25,7 +25,7 @@ const wire::StoredOutcome* find_round_failure(const wire::TransactionPlan& plan,
       if (!is_failed_condition(slot.outcome)) return nullptr;
       // Only the round's request shows whether another token's outcome counts for it.
       const auto& prefixes = slot.outcome.write_prefixes();
-      if (!prefixes.empty() && !std::ranges::is_permutation(prefixes, plan.write_prefixes())) return nullptr;
+      if (!prefixes.empty() && !std::ranges::is_permutation(prefixes, plan.write_prefixes())) continue;
       failure = &slot.outcome;
     }
   }

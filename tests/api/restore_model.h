@@ -21,6 +21,9 @@ namespace twinstore {
 
 class RestoreModel {
  public:
+  // A transaction's condition fails only if it has this version.
+  static constexpr Timestamp kStaleVersion = 1;
+
   struct Record {
     // The version of its last write, which is unique across clusters; 0 if the record is absent.
     Timestamp value = 0;
@@ -261,6 +264,12 @@ class RestoreModel {
     outcome.set_request_hash(plan.request_hash());
     outcome.set_condition_mode(plan.condition_mode());
     if (context.write_prefixes != nullptr) *outcome.mutable_write_prefixes() = *context.write_prefixes;
+    if (plan.has_helper()) *outcome.mutable_helper() = plan.helper();
+    if (std::ranges::count(request.conditions(), kStaleVersion, &v1::Condition::version) > 0) {
+      outcome.mutable_response()->set_outcome(v1::OUTCOME_CONDITION_FAILED);
+      for (const CellKey& key : cell_keys) state.cells[key] = {++version_, outcome};
+      return done(outcome.response(), false);
+    }
     *outcome.mutable_writes() = plan.writes();
     outcome.mutable_response()->set_outcome(v1::OUTCOME_COMMITTED);
     outcome.mutable_response()->set_version(++version_);

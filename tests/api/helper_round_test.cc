@@ -1,0 +1,149 @@
+// How RestoreGuard answers the rounds of transaction helpers.
+#include "tests/api/restore_model.h"
+
+namespace twinstore {
+namespace {
+
+using Keys = std::vector<std::string>;
+
+// A round of the helper "id", which has read `read_key`.
+v1::CommitRequest make_round(uint32_t number, const Keys& mutated_keys,
+                             const std::string& read_key = "north/stock/plates") {
+  v1::CommitRequest request;
+  request.set_transaction_id(fmt::format("id.{}", number));
+  request.set_round_number(number);
+  request.set_resend_may_change_conditions(true);
+  request.add_conditions()->set_key(read_key);
+  for (const std::string& key : mutated_keys) {
+    v1::Mutation& mutation = *request.add_mutations();
+    mutation.set_key(key);
+    mutation.mutable_put()->set_integer(1);
+  }
+  return request;
+}
+
+v1::CommitRequest add_conflict(v1::CommitRequest request) {
+  request.mutable_conditions(0)->set_version(RestoreModel::kStaleVersion);
+  return request;
+}
+
+class HelperRoundTest : public testing::Test {
+ protected:
+  Result<v1::CommitResponse> send_round(const v1::CommitRequest& request, const Keys& prefixes = {}) {
+    const google::protobuf::RepeatedPtrField<std::string> write_prefixes(prefixes.begin(), prefixes.end());
+    return cluster_.commit(request, {.write_prefixes = &write_prefixes});
+  }
+
+  uint32_t get_next_round(const v1::CommitRequest& request, const Keys& prefixes = {}) {
+    return send_round(request, prefixes).value().next_round_number();
+  }
+
+  std::optional<ErrorCode> get_error_code(const v1::CommitRequest& request, const Keys& prefixes = {}) {
+    const Result<v1::CommitResponse> result = send_round(request, prefixes);
+    return result ? std::nullopt : std::optional(result.error().code);
+  }
+
+  // Removes the fields that release 0.2.0 did not store.
+  void downgrade_outcomes() {
+    for (auto& [key, cell] : cluster_.state.cells) {
+      wire::StoredOutcome outcome = cell.outcome.value_or(wire::StoredOutcome());
+      outcome.clear_helper();
+      outcome.clear_writes();
+      outcome.clear_condition_mode();
+      cell.outcome = outcome;
+    }
+  }
+
+  RestoreModel cluster_{{"registry", 1}, 1'000'000};
+  const Keys office_a_ = {"north/stock/", "north/a/"};
+  const Keys office_b_ = {"north/stock/", "north/b/"};
+};
+
+TEST_F(HelperRoundTest, RoundSkippedForAnotherOfficesFailureStaysFailed) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"north/a/issued"})), office_a_));
+  ASSERT_TRUE(send_round(add_conflict(make_round(2, {"north/a/issued"})), office_a_));
+  ASSERT_EQ(get_next_round(make_round(1, {}), office_b_), 2);
+  ASSERT_EQ(get_next_round(make_round(2, {"north/stock/plates"}), office_b_), 3);
+  RestoreModel target({"other", 2}, 2'000'000);
+  target.restore_backup(cluster_.create_backup(), "");
+  EXPECT_EQ(get_next_round(make_round(1, {"north/b/issued"}), office_b_), 3);
+  EXPECT_EQ(target.state.cells.size(), cluster_.state.cells.size());
+}
+
+TEST_F(HelperRoundTest, RoundsSkippedForRestoredFailuresStayFailed) {
+  RestoreModel source({"other", 2}, 2'000'000);
+  for (const uint32_t number : {1, 2, 3})
+    ASSERT_TRUE(source.commit(add_conflict(make_round(number, {"south/fee"}))));
+  cluster_.restore_backup(source.create_backup(), "south/");
+  ASSERT_EQ(get_next_round(make_round(1, {"south/fee"})), 4);
+  EXPECT_EQ(get_next_round(make_round(1, {"north/fee"})), 4);
+}
+
+TEST_F(HelperRoundTest, RoundSkippedForAnotherHelpersFailureStaysFailed) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"south/fee"}, "south/payer"))));
+  ASSERT_EQ(get_next_round(make_round(1, {"south/fee"})), 2);
+  EXPECT_EQ(get_next_round(make_round(1, {"north/fee"})), 2);
+}
+
+TEST_F(HelperRoundTest, RoundIsNotSkippedIfAConcurrentRunCommitsIt) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"south/fee"}, "south/payer"))));
+  cluster_.interleave_read = [&] {
+    EXPECT_NE(send_round(make_round(1, {"north/fee"})).value().version(), 0);
+  };
+  EXPECT_EQ(get_error_code(make_round(1, {"south/fee"})), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_error_code(make_round(1, {"south/fee"})), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(HelperRoundTest, ReleasedCommitInAReadKeyspaceRefusesTheRerun) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"north/fee"}))));
+  const Timestamp version = send_round(make_round(2, {"north/fee"})).value().version();
+  downgrade_outcomes();
+  for (const Keys& keys : {Keys{}, Keys{"south/fee"}}) {
+    EXPECT_EQ(get_next_round(make_round(1, keys)), 2);
+    EXPECT_EQ(get_error_code(make_round(2, keys)), ErrorCode::kFailedPrecondition);
+  }
+  EXPECT_EQ(get_error_code(make_round(2, {"north/other"})), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(send_round(make_round(2, {"north/fee"})).value().version(), version);
+}
+
+TEST_F(HelperRoundTest, ReleasedHelperGetsAFailureThatItCannotLookUp) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"north/fee"}))));
+  for (const Keys& keys : {Keys{"south/fee"}, Keys{"south/fee", "north/fee"}}) {
+    v1::CommitRequest request = make_round(1, keys);
+    request.clear_round_number();
+    const Result<v1::CommitResponse> result = send_round(request);
+    ASSERT_TRUE(result);
+    EXPECT_EQ(result->outcome(), v1::OUTCOME_CONDITION_FAILED);
+  }
+}
+
+TEST_F(HelperRoundTest, CommitOfAnOverlappingTokenIsNeitherClaimedNorHidden) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"north/a/issued"})), office_a_));
+  ASSERT_TRUE(send_round(make_round(2, {"north/a/issued"}), office_a_));
+  for (const Keys& prefixes : {office_b_, Keys{"north/", "south/"}, Keys{}}) {
+    EXPECT_EQ(get_next_round(make_round(1, {}), prefixes), 2);
+    EXPECT_EQ(get_error_code(make_round(2, {}), prefixes), ErrorCode::kFailedPrecondition);
+  }
+  EXPECT_TRUE(send_round(make_round(2, {}), {"north/c/"}));
+  ASSERT_TRUE(send_round(make_round(2, {"north/b/issued"}), office_b_));
+  for (const Keys& prefixes : {office_a_, office_b_})
+    EXPECT_EQ(get_error_code(make_round(2, {}), prefixes), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(HelperRoundTest, WiderTokenFindsTheCommitOfTheTokenThatItReplaced) {
+  ASSERT_TRUE(send_round(make_round(1, {"north/credit"}, "south/fee"), {"north/", "south/a/"}));
+  EXPECT_EQ(get_error_code(make_round(1, {}, "south/fee"), {"north/", "south/a/", "south/b/"}),
+            ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(HelperRoundTest, OnlyARestoreOfAMutatedKeyspaceMakesACommitUncertain) {
+  const auto backup = cluster_.create_backup();
+  ASSERT_TRUE(send_round(make_round(1, {"north/fee"})));
+  cluster_.restore_backup(backup, "south/c2/");
+  EXPECT_EQ(get_error_code(make_round(1, {})), ErrorCode::kAlreadyExists);
+  cluster_.restore_backup(backup, "north/fee");
+  EXPECT_EQ(get_error_code(make_round(1, {})), ErrorCode::kFailedPrecondition);
+}
+
+}  // namespace
+}  // namespace twinstore
