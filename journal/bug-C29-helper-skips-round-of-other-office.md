@@ -11,7 +11,7 @@ b's rerun has mutations in round 1, for which a's failure is foreign, so `ID.1` 
 
 **Cause:** `is_foreign_outcome`, src/node/restore_guard.cc:52-59, depends on each round's mutations, so a skipped round is not closed for later runs.
 
-**Same mistake:** helper_skips_restored_round.py. Not run: round 1 mutates only the shared prefix, and the rerun's also the office's own.
+**Same mistake:** [C30](bug-C30-helper-skips-restored-round.md). Not run: round 1 mutates only the shared prefix, and the rerun's also the office's own.
 
 **Fix.** Before `skip_failed_rounds` lets a helper pass a round, it stores a failure with that helper's read keys and token prefixes in each of the round's keyspaces that lacks one. The write is conditional on the chain, so a concurrent commit of the round prevents it.
 
