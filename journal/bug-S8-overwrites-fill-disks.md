@@ -1,11 +1,19 @@
 # S8: rapid overwrites fill disks whose live data is 59%
 
-Model-written. Found by a model that tested the space and overload fixes. Open.
+Model-written. Found by a model that tested the space and overload fixes. Reduced, and still open.
 
 **How it shows.** Random overwrites at 5 MB/s take disks of 200 MiB over 95% on a loaded machine. Commits are refused, and a disk may fail with `ENOSPC`. No value was wrong. Large disks were not tested.
 
-**Probable cause.** Compactions fall behind. `drain_level0` bounds only level 0 and the base level, and the limits on pending compaction bytes do not scale with the capacity.
+**Cause.** Compactions ran at niceness 16, and starved. The upper levels then grew, a running job retained obsolete tables, and the log grew while the writer waited for that job.
 
-**No fix was attempted.** Lower limits alone are unsafe: a write that waits for a compaction without room never ends, and holds back deletions.
+**Partial fix.** With less than about 4 GiB free, flushes and compactions start at the writers' CPU priority.
+With the lab and three busy loops on two CPUs, disks peaked at 91% in one run without it, and at 75% and 77% in two runs with it. No run had a refusal.
 
-**Test.** The known issue `storage/overwrites_fill_disks`.
+**Rejected.** Lower limits on pending compaction bytes: a write that waits for a compaction without room never ends, and holds back deletions.
+
+**Tests.** `JobsKeepTheWritersPriorityIfTheDiskMayLackRoom` fails without the fix. The known issue is `storage/overwrites_fill_disks`.
+
+**Cost.** On such a disk, compactions compete with the event loop for a shared core; not measured.
+
+**Remains.** Nothing bounds the garbage, because admission does not scale its compaction debt with the capacity.
+In the run that reached 91%, two disks also freed no overwritten large value for the last 35 s. The reclaimer may have waited in `CompactRange`, which runs in the same job; that is not confirmed.

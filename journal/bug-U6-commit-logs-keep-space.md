@@ -16,3 +16,5 @@ which moved copies, and once refused writes early. On its original disks of that
 It therefore keeps disks of 256 MiB.
 
 **Failed attempt.** Pacing the log to a third of the free space per second delayed the releases. The headers grew, and the peaks did not fall.
+
+**Further measurement.** One client's unpaced commits of 800 KB took the log to 52 MiB. `CommitLimits` allows 48 MiB of unreleased records whatever the disk's capacity, so a bound needs limits that scale with it, or headers without the records. Neither was tried.

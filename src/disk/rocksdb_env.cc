@@ -240,11 +240,14 @@ class DiskEnv final : public rocksdb::EnvWrapper {
   void Schedule(void (*function)(void*), void* argument, Priority priority, void*, void (*)(void*)) override {
     const auto job = [=, this] { hooks_.run_job([=] { function(argument); }); };
     if (priority == HIGH) {
-      flush_queue_.submit(WorkClass::kBatch, [job] { run_with_niceness(kFlushNiceness, job); });
+      flush_queue_.submit(WorkClass::kBatch, [this, job] {
+        run_with_niceness(hooks_.may_lack_room() ? 0 : kFlushNiceness, job);
+      });
     } else {
       compaction_queue_.submit(WorkClass::kResync, [this, job] {
         const bool is_urgent = hooks_.get_compaction_debt() >= kUrgentCompactionDebt;
-        run_with_niceness(is_urgent ? kUrgentCompactionNiceness : kCompactionNiceness, [&job] {
+        const int niceness = is_urgent ? kUrgentCompactionNiceness : kCompactionNiceness;
+        run_with_niceness(hooks_.may_lack_room() ? 0 : niceness, [&job] {
           deferred_sleep.emplace(0);
           job();
           std::this_thread::sleep_for(deferred_sleep.value());

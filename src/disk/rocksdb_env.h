@@ -11,10 +11,12 @@ class Env;
 
 namespace twinstore {
 
-// Both are called from any thread.
+// All are called from any thread.
 struct JobHooks {
   // Returns the backlog of compactions as a fraction of the one that stalls writes.
   std::function<double()> get_compaction_debt;
+  // If true, jobs start at the writers' CPU priority: a starved one would retain space that the disk lacks.
+  std::function<bool()> may_lack_room = [] { return false; };
   // Runs a flush or compaction, on the thread of low priority that calls it.
   std::function<void(const Task&)> run_job = [](const Task& job) { job(); };
 };

@@ -92,6 +92,7 @@ Result<> CellDatabase::open(CellOpenMode mode) {
   env_ = create_rocksdb_env(
       disk_, options_.pool,
       {.get_compaction_debt = [monitor = compaction_monitor_] { return monitor->get_debt(); },
+       .may_lack_room = [this] { return may_lack_room_.load(); },
        .run_job = [monitor = mutex_monitor_](const Task& job) { monitor->run_as_holder(job); }});
   rocksdb::Options options =
       create_rocksdb_options(directory_, options_, [this](const rocksdb::Status& status) {
@@ -382,6 +383,7 @@ Result<> CellDatabase::scale_compactions(uint64_t capacity_bytes) {
                                                       : kMaxCompactionBytes,
                               .may_lack_room = *limit_bytes < kUnlimitedCompactionBytes,
                               .is_level0_blocked = is_level0_blocked_};
+  may_lack_room_ = scale.may_lack_room;
   if (std::exchange(scale_, scale) != scale) {
     rocksdb::Status status;
     mutex_monitor_->run_as_holder(

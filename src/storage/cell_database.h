@@ -243,6 +243,8 @@ class CellDatabase {
   std::atomic<uint64_t> expiry_timestamp_ = 0;
   std::atomic<bool> is_compaction_cancelled_ = false;
   std::atomic<bool> is_migrated_ = false;
+  // The value in `scale_`, for the jobs of `env_`.
+  std::atomic<bool> may_lack_room_ = false;
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<CompactionLimiter> compaction_limiter_;
   std::unique_ptr<rocksdb::CompactionFilter> expiry_filter_;
