@@ -15,3 +15,6 @@ Model-written. Found by a model that tested the space and overload fixes. Shorte
 **Cost.** Over 94%, a stale copy is given up although space might have returned within 15 s.
 
 **Remains.** A disk reports one copy at a time, and stays full until it is below 90%. A complete fix needs a budget for unapplied entries. The finder also saw a full disk evicted and readmitted for over 3 minutes; that variant was not rerun.
+
+**Attempt, not kept.** Disks reported each volume's unapplied log bytes, and from 92% the controller stopped those copies. The reproduction's refusals fell from 33 to none.
+But a stopped copy is deleted with its log, so writes that were acknowledged for two sites were left in one until it was fetched again. That buys availability with durability.

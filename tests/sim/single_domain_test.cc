@@ -140,6 +140,8 @@ TEST_F(SingleDomainTest, L17KeyInAnUnappliedEntryIsNotReadFromTheAppliedRecords)
   const Result<v1::Record> record = get_scenario().get(kKey);
   ASSERT_TRUE(record) << record.error().message;
   EXPECT_EQ(record->value().text(), "new");
+  EXPECT_TRUE(get_scenario().get("north/other"));
+  EXPECT_TRUE(open_partitions("south"));
   for (const char* keyspace : {"", "north"}) {
     const v1::ScanResponse snapshot = open_partitions(keyspace).value();
     EXPECT_TRUE(read_versions(snapshot, keyspace).contains(record->version()));
