@@ -14,3 +14,6 @@ It serves them again afterwards, so that a backup can finish when nothing else s
 **Cost.** A scan that can reach only the isolated site is refused for those 32 s. One that asks for no page in them can still be aborted.
 
 **Test.** `ScanFailoverTest.ScanInAnIsolatedSiteKeepsItsSnapshotInTheOther`, which failed without the fix.
+On real processes, the finder's script passes once its client fails over on `unavailable`.
+
+**Remains.** The unchanged script stays with the isolated node for 75 s despite the refusals, and is still aborted.
