@@ -1,11 +1,13 @@
 # N15: a scan is aborted while its page crosses the link
 
-Model-written. Found by a model that tested traffic across the link. Open; no fix was attempted.
+Model-written. Found by a model that tested traffic across the link.
 
 **How it shows.** Three of a volume's four nodes restart in turn during a partitioned scan, and the owner keeps the snapshot. A page of 8 MB, requested across a 10 Mb/s link with a 60 s timeout, gets `aborted` as expired after 3.5 s.
 
-**Cause, from reading.** `should_await_bulk_reply` waits only if the next candidate is across the link. After the last candidate the cursor returns to the local copies, which answer `STATUS_MISSING`. `ScanCursor::handle_refusal` counts replies instead of distinct copies, so it aborts although the copy with the snapshot never refused.
+**Cause.** After the last candidate the cursor returns to the local copies, which answer `STATUS_MISSING`. `ScanCursor` counted replies instead of distinct copies, so it aborted although the copy with the snapshot never refused. A slow disk under that copy has the same effect.
 
-**Same mistake, not reproduced.** Any read that takes over about 3 s on the disk of the only copy with the snapshot.
+**Fix.** The cursor also counts refusals per disk since the volume's last successful read. It aborts only once every reachable copy whose disk is up has refused twice.
 
-**Test.** The known issue `known/slow_reply_aborts_scan`. The bug showed in 6 of the finder's 11 labs, so the script repeats its set-up if ownership has moved.
+**Cost.** If a reachable copy never answers and all others lack the snapshot, the scan gets a busy reply at its deadline instead of `aborted` after about 3 s.
+
+**Test.** `PartitionedScanTest.PageWaitsForTheOnlyCopyWithTheSnapshot`.

@@ -189,7 +189,7 @@ void Node::handle_message(PeerId sender, wire::PeerMessage& message) {
       return scans_.handle_owner_reply(*message.mutable_owner_scan_reply());
     case wire::PeerMessage::kScanReadReply:
       scrubber_.handle_read_reply(message.scan_read_reply());
-      return scans_.handle_read_reply(*message.mutable_scan_read_reply());
+      return scans_.handle_read_reply(sender, *message.mutable_scan_read_reply());
     case wire::PeerMessage::kChangeRead:
       return change_server_.handle_read(sender, message.change_read());
     case wire::PeerMessage::kChangeReadReply:

@@ -227,10 +227,10 @@ void ScanCoordinator::handle_step_reply(const wire::SnapshotStepReply& reply) {
   advance(entry);
 }
 
-void ScanCoordinator::handle_read_reply(wire::ScanReadReply& reply) {
+void ScanCoordinator::handle_read_reply(NodeId sender, wire::ScanReadReply& reply) {
   const auto entry = scans_.find(reply.call_id() >> 32);
   if (entry == scans_.end() || !entry->second.cursor) return;
-  entry->second.cursor->handle_reply(reply);
+  entry->second.cursor->handle_reply(sender, reply);
   advance(entry);
 }
 

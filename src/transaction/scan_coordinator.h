@@ -25,7 +25,7 @@ class ScanCoordinator {
   void scan(RequestContext request, const v1::ScanRequest& body, Completion<v1::ScanResponse> done);
 
   void handle_step_reply(const wire::SnapshotStepReply& reply);
-  void handle_read_reply(wire::ScanReadReply& reply);
+  void handle_read_reply(NodeId sender, wire::ScanReadReply& reply);
   void handle_owner_reply(wire::OwnerScanReply& reply);
   void tick();
 

@@ -13,6 +13,8 @@ constexpr size_t kReadAheadBytes = size_t{8} << 20;
 constexpr size_t kMinReadBytes = size_t{4} << 10;
 constexpr size_t kMaxReadBytes = size_t{1} << 20;
 constexpr Duration kReadTimeout = 1s;
+// A copy may not have applied the pin when it was first asked.
+constexpr size_t kMissingRepliesPerCopy = 2;
 
 }  // namespace
 
@@ -149,22 +151,35 @@ void ScanCursor::send_call(Call& call) {
   call.resend_time = context_.runtime.now() + kReadTimeout;
   if (candidates.empty()) return;
   call.read.set_disk(candidates[source.copy_index % candidates.size()]);
+  call.asked_disks[context_.map.get_disk(call.read.disk()).node()] = call.read.disk();
   wire::PeerMessage message;
   *message.mutable_scan_read() = call.read;
   context_.send_to_disk(call.read.disk(), Lane::kBulk, std::move(message));
 }
 
 void ScanCursor::handle_owner_reply(wire::OwnerScanReply& reply) {
-  for (wire::ScanReadReply& read_reply : *reply.mutable_reads()) handle_reply(read_reply);
+  for (wire::ScanReadReply& read_reply : *reply.mutable_reads()) apply_reply(read_reply);
   send_owner_reads();
 }
 
-void ScanCursor::handle_reply(wire::ScanReadReply& reply) {
+void ScanCursor::handle_reply(NodeId sender, wire::ScanReadReply& reply) {
+  const auto entry = calls_.find(reply.call_id());
+  if (entry != calls_.end() && reply.status() == wire::ScanReadReply::STATUS_MISSING) {
+    Call& call = entry->second;
+    ++call.missing_count;
+    if (const auto asked = call.asked_disks.find(sender); asked != call.asked_disks.end())
+      ++sources_[call.source_index].missing_counts[asked->second];
+  }
+  apply_reply(reply);
+}
+
+void ScanCursor::apply_reply(wire::ScanReadReply& reply) {
   const auto entry = calls_.find(reply.call_id());
   if (!status_ || entry == calls_.end()) return;
   if (reply.status() != wire::ScanReadReply::STATUS_OK) return handle_refusal(entry->second, reply.status());
   if (owner_instance_ == 0) owner_instance_ = reply.instance();
   const Call call = std::move(calls_.extract(entry).mapped());
+  sources_[call.source_index].missing_counts.clear();
   if (call.record_index) {
     // An outcome may have expired since the first read, or two copies may differ.
     if (reply.records_size() != 1) {
@@ -181,12 +196,25 @@ void ScanCursor::handle_reply(wire::ScanReadReply& reply) {
   }
 }
 
+// A working copy that has not refused may be reading or sending the page.
+bool ScanCursor::is_snapshot_missing(const Call& call) const {
+  const Source& source = sources_[call.source_index];
+  const std::vector<DiskId> candidates = get_candidates(source.volume);
+  const auto may_send_page = [&](DiskId disk) {
+    const wire::DiskInfo& info = context_.map.get_disk(disk);
+    const auto count = source.missing_counts.find(disk);
+    return info.state() == wire::DISK_STATE_UP && context_.leases.get_unreachable_duration(info.node()) == 0ns &&
+           (count == source.missing_counts.end() || count->second < kMissingRepliesPerCopy);
+  };
+  return call.missing_count >= kMissingRepliesPerCopy * candidates.size() &&
+         std::ranges::none_of(candidates, may_send_page);
+}
+
 void ScanCursor::handle_refusal(Call& call, wire::ScanReadReply::Status status) {
-  Source& source = sources_[call.source_index];
+  const Source& source = sources_[call.source_index];
   TWINSTORE_PROBE("scan.try_another_copy");
-  // Twice round, because a copy may not have applied the pin when it was first asked.
   if (status == wire::ScanReadReply::STATUS_MISSING &&
-      (owner_instance_ || ++call.missing_count >= 2 * get_candidates(source.volume).size())) {
+      (owner_instance_ || is_snapshot_missing(call))) {
     status_ = make_error(ErrorCode::kAborted,
                          "the scan's snapshot has expired, or volume {} has lost it; start the scan again",
                          source.volume);

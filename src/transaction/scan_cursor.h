@@ -21,7 +21,7 @@ class ScanCursor {
              std::optional<uint64_t> owner_instance, const ScanPlan& plan);
 
   void start_page(uint32_t limit, WorkClass priority);
-  void handle_reply(wire::ScanReadReply& reply);
+  void handle_reply(NodeId sender, wire::ScanReadReply& reply);
   void handle_owner_reply(wire::OwnerScanReply& reply);
   void tick();
 
@@ -50,6 +50,8 @@ class ScanCursor {
     bool is_reading = false;
     // Index into the volume's candidate copies.
     size_t copy_index = 0;
+    // STATUS_MISSING replies since the last successful read.
+    std::map<DiskId, size_t> missing_counts;
   };
 
   struct Call {
@@ -58,6 +60,8 @@ class ScanCursor {
     std::optional<int> record_index;
     wire::ScanRead read;
     Time resend_time{};
+    // The last disk asked on each node. A reply does not name its disk.
+    std::map<NodeId, DiskId> asked_disks;
     size_t missing_count = 0;
     // Refusals and timeouts.
     size_t failure_count = 0;
@@ -71,6 +75,8 @@ class ScanCursor {
   [[nodiscard]] bool should_await_reply(const Call& call) const;
   void send_owner_reads();
   bool reserve_memory();
+  [[nodiscard]] bool is_snapshot_missing(const Call& call) const;
+  void apply_reply(wire::ScanReadReply& reply);
   void handle_refusal(Call& call, wire::ScanReadReply::Status status);
   void add_items(size_t source_index, wire::ScanReadReply& reply);
   [[nodiscard]] std::vector<DiskId> get_candidates(VolumeId volume) const;

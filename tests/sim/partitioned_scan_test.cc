@@ -97,6 +97,24 @@ TEST_F(PartitionedScanTest, LastPageCanBeRequestedAgainForAMinute) {
   EXPECT_EQ(page->records(0).value().text(), "old");
 }
 
+TEST_F(PartitionedScanTest, PageWaitsForTheOnlyCopyWithTheSnapshot) {
+  const std::string token = scan_page("", 1).value().partition_tokens(0);
+  const wire::VolumeConfig config = get_volume().config();
+  for (const wire::Member& member : config.members()) {
+    if (member.disk() == config.owner()) continue;
+    cut_power({member.disk()});
+    restart({member.disk()});
+  }
+  // The restarted copies may replay the pin, and then hold the initial lease.
+  run_for(kInitialSnapshotLease + 10s);
+  const FaultId hold = hold_selected_messages(
+      [](const Message& message) { return !message.scan_read_reply().records().empty(); });
+  get_cluster().add_client(kSouth).get_runtime().schedule(6s, [&] { get_network().remove_fault(hold); });
+  const Result<v1::ScanResponse> page = scan_page(token);
+  ASSERT_TRUE(page) << page.error().message;
+  EXPECT_EQ(page->records(0).key(), "north/a");
+}
+
 TEST_F(PartitionedScanTest, ReportSharesNoSnapshotThatOpenedSlowly) {
   Client& client = get_cluster().add_client(kNorth, {1}, {.route_to_owners = false});
   const auto read_staleness_ms = [&](Duration timeout) {
