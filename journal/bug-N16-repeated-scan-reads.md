@@ -8,7 +8,6 @@ Model-written. `MemoryLimitTest` found it: it failed in 2 of 6 runs on a loaded 
 
 **Fix.** A snapshot ignores a call that it is still reading. Four of four runs that reached the scans then passed. Two attempts at a simulator test did not fail without the fix.
 
-**Open.** About half of those scans still wait until their deadline, and are then refused. Not evicting snapshots whose first page is being read,
-and renewing their opening timeout, did not change that, and were removed.
+Many of those scans still waited until their deadline, for [a second cause](bug-N16-scans-evict-each-other.md).
 
 With several labs at once, the test also fails on 0.2.0, when blocked event loops get nodes evicted. It now runs alone.

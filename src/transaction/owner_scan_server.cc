@@ -72,6 +72,10 @@ void OwnerScanServer::start_step(const RoundPointer& round, VolumeId volume) {
   };
   if (request.kind() == Request::KIND_CLOSE)
     return owner->snapshots.close(request.snapshot_id(), request.instance(), finish_step);
+  if (!owner->snapshots.can_open(request.snapshot_id(), request.is_background())) {
+    round->reply.set_is_busy(true);
+    return finish_part(*round);
+  }
   const auto pin_if_current = [this, round, &request, owner, finish_step](bool is_current) {
     if (is_current)
       return owner->snapshots.pin(request.snapshot_id(), request.start_key(), request.end_key(), finish_step);
@@ -91,6 +95,10 @@ void OwnerScanServer::start_read(const RoundPointer& round, const wire::ScanRead
         instance == 0 ? wire::ScanReadReply::STATUS_NOT_READY : wire::ScanReadReply::STATUS_MISSING);
   }
   if (instance != 0) return read_records(round, read, *owner, instance);
+  if (!owner->snapshots.can_open(round->request.snapshot_id(), round->request.is_background())) {
+    round->reply.set_is_busy(true);
+    return finish_read(*round, read, wire::ScanReadReply::STATUS_NOT_READY);
+  }
   const auto open_if_current = [this, round, &read, owner](bool is_current) {
     if (!is_current) {
       round->reply.set_blocked_volume(owner->volume);
@@ -109,13 +117,16 @@ void OwnerScanServer::read_records(const RoundPointer& round, const wire::ScanRe
   RecordSnapshot* records = owner.snapshots.find_records(round->request.snapshot_id(), instance);
   if (records == nullptr) return finish_read(*round, read, wire::ScanReadReply::STATUS_MISSING);
   if (records->is_reading(round->sender, read)) return finish_part(*round);
-  records->read(round->sender, read, [this, round, &read, &owner, instance](wire::ScanReadReply reply) {
-    // The lease shows that no successor gave out a timestamp before every volume had closed the snapshot.
-    if (!context_.leases.has_leases(owner.mirror.get_config()))
-      return finish_read(*round, read, wire::ScanReadReply::STATUS_NOT_READY);
-    reply.set_instance(instance);
-    finish_read(*round, read, wire::ScanReadReply::STATUS_OK, std::move(reply));
-  });
+  records->read(round->sender, read,
+                [this, round, &read, &owner, instance,
+                 token = owner.snapshots.make_read_token()](wire::ScanReadReply reply) {
+                  // The lease shows that no successor gave out a timestamp before every volume had closed the
+                  // snapshot.
+                  if (!context_.leases.has_leases(owner.mirror.get_config()))
+                    return finish_read(*round, read, wire::ScanReadReply::STATUS_NOT_READY);
+                  reply.set_instance(instance);
+                  finish_read(*round, read, wire::ScanReadReply::STATUS_OK, std::move(reply));
+                });
 }
 
 void OwnerScanServer::finish_read(Round& round, const wire::ScanRead& read,

@@ -53,7 +53,7 @@ void OwnerSnapshotOpener::send_requests() {
 
 void OwnerSnapshotOpener::handle_reply(const wire::OwnerScanReply& reply) {
   if (!status_ || reply.kind() != header_.kind()) return;
-  if (reply.is_busy()) status_ = make_scan_busy_error("a node has too many scans of several volumes queued");
+  if (reply.is_busy()) status_ = make_scan_busy_error("a node has too many scans queued");
   if (reply.is_lost())
     status_ = make_error(ErrorCode::kAborted, "a volume's owner changed while the scan began");
   for (const VolumeId volume : reply.volumes()) unanswered_volumes_.erase(volume);

@@ -8,6 +8,10 @@ namespace twinstore {
 namespace {
 
 constexpr size_t kMaxSnapshotCount = 128;
+// Below this, any half of the snapshots has an idle one to evict.
+constexpr int kMaxPendingReadCount = kMaxSnapshotCount / 2;
+// The rest is reserved for counters.
+constexpr int kMaxBackgroundReadCount = kMaxPendingReadCount * 3 / 4;
 // Until it is closed, a snapshot keeps every write to its range.
 constexpr Duration kOpeningTimeout = 5s;
 
@@ -36,16 +40,21 @@ OwnerSnapshotSet::Snapshot& OwnerSnapshotSet::add_snapshot(SnapshotId id, const 
 }
 
 // First pages and continued scans each keep half of the snapshots, so neither kind can push out the other.
+// A snapshot that is being read stays: its scan would open another, and queue the same read again.
 void OwnerSnapshotSet::evict_snapshot() {
-  const auto get_oldest_start_time = [&](Group group, Duration duration) {
-    return get_index(group).empty() ? Time::max() : get_index(group).begin()->first - duration;
+  const bool evicts_continued = get_index(Group::kContinued).size() > kMaxSnapshotCount / 2;
+  const auto get_eviction_rank = [&](const auto& entry) {
+    const Snapshot& snapshot = entry.second;
+    const Duration lease = snapshot.group == Group::kOpening ? kOpeningTimeout : kSnapshotLease;
+    return std::tuple((snapshot.group == Group::kContinued) != evicts_continued, !snapshot.is_idle(),
+                      snapshot.expiry - lease);
   };
-  Group group = get_oldest_start_time(Group::kOpening, kOpeningTimeout) <
-                        get_oldest_start_time(Group::kFirstPage, kSnapshotLease)
-                    ? Group::kOpening
-                    : Group::kFirstPage;
-  if (get_index(Group::kContinued).size() > kMaxSnapshotCount / 2) group = Group::kContinued;
-  remove_snapshot(get_index(group).begin()->second);
+  remove_snapshot(std::ranges::min_element(snapshots_, {}, get_eviction_rank)->first);
+}
+
+bool OwnerSnapshotSet::can_open(SnapshotId id, bool is_background) const {
+  const int limit = is_background ? kMaxBackgroundReadCount : kMaxPendingReadCount;
+  return read_counter_.use_count() - 1 < limit || snapshots_.contains(id);
 }
 
 void OwnerSnapshotSet::remove_snapshot(SnapshotId id) {

@@ -12,7 +12,7 @@
 namespace twinstore {
 
 // Snapshots of key ranges that only the serving owner has. Nothing is logged, and no write waits for them.
-// They are lost with the owner, and a new one evicts an old one when there are too many.
+// They are lost with the owner, and a new one evicts an idle one when there are too many.
 //
 // A pin waits for the range's current writers, and then captures its records. A close at T raises the clock
 // above T and waits again. The snapshot is the captured records plus the later commits up to T.
@@ -33,6 +33,12 @@ class OwnerSnapshotSet {
   void set_lease(SnapshotId id, Duration duration);
   // Null unless the snapshot is open.
   [[nodiscard]] RecordSnapshot* find_records(SnapshotId id, uint64_t instance);
+  // Whether the snapshot exists, or the disk's backlog of this volume's reads allows another.
+  [[nodiscard]] bool can_open(SnapshotId id, bool is_background) const;
+  // A read counts toward that backlog while its token exists, even after its snapshot is released.
+  [[nodiscard]] std::shared_ptr<const void> make_read_token() const {
+    return std::make_shared<std::shared_ptr<bool>>(read_counter_);
+  }
 
   // Whether a snapshot of `key` is being pinned, or waits for its timestamp.
   [[nodiscard]] bool has_unclosed_snapshot(std::string_view key);
@@ -72,6 +78,7 @@ class OwnerSnapshotSet {
     [[nodiscard]] bool is_in_range(const RecordOperation& mutation) const {
       return start_key <= mutation.key && mutation.key < end_key;
     }
+    [[nodiscard]] bool is_idle() const { return !records || !records->has_active_reads(); }
     void apply_commit(const RecordOperationList& mutations, Timestamp commit_timestamp) const;
   };
 
@@ -89,6 +96,8 @@ class OwnerSnapshotSet {
   const RecordView& records_;
   std::map<SnapshotId, Snapshot> snapshots_;
   Timestamp max_commit_timestamp_ = 0;
+  // Each read token holds one reference.
+  const std::shared_ptr<bool> read_counter_ = std::make_shared<bool>();
   // By group.
   std::array<ExpiryIndex, 3> expiry_indexes_;
 };

@@ -26,6 +26,7 @@ class RecordSnapshot {
   [[nodiscard]] bool is_reading(NodeId sender, const wire::ScanRead& read) const {
     return active_calls_.contains({sender, read.call_id()});
   }
+  [[nodiscard]] bool has_active_reads() const { return !active_calls_.empty(); }
 
  private:
   struct Change {

@@ -158,6 +158,8 @@ void ScanCursor::send_call(Call& call) {
 }
 
 void ScanCursor::handle_owner_reply(wire::OwnerScanReply& reply) {
+  if (status_ && reply.is_busy() && owner_instance_ == 0)
+    status_ = make_scan_busy_error("the volume's owner has too many scan reads queued");
   for (wire::ScanReadReply& read_reply : *reply.mutable_reads()) apply_reply(read_reply);
   send_owner_reads();
 }
@@ -203,7 +205,8 @@ bool ScanCursor::is_snapshot_missing(const Call& call) const {
   const auto may_send_page = [&](DiskId disk) {
     const wire::DiskInfo& info = context_.map.get_disk(disk);
     const auto count = source.missing_counts.find(disk);
-    return info.state() == wire::DISK_STATE_UP && context_.leases.get_unreachable_duration(info.node()) == 0ns &&
+    return info.state() == wire::DISK_STATE_UP &&
+           context_.leases.get_unreachable_duration(info.node()) == 0ns &&
            (count == source.missing_counts.end() || count->second < kMissingRepliesPerCopy);
   };
   return call.missing_count >= kMissingRepliesPerCopy * candidates.size() &&
@@ -213,8 +216,7 @@ bool ScanCursor::is_snapshot_missing(const Call& call) const {
 void ScanCursor::handle_refusal(Call& call, wire::ScanReadReply::Status status) {
   const Source& source = sources_[call.source_index];
   TWINSTORE_PROBE("scan.try_another_copy");
-  if (status == wire::ScanReadReply::STATUS_MISSING &&
-      (owner_instance_ || is_snapshot_missing(call))) {
+  if (status == wire::ScanReadReply::STATUS_MISSING && (owner_instance_ || is_snapshot_missing(call))) {
     status_ = make_error(ErrorCode::kAborted,
                          "the scan's snapshot has expired, or volume {} has lost it; start the scan again",
                          source.volume);

@@ -165,5 +165,31 @@ TEST_P(OwnerScanTest, PageHoldsAnAcknowledgedWriteWhoseDecisionIsDelayed) {
 INSTANTIATE_TEST_SUITE_P(Prefixes, OwnerScanTest, testing::Values("north/{tag}/", "north/name/"),
                          [](const auto& test) { return test.index == 0 ? "Tagged" : "Untagged"; });
 
+using SlowOwnerScanTest = ScenarioTest;
+
+TEST_F(SlowOwnerScanTest, ScansBeyondTheReadBacklogAreRefusedAtOnce) {
+  constexpr int kScanCount = 400;
+  start_cluster({.copies_per_site = 1, .scrub_interval = 2400h});
+  ASSERT_TRUE(put_text("old"));
+  Client& client = get_cluster().add_client(kNorth, {1}, {.route_to_owners = false, .max_retry_tokens = 0});
+  get_cluster().get_disk(get_owner()).slow_down(60ms);
+  v1::ScanRequest request;
+  request.set_prefix("north/");
+  int page_count = 0;
+  int busy_count = 0;
+  for (int index = 0; index < kScanCount; ++index) {
+    client.scan(request, {.timeout = 20s}, [&](const Result<v1::ScanResponse>& page) {
+      page_count += static_cast<int>(page && page->records_size() == 1);
+      busy_count += static_cast<int>(!page && page.error().code == ErrorCode::kResourceExhausted);
+    });
+  }
+  run_for(150ms);
+  EXPECT_EQ(busy_count, kScanCount - 64);
+  run_for(10s);
+  EXPECT_EQ(page_count, 64);
+  EXPECT_TRUE(get_scenario().wait_for_call<v1::ScanResponse>(
+      [&](auto done) { client.scan(request, {.timeout = 20s}, std::move(done)); }));
+}
+
 }  // namespace
 }  // namespace twinstore::sim
