@@ -1,11 +1,13 @@
 # N13: repeated small replies keep the link full after a burst
 
-Model-written. Found by a model that tested traffic across the link. Open; no fix was attempted.
+Model-written. Found by a model that tested traffic across the link.
 
 **How it shows.** Counters scan a 60 KB record 27 times per second across a 20 Mb/s link. After one burst of 60 more scans, commits time out for some seconds. The link stays full until the run ends 32 s later, and about a quarter of the scans are refused. It is a remainder of [N10](bug-N10-repeated-large-replies.md).
 
-**Cause, from reading.** `InFlightMessages::send_message` forgets a reply of up to 64 KiB once it leaves the process's queue, although it still waits in kernel and network buffers. `ScanCursor` repeats its request every 300 ms without backoff, and `choose_reply_lane` puts such replies ahead of commits at any queue length.
+**Cause.** `InFlightMessages` forgot a reply of up to 64 KiB once it left the process's queue, although it still waited in kernel and network buffers. The request's next repetition was then answered again, which sustained the backlog. `Get` had the same mistake.
 
-**Same mistake.** The replies of `ReadServer`. With `Get` at 80% utilization the link also stayed full, and 1 to 4% were refused.
+**Fix.** An owner's reply to a scan or a `Get` that was queued behind a backlog is remembered for 1 s more, like a large message. In the reproduction, 22 scans were refused in the 8 s after the burst and none later, and no commit failed. Without the fix, 255 scans were refused and 29 commits timed out. `Get` was not measured again.
 
-**Test.** The known issue `known/repeated_small_replies_collapse_link`.
+**Cost.** Such a reply that is lost with its connection is repeated up to 1 s later.
+
+**Test.** `InFlightMessagesTest.SmallReadReplyBehindABacklogIsRetainedAfterItLeftTheQueue`.

@@ -8,4 +8,6 @@ Model-written. Found by a model that tested traffic across the link. Open; no fi
 
 **Same mistake, not reproduced.** Counters' large `Get` replies, and every read of a counter's replicated scan.
 
+**Designs rejected, not tried.** A priority queue is not enough: one 8 MB message occupies this link for 3.2 s, longer than a counter's timeout. Replies of any size on the data lane would bring back [N10](bug-N10-repeated-large-replies.md). A fix must split large messages and interleave them.
+
 **Test.** The known issue `known/counter_scan_waits_behind_reports`.

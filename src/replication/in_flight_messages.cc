@@ -10,6 +10,11 @@ constexpr size_t kMaxEntryCount = 16384;
 // The end of a message passes the kernel's and the network's buffers after it has left the transport's queue.
 constexpr Duration kLargeMessageRetention = 1s;
 
+// Their requests are repeated sooner than a saturated link's buffers drain.
+bool is_owner_read_reply(wire::PeerMessage::KindCase kind) {
+  return kind == wire::PeerMessage::kReadReply || kind == wire::PeerMessage::kOwnerScanReply;
+}
+
 }  // namespace
 
 void InFlightMessages::send_once(const Id& id, Lane lane, wire::PeerMessage message) {
@@ -26,7 +31,7 @@ void InFlightMessages::send_message(PeerId receiver, std::span<const Id> ids, La
   for (const Id& id : ids) {
     entries_[id] = {.lane = lane,
                     .end_offset = transport_.get_accepted_bytes(receiver, lane),
-                    .retention = is_large ? kLargeMessageRetention : 0ns,
+                    .retention = is_large || is_owner_read_reply(id.kind) ? kLargeMessageRetention : 0ns,
                     .last_queued_time = runtime_.now()};
   }
 }

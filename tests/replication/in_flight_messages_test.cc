@@ -24,11 +24,11 @@ struct QueueTransport : Transport {
 class InFlightMessagesTest : public testing::Test {
  protected:
   // Returns whether the transport got the message.
-  bool send_message(uint64_t call_id, size_t bytes) {
+  bool send_message(uint64_t call_id, size_t bytes, wire::PeerMessage::KindCase kind = {}) {
     wire::PeerMessage message;
     message.mutable_lane_probe()->resize(bytes);
     const uint64_t offset = transport_.accepted_bytes;
-    messages_.send_once({.receiver = 2, .call_id = call_id}, Lane::kData, std::move(message));
+    messages_.send_once({.receiver = 2, .kind = kind, .call_id = call_id}, Lane::kData, std::move(message));
     return transport_.accepted_bytes != offset;
   }
 
@@ -61,6 +61,18 @@ TEST_F(InFlightMessagesTest, LaterMessagesDoNotDelayARepetition) {
   transport_.queued_bytes = 200'000;
   advance_time(20ms);
   EXPECT_TRUE(send_message(2, 10));
+}
+
+TEST_F(InFlightMessagesTest, SmallReadReplyBehindABacklogIsRetainedAfterItLeftTheQueue) {
+  for (const auto kind : {wire::PeerMessage::kReadReply, wire::PeerMessage::kOwnerScanReply}) {
+    ASSERT_TRUE(send_message(1, 60'000, kind));
+    ASSERT_TRUE(send_message(2, 60'000, kind));
+    transport_.queued_bytes = 0;
+    advance_time(900ms);
+    EXPECT_FALSE(send_message(2, 60'000, kind));
+    advance_time(200ms);
+    EXPECT_TRUE(send_message(2, 60'000, kind));
+  }
 }
 
 }  // namespace
