@@ -10,6 +10,8 @@ import signal
 import subprocess
 import sys
 
+import launch_script
+
 SKIP_EXIT_CODE = 77
 TIMEOUT_SECONDS = 420
 CLEANUP_TIMEOUT_SECONDS = 30
@@ -19,7 +21,9 @@ def run_script(path: str) -> int | None:
     """Returns the exit code, or None after TIMEOUT_SECONDS."""
     # A background job ignores SIGINT, and the script would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    process = subprocess.Popen([sys.executable, "-B", path], stdin=subprocess.DEVNULL, start_new_session=True)
+    process = subprocess.Popen(
+        [sys.executable, "-B", launch_script.__file__, path], stdin=subprocess.DEVNULL, start_new_session=True
+    )
     try:
         return process.wait(TIMEOUT_SECONDS)
     except subprocess.TimeoutExpired:
@@ -39,6 +43,9 @@ def main() -> int:
     parser.add_argument("--strict", action="store_true", help="fail if the script finds the bug gone")
     arguments = parser.parse_args()
     exit_code = run_script(arguments.script)
+    if exit_code == launch_script.BROKEN_EXIT_CODE or not os.path.exists(arguments.script):
+        print("BROKEN: the script cannot run")
+        return 1
     if exit_code == 0:
         print("UNEXPECTED PASS: if the bug is fixed, remove its script and its entry in the README")
         return 1 if arguments.strict else 0
