@@ -82,6 +82,7 @@ OutcomeMerger::OutcomeMerger(const RestoreHistory& history, const v1::Restore& r
           [&](const v1::Restore& other) { return other.id() != restore.id() && !other.lacks_outcomes(); })),
       restored_backups_(history.list_source_backups(
           keyspace, [&](const v1::Restore& other) { return other.id() == restore.id(); })),
+      compared_backups_{.finished = stored_backups_.compared},
       own_backup_{.finished = {{source_, restore.source_version()}}} {
   empty_batch_.set_keyspace(keyspace);
   empty_batch_.set_source_cluster_id(source_.id);
@@ -115,7 +116,7 @@ std::vector<v1::PutOutcomesRequest::Outcome> OutcomeMerger::merge_outcomes(const
   for (const auto& [slot_id, outcome] : stored) {
     if (find_copy(restored, outcome) != nullptr) continue;
     wire::StoredOutcome marked = outcome;
-    if (add_uncertain_backups(marked, cluster_, restored_backups_, stored_backups_))
+    if (add_uncertain_backups(marked, cluster_, restored_backups_, compared_backups_))
       add_outcome(slot_id, std::move(marked), false);
   }
   std::ranges::stable_sort(entries, {}, &v1::PutOutcomesRequest::Outcome::transaction_id);

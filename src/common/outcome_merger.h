@@ -47,6 +47,8 @@ class OutcomeMerger {
   // Those from which the cluster's records derive without `restore_`, and those that `restore_` brings.
   const SourceBackups stored_backups_;
   const SourceBackups restored_backups_;
+  // Has in `finished` those of `stored_backups_` for which the cluster's outcomes are already marked.
+  const SourceBackups compared_backups_;
   // Has the backup of `restore_` in `finished`, so that no outcome is marked for the backup that brings it.
   const SourceBackups own_backup_;
   v1::PutOutcomesRequest empty_batch_;

@@ -291,10 +291,10 @@ RestoreHistory::RestoreHistory(const wire::ClusterSettings& settings)
 SourceBackups RestoreHistory::list_source_backups(
     const std::string& keyspace, const std::function<bool(const v1::Restore&)>& is_selected) const {
   SourceBackups backups;
-  // The restores whose sources have yet to be visited, each with whether its backup is in `finished`.
-  std::vector<std::pair<const RestoreEntry*, bool>> pending_entries;
+  // The restores whose sources have yet to be visited, each with whether its backup is finished and compared.
+  std::vector<std::tuple<const RestoreEntry*, bool, bool>> pending_entries;
   const auto visit_branch = [&](const Branch& branch, Timestamp version, bool is_branch_finished,
-                                const auto& is_included) {
+                                bool is_branch_compared, const auto& is_included) {
     BranchCursor cursor(branch);
     for (const RestoreEntry& entry : std::views::reverse(entries_)) {
       const v1::Restore& restore = entry.restore;
@@ -304,16 +304,18 @@ SourceBackups RestoreHistory::list_source_backups(
       const SourceBackup backup{entry.source, restore.source_version()};
       const bool is_finished =
           is_branch_finished && restore.end_version() != 0 && restore.end_version() <= version;
+      const bool is_compared = is_finished && is_branch_compared && is_generated_restore_id(restore.id());
       bool is_new = backups.all.insert(backup).second;
       if (is_finished) is_new = backups.finished.insert(backup).second;
-      if (is_new) pending_entries.emplace_back(&entry, is_finished);
+      if (is_compared) is_new = backups.compared.insert(backup).second;
+      if (is_new) pending_entries.emplace_back(&entry, is_finished, is_compared);
     }
   };
-  visit_branch({cluster_, latest_begin_version_}, UINT64_MAX, true, is_selected);
+  visit_branch({cluster_, latest_begin_version_}, UINT64_MAX, true, true, is_selected);
   while (!pending_entries.empty()) {
-    const auto [entry, is_finished] = pending_entries.back();
+    const auto [entry, is_finished, is_compared] = pending_entries.back();
     pending_entries.pop_back();
-    visit_branch(get_source_branch(*entry), entry->restore.source_version(), is_finished,
+    visit_branch(get_source_branch(*entry), entry->restore.source_version(), is_finished, is_compared,
                  std::not_fn(&v1::Restore::lacks_outcomes));
   }
   return backups;

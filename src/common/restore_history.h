@@ -69,8 +69,10 @@ struct SourceBackup {
 // The backups from which records may derive, directly or through other backups.
 struct SourceBackups {
   std::set<SourceBackup> all;
-  // Those that came through finished restores only, which have compared all of their outcomes.
+  // Those that came through finished restores only.
   std::set<SourceBackup> finished;
+  // Those of `finished` whose restores all compared the outcomes. Release 0.2.0 compared none.
+  std::set<SourceBackup> compared;
 };
 
 class RestoreHistory {

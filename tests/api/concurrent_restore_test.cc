@@ -25,10 +25,10 @@ v1::CommitRequest make_put(const std::string& transaction_id, const std::string&
 class SteppedRestore {
  public:
   SteppedRestore(RestoreModel& cluster, RestoreModel::Backup backup, std::string key)
-      : cluster_(cluster),
-        backup_(std::move(backup)),
-        key_(std::move(key)),
-        id_(cluster.restore_backup(backup_, key_, false, RestoreModel::Progress::kBegun)) {
+      : cluster_(cluster), backup_(std::move(backup)), key_(std::move(key)), id_(generate_restore_id()) {
+    cluster.restore_backup(backup_, key_, false, RestoreModel::Progress::kBegun);
+    cluster.get_settings().mutable_restores()->rbegin()->set_id(id_);
+    cluster.publish_map();
     backup_.description.MergeFrom(get_map_entry());
   }
 
@@ -130,6 +130,29 @@ TEST(ConcurrentRestoreTest, OutcomeIsNotMarkedForTheBackupThatBringsIt) {
   SteppedRestore(cluster, backup, kKeys[0]).run_remaining_steps();
   EXPECT_TRUE(cluster.commit(request));
   EXPECT_EQ(cluster.execution_count, 1);
+}
+
+TEST(ConcurrentRestoreTest, BackupThatAnEarlierReleaseRestoredIsStillCompared) {
+  RestoreModel source({"source", 1}, kFirstVersion);
+  const auto copy = source.create_copy();
+  const v1::CommitRequest request = make_put("payment", kKeys[2]);
+  ASSERT_TRUE(source.commit(request));
+  const auto before = source.create_backup();
+  source.roll_back(copy);
+  const auto after = source.create_backup();
+
+  // Without records_absences, restore_backup() behaves like release 0.2.0.
+  RestoreModel upgraded({"upgraded", 2}, 2 * kFirstVersion);
+  upgraded.restore_backup(before, kKeys[0]);
+  upgraded.restore_backup(after, kKeys[1]);
+  RestoreModel third({"third", 3}, 3 * kFirstVersion);
+  SteppedRestore(third, upgraded.create_backup(), kKeys[0]).run_remaining_steps();
+  for (RestoreModel* target : {&upgraded, &third}) {
+    SteppedRestore(*target, after, kKeys[2]).run_remaining_steps();
+    const Result<v1::CommitResponse> resend = target->commit(request);
+    EXPECT_TRUE(!resend && resend.error().code == ErrorCode::kFailedPrecondition)
+        << target->get_settings().cluster_id();
+  }
 }
 
 TEST(ConcurrentRestoreTest, SummarizedRestoreStillReplacesAPausedOne) {

@@ -102,7 +102,7 @@ class RestoreModel {
     description.set_prefix(prefix);
     description.set_keeps_existing(keeps_existing);
     description.set_begin_version(++version_);
-    description.set_id(fmt::format("{:032x}", version_));
+    description.set_id(records_absences ? generate_restore_id() : fmt::format("{:032x}", version_));
     description.set_lacks_outcomes(get_source_cluster(description, cluster) != cluster);
     EXPECT_TRUE(record_restore(get_settings(), description));
     publish_map();
