@@ -5,6 +5,7 @@
 #include "client/stored_record_reader.h"
 #include "client/transfer_window.h"
 #include "common/key_range.h"
+#include "common/keys.h"
 #include "common/outcome_merger.h"
 #include "common/page_token.h"
 #include "common/text.h"
@@ -69,19 +70,12 @@ Result<> RestoreSession::begin_restore() {
   if (!cluster) return tl::unexpected(cluster.error());
   cluster_ = *cluster;
   source_ = get_source_cluster(restore_, cluster_);
-  v1::ScanRequest scan = make_range_scan(restore_);
-  scan.set_partition_count(1);
-  const Result<v1::ScanResponse> snapshot = client_.scan_bulk_page(scan, options_, [] {});
+  const Result<v1::ScanResponse> snapshot = probe_snapshot(make_range_scan(restore_));
   if (!snapshot) return tl::unexpected(snapshot.error());
   if (!snapshot->partition_tokens().empty()) {
-    scan.clear_partition_count();
-    scan.set_page_token(snapshot->partition_tokens(0));
-    scan.set_release_snapshot(true);
-    // If this fails, the snapshot expires.
-    std::ignore = client_.scan_bulk_page(scan, options_, [] {});
     // Partitions stay on the owners only if a volume refuses writes. An unfinished restore would fail
     // resends.
-    if (const auto position = parse_page_token(scan.page_token());
+    if (const auto position = parse_page_token(snapshot->partition_tokens(0));
         position && position->owner_instance() != 0) {
       return make_error(ErrorCode::kUnavailable,
                         "a volume of the key range has one failure domain left, and a write needs two");
@@ -92,6 +86,29 @@ Result<> RestoreSession::begin_restore() {
   restore_.set_begin_version(snapshot->snapshot_version());
   restore_.set_lacks_outcomes(imports_outcomes(restore_, cluster_));
   return announce_restore();
+}
+
+Result<v1::ScanResponse> RestoreSession::probe_snapshot(v1::ScanRequest scan) {
+  scan.set_partition_count(1);
+  Result<v1::ScanResponse> snapshot = client_.scan_bulk_page(scan, options_, [] {});
+  if (snapshot && !snapshot->partition_tokens().empty()) {
+    scan.clear_partition_count();
+    scan.set_page_token(snapshot->partition_tokens(0));
+    scan.set_release_snapshot(true);
+    // If this fails, the snapshot expires.
+    std::ignore = client_.scan_bulk_page(scan, options_, [] {});
+  }
+  return snapshot;
+}
+
+Result<> RestoreSession::update_compared_version() {
+  v1::ScanRequest scan = make_range_scan(restore_);
+  // A prefix with a key tag selects one volume, whereas outcomes are in every volume of its keyspace.
+  if (const std::string_view keyspace = get_keyspace_name(restore_.prefix()); !keyspace.empty())
+    scan.set_prefix(std::string(keyspace) + '/');
+  return probe_snapshot(std::move(scan)).map([&](const v1::ScanResponse& snapshot) {
+    compared_version_ = snapshot.snapshot_version();
+  });
 }
 
 Result<> RestoreSession::announce_restore() {
@@ -185,9 +202,13 @@ Result<> RestoreSession::merge_outcomes(const OutcomeMerger& merger, StoredRecor
 }
 
 Result<> RestoreSession::begin_records(const std::function<Result<>()>& restore_all_outcomes) {
+  if (Result<> updated = update_compared_version(); !updated) return updated;
   if (!restore_.lacks_outcomes()) return {};
   restore_.clear_lacks_outcomes();
-  return announce_restore().and_then(restore_all_outcomes);
+  restore_.set_outcomes_version(compared_version_);
+  return announce_restore().and_then(restore_all_outcomes).and_then([&] {
+    return update_compared_version();
+  });
 }
 
 void RestoreSession::record_difference(std::string_view key, bool is_kept) {
@@ -198,7 +219,7 @@ void RestoreSession::record_difference(std::string_view key, bool is_kept) {
 Result<> RestoreSession::finish_restore(const ImportCounts& counts) {
   v1::FinishRestoreRequest request;
   request.set_id(restore_.id());
-  request.set_end_version(counts.max_version);
+  request.set_end_version(std::max(counts.max_version, compared_version_));
   request.set_changed_record_count(counts.written_count);
   // A conflict is a key that was noted as written, but that another client created first.
   if (restore_.keeps_existing() && counts.conflict_count == 0) {

@@ -39,6 +39,11 @@ class RestoreSession {
   [[nodiscard]] std::string get_id_prefix() const { return make_restore_id_prefix(restore_.id()); }
 
  private:
+  // Opens a snapshot of the range of `scan`, and releases it. The response has its version and partition
+  // token.
+  Result<v1::ScanResponse> probe_snapshot(v1::ScanRequest scan);
+  // Sets `compared_version_` to that of a new snapshot of all volumes of the range's keyspaces.
+  Result<> update_compared_version();
   Result<> announce_restore();
   // Sets `is_stale` if it fails because the keyspace's stored backups are not those that `merger` knows.
   Result<> merge_outcomes(const OutcomeMerger& merger, StoredRecordReader& stored,
@@ -51,6 +56,8 @@ class RestoreSession {
   v1::Restore restore_;
   ClusterIdentity cluster_;
   ClusterIdentity source_;
+  // At least the version of every outcome that a completed comparison has read or written.
+  uint64_t compared_version_ = 0;
   // Each stops growing once it exceeds kMaxKeyHashCount.
   v1::KeyHashes written_keys_;
   v1::KeyHashes kept_keys_;

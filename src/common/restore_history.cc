@@ -298,8 +298,9 @@ SourceBackups RestoreHistory::list_source_backups(
     BranchCursor cursor(branch);
     for (const RestoreEntry& entry : std::views::reverse(entries_)) {
       const v1::Restore& restore = entry.restore;
-      if (!cursor.visit_entry(entry) || restore.begin_version() > version || entry.source.id.empty() ||
-          !entry.range.overlaps_keyspace(keyspace) || !is_included(restore))
+      if (!cursor.visit_entry(entry) ||
+          std::max(restore.begin_version(), restore.outcomes_version()) > version ||
+          entry.source.id.empty() || !entry.range.overlaps_keyspace(keyspace) || !is_included(restore))
         continue;
       const SourceBackup backup{entry.source, restore.source_version()};
       const bool is_finished =

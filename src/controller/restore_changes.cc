@@ -33,7 +33,10 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   if (auto valid = validate_name("restore.id", restore.id()); !valid) return tl::unexpected(valid.error());
   wire::ClusterSettings settings = map.get_settings();
   if (v1::Restore* begun = find_own_restore(settings, restore.id())) {
-    begun->set_lacks_outcomes(begun->lacks_outcomes() && restore.lacks_outcomes());
+    if (begun->lacks_outcomes() && !restore.lacks_outcomes()) {
+      begun->clear_lacks_outcomes();
+      begun->set_outcomes_version(restore.outcomes_version());
+    }
     AdminChange change{
         .event_code = "RESTORE_CONTINUED",
         .description = fmt::format("Continue the restore of {} with its {}", describe_keys(*begun),

@@ -102,7 +102,9 @@ class RestoreLog {
   static void update_restore(v1::Restore& known, const v1::Restore& listed) {
     // A concurrent restore of other keys may be recorded later, with a lower begin_version.
     const Timestamp previous = std::max(known.previous_begin_version(), listed.previous_begin_version());
-    if (known.end_version() == 0 && listed.end_version() != 0) known = listed;
+    const bool is_later = (known.end_version() == 0 && listed.end_version() != 0) ||
+                          (known.lacks_outcomes() && !listed.lacks_outcomes());
+    if (is_later) known = listed;
     if (previous != 0) known.set_previous_begin_version(previous);
   }
 

@@ -47,9 +47,9 @@ class BackupTestCase(LabTestCase):
         process.kill()
         process.wait()
 
-    def start_other_cluster(self) -> Path:
+    def start_other_cluster(self, name: str = "other") -> Path:
         """Returns the path of its client configuration."""
-        directory = self.directory / "other"
+        directory = self.directory / name
         self.addCleanup(subprocess.run, ["twinstore-lab", "down", "--destroy", "--dir", directory], check=True)
         subprocess.run(["twinstore-lab", "up", *self.lab_options.split(), "--dir", directory], check=True)
         return directory / "client.json"

@@ -81,6 +81,7 @@ class SteppedRestore {
 
   void announce_outcomes() {
     get_map_entry().clear_lacks_outcomes();
+    get_map_entry().set_outcomes_version(cluster_.generate_version());
     cluster_.publish_map();
     next_step_ = &SteppedRestore::read_history;
   }
@@ -153,6 +154,27 @@ TEST(ConcurrentRestoreTest, BackupThatAnEarlierReleaseRestoredIsStillCompared) {
     EXPECT_TRUE(!resend && resend.error().code == ErrorCode::kFailedPrecondition)
         << target->get_settings().cluster_id();
   }
+}
+
+TEST(ConcurrentRestoreTest, BackupBringsAnUnfinishedRestoreOnlyOnceItsOutcomesAreStored) {
+  RestoreModel source({"source", 1}, kFirstVersion);
+  const auto imported = source.create_backup();
+  RestoreModel second({"second", 2}, 2 * kFirstVersion);
+  SteppedRestore restore(second, imported, kKeys[0]);
+  const auto without_outcomes = second.create_backup();
+  while (second.get_settings().restores(0).lacks_outcomes()) ASSERT_TRUE(restore.run_step());
+  const auto with_outcomes = second.create_backup();
+
+  RestoreModel third({"third", 3}, 3 * kFirstVersion);
+  const auto brings_imported_backup = [&](const RestoreModel::Backup& backup) {
+    const std::string id = third.restore_backup(backup, "");
+    return RestoreHistory(third.get_settings())
+        .list_source_backups(kKeyspace, [&](const v1::Restore& other) { return other.id() == id; })
+        .all.contains({{"source", 1}, imported.description.source_version()});
+  };
+  EXPECT_FALSE(brings_imported_backup(without_outcomes));
+  EXPECT_TRUE(brings_imported_backup(with_outcomes));
+  EXPECT_FALSE(brings_imported_backup(without_outcomes));
 }
 
 TEST(ConcurrentRestoreTest, SummarizedRestoreStillReplacesAPausedOne) {

@@ -49,6 +49,42 @@ class RestoreAfterRollbackTest(BackupTestCase):
                 with self.assertRaisesRegex(TwinstoreError, "may have been lost"):
                     other.commit([Add(f"north/{discarded_id}", 50)], transaction_id=discarded_id)
 
+    def test_backup_during_a_restore_without_changes_does_not_confirm_a_discarded_commit(self) -> None:
+        self.create_copy()
+        self.send_payment("unchanged/{after}/discarded")
+        self.run_command("backup create unchanged-before north/unchanged/before/")
+        self.restore_copy()
+        self.run_command("backup create unchanged-after north/unchanged/{after}/")
+
+        second_path, third_path = map(self.start_other_cluster, ("second", "third"))
+        self.run_command(f"backup restore unchanged-before --config {second_path}")
+        outcome_chunk_path = max(self.directory.glob("unchanged-after/chunk-*"))
+        with self.pause_restore(f"unchanged-after --config {second_path}", outcome_chunk_path):
+            self.run_command(f"backup create unchanged-north north/ --config {second_path}")
+        self.run_command(f"backup create unchanged-south south/ --config {second_path}")
+        for name in ("unchanged-north", "unchanged-south"):
+            self.run_command(f"backup restore {name} --config {third_path}")
+        third = self.enterContext(Client(ClientConfig.read_file(third_path), timeout=30))
+        with self.assertRaises(TwinstoreError) as refusal:
+            third.commit([Add("north/unchanged/{after}/discarded", 50)], transaction_id="unchanged/{after}/discarded")
+        self.assertEqual(refusal.exception.code, "failed_precondition")
+
+    def test_backup_during_another_restore_does_not_refuse_its_resends(self) -> None:
+        self.send_payment("imported/payment")
+        self.run_command("backup create imported north/imported/")
+        self.client.commit([Delete("north/imported/payment")])
+
+        second_path, third_path = map(self.start_other_cluster, ("second", "third"))
+        with self.pause_restore(f"imported --config {second_path}", max(self.directory.glob("imported/chunk-*"))):
+            self.run_command(f"backup create during-import north/local/ --config {second_path}")
+        self.run_command(f"backup create after-import north/ --config {second_path}")
+        for name in ("during-import", "after-import"):
+            self.run_command(f"backup restore {name} --config {third_path}")
+        third = self.enterContext(Client(ClientConfig.read_file(third_path), timeout=30))
+        resend = third.commit([Add("north/imported/payment", 50)], transaction_id="imported/payment")
+        self.assertTrue(resend.is_committed)
+        self.assertEqual(third.get(["north/imported/payment"])[0].value, 50)
+
     def test_other_cluster_does_not_confirm_a_discarded_commit(self) -> None:
         self.send_payment("sum/m")
         self.create_copy()
