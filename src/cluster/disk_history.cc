@@ -8,6 +8,7 @@ namespace {
 constexpr int kMaxPeriodCount = 16;
 // Nodes generate only odd incarnations.
 constexpr Incarnation kUnknownIncarnation = 2;
+constexpr std::string_view kWildcardUuidPrefix = "any-before-";
 
 bool contains_revision(const wire::DiskPeriod& period, Revision revision) {
   return period.first_revision() <= revision && revision < period.end_revision();
@@ -134,7 +135,8 @@ void reset_disk(const ClusterMap& map, wire::DiskInfo& disk, uint64_t write_coun
                 const wire::DiskReport& report, Revision revision) {
   if (is_fenced(disk, disk.uuid())) {
     disk.clear_earlier_periods();
-    disk.set_lost_before_revision(revision);
+    // The awaited inventory may be that of a replacement, which the fence does not cover.
+    disk.set_lost_before_revision(disk.inventory_revision() != 0 ? disk.inventory_revision() : revision);
   } else {
     wire::DiskPeriod& period = *disk.add_earlier_periods();
     period.set_uuid(disk.uuid());
@@ -170,6 +172,16 @@ bool is_data_fenced(const wire::DiskInfo& disk, std::span<const std::string> uui
     }
   }
   return has_fenced_uuid;
+}
+
+std::string make_wildcard_uuid(Revision recovery_revision) {
+  return std::string(kWildcardUuidPrefix) + std::to_string(recovery_revision);
+}
+
+bool is_all_data_fenced(const wire::DiskInfo& disk) {
+  const auto is_wildcard = [](const std::string& uuid) { return uuid.starts_with(kWildcardUuidPrefix); };
+  return disk.inventory_revision() == 0 && (disk.uuid().empty() || is_fenced(disk, disk.uuid())) &&
+         std::ranges::any_of(disk.fenced_uuids(), is_wildcard);
 }
 
 void fence_absent_data(wire::DiskInfo& disk) {

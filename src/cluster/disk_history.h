@@ -44,5 +44,10 @@ void reset_disk(const ClusterMap& map, wire::DiskInfo& disk, uint64_t write_coun
 bool is_data_fenced(const wire::DiskInfo& disk, std::span<const std::string> uuids);
 // Marks all kAbsent data as kLost, and fences its UUIDs.
 void fence_absent_data(wire::DiskInfo& disk);
+// The entry of `fenced_uuids` that stands for all UUIDs whose registration the forced recovery in
+// `recovery_revision` lost. `declare-lost` adds it to a disk whose inventory is awaited.
+std::string make_wildcard_uuid(Revision recovery_revision);
+// Whether any volume on `disk` was declared lost, whatever the UUID of its data.
+bool is_all_data_fenced(const wire::DiskInfo& disk);
 
 }  // namespace twinstore

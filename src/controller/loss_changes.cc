@@ -243,6 +243,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     } else {
       return make_error(ErrorCode::kFailedPrecondition, "refused: disk {} is working", disk.name());
     }
+    const std::string wildcard = make_wildcard_uuid(disk.inventory_revision());
+    if (disk.inventory_revision() != 0 && !is_fenced(row, wildcard)) row.add_fenced_uuids(wildcard);
     names.push_back(disk.name());
   }
   wire::MapUpdate rows = map.make_complete_update();

@@ -16,6 +16,7 @@ namespace {
 
 void await_inventory(wire::DiskInfo& row, Revision recovery_revision) {
   row.set_inventory_revision(recovery_revision);
+  if (is_fenced(row, row.uuid())) return;
   row.set_state(wire::DISK_STATE_DOWN);
   row.set_state_reason("no report since `controller recover`");
 }
@@ -35,8 +36,17 @@ void merge_hardware(const ClusterMap& map, const wire::MapUpdate& outline, Revis
       row.set_is_removed(true);
     }
     row.set_recovered_incarnation_revision(disk.incarnation_revision());
-    if (!row.is_removed() && !is_fenced(row, row.uuid())) await_inventory(row, recovery_revision);
+    if (!row.is_removed()) await_inventory(row, recovery_revision);
   }
+}
+
+// Fences the UUIDs of `lost_row`, except the one that `row` has in use.
+void fence_lost_uuids(const wire::DiskInfo& lost_row, wire::DiskInfo& row) {
+  const auto fence_uuid = [&](const std::string& uuid) {
+    if (uuid != row.uuid() && !is_fenced(row, uuid)) row.add_fenced_uuids(uuid);
+  };
+  fence_uuid(lost_row.uuid());
+  for (const wire::DiskPeriod& period : lost_row.earlier_periods()) fence_uuid(period.uuid());
 }
 
 // Makes `row` expect the data of `lost_row`. This undoes a registration since the recovery, so the failure
@@ -48,6 +58,8 @@ void merge_disk_data(const wire::DiskInfo& lost_row, Revision recovery_revision,
   }
   const bool is_registration_lost = lost_row.incarnation_revision() > row.recovered_incarnation_revision();
   if (is_registration_lost) row.set_recovered_incarnation_revision(lost_row.incarnation_revision());
+  if (is_registration_lost && is_fenced(row, make_wildcard_uuid(recovery_revision)))
+    fence_lost_uuids(lost_row, row);
   if (is_registration_lost && !is_fenced(row, lost_row.uuid())) {
     row.set_uuid(lost_row.uuid());
     row.set_incarnation(lost_row.incarnation());
@@ -58,8 +70,11 @@ void merge_disk_data(const wire::DiskInfo& lost_row, Revision recovery_revision,
     *row.mutable_earlier_periods() = lost_row.earlier_periods();
     await_inventory(row, recovery_revision);
   } else if (is_fenced(row, row.uuid())) {
+    // The fence concerns one UUID. A later lost revision may have registered a replacement.
+    const Revision inventory_revision = row.inventory_revision();
     fence_disk(row, "replaced or declared lost");
-  } else if (is_fenced(row, lost_row.uuid())) {
+    row.set_inventory_revision(inventory_revision);
+  } else if (is_fenced(row, lost_row.uuid()) && row.inventory_revision() == 0) {
     fence_absent_data(row);
   }
 }

@@ -85,8 +85,10 @@ void DiskSet::fail_disk(DiskId id, Slot& slot, Error error) {
 std::optional<Error> DiskSet::find_error(DiskId id, const Slot& slot) const {
   const wire::DiskInfo* row = map_.find_disk(id);
   if (row == nullptr) return Error{ErrorCode::kNotFound, "it was removed from the cluster"};
-  if (is_fenced(*row, slot.opened.uuid) || is_data_fenced(*row, slot.opened.recorded_uuids))
+  if (is_fenced(*row, slot.opened.uuid) || is_data_fenced(*row, slot.opened.recorded_uuids) ||
+      (!slot.is_attached && !slot.opened.volumes.empty() && is_all_data_fenced(*row))) {
     return make_fenced_disk_error();
+  }
   if (auto message = slot.opened.store->get_health().error)
     return Error{ErrorCode::kUnavailable, std::move(*message)};
   return std::nullopt;

@@ -46,7 +46,7 @@ Node::Node(NodeOptions options, Runtime& runtime, Transport& transport, BulkServ
       context_{options_.id,           runtime, transport, map_follower_.get_map(), leases_, pacer_,
                options_.commit_limits},
       disks_(options_.disks, options_.timing, runtime, context_.map, disk_opener),
-      volumes_(context_, clock_),
+      volumes_(context_, clock_, map_follower_),
       reads_(context_),
       commits_(context_, clock_, reads_, std::bind_front(&VolumeHost::find_coordinator, &volumes_)),
       scans_(context_, clock_),

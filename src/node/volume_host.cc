@@ -111,7 +111,8 @@ void VolumeHost::apply_volume(VolumeId volume) {
   for (auto entry = all_copies_.lower_bound({volume, 0});
        entry != all_copies_.end() && entry->first.first == volume;) {
     HostedVolume& copy = *(entry++)->second;
-    if (!copy_disks.contains(copy.get_disk()) &&
+    // The merge of the outline may request the disk's inventory again.
+    if (!copy_disks.contains(copy.get_disk()) && map_follower_.find_unmerged_outline() == nullptr &&
         context_.map.get_disk(copy.get_disk()).inventory_revision() == 0) {
       TWINSTORE_PROBE("node.remove_copy");
       disks_.at(copy.get_disk()).store.remove_volume(volume);

@@ -14,7 +14,8 @@ namespace twinstore {
 // Keeps exactly the copies that the map assigns to this node's attached disks, and routes messages to them.
 class VolumeHost final : public DiskSet::Listener {
  public:
-  VolumeHost(const NodeContext& context, HybridClock& clock) : context_(context), services_(context, clock) {}
+  VolumeHost(const NodeContext& context, HybridClock& clock, const MapFollower& map_follower)
+      : context_(context), map_follower_(map_follower), services_(context, clock) {}
 
   void attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) override;
   void detach_disk(DiskId disk) override;
@@ -49,6 +50,7 @@ class VolumeHost final : public DiskSet::Listener {
   void handle_scan_read(NodeId sender, const wire::ScanRead& read);
 
   const NodeContext& context_;
+  const MapFollower& map_follower_;
   RecordVolumeServices services_;
   OwnerScanServer owner_scans_{context_, services_.clock,
                                [this](VolumeId volume) { return find_owner_context(volume); }};

@@ -137,6 +137,18 @@ TEST(OutlinePlanner, MergesFencesUnlessTheyCoverAWholeSite) {
   }
 }
 
+TEST(OutlinePlanner, AwaitsAnAddedDiskThatIsFencedInTheOutline) {
+  wire::MapUpdate lost_map = make_map_update(9, 8);
+  wire::DiskInfo& disk = *lost_map.add_disks();
+  disk.set_id(2);
+  disk.set_node(1);
+  disk.set_uuid("2");
+  disk.add_fenced_uuids("2");
+  ClusterMap map = make_map(make_map_update(kMinGenerationGap, 5));
+  ASSERT_TRUE(merge_outline(map, lost_map));
+  EXPECT_EQ(map.get_disk(2).inventory_revision(), kMinGenerationGap);
+}
+
 TEST(OutlinePlanner, AwaitsAMemberThatWasRolledBackInTheLostRevisions) {
   wire::MapUpdate lost_map = make_map_update(9, 5);
   wire::DiskInfo& disk = *lost_map.mutable_disks(0);

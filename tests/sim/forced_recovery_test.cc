@@ -53,6 +53,27 @@ class ForcedRecoveryTest : public ScenarioTest, public testing::WithParamInterfa
     });
   }
 
+  // Of North's nodes, the third and fourth get `disk replace`, and their empty disks acknowledge a write. The
+  // first stops before those are registered, so its map outline has only the fences.
+  void write_to_disks_in_fenced_slots() {
+    const std::vector<NodeId> nodes = get_cluster().list_nodes(kNorth);
+    lose_revisions([&] {
+      for (const DiskId disk : {nodes[2], nodes[3]}) {
+        cut_power({disk});
+        run_for(15s);
+        v1::ReplaceDiskRequest request;
+        request.set_disk(get_cluster().get_map().get_disk(disk).name());
+        ASSERT_TRUE(call_admin("ReplaceDisk", request, kNorth));
+      }
+      run_for(3s);
+      cut_power({nodes[0]});
+      swap_images({{nodes[2], {}}, {nodes[3], {}}});
+      cut_power({nodes[1]});
+      run_for(15s);
+      ASSERT_TRUE(put_text("revoked"));
+    });
+  }
+
   // Restarts the disks' nodes on `images`, and returns the previous images.
   std::map<DiskId, DiskImage> swap_images(const std::map<DiskId, DiskImage>& images) {
     std::map<DiskId, DiskImage> previous_images;
@@ -264,6 +285,58 @@ TEST_P(ForcedRecoveryTest, DataThatTheLostRevisionsDeclaredLostStaysFenced) {
   EXPECT_EQ(read_value().text(), "revoked");
   EXPECT_EQ(get_cluster().get_map().get_disk(north_member).state(), wire::DISK_STATE_FAILED);
   swap_images({{north_member, {}}});
+}
+
+TEST_P(ForcedRecoveryTest, MergedFenceDoesNotEndTheWaitForTheReplacement) {
+  const std::vector<NodeId> nodes = get_cluster().list_nodes(kNorth);
+  write_to_disks_in_fenced_slots();
+  start_peers({nodes[0]});
+  expect_volume_waits();
+  ASSERT_TRUE(declare_disk_lost(nodes[1]));
+  get_cluster().get_disk(nodes[1]).restore_image({});
+  expect_volume_waits();
+  // Nor do empty mount points in the fenced slots.
+  for (const NodeId node : {nodes[2], nodes[3]}) get_cluster().get_machine(node).erase_state_file();
+  const std::map<DiskId, DiskImage> images = swap_images({{nodes[2], {}}, {nodes[3], {}}});
+  expect_volume_waits();
+  swap_images(images);
+  EXPECT_EQ(read_value().text(), "revoked");
+}
+
+// The original disks report their inventories before an outline shows that they were replaced.
+TEST_P(ForcedRecoveryTest, NodeKeepsUnlistedCopiesUntilItsOutlineIsMerged) {
+  const std::vector<NodeId> nodes = get_cluster().list_nodes(kNorth);
+  std::map<DiskId, DiskImage> images;
+  for (const DiskId disk : {nodes[2], nodes[3]}) images[disk] = get_cluster().get_disk(disk).get_image();
+  write_to_disks_in_fenced_slots();
+  for (const NodeId node : {nodes[2], nodes[3]}) get_cluster().get_machine(node).erase_state_file();
+  swap_images(swap_images(images));
+  start_peers({nodes[0], nodes[1]});
+  EXPECT_EQ(read_value().text(), "revoked");
+}
+
+TEST_P(ForcedRecoveryTest, DeclareLostCoversAReplacementThatAnOutlineNamesLater) {
+  write_to_replaced_disks();
+  expect_volume_waits();
+  ASSERT_TRUE(declare_disk_lost(north_member));
+  start_peers(list_other_nodes(north_member));
+  EXPECT_EQ(read_value().text(), "revoked");
+  EXPECT_TRUE(is_fenced(get_cluster().get_map().get_disk(north_member),
+                        get_cluster().get_disk(north_member).get_image().uuid));
+  swap_images({{north_member, {}}});
+}
+
+TEST_P(ForcedRecoveryTest, DeclareLostCoversAReplacementThatNoOutlineNames) {
+  write_to_replaced_disks();
+  expect_volume_waits();
+  ASSERT_TRUE(declare_disk_lost(north_member));
+  get_cluster().get_machine(north_member).erase_state_file();
+  start_peers({north_member});
+  run_for(10s);
+  EXPECT_EQ(get_cluster().get_map().get_disk(north_member).state(), wire::DISK_STATE_FAILED);
+  start_peers(list_other_nodes(north_member));
+  swap_images({{north_member, {}}});
+  EXPECT_EQ(get_cluster().get_map().get_disk(north_member).state(), wire::DISK_STATE_UP);
 }
 
 // Together with nodes that only the lost revisions have, the member may have committed entries.
