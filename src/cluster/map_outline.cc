@@ -91,6 +91,11 @@ uint64_t compute_outline_digest(const wire::MapUpdate& outline) {
   return XXH64(bytes.data(), bytes.size(), 0);
 }
 
+Revision get_registration_revision(const wire::DiskInfo& lost_row) {
+  return lost_row.inventory_revision() != 0 ? lost_row.recovered_incarnation_revision()
+                                            : lost_row.incarnation_revision();
+}
+
 std::vector<const wire::DiskInfo*> list_disks_ahead(const ClusterMap& map, const wire::MapUpdate& outline) {
   std::vector<const wire::DiskInfo*> disks;
   std::set<SiteId> unfenced_sites;
@@ -100,7 +105,7 @@ std::vector<const wire::DiskInfo*> list_disks_ahead(const ClusterMap& map, const
     if (disk.incarnation() != 0 && !is_fenced(disk, disk.uuid()))
       unfenced_sites.insert(map.get_disk_site(disk.id()));
     const auto is_missing = [&](const std::string& uuid) { return !is_fenced(*row, uuid); };
-    if (disk.incarnation_revision() > row->recovered_incarnation_revision() ||
+    if (get_registration_revision(disk) > row->recovered_incarnation_revision() ||
         std::ranges::any_of(disk.fenced_uuids(), is_missing)) {
       disks.push_back(&disk);
     }

@@ -21,6 +21,9 @@ bool is_outline_outdated(const wire::MapUpdate& outline, const ClusterMap& map,
 // Ignores the fields that change in routine operation.
 uint64_t compute_outline_digest(const wire::MapUpdate& outline);
 
+// The revision that registered the data of the outline's `lost_row`. If an earlier forced recovery still
+// awaited that data, it precedes that recovery.
+Revision get_registration_revision(const wire::DiskInfo& lost_row);
 // The rows of `outline` with a registration or a fenced UUID that the same disk's row in `map` lacks.
 std::vector<const wire::DiskInfo*> list_disks_ahead(const ClusterMap& map, const wire::MapUpdate& outline);
 // Whether the outline's `lost_row` has a later scrub than the volume's row in `map`, and either has a

@@ -35,7 +35,7 @@ void merge_hardware(const ClusterMap& map, const wire::MapUpdate& outline, Revis
       *update.add_nodes() = map.get_node(disk.node());
       row.set_is_removed(true);
     }
-    row.set_recovered_incarnation_revision(disk.incarnation_revision());
+    row.set_recovered_incarnation_revision(get_registration_revision(disk));
     if (!row.is_removed()) await_inventory(row, recovery_revision);
   }
 }
@@ -56,8 +56,9 @@ void merge_disk_data(const wire::DiskInfo& lost_row, Revision recovery_revision,
   for (const std::string& uuid : lost_row.fenced_uuids()) {
     if (!is_fenced(row, uuid)) row.add_fenced_uuids(uuid);
   }
-  const bool is_registration_lost = lost_row.incarnation_revision() > row.recovered_incarnation_revision();
-  if (is_registration_lost) row.set_recovered_incarnation_revision(lost_row.incarnation_revision());
+  const Revision registration_revision = get_registration_revision(lost_row);
+  const bool is_registration_lost = registration_revision > row.recovered_incarnation_revision();
+  if (is_registration_lost) row.set_recovered_incarnation_revision(registration_revision);
   if (is_registration_lost && is_fenced(row, make_wildcard_uuid(recovery_revision)))
     fence_lost_uuids(lost_row, row);
   if (is_registration_lost && !is_fenced(row, lost_row.uuid())) {

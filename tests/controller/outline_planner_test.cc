@@ -149,6 +149,28 @@ TEST(OutlinePlanner, AwaitsAnAddedDiskThatIsFencedInTheOutline) {
   EXPECT_EQ(map.get_disk(2).inventory_revision(), kMinGenerationGap);
 }
 
+TEST(OutlinePlanner, MergesARegistrationOfTheFirstGenerationAfterASecondRecovery) {
+  wire::MapUpdate first_recovery = make_map_update(kMinGenerationGap, 5);
+  wire::DiskInfo& awaited_disk = *first_recovery.mutable_disks(0);
+  awaited_disk.set_uuid("original");
+  awaited_disk.set_incarnation(1);
+  awaited_disk.set_incarnation_revision(kMinGenerationGap + 1);
+  awaited_disk.set_recovered_incarnation_revision(7);
+  first_recovery.set_revision(kMinGenerationGap + 1);
+  wire::MapUpdate second_recovery = make_map_update(3 * kMinGenerationGap, 5);
+  second_recovery.mutable_disks(0)->set_id(2);
+  *second_recovery.add_disks() = awaited_disk;
+  ClusterMap map = make_map(second_recovery);
+  EXPECT_FALSE(merge_outline(map, first_recovery));
+  wire::MapUpdate lost_map = make_map_update(9, 5);
+  wire::DiskInfo& replacement = *lost_map.mutable_disks(0);
+  replacement.set_uuid("replacement");
+  replacement.set_incarnation(3);
+  replacement.set_incarnation_revision(9);
+  EXPECT_TRUE(merge_outline(map, lost_map));
+  EXPECT_EQ(map.get_disk(1).uuid(), "replacement");
+}
+
 TEST(OutlinePlanner, AwaitsAMemberThatWasRolledBackInTheLostRevisions) {
   wire::MapUpdate lost_map = make_map_update(9, 5);
   wire::DiskInfo& disk = *lost_map.mutable_disks(0);
