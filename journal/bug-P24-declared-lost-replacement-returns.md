@@ -7,9 +7,7 @@ Model-written. Found by a model that tested controller recovery.
 **Cause.** The declaration fenced only the UUIDs of the recovered map.
 
 **Fix.** For a disk whose inventory is awaited, it also adds a wildcard to `fenced_uuids`. The merge then fences an outline's UUIDs instead of adopting them.
-No outline may name them, so the node also refuses any disk with volumes in that directory until an empty one is registered.
-
-**Not covered.** Once an empty disk is registered, data that no merged outline names can be mounted there again. It is then registered as a reset disk.
+No outline may name them, so the node also refuses a disk with volumes, an unknown UUID and a stored outline from before that recovery.
 
 **Cost.** One entry in the disk's row.
 

@@ -1,6 +1,7 @@
 #include "cluster/disk_history.h"
 
 #include <algorithm>
+#include <charconv>
 
 namespace twinstore {
 namespace {
@@ -178,10 +179,15 @@ std::string make_wildcard_uuid(Revision recovery_revision) {
   return std::string(kWildcardUuidPrefix) + std::to_string(recovery_revision);
 }
 
-bool is_all_data_fenced(const wire::DiskInfo& disk) {
-  const auto is_wildcard = [](const std::string& uuid) { return uuid.starts_with(kWildcardUuidPrefix); };
-  return disk.inventory_revision() == 0 && (disk.uuid().empty() || is_fenced(disk, disk.uuid())) &&
-         std::ranges::any_of(disk.fenced_uuids(), is_wildcard);
+Revision get_wildcard_revision(const wire::DiskInfo& disk) {
+  Revision highest_revision = 0;
+  for (const std::string& uuid : disk.fenced_uuids()) {
+    if (!uuid.starts_with(kWildcardUuidPrefix)) continue;
+    Revision revision = 0;
+    std::from_chars(uuid.data() + kWildcardUuidPrefix.size(), uuid.data() + uuid.size(), revision);
+    highest_revision = std::max(highest_revision, revision);
+  }
+  return highest_revision;
 }
 
 void fence_absent_data(wire::DiskInfo& disk) {

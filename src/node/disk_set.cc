@@ -27,14 +27,23 @@ void add_volume_bytes(const std::map<VolumeId, uint64_t>& volumes,
   }
 }
 
-// Removes the entry of kOutlineVolumeId from `volumes`, and returns its map outline.
-std::optional<wire::MapUpdate> extract_outline(std::vector<StoredVolume>& volumes) {
+std::optional<wire::MapUpdate> parse_outline(const std::vector<StoredVolume>& volumes) {
   const auto stored = std::ranges::find(volumes, kOutlineVolumeId, &StoredVolume::id);
   if (stored == volumes.end()) return std::nullopt;
   wire::MapUpdate packed;
   const bool is_valid = packed.ParseFromString(stored->metadata);
-  volumes.erase(stored);
   return is_valid ? unpack_if_compressed(packed) : std::nullopt;
+}
+
+// Whether only lost map revisions registered the data of `opened`, and `declare-lost` has covered it since.
+bool is_fenced_by_wildcard(const wire::DiskInfo& row, const OpenedDisk& opened) {
+  const Revision wildcard_revision = get_wildcard_revision(row);
+  const auto is_known = [&](const std::string& uuid) { return find_last_incarnation(row, uuid).has_value(); };
+  if (wildcard_revision == 0 || opened.volumes.empty() || is_known(opened.uuid) ||
+      std::ranges::any_of(opened.recorded_uuids, is_known)) {
+    return false;
+  }
+  return parse_outline(opened.volumes).value_or(wire::MapUpdate()).revision() < wildcard_revision;
 }
 
 }  // namespace
@@ -86,7 +95,7 @@ std::optional<Error> DiskSet::find_error(DiskId id, const Slot& slot) const {
   const wire::DiskInfo* row = map_.find_disk(id);
   if (row == nullptr) return Error{ErrorCode::kNotFound, "it was removed from the cluster"};
   if (is_fenced(*row, slot.opened.uuid) || is_data_fenced(*row, slot.opened.recorded_uuids) ||
-      (!slot.is_attached && !slot.opened.volumes.empty() && is_all_data_fenced(*row))) {
+      (!slot.is_attached && is_fenced_by_wildcard(*row, slot.opened))) {
     return make_fenced_disk_error();
   }
   if (auto message = slot.opened.store->get_health().error)
@@ -105,7 +114,9 @@ void DiskSet::attach_registered_disks(Listener& listener, MapFollower& follower)
     }
     slot.is_attached = true;
     slot.outline_digest = 0;
-    if (auto outline = extract_outline(slot.opened.volumes)) follower.offer_outline(std::move(*outline));
+    if (auto outline = parse_outline(slot.opened.volumes)) follower.offer_outline(std::move(*outline));
+    std::erase_if(slot.opened.volumes,
+                  [](const StoredVolume& volume) { return volume.id == kOutlineVolumeId; });
     new_disks.push_back(id);
   }
   store_outline(follower);

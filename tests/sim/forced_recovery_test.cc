@@ -334,9 +334,13 @@ TEST_P(ForcedRecoveryTest, DeclareLostCoversAReplacementThatNoOutlineNames) {
   start_peers({north_member});
   run_for(10s);
   EXPECT_EQ(get_cluster().get_map().get_disk(north_member).state(), wire::DISK_STATE_FAILED);
+  std::map<DiskId, DiskImage> images = {{north_member, {}}};
+  for (const wire::DiskState state : {wire::DISK_STATE_UP, wire::DISK_STATE_FAILED, wire::DISK_STATE_UP}) {
+    images = swap_images(images);
+    EXPECT_EQ(get_cluster().get_map().get_disk(north_member).state(), state);
+  }
   start_peers(list_other_nodes(north_member));
-  swap_images({{north_member, {}}});
-  EXPECT_EQ(get_cluster().get_map().get_disk(north_member).state(), wire::DISK_STATE_UP);
+  EXPECT_EQ(read_value().text(), "revoked");
 }
 
 // Together with nodes that only the lost revisions have, the member may have committed entries.
