@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "common/result.h"
 #include "common/runtime.h"
 
 namespace twinstore {
@@ -15,11 +16,14 @@ class TransferWindow {
   explicit TransferWindow(Duration call_timeout);
 
   // Waits until `byte_count` fits the window or no other call is in flight, and returns the Result of `call`.
+  // If another call gets no answer meanwhile, it returns that error instead of waiting for a timeout of its
+  // own.
   template <typename Call>
-  auto run_call(size_t byte_count, const Call& call) {
-    const Transfer transfer = start_transfer(byte_count);
+  std::invoke_result_t<Call> run_call(size_t byte_count, const Call& call) {
+    const Result<Transfer> transfer = start_transfer(byte_count);
+    if (!transfer) return tl::unexpected(transfer.error());
     auto result = call();
-    finish_transfer(transfer, result.has_value());
+    finish_transfer(*transfer, result ? nullptr : &result.error());
     return result;
   }
 
@@ -30,8 +34,8 @@ class TransferWindow {
     uint64_t delivered_bytes_at_start = 0;
   };
 
-  Transfer start_transfer(size_t byte_count);
-  void finish_transfer(const Transfer& transfer, bool is_delivered);
+  Result<Transfer> start_transfer(size_t byte_count);
+  void finish_transfer(const Transfer& transfer, const Error* error);
 
   const Duration target_duration_;
   std::mutex mutex_;
@@ -39,6 +43,8 @@ class TransferWindow {
   size_t window_bytes_;
   size_t in_flight_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;
+  uint64_t timeout_count_ = 0;
+  Error last_timeout_{};
 };
 
 }  // namespace twinstore

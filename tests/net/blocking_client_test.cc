@@ -4,6 +4,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <future>
+#include <latch>
 #include <thread>
 
 #include "client/backup.h"
@@ -161,6 +163,27 @@ TEST_F(BlockingClientTest, ImportSucceedsOnAnUplinkThatCannotCarryAllBatchesWith
   const Result<> finished = importer.finish_import();
   ASSERT_TRUE(finished) << finished.error().message;
   EXPECT_EQ(importer.get_counts().written_count, kRowCount);
+}
+
+TEST(TransferWindowTest, WaitingCallsShareTheTimeoutOfTheCallInFlight) {
+  constexpr size_t kCallBytes = size_t{1} << 20;
+  TransferWindow window(1s);
+  std::atomic<int> call_count = 0;
+  std::latch started(4);
+  const auto run_call = [&] {
+    started.count_down();
+    return window.run_call(kCallBytes, [&]() -> Result<> {
+      ++call_count;
+      started.wait();
+      std::this_thread::sleep_for(2s);
+      return make_error(ErrorCode::kDeadlineExceeded, "timeout");
+    });
+  };
+  std::array<std::future<Result<>>, 4> calls;
+  for (auto& call : calls) call = std::async(std::launch::async, run_call);
+  for (auto& call : calls) EXPECT_EQ(call.get().error().code, ErrorCode::kDeadlineExceeded);
+  EXPECT_EQ(call_count, 1);
+  EXPECT_TRUE(window.run_call(kCallBytes, [] { return Result<>(); }));
 }
 
 TEST_F(BlockingClientTest, ImportSkipsTheRowOfABusyRecord) {
