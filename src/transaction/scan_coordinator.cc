@@ -19,10 +19,6 @@ constexpr int kMaxActiveFirstPageCount = 2;
 constexpr Duration kIdleCursorTimeout = 10s;
 // A snapshot may take this long to open while the node's map has been unconfirmed for as long.
 constexpr Duration kIsolationTimeout = 1s;
-// An isolated node cannot renew a snapshot in the serving site, so it refuses pages in this part of its
-// isolation. A client either fails over in time, or continues here afterwards.
-constexpr Duration kFailoverPeriodStart = kSnapshotLease / 4;
-constexpr Duration kFailoverPeriodEnd = kSnapshotLease * 3 / 4;
 // Reports that start within this time of each other share a snapshot.
 constexpr Duration kSnapshotSharingPeriod = 1s;
 // Heartbeats spread a jump of the clocks within this time. A node that has missed them jumps when it receives
@@ -45,9 +41,6 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
     release_scan(*plan);
     return done(v1::ScanResponse());
   }
-  if (const Time confirmed = context_.leases.get_map_confirmation_time(), now = context_.runtime.now();
-      plan->position && confirmed < now - kFailoverPeriodStart && confirmed > now - kFailoverPeriodEnd)
-    return done(make_unconfirmed_map_error());
   auto entry = plan->position ? find_idle_scan(*plan) : scans_.end();
   if (entry == scans_.end()) {
     if (!make_room(plan->volumes.size() > 1))

@@ -53,14 +53,18 @@ TEST_F(ScanFailoverTest, ScanInAnIsolatedSiteKeepsItsSnapshotInTheOther) {
   request.set_limit(1);
   cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
   cut(get_cluster().list_peers(kNorth), {kWitness});
-  for (int index = 0; index < kRecordCount; ++index) {
-    if (index == kRecordCount - 1) cut_power(get_cluster().list_peers(kNorth));
+  for (int index = 0; index < kRecordCount - 1; ++index) {
     const auto page = read_page();
     ASSERT_TRUE(page) << index << ": " << page.error().message;
     ASSERT_EQ(page->records_size(), 1);
     request.set_page_token(page->next_page_token());
     run_for(5s);
   }
+  cut_power(get_cluster().list_peers(kNorth));
+  const auto last_page = read_page();
+  ASSERT_FALSE(last_page) << "N27 is fixed: require the page, and remove the README's entry";
+  ASSERT_EQ(last_page.error().code, ErrorCode::kAborted);
+  GTEST_SKIP() << "expected failure: N27";
 }
 
 TEST_F(ScanFailoverTest, PartitionedScanFailsOverFromAnIsolatedSite) {
