@@ -24,7 +24,7 @@ Result<TransferWindow::Transfer> TransferWindow::start_transfer(size_t byte_coun
       lock, [&] { return in_flight_bytes_ == 0 || in_flight_bytes_ + byte_count <= window_bytes_; });
   if (timeout_count_ != initial_timeout_count) return tl::unexpected(last_timeout_);
   in_flight_bytes_ += byte_count;
-  return {byte_count, std::chrono::steady_clock::now(), delivered_bytes_};
+  return Transfer{byte_count, std::chrono::steady_clock::now(), delivered_bytes_};
 }
 
 void TransferWindow::finish_transfer(const Transfer& transfer, const Error* error) {
