@@ -47,9 +47,8 @@ wire::StoredOutcome make_own_failure(const wire::TransactionPlan& plan, wire::St
   *failure.mutable_write_prefixes() = plan.write_prefixes();
   failure.set_condition_mode(plan.condition_mode());
   failure.set_mutated_keys(0);
-  // Such a round has chains only in the keyspaces that its token may mutate.
-  if (!plan.has_writes() && plan.helper().omits_condition_keyspaces() && !plan.write_prefixes().empty())
-    failure.mutable_helper()->set_mutated_keyspaces(UINT64_MAX);
+  // The round mutates nothing, so lookups and other transactions ignore it; see is_related_outcome().
+  failure.mutable_helper()->clear_mutated_keyspaces();
   // A restore would merge it with the original if their hashes were equal.
   const std::string bytes = failure.SerializeAsString();
   failure.set_request_hash(XXH3_64bits(bytes.data(), bytes.size()));
@@ -80,6 +79,24 @@ bool append_failures(const wire::TransactionPlan& plan, const OutcomeChain& sour
     if (is_copy(slot) && std::ranges::none_of(target.slots, is_copy)) target.slots.push_back({slot.outcome});
   }
   return target.slots.size() > slot_count;
+}
+
+// Returns the `chains` of a round that must be written before `plan`'s helper may skip it for `failure`.
+std::vector<OutcomeChain> list_skipped_chains(const wire::TransactionPlan& plan,
+                                              std::span<const OutcomeChain> chains,
+                                              const wire::StoredOutcome& failure, Timestamp min_version) {
+  std::vector<OutcomeChain> changed_chains;
+  for (const OutcomeChain& chain : chains) {
+    const bool lacks_failure = !has_own_failure(plan, chain);
+    if (lacks_failure || has_old_slot(chain, min_version)) changed_chains.push_back(chain);
+    if (lacks_failure) changed_chains.back().slots.push_back({make_own_failure(plan, failure)});
+  }
+  return changed_chains;
+}
+
+wire::TransactionPlan add_write_prefixes(wire::TransactionPlan plan, const RequestContext& context) {
+  if (context.write_prefixes != nullptr) *plan.mutable_write_prefixes() = *context.write_prefixes;
+  return plan;
 }
 
 struct RoundCopy {
@@ -126,11 +143,8 @@ struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
   explicit RoundSearch(const OutcomeBackend& outcome_backend) : backend(outcome_backend) {}
 
   void skip_round(std::span<const OutcomeChain> chains, const wire::StoredOutcome& failure) {
-    for (const OutcomeChain& chain : chains) {
-      const bool lacks_failure = !has_own_failure(plan, chain);
-      if (lacks_failure || has_old_slot(chain, min_version)) changed_chains.push_back(chain);
-      if (lacks_failure) changed_chains.back().slots.push_back({make_own_failure(plan, failure)});
-    }
+    std::ranges::move(list_skipped_chains(plan, chains, failure, min_version),
+                      std::back_inserter(changed_chains));
     ++skipped_count;
   }
 
@@ -186,8 +200,7 @@ void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
                         Completion<uint32_t> done) {
   const auto search = std::make_shared<RoundSearch>(backend);
   search->context = context;
-  search->plan = plan;
-  if (context.write_prefixes != nullptr) *search->plan.mutable_write_prefixes() = *context.write_prefixes;
+  search->plan = add_write_prefixes(plan, context);
   for (const OutcomeChain& chain : chains) search->keys.push_back(chain.query.key);
   search->round_id = chains.front().query.transaction_id;
   search->first_number = round_number;
@@ -195,6 +208,14 @@ void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
   search->done = std::move(done);
   search->skip_round(chains, failure);
   search->read_next_rounds();
+}
+
+void store_skipped_round(const OutcomeBackend& backend, RequestContext context,
+                         const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains,
+                         const wire::StoredOutcome& failure, std::function<void(Result<>)> done) {
+  write_chains(
+      backend, context, list_skipped_chains(add_write_prefixes(plan, context), chains, failure, 0),
+      [done = std::move(done)](const Result<bool>& is_written) { done(check_failures_written(is_written)); });
 }
 
 void copy_failed_rounds(const OutcomeBackend& backend, RequestContext context,

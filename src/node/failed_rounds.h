@@ -21,6 +21,12 @@ void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
                         const wire::StoredOutcome& failure, uint32_t round_number, Timestamp min_version,
                         Completion<uint32_t> done);
 
+// Like skip_failed_rounds(), for a request without a round number: it only adds the failures that `chains`
+// lack.
+void store_skipped_round(const OutcomeBackend& backend, RequestContext context,
+                         const wire::TransactionPlan& plan, const std::vector<OutcomeChain>& chains,
+                         const wire::StoredOutcome& failure, std::function<void(Result<>)> done);
+
 // Copies the helper's failures before round `round_number` to each keyspace of `queries` that lacks them.
 // `queries` are those of `plan`, that round. `backend` must outlive the call.
 void copy_failed_rounds(const OutcomeBackend& backend, RequestContext context,

@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 #include <set>
+#include <span>
 
 #include "cluster/restore_batch.h"
 #include "cluster/timestamp_samples.h"
@@ -136,7 +137,7 @@ std::vector<OutcomeChain> hide_unrelated_outcomes(const wire::TransactionPlan& p
 
 // Combines the verdicts on all outcomes in `chains`: a commit in effect comes before a refusal of a commit,
 // that before a stored failure, and that before another request's use of the id.
-Verdict choose_verdict(const std::vector<OutcomeChain>& chains,
+Verdict choose_verdict(std::span<const OutcomeChain> chains,
                        const std::function<Verdict(const wire::StoredOutcome&)>& judge_outcome) {
   const auto get_rank = [](const Verdict& verdict) {
     if (!verdict) return verdict.error().code == ErrorCode::kAlreadyExists ? 1 : 3;
@@ -152,6 +153,17 @@ Verdict choose_verdict(const std::vector<OutcomeChain>& chains,
     }
   }
   return best;
+}
+
+// The answer of GetTransaction, from a `chain` without foreign outcomes.
+Verdict judge_lookup(const RestoreHistory& history, const OutcomeChain& chain) {
+  return choose_verdict(std::span(&chain, 1), [&](const wire::StoredOutcome& outcome) -> Verdict {
+    if (!is_committed(outcome)) return &outcome;
+    const WriteState state = history.get_write_state(outcome, chain.query.key, std::nullopt);
+    if (state == WriteState::kUncertain)
+      return make_uncertain_error(chain.query.transaction_id, chain.query.key);
+    return state == WriteState::kInEffect ? &outcome : nullptr;
+  });
 }
 
 // Returns null if `chain` has no copy of `outcome`.
@@ -217,6 +229,16 @@ Verdict judge_helper_commit(const RestoreHistory& history, const v1::CommitReque
                     request.transaction_id(), outcome.response().version());
 }
 
+// Replaces a `verdict` of kAlreadyExists if release 0.2.0 stored `outcome` in a keyspace that `request` only
+// reads.
+Verdict refuse_released_commit(const v1::CommitRequest& request, const std::vector<OutcomeChain>& chains,
+                               const wire::StoredOutcome& outcome, Verdict verdict) {
+  if (is_already_exists(verdict) && has_unknown_read_keys(outcome) &&
+      !is_in_mutated_keyspace(request, chains, outcome))
+    return make_ambiguous_commit_error(request, outcome, "on an earlier release");
+  return verdict;
+}
+
 // Judges the foreign outcomes under the id of a round without mutations. Nothing tells whether a token whose
 // prefixes overlap the caller's is another office's, or one that the caller's has replaced.
 Verdict judge_overlapping_tokens(const RestoreHistory& history, const RequestContext& caller,
@@ -229,6 +251,15 @@ Verdict judge_overlapping_tokens(const RestoreHistory& history, const RequestCon
   });
 }
 
+// Returns null unless `chains` have a failed condition that is not foreign to `request`.
+const wire::StoredOutcome* find_failed_condition(const RequestContext& caller,
+                                                 const v1::CommitRequest& request,
+                                                 std::span<const OutcomeChain> chains) {
+  return *choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+    return is_failed_condition(outcome) && !is_foreign_outcome(caller, request, outcome) ? &outcome : nullptr;
+  });
+}
+
 // Judges the outcomes under the id of a transaction helper's `request`.
 Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
                     const v1::CommitRequest& request, const wire::TransactionPlan& plan,
@@ -236,17 +267,11 @@ Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
   // After a failure the helper starts another round, so any commit that is not reverted comes first.
   Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (!is_committed(outcome) || is_foreign_outcome(caller, request, outcome)) return nullptr;
-    Verdict commit = judge_helper_commit(history, request, plan, outcome);
-    if (is_already_exists(commit) && has_unknown_read_keys(outcome) &&
-        !is_in_mutated_keyspace(request, chains, outcome))
-      return make_ambiguous_commit_error(request, outcome, "on an earlier release");
-    return commit;
+    return refuse_released_commit(request, chains, outcome,
+                                  judge_helper_commit(history, request, plan, outcome));
   });
   if (!verdict || *verdict != nullptr) return verdict;
-  verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
-    return is_failed_condition(outcome) && !is_foreign_outcome(caller, request, outcome) ? &outcome : nullptr;
-  });
-  if (*verdict != nullptr) return verdict;
+  if (const wire::StoredOutcome* failure = find_failed_condition(caller, request, chains)) return failure;
   if (request.mutations().empty()) return judge_overlapping_tokens(history, caller, request, chains);
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (outcome.error().empty() || is_foreign_outcome(caller, request, outcome)) return nullptr;
@@ -258,25 +283,68 @@ Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
   });
 }
 
+// Judges an `outcome` under the id of a `request` that has no round number.
+Verdict judge_resend(const RestoreHistory& history, const RequestContext& caller,
+                     const v1::CommitRequest& request, const wire::TransactionPlan& plan,
+                     const wire::StoredOutcome& outcome) {
+  if (is_outcome_of(plan, outcome))
+    return is_committed(outcome) ? judge_writes(history, request, outcome) : &outcome;
+  if (is_committed(outcome) && (outcome.writes().keys_hash() == plan.writes().keys_hash()
+                                    ? judge_writes(history, request, outcome).value_or(&outcome) == nullptr
+                                    : history.is_reverted_for_all_keys(outcome)))
+    return nullptr;
+  if (is_foreign_outcome(caller, request, outcome)) return nullptr;
+  return tl::unexpected(make_used_id_error(request.transaction_id()));
+}
+
+// Judges a `request` that may be from a helper of release 0.2.0. After kAlreadyExists, that calls
+// GetTransaction with its first mutation's key. It starts another round if either call returns a failure.
+Verdict judge_unnumbered_round(const RestoreHistory& history, const RequestContext& caller,
+                               const v1::CommitRequest& request, const wire::TransactionPlan& plan,
+                               const std::vector<OutcomeChain>& chains) {
+  OutcomeChain lookup_chain = chains.front();
+  remove_foreign_outcomes(caller, chains.front().query.key, lookup_chain);
+  const Verdict lookup = judge_lookup(history, lookup_chain);
+  const bool lookup_hides_commits = lookup && *lookup != nullptr && !is_committed(**lookup);
+  Verdict verdict = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+    if (!is_committed(outcome)) return nullptr;
+    Verdict commit = judge_resend(history, caller, request, plan, outcome);
+    if (is_already_exists(commit) && lookup_hides_commits)
+      return make_ambiguous_commit_error(request, outcome, "with other keys");
+    return refuse_released_commit(request, chains, outcome, std::move(commit));
+  });
+  if (!verdict || *verdict != nullptr) return verdict;
+  const bool can_look_up_failure =
+      find_failed_condition(caller, request, std::span(&lookup_chain, 1)) != nullptr;
+  return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+    Verdict failure = judge_resend(history, caller, request, plan, outcome);
+    if (is_already_exists(failure) && !can_look_up_failure && find_copy(lookup_chain, outcome) == nullptr &&
+        (is_failed_condition(outcome) || is_own_outcome(caller, outcome)))
+      return &outcome;
+    return failure;
+  });
+}
+
+// Returns the failure for which a helper of release 0.2.0 would skip the round of `request`, or null.
+const wire::StoredOutcome* find_unnumbered_failure(const RestoreHistory& history,
+                                                   const RequestContext& caller,
+                                                   const v1::CommitRequest& request,
+                                                   const wire::TransactionPlan& plan,
+                                                   const std::vector<OutcomeChain>& chains) {
+  if (request.round_number() != 0 || !plan.has_helper()) return nullptr;
+  const Verdict commit = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
+    return is_committed(outcome) ? judge_resend(history, caller, request, plan, outcome) : nullptr;
+  });
+  return commit && *commit == nullptr ? find_failed_condition(caller, request, chains) : nullptr;
+}
+
 Verdict judge_commit(const RestoreHistory& history, const RequestContext& caller,
                      const v1::CommitRequest& request, const wire::TransactionPlan& plan,
                      const std::vector<OutcomeChain>& chains) {
   if (request.round_number() != 0) return judge_round(history, caller, request, plan, chains);
-  return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
-    if (is_outcome_of(plan, outcome))
-      return is_committed(outcome) ? judge_writes(history, request, outcome) : &outcome;
-    if (is_committed(outcome) && (outcome.writes().keys_hash() == plan.writes().keys_hash()
-                                      ? judge_writes(history, request, outcome).value_or(&outcome) == nullptr
-                                      : history.is_reverted_for_all_keys(outcome)))
-      return nullptr;
-    if (is_foreign_outcome(caller, request, outcome)) return nullptr;
-    // After kAlreadyExists, a helper of release 0.2.0 calls GetTransaction with its first mutation's key.
-    const OutcomeChain& first_chain = chains.front();
-    if (plan.has_helper() && !is_committed(outcome) &&
-        (is_failed_condition(outcome) || is_own_outcome(caller, outcome)) &&
-        (find_copy(first_chain, outcome) == nullptr || !mutates_keyspace(outcome, first_chain.query.key)))
-      return &outcome;
-    return tl::unexpected(make_used_id_error(request.transaction_id()));
+  if (plan.has_helper()) return judge_unnumbered_round(history, caller, request, plan, chains);
+  return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) {
+    return judge_resend(history, caller, request, plan, outcome);
   });
 }
 
@@ -517,6 +585,19 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
         const std::vector<OutcomeChain> related = hide_unrelated_outcomes(plan, combine_absences(*chains));
         const Verdict verdict =
             judge_commit(get_history(), pending->context, pending->request, plan, related);
+        if (const wire::StoredOutcome* failure =
+                find_unnumbered_failure(get_history(), pending->context, pending->request, plan, related)) {
+          return store_skipped_round(
+              backend_, pending->context, plan, *chains, *failure,
+              [this, pending, answer = verdict.map([](const wire::StoredOutcome* outcome) {
+                return *outcome;
+              })](const Result<>& stored) {
+                if (!stored) return pending->report_error(stored.error());
+                if (!answer) return pending->done(tl::unexpected(answer.error()));
+                report_whole_outcome(pending->context, pending->request.transaction_id(), *answer,
+                                     pending->done);
+              });
+        }
         if (!verdict) return pending->done(tl::unexpected(verdict.error()));
         if (*verdict == nullptr && pending->refusal) return pending->report_error(*pending->refusal);
         if (*verdict == nullptr && pending->validation) return pending->done(*pending->validation);
@@ -595,12 +676,6 @@ void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionReq
                                    Completion<v1::CommitResponse> done) {
   const OutcomeQuery query{std::move(*request.mutable_key()), std::move(*request.mutable_transaction_id()),
                            true};
-  const auto judge_outcome = [this, query](const wire::StoredOutcome& outcome) -> Verdict {
-    if (!is_committed(outcome)) return &outcome;
-    const WriteState state = get_history().get_write_state(outcome, query.key, std::nullopt);
-    if (state == WriteState::kUncertain) return make_uncertain_error(query.transaction_id, query.key);
-    return state == WriteState::kInEffect ? &outcome : nullptr;
-  };
   read_chains(backend_, context, {query},
               [=, this, done = std::move(done)](Result<std::vector<OutcomeChain>> chains) {
                 if (!chains) return done(tl::unexpected(chains.error()));
@@ -608,7 +683,7 @@ void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionReq
                 remove_foreign_outcomes(context, query.key, chains->front());
                 const Verdict verdict =
                     check_outcomes_restored(query.transaction_id, query.key).and_then([&] {
-                      return choose_verdict(*chains, judge_outcome);
+                      return judge_lookup(get_history(), chains->front());
                     });
                 if (!verdict) return done(tl::unexpected(verdict.error()));
                 if (*verdict != nullptr)

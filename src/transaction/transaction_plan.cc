@@ -206,6 +206,9 @@ bool has_unknown_read_keys(const wire::StoredOutcome& outcome) {
 bool is_related_outcome(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome,
                         std::string_view key) {
   if (plan.has_helper() && has_unknown_read_keys(outcome)) return true;
+  // The failure of a skipped round has no mutation, and counts only for runs of its helper.
+  if (outcome.has_helper() && outcome.helper().mutated_keyspaces() == 0)
+    return has_same_read_keys(plan, outcome);
   const bool omits_keyspaces = plan.helper().omits_condition_keyspaces();
   if (!plan.has_writes())
     return has_same_read_keys(plan, outcome) && (!omits_keyspaces || has_mutation_in_keyspace(outcome, key));

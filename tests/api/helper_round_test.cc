@@ -1,4 +1,6 @@
 // How RestoreGuard answers the rounds of transaction helpers.
+#include <gtest/gtest-spi.h>
+
 #include "tests/api/restore_model.h"
 
 namespace twinstore {
@@ -24,6 +26,13 @@ v1::CommitRequest make_round(uint32_t number, const Keys& mutated_keys,
 
 v1::CommitRequest add_conflict(v1::CommitRequest request) {
   request.mutable_conditions(0)->set_version(RestoreModel::kStaleVersion);
+  return request;
+}
+
+// Round 1 as a helper of release 0.2.0 sends it.
+v1::CommitRequest make_released_round(const Keys& mutated_keys) {
+  v1::CommitRequest request = make_round(1, mutated_keys);
+  request.clear_round_number();
   return request;
 }
 
@@ -115,6 +124,60 @@ TEST_F(HelperRoundTest, ReleasedHelperGetsAFailureThatItCannotLookUp) {
     ASSERT_TRUE(result);
     EXPECT_EQ(result->outcome(), v1::OUTCOME_CONDITION_FAILED);
   }
+}
+
+TEST_F(HelperRoundTest, ReleasedHelperGetsNoFailureOfACommittedRound) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"north/fee"}))));
+  ASSERT_NE(send_round(make_round(1, {"south/fee"}, "south/payer")).value().version(), 0);
+  downgrade_outcomes();
+  EXPECT_EQ(get_error_code(make_released_round({"south/other"})), ErrorCode::kAlreadyExists);
+  // Its lookup of the first key would return the failure.
+  EXPECT_EQ(get_error_code(make_released_round({"north/fee", "south/fee"})), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(HelperRoundTest, FailureOfAnEqualRequestDoesNotHideAReleasedHelpersCommit) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"south/fee"}, "south/payer"))));
+  ASSERT_NE(send_round(make_released_round({"north/fee"})).value().version(), 0);
+  EXPECT_EQ(get_error_code(make_released_round({"south/fee"})), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(HelperRoundTest, ReleasedHelperIsRefusedForACommitThatItCannotLookUp) {
+  ASSERT_TRUE(send_round(make_released_round({"north/fee"})));
+  downgrade_outcomes();
+  EXPECT_EQ(get_error_code(make_released_round({"south/fee", "north/fee"})), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(get_error_code(make_released_round({"south/fee"})), ErrorCode::kFailedPrecondition);
+}
+
+// Known issue C48: the rerun commits round 1 although round 2 has committed.
+TEST_F(HelperRoundTest, ReleasedFailureInAnUnreadKeyspaceIsExpectedToHideACommit) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"south/fee"}, "south/payer"))));
+  ASSERT_NE(send_round(make_round(2, {"north/fee"})).value().version(), 0);
+  downgrade_outcomes();
+  const v1::CommitResponse rerun = send_round(make_round(1, {"north/fee"})).value_or(v1::CommitResponse());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rerun.outcome(), v1::OUTCOME_COMMITTED), "OUTCOME_COMMITTED");
+}
+
+TEST_F(HelperRoundTest, RoundThatAReleasedHelperSkippedStaysFailed) {
+  ASSERT_TRUE(send_round(add_conflict(make_released_round({"north/stock/other"})), office_a_));
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(get_error_code(make_released_round({"north/stock/plates"}), office_b_),
+              ErrorCode::kAlreadyExists);
+  }
+  EXPECT_EQ(send_round(make_released_round({"north/b/issued"}), office_b_).value().outcome(),
+            v1::OUTCOME_CONDITION_FAILED);
+}
+
+TEST_F(HelperRoundTest, SkippedRoundLeavesItsIdFreeForOtherRequests) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"north/a/issued"})), office_a_));
+  v1::CommitRequest skipped = make_round(1, {});
+  skipped.set_omits_condition_keyspaces(true);
+  ASSERT_EQ(get_next_round(skipped, {"north/"}), 2);
+  ASSERT_EQ(get_next_round(make_round(1, {"north/a/issued"})), 2);
+  v1::CommitRequest request = make_released_round({"north/c/paid"});
+  request.clear_resend_may_change_conditions();
+  const Result<v1::CommitResponse> result = send_round(request, {"north/c/"});
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->outcome(), v1::OUTCOME_COMMITTED);
 }
 
 TEST_F(HelperRoundTest, CommitOfAnOverlappingTokenIsNeitherClaimedNorHidden) {
