@@ -386,6 +386,9 @@ Result<std::string> Controller::make_read_response(const wire::AdminCall& call) 
     };
     return parse_admin_request<v1::ListEventsRequest>(call).map(serve);
   }
+  // The reply cannot mark the list as outdated, and a quorum elsewhere may have changed the tokens.
+  if (!writer_.is_map_confirmed())
+    return make_error(ErrorCode::kUnavailable, "no quorum confirms the map of this controller");
   return list_tokens(get_map()).SerializeAsString();
 }
 

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMaxPendingCalls = 256;
 constexpr Duration kRetryInterval = 300ms;
 // GetStatus and ListEvents fall back to the node's own map after this long, even if the client would wait
-// longer.
+// longer. Other reads fail with kUnavailable, so that the client tries another node.
 constexpr Duration kMaxStatusWait = 2s;
 constexpr Duration kLocalStatusLifetime = 200ms;
 // No controller implements this method. Its refusal shows that the controller is reachable.
@@ -45,8 +45,10 @@ void AdminForwarder::forward_call(wire::AdminCall call, Time deadline, Completio
                        [this, request] { return list_events(map_, true, request).SerializeAsString(); });
     return;
   }
-  if (is_safe_to_resend(call))
+  if (is_safe_to_resend(call)) {
+    deadline = std::min(deadline, runtime_.now() + kMaxStatusWait);
     return send_to_next_controller(add_call(std::move(call), deadline, std::move(done)));
+  }
 
   wire::AdminCall ping;
   ping.set_method(std::string(kPingMethod));

@@ -91,6 +91,30 @@ TEST_F(ServiceStatusTest, ClientDoesNotAcceptTheStatusOfAnIsolatedSite) {
   EXPECT_EQ(status.counters().reporting_node_count(), 3);
 }
 
+TEST_F(ServiceStatusTest, IsolatedSiteDoesNotListOutdatedTokens) {
+  start_cluster(1);
+  std::vector<PeerId> majority = get_cluster().list_peers(kSouth);
+  majority.push_back(kWitness);
+  cut(get_cluster().list_peers(kNorth), majority);
+  run_for(10s);
+  v1::CreateTokenRequest creation;
+  creation.mutable_token()->set_name("auditor");
+  creation.mutable_token()->set_role("reader");
+  creation.mutable_token()->set_highest_priority("report");
+  creation.set_hash(std::string(32, 'h'));
+  Client& south_client = get_cluster().add_client(kSouth, {}, {});
+  const auto created = get_scenario().wait_for_call<v1::ChangeResponse>(
+      [&](auto done) { south_client.call_admin<v1::ChangeResponse>("CreateToken", creation, {}, done); });
+  ASSERT_TRUE(created) << created.error().message;
+
+  Client& north_client = get_cluster().add_client(kNorth, {}, {});
+  const auto list = get_scenario().wait_for_call<v1::ListTokensResponse>([&](auto done) {
+    north_client.call_admin<v1::ListTokensResponse>("ListTokens", v1::ListTokensRequest(), {}, done);
+  });
+  ASSERT_TRUE(list) << list.error().message;
+  EXPECT_THAT(list->tokens(), testing::Contains(testing::Property(&v1::Token::name, "auditor")));
+}
+
 TEST_F(ServiceStatusTest, HungMemberStopsWritesWhileNoControllerCanEvictIt) {
   start_cluster(1);
   const DiskId member = get_south_member();

@@ -1,0 +1,11 @@
+# P30: an isolated site listed outdated tokens
+
+Model-written. Found by a model that tested the operator's tools.
+
+**Symptom.** With one site isolated, 5 of 12 runs of `token list` showed a revoked token and omitted a valid one, with exit code 0.
+
+**Cause.** A controller without a quorum answered `ListTokens` from its own map. Unlike those of `GetStatus` and `ListEvents`, the reply has no `is_map_unconfirmed`.
+
+**Fix.** Such a controller answers `unavailable`, and its node returns that after 2 s, so the client tries the other site. A flag in the reply would not have protected existing callers. Cost: `token list` fails while no quorum exists.
+
+**Test.** `ServiceStatusTest.IsolatedSiteDoesNotListOutdatedTokens`.
