@@ -4,27 +4,35 @@
 groups:
   - name: twinstore-health
     rules:
+      # The nodes that reach no controller quorum while another node does. They cannot tell their isolation from an
+      # outage, so the rules ignore their findings.
+      - record: instance:map_confirmed:isolated
+        expr: twinstore_map_confirmed == 0 and on (job) twinstore_map_confirmed == 1
       - alert: TwinstoreCritical
-        expr: max by (job, code) (twinstore_finding) == 3
+        expr: max by (job, code) (twinstore_finding unless on (job, instance) instance:map_confirmed:isolated) == 3
         labels: { severity: critical }
         annotations: { summary: "Data or service is at risk: {{ $labels.code }}" }
       - alert: TwinstoreSiteDown
-        expr: max by (job, code) (twinstore_finding{code=~"SITE_DOWN|SITE_IMPAIRED"})
+        expr: |
+          max by (job, code) (twinstore_finding{code=~"SITE_DOWN|SITE_IMPAIRED"}
+            unless on (job, instance) instance:map_confirmed:isolated)
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "One site serves for both: {{ $labels.code }}" }
       - alert: TwinstoreHealthUnknown
-        expr: max by (job) (twinstore_health) == 0
+        expr: max by (job) (twinstore_health unless on (job, instance) instance:map_confirmed:isolated) == 0
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "No node has current evidence of redundancy" }
       - alert: TwinstoreDegraded
-        expr: max by (job, code) (twinstore_finding) == 2
+        expr: max by (job, code) (twinstore_finding unless on (job, instance) instance:map_confirmed:isolated) == 2
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "Redundancy is reduced: {{ $labels.code }}" }
       - alert: TwinstoreNotice
-        expr: max by (job, code) (twinstore_finding{code!~"SITE_DOWN|SITE_IMPAIRED"}) == 1
+        expr: |
+          max by (job, code) (twinstore_finding{code!~"SITE_DOWN|SITE_IMPAIRED"}
+            unless on (job, instance) instance:map_confirmed:isolated) == 1
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "Hardware or capacity needs attention: {{ $labels.code }}" }

@@ -162,6 +162,9 @@ void add_local_redundancy(const std::string& node, const v1::GetStatusResponse& 
 
 void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
   metrics.add_gauge("health", "0 unknown, 1 ok, 2 degraded, 3 critical.", status.health());
+  // The status is empty if GetStatus failed.
+  metrics.add_gauge("map_confirmed", "1 if a controller quorum confirms this node's cluster metrics.",
+                    status.has_counters() && !status.is_map_unconfirmed() ? 1 : 0);
   std::map<std::string, v1::Health> findings;
   for (const v1::HealthFinding& finding : status.findings()) {
     findings[finding.code()] = std::max(findings[finding.code()], finding.health());

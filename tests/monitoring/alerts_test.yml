@@ -19,6 +19,36 @@ tests:
             exp_annotations: { summary: "Data or service is at risk: VOLUMES_ON_LAST_COPY" }
       - { alertname: TwinstoreCritical, eval_time: 1m, exp_alerts: [] }
 
+  - name: an isolated node's findings count only while no node has a confirmed map
+    interval: 15s
+    input_series:
+      - series: twinstore_finding{job="twinstore", instance="a", code="COUNTERS_NOT_SERVED"}
+        values: 3x12
+      - series: twinstore_health{job="twinstore", instance="a"}
+        values: 3x12
+      - series: twinstore_map_confirmed{job="twinstore", instance="a"}
+        values: 0x12
+      - series: twinstore_health{job="twinstore", instance="b"}
+        values: 0x7 stale
+      - series: twinstore_map_confirmed{job="twinstore", instance="b"}
+        values: 1x5 0 1 stale
+      - series: twinstore_map_confirmed{job="twinstore-other", instance="c"}
+        values: 1x12
+    alert_rule_test:
+      - { alertname: TwinstoreCritical, eval_time: 0s, exp_alerts: [] }
+      - alertname: TwinstoreHealthUnknown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: twinstore, severity: critical }
+            exp_annotations: { summary: "No node has current evidence of redundancy" }
+      - alertname: TwinstoreCritical
+        eval_time: 90s
+        exp_alerts: &counters_not_served
+          - exp_labels: { job: twinstore, code: COUNTERS_NOT_SERVED, severity: critical }
+            exp_annotations: { summary: "Data or service is at risk: COUNTERS_NOT_SERVED" }
+      - { alertname: TwinstoreCritical, eval_time: 105s, exp_alerts: [] }
+      - { alertname: TwinstoreCritical, eval_time: 2m, exp_alerts: *counters_not_served }
+
   - name: degradation and notices must last
     interval: 15s
     input_series:

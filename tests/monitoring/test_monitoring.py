@@ -74,6 +74,7 @@ class MetricsTest(LabTestCase):
         self.run_lab("fault", "fail", "disk:north-01-d01")
         metrics = self.wait_for_metric('twinstore_finding{code="DISKS_FAILED"} 1')
         self.run_program("promtool", "check", "metrics", stdin=metrics)
+        self.wait_for_metric("twinstore_map_confirmed 1")
         exported = set(re.findall(r"^twinstore_\w+", metrics, re.MULTILINE))
         self.assertLessEqual(set(re.findall(r"twinstore_\w+", RULES)), exported)
         manual = (REPOSITORY / "docs/monitoring.md").read_text()
@@ -83,6 +84,7 @@ class MetricsTest(LabTestCase):
         for controller in ("north-c1", "north-c2", "south-c1", "south-c2", "witness"):
             self.run_lab("fault", "kill", f"controller:{controller}")
         self.assertNotIn("twinstore_volumes{", self.wait_for_metric("twinstore_health 0"))
+        self.wait_for_metric("twinstore_map_confirmed 0")
         # The nodes know without a controller that the lost site's volumes are not served.
         self.run_lab("fault", "kill", "site:north")
         self.assertNotIn("twinstore_volumes{", self.wait_for_metric("twinstore_health 3"))
