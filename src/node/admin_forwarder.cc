@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMaxPendingCalls = 256;
 constexpr Duration kRetryInterval = 300ms;
 // GetStatus and ListEvents fall back to the node's own map after this long, even if the client would wait
-// longer. Other reads fail with kUnavailable, so that the client tries another node.
+// longer. Other reads and unsent changes fail with kUnavailable, so that the client tries another node.
 constexpr Duration kMaxStatusWait = 2s;
 constexpr Duration kLocalStatusLifetime = 200ms;
 // No controller implements this method. Its refusal shows that the controller is reachable.
@@ -57,7 +57,8 @@ void AdminForwarder::forward_call(wire::AdminCall call, Time deadline, Completio
     if (!reply && reply.error().code == ErrorCode::kUnavailable) return done(std::move(reply));
     send_call(preferred_controller_, calls_.at(add_call(call, deadline, done)).call);
   };
-  send_to_next_controller(add_call(std::move(ping), deadline, std::move(send_once)));
+  const Time ping_deadline = std::min(deadline, runtime_.now() + kMaxStatusWait);
+  send_to_next_controller(add_call(std::move(ping), ping_deadline, std::move(send_once)));
 }
 
 const std::string& AdminForwarder::get_local_status(const v1::GetStatusRequest& request,

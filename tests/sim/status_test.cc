@@ -13,6 +13,16 @@ auto has_code(const char* code) {
 class ServiceStatusTest : public ScenarioTest {
  protected:
   v1::GetStatusResponse get_status() { return get_scenario().get_status().value(); }
+
+  Result<v1::ChangeResponse> create_token(Client& client, const CallOptions& options) {
+    v1::CreateTokenRequest creation;
+    creation.mutable_token()->set_name("auditor");
+    creation.mutable_token()->set_role("reader");
+    creation.mutable_token()->set_highest_priority("report");
+    creation.set_hash(std::string(32, 'h'));
+    return get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { client.call_admin<v1::ChangeResponse>("CreateToken", creation, options, done); });
+  }
 };
 
 TEST_F(ServiceStatusTest, FullDisksAreCriticalBeforeAnyRequestIsRefused) {
@@ -97,14 +107,7 @@ TEST_F(ServiceStatusTest, IsolatedSiteDoesNotListOutdatedTokens) {
   majority.push_back(kWitness);
   cut(get_cluster().list_peers(kNorth), majority);
   run_for(10s);
-  v1::CreateTokenRequest creation;
-  creation.mutable_token()->set_name("auditor");
-  creation.mutable_token()->set_role("reader");
-  creation.mutable_token()->set_highest_priority("report");
-  creation.set_hash(std::string(32, 'h'));
-  Client& south_client = get_cluster().add_client(kSouth, {}, {});
-  const auto created = get_scenario().wait_for_call<v1::ChangeResponse>(
-      [&](auto done) { south_client.call_admin<v1::ChangeResponse>("CreateToken", creation, {}, done); });
+  const auto created = create_token(get_cluster().add_client(kSouth, {}, {}), {});
   ASSERT_TRUE(created) << created.error().message;
 
   Client& north_client = get_cluster().add_client(kNorth, {}, {});
@@ -113,6 +116,14 @@ TEST_F(ServiceStatusTest, IsolatedSiteDoesNotListOutdatedTokens) {
   });
   ASSERT_TRUE(list) << list.error().message;
   EXPECT_THAT(list->tokens(), testing::Contains(testing::Property(&v1::Token::name, "auditor")));
+}
+
+TEST_F(ServiceStatusTest, AdminChangeFailsOverFromAnIsolatedNode) {
+  start_cluster(1);
+  for (const NodeId node : get_cluster().list_nodes(kNorth)) isolate(node);
+  run_for(10s);
+  const auto created = create_token(get_cluster().add_client(kNorth, {}, {}), {.timeout = 10s});
+  EXPECT_TRUE(created) << created.error().message;
 }
 
 TEST_F(ServiceStatusTest, HungMemberStopsWritesWhileNoControllerCanEvictIt) {
