@@ -11,3 +11,7 @@ Model-written. Found by a model that tested traffic across the link.
 **Cost.** Such a reply that is lost with its connection is repeated up to 1 s later.
 
 **Test.** `InFlightMessagesTest.SmallReadReplyBehindABacklogIsRetainedAfterItLeftTheQueue`.
+
+**Still open.** A model that tested the fix spread the load over four nodes per site, and every counter commit then failed after one burst, as on 0.2.0.
+The retention applies only once a connection has 64 KiB queued, and the backlog of 16 connections fits in their sockets. Scans repeat every 300 ms without backoff.
+`known/repeated_replies_of_many_nodes_collapse_link` shows it.
