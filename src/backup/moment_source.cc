@@ -12,8 +12,10 @@ constexpr Duration kOutcomePeriod = 48h;
 
 Result<Timeline> select_timeline(const Repository& repository, std::optional<Timestamp> version) {
   if (version) return find_timeline(repository, *version);
-  return list_timelines(repository).map([&](const std::vector<Timeline>& timelines) {
-    return shorten_timeline(repository, timelines.back(), UINT64_MAX);
+  return list_timelines(repository).and_then([&](const std::vector<Timeline>& timelines) {
+    return check_timeline_end(repository, timelines.back()).map([&] {
+      return shorten_timeline(repository, timelines.back(), UINT64_MAX);
+    });
   });
 }
 
@@ -72,8 +74,10 @@ Result<uint64_t> verify_repository(const Repository& repository) {
   }
   for (const Timeline& timeline : *timelines) {
     object_count += timeline.segment_end - timeline.base->first_segment();
-    const Result<> read = repository.read_segments(timeline.base->first_segment(), timeline.segment_end,
-                                                   [](const wire::ChangeSegment&) { return Result<>(); });
+    const Result<> read = repository
+                              .read_segments(timeline.base->first_segment(), timeline.segment_end,
+                                             [](const wire::ChangeSegment&) { return Result<>(); })
+                              .and_then([&] { return check_timeline_end(repository, timeline); });
     if (!read) return tl::unexpected(read.error());
   }
   return object_count;

@@ -21,6 +21,18 @@ Result<Timeline> make_timeline(const Repository& repository, const RepositoryBas
   });
 }
 
+// The lowest index in [first, end) from which every undamaged segment satisfies `is_reached`, or `end`.
+Result<uint64_t> find_first_segment(const Repository& repository, uint64_t first, uint64_t end,
+                                    const std::function<bool(const wire::ChangeSegment&)>& is_reached) {
+  return find_first_index(first, end, [&](uint64_t index) -> Result<bool> {
+    for (; index < end; ++index) {
+      const Result<wire::ChangeSegment> segment = repository.read_segment(index);
+      if (segment || segment.error().code != ErrorCode::kDataLoss) return segment.map(is_reached);
+    }
+    return true;
+  });
+}
+
 Result<std::set<const RepositoryBase*>> find_damaged_bases(const Repository& repository) {
   std::set<const RepositoryBase*> damaged_bases;
   for (const RepositoryBase& base : repository.get_catalog().bases()) {
@@ -51,14 +63,15 @@ Result<std::vector<Timeline>> list_timelines(const Repository& repository) {
       continue;
     const uint64_t end = segments->find_missing_index(base.first_segment());
     if (end == base.first_segment()) continue;
-    const auto is_later_feed = [&](uint64_t index) {
-      return repository.read_segment(index).map(
-          [&](const wire::ChangeSegment& segment) { return segment.feed_segment() != base.feed_segment(); });
-    };
-    Result<Timeline> timeline =
-        find_first_index(base.first_segment(), end, is_later_feed).and_then([&](uint64_t feed_end) {
-          return make_timeline(repository, base, feed_end);
-        });
+    const Result<uint64_t> feed_end = find_first_segment(
+        repository, base.first_segment(), end,
+        [&](const wire::ChangeSegment& segment) { return segment.feed_segment() != base.feed_segment(); });
+    if (!feed_end) return tl::unexpected(feed_end.error());
+    Result<Timeline> timeline = make_timeline(repository, base, *feed_end);
+    // Without a segment of its own, `base` depends on the one before its first.
+    if (!timeline && *feed_end == base.first_segment() &&
+        (timeline.error().code == ErrorCode::kDataLoss || timeline.error().code == ErrorCode::kNotFound))
+      continue;
     if (!timeline) return tl::unexpected(timeline.error());
     timeline->damaged_bases = *damaged_bases;
     if (timeline->last_version >= base.version()) timelines.push_back(std::move(*timeline));
@@ -87,6 +100,13 @@ Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository
                     repository.get_location());
 }
 
+Result<> check_timeline_end(const Repository& repository, const Timeline& timeline) {
+  const Result<wire::ChangeSegment> next = repository.read_segment(timeline.segment_end);
+  if (next || next.error().code == ErrorCode::kNotFound) return {};
+  return make_error(next.error().code, "{}; the last moment before that segment is {}", next.error().message,
+                    format_moment(timeline.last_version));
+}
+
 Timeline shorten_timeline(const Repository& repository, Timeline timeline, Timestamp version) {
   for (const RepositoryBase& base : repository.get_catalog().bases()) {
     if (contains_base(timeline, base) && base.version() <= version &&
@@ -105,14 +125,12 @@ Result<Timeline> find_timeline(const Repository& repository, Timestamp version) 
         fmt::format("{} to {}", format_moment(longest.base->version()), format_moment(longest.last_version)));
     if (version < longest.base->version() || version > longest.last_version) continue;
     const RepositoryBase& base = *shorten_timeline(repository, longest, version).base;
-    const auto is_complete = [&](uint64_t index) {
-      return repository.read_segment(index).map(
-          [&](const wire::ChangeSegment& segment) { return segment.complete_version() >= version; });
+    const auto is_complete = [&](const wire::ChangeSegment& segment) {
+      return segment.complete_version() >= version;
     };
     Result<Timeline> timeline =
-        find_first_index(base.first_segment(), longest.segment_end, is_complete).and_then([&](uint64_t last) {
-          return make_timeline(repository, base, last + 1);
-        });
+        find_first_segment(repository, base.first_segment(), longest.segment_end, is_complete)
+            .and_then([&](uint64_t last) { return make_timeline(repository, base, last + 1); });
     if (timeline) timeline->last_version = version;
     return timeline;
   }

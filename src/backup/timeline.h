@@ -25,7 +25,11 @@ struct Timeline {
 };
 
 // The longest timelines, oldest first. Each ends with its feed, or at a lost segment. Fails if there is none.
+// It reads few segments, so a timeline may contain damaged ones, but it ends with an undamaged one.
 Result<std::vector<Timeline>> list_timelines(const Repository& repository);
+
+// Fails if a damaged segment follows `timeline`.
+Result<> check_timeline_end(const Repository& repository, const Timeline& timeline);
 
 // The same, but each from its first base that has all its chunks. Fails if there is none.
 Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository);

@@ -94,7 +94,8 @@ Result<> print_history(const Repository& repository, const Timeline& timeline, c
   const KeyRange range{key, key + '\0'};
   return history->read_steps(range, print_step)
       .and_then([&] { return has_started ? Result<>() : history->read_records(range, print_start); })
-      .and_then([&] { return print_start({}); });
+      .and_then([&] { return print_start({}); })
+      .and_then([&] { return check_timeline_end(repository, timeline); });
 }
 
 Result<int> run_history(const Arguments& arguments) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "backup/moment_source.h"
 #include "backup/retention.h"
 #include "backup/timeline.h"
 #include "tests/support/temporary_directory.h"
@@ -113,6 +114,29 @@ TEST_F(RepositoryTest, LostSegmentBeforeTheNewestBaseFailsVerification) {
   EXPECT_FALSE(repository.check_segments());
   add_segments(repository, 4, 5);
   EXPECT_TRUE(repository.check_segments());
+}
+
+TEST_F(RepositoryTest, DamagedSegmentFailsOnlyTheMomentsThatNeedIt) {
+  constexpr uint64_t kLastIndex = 9;
+  for (uint64_t damaged_index = 1; damaged_index <= kLastIndex; ++damaged_index) {
+    SCOPED_TRACE(damaged_index);
+    fs::remove_all(location_);
+    Repository repository = create_repository();
+    ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4) && add_base(repository, 7));
+    add_segments(repository, 0, kLastIndex + 1);
+    const fs::path path = location_ / fmt::format("changes-000000/{:010}", damaged_index);
+    fs::resize_file(path, fs::file_size(path) - 1);
+    const auto is_restorable = [&](std::optional<Timestamp> version) {
+      return open_moment_source(repository, version, {}, directory_.get_path()).has_value();
+    };
+    for (Timestamp version = 1; version <= kLastIndex; ++version) {
+      const uint64_t first_segment = version - (version - 1) % 3;
+      EXPECT_EQ(is_restorable(version), damaged_index < first_segment || damaged_index > version) << version;
+    }
+    EXPECT_EQ(is_restorable(std::nullopt), damaged_index < 7);
+    EXPECT_TRUE(list_intact_timelines(repository));
+    EXPECT_FALSE(verify_repository(repository));
+  }
 }
 
 TEST_F(RepositoryTest, SegmentMustContinueTheTokenBeforeIt) {
