@@ -19,6 +19,61 @@ Result<Timeline> select_timeline(const Repository& repository, std::optional<Tim
   });
 }
 
+class RepositoryVerifier {
+ public:
+  explicit RepositoryVerifier(const Repository& repository) : repository_(repository) {}
+
+  // A call after a reload of the catalog skips the bases that an earlier call has verified.
+  Result<uint64_t> verify_objects() {
+    const Result<std::vector<Timeline>> timelines =
+        repository_.check_segments().and_then([&] { return list_timelines(repository_); });
+    if (!timelines) return tl::unexpected(timelines.error());
+    const auto& bases = repository_.get_catalog().bases();
+    const uint64_t first_segment = bases[0].first_segment();
+    if (segment_end_ <= first_segment) {
+      const Result<IndexSet> segments = repository_.list_segments(first_segment);
+      if (!segments) return tl::unexpected(segments.error());
+      segment_end_ = segments->get_end();
+    }
+    Result<> verified;
+    for (const RepositoryBase& base : bases) {
+      if (verified && base.version() != 0 && base.first_segment() <= segment_end_ &&
+          !verified_bases_.contains(base.first_segment()))
+        verified = verify_base(base);
+    }
+    for (uint64_t index = first_segment; verified && index < segment_end_;) {
+      // Only within a timeline must a segment continue the one before it.
+      const auto timeline = std::ranges::find(
+          *timelines, index, [](const Timeline& candidate) { return candidate.base->first_segment(); });
+      const uint64_t end = timeline == timelines->end()
+                               ? index + 1
+                               : std::clamp(timeline->segment_end, index + 1, segment_end_);
+      verified = repository_.read_segments(index, end, [](const wire::ChangeSegment&) { return Result<>(); });
+      index = end;
+    }
+    return verified.map([&] { return chunk_count_ + segment_end_ - first_segment; });
+  }
+
+ private:
+  Result<> verify_base(const RepositoryBase& base) {
+    for (int partition = 0; partition < base.partitions_size(); ++partition) {
+      for (uint64_t index = 0; index < base.partitions(partition).chunk_count(); ++index, ++chunk_count_) {
+        if (const auto chunk = repository_.read_chunk(base, partition, index); !chunk)
+          return tl::unexpected(chunk.error());
+      }
+    }
+    verified_bases_.insert(base.first_segment());
+    return {};
+  }
+
+  const Repository& repository_;
+  // Later objects are verified only if all earlier ones expire, so that a slow run ends.
+  uint64_t segment_end_ = 0;
+  // The first_segment of each.
+  std::set<uint64_t> verified_bases_;
+  uint64_t chunk_count_ = 0;
+};
+
 }  // namespace
 
 Result<RestoreSource> open_moment_source(const Repository& repository, std::optional<Timestamp> version,
@@ -60,26 +115,10 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
   return source;
 }
 
-Result<uint64_t> verify_repository(const Repository& repository) {
-  const Result<std::vector<Timeline>> timelines = list_timelines(repository);
-  if (!timelines) return tl::unexpected(timelines.error());
-  uint64_t object_count = 0;
-  for (const RepositoryBase& base : repository.get_catalog().bases()) {
-    for (int partition = 0; partition < base.partitions_size(); ++partition) {
-      for (uint64_t index = 0; index < base.partitions(partition).chunk_count(); ++index, ++object_count) {
-        if (const auto chunk = repository.read_chunk(base, partition, index); !chunk)
-          return tl::unexpected(chunk.error());
-      }
-    }
-  }
-  for (const Timeline& timeline : *timelines) {
-    object_count += timeline.segment_end - timeline.base->first_segment();
-    const Result<> read = repository
-                              .read_segments(timeline.base->first_segment(), timeline.segment_end,
-                                             [](const wire::ChangeSegment&) { return Result<>(); })
-                              .and_then([&] { return check_timeline_end(repository, timeline); });
-    if (!read) return tl::unexpected(read.error());
-  }
+Result<uint64_t> verify_repository(Repository& repository) {
+  RepositoryVerifier verifier(repository);
+  Result<uint64_t> object_count = verifier.verify_objects();
+  while (!object_count && repository.reload_after_expiry()) object_count = verifier.verify_objects();
   return object_count;
 }
 

@@ -13,7 +13,8 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
                                          const v1::ScanRequest& selection,
                                          const std::filesystem::path& work_directory);
 
-// Reads and authenticates every object that a restore may need. Returns their number.
-Result<uint64_t> verify_repository(const Repository& repository);
+// Reads and authenticates every object that a restore may need. Returns their number. It skips those that
+// expire meanwhile, and then reloads the catalog.
+Result<uint64_t> verify_repository(Repository& repository);
 
 }  // namespace twinstore

@@ -145,6 +145,12 @@ Result<> Repository::reload_catalog() {
       [&](PinnedStore pinned) { return load_catalog(std::move(pinned.catalog_object)); });
 }
 
+bool Repository::reload_after_expiry() {
+  if (catalog_.bases().empty()) return false;
+  const uint64_t first_segment = catalog_.bases(0).first_segment();
+  return reload_catalog() && !catalog_.bases().empty() && catalog_.bases(0).first_segment() > first_segment;
+}
+
 Result<> Repository::write_catalog(wire::RepositoryCatalog catalog) {
   if (id_.empty()) {
     catalog.set_repository_id(generate_random_hex(16));

@@ -39,6 +39,9 @@ class Repository {
   // if there is no catalog.
   [[nodiscard]] std::string make_status_id() const;
   Result<> reload_catalog();
+  // Reloads the catalog. Returns true if its oldest base has expired, so that a failed read should be
+  // repeated.
+  [[nodiscard]] bool reload_after_expiry();
   // The first call creates the repository, and chooses its id. A later one fails with kUnavailable if the
   // stored catalog is not get_catalog(). Call reload_catalog() after any failure.
   Result<> write_catalog(wire::RepositoryCatalog catalog);

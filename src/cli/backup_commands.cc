@@ -83,10 +83,8 @@ Result<int> run_verify(const BackupArguments& arguments) {
             [](const BackupDirectory& directory) { return verify_backup(directory, make_backup_observer()); })
         .map([&](const auto& manifest) { return print_manifest(manifest, arguments.is_json); });
   }
-  const Result<Repository> repository = Repository::open_existing(arguments.location, arguments.key_file);
-  if (const Result<> checked = repository.and_then(&Repository::check_segments); !checked)
-    return tl::unexpected(checked.error());
-  return verify_repository(*repository).map([&](uint64_t object_count) {
+  Result<Repository> repository = Repository::open_existing(arguments.location, arguments.key_file);
+  return repository.and_then(verify_repository).map([&](uint64_t object_count) {
     fmt::print(fmt::runtime(arguments.is_json ? "{{\"objectCount\":{}}}\n" : "{} objects are intact\n"),
                object_count);
     return 0;

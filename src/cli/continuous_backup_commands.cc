@@ -99,7 +99,7 @@ Result<> print_history(const Repository& repository, const Timeline& timeline, c
 }
 
 Result<int> run_history(const Arguments& arguments) {
-  const Result<Repository> repository = arguments.open_existing();
+  Result<Repository> repository = arguments.open_existing();
   if (!repository) return tl::unexpected(repository.error());
   const std::string& prefix = repository->get_catalog().prefix();
   if (!arguments.subject.starts_with(prefix) || get_keyspace_name(arguments.subject).empty()) {
@@ -108,15 +108,25 @@ Result<int> run_history(const Arguments& arguments) {
                       quote_text(arguments.subject), quote_text(prefix));
   }
   const Timestamp after_version = arguments.after_version.value_or(0);
-  return list_timelines(*repository).and_then([&](const std::vector<Timeline>& timelines) {
+  // Of the last timeline that was printed.
+  uint64_t segment_end = 0;
+  const auto print_timelines = [&](const std::vector<Timeline>& timelines) {
     Result<> printed;
     for (const Timeline& timeline : timelines) {
-      if (printed && (timeline.last_version >= after_version || &timeline == &timelines.back()))
+      if (printed && timeline.segment_end > segment_end &&
+          (timeline.last_version >= after_version || &timeline == &timelines.back())) {
         printed =
             print_history(*repository, shorten_timeline(*repository, timeline, after_version), arguments);
+        if (printed) segment_end = timeline.segment_end;
+      }
     }
-    return printed.map([] { return 0; });
-  });
+    return printed;
+  };
+  Result<> printed = list_timelines(*repository).and_then(print_timelines);
+  // print_history() reads a timeline's objects before its first line.
+  while (!printed && printed.error().code == ErrorCode::kNotFound && repository->reload_after_expiry())
+    printed = list_timelines(*repository).and_then(print_timelines);
+  return printed.map([] { return 0; });
 }
 
 Result<int> run_undo(const Arguments& arguments, const ClientArguments& client_arguments) {

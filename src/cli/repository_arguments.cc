@@ -8,8 +8,9 @@ namespace twinstore {
 
 Result<Repository> RepositoryArguments::open_existing() const {
   Result<Repository> repository = Repository::open_existing(location, key_file);
-  if (const Result<> checked = repository ? repository->check_segments() : Result<>(); !checked)
-    fmt::print(stderr, "Warning: {}\n", checked.error().message);
+  Result<> checked = repository ? repository->check_segments() : Result<>();
+  while (!checked && repository->reload_after_expiry()) checked = repository->check_segments();
+  if (!checked) fmt::print(stderr, "Warning: {}\n", checked.error().message);
   return repository;
 }
 

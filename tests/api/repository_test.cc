@@ -139,6 +139,27 @@ TEST_F(RepositoryTest, DamagedSegmentFailsOnlyTheMomentsThatNeedIt) {
   }
 }
 
+TEST_F(RepositoryTest, VerificationSkipsExpiredObjectsButNotLostOnes) {
+  Repository follower = create_repository();
+  ASSERT_TRUE(add_base(follower, 1));
+  Repository fully_expired = open_repository();
+  ASSERT_TRUE(add_base(follower, 4));
+  add_segments(follower, 0, 7);
+  Repository partly_expired = open_repository();
+  Repository damaged = open_repository();
+  wire::RepositoryCatalog catalog = follower.get_catalog();
+  ASSERT_TRUE(expire_bases(catalog, 4));
+  ASSERT_TRUE(follower.write_catalog(catalog) && delete_expired_objects(follower, catalog));
+
+  // One chunk, and the segments 4 to 6.
+  EXPECT_EQ(verify_repository(fully_expired), 4);
+  EXPECT_EQ(verify_repository(partly_expired), 4);
+  ASSERT_TRUE(follower.remove_chunk(catalog.bases(0), 0, 0));
+  const Result<uint64_t> verified = verify_repository(damaged);
+  ASSERT_FALSE(verified);
+  EXPECT_THAT(verified.error().message, testing::HasSubstr("base-0000000004"));
+}
+
 TEST_F(RepositoryTest, SegmentMustContinueTheTokenBeforeIt) {
   const Repository repository = create_repository();
   add_segments(repository, 0, 2);
