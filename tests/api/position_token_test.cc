@@ -5,6 +5,7 @@
 #include "common/keys.h"
 #include "node/change_position.h"
 #include "transaction/scan_request.h"
+#include "twinstore/wire/change.pb.h"
 
 namespace twinstore {
 namespace {
@@ -27,7 +28,7 @@ TEST(PositionTokenTest, PageTokenHoldsTheLongestKeyButNoMore) {
   EXPECT_FALSE(parse_page_token(format_page_token(position)));
 }
 
-TEST(PositionTokenTest, FeedTokenHoldsEveryVolumeButNoMore) {
+ClusterMap make_map(uint32_t volume_count) {
   wire::MapUpdate update;
   update.set_revision(1);
   update.set_is_complete(true);
@@ -35,17 +36,45 @@ TEST(PositionTokenTest, FeedTokenHoldsEveryVolumeButNoMore) {
   wire::KeyspaceInfo& keyspace = *update.mutable_settings()->add_keyspaces();
   keyspace.set_name("north");
   keyspace.set_first_volume(1);
-  keyspace.set_volume_count(4096);
+  keyspace.set_volume_count(volume_count);
   ClusterMap map;
-  ASSERT_TRUE(map.apply(update));
+  EXPECT_TRUE(map.apply(update));
+  return map;
+}
+
+TEST(PositionTokenTest, FeedTokenKeepsItsNoncesThroughAReleaseWithoutThatField) {
+  const ClusterMap map = make_map(2);
+  for (const LogPosition last_read : {LogPosition{3, 9}, {1'800'000'000'000'000, 1'000'000'000'000}}) {
+    v1::ReadChangesRequest request;
+    ChangePosition position = ChangePosition::parse_request(map, request).value();
+    position.cursors[1].last_read = last_read;
+    position.cursors[1].nonce = 0x89abcdef;
+    std::string bytes;
+    wire::ChangePosition token;
+    ASSERT_TRUE(absl::WebSafeBase64Unescape(position.format_token(), &bytes) && token.ParseFromString(bytes));
+    // `backup follow` of release 0.2.0 counts the volumes this way.
+    EXPECT_EQ(token.indexes_size(), 2);
+    token.clear_nonces();
+    request.set_token(absl::WebSafeBase64Escape(token.SerializeAsString()));
+    const ChangePosition::Cursor cursor = ChangePosition::parse_request(map, request).value().cursors[1];
+    EXPECT_EQ(cursor.last_read, last_read);
+    EXPECT_EQ(cursor.nonce, position.cursors[1].nonce);
+  }
+}
+
+TEST(PositionTokenTest, FeedTokenHoldsEveryVolumeButNoMore) {
+  const ClusterMap map = make_map(4096);
   v1::ReadChangesRequest request;
   ChangePosition position = ChangePosition::parse_request(map, request).value();
   for (size_t index = 1; index < position.cursors.size(); ++index) {
     position.cursors[index].last_read = {UINT64_MAX, UINT64_MAX};
     position.cursors[index].closed_timestamp = UINT64_MAX;
+    position.cursors[index].nonce = 7;
   }
   request.set_token(position.format_token());
-  EXPECT_TRUE(ChangePosition::parse_request(map, request));
+  const ChangePosition::Cursor cursor = ChangePosition::parse_request(map, request).value().cursors.back();
+  EXPECT_EQ(cursor.last_read, position.cursors.back().last_read);
+  EXPECT_EQ(cursor.nonce, 7);
   for (const auto& [group_count, code] :
        {std::pair(100'000, ErrorCode::kUnavailable), std::pair(1'000'000, ErrorCode::kInvalidArgument)}) {
     request.set_token(pad_token(position.format_token(), group_count));
