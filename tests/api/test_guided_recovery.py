@@ -233,6 +233,13 @@ class LostVolumeTest(RecoveryTestCase):
         self.inject_faults("fail", *(f"disk:{disk}" for disk in disks))
         self.inject_faults("resume", "all")
         self.wait_for_status(lambda status: has_finding(status, "VOLUMES_UNAVAILABLE"))
+        # A commit whose log fails back meanwhile has an unknown outcome.
+        self.wait_for_status(
+            lambda status: all(
+                log.get("health") == "HEALTH_OK" and log["ownerDisk"].startswith(log["homeNode"])
+                for log in status["commitLogs"]
+            )
+        )
         self.run_command("commit - --timeout 10", stdin=request, exit_code=1)
 
         # The transaction held its locks until its timeout, and the owners report that with a delay.
