@@ -234,6 +234,7 @@ class LostVolumeTest(RecoveryTestCase):
         self.inject_faults("resume", "all")
         self.wait_for_status(lambda status: has_finding(status, "VOLUMES_UNAVAILABLE"))
         # A commit whose log fails back meanwhile has an unknown outcome.
+        self.run_program("bash", "-c", "twinstore commit - --timeout 10; [[ $? == [13] ]]", stdin=request)
         self.wait_for_status(
             lambda status: all(
                 log.get("health") == "HEALTH_OK" and log["ownerDisk"].startswith(log["homeNode"])
