@@ -161,6 +161,11 @@ Machine& Cluster::get_machine(PeerId peer) { return machines_.at(peer); }
 
 Node& Cluster::get_node(NodeId node) { return *hosts_.at(node)->node; }
 
+void Cluster::advance_timestamps(NodeId node, Duration offset) {
+  HybridClock& clock = get_node(node).get_clock();
+  clock.observe(clock.generate_timestamp() + offset / 1us);
+}
+
 Controller& Cluster::get_controller(PeerId controller) { return *hosts_.at(controller)->controller; }
 
 std::vector<PeerId> Cluster::list_peers(std::optional<SiteId> site) const {

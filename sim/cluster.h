@@ -66,6 +66,8 @@ class Cluster {
   std::deque<Disk>& get_disks() { return disks_; }
   // The process must be up.
   Node& get_node(NodeId node);
+  // The skew of one node's wall clock does not do this, because timestamps follow the median.
+  void advance_timestamps(NodeId node, Duration offset);
   Controller& get_controller(PeerId controller);
   // Nodes first, then controllers.
   [[nodiscard]] std::vector<PeerId> list_peers(std::optional<SiteId> site = std::nullopt) const;

@@ -47,6 +47,7 @@ class Node final : public PeerHandler, private RecordBackend {
   // For the messages of the bulk thread, which must stop before the node is destroyed.
   PeerHandler& get_bulk_handler() { return fragment_receiver_; }
   HttpHandler& get_http_handler() { return api_service_; }
+  HybridClock& get_clock() { return clock_; }
 
   [[nodiscard]] const ClusterMap& get_map() const override { return map_follower_.get_map(); }
 

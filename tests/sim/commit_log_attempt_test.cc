@@ -29,7 +29,7 @@ class CommitLogAttempt : public CommitLogTest {
     const NodeId coordinator = find_coordinator();
     const FaultId hold = hold_selected_messages(
         [](const Message& message) { return message.has_decision() || message.has_heartbeat(); });
-    get_cluster().get_machine(coordinator).set_wall_clock_skew(10min);
+    get_cluster().advance_timestamps(coordinator, 10min);
     // The coordinator owns no volume in this range.
     request.set_start_key("north/");
     request.set_end_key("south/y");

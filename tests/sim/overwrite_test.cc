@@ -52,7 +52,7 @@ class OverwriteTest : public ScenarioTest {
 TEST_F(OverwriteTest, IsAcknowledgedBehindAnUndecidedWriteAndTakesEffectAfterIt) {
   const FaultId hold = hold_first_commit();
   const FaultId heartbeats = hold_messages(Message::kHeartbeat);
-  get_cluster().get_machine(get_owner(2)).set_wall_clock_skew(10min);
+  get_cluster().advance_timestamps(get_owner(2), 10min);
   const PendingCommit first = start_first_commit();
   run_for(30ms);
   const Timestamp second_version = wait_for_version(start_overwrite("second"));

@@ -164,8 +164,8 @@ TEST_P(SnapshotOfAddsTest, C8eSnapshotHoldsNoAddWithoutAnEarlierOne) {
   const NodeId slow_node = get_owner(1);
   const NodeId fast_node = get_owner(2) == 4 ? 5 : 4;
   const FaultId heartbeats = hold_messages(Message::kHeartbeat);
-  get_cluster().get_machine(get_owner(2)).set_wall_clock_skew(1min);
-  get_cluster().get_machine(fast_node).set_wall_clock_skew(10min);
+  get_cluster().advance_timestamps(get_owner(2), 1min);
+  get_cluster().advance_timestamps(fast_node, 10min);
   const FaultId closes = hold_selected_messages([](const Message& message) {
     return message.snapshot_step().timestamp() != 0 ||
            message.owner_scan_request().kind() == wire::OwnerScanRequest::KIND_CLOSE;
