@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/disk_history.h"
 #include "cluster/generation.h"
 #include "cluster/map_outline.h"
 #include "cluster/outvoted_copy.h"
@@ -169,6 +170,24 @@ TEST(OutlinePlanner, MergesARegistrationOfTheFirstGenerationAfterASecondRecovery
   replacement.set_incarnation_revision(9);
   EXPECT_TRUE(merge_outline(map, lost_map));
   EXPECT_EQ(map.get_disk(1).uuid(), "replacement");
+}
+
+TEST(OutlinePlanner, IgnoresAnOutlineThatPrecedesAFinishedRecovery) {
+  wire::MapUpdate lost_map = make_map_update(9, 5);
+  wire::DiskInfo& replacement = *lost_map.mutable_disks(0);
+  replacement.set_uuid("replacement");
+  replacement.set_incarnation(3);
+  replacement.set_incarnation_revision(9);
+  replacement.add_fenced_uuids("original");
+  for (const Revision awaited_recovery : {kMinGenerationGap, 3 * kMinGenerationGap}) {
+    wire::MapUpdate update = make_map_update(awaited_recovery, 5);
+    update.mutable_disks(0)->set_uuid("original");
+    wire::DiskInfo& lost_disk = *update.add_disks() = update.disks(0);
+    lost_disk.set_id(2);
+    lost_disk.add_fenced_uuids(make_wildcard_uuid(kMinGenerationGap));
+    ClusterMap map = make_map(update);
+    EXPECT_EQ(merge_outline(map, lost_map), awaited_recovery == kMinGenerationGap);
+  }
 }
 
 TEST(OutlinePlanner, AwaitsAMemberThatWasRolledBackInTheLostRevisions) {
