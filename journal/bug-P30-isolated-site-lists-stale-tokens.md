@@ -9,3 +9,5 @@ Model-written. Found by a model that tested the operator's tools.
 **Fix.** Such a controller answers `unavailable`, and its node returns that after 2 s, so the client tries the other site. A flag in the reply would not have protected existing callers. Cost: `token list` fails while no quorum exists.
 
 **Test.** `ServiceStatusTest.IsolatedSiteDoesNotListOutdatedTokens`.
+
+**Remains.** A model that tested the fix saw revoked tokens from 1.0 to 1.7 s after the active controller's isolation. A confirmation counts for 2.5 s, which is longer than an election.

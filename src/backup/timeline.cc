@@ -101,10 +101,15 @@ Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository
 }
 
 Result<> check_timeline_end(const Repository& repository, const Timeline& timeline) {
-  const Result<wire::ChangeSegment> next = repository.read_segment(timeline.segment_end);
-  if (next || next.error().code == ErrorCode::kNotFound) return {};
-  return make_error(next.error().code, "{}; the last moment before that segment is {}", next.error().message,
-                    format_moment(timeline.last_version));
+  const Result<IndexSet> segments = repository.list_segments(timeline.segment_end);
+  if (!segments) return tl::unexpected(segments.error());
+  for (uint64_t index = timeline.segment_end; index < segments->get_end(); ++index) {
+    const Result<wire::ChangeSegment> segment = repository.read_segment(index);
+    if (segment || segment.error().code == ErrorCode::kNotFound) continue;
+    return make_error(segment.error().code, "{}; the last moment before that segment is {}",
+                      segment.error().message, format_moment(timeline.last_version));
+  }
+  return {};
 }
 
 Timeline shorten_timeline(const Repository& repository, Timeline timeline, Timestamp version) {

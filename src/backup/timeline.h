@@ -28,7 +28,7 @@ struct Timeline {
 // It reads few segments, so a timeline may contain damaged ones, but it ends with an undamaged one.
 Result<std::vector<Timeline>> list_timelines(const Repository& repository);
 
-// Fails if a damaged segment follows `timeline`.
+// Fails if any segment after `timeline` is damaged, because that may hide later moments.
 Result<> check_timeline_end(const Repository& repository, const Timeline& timeline);
 
 // The same, but each from its first base that has all its chunks. Fails if there is none.

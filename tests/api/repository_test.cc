@@ -160,6 +160,18 @@ TEST_F(RepositoryTest, VerificationSkipsExpiredObjectsButNotLostOnes) {
   EXPECT_THAT(verified.error().message, testing::HasSubstr("base-0000000004"));
 }
 
+TEST_F(RepositoryTest, DamagedSegmentAfterAGapDoesNotSelectThePeriodBeforeIt) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+  add_segments(repository, 0, 3);
+  add_segments(repository, 4, 5);
+  ASSERT_TRUE(open_moment_source(repository, std::nullopt, {}, directory_.get_path()));
+  const fs::path path = location_ / "changes-000000/0000000004";
+  fs::resize_file(path, fs::file_size(path) - 1);
+  EXPECT_FALSE(open_moment_source(repository, std::nullopt, {}, directory_.get_path()));
+  EXPECT_TRUE(open_moment_source(repository, 2, {}, directory_.get_path()));
+}
+
 TEST_F(RepositoryTest, SegmentMustContinueTheTokenBeforeIt) {
   const Repository repository = create_repository();
   add_segments(repository, 0, 2);
