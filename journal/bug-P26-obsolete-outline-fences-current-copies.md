@@ -14,4 +14,4 @@ Such an outline also registered data that had been declared lost.
 
 **Test.** `OutlinePlanner.IgnoresAnOutlineThatPrecedesAFinishedRecovery`, which failed without the fix. Both of the finder's scripts and their controls pass.
 
-**Remains, by reading.** Only a disk's latest declaration counts. The outline is merged if all those disks are declared lost again while another is still awaited.
+**Failed attempt.** The first fix used only each disk's latest declaration. A model that tested it repeated `declare-lost` in the second recovery, and lost 9 of 36 records.

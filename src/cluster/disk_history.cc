@@ -179,13 +179,13 @@ std::string make_wildcard_uuid(Revision recovery_revision) {
   return std::string(kWildcardUuidPrefix) + std::to_string(recovery_revision);
 }
 
-Revision get_wildcard_revision(const wire::DiskInfo& disk) {
+Revision get_wildcard_revision(const wire::DiskInfo& disk, Revision end) {
   Revision highest_revision = 0;
   for (const std::string& uuid : disk.fenced_uuids()) {
     if (!uuid.starts_with(kWildcardUuidPrefix)) continue;
     Revision revision = 0;
     std::from_chars(uuid.data() + kWildcardUuidPrefix.size(), uuid.data() + uuid.size(), revision);
-    highest_revision = std::max(highest_revision, revision);
+    if (revision < end) highest_revision = std::max(highest_revision, revision);
   }
   return highest_revision;
 }

@@ -47,7 +47,7 @@ void fence_absent_data(wire::DiskInfo& disk);
 // The entry of `fenced_uuids` that stands for all UUIDs whose registration the forced recovery in
 // `recovery_revision` lost. `declare-lost` adds it to a disk whose inventory is awaited.
 std::string make_wildcard_uuid(Revision recovery_revision);
-// The highest `recovery_revision` of the wildcards of `disk`; 0 if it has none.
-Revision get_wildcard_revision(const wire::DiskInfo& disk);
+// The highest `recovery_revision` below `end` of the wildcards of `disk`; 0 if it has none.
+Revision get_wildcard_revision(const wire::DiskInfo& disk, Revision end = UINT64_MAX);
 
 }  // namespace twinstore

@@ -145,10 +145,12 @@ Revision find_recovery_lacking_outline(const ClusterMap& map, const wire::MapUpd
     return 0;
   }
   // An earlier recovery has finished without this outline, so its fences may concern data written since.
-  for (const auto& [id, disk] : map.get_disks()) {
-    const Revision earlier_recovery = get_wildcard_revision(disk);
-    if (outline.revision() < earlier_recovery && earlier_recovery < recovery_revision) return 0;
-  }
+  const auto is_lost_in_finished_recovery = [&](const auto& entry) {
+    return get_wildcard_revision(entry.second, recovery_revision) > outline.revision();
+  };
+  if (std::ranges::any_of(map.get_disks(), is_lost_in_finished_recovery) ||
+      std::ranges::any_of(map.get_removed_disks(), is_lost_in_finished_recovery))
+    return 0;
   const bool is_outline_ahead =
       are_actions_ahead(map, outline, recovery_revision) || !list_disks_ahead(map, outline).empty() ||
       std::ranges::any_of(outline.volumes(),

@@ -185,6 +185,7 @@ TEST(OutlinePlanner, IgnoresAnOutlineThatPrecedesAFinishedRecovery) {
     wire::DiskInfo& lost_disk = *update.add_disks() = update.disks(0);
     lost_disk.set_id(2);
     lost_disk.add_fenced_uuids(make_wildcard_uuid(kMinGenerationGap));
+    lost_disk.add_fenced_uuids(make_wildcard_uuid(awaited_recovery));
     ClusterMap map = make_map(update);
     EXPECT_EQ(merge_outline(map, lost_map), awaited_recovery == kMinGenerationGap);
   }
