@@ -123,3 +123,14 @@ A model that wrote none of these changes reviewed them by reading `d791b1c..20cf
 Another model that wrote none of them checked three later changes by reading. All keep their assertions.
 `test_controller_disk_space.py` keeps its disk full, and `test_resource_limits.py` runs alone: both are as strict.
 `MemberRolledBackToAnEarlierTermStartsInTheCurrentTerm` is narrower: its member no longer restarts during an election.
+
+Models that wrote none of them checked these by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LostVolumeTest` | It required a refusal while a commit log failed back, when `unknown` is correct. With that race forced, it failed 6 of 6 runs, and passed 6 of 6 with a wait. | The old test was wrong. At the reviewer's request, it also still commits during the failback. |
+| `ServesIfOnlyOneDiskGroupIsMissing` | Split into a waiting case and an evicted group. | Stricter: it required the result of bug P15. |
+| `LostKeyspaceTest` | Expects the keyspace to return. | **Weaker:** nothing checks any more that a lost keyspace's successor starts empty. |
+| C8e, L12 and `OverwriteTest` | They advance one node's timestamps, because its clock skew has had no effect since E9's fix. The planted bugs showed that. | A single step was weaker, since it counted as a jump. The small steps that replaced it were not reviewed. |
+
+The planted bug `l11_let_one_volume_fill_the_log` is not caught by its test. The cause is not known.
