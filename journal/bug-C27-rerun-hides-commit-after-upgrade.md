@@ -8,12 +8,8 @@ Model-written. Found by a model that tested the transaction helpers' reruns.
 
 **Same mistake, not reproduced.** Outcomes from a backup of 0.2.0.
 
-**C32, same cause.** Found by a model that tested the clients. A rerun that mutated another keyspace than 0.2.0's commit applied twice.
-
 **Fix.** An outcome of an earlier release counts for every helper that finds it. A failure is skipped. A commit in a keyspace that the round only reads may be another transaction's, so it gives `failed_precondition` with its version.
 
 **Cost.** Until those outcomes expire, an unrelated helper with the same id is refused too.
 
 **Test.** `HelperRoundTest.ReleasedCommitInAReadKeyspaceRefusesTheRerun`.
-
-**Open: C36, from reading.** 0.2.0 stored no outcome in a keyspace that it only read. A rerun that neither reads nor mutates a keyspace of that commit applies twice, as on 0.2.0. It has no test, because CI has no programs of 0.2.0.

@@ -11,12 +11,8 @@ b has no write, and the same call commits after a delivery. `GetTransaction` by 
 
 **Cause:** src/node/restore_guard.cc:58 counts any token that could write the keys read.
 
-**C34, same cause.** Found by a model that tested the clients. After an office's token was replaced by one with more prefixes, a rerun passed on "insufficient funds" for its own commit.
-
 **Fix.** An outcome records only its token's prefixes, so both answers were guesses. A round without mutations gets `already_exists` only if those prefixes cover the caller's. If they merely overlap, it gets `failed_precondition` with the commit's version.
 
 **Cost.** That refusal replaces the function's error for the second office, and `already_exists` for a wider token or one without prefixes. `GetTransaction` is unchanged.
 
 **Test.** `HelperRoundTest.CommitOfAnOverlappingTokenIsNeitherClaimedNorHidden` and `WiderTokenFindsTheCommitOfTheTokenThatItReplaced`.
-
-**Open: C35.** If the first token could write only one keyspace, and the helper reads no key in it, the wider token's round does not query that keyspace and still hides the commit. A query of every writable keyspace would make each failed function wait for the other site. It was not attempted. The known issue is `known/wider_token_hides_commit`.

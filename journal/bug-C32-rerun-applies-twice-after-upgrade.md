@@ -1,0 +1,5 @@
+# C32: a rerun applies twice after the upgrade
+
+Model-written. Found by a model that tested the clients. A rerun that mutated another keyspace than 0.2.0's commit applied twice.
+
+[C27](bug-C27-rerun-hides-commit-after-upgrade.md) has the cause, fix, cost and test.
