@@ -24,7 +24,7 @@ class DiskLoad;
 
 using Payload = std::shared_ptr<const std::string>;
 
-// No volume has this id. Its metadata is the node's map outline.
+// No volume has this id. Its metadata is the node's map outline, which may be durable before earlier appends.
 inline constexpr VolumeId kOutlineVolumeId = 0;
 
 // (volume, epoch, index) identifies an entry: appending it twice stores the same payload twice. Entries

@@ -314,6 +314,21 @@ TEST_F(StoreFaultTest, CommitLogOvertakesTheBacklogOfVolumes) {
   EXPECT_EQ(read_run(kFirstCommitLogId, {1, 1, 1}).size(), 1);
 }
 
+TEST_F(StoreFaultTest, OutlineIsDurableBeforeALaterCommitLogEntry) {
+  set_faults({.latency_ms = 50});
+  const auto payload = std::make_shared<const std::string>(1 << 20, 'v');
+  for (LogIndex index = 1; index <= 20; ++index) get_store().append(1, {{1, index, payload}}, [] {});
+  get_store().write_metadata(kOutlineVolumeId, "outline");
+  wait_for_task([this](Task done) {
+    get_store().append(kFirstCommitLogId, {{1, 1, create_payload(1)}}, std::move(done));
+  });
+  opener_->discard_unsynced_writes();
+  restart_process();
+  const auto outline = std::ranges::find(disk_.volumes, kOutlineVolumeId, &StoredVolume::id);
+  ASSERT_NE(outline, disk_.volumes.end());
+  EXPECT_EQ(outline->metadata, "outline");
+}
+
 TEST_F(StoreFaultTest, SmallAppendsOfVolumesShareSyncs) {
   const uint64_t first_counter = get_store().get_health().write_counter;
   const Time start_time = loop_.now();

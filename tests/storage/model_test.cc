@@ -1,6 +1,8 @@
 // Random operations and crashes, checked against store_model.h. --gtest_random_seed=N selects other
 // operations.
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <random>
 
@@ -10,13 +12,14 @@
 namespace twinstore {
 namespace {
 
+// The ids start at 1, since kOutlineVolumeId is no volume and has another write order.
 constexpr VolumeId kVolumeCount = 4;
 constexpr uint32_t kGenerationCount = 2;
 constexpr int kCrashCount = 12;
 
 std::string generate_payload(const EntryKey& key) {
   const auto [volume, epoch, index] = key;
-  const uint64_t seed = (index * 31 + epoch) * 31 + volume;
+  const uint64_t seed = (index * 31 + epoch) * 31 + volume - 1;
   return generate_bytes(seed, seed % 7 == 0 ? 0 : seed * 7919 % (seed % 5 == 0 ? 60000 : 3000));
 }
 
@@ -24,7 +27,7 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
  protected:
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
   CellSpace draw_space() {
-    return {static_cast<VolumeId>(draw_below(kVolumeCount)),
+    return {static_cast<VolumeId>(1 + draw_below(kVolumeCount)),
             static_cast<uint32_t>(draw_below(kGenerationCount))};
   }
   // Includes the empty key, expiring keys and the bytes at both ends of the order.
@@ -101,7 +104,7 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
 
   std::set<EntryKey> list_stored_entries() {
     std::set<EntryKey> entries;
-    for (VolumeId volume = 0; volume < kVolumeCount; ++volume) {
+    for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
       LogRun previous;
       for (const LogRun& run : get_store().get_runs(volume)) {
         EXPECT_GT(std::pair(run.epoch, run.first), std::pair(previous.epoch, previous.last + 1));
@@ -142,7 +145,7 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
   }
 
   void check_live_state() {
-    wait_for_task([this](Task done) { get_store().append(0, {}, std::move(done)); });
+    wait_for_task([this](Task done) { get_store().append(1, {}, std::move(done)); });
     wait_for_task([this](Task done) { get_store().create_snapshot([done](const auto&) { done(); }); });
     EXPECT_TRUE(is_log_explained(list_stored_entries(), log_.get_latest(), cells_.get_latest(), {}));
     const CellSpace space = draw_space();
@@ -173,7 +176,7 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
   void crash_process() {
     // The latency keeps a log write in flight, so that the power loss tears it.
     if (draw_below(2) == 0) set_faults({.latency_ms = 50});
-    append_random_entries(0);
+    append_random_entries(1);
     run_loop_for(draw_below(2000) * 1us);
     const uint64_t write_counter = get_store().get_health().write_counter;
     ASSERT_EQ(get_store().get_health().error, std::nullopt);
@@ -192,6 +195,23 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
     append_count_ = acknowledged_append_count_ = 0;
   }
 
+  // Lists for each volume the indexes of the possible states that explain its part of `stored`.
+  std::string describe_log_prefixes(const LogModel& stored, const CellModel& cells) const {
+    const std::vector<LogModel> states = log_.list_possible_states();
+    std::map<VolumeId, std::vector<size_t>> prefixes;
+    for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
+      const LogModel actual = stored.select_volume(volume);
+      std::vector<size_t>& indexes = prefixes[volume];
+      for (size_t index = 0; index < states.size(); ++index) {
+        const LogModel expected = states[index].select_volume(volume);
+        if (expected.metadata == actual.metadata &&
+            is_log_explained(actual.entries, expected, cells, removed_volumes_))
+          indexes.push_back(index);
+      }
+    }
+    return fmt::format("{}", prefixes);
+  }
+
   void check_recovered_state() {
     std::map<VolumeId, std::string> headers;
     LogModel stored{.entries = list_stored_entries()};
@@ -206,11 +226,13 @@ class StoreModelTest : public StoreFixture, public testing::WithParamInterface<i
       });
     });
     ASSERT_TRUE(cells != cell_states.end()) << "the headers match no prefix of the batches";
-    ASSERT_TRUE(std::ranges::any_of(log_.list_possible_states(), [&](const LogModel& log) {
-      return log.metadata == stored.metadata &&
-             is_log_explained(stored.entries, log, *cells, removed_volumes_);
-    })) << "the log matches no prefix of the appends";
-    for (VolumeId volume = 0; volume < kVolumeCount; ++volume) {
+    ASSERT_TRUE(std::ranges::any_of(log_.list_possible_states(),
+                                    [&](const LogModel& log) {
+                                      return log.metadata == stored.metadata &&
+                                             is_log_explained(stored.entries, log, *cells, removed_volumes_);
+                                    }))
+        << "the log matches no prefix of the appends: " << describe_log_prefixes(stored, *cells);
+    for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
       check_payloads(volume);
       for (uint32_t generation = 0; generation < kGenerationCount; ++generation) {
         ASSERT_TRUE(scan_cells({.space = {volume, generation}}) == cells->get_cells({volume, generation}));
@@ -243,15 +265,18 @@ TEST_P(StoreModelTest, MatchesModelAcrossCrashes) {
   options_.reclaim_interval = 20ms;
   restart_process();
   const std::string uuid = disk_.uuid;
+  // A slow disk crashes with several frames queued.
+  const bool has_backlog = GetParam() >= 6;
   for (int crash = 0; crash < kCrashCount && !HasFailure(); ++crash) {
-    for (uint64_t count = draw_below(600); count > 0; --count) run_random_operation();
+    if (has_backlog) set_faults({.latency_ms = 8});
+    for (uint64_t count = draw_below(has_backlog ? 150 : 600); count > 0; --count) run_random_operation();
     ASSERT_NO_FATAL_FAILURE(crash_process());
     ASSERT_EQ(disk_.uuid, uuid) << "a crash was taken for damage";
     check_recovered_state();
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StoreModelTest, testing::Range(0, 6));
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreModelTest, testing::Range(0, 8));
 
 }  // namespace
 }  // namespace twinstore

@@ -18,6 +18,12 @@ struct LogModel {
     std::erase_if(entries, [&](const EntryKey& key) { return std::get<0>(key) == volume; });
     metadata.erase(volume);
   }
+  [[nodiscard]] LogModel select_volume(VolumeId volume) const {
+    LogModel selected = *this;
+    std::erase_if(selected.entries, [&](const EntryKey& key) { return std::get<0>(key) != volume; });
+    std::erase_if(selected.metadata, [&](const auto& entry) { return entry.first != volume; });
+    return selected;
+  }
 };
 
 struct VolumeModel {
