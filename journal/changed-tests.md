@@ -133,5 +133,9 @@ Models that wrote none of them checked these by reading.
 | `LostKeyspaceTest` | Expects the keyspace to return. | **Weaker:** nothing checks any more that a lost keyspace's successor starts empty. |
 | C8e, L12 and `OverwriteTest` | They advance one node's timestamps, because its clock skew has had no effect since E9's fix. The planted bugs showed that. | A single step was weaker, since it counted as a jump. The small steps that replaced it were not reviewed. |
 
-Three of the 60 planted bugs are not caught by their tests, also after that change: `let_an_add_overtake_during_a_pin`,
-`l12_pin_at_the_owner_before_earlier_decisions` and `l11_let_one_volume_fill_the_log`. The cause is not known.
+Fixes had hidden three planted bugs from their tests. Each test fails again with its bug.
+
+| Planted bug | Why it was missed | Change |
+|---|---|---|
+| `let_an_add_overtake_during_a_pin`, `l12_pin_at_the_owner_before_earlier_decisions` | A lead of minutes is a clock jump, so the scan discarded its wrong snapshot. | The lead is 8 ms, on slow timestamps. |
+| `l11_let_one_volume_fill_the_log` | Admission control held the writes back. | The test also runs without admission control. |

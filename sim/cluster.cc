@@ -165,7 +165,8 @@ void Cluster::advance_timestamps(NodeId node, Duration offset) {
   HybridClock& clock = get_node(node).get_clock();
   // A larger step counts as a jump, which makes a scan discard its snapshot.
   constexpr Duration kStep = 5ms;
-  for (; offset > 0ns; offset -= kStep) clock.observe(clock.generate_timestamp() + kStep / 1us);
+  for (; offset > 0ns; offset -= kStep)
+    clock.observe(clock.generate_timestamp() + std::min(offset, kStep) / 1us);
 }
 
 Controller& Cluster::get_controller(PeerId controller) { return *hosts_.at(controller)->controller; }

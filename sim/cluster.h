@@ -67,6 +67,7 @@ class Cluster {
   // The process must be up.
   Node& get_node(NodeId node);
   // The skew of one node's wall clock does not do this, because timestamps follow the median.
+  // A lead of over 10 ms is a jump for the other nodes, which makes a scan open another snapshot.
   void advance_timestamps(NodeId node, Duration offset);
   Controller& get_controller(PeerId controller);
   // Nodes first, then controllers.

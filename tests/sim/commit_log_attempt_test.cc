@@ -26,10 +26,11 @@ class CommitLogAttempt : public CommitLogTest {
 
   // The scan starts after the reply to a transaction whose timestamp no owner has seen.
   void expect_scan_to_wait_for_decision(v1::ScanRequest request) {
+    slow_down_timestamps();
     const NodeId coordinator = find_coordinator();
     const FaultId hold = hold_selected_messages(
         [](const Message& message) { return message.has_decision() || message.has_heartbeat(); });
-    get_cluster().advance_timestamps(coordinator, 10min);
+    get_cluster().advance_timestamps(coordinator, 8ms);
     // The coordinator owns no volume in this range.
     request.set_start_key("north/");
     request.set_end_key("south/y");

@@ -45,6 +45,14 @@ class CommitLogSpace : public CommitLogTest, public testing::WithParamInterface<
     }
   }
 
+  void queue_writes_for_credit() {
+    commit_until_refused([&] { return make_large_put("north"); });
+    coordinator = find_coordinator(1, kSouth);
+    for (int count = 0; count < 50; ++count)
+      start_single_call(make_large_put("north"), coordinator, 10s, GetParam());
+    run_for(1s);
+  }
+
   NodeId coordinator = 0;
   FaultId stall = 0;
   int request_count = 0;
@@ -79,11 +87,7 @@ TEST_P(CommitLogSpace, L11LargeRecordsWithASmallPartInAStalledVolumeDoNotFillThe
 }
 
 TEST_P(CommitLogSpace, L11WritesThatWaitForCreditDoNotFillTheLog) {
-  commit_until_refused([&] { return make_large_put("north"); });
-  coordinator = find_coordinator(1, kSouth);
-  for (int count = 0; count < 50; ++count)
-    start_single_call(make_large_put("north"), coordinator, 10s, GetParam());
-  run_for(1s);
+  queue_writes_for_credit();
   expect_other_volumes_to_commit();
 }
 
@@ -104,6 +108,19 @@ TEST_P(CommitLogSpace, L11ResultsAreChargedBeforeTheirRecordIsAppended) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Classes, CommitLogSpace, testing::Values("counter", "batch"));
+
+// Admission control holds most of these writes back before they reach the log's own limit.
+class CommitLogSpaceWithoutAdmission : public CommitLogSpace {
+ protected:
+  [[nodiscard]] AdmissionLaw get_admission_law() const override { return AdmissionLaw::kOff; }
+};
+
+TEST_P(CommitLogSpaceWithoutAdmission, L11WritesThatWaitForCreditDoNotFillTheLog) {
+  queue_writes_for_credit();
+  expect_other_volumes_to_commit();
+}
+
+INSTANTIATE_TEST_SUITE_P(Classes, CommitLogSpaceWithoutAdmission, testing::Values("counter", "batch"));
 
 }  // namespace
 }  // namespace twinstore::sim

@@ -11,9 +11,13 @@ class CommitLogTest : public ScenarioTest {
  protected:
   void SetUp() override {
     // A scrub would log timestamps of its own.
-    start_cluster(
-        {.copies_per_site = 1, .scrub_interval = 24h, .network = {.link_bytes_per_second = 1'250'000'000}});
+    start_cluster({.copies_per_site = 1,
+                   .control = {.admission = get_admission_law()},
+                   .scrub_interval = 24h,
+                   .network = {.link_bytes_per_second = 1'250'000'000}});
   }
+
+  [[nodiscard]] virtual AdmissionLaw get_admission_law() const { return AdmissionLaw::kWindow; }
 
   // A node of `site` that holds no copy of `volume`, so that faults affect its messages to the owner.
   NodeId find_coordinator(VolumeId volume = 1, SiteId site = kNorth) {

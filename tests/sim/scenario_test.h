@@ -30,6 +30,12 @@ class ScenarioTest : public testing::Test {
   Cluster& get_cluster() { return scenario_->get_cluster(); }
   Network& get_network() { return get_cluster().get_network(); }
   void run_for(Duration duration) { scenario_->get_world().run_for(duration); }
+  // Timestamps that are ahead of the wall clocks advance at a tenth of real time, so a small lead lasts
+  // longer.
+  void slow_down_timestamps() {
+    for (const NodeId node : get_cluster().list_nodes()) get_cluster().advance_timestamps(node, 1min);
+    run_for(1s);
+  }
   [[nodiscard]] bool wait_until(const std::function<bool()>& condition) {
     return scenario_->get_world().run_until(condition, kFailoverTimeout);
   }

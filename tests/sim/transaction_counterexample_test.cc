@@ -161,11 +161,12 @@ INSTANTIATE_TEST_SUITE_P(Partitions, SnapshotOfAddsTest, testing::Values(0, 1));
 // clock.
 TEST_P(SnapshotOfAddsTest, C8eSnapshotHoldsNoAddWithoutAnEarlierOne) {
   start_cluster(1);
+  slow_down_timestamps();
   const NodeId slow_node = get_owner(1);
   const NodeId fast_node = get_owner(2) == 4 ? 5 : 4;
   const FaultId heartbeats = hold_messages(Message::kHeartbeat);
-  get_cluster().advance_timestamps(get_owner(2), 1min);
-  get_cluster().advance_timestamps(fast_node, 10min);
+  get_cluster().advance_timestamps(get_owner(2), 8ms);
+  get_cluster().advance_timestamps(fast_node, 8ms);
   const FaultId closes = hold_selected_messages([](const Message& message) {
     return message.snapshot_step().timestamp() != 0 ||
            message.owner_scan_request().kind() == wire::OwnerScanRequest::KIND_CLOSE;
