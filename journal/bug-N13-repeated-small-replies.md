@@ -12,6 +12,13 @@ Model-written. Found by a model that tested traffic across the link.
 
 **Test.** `InFlightMessagesTest.SmallReadReplyBehindABacklogIsRetainedAfterItLeftTheQueue`.
 
-**Still open.** A model that tested the fix spread the load over four nodes per site, and every counter commit then failed after one burst, as on 0.2.0.
-The retention applies only once a connection has 64 KiB queued, and the backlog of 16 connections fits in their sockets. Scans repeat every 300 ms without backoff.
-`known/repeated_replies_of_many_nodes_collapse_link` shows it.
+**Second cause.** A model that tested that fix spread the load over four nodes per site, and every counter commit then failed after one burst, as on 0.2.0.
+The backlog of 16 connections fits in their sockets and the network, where the sender could not see it.
+
+**Second fix.** A connection acknowledges the bytes of the messages that it has received. `InFlightMessages` keeps every owner's read reply, and its other messages from 1 KiB, until they are acknowledged or their connection fails.
+After the burst, 7 or 8 commits failed within 8 s and none later, with `Get` and with scans. Requests still repeat without backoff, but get no second reply.
+
+**Its cost.** Peer protocol 4 gains the acknowledgement, about 10 bytes ahead of a message. Each remote read adds a map entry; the CPU time was not measured. Beyond 16,384 entries on a node, only large messages are tracked.
+A connection with unacknowledged messages is replaced after 1 s of silence, even if an earlier byte arrived after they were sent.
+
+**Its tests.** `LargeMessageTest.SmallReadRepliesInTheNetworkAreNotRepeated` and `PeerTransportTest.MessageIsUnacknowledgedUntilItArrivesOrItsConnectionFails`.

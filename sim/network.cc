@@ -47,6 +47,16 @@ class Network::Endpoint : public Transport {
     return found == accepted_bytes_.end() ? 0 : found->second;
   }
 
+  [[nodiscard]] size_t get_unacknowledged_bytes(PeerId peer, Lane lane) const override {
+    size_t bytes = get_queued_bytes(peer, lane);
+    if (const auto found = transmissions_.find({peer, lane}); found != transmissions_.end()) {
+      for (const auto& [arrival_time, size] : found->second) {
+        if (arrival_time > network_.world_.now()) bytes += size;
+      }
+    }
+    return bytes;
+  }
+
   [[nodiscard]] bool is_receiving_message(PeerId peer, Lane lane) const override {
     const auto found = link_end_times_.find({peer, lane});
     return found != link_end_times_.end() && network_.world_.now() < found->second;
@@ -71,6 +81,13 @@ class Network::Endpoint : public Transport {
     periods.emplace_back(start, end);
   }
 
+  void add_transmission(const Packet& packet, Time arrival_time) {
+    auto& transmissions = transmissions_[{packet.receiver, packet.lane}];
+    while (!transmissions.empty() && transmissions.front().first <= network_.world_.now())
+      transmissions.pop_front();
+    transmissions.emplace_back(arrival_time, packet.message.ByteSizeLong());
+  }
+
   Machine& machine;
   PeerHandler* handler = nullptr;
   // For each peer whose address the process knows, the latest arrival time on each lane.
@@ -88,6 +105,8 @@ class Network::Endpoint : public Transport {
   // When the link will have carried each sender's latest message.
   std::map<std::pair<PeerId, Lane>, Time> link_end_times_;
   std::map<std::pair<PeerId, Lane>, uint64_t> accepted_bytes_;
+  // The arrival times and sizes of this machine's latest messages.
+  std::map<std::pair<PeerId, Lane>, std::deque<std::pair<Time, size_t>>> transmissions_;
 };
 
 Network::Network(World& world, NetworkOptions options) : world_(world), options_(options) {}
@@ -180,6 +199,7 @@ void Network::route(Packet packet) {
   } else if (packet.sender == packet.receiver) {
     delay = 0ns;
   }
+  source.add_transmission(packet, world_.now() + delay);
   schedule_delivery(std::move(packet), delay);
 }
 

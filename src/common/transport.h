@@ -32,6 +32,11 @@ class Transport {
   // All bytes that have entered that queue. The count never falls.
   [[nodiscard]] virtual uint64_t get_accepted_bytes(PeerId /*peer*/, Lane /*lane*/) const { return 0; }
 
+  // The accepted bytes that may still reach `peer`: it has not acknowledged them, and they are not lost.
+  [[nodiscard]] virtual size_t get_unacknowledged_bytes(PeerId peer, Lane lane) const {
+    return get_queued_bytes(peer, lane);
+  }
+
   // Whether a message from `peer` has begun to arrive on `lane`, and is incomplete.
   [[nodiscard]] virtual bool is_receiving_message(PeerId /*peer*/, Lane /*lane*/) const { return false; }
 

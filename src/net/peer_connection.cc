@@ -31,11 +31,23 @@ void PeerConnection::accept(HandshakeQueue& queue, const TlsContext& tls, TcpSoc
 void PeerConnection::send(const google::protobuf::MessageLite& message, size_t size) {
   // An empty frame is an acknowledgement, and an empty message has no meaning.
   if (size == 0) return;
+  if (unacknowledged_input_bytes_ != 0) write_acknowledgement();
+  write_frame(message, size);
+  if (has_sent_hello_) unacknowledged_output_bytes_ += kFrameHeaderBytes + size;
+  is_answer_expected_ = true;
+  unanswered_tick_count_.reset();
+}
+
+void PeerConnection::write_frame(const google::protobuf::MessageLite& message, size_t size) {
   char* output = stream_->append_output(kFrameHeaderBytes + size);
   encode_frame_header(size, output);
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output + kFrameHeaderBytes));
-  is_answer_expected_ = true;
-  unanswered_tick_count_.reset();
+}
+
+void PeerConnection::write_acknowledgement() {
+  wire::PeerMessage message;
+  message.set_acknowledged_bytes(std::exchange(unacknowledged_input_bytes_, 0));
+  write_frame(message, message.ByteSizeLong());
 }
 
 void PeerConnection::send_hello(bool is_duplicate) {
@@ -65,14 +77,14 @@ void PeerConnection::handle_handshake() {
 void PeerConnection::handle_data(std::string_view data) {
   // Any byte answers what was sent so far; anything but acknowledgements needs an answer in turn.
   is_answer_expected_ = !is_ready_;
-  if (data.find_first_not_of('\0') != std::string_view::npos || decoder_.has_partial_frame()) {
-    unanswered_tick_count_ = unanswered_tick_count_.value_or(0);
-  }
+  const bool was_ready = is_ready_;
   Result<> frame_result;
   const Result<> decode_result = decoder_.decode(data, [&](std::string_view payload) {
     frame_result = handle_frame(payload);
     return frame_result && !is_closed_;
   });
+  if (!was_ready || unacknowledged_input_bytes_ != 0 || decoder_.has_partial_frame())
+    unanswered_tick_count_ = unanswered_tick_count_.value_or(0);
   if (!frame_result) return handle_close(frame_result.error().message);
   if (!decode_result) handle_close(decode_result.error().message);
 }
@@ -85,6 +97,15 @@ Result<> PeerConnection::handle_frame(std::string_view payload) {
     return make_error(ErrorCode::kInvalidArgument, "a frame of {} bytes is not a PeerMessage",
                       payload.size());
   }
+  if (message.has_acknowledged_bytes()) {
+    if (message.acknowledged_bytes() > unacknowledged_output_bytes_) {
+      return make_error(ErrorCode::kInvalidArgument, "acknowledged_bytes is {}; expected at most {}",
+                        message.acknowledged_bytes(), unacknowledged_output_bytes_);
+    }
+    unacknowledged_output_bytes_ -= message.acknowledged_bytes();
+    return {};
+  }
+  unacknowledged_input_bytes_ += kFrameHeaderBytes + payload.size();
   owner_.deliver_message(peer_, message);
   return {};
 }
@@ -132,12 +153,16 @@ void PeerConnection::handle_tick() {
   if (is_closed_ || stream_->is_input_queued()) return;
   if (is_ready_ && unanswered_tick_count_ && ++*unanswered_tick_count_ >= kAcknowledgementTickCount) {
     unanswered_tick_count_.reset();
-    if (stream_->get_unsent_bytes() == 0) encode_frame_header(0, stream_->append_output(kFrameHeaderBytes));
+    if (unacknowledged_input_bytes_ != 0) {
+      write_acknowledgement();
+    } else if (stream_->get_unsent_bytes() == 0) {
+      encode_frame_header(0, stream_->append_output(kFrameHeaderBytes));
+    }
   }
   const uint64_t received_bytes = stream_->get_received_bytes();
   const bool has_received = std::exchange(received_bytes_at_tick_, received_bytes) != received_bytes;
   const bool is_waiting =
-      is_answer_expected_ || stream_->get_unsent_bytes() > kFrameHeaderBytes || decoder_.has_partial_frame();
+      is_answer_expected_ || unacknowledged_output_bytes_ != 0 || decoder_.has_partial_frame();
   silent_tick_count_ = is_waiting && !has_received ? silent_tick_count_ + 1 : 0;
   idle_tick_count_ = has_received ? 0 : std::min(idle_tick_count_ + 1, kTicksPerStallTimeout);
   if (!is_ready_) ++set_up_tick_count_;

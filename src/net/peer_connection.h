@@ -8,7 +8,8 @@ namespace twinstore {
 
 // One lane's connection between two processes; it carries messages in both directions. After the TLS
 // handshake the dialler sends a PeerHello, and the other end answers with its own. An empty frame
-// acknowledges received bytes, so that a sender can tell a stalled connection from a quiet one.
+// acknowledges received bytes, so that a sender can tell a stalled connection from a quiet one. Complete
+// messages are acknowledged by their size, ahead of the next message or in place of that empty frame.
 class PeerConnection final : private TlsStream::Observer {
  public:
   static constexpr uint32_t kProtocolVersion = 4;
@@ -56,6 +57,7 @@ class PeerConnection final : private TlsStream::Observer {
   [[nodiscard]] uint64_t get_received_bytes() const { return stream_->get_received_bytes(); }
   [[nodiscard]] bool has_partial_frame() const { return decoder_.has_partial_frame(); }
   [[nodiscard]] size_t get_unsent_bytes() const { return stream_->get_unsent_bytes(); }
+  [[nodiscard]] size_t get_unacknowledged_bytes() const { return unacknowledged_output_bytes_; }
 
  private:
   void handle_handshake() override;
@@ -63,6 +65,8 @@ class PeerConnection final : private TlsStream::Observer {
   void handle_close(const std::string& reason) override;
   Result<> handle_frame(std::string_view payload);
   Result<> handle_hello_frame(std::string_view payload);
+  void write_frame(const google::protobuf::MessageLite& message, size_t size);
+  void write_acknowledgement();
   void send_hello(bool is_duplicate = false);
 
   Owner& owner_;
@@ -76,6 +80,10 @@ class PeerConnection final : private TlsStream::Observer {
   bool has_sent_hello_ = false;
   bool is_ready_ = false;
   bool is_closed_ = false;
+
+  // Of the messages after the hellos.
+  size_t unacknowledged_output_bytes_ = 0;
+  size_t unacknowledged_input_bytes_ = 0;
 
   bool is_answer_expected_ = true;
   // Ticks since the oldest received message that nothing has been sent after.

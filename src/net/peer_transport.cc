@@ -123,6 +123,13 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     return entry == peers_.end() ? 0 : entry->second.channels[static_cast<size_t>(lane)].accepted_bytes;
   }
 
+  [[nodiscard]] size_t get_unacknowledged_bytes(PeerId peer, Lane lane) const override {
+    const auto entry = peers_.find(peer);
+    if (entry == peers_.end()) return 0;
+    const Channel& channel = entry->second.channels[static_cast<size_t>(lane)];
+    return channel.waiting_bytes + (channel.sender ? channel.sender->get_unacknowledged_bytes() : 0);
+  }
+
   [[nodiscard]] bool is_receiving_message(PeerId peer, Lane lane) const override {
     const auto entry = peers_.find(peer);
     if (entry == peers_.end()) return false;

@@ -7,7 +7,9 @@ namespace {
 
 // Beyond this, only large messages are added. The transport's queues bound their number.
 constexpr size_t kMaxEntryCount = 16384;
-// The end of a message passes the kernel's and the network's buffers after it has left the transport's queue.
+// Repetitions of smaller messages cost about as much as the requests that cause them.
+constexpr size_t kMinTrackedBytes = 1024;
+// The receiver may need this long to process a large message.
 constexpr Duration kLargeMessageRetention = 1s;
 
 // Their requests are repeated sooner than a saturated link's buffers drain.
@@ -24,27 +26,35 @@ void InFlightMessages::send_once(const Id& id, Lane lane, wire::PeerMessage mess
 void InFlightMessages::send_message(PeerId receiver, std::span<const Id> ids, Lane lane,
                                     wire::PeerMessage message) {
   const size_t backlog_bytes = transport_.get_queued_bytes(receiver, lane);
+  const uint64_t start_offset = transport_.get_accepted_bytes(receiver, lane);
   transport_.send(receiver, lane, std::move(message));
   const size_t queued_bytes = transport_.get_queued_bytes(receiver, lane);
   const bool is_large = queued_bytes > backlog_bytes + MemoryBudget::kSmallBytes;
-  if (!is_large && (queued_bytes <= MemoryBudget::kSmallBytes || entries_.size() >= kMaxEntryCount)) return;
+  if (!is_large && entries_.size() >= kMaxEntryCount) return;
+  const bool is_backlogged = queued_bytes > MemoryBudget::kSmallBytes;
+  const uint64_t end_offset = transport_.get_accepted_bytes(receiver, lane);
+  if (transport_.get_unacknowledged_bytes(receiver, lane) == 0) return;
   for (const Id& id : ids) {
+    const bool is_read_reply = is_owner_read_reply(id.kind);
+    if (!is_backlogged && !is_read_reply && end_offset - start_offset < kMinTrackedBytes) continue;
     entries_[id] = {.lane = lane,
-                    .end_offset = transport_.get_accepted_bytes(receiver, lane),
-                    .retention = is_large || is_owner_read_reply(id.kind) ? kLargeMessageRetention : 0ns,
+                    .end_offset = end_offset,
+                    .retention = is_large || (is_backlogged && is_read_reply) ? kLargeMessageRetention : 0ns,
                     .last_queued_time = runtime_.now()};
   }
 }
 
 void InFlightMessages::tick() {
   const Time now = runtime_.now();
-  for (auto& [id, entry] : entries_) {
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto current = next++;
+    auto& [id, entry] = *current;
     const uint64_t later_bytes = transport_.get_accepted_bytes(id.receiver, entry.lane) - entry.end_offset;
     if (transport_.get_queued_bytes(id.receiver, entry.lane) > later_bytes) entry.last_queued_time = now;
+    if (now > entry.last_queued_time + entry.retention &&
+        transport_.get_unacknowledged_bytes(id.receiver, entry.lane) <= later_bytes)
+      entries_.erase(current);
   }
-  std::erase_if(entries_, [now](const auto& item) {
-    return now > item.second.last_queued_time + item.second.retention;
-  });
 }
 
 }  // namespace twinstore

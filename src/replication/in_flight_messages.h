@@ -7,7 +7,7 @@
 
 namespace twinstore {
 
-// Remembers the messages that are large or behind a backlog until they have probably arrived. Peers repeat
+// Remembers messages until their receivers have acknowledged them, or they are lost. Peers repeat
 // their requests on a timer, and a second reply would lengthen the backlog that delays the first.
 class InFlightMessages {
  public:

@@ -233,6 +233,25 @@ TEST_F(PeerTransportTest, ReportsTheProgressOfALargeMessage) {
   EXPECT_NEAR(first.transport->get_accepted_bytes(2, Lane::kBulk), payload.size(), 100);
 }
 
+TEST_F(PeerTransportTest, MessageIsUnacknowledgedUntilItArrivesOrItsConnectionFails) {
+  StallingProxy proxy(loop, second.transport->get_port());
+  first.transport->set_peer_address(2, proxy.get_address());
+  const auto get_unacknowledged_bytes = [&] {
+    return first.transport->get_unacknowledged_bytes(2, Lane::kData);
+  };
+  first.send_number(2, 1);
+  ASSERT_TRUE(wait_until([&] { return get_unacknowledged_bytes() == 0; }));
+  EXPECT_THAT(second.numbers, testing::ElementsAre(1));
+
+  proxy.is_cut = true;
+  first.send_number(2, 2, Lane::kData, std::string(1000, 'x'));
+  ASSERT_TRUE(wait_until([&] { return first.transport->get_queued_bytes(2, Lane::kData) == 0; }));
+  EXPECT_NEAR(get_unacknowledged_bytes(), 1000, 100);
+  EXPECT_EQ(proxy.connection_count, 1);
+  ASSERT_TRUE(wait_until([&] { return get_unacknowledged_bytes() == 0; }));
+  EXPECT_THAT(second.numbers, testing::ElementsAre(1));
+}
+
 TEST_F(PeerTransportTest, DropsMessagesBeyondTheQueueBound) {
   start_endpoint(first, "north-01", {.id = 1, .max_queued_bytes = 10000});
   first.transport->set_peer_address(2, second.get_address());

@@ -230,6 +230,34 @@ TEST_F(SlowLinkReadTest, FeedAsksNoSecondRemoteCopyWhileAReplyArrives) {
   EXPECT_EQ(*count, 1);
 }
 
+// N13: the replies have left their senders' queues, and wait in the network.
+TEST_F(LargeMessageTest, SmallReadRepliesInTheNetworkAreNotRepeated) {
+  std::vector<PeerId> nodes;
+  for (const SiteId site : {kNorth, kSouth}) std::ranges::copy(get_cluster().list_nodes(site), std::back_inserter(nodes));
+  const auto is_reply = [](const Message& message) {
+    return message.has_read_reply() || message.has_owner_scan_reply();
+  };
+  const NodeId coordinator = find_coordinator(1, kSouth);
+  Client& client = get_scenario().add_client({coordinator}).get_client();
+  v1::GetRequest request;
+  request.add_keys(kKey);
+  for (const size_t value_bytes : {10, 60'000}) {
+    ASSERT_TRUE(put_text(std::string(value_bytes, 'x')));
+    const FaultId fault = get_network().add_fault(
+        {.sources = nodes, .targets = nodes, .selector = is_reply, .extra_latency = 2500ms});
+    const auto reply_count = count_messages(is_reply);
+    scanned_count_ = 0;
+    start_scan(coordinator);
+    EXPECT_TRUE(get_scenario().wait_for_call<v1::GetResponse>(
+        [&](auto done) { client.get(request, {.timeout = 20s}, std::move(done)); }));
+    run_for(200ms);
+    EXPECT_EQ(scanned_count_, 1);
+    EXPECT_EQ(*reply_count, 2) << "value_bytes=" << value_bytes;
+    get_network().remove_fault(fault);
+    run_for(3s);
+  }
+}
+
 // N17: the reads wait for the write's lock, and are all granted by one task.
 TEST_F(LargeMessageTest, ReadsOfARecentWriteCopyItInSeparateTasks) {
   constexpr size_t kReadCount = 4;
