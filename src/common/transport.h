@@ -10,9 +10,15 @@
 
 namespace twinstore {
 
-// Each lane has its own connection, so that bulk data delays neither heartbeats nor live writes.
-enum class Lane : uint8_t { kControl, kData, kBulk };
-inline constexpr int kLaneCount = 3;
+// Each lane has its own connection, so that bulk data delays neither heartbeats nor live writes, and
+// counters' bulk data does not queue behind that of other classes.
+enum class Lane : uint8_t { kControl, kData, kBulk, kCounterBulk };
+inline constexpr int kLaneCount = 4;
+
+constexpr bool is_bulk_lane(Lane lane) { return lane == Lane::kBulk || lane == Lane::kCounterBulk; }
+constexpr Lane choose_bulk_lane(WorkClass priority) {
+  return priority == WorkClass::kCounter ? Lane::kCounterBulk : Lane::kBulk;
+}
 
 // Authenticated messages between nodes and controllers. Call from the event loop.
 class Transport {

@@ -144,7 +144,7 @@ Result<> PeerConnection::handle_hello_frame(std::string_view payload) {
     send_hello();
   }
   if (lane_ == Lane::kControl) stream_->set_priority(TlsStream::Priority::kControl);
-  if (lane_ == Lane::kBulk) stream_->set_priority(TlsStream::Priority::kBackground);
+  if (is_bulk_lane(lane_)) stream_->set_priority(TlsStream::Priority::kBackground);
   owner_.handle_hello(*this);
   return {};
 }
@@ -167,7 +167,7 @@ void PeerConnection::handle_tick() {
   idle_tick_count_ = has_received ? 0 : std::min(idle_tick_count_ + 1, kTicksPerStallTimeout);
   if (!is_ready_) ++set_up_tick_count_;
 
-  const int factor = is_ready_ && lane_ == Lane::kBulk ? kBulkTimeoutFactor : 1;
+  const int factor = is_ready_ && is_bulk_lane(lane_) ? kBulkTimeoutFactor : 1;
   if (silent_tick_count_ >= factor * kTicksPerStallTimeout) {
     handle_close(fmt::format("no answer within {} ms", factor * options_.stall_timeout / 1ms));
   } else if (set_up_tick_count_ >= kSetUpTimeoutFactor * kTicksPerStallTimeout) {

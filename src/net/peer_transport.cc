@@ -147,7 +147,7 @@ class TlsPeerTransport final : public PeerTransport, private PeerConnection::Own
     const auto entry = peers_.find(peer);
     if (entry == peers_.end()) return 0;
     uint64_t bytes = 0;
-    for (const Lane lane : {Lane::kData, Lane::kBulk}) {
+    for (const Lane lane : {Lane::kData, Lane::kBulk, Lane::kCounterBulk}) {
       const Channel& channel = entry->second.channels[static_cast<size_t>(lane)];
       if (channel.accepted) bytes += channel.accepted->get_received_bytes();
       if (channel.sender && channel.sender != channel.accepted && channel.sender->is_ready())

@@ -33,12 +33,13 @@ struct NodeContext {
 
   // Whether a read that `asked_disk` has not answered in time must wait instead of going to `next_disk`: the
   // reply may be arriving, and a second one would share the link with it.
-  [[nodiscard]] bool should_await_bulk_reply(DiskId asked_disk, DiskId next_disk) const {
+  [[nodiscard]] bool should_await_bulk_reply(DiskId asked_disk, DiskId next_disk,
+                                             Lane lane = Lane::kBulk) const {
     const wire::DiskInfo* asked = map.find_disk(asked_disk);
     return asked != nullptr && asked->state() == wire::DISK_STATE_UP &&
            map.are_in_different_sites(node, map.get_disk(next_disk).node()) &&
            leases.get_unreachable_duration(asked->node()) == 0ns &&
-           transport.is_receiving_message(asked->node(), Lane::kBulk);
+           transport.is_receiving_message(asked->node(), lane);
   }
 
   // To every node, this one included.

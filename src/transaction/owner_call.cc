@@ -8,7 +8,7 @@ namespace {
 // An unreachable owner is normally replaced well within this time.
 constexpr Duration kFailoverWait = 1s;
 constexpr size_t kMaxQueuedBytesForResend = 1 << 20;
-// A counter's large reply that would make the data lane's queue longer takes the bulk lane, as other classes'
+// A counter's large reply that would make the data lane's queue longer takes a bulk lane, as other classes'
 // do.
 constexpr size_t kMaxQueuedDataBytes = size_t{1} << 20;
 
@@ -41,7 +41,7 @@ bool OwnerCall::needs_resend(const NodeContext& context, VolumeId volume, Time n
 Lane choose_reply_lane(const NodeContext& context, NodeId node, WorkClass priority, size_t bytes) {
   if (bytes <= MemoryBudget::kSmallBytes) return Lane::kData;
   const bool has_room = bytes + context.transport.get_queued_bytes(node, Lane::kData) <= kMaxQueuedDataBytes;
-  return priority == WorkClass::kCounter && has_room ? Lane::kData : Lane::kBulk;
+  return priority == WorkClass::kCounter && has_room ? Lane::kData : choose_bulk_lane(priority);
 }
 
 Result<> check_volume_available(const NodeContext& context, VolumeId volume, bool needs_log) {

@@ -135,7 +135,7 @@ bool ReadServer::try_reply(PendingRead& read) {
   read.message.set_work_class(read.request.priority());
   Lane lane = choose_reply_lane(owner_.node, coordinator, static_cast<WorkClass>(read.request.priority()),
                                 read.bytes);
-  if (lane == Lane::kBulk && owner_.node.transport.get_queued_bytes(coordinator, lane) > kMaxQueuedBulkBytes)
+  if (is_bulk_lane(lane) && owner_.node.transport.get_queued_bytes(coordinator, lane) > kMaxQueuedBulkBytes)
     read.is_refused = true;
   if (read.bytes > kMaxRequestBytes || read.is_refused) {
     lane = Lane::kData;

@@ -16,6 +16,10 @@ constexpr Duration kReadTimeout = 1s;
 // A copy may not have applied the pin when it was first asked.
 constexpr size_t kMissingRepliesPerCopy = 2;
 
+Lane get_lane(const wire::ScanRead& read) {
+  return choose_bulk_lane(static_cast<WorkClass>(read.priority()));
+}
+
 }  // namespace
 
 ScanCursor::ScanCursor(const NodeContext& context, uint32_t cursor_id, SnapshotId snapshot,
@@ -154,7 +158,7 @@ void ScanCursor::send_call(Call& call) {
   call.asked_disks[context_.map.get_disk(call.read.disk()).node()] = call.read.disk();
   wire::PeerMessage message;
   *message.mutable_scan_read() = call.read;
-  context_.send_to_disk(call.read.disk(), Lane::kBulk, std::move(message));
+  context_.send_to_disk(call.read.disk(), get_lane(call.read), std::move(message));
 }
 
 void ScanCursor::handle_owner_reply(wire::OwnerScanReply& reply) {
@@ -250,7 +254,8 @@ bool ScanCursor::should_await_reply(const Call& call) const {
   const std::vector<DiskId> candidates = get_candidates(call.read.volume());
   const size_t next_index = sources_[call.source_index].copy_index + 1;
   return !candidates.empty() &&
-         context_.should_await_bulk_reply(call.read.disk(), candidates[next_index % candidates.size()]);
+         context_.should_await_bulk_reply(call.read.disk(), candidates[next_index % candidates.size()],
+                                          get_lane(call.read));
 }
 
 void ScanCursor::tick() {

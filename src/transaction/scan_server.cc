@@ -16,7 +16,8 @@ void send_scan_reply(const NodeContext& context, NodeId sender, const wire::Scan
   reply.set_call_id(read.call_id());
   wire::PeerMessage message;
   *message.mutable_scan_read_reply() = std::move(reply);
-  context.in_flight.send_once(make_reply_id(sender, read), Lane::kBulk, std::move(message));
+  context.in_flight.send_once(make_reply_id(sender, read),
+                              choose_bulk_lane(static_cast<WorkClass>(read.priority())), std::move(message));
 }
 
 }  // namespace

@@ -233,7 +233,8 @@ TEST_F(SlowLinkReadTest, FeedAsksNoSecondRemoteCopyWhileAReplyArrives) {
 // N13: the replies have left their senders' queues, and wait in the network.
 TEST_F(LargeMessageTest, SmallReadRepliesInTheNetworkAreNotRepeated) {
   std::vector<PeerId> nodes;
-  for (const SiteId site : {kNorth, kSouth}) std::ranges::copy(get_cluster().list_nodes(site), std::back_inserter(nodes));
+  for (const SiteId site : {kNorth, kSouth})
+    std::ranges::copy(get_cluster().list_nodes(site), std::back_inserter(nodes));
   const auto is_reply = [](const Message& message) {
     return message.has_read_reply() || message.has_owner_scan_reply();
   };
@@ -256,6 +257,31 @@ TEST_F(LargeMessageTest, SmallReadRepliesInTheNetworkAreNotRepeated) {
     get_network().remove_fault(fault);
     run_for(3s);
   }
+}
+
+// N14: a message that is delayed in the network delays all later ones of its lane.
+TEST_F(LargeMessageTest, LargeReadsOfCountersDoNotWaitBehindABatchReply) {
+  commit_ = start_commit(make_put("put", kKey, std::string(1'100'000, 'x')), find_coordinator(), 20s);
+  ASSERT_TRUE(is_committed(wait_for_commit(commit_)));
+  run_for(5s);
+  const NodeId coordinator = find_coordinator(1, kSouth);
+  Client& client = get_scenario().add_client({coordinator}).get_client();
+  v1::GetRequest request;
+  request.add_keys(kKey);
+  get_network().add_fault(
+      {.sources = {get_owner()},
+       .targets = {coordinator},
+       .selector =
+           [](const Message& message) { return message.has_read_reply() && message.work_class() != 0; },
+       .extra_latency = 10s});
+  const auto reply_count = count_large_messages(Message::kReadReply);
+  client.get(request, {.priority = WorkClass::kBatch, .timeout = 20s}, [](const auto&) {});
+  ASSERT_TRUE(wait_until([&] { return *reply_count == 1; }));
+  start_scan(coordinator);
+  run_for(1s);
+  EXPECT_EQ(scanned_count_, 1);
+  EXPECT_TRUE(get_scenario().wait_for_call<v1::GetResponse>(
+      [&](auto done) { client.get(request, {.timeout = 3s}, std::move(done)); }));
 }
 
 // N17: the reads wait for the write's lock, and are all granted by one task.
