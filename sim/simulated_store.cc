@@ -303,7 +303,11 @@ void SimulatedStore::read_head(CellSpace space, std::string key, WorkClass work_
        [done = std::move(done)](const CellValue& value) { done(find_cell_head(value)); });
 }
 
-void SimulatedStore::scan(CellScan scan, WorkClass /*work_class*/, std::function<void(CellPage)> done) {
+void SimulatedStore::scan(CellScan scan, WorkClass work_class, std::function<void(CellPage)> done) {
+  if (work_class != WorkClass::kCounter && options_.background_read_delay > 0ns) {
+    return run_io(options_.background_read_delay,
+                  [this, scan, done] { this->scan(scan, WorkClass::kCounter, done); });
+  }
   if (scan.max_bytes != SIZE_MAX) scan.max_bytes = std::min(scan.max_bytes, options_.max_page_bytes);
   run_read(
       [this, scan = std::move(scan)] {

@@ -8,7 +8,7 @@ namespace twinstore {
 namespace {
 
 constexpr size_t kMaxSnapshotCount = 128;
-// Below this, any half of the snapshots has an idle one to evict.
+// With this many, new snapshots are refused.
 constexpr int kMaxPendingReadCount = kMaxSnapshotCount / 2;
 // The rest is reserved for counters.
 constexpr int kMaxBackgroundReadCount = kMaxPendingReadCount * 3 / 4;
@@ -30,7 +30,8 @@ void OwnerSnapshotSet::Snapshot::apply_commit(const RecordOperationList& mutatio
 OwnerSnapshotSet::Snapshot& OwnerSnapshotSet::add_snapshot(SnapshotId id, const std::string& start_key,
                                                            const std::string& end_key) {
   if (const auto found = snapshots_.find(id); found != snapshots_.end()) return found->second;
-  if (snapshots_.size() >= kMaxSnapshotCount) evict_snapshot();
+  evict_snapshots(true, kMaxSnapshotCount / 2);
+  evict_snapshots(false, kMaxSnapshotCount / 2 - 1);
   Snapshot& snapshot = snapshots_[id] = {.id = id,
                                          .start_key = start_key,
                                          .end_key = end_key,
@@ -41,15 +42,21 @@ OwnerSnapshotSet::Snapshot& OwnerSnapshotSet::add_snapshot(SnapshotId id, const 
 
 // First pages and continued scans each keep half of the snapshots, so neither kind can push out the other.
 // A snapshot that is being read stays: its scan would open another, and queue the same read again.
-void OwnerSnapshotSet::evict_snapshot() {
-  const bool evicts_continued = get_index(Group::kContinued).size() > kMaxSnapshotCount / 2;
-  const auto get_eviction_rank = [&](const auto& entry) {
-    const Snapshot& snapshot = entry.second;
+// can_open() bounds how many of those exceed kMaxSnapshotCount.
+void OwnerSnapshotSet::evict_snapshots(bool is_continued, size_t kept_count) {
+  if (snapshots_.size() < kMaxSnapshotCount) return;
+  std::vector<std::pair<Time, SnapshotId>> oldest_first;
+  for (const auto& [id, snapshot] : snapshots_) {
     const Duration lease = snapshot.group == Group::kOpening ? kOpeningTimeout : kSnapshotLease;
-    return std::tuple((snapshot.group == Group::kContinued) != evicts_continued, !snapshot.is_idle(),
-                      snapshot.expiry - lease);
-  };
-  remove_snapshot(std::ranges::min_element(snapshots_, {}, get_eviction_rank)->first);
+    if ((snapshot.group == Group::kContinued) == is_continued)
+      oldest_first.emplace_back(snapshot.expiry - lease, id);
+  }
+  std::ranges::sort(oldest_first);
+  for (size_t index = 0; index + kept_count < oldest_first.size() && snapshots_.size() >= kMaxSnapshotCount;
+       ++index) {
+    const SnapshotId id = oldest_first[index].second;
+    if (snapshots_.at(id).is_idle()) remove_snapshot(id);
+  }
 }
 
 bool OwnerSnapshotSet::can_open(SnapshotId id, bool is_background) const {

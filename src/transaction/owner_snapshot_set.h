@@ -83,7 +83,7 @@ class OwnerSnapshotSet {
   };
 
   Snapshot& add_snapshot(SnapshotId id, const std::string& start_key, const std::string& end_key);
-  void evict_snapshot();
+  void evict_snapshots(bool is_continued, size_t kept_count);
   void remove_snapshot(SnapshotId id);
   void set_expiry(Snapshot& snapshot, Group group, Duration duration);
   ExpiryIndex& get_index(Group group) { return expiry_indexes_.at(static_cast<size_t>(group)); }

@@ -191,5 +191,65 @@ TEST_F(SlowOwnerScanTest, ScansBeyondTheReadBacklogAreRefusedAtOnce) {
       [&](auto done) { client.scan(request, {.timeout = 20s}, std::move(done)); }));
 }
 
+// Batch scans wait 10 to 30 s for the disk, and counters' scans do not.
+class OwnerSnapshotEvictionTest : public ScenarioTest {
+ protected:
+  // The volume gets 64 continued scans, and then the batch scans.
+  void SetUp() override {
+    start_cluster({.copies_per_site = 1, .scrub_interval = 2400h, .disk = {.background_read_delay = 20s}});
+    for (const char* key : {"north/a", "north/b", "north/c"}) ASSERT_TRUE(put_text("old", key));
+    client_ = &get_cluster().add_client(kNorth, {1}, {.route_to_owners = false, .max_retry_tokens = 0});
+    for (int index = 0; index < 64; ++index) ASSERT_TRUE(read_page(read_page().value().next_page_token()));
+    v1::ScanRequest request;
+    request.set_prefix("north/");
+    // Admission control lets each node start one.
+    for (const NodeId node : get_cluster().list_nodes()) {
+      Client& client =
+          get_cluster().add_client(kNorth, {node}, {.route_to_owners = false, .max_retry_tokens = 0});
+      client.scan(request, {.priority = WorkClass::kBatch, .timeout = 60s},
+                  [this](const Result<v1::ScanResponse>& page) {
+                    batch_texts_.push_back(page ? page->records(2).value().text() : page.error().message);
+                  });
+    }
+    run_for(5s);
+  }
+
+  Result<v1::ScanResponse> read_page(const std::string& page_token = "") {
+    v1::ScanRequest request;
+    request.set_prefix("north/");
+    request.set_limit(1);
+    request.set_page_token(page_token);
+    return get_scenario().wait_for_call<v1::ScanResponse>(
+        [&](auto done) { client_->scan(request, {}, std::move(done)); });
+  }
+
+  Client* client_ = nullptr;
+  // The value of north/c that each finished batch scan read.
+  std::vector<std::string> batch_texts_;
+};
+
+// N28
+TEST_F(OwnerSnapshotEvictionTest, SnapshotOutlasts63NewerScansWhileOlderOnesAreBeingRead) {
+  const std::string page_token = read_page().value().next_page_token();
+  for (int index = 0; index < 63; ++index) ASSERT_TRUE(read_page());
+  ASSERT_TRUE(put_text("new", "north/a"));
+  ASSERT_TRUE(batch_texts_.empty());
+  EXPECT_TRUE(read_page(page_token));
+}
+
+// N16: an evicted scan would open a newer snapshot, and queue its read again.
+TEST_F(OwnerSnapshotEvictionTest, OnlyIdleSnapshotsAreEvicted) {
+  ASSERT_TRUE(put_text("new", "north/c"));
+  const std::string page_token = read_page().value().next_page_token();
+  for (int index = 0; index < 200; ++index) ASSERT_TRUE(read_page());
+  ASSERT_TRUE(put_text("new", "north/a"));
+  const auto page = read_page(page_token);
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.error().code, ErrorCode::kAborted);
+  ASSERT_TRUE(batch_texts_.empty());
+  run_for(40s);
+  EXPECT_EQ(batch_texts_, std::vector<std::string>(get_cluster().list_nodes().size(), "old"));
+}
+
 }  // namespace
 }  // namespace twinstore::sim
