@@ -13,7 +13,8 @@ Timestamp find_min_snapshot_version(const wire::ClusterSettings& settings) {
   // A version is never 0.
   Timestamp version = std::max<Timestamp>(1, get_latest_sample(settings));
   for (const v1::Restore& restore : settings.restores()) {
-    // Such an end_version is that of a commit, so a commit log has it (L12).
+    // A commit log has such an end_version (L12), unless it is a snapshot's version. Then the clocks exceed
+    // it only once a volume of that snapshot has an owner.
     if (restore.cluster_id().empty() && !restore.is_summary() &&
         restore.end_version() > restore.begin_version())
       version = std::max(version, restore.end_version());

@@ -217,6 +217,34 @@ TEST_F(SingleDomainTest, SnapshotVersionFollowsARestoreOfOtherVolumes) {
   EXPECT_GE(open_partitions("north").value().snapshot_version(), finish.end_version());
 }
 
+// The snapshot's version is a timestamp that only South's volume has logged, and that volume restarts last.
+TEST_F(SingleDomainTest, CommitAfterABlackoutFollowsAVersionThatAnotherVolumeLogged) {
+  const VolumeId south_volume = get_cluster().get_map().find_key_volume("south/a");
+  const std::vector<PeerId> peers = get_cluster().list_peers();
+  const auto is_other_step = [south_volume](const Message& message) {
+    return message.has_snapshot_step() && message.snapshot_step().volume() != south_volume;
+  };
+  get_network().add_fault(
+      {.sources = peers, .targets = peers, .selector = is_other_step, .loss_probability = 1});
+  run_for(70s);
+  ASSERT_TRUE(open_partitions("south"));
+  run_for(2s);
+  fail_other_disks(survivor_);
+  const Timestamp snapshot_version = open_partitions().value().snapshot_version();
+
+  cut_power(peers);
+  for (const PeerId peer : peers) get_cluster().get_machine(peer).set_wall_clock_skew(-600s);
+  run_for(5s);
+  get_scenario().heal_cluster();
+  hold_selected_messages([south_volume](const Message& message) {
+    return message.seal().volume() == south_volume || message.append().volume() == south_volume;
+  });
+  const Timestamp commit_version = get_scenario().put(kKey, "later", kRecoveryTimeout).value().version();
+  ASSERT_LE(commit_version, snapshot_version)
+      << "the bug is fixed: require commit_version > snapshot_version";
+  GTEST_SKIP() << "expected failure: a commit's version is below an earlier snapshot_version";
+}
+
 TEST_F(SingleDomainTest, LastCopyServesReadsAfterRestarts) {
   ASSERT_TRUE(put_text("x"));
   run_for(2s);
