@@ -10,6 +10,7 @@
 #include "node/dashboard.h"
 #include "node/metrics.h"
 #include "node/request_validation.h"
+#include "node/round_lookup.h"
 #include "node/token_scope.h"
 #include "transaction/outcome_location.h"
 #include "transaction/scan_request.h"
@@ -413,7 +414,13 @@ Result<> ApiService::handle_commit(RpcCall& call, RpcCall::Message& message) {
   // All of such a token's requests under one id meet in the keyspace that it writes.
   if (is_limited_to_one_keyspace(*call.credential)) request.set_omits_condition_keyspaces(true);
   call.has_effects = true;
-  mark_if_blocked(call, [&] { return list_volumes(backend_.get_map(), request); });
+  mark_if_blocked(call, [&] {
+    const ClusterMap& map = backend_.get_map();
+    std::vector<VolumeId> volumes = list_volumes(map, request);
+    for (const OutcomeQuery& query : list_lookup_only_queries(map, call.context, request))
+      volumes.push_back(find_outcome_volume(map, query.key, query.transaction_id));
+    return volumes;
+  });
   call.ticket->set_volume_lister([this, &request] { return list_volumes(backend_.get_map(), request); });
   call.start_work(request.conditions_size() + request.mutations_size(),
                   lifetime_.bind([this, &call, &request] {

@@ -153,16 +153,21 @@ struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
     std::vector<OutcomeQuery> queries;
     const uint32_t round_count = std::min(skipped_count * skipped_count, kMaxReadRoundCount);
     for (uint32_t index = 0; index < round_count; ++index) {
-      for (const std::string& key : keys)
-        queries.push_back({key, make_round_id(round_id, first_number + skipped_count + index)});
+      for (const OutcomeQuery& query : first_queries) {
+        queries.push_back(
+            {.key = query.key,
+             .transaction_id = make_round_id(query.transaction_id, first_number + skipped_count + index),
+             .is_lookup_only = query.is_lookup_only});
+      }
     }
     read_chains(backend, context, queries,
                 [this, self = shared_from_this()](const Result<std::vector<OutcomeChain>>& chains) {
                   if (!chains) return done(tl::unexpected(chains.error()));
-                  for (std::span rest(*chains); !rest.empty(); rest = rest.subspan(keys.size())) {
-                    const wire::StoredOutcome* failure = find_round_failure(plan, rest.first(keys.size()));
+                  for (std::span rest(*chains); !rest.empty(); rest = rest.subspan(first_queries.size())) {
+                    const wire::StoredOutcome* failure =
+                        find_round_failure(plan, rest.first(first_queries.size()));
                     if (failure == nullptr) return renew_failures();
-                    skip_round(rest.first(keys.size()), *failure);
+                    skip_round(rest.first(first_queries.size()), *failure);
                   }
                   read_next_rounds();
                 });
@@ -178,9 +183,8 @@ struct RoundSearch : std::enable_shared_from_this<RoundSearch> {
   const OutcomeBackend& backend;
   RequestContext context;
   wire::TransactionPlan plan;
-  // One in each keyspace that stores the rounds' outcomes.
-  std::vector<std::string> keys;
-  std::string round_id;
+  // Of round `first_number`: one for each keyspace that may have the rounds' outcomes.
+  std::vector<OutcomeQuery> first_queries;
   uint32_t first_number = 0;
   uint32_t skipped_count = 0;
   Timestamp min_version = 0;
@@ -201,8 +205,7 @@ void skip_failed_rounds(const OutcomeBackend& backend, RequestContext context,
   const auto search = std::make_shared<RoundSearch>(backend);
   search->context = context;
   search->plan = add_write_prefixes(plan, context);
-  for (const OutcomeChain& chain : chains) search->keys.push_back(chain.query.key);
-  search->round_id = chains.front().query.transaction_id;
+  for (const OutcomeChain& chain : chains) search->first_queries.push_back(chain.query);
   search->first_number = round_number;
   search->min_version = min_version;
   search->done = std::move(done);

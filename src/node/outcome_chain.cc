@@ -127,6 +127,7 @@ void write_chains(const OutcomeBackend& backend, RequestContext context,
   const auto requests = std::make_shared<std::deque<v1::CommitRequest>>();
   size_t bytes = kCommitBytes;
   for (const auto& [query, slots] : chains) {
+    if (query.is_lookup_only) continue;
     for (size_t index = 0; index < slots.size(); ++index) {
       if (bytes >= kCommitBytes || requests->back().mutations_size() == kCommitCellCount) {
         requests->emplace_back();

@@ -12,6 +12,7 @@
 #include "common/outcome_merger.h"
 #include "common/text.h"
 #include "node/failed_rounds.h"
+#include "node/round_lookup.h"
 #include "transaction/outcome_location.h"
 #include "transaction/split_outcome.h"
 #include "transaction/transaction_plan.h"
@@ -348,16 +349,6 @@ Verdict judge_commit(const RestoreHistory& history, const RequestContext& caller
   });
 }
 
-// Whether `keyspace` may hold unexpired outcomes from another cluster's backup.
-bool has_imported_outcomes(const wire::ClusterSettings& settings, const std::string& keyspace) {
-  const ClusterIdentity cluster = get_cluster_identity(settings);
-  return std::ranges::any_of(settings.restores(), [&](const v1::Restore& restore) {
-    return restore.end_version() >= get_expiry_timestamp(settings) &&
-           get_source_cluster(restore, cluster) != cluster &&
-           KeyRange::from_bounds(restore).overlaps_keyspace(keyspace);
-  });
-}
-
 // One query for each keyspace in which `request` stores its outcome. For one without mutations, these are the
 // keyspaces that have the outcomes of all rounds.
 std::vector<OutcomeQuery> list_outcome_queries(const ClusterMap& map, const RequestContext& caller,
@@ -376,11 +367,6 @@ std::vector<OutcomeQuery> list_outcome_queries(const ClusterMap& map, const Requ
   }
   if (queries.empty() || (request.resend_may_change_conditions() && !request.omits_condition_keyspaces()))
     std::ranges::for_each(list_read_keys(request), add_query);
-  if (!request.mutations().empty() || request.omits_condition_keyspaces()) return queries;
-  // A restore may have brought a mutated keyspace without those that were read.
-  for (const wire::KeyspaceInfo& keyspace : map.get_settings().keyspaces()) {
-    if (has_imported_outcomes(map.get_settings(), keyspace.name())) add_query(keyspace.name() + '/');
-  }
   return queries;
 }
 
@@ -492,7 +478,23 @@ void RestoreGuard::commit(RequestContext context, v1::CommitRequest request,
   if (round_number != 0 && pending->request.mutations().empty()) return validate_round(pending);
   if (round_number > 1 && !pending->request.omits_condition_keyspaces())
     return run_after_failed_rounds(pending);
-  run_in_slot(pending, 0);
+  run_after_lookup(pending);
+}
+
+void RestoreGuard::run_after_lookup(const CommitPointer& pending) {
+  const std::vector<OutcomeQuery> queries =
+      list_lookup_only_queries(map_, pending->context, pending->request);
+  if (queries.empty()) return run_in_slot(pending, 0);
+  if (const Result<> allowed = check_unfinished_restores(pending->request); !allowed)
+    return pending->report_error(allowed.error());
+  // The read needs no lock, because a concurrent run stores its outcome in the keyspaces that both read.
+  backend_.read_outcomes(
+      pending->context, queries, [this, pending](const Result<std::vector<OutcomeCell>>& cells) {
+        if (!cells) return pending->report_error(cells.error());
+        if (std::ranges::any_of(*cells, [](const OutcomeCell& cell) { return cell.outcome.has_value(); }))
+          return resolve_used_id(pending);
+        run_in_slot(pending, 0);
+      });
 }
 
 void RestoreGuard::run_after_failed_rounds(const CommitPointer& pending) {
@@ -506,7 +508,7 @@ void RestoreGuard::run_after_failed_rounds(const CommitPointer& pending) {
       previous_queries.push_back(
           {query.key, make_round_id(query.transaction_id, request.round_number() - 1)});
   }
-  if (previous_queries.empty()) return run_in_slot(pending, 0);
+  if (previous_queries.empty()) return run_after_lookup(pending);
   const auto handle_cells = [this, pending, queries](const Result<std::vector<OutcomeCell>>& cells) {
     const wire::TransactionPlan plan = make_transaction_plan(map_, pending->request, 0);
     const Timestamp min_version = get_latest_sample(map_.get_settings());
@@ -514,11 +516,11 @@ void RestoreGuard::run_after_failed_rounds(const CommitPointer& pending) {
       return cell.outcome && cell.version >= min_version && is_failed_condition(*cell.outcome) &&
              has_same_read_keys(plan, *cell.outcome) && is_own_outcome(pending->context, *cell.outcome);
     };
-    if (cells && std::ranges::all_of(*cells, has_recent_failure)) return run_in_slot(pending, 0);
+    if (cells && std::ranges::all_of(*cells, has_recent_failure)) return run_after_lookup(pending);
     copy_failed_rounds(backend_, pending->context, plan, queries, pending->request.round_number(),
                        min_version, [this, pending](const Result<>& copied) {
                          if (!copied) return pending->report_error(copied.error());
-                         run_in_slot(pending, 0);
+                         run_after_lookup(pending);
                        });
   };
   backend_.read_outcomes(pending->context, previous_queries, handle_cells);
@@ -570,6 +572,8 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
   std::vector<OutcomeChain> known_chains = std::exchange(pending->chains, {});
   if (known_chains.empty()) {
     for (OutcomeQuery& query : list_outcome_queries(map_, pending->context, pending->request))
+      known_chains.push_back({.query = std::move(query)});
+    for (OutcomeQuery& query : list_lookup_only_queries(map_, pending->context, pending->request))
       known_chains.push_back({.query = std::move(query)});
   }
   const size_t known_slot_count = known_chains.front().slots.size();
@@ -657,7 +661,8 @@ void RestoreGuard::run_after_chains(const CommitPointer& pending, const std::vec
   // would fail the concurrent requests of other tokens.
   const Timestamp min_version = get_latest_sample(map_.get_settings());
   const auto is_recent = [&](const OutcomeChain& chain) {
-    return std::ranges::all_of(chain.slots,
+    return chain.query.is_lookup_only ||
+           std::ranges::all_of(chain.slots,
                                [&](const OutcomeChain::Slot& slot) { return slot.version > min_version; });
   };
   if (std::ranges::all_of(chains, is_recent)) {

@@ -63,6 +63,9 @@ class RestoreGuard {
   void run_after_failed_rounds(const CommitPointer& pending);
   // Answers a helper's round that has no mutations: with an earlier run's outcome, or else by its conditions.
   void validate_round(const CommitPointer& pending);
+  // Runs a request unless an earlier run of its helper has an outcome in another keyspace; see
+  // round_lookup.h.
+  void run_after_lookup(const CommitPointer& pending);
   void run_in_slot(const CommitPointer& pending, size_t slot_index);
   // Answers a request whose id has stored outcomes, or runs it in the first slot after them.
   void resolve_used_id(const CommitPointer& pending);

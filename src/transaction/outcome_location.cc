@@ -19,6 +19,10 @@ bool may_have_format2_outcomes(const ClusterMap& map) {
   return map.get_settings().creation_micros() == 0 && get_expiry_timestamp(map.get_settings()) == 0;
 }
 
+bool may_have_format3_outcomes(const ClusterMap& map) {
+  return map.get_settings().format4_sample_count() < kTimestampSampleCount;
+}
+
 std::string make_outcome_mutation_key(std::string_view keyspace, std::string_view transaction_id) {
   return std::string(keyspace).append("/\xff").append(transaction_id);
 }

@@ -18,6 +18,9 @@ inline constexpr std::string_view kUndoFenceId{"\0undo", 5};
 // Whether the cluster was upgraded from disk format 2 so recently that its outcomes have not expired. Each is
 // in the volume of its transaction's first mutation.
 bool may_have_format2_outcomes(const ClusterMap& map);
+// Whether release 0.2.0 or an earlier one may have run the cluster within the last 24 hours. Its outcomes are
+// only in the keyspaces that their transactions mutated.
+bool may_have_format3_outcomes(const ClusterMap& map);
 
 // The key of an internal mutation that puts the outcome cell of `transaction_id` in `keyspace`. It is not
 // valid UTF-8, so no client can send it.

@@ -14,6 +14,8 @@ struct OutcomeQuery {
   // Also looks where disk format 2 stored the outcome: in the volume of `key`, and just after an upgrade in
   // all.
   bool includes_format2 = false;
+  // The request stores nothing in this keyspace, so write_chains() skips the query's chain.
+  bool is_lookup_only = false;
 };
 
 struct OutcomeCell {

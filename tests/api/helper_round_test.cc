@@ -54,6 +54,8 @@ class HelperRoundTest : public testing::Test {
 
   // Removes the fields that release 0.2.0 did not store.
   void downgrade_outcomes() {
+    cluster_.get_settings().clear_format4_sample_count();
+    cluster_.publish_map();
     for (auto& [key, cell] : cluster_.state.cells) {
       wire::StoredOutcome outcome = cell.outcome.value_or(wire::StoredOutcome());
       outcome.clear_helper();
@@ -148,13 +150,48 @@ TEST_F(HelperRoundTest, ReleasedHelperIsRefusedForACommitThatItCannotLookUp) {
   EXPECT_EQ(get_error_code(make_released_round({"south/fee"})), ErrorCode::kFailedPrecondition);
 }
 
-// Known issue C48: the rerun commits round 1 although round 2 has committed.
-TEST_F(HelperRoundTest, ReleasedFailureInAnUnreadKeyspaceIsExpectedToHideACommit) {
-  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"south/fee"}, "south/payer"))));
-  ASSERT_NE(send_round(make_round(2, {"north/fee"})).value().version(), 0);
+TEST_F(HelperRoundTest, ReleasedFailureInAnUnreadKeyspaceDoesNotHideACommit) {
+  for (const uint32_t number : {1, 2})
+    ASSERT_TRUE(send_round(add_conflict(make_round(number, {"south/fee"}, "south/payer"))));
+  const Timestamp version = send_round(make_round(3, {"north/fee"})).value().version();
   downgrade_outcomes();
-  const v1::CommitResponse rerun = send_round(make_round(1, {"north/fee"})).value_or(v1::CommitResponse());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rerun.outcome(), v1::OUTCOME_COMMITTED), "OUTCOME_COMMITTED");
+  const RestoreModel::Copy upgraded = cluster_.create_copy();
+  EXPECT_EQ(send_round(make_released_round({"north/fee"})).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  for (const Keys& keys : {Keys{}, Keys{"north/fee"}}) {
+    cluster_.roll_back(upgraded);
+    EXPECT_EQ(get_next_round(make_round(1, keys)), 3);
+  }
+  EXPECT_EQ(send_round(make_round(3, {"north/fee"})).value().version(), version);
+  EXPECT_EQ(RestoreModel::list_outcomes(cluster_.state, "south").size(), 2);
+}
+
+TEST_F(HelperRoundTest, ReleasedCommitInAnUnusedKeyspaceRefusesTheRerun) {
+  ASSERT_TRUE(send_round(make_round(1, {"south/fee"}, "south/payer")));
+  downgrade_outcomes();
+  cluster_.advance_hours(kTimestampSampleCount - 1);
+  for (const auto& request :
+       {make_round(1, {}), make_round(1, {"north/fee"}), make_released_round({"north/fee"})})
+    EXPECT_EQ(get_error_code(request), ErrorCode::kFailedPrecondition);
+  // This token cannot have sent the commit.
+  EXPECT_EQ(get_error_code(make_round(1, {"north/a/issued"}), office_a_), std::nullopt);
+}
+
+TEST_F(HelperRoundTest, RoundReadsNoOtherKeyspaceOnceReleasedOutcomesHaveExpired) {
+  downgrade_outcomes();
+  cluster_.read_error = Error{ErrorCode::kUnavailable, "the volume has no owner"};
+  EXPECT_EQ(get_error_code(make_round(1, {"north/fee"})), ErrorCode::kUnavailable);
+  cluster_.advance_hours(kTimestampSampleCount);
+  EXPECT_EQ(get_error_code(make_round(1, {"north/fee"})), std::nullopt);
+}
+
+TEST_F(HelperRoundTest, RestoredCommitInAnUnusedKeyspaceRefusesTheRerun) {
+  RestoreModel source({"other", 2}, 2'000'000);
+  ASSERT_TRUE(source.commit(add_conflict(make_round(1, {"north/fee"}))));
+  ASSERT_TRUE(source.commit(make_round(2, {"south/fee"})));
+  cluster_.restore_backup(source.create_backup(), "south/");
+  EXPECT_EQ(get_next_round(make_round(1, {"north/fee"})), 2);
+  EXPECT_EQ(get_error_code(make_round(2, {"north/fee"})), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(cluster_.execution_count, 0);
 }
 
 TEST_F(HelperRoundTest, RoundThatAReleasedHelperSkippedStaysFailed) {

@@ -51,6 +51,7 @@ class RestoreModel {
     update_.set_is_complete(true);
     get_settings().set_cluster_id(identity.id);
     get_settings().set_creation_micros(identity.creation_micros);
+    get_settings().set_format4_sample_count(kTimestampSampleCount);
     for (const char* name : {"north", "south"}) {
       wire::KeyspaceInfo& keyspace = *get_settings().add_keyspaces();
       keyspace.set_name(name);
