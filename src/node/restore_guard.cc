@@ -136,6 +136,28 @@ std::vector<OutcomeChain> hide_unrelated_outcomes(const wire::TransactionPlan& p
   return chains;
 }
 
+// A helper cannot commit a round that it has failed, but another transaction can use the round's id in
+// another keyspace. Replaces such commits by placeholders.
+std::vector<OutcomeChain> hide_commits_of_failed_round(const RequestContext& caller,
+                                                       const v1::CommitRequest& request,
+                                                       const wire::TransactionPlan& plan,
+                                                       std::vector<OutcomeChain> chains) {
+  const auto is_helper_failure = [&](const OutcomeChain::Slot& slot) {
+    return is_failed_condition(slot.outcome) && has_same_read_keys(plan, slot.outcome) &&
+           !is_foreign_outcome(caller, request, slot.outcome);
+  };
+  auto slots = chains | std::views::transform(&OutcomeChain::slots) | std::views::join;
+  if (std::ranges::none_of(slots, is_helper_failure)) return chains;
+  for (auto& [outcome, version] : slots) {
+    // Without a round number, a resend may have conditions on other keys.
+    const bool may_be_same_transaction = has_same_read_keys(plan, outcome) ||
+                                         has_unknown_read_keys(outcome) ||
+                                         (request.round_number() == 0 && is_outcome_of(plan, outcome));
+    if (is_committed(outcome) && !may_be_same_transaction) outcome = make_placeholder_outcome();
+  }
+  return chains;
+}
+
 // Combines the verdicts on all outcomes in `chains`: a commit in effect comes before a refusal of a commit,
 // that before a stored failure, and that before another request's use of the id.
 Verdict choose_verdict(std::span<const OutcomeChain> chains,
@@ -586,7 +608,9 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
         if (pending->refusal && !chains->front().slots.empty() &&
             get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
           return run_in_slot(pending, 0);
-        const std::vector<OutcomeChain> related = hide_unrelated_outcomes(plan, combine_absences(*chains));
+        const std::vector<OutcomeChain> related =
+            hide_commits_of_failed_round(pending->context, pending->request, plan,
+                                         hide_unrelated_outcomes(plan, combine_absences(*chains)));
         const Verdict verdict =
             judge_commit(get_history(), pending->context, pending->request, plan, related);
         if (const wire::StoredOutcome* failure =

@@ -217,6 +217,21 @@ TEST_F(HelperRoundTest, SkippedRoundLeavesItsIdFreeForOtherRequests) {
   EXPECT_EQ(result->outcome(), v1::OUTCOME_COMMITTED);
 }
 
+TEST_F(HelperRoundTest, OtherHelpersCommitInAFailedRoundIsNotReported) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"north/fee"}))));
+  const Timestamp version = send_round(make_round(2, {"south/fee"})).value().version();
+  const v1::CommitRequest other = make_round(1, {"south/fine"}, "south/payer");
+  const Timestamp other_version = send_round(other).value().version();
+  ASSERT_NE(other_version, 0);
+  EXPECT_EQ(send_round(make_released_round({"south/fee"})).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  for (const Keys& keys : {Keys{"south/fee"}, Keys{"south/fine"}})
+    EXPECT_EQ(get_next_round(make_round(1, keys)), 2);
+  EXPECT_EQ(send_round(make_round(2, {"south/fee"})).value().version(), version);
+  EXPECT_EQ(send_round(other).value().version(), other_version);
+  // This may be a resend of `other` with changed conditions.
+  EXPECT_EQ(send_round(make_released_round({"south/fine"})).value().version(), other_version);
+}
+
 TEST_F(HelperRoundTest, CommitOfAnOverlappingTokenIsNeitherClaimedNorHidden) {
   ASSERT_TRUE(send_round(add_conflict(make_round(1, {"north/a/issued"})), office_a_));
   ASSERT_TRUE(send_round(make_round(2, {"north/a/issued"}), office_a_));
