@@ -47,7 +47,7 @@ std::vector<OutcomeQuery> list_lookup_only_queries(const ClusterMap& map, const 
       (!has_mutations && request.round_number() == 0))
     return {};
   const std::vector<KeyRange> imported_ranges = list_imported_ranges(map.get_settings());
-  const bool includes_all_writable = may_have_format3_outcomes(map);
+  const bool includes_all_writable = !has_mutations || may_have_format3_outcomes(map);
   if (!includes_all_writable && imported_ranges.empty()) return {};
 
   std::set<std::string_view> used_keyspaces;

@@ -1,7 +1,8 @@
 #pragma once
 
 // A transaction helper's round stores its outcome in the keyspaces that it reads, where any rerun finds it.
-// Release 0.2.0 stored it only in the mutated keyspaces, and a restore may bring only those.
+// Release 0.2.0 stored it only in the mutated keyspaces, as does a token that may write only one keyspace,
+// and a restore may bring only those.
 
 #include "transaction/read_coordinator.h"
 

@@ -251,6 +251,19 @@ TEST_F(HelperRoundTest, WiderTokenFindsTheCommitOfTheTokenThatItReplaced) {
             ErrorCode::kFailedPrecondition);
 }
 
+TEST_F(HelperRoundTest, WiderTokenFindsTheCommitOfATokenForOneUnreadKeyspace) {
+  for (v1::CommitRequest request :
+       {add_conflict(make_round(1, {"south/fee"})), make_round(2, {"south/fee"})}) {
+    request.set_omits_condition_keyspaces(true);
+    ASSERT_TRUE(send_round(request, {"south/"}));
+  }
+  for (const Keys& prefixes : {Keys{"north/", "south/"}, Keys{}}) {
+    EXPECT_EQ(get_next_round(make_round(1, {}), prefixes), 2);
+    EXPECT_EQ(get_error_code(make_round(2, {}), prefixes), ErrorCode::kFailedPrecondition);
+  }
+  EXPECT_EQ(get_error_code(make_round(2, {}), office_a_), std::nullopt);
+}
+
 TEST_F(HelperRoundTest, OnlyARestoreOfAMutatedKeyspaceMakesACommitUncertain) {
   const auto backup = cluster_.create_backup();
   ASSERT_TRUE(send_round(make_round(1, {"north/fee"})));
