@@ -354,7 +354,7 @@ const wire::StoredOutcome* find_unnumbered_failure(const RestoreHistory& history
                                                    const v1::CommitRequest& request,
                                                    const wire::TransactionPlan& plan,
                                                    const std::vector<OutcomeChain>& chains) {
-  if (request.round_number() != 0 || !plan.has_helper()) return nullptr;
+  if (request.round_number() != 0 || !may_be_helper_round(request)) return nullptr;
   const Verdict commit = choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     return is_committed(outcome) ? judge_resend(history, caller, request, plan, outcome) : nullptr;
   });
@@ -365,7 +365,7 @@ Verdict judge_commit(const RestoreHistory& history, const RequestContext& caller
                      const v1::CommitRequest& request, const wire::TransactionPlan& plan,
                      const std::vector<OutcomeChain>& chains) {
   if (request.round_number() != 0) return judge_round(history, caller, request, plan, chains);
-  if (plan.has_helper()) return judge_unnumbered_round(history, caller, request, plan, chains);
+  if (may_be_helper_round(request)) return judge_unnumbered_round(history, caller, request, plan, chains);
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) {
     return judge_resend(history, caller, request, plan, outcome);
   });

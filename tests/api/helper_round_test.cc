@@ -36,6 +36,13 @@ v1::CommitRequest make_released_round(const Keys& mutated_keys) {
   return request;
 }
 
+// A request with resend_may_change_conditions whose id is not that of a round.
+v1::CommitRequest make_direct_commit(const Keys& mutated_keys) {
+  v1::CommitRequest request = make_released_round(mutated_keys);
+  request.set_transaction_id("receipt-981");
+  return request;
+}
+
 class HelperRoundTest : public testing::Test {
  protected:
   Result<v1::CommitResponse> send_round(const v1::CommitRequest& request, const Keys& prefixes = {}) {
@@ -230,6 +237,16 @@ TEST_F(HelperRoundTest, OtherHelpersCommitInAFailedRoundIsNotReported) {
   EXPECT_EQ(send_round(other).value().version(), other_version);
   // This may be a resend of `other` with changed conditions.
   EXPECT_EQ(send_round(make_released_round({"south/fine"})).value().version(), other_version);
+}
+
+TEST_F(HelperRoundTest, DirectCommitGetsItsOwnFailureAndNoOtherRequests) {
+  const v1::CommitRequest failed = add_conflict(make_direct_commit({"north/a/issued"}));
+  ASSERT_TRUE(send_round(failed, {"north/a/", "south/a/"}));
+  EXPECT_EQ(get_error_code(make_direct_commit({"south/a/issued"})), ErrorCode::kAlreadyExists);
+  ASSERT_NE(send_round(make_direct_commit({"south/fee"})).value().version(), 0);
+  const Result<v1::CommitResponse> resend = send_round(failed, {"north/a/", "south/a/"});
+  ASSERT_TRUE(resend);
+  EXPECT_EQ(resend->outcome(), v1::OUTCOME_CONDITION_FAILED);
 }
 
 TEST_F(HelperRoundTest, CommitOfAnOverlappingTokenIsNeitherClaimedNorHidden) {
