@@ -290,5 +290,50 @@ TEST_F(HelperRoundTest, OnlyARestoreOfAMutatedKeyspaceMakesACommitUncertain) {
   EXPECT_EQ(get_error_code(make_round(1, {})), ErrorCode::kFailedPrecondition);
 }
 
+// The remaining tests show known issues.
+
+TEST_F(HelperRoundTest, RestoreOfOtherKeysIsExpectedToMakeACommitUncertain) {
+  const auto backup = cluster_.create_backup();
+  ASSERT_TRUE(send_round(make_round(1, {"north/fee"})));
+  cluster_.restore_backup(backup, "north/c2/");
+  const std::optional<ErrorCode> code = get_error_code(make_round(1, {}));
+  ASSERT_TRUE(code);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kAlreadyExists), "kAlreadyExists");
+}
+
+TEST_F(HelperRoundTest, ReleasedHelpersLookupIsExpectedToMissItsCommitInAnotherKeyspace) {
+  ASSERT_TRUE(send_round(make_released_round({"south/fee"})));
+  ASSERT_EQ(get_error_code(make_released_round({"north/fee"})), ErrorCode::kAlreadyExists);
+  const v1::Outcome outcome = cluster_.get_transaction("id.1", "north/fee").value().outcome();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, v1::OUTCOME_COMMITTED), "OUTCOME_COMMITTED");
+}
+
+TEST_F(HelperRoundTest, ResendWithARoundIdIsExpectedToMissItsFailureAfterARelatedCommit) {
+  const v1::CommitRequest failed = add_conflict(make_released_round({"north/a/issued"}));
+  ASSERT_TRUE(send_round(failed, {"north/a/", "south/a/"}));
+  ASSERT_NE(send_round(make_released_round({"south/fee"})).value().version(), 0);
+  const bool has_outcome = send_round(failed, {"north/a/", "south/a/"}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_outcome), "has_outcome");
+}
+
+TEST_F(HelperRoundTest, LookupByAThirdTokenIsExpectedToReportAFailedRequestAsCommitted) {
+  const v1::CommitRequest failed = add_conflict(make_direct_commit({"north/stock/plates", "north/a/issued"}));
+  ASSERT_TRUE(send_round(failed, office_a_));
+  ASSERT_NE(
+      send_round(make_direct_commit({"north/stock/plates", "north/b/issued"}), office_b_).value().version(),
+      0);
+  const v1::CommitResponse lookup =
+      cluster_.get_transaction(failed.transaction_id(), "north/stock/plates").value_or(v1::CommitResponse());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(lookup.outcome(), v1::OUTCOME_COMMITTED), "OUTCOME_COMMITTED");
+}
+
+TEST_F(HelperRoundTest, WiderTokensRerunInAnotherKeyspaceIsExpectedToApplyAgain) {
+  v1::CommitRequest request = make_round(1, {"south/fee"});
+  request.set_omits_condition_keyspaces(true);
+  ASSERT_NE(send_round(request, {"south/"}).value().version(), 0);
+  const v1::CommitResponse rerun = send_round(make_round(1, {"north/fee"})).value_or(v1::CommitResponse());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rerun.outcome(), v1::OUTCOME_COMMITTED), "OUTCOME_COMMITTED");
+}
+
 }  // namespace
 }  // namespace twinstore
