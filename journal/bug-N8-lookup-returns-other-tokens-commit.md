@@ -6,12 +6,12 @@ Model-written. Found by a model that tested the core.
 
 **Cause.** The fix for E15 let both use the id, but a lookup never excluded the outcome of a token without prefixes, nor preferred it for such a caller.
 
-**Fix.** A lookup chooses one token among those that could write its key: one whose request may have mutated the key, and then the caller's. For that, an outcome after the first slot of a chain has a 64-bit Bloom filter of its keys.
+**Fix.** A lookup chooses one token among those that could write its key: one whose request may have mutated the key, and then the caller's. For that, an outcome of a token with prefixes, or after the first slot of a chain, has a 64-bit Bloom filter of its keys.
 
 **Rejected.** Preferring the caller's token alone: an operator who looks up an office's key would get the outcome of a central job.
 
-**What remains.** If both requests mutated the key, or one has so many keys that its filter matches, only the token that sent a request is sure to get its outcome.
+**What remains.** If both requests mutated the key, or one has so many keys that its filter matches, only the token that sent a request is sure to get its outcome. A lookup names no token, so it cannot tell. The expected failure is `LookupByAThirdTokenIsExpectedToReportAFailedRequestAsCommitted`.
 
-**Test.** `test_lookup_returns_the_outcome_of_the_token_that_mutated_its_key`.
+**Test.** `test_lookup_returns_the_outcome_of_the_token_that_mutated_its_key` and `test_lookup_ignores_an_earlier_token_that_did_not_mutate_its_key`.
 
 **Cost.** 9 bytes in such an outcome.

@@ -11,6 +11,10 @@ void CommitRouter::commit(RequestContext request, const v1::CommitRequest& body,
     return done(make_error(ErrorCode::kInvalidArgument, "conditions and mutations are both empty"), false);
   wire::TransactionPlan plan = make_transaction_plan(context_.map, body, clock_.generate_timestamp());
   if (request.write_prefixes != nullptr) *plan.mutable_write_prefixes() = *request.write_prefixes;
+  // Only an id that has several outcomes, or stays free for other tokens, needs the filter; see
+  // make_slot_id().
+  if (!plan.write_prefixes().empty() || body.transaction_id().find('\0') != std::string::npos)
+    plan.set_mutated_keys(compute_mutated_keys_filter(body));
   for (wire::Lock& part : *plan.mutable_parts()) part.set_stored_backups_hash(request.stored_backups_hash);
   start_call({.request = request,
               .plan = std::make_shared<const wire::TransactionPlan>(std::move(plan)),

@@ -151,11 +151,6 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
   if (request.resend_may_change_conditions()) *plan.mutable_helper() = make_helper_summary(request);
   if (request.mutations().empty() || request.transaction_id().empty()) return plan;
 
-  // Only an id that has several outcomes needs the filter; see make_slot_id().
-  if (request.transaction_id().find('\0') != std::string::npos) {
-    for (const v1::Mutation& mutation : request.mutations())
-      plan.set_mutated_keys(plan.mutated_keys() | compute_filter_bits(mutation.key()));
-  }
   for (const wire::Lock& part : plan.parts()) {
     plan.set_format2_hash(
         hash_operations(part.conditions(), hash_operations(part.mutations(), plan.format2_hash())));
@@ -177,6 +172,12 @@ wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::Com
     if (!part.mutations().empty() && may_have_format2_outcomes(map)) part.set_is_first_mutated(true);
   }
   return plan;
+}
+
+uint64_t compute_mutated_keys_filter(const v1::CommitRequest& request) {
+  uint64_t filter = 0;
+  for (const v1::Mutation& mutation : request.mutations()) filter |= compute_filter_bits(mutation.key());
+  return filter;
 }
 
 bool is_outcome_of(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome) {

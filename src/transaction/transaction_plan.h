@@ -13,6 +13,9 @@ std::vector<std::string_view> list_read_keys(const v1::CommitRequest& request);
 wire::TransactionPlan make_transaction_plan(const ClusterMap& map, const v1::CommitRequest& request,
                                             Timestamp age);
 
+// The value of StoredOutcome.mutated_keys.
+uint64_t compute_mutated_keys_filter(const v1::CommitRequest& request);
+
 // Whether `outcome` was stored by the request of `plan`, and not by another with its transaction id.
 bool is_outcome_of(const wire::TransactionPlan& plan, const wire::StoredOutcome& outcome);
 // Whether the request of `outcome`, which is stored in the keyspace of `key`, has a mutation there.

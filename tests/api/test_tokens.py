@@ -150,6 +150,19 @@ class TokenTest(TokenTestCase):
                 self.assertEqual(client.get_transaction(transaction_id, office_key), first)
             self.assertEqual(self.admin.get_transaction(transaction_id, central_key), second)
 
+    def test_lookup_ignores_an_earlier_token_that_did_not_mutate_its_key(self) -> None:
+        first, second = (
+            self.create_client(name, f"--role writer --prefix north/common/ --prefix north/{name}/")
+            for name in ("first", "second")
+        )
+        commit = first.commit([Put("north/common/a", 1)], transaction_id="common")
+        failure = second.commit(
+            [Put("north/common/b", 1), Put("north/second/b", 1)], {"north/common/absent": 1}, transaction_id="common"
+        )
+        self.assertEqual((commit.is_committed, failure.is_committed), (True, False))
+        self.assertEqual(self.admin.get_transaction("common", "north/common/a"), commit)
+        self.assertEqual(self.admin.get_transaction("common", "north/common/b"), failure)
+
     def test_writer_cannot_restore(self) -> None:
         self.admin.commit([Put("state/restored", "old")])
         self.run_command("backup create backup")
