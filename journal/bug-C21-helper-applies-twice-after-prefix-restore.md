@@ -11,7 +11,7 @@ Model-written. Found by a model that tested the clients.
 **The same kind.** A C++ function may change its conditions, which identified the transaction and located its outcomes. A rerun with other conditions that mutated another keyspace applied twice, without any restore.
 The helper now sends `readKeys` whenever they differ from the conditions' keys.
 
-**What remains.** After such a restore, a rerun that neither reads nor mutates a restored keyspace sees no outcome.
+[C48](bug-C48-released-failure-hides-later-commit.md) has the fix for a rerun that neither reads nor mutates a restored keyspace.
 
 **Tests.** `test_helper_rerun_applies_once_after_one_keyspace_is_restored_into_another_cluster` and `RerunThatChangesItsConditionsAndKeyspaceFindsTheEarlierCommit`.
 

@@ -12,4 +12,4 @@ Model-written. Found by a model that tested the transaction helpers' reruns.
 
 **Cost.** None. The outcome does not list its keys, so a restore of other keys in a mutated keyspace still gives `failed_precondition`. `is_reverted_for_all_keys` is unchanged.
 
-**Test.** `HelperRoundTest.OnlyARestoreOfAMutatedKeyspaceMakesACommitUncertain`.
+**Test.** `HelperRoundTest.OnlyARestoreOfAMutatedKeyspaceMakesACommitUncertain`. The remainder has the expected failure `RestoreOfOtherKeysIsExpectedToMakeACommitUncertain`.

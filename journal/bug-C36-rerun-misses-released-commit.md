@@ -1,5 +1,11 @@
 # C36: a rerun misses a commit of 0.2.0 in another keyspace
 
-Model-written. 0.2.0 stored no outcome in a keyspace that it only read. A rerun that neither reads nor mutates a keyspace of that commit applies twice, as on 0.2.0. It has no test, because CI has no programs of 0.2.0.
+Model-written. The model that fixed C27 found it by reading.
 
-The model that fixed C27 found it by reading. Open, and not attempted.
+**Shown.** A rerun that neither read nor mutated a keyspace of its commit on 0.2.0 applied twice.
+
+**Cause.** 0.2.0 stored no outcome in a keyspace that it only read.
+
+**Fix and cost.** Those of [C48](bug-C48-released-failure-hides-later-commit.md). The rerun gets `failed_precondition` with the commit's version, because that outcome does not show whose it is.
+
+**Test.** `HelperRoundTest.ReleasedCommitInAnUnusedKeyspaceRefusesTheRerun`.

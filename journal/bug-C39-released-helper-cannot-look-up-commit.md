@@ -10,4 +10,4 @@ Model-written. Found by a model that tested the helpers' reruns.
 
 **Cost.** The id stays refused until the outcome expires.
 
-**Test.** `HelperRoundTest.ReleasedHelperIsRefusedForACommitThatItCannotLookUp`.
+**Test.** `HelperRoundTest.ReleasedHelperIsRefusedForACommitThatItCannotLookUp`. The remainder has the expected failure `ReleasedHelpersLookupIsExpectedToMissItsCommitInAnotherKeyspace`.
