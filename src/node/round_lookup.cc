@@ -17,8 +17,10 @@ std::vector<KeyRange> list_imported_ranges(const wire::ClusterSettings& settings
   std::vector<KeyRange> ranges;
   const ClusterIdentity cluster = get_cluster_identity(settings);
   for (const v1::Restore& restore : settings.restores()) {
-    if (restore.end_version() >= get_expiry_timestamp(settings) &&
-        get_source_cluster(restore, cluster) != cluster)
+    // An unfinished restore has no end_version.
+    const Timestamp version =
+        std::max({restore.begin_version(), restore.outcomes_version(), restore.end_version()});
+    if (version >= get_expiry_timestamp(settings) && get_source_cluster(restore, cluster) != cluster)
       ranges.push_back(KeyRange::from_bounds(restore));
   }
   return ranges;

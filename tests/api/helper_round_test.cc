@@ -201,6 +201,14 @@ TEST_F(HelperRoundTest, RestoredCommitInAnUnusedKeyspaceRefusesTheRerun) {
   EXPECT_EQ(cluster_.execution_count, 0);
 }
 
+TEST_F(HelperRoundTest, CommitFromAnInterruptedRestoreRefusesTheRerun) {
+  RestoreModel source({"other", 2}, 2'000'000);
+  ASSERT_TRUE(source.commit(make_round(1, {"south/fee"})));
+  cluster_.advance_hours(kTimestampSampleCount);
+  cluster_.restore_backup(source.create_backup(), "south/", false, RestoreModel::Progress::kRecordsWritten);
+  EXPECT_EQ(get_error_code(make_round(1, {"north/fee"})), ErrorCode::kFailedPrecondition);
+}
+
 TEST_F(HelperRoundTest, RoundThatAReleasedHelperSkippedStaysFailed) {
   ASSERT_TRUE(send_round(add_conflict(make_released_round({"north/stock/other"})), office_a_));
   for (int count = 0; count < 2; ++count) {
