@@ -62,6 +62,12 @@ double CounterLimit::count_finished(Duration period) const {
   return finished_per_second_ * divide_durations(period, 1s);
 }
 
+CounterLimit::BacklogCause CounterLimit::detect_backlog_cause(double rate, double target) const {
+  if (load_.has_disk_stall() || (rate == 0 && active_count_ > kMinLimit)) return BacklogCause::kPause;
+  const bool is_saturated = saturation_ > 0.5 || runtime_.get_load().queueing_delay > kSaturationDelay;
+  return is_saturated && active_count_ > target ? BacklogCause::kOverload : BacklogCause::kUnknown;
+}
+
 void CounterLimit::adjust(Duration elapsed) {
   const double rate = std::exchange(finished_count_, 0) * divide_durations(1s, elapsed);
   update_average(finished_per_second_, rate, elapsed, kFastTimeConstant);
@@ -70,13 +76,14 @@ void CounterLimit::adjust(Duration elapsed) {
   const double target = std::max(kMinLimit, count_finished(kTargetLatency));
   if (active_count_ <= target && !is_refusing()) {
     exempt_duration_ = {};
-    has_paused_ = false;
+    backlog_cause_ = BacklogCause::kUnknown;
   }
-  has_paused_ |= load_.has_disk_stall() || (rate == 0 && active_count_ > kMinLimit);
+  if (backlog_cause_ == BacklogCause::kUnknown) backlog_cause_ = detect_backlog_cause(rate, target);
   const bool has_long_queue = load_.get_cluster_delay() > kSaturationDelay;
   // Such a backlog ends by itself, and the rate during it is not the capacity.
-  const bool is_exempt = has_long_queue && exempt_duration_ < kMaxExemptDuration &&
-                         (has_paused_ || load_.is_turn_claimed() || load_.has_failover_backlog());
+  const bool is_exempt =
+      has_long_queue && exempt_duration_ < kMaxExemptDuration &&
+      (backlog_cause_ == BacklogCause::kPause || load_.is_turn_claimed() || load_.has_failover_backlog());
   if (is_exempt) exempt_duration_ += elapsed;
   update_average(saturation_, has_long_queue && !is_exempt ? 1 : 0, elapsed, kFastTimeConstant);
   const double factor = std::exp(divide_durations(elapsed, kSlowTimeConstant));

@@ -28,6 +28,16 @@ class CounterLimit {
   [[nodiscard]] bool is_refusing() const;
 
  private:
+  enum class BacklogCause : uint8_t {
+    kUnknown,
+    // A disk stalled, or no request finished in a whole interval.
+    kPause,
+    // The backlog grew behind a long queue while requests finished.
+    kOverload,
+  };
+
+  // `rate` is the last interval's finished requests per second. Requests beyond `target` are a backlog.
+  [[nodiscard]] BacklogCause detect_backlog_cause(double rate, double target) const;
   // The requests in progress, with no office counted above what `office` would have after one more.
   [[nodiscard]] double count_competing_requests(const std::string& office) const;
   // The requests that this node finishes in `period`.
@@ -47,8 +57,8 @@ class CounterLimit {
   double saturation_ = 0;
   // For how long the current backlog of counters has not counted as saturation.
   Duration exempt_duration_{};
-  // During the current backlog a disk has stalled, or no request has finished in a whole interval.
-  bool has_paused_ = false;
+  // The first cause that was detected, because an overloaded CPU soon stalls disks and requests too.
+  BacklogCause backlog_cause_ = BacklogCause::kUnknown;
   std::optional<Time> refusal_time_;
 };
 

@@ -395,6 +395,22 @@ TEST_P(AdmissionTest, StopsBacklogFromGrowingSoonAfterSurgeBegins) {
   EXPECT_LE(queued_counters.size(), 500);
 }
 
+TEST_P(AdmissionTest, PausesThatASurgeCausesDoNotExemptItsBacklog) {
+  for (const bool has_disk_stall : {false, true}) {
+    first.disks.clear();
+    set_queueing(0, 1000, 0ms);
+    runtime.run_for(10s);
+    set_queueing(1500, 500, 50ms);
+    runtime.run_for(150ms);
+    if (has_disk_stall) first.disks[1] = {.stall = 100ms, .sync_latency = 1ms};
+    set_queueing(1500, has_disk_stall ? 500 : 0, 50ms);
+    runtime.run_for(100ms);
+    set_queueing(1500, 500, 50ms);
+    runtime.run_for(1500ms);
+    EXPECT_LE(queued_counters.size(), 400) << "has_disk_stall=" << has_disk_stall;
+  }
+}
+
 TEST_P(AdmissionTest, StormOfCommitsLeavesRoomForTheReadsOfOtherOffices) {
   set_queueing(3000, 1000, 100ms);
   runtime.run_for(5s);

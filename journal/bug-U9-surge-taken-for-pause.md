@@ -1,0 +1,17 @@
+# A surge was taken for a pause
+
+Model-written. Found by a model that tested overload. A regression of the fix for disk pauses.
+
+**How it showed.** At 1,300 tx/s on 3,800 connections and one contended CPU, 15 to 28% of the arrivals of a surge's first 5 s timed out. In 0.2.0 it was under 4%, except in some clusters' first surge.
+
+**Cause.** About half a second into a surge, the overloaded CPU delays disk threads for over 100 ms, and some intervals finish no request. Either counted as a pause, so the counter limit grew for 2 s, from about 130 to over 1,000.
+
+**Failed attempts.** Exempting only the backlog that twice the paused time explains changed nothing on real processes. Also ignoring disk stalls within 16 CPU delays did not help, and refused counters during real disk pauses.
+
+**Fix.** A backlog keeps the first cause that is detected. If it grew behind a long queue while requests finished, later pauses exempt nothing.
+
+**Result.** In six surges, 0.05 to 0.3% timed out in five, and 3.3% in one that was its cluster's first. Three runs of the disk pauses had no failed counter.
+
+**Test.** `PausesThatASurgeCausesDoNotExemptItsBacklog`.
+
+**Cost.** A real disk pause during an overload lowers the limit, as in 0.2.0.
