@@ -158,7 +158,7 @@ Result<> BlockingClient::follow_changes(
       stall_duration = {};
     } else if (page ? page->is_caught_up() : page.error().code == ErrorCode::kUnavailable) {
       stall_duration += read_duration + kChangePollInterval;
-    } else if (page && page->next_token() == request.token()) {
+    } else if (page && (page->has_unavailable_volume() || page->next_token() == request.token())) {
       stall_duration += read_duration;
     }
     if (!page && is_transient(page.error())) {

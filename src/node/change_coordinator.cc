@@ -41,6 +41,12 @@ Error make_unavailable_error(const ClusterMap& map, VolumeId volume, DiskId disk
                       map.get_disk(disk).name())};
 }
 
+bool is_disk_reachable(const NodeContext& context, DiskId id) {
+  const wire::DiskInfo* disk = context.map.find_disk(id);
+  return disk != nullptr && disk->state() == wire::DISK_STATE_UP &&
+         context.leases.get_unreachable_duration(disk->node()) == 0ns;
+}
+
 }  // namespace
 
 void ChangeCoordinator::read_changes(RequestContext request, v1::ReadChangesRequest body,
@@ -150,6 +156,11 @@ void ChangeCoordinator::handle_reply(wire::ChangeReadReply& reply) {
   advance_page(entry);
 }
 
+bool ChangeCoordinator::expects_overdue_reply(const Read& read) const {
+  return std::ranges::any_of(read.overdue_disks,
+                             [&](const auto& item) { return is_disk_reachable(context_, item.second); });
+}
+
 Result<> ChangeCoordinator::try_next_copy(Page& page, size_t turn, bool is_trimmed) const {
   Read read = page.active_reads.extract(turn).mapped();
   page.reserved_bytes -= read.max_bytes;
@@ -160,12 +171,7 @@ Result<> ChangeCoordinator::try_next_copy(Page& page, size_t turn, bool is_trimm
     page.waiting_reads[turn] = std::move(read);
     return {};
   }
-  // A reply from a working copy may still be on a slow disk or link.
-  if (std::ranges::any_of(read.overdue_disks, [&](const auto& item) {
-        const wire::DiskInfo* disk = context_.map.find_disk(item.second);
-        return disk != nullptr && disk->state() == wire::DISK_STATE_UP &&
-               context_.leases.get_unreachable_duration(disk->node()) == 0ns;
-      })) {
+  if (expects_overdue_reply(read)) {
     read.timeout_time = context_.runtime.now() + kReadTimeout;
     read.disk = 0;
     page.reserved_bytes += read.max_bytes;
@@ -216,6 +222,10 @@ void ChangeCoordinator::advance_page(PageMap::iterator entry) {
 
 void ChangeCoordinator::finish_page(PageMap::iterator entry) {
   Page page = std::move(pages_.extract(entry).mapped());
+  page.response.set_has_unavailable_volume(
+      page.unread_volume || std::ranges::any_of(page.active_reads, [&](const auto& item) {
+        return !is_disk_reachable(context_, item.second.disk) && !expects_overdue_reply(item.second);
+      }));
   if (!page.active_reads.empty())
     page.unread_volume = page.get_cursor(page.active_reads.begin()->first).volume;
   // The error sends the client to another node, which may reach the volume.

@@ -63,6 +63,8 @@ class ChangeCoordinator {
   // The owner, then the in-sync members. Once a copy lacks the next entry of `read`, all other copies follow.
   [[nodiscard]] std::vector<DiskId> list_copies(VolumeId volume, const Read& read) const;
   void send_read(PageMap::iterator entry, size_t turn, Read read);
+  // Whether the reply of a working copy may still be on a slow disk or link.
+  [[nodiscard]] bool expects_overdue_reply(const Read& read) const;
   // Ends an active read that brought no changes, and queues it for the next copy if one is left.
   // Fails with kAborted if every copy lacks the next entry, and with kUnavailable if only some are known to.
   Result<> try_next_copy(Page& page, size_t turn, bool is_trimmed) const;

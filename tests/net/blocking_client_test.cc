@@ -59,7 +59,9 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
                           {{"twinstore-not-applied", "true"}, {"content-type", "application/json"}},
                           R"({"code": "permission_denied"})"});
         v1::ReadChangesResponse page;
-        page.set_is_caught_up(true);
+        page.set_is_caught_up(!has_unavailable_volume);
+        page.set_has_unavailable_volume(has_unavailable_volume);
+        if (has_unavailable_volume) page.set_next_token(std::to_string(page_request_count));
         loop.schedule(500ms, [respond, page] { respond({200, {}, page.SerializeAsString()}); });
       };
     }
@@ -90,6 +92,8 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
 
   const CallOptions call_options{.timeout = 60s};
   int page_request_count = 0;
+  // Each page then has a new token, as if another volume took writes.
+  std::atomic<bool> has_unavailable_volume = false;
   // All requests share one modelled uplink.
   std::atomic<Duration> upload_time_per_byte{};
   Time uplink_idle_time{};
@@ -126,6 +130,13 @@ TEST_F(BlockingClientTest, FollowerReceivesAPageThatTakesLongerThanItsTimeout) {
 }
 
 TEST_F(BlockingClientTest, FollowerFailsWhenTheCompleteVersionStalls) {
+  const auto keep_following = [](const v1::ReadChangesResponse&) -> Result<bool> { return true; };
+  const Result<> result = client->follow_changes({}, keep_following, {.timeout = 10s}, true);
+  EXPECT_EQ(result.error().code, ErrorCode::kDeadlineExceeded);
+}
+
+TEST_F(BlockingClientTest, FollowerFailsWhenOneVolumeIsUnavailableAndAnotherTakesWrites) {
+  has_unavailable_volume = true;
   const auto keep_following = [](const v1::ReadChangesResponse&) -> Result<bool> { return true; };
   const Result<> result = client->follow_changes({}, keep_following, {.timeout = 10s}, true);
   EXPECT_EQ(result.error().code, ErrorCode::kDeadlineExceeded);

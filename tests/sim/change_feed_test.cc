@@ -198,6 +198,7 @@ TEST_P(AbortedAddTest, FeedWithholdsNoChangeAfterAConcurrentAddTimesOut) {
   const v1::ReadChangesResponse withheld = read_page();
   EXPECT_EQ(withheld.changes_size(), 0);
   EXPECT_FALSE(withheld.is_caught_up());
+  EXPECT_FALSE(withheld.has_unavailable_volume());
   run_for(1s);
   get_cluster().get_network().remove_fault(lost_locks);
   EXPECT_EQ(read_page().changes_size(), 1);
@@ -318,6 +319,26 @@ TEST_F(ChangeFeedExpiryTest, CutOffNodeNeverReportsThatItIsCaughtUp) {
     run_for(5s);
     ASSERT_TRUE(wait_for_full_redundancy());
   }
+}
+
+TEST_F(ChangeFeedExpiryTest, PageWithChangesReportsAnUnavailableVolume) {
+  start_cluster({.copies_per_site = 1, .keyspaces = {{"north", kNorth, 8}}});
+  reader_ = &get_cluster().add_client(kNorth);
+  request_.set_token(read_page().value().next_token());
+  v1::CommitRequest commit;
+  commit.set_transaction_id("many-volumes");
+  for (int index = 0; index < 32; ++index) add_put(commit, fmt::format("north/feed/{}", index), "text");
+  ASSERT_TRUE(is_committed(get_scenario().wait_for_call<v1::CommitResponse>(
+      [&](auto done) { reader_->commit(commit, {}, std::move(done)); })));
+  run_for(1s);
+  EXPECT_FALSE(read_page().value().has_unavailable_volume());
+  const std::vector<NodeId> copy_nodes = {get_owner(), get_south_member()};
+  cut_power(copy_nodes);
+  run_for(2s);
+  const v1::ReadChangesResponse page = read_page().value();
+  EXPECT_GT(page.changes_size(), 0);
+  EXPECT_TRUE(page.has_unavailable_volume());
+  restart(copy_nodes);
 }
 
 TEST_F(ChangeFeedExpiryTest, PageWaitsForRepliesThatTakeLongerThanTheReadTimeout) {
