@@ -68,7 +68,7 @@ Result<int> run_alerts(const ClientArguments& client_arguments, const AlertArgum
   if (!url) return tl::unexpected(url.error());
   const auto tls = TlsContext::load(TlsRole::kHttpClient, {.ca_file = arguments.ca_file});
   if (!tls) return tl::unexpected(tls.error());
-  auto client = client_arguments.create_client();
+  auto client = client_arguments.create_client({});
   if (!client) return tl::unexpected(client.error());
 
   EventLoop loop;
@@ -88,7 +88,7 @@ Result<int> run_alerts(const ClientArguments& client_arguments, const AlertArgum
   Time reconnect_time = loop.now() + kReconnectInterval;
   while (true) {
     if (loop.now() >= reconnect_time) {
-      client = client_arguments.create_client();
+      client = client_arguments.create_client({});
       reconnect_time = loop.now() + kReconnectInterval;
     }
     const auto status = client.and_then([&](const auto& connected) {

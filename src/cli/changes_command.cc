@@ -30,7 +30,7 @@ void print_change(const v1::Change& change) {
 }
 
 Result<int> print_changes(ChangesArguments arguments, const ClientArguments& client_arguments) {
-  const auto client = client_arguments.create_client();
+  const auto client = client_arguments.create_client({});
   if (!client) return tl::unexpected(client.error());
   const CallOptions options = client_arguments.get_call_options();
   Result<std::shared_ptr<void>> lock;

@@ -24,7 +24,9 @@ Result<std::unique_ptr<BlockingClient>> ClientArguments::create_client(ClientOpt
     config->home_site = home_site;
   }
   options.verify_unconfirmed_replies = true;
-  auto client = BlockingClient::create(std::move(*config), options);
+  discovered_nodes->add_urls(*config);
+  options.observe_routes = std::bind_front(&DiscoveredNodes::update_routes, discovered_nodes);
+  auto client = BlockingClient::create(std::move(*config), std::move(options));
   if (!client || is_priority_final || priority != "batch") return client;
   const auto routes = retry_while_busy([&] { return (*client)->get_routes(get_call_options()); },
                                        [](const Error&) { return true; });

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "cli/discovered_nodes.h"
 #include "client/blocking_client.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -24,8 +25,10 @@ struct ClientArguments {
   double timeout_seconds = 10;
   bool is_json = false;
   mutable bool is_priority_final = false;
+  std::shared_ptr<DiscoveredNodes> discovered_nodes = std::make_shared<DiscoveredNodes>();
 
   [[nodiscard]] CallOptions get_call_options() const;
+  // A command that runs for long passes `{}`, so that it discovers added nodes.
   [[nodiscard]] Result<std::unique_ptr<BlockingClient>> create_client(ClientOptions options = {
                                                                           .route_to_owners = false}) const;
 };

@@ -37,7 +37,7 @@ Result<int> run_follow(const Arguments& arguments, const ClientArguments& client
   if (const auto created = client.create_client(); !created) return tl::unexpected(created.error());
   options.call_options = client.get_call_options();
   return tl::unexpected(
-      follow_cluster([&] { return client.create_client(); }, *repository, options, make_backup_observer()));
+      follow_cluster([&] { return client.create_client({}); }, *repository, options, make_backup_observer()));
 }
 
 Result<int> run_list(const Arguments& arguments) {

@@ -158,7 +158,7 @@ void print_status(const v1::GetStatusResponse& status, const Result<v1::GetStati
 }
 
 int show_status(const ClientArguments& arguments, bool is_watching) {
-  const auto client = arguments.create_client();
+  const auto client = arguments.create_client({.route_to_owners = is_watching});
   if (!client) {
     fmt::print(stderr, "twinstore: {}\n", client.error().message);
     return kExitHealthUnknown;

@@ -24,7 +24,8 @@ Result<std::unique_ptr<BlockingClient>> BlockingClient::create(ClientConfig conf
   if (!tls) return tl::unexpected(tls.error());
   auto state = std::make_unique<State>();
   state->http_client = make_http_client(state->loop, *tls);
-  state->client = std::make_unique<Client>(state->loop, *state->http_client, std::move(config), options);
+  state->client =
+      std::make_unique<Client>(state->loop, *state->http_client, std::move(config), std::move(options));
   state->thread = std::thread([&loop = state->loop] { loop.run(); });
   return std::unique_ptr<BlockingClient>(new BlockingClient(std::move(state)));
 }

@@ -41,10 +41,10 @@ CallDispatcher::CallDispatcher(Runtime& runtime, HttpClient& http_client, Client
     : runtime_(runtime),
       http_client_(http_client),
       config_(std::move(config)),
-      options_(options),
+      options_(std::move(options)),
       authorization_("Bearer " + config_.token),
       endpoints_(runtime, http_client, config_),
-      retry_tokens_(options.max_retry_tokens) {
+      retry_tokens_(options_.max_retry_tokens) {
   overload_end_times_.fill(Time::min());
 }
 
@@ -343,7 +343,9 @@ void CallDispatcher::refresh_routes(Duration max_age, const Endpoint* avoided) {
   request_routes(1s, avoided, [this](Result<std::string> body) {
     is_refreshing_routes_ = false;
     v1::GetRoutesResponse routes;
-    if (body && routes.ParseFromString(*body)) endpoints_.update_routes(routes);
+    if (!body || !routes.ParseFromString(*body)) return;
+    endpoints_.update_routes(routes);
+    if (options_.observe_routes) options_.observe_routes(routes);
   });
 }
 

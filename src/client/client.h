@@ -33,6 +33,8 @@ struct ClientOptions {
   // call then asks all other nodes, and returns a confirmed reply, or else the one that covers the most
   // nodes.
   bool verify_unconfirmed_replies = false;
+  // If set, receives on the event loop thread the routes that `route_to_owners` fetches.
+  std::function<void(const v1::GetRoutesResponse&)> observe_routes = nullptr;
 };
 
 struct CallOptions {

@@ -12,6 +12,7 @@ import unittest
 import urllib.error
 import urllib.request
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 from typing import Any
 
 from lab_test_case import REPOSITORY, LabTestCase
@@ -118,21 +119,41 @@ class WebhookTest(LabTestCase):
         for url in ("http://127.0.0.1/", "https://", "https://user@127.0.0.1/", "https://127.0.0.1/a b"):
             self.assertIn("--webhook must be", self.run_program("twinstore", "alert", "--webhook", url, exit_code=1))
 
-    def test_changes_are_posted_and_retried(self) -> None:
+    def start_alert(self, config_path: Path, log_path: Path) -> Webhook:
         node_directory = self.lab_directory / "north-01"
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(node_directory / "certificate.pem", node_directory / "key.pem")
         webhook = self.enterContext(Webhook(context))
         threading.Thread(target=webhook.serve_forever, daemon=True).start()
         self.addCleanup(webhook.shutdown)
-        log_path = self.directory / "alert.log"
         url = f"https://127.0.0.1:{webhook.server_port}/hook?key=secret"
-        command = ["twinstore", "alert", "--config", str(self.config_path), "--webhook", url, "--hold", "1"]
+        command = ["twinstore", "alert", "--config", str(config_path), "--webhook", url, "--hold", "1"]
         command += ["--webhook-ca-file", str(node_directory / "ca.pem"), "--interval", "0.2"]
         log = self.enterContext(log_path.open("w"))
         process = self.enterContext(subprocess.Popen(command, stdout=log, stderr=log))
         self.addCleanup(process.terminate)
+        return webhook
 
+    def test_reconnect_uses_discovered_nodes(self) -> None:
+        config = json.loads(self.config_path.read_text())
+        config_path = self.lab_directory / "outdated-client.json"
+        first_url, second_url = config["sites"]["north"][:2]
+        config_path.write_text(json.dumps(config | {"sites": {"north": [first_url], "south": [second_url]}}))
+        log_path = self.directory / "discovery.log"
+        webhook = self.start_alert(config_path, log_path)
+        webhook.wait_for_post("ok", None)
+        log_offset = len(log_path.read_text())
+        self.addCleanup(self.run_lab, "fault", "start", "site:north")
+        self.run_lab("fault", "kill", "site:north")
+        webhook.wait_for_post("degraded", "SITE_DOWN")
+        # The command replaces its client every 5 s, and a call to the listed nodes would fail after another 5 s.
+        time.sleep(20)
+        self.assertNotIn("CLUSTER_UNREACHABLE", log_path.read_text()[log_offset:])
+
+    def test_changes_are_posted_and_retried(self) -> None:
+        log_path = self.directory / "alert.log"
+        webhook = self.start_alert(self.config_path, log_path)
+        self.addCleanup(self.run_lab, "fault", "start", "all")
         webhook.wait_for_post("ok", None)
         self.run_lab("fault", "kill", "site:north")
         self.assertIn("north", webhook.wait_for_post("degraded", "SITE_DOWN")["text"])

@@ -1,5 +1,6 @@
 """Turns a call into attempts: site failover, hedging, backoff and the retry budget."""
 
+import contextlib
 import json
 import math
 import queue
@@ -31,6 +32,8 @@ BUSY_RETRY_TIMEOUT_FRACTION = 0.1
 BUSY_LATENCY_FACTOR = 4
 RETRY_RATIO = 0.1
 MAX_RETRY_TOKENS = 20.0
+DISCOVERY_INTERVAL_SECONDS = 10
+DISCOVERY_TIMEOUT_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -70,6 +73,7 @@ class ClientConfig:
 
 @dataclass
 class Site:
+    name: str
     urls: list[str]
     # Requests go to one node until it fails or is slow.
     node_index: int
@@ -91,7 +95,9 @@ class Dispatcher:
         urls = [url for site_urls in config.sites.values() for url in site_urls]
         self.pool = ConnectionPool(config.ca_file, config.crl_file, self._leave_node, urls)
         names = sorted(config.sites, key=lambda name: (name != config.home_site, random.random()))
-        self._sites = [Site(config.sites[name], random.randrange(len(config.sites[name]))) for name in names]
+        self._sites = [
+            Site(name, list(config.sites[name]), random.randrange(len(config.sites[name]))) for name in names
+        ]
         headers = {
             "Authorization": f"Bearer {config.token}",
             "Content-Type": "application/json",
@@ -103,6 +109,7 @@ class Dispatcher:
         self._lock = ProcessLocal(threading.Lock)
         self._retry_tokens = MAX_RETRY_TOKENS
         self._mean_latency = 0.0
+        self._discovery_time = time.monotonic()
 
     def call_method(
         self, method: str, request: JsonObject, timeout: float, *, is_read_only: bool, is_idempotent: bool = True
@@ -211,6 +218,32 @@ class Dispatcher:
         with self._lock.get_value():
             attempt.site.suspect_until = -math.inf
             self._mean_latency += (time.monotonic() - attempt.start_time - self._mean_latency) / 16
+            if time.monotonic() < self._discovery_time + DISCOVERY_INTERVAL_SECONDS:
+                return
+            self._discovery_time = time.monotonic()
+        # The call has succeeded, even if the process cannot start another thread.
+        with contextlib.suppress(RuntimeError):
+            WORKER_POOL.get_value().start_task(partial(self._discover_nodes, attempt.url))
+
+    def _discover_nodes(self, url: str) -> None:
+        """Adds the nodes that `url` lists to their sites, if they answer: a firewall may block unlisted ones."""
+        sites = {site.name: site for site in self._sites}
+        for node in self._fetch_nodes(url):
+            site = sites.get(node["site"])
+            if site and node["url"] not in site.urls and self._fetch_nodes(node["url"]):
+                with self._lock.get_value():
+                    site.node_index %= len(site.urls)
+                    site.urls.append(node["url"])
+
+    def _fetch_nodes(self, url: str) -> list[JsonObject]:
+        """Returns an empty list if the request fails. Postpones the next discovery, so that only one runs."""
+        self._discovery_time = time.monotonic()
+        deadline = self._discovery_time + DISCOVERY_TIMEOUT_SECONDS
+        path = "/twinstore.v1.RecordService/GetRoutes"
+        try:
+            return list(self.pool.send_request(url, path, self._headers, b"{}", deadline).get("nodes", []))
+        except TwinstoreError:
+            return []
 
     def _suspect_node(self, attempt: Attempt) -> None:
         with self._lock.get_value():

@@ -3,7 +3,7 @@
 import { readFileSync } from "node:fs";
 
 import { configureTextEncoding, getTextEncoding } from "@bufbuild/protobuf/wire";
-import { type CallOptions, Code, ConnectError, type Transport } from "@connectrpc/connect";
+import { type CallOptions, Code, ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 
 import { lookUpAddresses, prefetchNames } from "./address-cache.js";
@@ -11,6 +11,7 @@ import { disableNagleAlgorithm } from "./agent-options.js";
 import type { ClientConfig } from "./config.js";
 import { type Download, monitorDownloads } from "./download-monitor.js";
 import { classifyError, combineErrors, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
+import { RecordService } from "./generated/twinstore/v1/record_pb.js";
 import { HandshakeAgent } from "./handshake-agent.js";
 
 const minHedgeDelayMs = 300;
@@ -27,12 +28,16 @@ const busyRetryTimeoutFraction = 0.1;
 const busyLatencyFactor = 4;
 const retryRatio = 0.1;
 const maxRetryTokens = 20;
+const discoveryIntervalMs = 10_000;
+const discoveryTimeoutMs = 2000;
 
 // The default decoder of @bufbuild/protobuf drops a string's leading U+FEFF, and a transport has no option for it.
 const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
 configureTextEncoding({ ...getTextEncoding(), decodeUtf8: (bytes) => textDecoder.decode(bytes) });
 
 interface Site {
+  name: string;
+  urls: string[];
   transports: Transport[];
   downloads: Download[];
   /** Requests go to one node until it fails or is slow. */
@@ -62,6 +67,7 @@ export class Dispatcher {
   private readonly closure = new AbortController();
   private retryTokens = maxRetryTokens;
   private meanLatencyMs = 0;
+  private discoveryTime = performance.now();
 
   constructor(config: ClientConfig, priority?: string) {
     const sites = Object.entries(config.sites);
@@ -79,10 +85,10 @@ export class Dispatcher {
     const names = sites.flatMap(([, urls]) => urls.map((url) => new URL(url).hostname));
     void prefetchNames(names, this.closure.signal);
     disableNagleAlgorithm(this.agent);
-    this.sites = sites.map(([, urls]) => ({
-      transports: urls.map((baseUrl) =>
-        createConnectTransport({ baseUrl, httpVersion: "1.1", nodeOptions: { agent: this.agent } }),
-      ),
+    this.sites = sites.map(([name, urls]) => ({
+      name,
+      urls: [...urls],
+      transports: urls.map((url) => this.createTransport(url)),
       downloads: urls.map((url) => monitorDownloads(new URL(url).host)),
       nodeIndex: Math.floor(Math.random() * urls.length),
       suspectUntil: 0,
@@ -205,6 +211,32 @@ export class Dispatcher {
     attempt.site.suspectUntil = 0;
     this.agent.recordSuccess();
     this.meanLatencyMs += (performance.now() - attempt.startTime - this.meanLatencyMs) / 16;
+    if (performance.now() < this.discoveryTime + discoveryIntervalMs) return;
+    this.discoveryTime = performance.now();
+    this.discoverNodes(attempt.site.transports[attempt.nodeIndex]).catch(() => {});
+  }
+
+  private createTransport(baseUrl: string): Transport {
+    return createConnectTransport({ baseUrl, httpVersion: "1.1", nodeOptions: { agent: this.agent } });
+  }
+
+  /** Adds the nodes that `source` lists to their sites, if they answer: a firewall may block unlisted ones. */
+  private async discoverNodes(source: Transport): Promise<void> {
+    const options = { headers: this.headers, timeoutMs: discoveryTimeoutMs };
+    const { nodes } = await createClient(RecordService, source).getRoutes({}, options);
+    if (this.closure.signal.aborted) return;
+    await Promise.allSettled(
+      nodes.map(async (node) => {
+        const site = this.sites.find(({ name }) => name === node.site);
+        if (!site || site.urls.includes(node.url)) return;
+        const transport = this.createTransport(node.url);
+        await createClient(RecordService, transport).getRoutes({}, options);
+        site.nodeIndex %= site.urls.length;
+        site.urls.push(node.url);
+        site.transports.push(transport);
+        site.downloads.push(monitorDownloads(new URL(node.url).host));
+      }),
+    );
   }
 
   private suspectNode(attempt: Attempt): void {
