@@ -11,3 +11,5 @@ Model-written. Found by a model that tested the clients.
 **Tests.** `test_transfer_in_progress_is_not_hedged`, "a transfer in progress is not hedged", `TransferInProgressIsNotResent` and `ClientReportsTheProgressOfLargeBodies`.
 
 **Cost.** A node that transfers slowly but steadily is left only at the timeout. TypeScript resends 1 MB to the other site after 2 s instead of 0.4 s, and still hedges an upload that needs over two thirds of the timeout.
+
+**Open.** `known/typescript_hedges_slow_upload` shows that remainder. Two fixes were rejected without a trial. Without the hedge, a large upload could not leave a silent node. A probe of `/healthz` cannot tell a slow upload from a live node that is cut off from the others.

@@ -13,3 +13,4 @@ Model-written. Found by a model that tested overload.
 **Cost.** A burst that would have drained in the second half of its timeout now gets some busy errors.
 
 **On real processes.** With 0.2.0 and the fix sharing one CPU, at 1,000 tx/s on 120 connections, 29% and 2.2% of the arrivals timed out. The reproduction allows 2%. On a loaded host it proves nothing, because its reference rate collapses.
+With the [fix for the start of a surge](bug-U9-surge-taken-for-pause.md), at most 0.7% timed out at 2,000 tx/s.

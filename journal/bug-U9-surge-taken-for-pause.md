@@ -15,3 +15,5 @@ Model-written. Found by a model that tested overload. A regression of the fix fo
 **Test.** `PausesThatASurgeCausesDoNotExemptItsBacklog`.
 
 **Cost.** A real disk pause during an overload lowers the limit, as in 0.2.0.
+
+**Open.** At 4,000 tx/s, up to 3% of the first 5 s still time out; 0.2.0 lost about 2% at 3,000 tx/s. A likely cause is that the limit begins only after 280 ms of saturation. No fix was attempted. `overload/surge-start-times-out` shows it.
