@@ -118,7 +118,7 @@ void ChangeCoordinator::send_read(PageMap::iterator entry, size_t turn, Read rea
   request.set_max_bytes(read.max_bytes);
   request.set_priority(static_cast<uint32_t>(page.request.priority));
   message.set_work_class(request.priority());
-  context_.send_to_disk(read.disk, Lane::kBulk, std::move(message));
+  context_.send_to_disk(read.disk, choose_bulk_lane(page.request.priority), std::move(message));
 }
 
 void ChangeCoordinator::handle_reply(wire::ChangeReadReply& reply) {
@@ -275,7 +275,8 @@ void ChangeCoordinator::tick() {
         if (now < read.timeout_time) continue;
         if (const std::vector<DiskId> disks = list_copies(page.get_cursor(turn).volume, read);
             read.copy_index + 1 < disks.size() &&
-            context_.should_await_bulk_reply(read.disk, disks[read.copy_index + 1]))
+            context_.should_await_bulk_reply(read.disk, disks[read.copy_index + 1],
+                                             choose_bulk_lane(page.request.priority)))
           continue;
         overdue_turns.push_back(turn);
         if (read.disk != 0 && !page.is_opening()) read.overdue_disks[read.copy_index] = read.disk;
