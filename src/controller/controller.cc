@@ -7,6 +7,7 @@
 #include "cluster/map_outline.h"
 #include "controller/admin_changes.h"
 #include "controller/inventory_planner.h"
+#include "controller/loss_changes.h"
 #include "controller/outline_planner.h"
 #include "controller/token_changes.h"
 
@@ -250,6 +251,8 @@ void Controller::decide() {
   if (auto update = plan_outline_merge(get_map(), std::exchange(offered_outline_, {})))
     return commit(std::move(*update), [](Result<>) {});
   if (std::optional<wire::MapUpdate> update = plan_inventories(get_map(), view))
+    return commit(std::move(*update), [](Result<>) {});
+  if (std::optional<wire::MapUpdate> update = plan_deferred_fences(get_map(), view))
     return commit(std::move(*update), [](Result<>) {});
   planned_disks_ = std::move(disks);
   has_applied_call_since_plan_ = false;

@@ -8,12 +8,14 @@
 #include "cluster/disk_history.h"
 #include "cluster/generation.h"
 #include "cluster/health_findings.h"
+#include "cluster/map_outline.h"
 #include "cluster/outvoted_copy.h"
 #include "cluster/placement.h"
 #include "common/text.h"
 #include "common/utc_time.h"
 #include "controller/admin_checks.h"
 #include "controller/member_evidence.h"
+#include "controller/revision_planner.h"
 #include "controller/volume_planner.h"
 
 namespace twinstore {
@@ -72,6 +74,8 @@ class CopyEvidence {
       return tally_members(map_, view_, config).get_evidence() != Evidence::kMissing;
     });
   }
+
+  [[nodiscard]] bool is_recoverable() const { return is_covered(CopyState::kWorking) && has_evidence(); }
 
   [[nodiscard]] bool has_in_sync_member() const {
     return std::ranges::any_of(volume_.config().members(), [&](const wire::Member& member) {
@@ -211,7 +215,55 @@ Result<> add_salvage(const ClusterMap& map, const ClusterView& view, const wire:
   return {};
 }
 
+// Makes the empty `next_map` a copy of `map` with the disk rows of `update`.
+Result<> apply_disk_rows(const ClusterMap& map, const wire::MapUpdate& update, ClusterMap& next_map) {
+  wire::MapUpdate rows = map.make_complete_update();
+  rows.mutable_disks()->MergeFrom(update.disks());
+  return next_map.apply(rows);
+}
+
+// Whether every volume keeps its acknowledged writes and takes new ones after the fences of `update`.
+bool can_serve_after_fences(const ClusterMap& map, const ClusterView& view, const wire::MapUpdate& update) {
+  ClusterMap next_map;
+  if (!apply_disk_rows(map, update, next_map)) return false;
+  DiskList working_disks;
+  for (const auto& [id, disk] : next_map.get_disks()) {
+    if (!is_fenced(disk, disk.uuid()) && view.disks[id].condition >= DiskCondition::kSuspect)
+      working_disks.push_back(id);
+  }
+  const Placement placement(map);
+  return placement.count_groups(working_disks) >= 2 &&
+         std::ranges::all_of(map.get_all_volumes(), [&](const auto& entry) {
+           return CopyEvidence(next_map, view, placement, entry.second).is_recoverable();
+         });
+}
+
 }  // namespace
+
+std::optional<wire::MapUpdate> plan_deferred_fences(const ClusterMap& map, const ClusterView& view) {
+  if (find_disk_without_inventory(map) != nullptr) return std::nullopt;
+  wire::MapUpdate fences;
+  wire::MapUpdate cancellation;
+  std::vector<std::string> names;
+  for (const auto& [id, disk] : map.get_disks()) {
+    if (disk.deferred_fence_uuid().empty()) continue;
+    wire::DiskInfo& row = *fences.add_disks() = disk;
+    row.clear_deferred_fence_uuid();
+    *cancellation.add_disks() = row;
+    if (disk.deferred_fence_uuid() != disk.uuid() || is_fenced(disk, disk.uuid())) continue;
+    fence_disk(row, "declared lost");
+    names.push_back(disk.name());
+  }
+  if (fences.disks().empty()) return std::nullopt;
+  if (names.empty()) return cancellation;
+  const bool should_fence = can_serve_after_fences(map, view, fences);
+  wire::MapUpdate& update = should_fence ? fences : cancellation;
+  add_event(update, "LOST_CHANGES_RECOVERED",
+            fmt::format("{} disks that the lost map revisions declared lost {}: {}", names.size(),
+                        should_fence ? "are fenced again" : "stay in use, because volumes need them",
+                        summarize_names(names)));
+  return std::move(update);
+}
 
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::DeclareLostRequest& request) {
@@ -247,23 +299,21 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     if (disk.inventory_revision() != 0 && !is_fenced(row, wildcard)) row.add_fenced_uuids(wildcard);
     names.push_back(disk.name());
   }
-  wire::MapUpdate rows = map.make_complete_update();
-  rows.mutable_disks()->MergeFrom(change.update.disks());
   ClusterMap next_map;
-  if (const Result<> applied = next_map.apply(rows); !applied) return tl::unexpected(applied.error());
+  if (const Result<> applied = apply_disk_rows(map, change.update, next_map); !applied)
+    return tl::unexpected(applied.error());
   const Placement placement(map);
   std::set<VolumeId> losing_volumes;
   for (const auto& [id, volume] : map.get_all_volumes()) {
     const CopyEvidence evidence(next_map, view, placement, volume);
     if (!has_copy_on(map, volume, disks) || evidence.has_in_sync_member()) continue;
-    const bool is_recoverable = evidence.is_covered(CopyState::kWorking) && evidence.has_evidence();
     if (volume.forced_recovery_revision() != 0 && evidence.is_covered(CopyState::kMayReturn)) {
       evidence.describe_volume(
           "MAY LOSE DATA; it restarts without any write that only the lost disks took before `controller "
           "recover`",
           change.response);
       losing_volumes.insert(id);
-    } else if (is_recoverable) {
+    } else if (evidence.is_recoverable()) {
       evidence.describe_volume(
           "recovers; it loses writes only if its working copies were rolled back unnoticed", change.response);
     } else if (evidence.is_covered(CopyState::kMayReturn) || !evidence.get_absent_disks().empty()) {

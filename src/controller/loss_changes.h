@@ -12,4 +12,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::AcceptLossRequest& request);
 
+// Once a forced recovery awaits no inventory, fences the site that its lost revisions declared lost. If a
+// volume needs that site, as when the other one is destroyed, it cancels the fences instead.
+std::optional<wire::MapUpdate> plan_deferred_fences(const ClusterMap& map, const ClusterView& view);
+
 }  // namespace twinstore

@@ -80,6 +80,17 @@ void merge_disk_data(const wire::DiskInfo& lost_row, Revision recovery_revision,
   }
 }
 
+// Records the fences of `outline` that list_disks_ahead() omits.
+void defer_site_fences(const ClusterMap& map, const wire::MapUpdate& outline, wire::MapUpdate& update) {
+  for (const wire::DiskInfo& lost_row : outline.disks()) {
+    const wire::DiskInfo* row = map.find_disk(lost_row.id());
+    if (row != nullptr && is_fenced(lost_row, row->uuid()) && !is_fenced(*row, row->uuid()) &&
+        std::ranges::count(update.disks(), row->id(), &wire::DiskInfo::id) == 0) {
+      (*update.add_disks() = *row).set_deferred_fence_uuid(row->uuid());
+    }
+  }
+}
+
 // Forgets the copies of `row` that the earlier data of `disks` had.
 void forget_copies(const std::set<DiskId>& disks, wire::VolumeInfo& row) {
   const auto forget_entries = [&](auto& entries) {
@@ -202,6 +213,7 @@ std::optional<wire::MapUpdate> plan_outline_merge(const ClusterMap& map, const w
     if (disk->trusted_since_revision() > row.recovered_incarnation_revision()) reset_disks.insert(row.id());
     merge_disk_data(*disk, recovery_revision, map.get_revision() + 1, row);
   }
+  defer_site_fences(map, outline, update);
   merge_volume_states(map, outline, reset_disks, update);
   std::string message = fmt::format("Recovered from the lost map revision {}: {} nodes, {} disks",
                                     outline.revision(), update.nodes_size(), update.disks_size());

@@ -122,6 +122,27 @@ class ForcedRecoveryTest : public ScenarioTest, public testing::WithParamInterfa
         [&](auto done) { client.call_admin<v1::ChangeResponse>(method, request, {}, done); });
   }
 
+  void declare_lost_in_north(const std::string& name) {
+    v1::DeclareLostRequest request;
+    request.add_names(name);
+    request.set_is_dry_run(true);
+    request.set_confirmation_code(call_admin("DeclareLost", request, kNorth).value().confirmation_code());
+    request.set_is_dry_run(false);
+    ASSERT_TRUE(call_admin("DeclareLost", request, kNorth));
+  }
+
+  void write_after_south_is_declared_lost() {
+    lose_revisions([&] {
+      declare_lost_in_north(get_cluster().get_map().get_settings().site_names(kSouth));
+      ASSERT_TRUE(put_text("revoked"));
+    });
+  }
+
+  void expect_south_disk_state(wire::DiskState state) {
+    for (const DiskId disk : get_cluster().list_nodes(kSouth))
+      EXPECT_EQ(get_cluster().get_map().get_disk(disk).state(), state) << "disk " << disk;
+  }
+
   void expect_loss_needs_acceptance(const std::vector<DiskId>& lost_disks) {
     for (const DiskId disk : lost_disks) ASSERT_TRUE(declare_disk_lost(disk));
     run_for(10s);
@@ -271,12 +292,7 @@ TEST_P(ForcedRecoveryTest, DataThatTheLostRevisionsDeclaredLostStaysFenced) {
   lose_revisions([&] {
     cut_power({north_member});
     run_for(10s);
-    v1::DeclareLostRequest request;
-    request.add_names(get_cluster().get_map().get_disk(north_member).name());
-    request.set_is_dry_run(true);
-    request.set_confirmation_code(call_admin("DeclareLost", request, kNorth).value().confirmation_code());
-    request.set_is_dry_run(false);
-    ASSERT_TRUE(call_admin("DeclareLost", request, kNorth));
+    declare_lost_in_north(get_cluster().get_map().get_disk(north_member).name());
     ASSERT_TRUE(put_text("revoked"));
   });
   start_peers({north_member});
@@ -285,6 +301,29 @@ TEST_P(ForcedRecoveryTest, DataThatTheLostRevisionsDeclaredLostStaysFenced) {
   EXPECT_EQ(read_value().text(), "revoked");
   EXPECT_EQ(get_cluster().get_map().get_disk(north_member).state(), wire::DISK_STATE_FAILED);
   swap_images({{north_member, {}}});
+}
+
+TEST_P(ForcedRecoveryTest, SiteThatWasDeclaredLostIsFencedOnceTheOtherHasReturned) {
+  start_workload();
+  write_after_south_is_declared_lost();
+  start_peers({north_member});
+  expect_volume_waits();
+  start_peers(get_cluster().list_nodes(kNorth));
+  EXPECT_EQ(read_value().text(), "revoked");
+  expect_south_disk_state(wire::DISK_STATE_FAILED);
+  for (const DiskId disk : get_cluster().list_nodes(kSouth)) swap_images({{disk, {}}});
+}
+
+TEST_P(ForcedRecoveryTest, SiteThatWasDeclaredLostStaysInUseIfItHasTheOnlyCopies) {
+  write_after_south_is_declared_lost();
+  start_peers({north_member});
+  expect_volume_waits();
+  cut_power({north_member});
+  run_for(3s);
+  expect_loss_needs_acceptance(get_cluster().list_nodes(kNorth));
+  expect_south_disk_state(wire::DISK_STATE_UP);
+  for (const auto& [id, disk] : get_cluster().get_map().get_disks())
+    EXPECT_EQ(disk.deferred_fence_uuid(), "");
 }
 
 TEST_P(ForcedRecoveryTest, MergedFenceDoesNotEndTheWaitForTheReplacement) {
