@@ -3,6 +3,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <algorithm>
 #include <limits>
 #include <map>
 #include <set>
@@ -207,12 +208,46 @@ void add_cluster(const v1::GetStatusResponse& status, MetricSet& metrics) {
   if (summary.has_repair()) add_repair("", summary.repair(), {}, metrics);
 }
 
+// Whether `status` has no quorum, and reports of neither half of all nodes nor most nodes of a site. To those
+// nodes, their isolation looks like a total outage.
+bool is_from_isolated_nodes(const v1::GetStatusResponse& status) {
+  // Reporting nodes, which have a version, minus the others.
+  std::map<std::string_view, int> site_margins;
+  int total_margin = 0;
+  for (const v1::NodeStatus& node : status.nodes()) {
+    const int margin = node.version().empty() ? -1 : 1;
+    site_margins[node.site()] += margin;
+    total_margin += margin;
+  }
+  return status.is_map_unconfirmed() && total_margin < 0 &&
+         std::ranges::none_of(site_margins, [](const auto& entry) { return entry.second > 0; });
+}
+
+v1::GetStatusResponse mark_service_unknown(v1::GetStatusResponse status) {
+  status.clear_health();
+  status.mutable_counters()->clear_state();
+  status.mutable_counters()->set_unknown_volume_count(status.summary().volume_count());
+  status.mutable_summary()->clear_unavailable_count();
+  status.mutable_commit_log_summary()->clear_unavailable_count();
+  for (v1::VolumeStatus& log : *status.mutable_commit_logs()) log.clear_service();
+  auto& findings = *status.mutable_findings();
+  const auto is_known = [](const v1::HealthFinding& finding) {
+    return finding.health() != v1::HEALTH_UNKNOWN;
+  };
+  findings.erase(std::remove_if(findings.begin(), findings.end(), is_known), findings.end());
+  return status;
+}
+
 }  // namespace
 
 std::string format_metrics(const v1::NodeStatistics& node, const v1::GetStatusResponse& status) {
   MetricSet metrics;
   add_node(node, metrics);
-  add_cluster(status, metrics);
+  if (is_from_isolated_nodes(status)) {
+    add_cluster(mark_service_unknown(status), metrics);
+  } else {
+    add_cluster(status, metrics);
+  }
   add_local_redundancy(node.name(), status, metrics);
   return metrics.format_text();
 }
