@@ -6,8 +6,8 @@ Model-written. Found by a model that tested the operator's tools.
 
 **Cause.** A controller without a quorum answered `ListTokens` from its own map. Unlike those of `GetStatus` and `ListEvents`, the reply has no `is_map_unconfirmed`.
 
-**Fix.** Such a controller answers `unavailable`, and its node returns that after 2 s, so the client tries the other site. A flag in the reply would not have protected existing callers. Cost: `token list` fails while no quorum exists.
+**Fix.** Each call waits for a quorum read that starts after its arrival. If that fails, the controller answers `unavailable`, and its node returns that after 2 s, so the client tries the other site. A flag in the reply would not have protected existing callers. Cost: `token list` takes one etcd read longer, and fails while no quorum exists.
 
-**Test.** `ServiceStatusTest.IsolatedSiteDoesNotListOutdatedTokens`.
+**Test.** `ServiceStatusTest.IsolatedSiteDoesNotListOutdatedTokens` and `ControllersListNoTokensJustAfterTheirIsolation`.
 
-**Remains.** A model that tested the fix saw revoked tokens from 1.0 to 1.7 s after the active controller's isolation. A confirmation counts for 2.5 s, which is longer than an election.
+**Failed attempt.** The first fix relied on the latest periodic confirmation. A model that tested it saw revoked tokens from 1.0 to 1.7 s after the active controller's isolation. A confirmation counts for 2.5 s, which is longer than an election.

@@ -356,16 +356,14 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
   }
   // A node sends this before a change, to find a controller that answers.
   if (call.method() == "Ping") return send_admin_reply(sender, call, std::string());
-  if (call.method() == "GetStatus" || call.method() == "ListEvents" || call.method() == "ListTokens") {
-    if (read_calls_.size() >= kMaxReadCallCount) {
-      return send_admin_reply(sender, call,
-                              make_error(ErrorCode::kResourceExhausted, "{} administrative reads are waiting",
-                                         read_calls_.size()));
-    }
-    read_calls_.push_back({sender, std::move(call), runtime_.now() + kReadCallTimeout});
-    // With more calls, a timer is already set.
-    if (read_calls_.size() == 1) serve_reads();
-    return;
+  if (call.method() == "GetStatus" || call.method() == "ListEvents")
+    return queue_read(sender, std::move(call));
+  if (call.method() == "ListTokens") {
+    // The reply cannot mark the list as outdated, and a quorum elsewhere may have changed the tokens.
+    return writer_.refresh_map([this, sender, call](const Result<>& result) {
+      if (!result) return send_admin_reply(sender, call, tl::unexpected(result.error()));
+      queue_read(sender, call);
+    });
   }
   // Any token may add an audit event, which must not take the place of an operator's change.
   const size_t waiting_count = std::ranges::count_if(admin_calls_, [&](const PendingAdminCall& other) {
@@ -379,6 +377,17 @@ void Controller::handle_admin_call(PeerId sender, wire::AdminCall& call) {
   admin_calls_.push_back({sender, std::move(call), runtime_.now() + kAdminCallTimeout});
 }
 
+void Controller::queue_read(PeerId sender, wire::AdminCall call) {
+  if (read_calls_.size() >= kMaxReadCallCount) {
+    return send_admin_reply(
+        sender, call,
+        make_error(ErrorCode::kResourceExhausted, "{} administrative reads are waiting", read_calls_.size()));
+  }
+  read_calls_.push_back({sender, std::move(call), runtime_.now() + kReadCallTimeout});
+  // With more calls, a timer is already set.
+  if (read_calls_.size() == 1) serve_reads();
+}
+
 Result<std::string> Controller::make_read_response(const wire::AdminCall& call) const {
   if (call.method() == "GetStatus") {
     const auto serve = [&](const auto& request) { return get_status(request).SerializeAsString(); };
@@ -390,9 +399,6 @@ Result<std::string> Controller::make_read_response(const wire::AdminCall& call) 
     };
     return parse_admin_request<v1::ListEventsRequest>(call).map(serve);
   }
-  // The reply cannot mark the list as outdated, and a quorum elsewhere may have changed the tokens.
-  if (!writer_.is_map_confirmed())
-    return make_error(ErrorCode::kUnavailable, "no quorum confirms the map of this controller");
   return list_tokens(get_map()).SerializeAsString();
 }
 

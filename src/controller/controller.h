@@ -82,6 +82,7 @@ class Controller : public PeerHandler {
   void transfer_leadership_if_due();
 
   void handle_admin_call(PeerId sender, wire::AdminCall& call);
+  void queue_read(PeerId sender, wire::AdminCall call);
   [[nodiscard]] Result<std::string> make_read_response(const wire::AdminCall& call) const;
   // Answers the oldest read and those equal to it, then pauses in proportion to the time that this took.
   void serve_reads();

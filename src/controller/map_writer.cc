@@ -14,6 +14,7 @@ constexpr Duration kConfirmationTimeout = 4s;
 constexpr Duration kMaxStatusMapAge = 2500ms;
 constexpr Revision kCompactionRevisionCount = 128;
 constexpr size_t kCompactionBytes = size_t{8} << 20;
+constexpr size_t kMaxRefreshCount = 1024;
 
 }  // namespace
 
@@ -39,7 +40,7 @@ void MapWriter::tick() {
   const bool is_urgent = store_.is_leader() && needs_load_;
   const Time now = runtime_.now();
   const bool is_due = now + (is_urgent ? kLoadInterval - kRetryInterval : 0ns) >= next_load_time_;
-  if (is_due && !is_loading_ && !is_committing_) load();
+  if ((is_due || !refreshes_.empty()) && !is_loading_ && !is_committing_) load();
 }
 
 void MapWriter::load() {
@@ -48,45 +49,59 @@ void MapWriter::load() {
   const Revision known = follower_.get_map().get_revision();
   // The follower may have `known` from a peer, so the store must show that it holds that revision too.
   const Revision base = known == 0 ? 0 : known - 1;
-  store_.load(base, lifetime_.bind([this, known, was_leader = store_.is_leader()](
+  store_.load(base, lifetime_.bind([this, known, was_leader = store_.is_leader(),
+                                    refreshes = std::exchange(refreshes_, {})](
                                        Result<std::vector<wire::MapUpdate>> updates) {
-    is_loading_ = false;
-    load_time_.reset();
-    if (!updates) {
-      if (!store_.is_leader())
-        next_load_time_ = std::min(next_load_time_, runtime_.now() + kLoadInterval / 4);
-      return;
-    }
+    Result<> result;
+    if (!handle_load(known, was_leader, std::move(updates)))
+      result = make_error(ErrorCode::kUnavailable, "no quorum confirms the map of this controller");
+    for (const Completion<>& done : refreshes) done(result);
+  }));
+}
+
+bool MapWriter::handle_load(Revision known, bool was_leader, Result<std::vector<wire::MapUpdate>> updates) {
+  is_loading_ = false;
+  load_time_.reset();
+  if (!updates) {
+    if (!store_.is_leader()) next_load_time_ = std::min(next_load_time_, runtime_.now() + kLoadInterval / 4);
+    return false;
+  }
+  for (const wire::MapUpdate& update : *updates) {
+    if (!update.is_complete() || update.settings().cluster_id() == cluster_id_) continue;
+    spdlog::critical("etcd holds the map of cluster {:?}, and this is cluster {:?}; check the data directory",
+                     update.settings().cluster_id(), cluster_id_);
+    next_load_time_ += kConfirmationTimeout;
+    return false;
+  }
+  load_time_ = runtime_.now();
+  const ClusterMap& map = follower_.get_map();
+  is_store_behind_ =
+      (known > 0 && updates->empty()) || std::ranges::any_of(*updates, [&](const wire::MapUpdate& update) {
+        return update.revision() == map.get_revision() && update.hash() != map.get_hash();
+      });
+  if (known == 0 && !updates->empty() && updates->front().revision() < follower_.get_persisted_revision()) {
+    // The follower refuses the revisions below its persisted one, so it gets only the result.
+    ClusterMap latest;
     for (const wire::MapUpdate& update : *updates) {
-      if (!update.is_complete() || update.settings().cluster_id() == cluster_id_) continue;
-      spdlog::critical(
-          "etcd holds the map of cluster {:?}, and this is cluster {:?}; check the data directory",
-          update.settings().cluster_id(), cluster_id_);
-      next_load_time_ += kConfirmationTimeout;
-      return;
+      if (!latest.apply(update)) break;
     }
-    load_time_ = runtime_.now();
-    const ClusterMap& map = follower_.get_map();
-    is_store_behind_ =
-        (known > 0 && updates->empty()) || std::ranges::any_of(*updates, [&](const wire::MapUpdate& update) {
-          return update.revision() == map.get_revision() && update.hash() != map.get_hash();
-        });
-    if (known == 0 && !updates->empty() && updates->front().revision() < follower_.get_persisted_revision()) {
-      // The follower refuses the revisions below its persisted one, so it gets only the result.
-      ClusterMap latest;
-      for (const wire::MapUpdate& update : *updates) {
-        if (!latest.apply(update)) break;
-      }
-      *updates = {latest.make_complete_update()};
-    }
-    for (const wire::MapUpdate& update : *updates) follower_.handle_update(0, update);
-    if (!updates->empty() && updates->back().revision() > known &&
-        map.get_revision() >= updates->back().revision())
-      refusal_count_ = 0;
-    if (!was_leader) return;
+    *updates = {latest.make_complete_update()};
+  }
+  for (const wire::MapUpdate& update : *updates) follower_.handle_update(0, update);
+  if (!updates->empty() && updates->back().revision() > known &&
+      map.get_revision() >= updates->back().revision())
+    refusal_count_ = 0;
+  if (was_leader) {
     needs_load_ = false;
     confirmation_time_ = runtime_.now();
-  }));
+  }
+  return !is_store_behind_ && !updates->empty() && map.get_revision() >= updates->back().revision();
+}
+
+void MapWriter::refresh_map(Completion<> done) {
+  if (refreshes_.size() >= kMaxRefreshCount)
+    return done(make_error(ErrorCode::kUnavailable, "{} reads are waiting for a quorum", refreshes_.size()));
+  refreshes_.push_back(std::move(done));
 }
 
 void MapWriter::commit(wire::MapUpdate update, Completion<> done) {

@@ -26,6 +26,10 @@ class MapWriter {
   // The store lacks the follower's revision, or keeps refusing commits although it holds no later one.
   [[nodiscard]] bool has_conflict() const { return is_store_behind_ || refusal_count_ >= kMaxRefusalCount; }
 
+  // Succeeds once the follower has every revision that was committed before this call. Concurrent calls share
+  // one load.
+  void refresh_map(Completion<> done);
+
   // Stores `update` as the next revision and applies it to the follower. Requires can_commit().
   void commit(wire::MapUpdate update, Completion<> done);
 
@@ -33,6 +37,8 @@ class MapWriter {
   static constexpr int kMaxRefusalCount = 5;
 
   void load();
+  // `known` is the follower's revision at the start of the load. Returns whether its map is now the latest.
+  bool handle_load(Revision known, bool was_leader, Result<std::vector<wire::MapUpdate>> updates);
   void compact_if_due(size_t update_bytes);
 
   Runtime& runtime_;
@@ -49,6 +55,8 @@ class MapWriter {
   bool is_store_behind_ = false;
   int refusal_count_ = 0;
   size_t uncompacted_bytes_ = 0;
+  // The calls of refresh_map() that wait for the next load to start.
+  std::vector<Completion<>> refreshes_;
   Lifetime lifetime_;
 };
 

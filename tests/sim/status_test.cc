@@ -118,6 +118,25 @@ TEST_F(ServiceStatusTest, IsolatedSiteDoesNotListOutdatedTokens) {
   EXPECT_THAT(list->tokens(), testing::Contains(testing::Property(&v1::Token::name, "auditor")));
 }
 
+TEST_F(ServiceStatusTest, ControllersListNoTokensJustAfterTheirIsolation) {
+  start_cluster(1);
+  run_for(5s);
+  Client& north_client = get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth), {});
+  std::vector<PeerId> minority = get_cluster().list_nodes(kNorth);
+  minority.push_back(get_cluster().get_metadata().get_leader());
+  std::vector<PeerId> majority = get_cluster().list_peers();
+  std::erase_if(majority, [&](PeerId peer) { return std::ranges::count(minority, peer) > 0; });
+  // North's nodes send their calls to this controller first.
+  std::erase(majority, kFirstControllerId);
+  minority.push_back(kFirstControllerId);
+  cut(minority, majority);
+
+  // The majority may revoke a token at any time.
+  EXPECT_FALSE(get_scenario().wait_for_call<v1::ListTokensResponse>([&](auto done) {
+    north_client.call_admin<v1::ListTokensResponse>("ListTokens", v1::ListTokensRequest(), {}, done);
+  }));
+}
+
 TEST_F(ServiceStatusTest, AdminChangeFailsOverFromAnIsolatedNode) {
   start_cluster(1);
   for (const NodeId node : get_cluster().list_nodes(kNorth)) isolate(node);
