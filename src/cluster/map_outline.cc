@@ -47,6 +47,7 @@ wire::MapUpdate make_map_outline(const ClusterMap& map) {
     row.set_id(id);
     row.set_home_node(volume.home_node());
     row.set_activated_epoch(volume.activated_epoch());
+    if (volume.has_lost_period()) *row.mutable_lost_period() = volume.lost_period();
     if (!volume.has_last_scrub()) continue;
     wire::ScrubResult& scrub = *row.mutable_last_scrub() = volume.last_scrub();
     if (scrub.epoch() > volume.salvage_epoch()) continue;
@@ -69,6 +70,7 @@ bool is_outline_outdated(const wire::MapUpdate& outline, const ClusterMap& map,
          std::ranges::any_of(update.events(), is_action) ||
          std::ranges::count(update.disks(), update.revision(), &wire::DiskInfo::incarnation_revision) > 0 ||
          std::ranges::any_of(outline.disks(), has_other_registration) ||
+         std::ranges::any_of(update.volumes(), &wire::VolumeInfo::has_lost_period) ||
          std::ranges::any_of(update.volumes(), has_mismatch) ||
          std::ranges::any_of(outline.volumes(), has_mismatch);
 }
@@ -85,6 +87,7 @@ uint64_t compute_outline_digest(const wire::MapUpdate& outline) {
   }
   for (const wire::VolumeInfo& volume : outline.volumes()) {
     wire::VolumeInfo& row = *summary.add_volumes();
+    if (volume.has_lost_period()) *row.mutable_lost_period() = volume.lost_period();
     if (has_mismatch(volume)) *row.mutable_last_scrub() = volume.last_scrub();
   }
   const std::string bytes = summary.SerializeAsString();
@@ -126,6 +129,12 @@ bool is_scrub_ahead(const ClusterMap& map, const wire::VolumeInfo& lost_row) {
          get_order(lost_row.last_scrub()) > get_order(row->last_scrub());
 }
 
+bool is_lost_period_ahead(const ClusterMap& map, const wire::VolumeInfo& lost_row) {
+  const wire::VolumeInfo* row = map.find_volume(lost_row.id());
+  return row != nullptr && lost_row.activated_epoch() > row->salvage_epoch() &&
+         lost_row.lost_period().end_micros() > row->lost_period().end_micros();
+}
+
 bool are_actions_ahead(const ClusterMap& map, const wire::MapUpdate& outline, Revision recovery_revision) {
   const Revision map_action = get_latest_action(map.get_events(), recovery_revision).revision();
   const Revision outline_action = get_latest_action(outline.events()).revision();
@@ -151,10 +160,11 @@ Revision find_recovery_lacking_outline(const ClusterMap& map, const wire::MapUpd
   if (std::ranges::any_of(map.get_disks(), is_lost_in_finished_recovery) ||
       std::ranges::any_of(map.get_removed_disks(), is_lost_in_finished_recovery))
     return 0;
-  const bool is_outline_ahead =
-      are_actions_ahead(map, outline, recovery_revision) || !list_disks_ahead(map, outline).empty() ||
-      std::ranges::any_of(outline.volumes(),
-                          [&](const wire::VolumeInfo& row) { return is_scrub_ahead(map, row); });
+  const bool is_outline_ahead = are_actions_ahead(map, outline, recovery_revision) ||
+                                !list_disks_ahead(map, outline).empty() ||
+                                std::ranges::any_of(outline.volumes(), [&](const wire::VolumeInfo& row) {
+                                  return is_scrub_ahead(map, row) || is_lost_period_ahead(map, row);
+                                });
   return is_outline_ahead ? recovery_revision : 0;
 }
 

@@ -3,9 +3,9 @@
 #include "cluster/cluster_map.h"
 
 // A map outline is what operators have made of the cluster: its nodes, disks, settings and volume ids, and
-// the event of their latest action. It also has each volume's activated epoch and last scrub. A disk whose
-// earlier data a volume waits for appears with that data. Nodes persist the outline, so that it outlives the
-// controllers.
+// the event of their latest action. It also has each volume's activated epoch, last scrub and lost period. A
+// disk whose earlier data a volume waits for appears with that data. Nodes persist the outline, so that it
+// outlives the controllers.
 namespace twinstore {
 
 wire::MapUpdate make_map_outline(const ClusterMap& map);
@@ -29,6 +29,8 @@ std::vector<const wire::DiskInfo*> list_disks_ahead(const ClusterMap& map, const
 // Whether the outline's `lost_row` has a later scrub than the volume's row in `map`, and either has a
 // mismatch.
 bool is_scrub_ahead(const ClusterMap& map, const wire::VolumeInfo& lost_row);
+// Whether it has the lost period of a later salvage than that row.
+bool is_lost_period_ahead(const ClusterMap& map, const wire::VolumeInfo& lost_row);
 // Whether `outline` has the result of an action that the forced recovery in `recovery_revision` dropped.
 bool are_actions_ahead(const ClusterMap& map, const wire::MapUpdate& outline, Revision recovery_revision);
 

@@ -113,6 +113,7 @@ void merge_volume_states(const ClusterMap& map, const wire::MapUpdate& outline,
     // A merged fence may end the wait for the only copies of that epoch, whose loss needs `accept-loss`.
     row.set_activated_epoch(std::max(row.activated_epoch(), lost_row.activated_epoch()));
     if (is_scrub_ahead(map, lost_row)) *row.mutable_last_scrub() = lost_row.last_scrub();
+    if (is_lost_period_ahead(map, lost_row)) *row.mutable_lost_period() = lost_row.lost_period();
     forget_copies(reset_disks, row);
     if (row.SerializeAsString() != volume->SerializeAsString()) *update.add_volumes() = std::move(row);
   }

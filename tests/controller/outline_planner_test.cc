@@ -120,6 +120,35 @@ TEST(OutlinePlanner, MergesTheLatestScrubVerdict) {
   EXPECT_FALSE(is_outvoted(map.get_volume(1), 1));
 }
 
+TEST(OutlinePlanner, MergesTheLatestLostPeriod) {
+  wire::MapUpdate recovered = make_map_update(kMinGenerationGap, 5);
+  recovered.add_volumes()->set_id(1);
+  ClusterMap map = make_map(recovered);
+  wire::MapUpdate lost_map = make_map_update(9, 5);
+  lost_map.add_volumes()->set_id(1);
+  lost_map.mutable_volumes(0)->set_activated_epoch(3);
+  for (const uint64_t end_micros : {200, 400, 300}) {
+    const wire::MapUpdate previous_outline = make_map_outline(make_map(lost_map));
+    wire::LostPeriod& period = *lost_map.mutable_volumes(0)->mutable_lost_period();
+    period.set_start_micros(end_micros - 50);
+    period.set_end_micros(end_micros);
+    wire::MapUpdate delta;
+    delta.set_revision(9);
+    *delta.mutable_volumes() = lost_map.volumes();
+    EXPECT_TRUE(is_outline_outdated(previous_outline, make_map(lost_map), delta));
+    EXPECT_NE(compute_outline_digest(make_map_outline(make_map(lost_map))),
+              compute_outline_digest(previous_outline));
+    EXPECT_EQ(merge_outline(map, lost_map), end_micros != 300);
+    EXPECT_FALSE(merge_outline(map, lost_map));
+  }
+  EXPECT_EQ(map.get_volume(1).lost_period().start_micros(), 350);
+  EXPECT_EQ(map.get_volume(1).lost_period().end_micros(), 400);
+  // A later salvage has cleared the period.
+  recovered.mutable_volumes(0)->set_salvage_epoch(4);
+  map = make_map(recovered);
+  EXPECT_FALSE(merge_outline(map, lost_map));
+}
+
 TEST(OutlinePlanner, MergesFencesUnlessTheyCoverAWholeSite) {
   wire::MapUpdate recovered = make_map_update(kMinGenerationGap, 5);
   (*recovered.add_disks() = recovered.disks(0)).set_id(2);
