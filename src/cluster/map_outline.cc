@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/disk_history.h"
+#include "cluster/generation.h"
 
 namespace twinstore {
 namespace {
@@ -157,7 +158,15 @@ Revision find_recovery_lacking_outline(const ClusterMap& map, const wire::MapUpd
   const auto is_lost_in_finished_recovery = [&](const auto& entry) {
     return get_wildcard_revision(entry.second, recovery_revision) > outline.revision();
   };
-  if (std::ranges::any_of(map.get_disks(), is_lost_in_finished_recovery) ||
+  // Each recovery gives every volume a configuration, and a waiting volume's history has the preceding ones.
+  const auto has_config_of_finished_recovery = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.history(), [&](const wire::VolumeConfig& config) {
+      return config.revision() >= outline.revision() + kMinGenerationGap &&
+             config.revision() < recovery_revision;
+    });
+  };
+  if (std::ranges::any_of(map.get_all_volumes(), has_config_of_finished_recovery) ||
+      std::ranges::any_of(map.get_disks(), is_lost_in_finished_recovery) ||
       std::ranges::any_of(map.get_removed_disks(), is_lost_in_finished_recovery))
     return 0;
   const bool is_outline_ahead = are_actions_ahead(map, outline, recovery_revision) ||

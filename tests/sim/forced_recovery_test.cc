@@ -1,5 +1,6 @@
 // `controller recover` continues from South's map, although North has served under later revisions.
 #include "cluster/disk_history.h"
+#include "cluster/map_outline.h"
 #include "controller/etcd/recovered_map.h"
 #include "tests/sim/scenario_test.h"
 
@@ -398,6 +399,25 @@ TEST_P(ForcedRecoveryTest, ServesIfOnlyOneEvictedDiskGroupIsMissing) {
   base = get_cluster().get_map().make_complete_update();
   recover_controllers(list_other_nodes(north_member));
   EXPECT_TRUE(put_text("renewed"));
+}
+
+TEST_P(ForcedRecoveryTest, IgnoresAnOutlineThatPrecedesARecoveryWithoutDeclareLost) {
+  cut_power({north_member});
+  run_for(10s);
+  base = get_cluster().get_map().make_complete_update();
+  // Only the evicted node would have this outline, in which a member of volume 1 is declared lost.
+  wire::MapUpdate outline = make_map_outline(get_cluster().get_map());
+  outline.set_revision(base.revision() + 1);
+  for (wire::DiskInfo& disk : *outline.mutable_disks()) {
+    if (disk.id() == get_south_member()) disk.add_fenced_uuids(disk.uuid());
+  }
+  recover_controllers(list_other_nodes(north_member));
+  ASSERT_TRUE(put_text("renewed"));
+
+  ClusterMap second_recovery;
+  ASSERT_TRUE(second_recovery.apply(make_recovered_map(get_cluster().get_map(), {}, 4, 0)));
+  ASSERT_NE(find_disk_without_inventory(second_recovery), nullptr);
+  EXPECT_EQ(find_recovery_lacking_outline(second_recovery, outline), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ForcedRecoveryTest, testing::Range<uint64_t>(1, 5));
