@@ -110,14 +110,19 @@ bool HostedRecordVolume::may_be_outvoted(VolumeId volume) const {
     return scrub && is_same_scrub(*scrub, node.map.get_volume(volume).last_scrub());
   };
   return is_latest(scrub_before_verdict_) ||
-         (is_latest(scrub_before_digest_) &&
+         (is_latest(scrub_before_digest_) && !undecided_scrubs_.empty() &&
           !node.leases.has_excluded_verdicts(node.map.find_owner_node(volume), kComparedCopyLease));
 }
 
 void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& read) {
   const wire::ScrubResult& last_scrub = get_node().map.get_volume(read.volume()).last_scrub();
   if (read.is_outvoted()) scrub_before_verdict_ = last_scrub;
-  if (read.is_digest()) scrub_before_digest_ = last_scrub;
+  undecided_scrubs_.erase(read.passed_snapshot_id());
+  if (read.is_digest()) {
+    if (scrub_before_digest_ && !is_same_scrub(*scrub_before_digest_, last_scrub)) undecided_scrubs_.clear();
+    scrub_before_digest_ = last_scrub;
+    undecided_scrubs_.insert(read.snapshot_id());
+  }
   if ((is_suspended() || may_be_outvoted(read.volume())) && !read.is_digest())
     return send_scan_status(get_node(), sender, read, wire::ScanReadReply::STATUS_MISSING);
   serve_snapshot_read(get_node(), get_state(), sender, read);

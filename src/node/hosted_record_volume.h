@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "node/hosted_volume.h"
 #include "transaction/gap_filler.h"
 #include "transaction/read_only_owner.h"
@@ -74,6 +76,8 @@ class HostedRecordVolume final : public HostedVolume, private VolumeState::GapHa
   std::optional<wire::ScrubResult> scrub_before_verdict_;
   // The map's scrub result when this copy last sent a digest.
   std::optional<wire::ScrubResult> scrub_before_digest_;
+  // The snapshots that this copy has digested since that result, except those of scrubs that it passed.
+  std::set<SnapshotId> undecided_scrubs_;
   Lifetime lifetime_;
 };
 

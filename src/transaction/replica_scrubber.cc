@@ -238,16 +238,17 @@ void ReplicaScrubber::record_result() {
   }
   if (has_rebuilt_copy(volume) && has_absent_copy(context_.map, volume)) retain_verdicts(volume, result);
   if (!result.has_majority()) return;
-  for (const DiskId disk : result.mismatched_disks()) {
-    if (!scrub_->copies.contains(disk)) continue;
-    if (disk == volume.config().owner()) {
+  for (const auto& [disk, copy] : scrub_->copies) {
+    const bool has_passed = std::ranges::count(result.mismatched_disks(), disk) == 0;
+    if (!has_passed && disk == volume.config().owner()) {
       listener_(scrub_->volume, true);
     } else {
       unconfirmed_verdicts_.push_back({.volume = scrub_->volume,
                                        .disk = disk,
                                        .call_id = context_.runtime.generate_random() | 1,
                                        .send_time = context_.runtime.now(),
-                                       .expiry = context_.runtime.now() + kVerdictTimeout});
+                                       .expiry = context_.runtime.now() + kVerdictTimeout,
+                                       .passed_snapshot = has_passed ? scrub_->snapshot : 0});
     }
   }
 }
@@ -266,14 +267,17 @@ void ReplicaScrubber::send_verdicts() {
     read.set_volume(verdict.volume);
     read.set_disk(verdict.disk);
     read.set_call_id(verdict.call_id);
-    read.set_is_outvoted(true);
+    read.set_is_outvoted(verdict.passed_snapshot == 0);
+    read.set_passed_snapshot_id(verdict.passed_snapshot);
     context_.send_to_disk(verdict.disk, Lane::kData, std::move(message));
   }
 }
 
 void ReplicaScrubber::fill_heartbeat(wire::Heartbeat& heartbeat) const {
-  for (const Verdict& verdict : unconfirmed_verdicts_)
-    heartbeat.add_outvoted_nodes(context_.map.get_disk(verdict.disk).node());
+  for (const Verdict& verdict : unconfirmed_verdicts_) {
+    if (verdict.passed_snapshot == 0)
+      heartbeat.add_outvoted_nodes(context_.map.get_disk(verdict.disk).node());
+  }
 }
 
 void ReplicaScrubber::fill_report(wire::NodeReport& report) {
@@ -289,7 +293,8 @@ void ReplicaScrubber::fill_report(wire::NodeReport& report) {
   for (const auto& [id, result] : unrecorded_results_) {
     // An unreachable copy must not hide the finding.
     const auto is_awaited = [this, volume = id](const Verdict& verdict) {
-      return verdict.volume == volume && context_.runtime.now() < verdict.expiry;
+      return verdict.volume == volume && verdict.passed_snapshot == 0 &&
+             context_.runtime.now() < verdict.expiry;
     };
     if (std::ranges::any_of(unconfirmed_verdicts_, is_awaited)) continue;
     const auto existing = std::ranges::find(*report.mutable_volumes(), id, &wire::VolumeReport::id);

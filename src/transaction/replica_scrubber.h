@@ -56,14 +56,16 @@ class ReplicaScrubber {
     Time lease_renewal_time{};
   };
 
-  // A notice to an outvoted copy other than the owner. The result is reported once that copy has confirmed
-  // it, or at `expiry`.
+  // A notice to a compared copy, other than an outvoted owner. The result is reported once each outvoted copy
+  // has confirmed it, or at `expiry`.
   struct Verdict {
     VolumeId volume = 0;
     DiskId disk = 0;
     uint64_t call_id = 0;
     Time send_time{};
     Time expiry{};
+    // 0 if the copy is outvoted.
+    SnapshotId passed_snapshot = 0;
   };
 
   [[nodiscard]] bool is_due(const wire::VolumeInfo& volume) const;

@@ -3,6 +3,7 @@
 
 #include "sim/fault_injector.h"
 #include "tests/sim/scenario_test.h"
+#include "transaction/replica_scrubber.h"
 
 namespace twinstore::sim {
 namespace {
@@ -152,6 +153,38 @@ TEST_F(OutvotedMemberTest, AnswersNoScanIfNeitherTheVerdictNorTheMapReachesIt) {
   hold_messages(Message::kMapUpdate, {altered_disk_});
   ASSERT_TRUE(wait_until([&] { return is_mismatched(get_volume(), altered_disk_); }));
   EXPECT_EQ(scan_page().value().records(0).value().text(), "right");
+}
+
+using MatchingCopyTest = ScenarioTest;
+
+TEST_F(MatchingCopyTest, ServesAScanWithoutItsOwnerAfterAScrubThatNoQuorumRecorded) {
+  start_cluster({.nodes_per_site = 2, .groups_per_site = 2});
+  ASSERT_TRUE(put_text("right"));
+  Client& client = get_cluster().add_client(kSouth, {get_south_member()});
+  v1::ScanRequest request;
+  const auto scan_page = [&] {
+    return get_scenario().wait_for_call<v1::ScanResponse>(
+        [&](auto done) { client.scan(request, {.priority = WorkClass::kBatch}, done); });
+  };
+  request.set_prefix(kKey);
+  request.set_partition_count(1);
+  request.set_page_token(scan_page().value().partition_tokens(0));
+  request.clear_partition_count();
+  request.set_limit(1);
+  const auto digest_count = count_messages([](const Message& message) {
+    return message.scan_read().is_digest() && message.scan_read().volume() == 1;
+  });
+  cut_power({kFirstControllerId, kFirstControllerId + 1, kWitness});
+  ASSERT_TRUE(wait_until([&] { return *digest_count > 0; }));
+  run_for(2s);
+  cut_power({get_owner()});
+  // Each request renews the snapshot's lease.
+  for (Duration elapsed = 0s; elapsed <= kVerdictTimeout; elapsed += 5s) {
+    const Result<v1::ScanResponse> page = scan_page();
+    ASSERT_TRUE(page) << "page after " << elapsed / 1s << " s: " << page.error().message;
+    EXPECT_EQ(page->records(0).value().text(), "right");
+    run_for(5s);
+  }
 }
 
 TEST_F(OutvotedMemberTest, IsMarkedAlthoughItNeverConfirmsTheVerdict) {
