@@ -171,6 +171,11 @@ wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, 
   if (row.forced_recovery_revision() != 0) row.clear_is_salvage_tail_complete();
   row.clear_forced_recovery_revision();
   row.clear_lost_period();
+  if (!is_repeated) row.clear_presalvage_configs();
+  *row.add_history() = row.config();
+  for (const wire::VolumeConfig& config : row.history()) {
+    if (config.first_absent_version() != 0) *row.add_presalvage_configs() = config;
+  }
   row.clear_history();
   row.clear_stale();
   for (const DiskId other : copies) {

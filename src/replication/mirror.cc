@@ -32,15 +32,8 @@ uint64_t compute_first_absent_version(Replica& replica) {
 std::string make_discard_command(const wire::VolumeInfo& volume, Replica& replica) {
   const StateMachine& state = replica.get_state_machine();
   std::vector<uint64_t> versions;
-  for (const wire::VolumeConfig& config : volume.history()) {
-    if (config.first_absent_version() == 0) continue;
-    for (const LogEntry& entry : replica.get_unapplied()) {
-      if (entry.epoch >= config.epoch()) break;
-      std::ranges::copy_if(state.list_versions(decode_entry_body(*entry.payload).command),
-                           std::back_inserter(versions),
-                           [&](uint64_t version) { return version >= config.first_absent_version(); });
-    }
-  }
+  for (const LogEntry& entry : replica.get_unapplied())
+    collect_absent_versions(volume.history(), state, entry, versions);
   if (versions.empty()) return {};
   TWINSTORE_PROBE("mirror.discard_absent_records");
   return state.make_discard_command(versions);

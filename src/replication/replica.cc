@@ -166,7 +166,8 @@ void Replica::apply_committed() {
     cells_.set_exact(applied_.index >= get_consistent_index());
     applied_ = {entry.epoch, entry.index};
     const std::string_view command = decode_entry_body(*entry.payload).command;
-    entry.epoch < header_.salvage().epoch() ? apply_salvaged(command) : state_machine_.apply(command, cells_);
+    entry.epoch < header_.salvage().epoch() ? apply_salvaged(entry, command)
+                                            : state_machine_.apply(command, cells_);
   }
   if (cells_.get_buffered_bytes() + applied_record_bytes_ >=
       std::max(kCheckpointBytes, kCellBytesPerHeaderByte * header_bytes_))
@@ -331,15 +332,21 @@ void Replica::finish_staging() {
   disk_.store.flush(lifetime_.bind([this] { --volatile_repair_count_; }));
 }
 
-void Replica::start_salvage(wire::Lineage lineage, Epoch epoch) {
+void Replica::start_salvage(wire::Lineage lineage, const wire::VolumeInfo& volume) {
+  const Epoch epoch = volume.salvage_epoch();
+  presalvage_configs_ = volume.presalvage_configs();
   adopt_lineage(std::move(lineage));
   if (header_.salvage().epoch() != epoch) header_.clear_salvage();
   header_.mutable_salvage()->set_epoch(epoch);
 }
 
-void Replica::apply_salvaged(std::string_view command) {
+void Replica::apply_salvaged(const LogEntry& entry, std::string_view command) {
   const uint64_t previous_version = state_machine_.get_max_version();
   state_machine_.apply(command, cells_);
+  std::vector<uint64_t> absent_versions;
+  collect_absent_versions(presalvage_configs_, state_machine_, entry, absent_versions);
+  if (!absent_versions.empty())
+    state_machine_.apply(state_machine_.make_discard_command(absent_versions), cells_);
   const uint64_t version = state_machine_.get_max_version();
   if (header_.salvage().has_lost_period() && header_.salvage().lost_period().end_micros() == 0 &&
       version > previous_version) {

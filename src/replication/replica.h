@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "replication/absent_records.h"
 #include "replication/cell_buffer.h"
 #include "replication/context.h"
 #include "replication/lineage.h"
@@ -77,8 +78,8 @@ class Replica {
   // Replaces the base with the snapshot, whose last chunk is durable.
   void finish_staging();
 
-  // Adopts `lineage` for a salvage that ends in `epoch`.
-  void start_salvage(wire::Lineage lineage, Epoch epoch);
+  // Adopts `lineage` for the salvage that `volume` describes.
+  void start_salvage(wire::Lineage lineage, const wire::VolumeInfo& volume);
   // See StateMachine::try_fill_gap().
   bool try_fill_gap(const GapEnd& end);
   // Copies a cell of another base or of an unfinished snapshot over this base.
@@ -96,7 +97,7 @@ class Replica {
  private:
   void add_contiguous(LogEntry entry);
   void apply_committed();
-  void apply_salvaged(std::string_view command);
+  void apply_salvaged(const LogEntry& entry, std::string_view command);
   void open_lost_period();
   void load_entries();
   void discard_staging();
@@ -136,6 +137,7 @@ class Replica {
   int volatile_repair_count_ = 0;
   // Received since the staging's position was last flushed.
   size_t unflushed_chunk_bytes_ = 0;
+  VolumeConfigs presalvage_configs_;
 
   LogIndex checkpoint_index_ = 0;
   size_t header_bytes_ = 0;

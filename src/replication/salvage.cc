@@ -18,7 +18,7 @@ Salvage::Salvage(const NodeContext& context, Replica& replica, GapFetcher& fetch
                  const std::map<DiskId, wire::SealReply>& replies, const wire::Lineage& lineage)
     : context_(context), replica_(replica), fetcher_(fetcher), replies_(replies) {
   TWINSTORE_PROBE("recovery.salvage_copy");
-  replica_.start_salvage(lineage, context_.map.get_volume(replica_.get_volume()).salvage_epoch());
+  replica_.start_salvage(lineage, context_.map.get_volume(replica_.get_volume()));
 }
 
 bool Salvage::is_lost(DiskId disk) const {

@@ -57,22 +57,6 @@ class OutvotedCopyTest : public ScenarioTest {
     EXPECT_FALSE(record) << record->value().text();
   }
 
-  Result<v1::ChangeResponse> accept_loss() {
-    Client& client = get_cluster().add_client(kNorth);
-    v1::AcceptLossRequest request;
-    request.add_volumes(1);
-    const auto send_request = [&] {
-      return get_scenario().wait_for_call<v1::ChangeResponse>(
-          [&](auto done) { client.call_admin<v1::ChangeResponse>("AcceptLoss", request, {}, done); });
-    };
-    request.set_is_dry_run(true);
-    Result<v1::ChangeResponse> evidence = send_request();
-    if (!evidence) return evidence;
-    request.set_is_dry_run(false);
-    request.set_confirmation_code(evidence->confirmation_code());
-    return send_request();
-  }
-
   DiskId altered_disk_ = 0;
   DiskId sibling_disk_ = 0;
 };

@@ -110,6 +110,22 @@ bool ScenarioTest::declare_disk_lost(DiskId disk) {
       .has_value();
 }
 
+Result<v1::ChangeResponse> ScenarioTest::accept_loss() {
+  Client& client = get_cluster().add_client(kNorth);
+  v1::AcceptLossRequest request;
+  request.add_volumes(1);
+  const auto send_request = [&] {
+    return get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { client.call_admin<v1::ChangeResponse>("AcceptLoss", request, {}, done); });
+  };
+  request.set_is_dry_run(true);
+  Result<v1::ChangeResponse> evidence = send_request();
+  if (!evidence) return evidence;
+  request.set_is_dry_run(false);
+  request.set_confirmation_code(evidence->confirmation_code());
+  return send_request();
+}
+
 std::shared_ptr<const int> ScenarioTest::count_messages(std::function<bool(const Message&)> selector) {
   const auto count = std::make_shared<int>(0);
   get_network().add_observer([count, selector = std::move(selector)](PeerId, PeerId, const Message& message) {

@@ -74,6 +74,8 @@ class ScenarioTest : public testing::Test {
   void restart(const std::vector<PeerId>& peers);
   // For a disk that is up, this concerns the data that it lost when it was emptied, damaged or rolled back.
   [[nodiscard]] bool declare_disk_lost(DiskId disk);
+  // For volume 1.
+  Result<v1::ChangeResponse> accept_loss();
   // Counts the messages sent from now on that `selector` accepts.
   std::shared_ptr<const int> count_messages(std::function<bool(const Message&)> selector);
 

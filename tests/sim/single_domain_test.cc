@@ -179,6 +179,44 @@ TEST_F(SingleDomainTest, L17ReturningDisksDiscardARecordThatTheLastCopyLacked) {
       snapshot.snapshot_version());
 }
 
+TEST_F(SingleDomainTest, L17SalvageDiscardsARecordThatTheLastCopyLacked) {
+  ASSERT_TRUE(put_text("old"));
+  run_for(2s);
+  const NodeId coordinator = 7 - survivor_;
+  const FaultId fault =
+      hold_selected_messages([log = get_commit_log(coordinator), this](const Message& message) {
+        return message.append().volume() == log && message.append().disk() == survivor_;
+      });
+  const PendingCommit unacknowledged = start_commit(make_put("unacknowledged", kKey, "new"), coordinator);
+  run_for(100ms);
+  ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put("later", "south/a", "x"), former_owner_))));
+  run_for(1500ms);
+  fail_other_disks(survivor_);
+  ASSERT_FALSE(wait_for_commit(unacknowledged));
+  ASSERT_TRUE(open_partitions());
+
+  get_cluster().get_disk(survivor_).fail();
+  run_for(2s);
+  get_network().remove_fault(fault);
+  end_without_recovery();
+  // The invariants do not allow for a salvage.
+  ASSERT_EQ(get_scenario().get_world().get_violation(), std::nullopt);
+  get_scenario().get_world().ignore_violations();
+  cut_power(list_other_nodes(survivor_));
+  for (const DiskId disk : list_other_nodes(survivor_)) {
+    get_cluster().get_disk(disk).heal();
+    DiskImage image = get_cluster().get_disk(disk).get_image();
+    image.uuid += "-repaired";
+    get_cluster().get_disk(disk).restore_image(image);
+    get_cluster().start(disk);
+  }
+  run_for(10s);
+  for (const DiskId disk : {1, 2, 3, 4}) ASSERT_TRUE(declare_disk_lost(disk));
+  run_for(10s);
+  ASSERT_TRUE(accept_loss());
+  EXPECT_EQ(read_value().text(), "old");
+}
+
 TEST_F(SingleDomainTest, L17SnapshotWaitsUntilTheMapHasTheEndOfEveryCommitLog) {
   ASSERT_TRUE(put_text("x"));
   run_for(2s);
