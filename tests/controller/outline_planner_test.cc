@@ -1,5 +1,6 @@
 #include "controller/outline_planner.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/disk_history.h"
@@ -147,6 +148,20 @@ TEST(OutlinePlanner, MergesTheLatestLostPeriod) {
   recovered.mutable_volumes(0)->set_salvage_epoch(4);
   map = make_map(recovered);
   EXPECT_FALSE(merge_outline(map, lost_map));
+}
+
+// Known issue: the commit log's next owner then commits records that a snapshot has omitted (L17).
+TEST(OutlinePlanner, MergeIsExpectedToDropTheFirstAbsentVersion) {
+  ClusterMap map = make_map(make_map_update(kMinGenerationGap, 5));
+  wire::MapUpdate lost_map = make_map_update(9, 5);
+  wire::VolumeInfo& log = *lost_map.add_volumes();
+  log.set_id(kFirstCommitLogId);
+  log.set_home_node(1);
+  log.mutable_config()->set_first_absent_version(100);
+  ASSERT_TRUE(merge_outline(map, lost_map));
+  const bool has_first_absent_version =
+      map.get_volume(kFirstCommitLogId).DebugString().find("first_absent_version: 100") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_first_absent_version), "has_first_absent_version");
 }
 
 TEST(OutlinePlanner, MergesFencesUnlessTheyCoverAWholeSite) {
