@@ -197,14 +197,18 @@ auto* find_copy(auto& chain, const wire::StoredOutcome& outcome) {
   return slot == chain.slots.end() ? nullptr : &slot->outcome;
 }
 
+bool has_mutation_in_keyspace(const v1::CommitRequest& request, std::string_view keyspace) {
+  return std::ranges::any_of(request.mutations(), [&](const v1::Mutation& mutation) {
+    return get_keyspace_name(mutation.key()) == keyspace;
+  });
+}
+
 // Whether `outcome` is stored in a keyspace that `request` mutates.
 bool is_in_mutated_keyspace(const v1::CommitRequest& request, const std::vector<OutcomeChain>& chains,
                             const wire::StoredOutcome& outcome) {
   return std::ranges::any_of(chains, [&](const OutcomeChain& chain) {
-    const auto is_in_keyspace = [&](const v1::Mutation& mutation) {
-      return get_keyspace_name(mutation.key()) == get_keyspace_name(chain.query.key);
-    };
-    return find_copy(chain, outcome) != nullptr && std::ranges::any_of(request.mutations(), is_in_keyspace);
+    return find_copy(chain, outcome) != nullptr &&
+           has_mutation_in_keyspace(request, get_keyspace_name(chain.query.key));
   });
 }
 
@@ -430,7 +434,9 @@ const SourceBackups& RestoreGuard::get_source_backups(const std::string& keyspac
   return entry->second;
 }
 
-std::vector<OutcomeChain> RestoreGuard::combine_absences(std::vector<OutcomeChain> chains) {
+std::vector<OutcomeChain> RestoreGuard::combine_absences(std::vector<OutcomeChain> chains,
+                                                         const v1::CommitRequest* request,
+                                                         const wire::TransactionPlan* plan) {
   if (map_.get_settings().restores().empty()) return chains;
   const ClusterIdentity cluster = get_cluster_identity(map_.get_settings());
   const auto combine_copies = [&](wire::StoredOutcome& outcome) {
@@ -443,15 +449,38 @@ std::vector<OutcomeChain> RestoreGuard::combine_absences(std::vector<OutcomeChai
         copy_keyspaces.insert(get_keyspace_name(chain.query.key));
       }
     }
-    if (get_origin_cluster(outcome, cluster) == cluster) return;
+    const ClusterIdentity origin = get_origin_cluster(outcome, cluster);
+    if (origin == cluster) return;
     SourceBackups other_backups;
     SourceBackups compared_backups;
+    const bool has_same_keys =
+        plan != nullptr &&
+        (is_outcome_of(*plan, outcome) || outcome.writes().keys_hash() == plan->writes().keys_hash());
+    // They may have brought records of a keyspace that the commit mutated, but not its outcome.
+    std::set<SourceBackup> suspect_backups;
     for (const wire::KeyspaceInfo& keyspace : map_.get_settings().keyspaces()) {
       SourceBackups backups = get_source_backups(keyspace.name());
       if (copy_keyspaces.contains(keyspace.name())) {
+        compared_backups.all.merge(backups.all);
         compared_backups.finished.merge(backups.finished);
-      } else {
-        other_backups.all.merge(backups.all);
+        compared_backups.compared.merge(backups.compared);
+        continue;
+      }
+      other_backups.all.merge(backups.all);
+      if (has_same_keys) {
+        if (has_mutation_in_keyspace(*request, keyspace.name())) suspect_backups.merge(backups.finished);
+      } else if (plan != nullptr && mutates_keyspace(outcome, keyspace.name() + '/')) {
+        suspect_backups.merge(backups.compared);
+      }
+    }
+    const auto follows_commit = [&](const SourceBackup& backup) {
+      return backup.cluster == origin && backup.version >= outcome.response().version();
+    };
+    // A copy without a mark says nothing about a backup that release 0.2.0 restored, unless no other backup
+    // can have brought that copy.
+    if (has_same_keys || std::ranges::count_if(compared_backups.all, follows_commit) > 1) {
+      for (const SourceBackup& backup : suspect_backups) {
+        if (!compared_backups.compared.contains(backup)) compared_backups.finished.erase(backup);
       }
     }
     add_uncertain_backups(outcome, cluster, other_backups, compared_backups);
@@ -608,9 +637,9 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
         if (pending->refusal && !chains->front().slots.empty() &&
             get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
           return run_in_slot(pending, 0);
-        const std::vector<OutcomeChain> related =
-            hide_commits_of_failed_round(pending->context, pending->request, plan,
-                                         hide_unrelated_outcomes(plan, combine_absences(*chains)));
+        const std::vector<OutcomeChain> related = hide_commits_of_failed_round(
+            pending->context, pending->request, plan,
+            hide_unrelated_outcomes(plan, combine_absences(*chains, &pending->request, &plan)));
         const Verdict verdict =
             judge_commit(get_history(), pending->context, pending->request, plan, related);
         if (const wire::StoredOutcome* failure =

@@ -53,8 +53,10 @@ class RestoreGuard {
   const SourceBackups& get_source_backups(const std::string& keyspace);
   // A restore marks only the copies of an outcome in its own keyspaces. Gives each copy in `chains` the marks
   // of all, and marks the backups of the keyspaces in which `chains` has no copy of another cluster's
-  // outcome.
-  std::vector<OutcomeChain> combine_absences(std::vector<OutcomeChain> chains);
+  // outcome. `request` and its `plan` are null for a lookup.
+  std::vector<OutcomeChain> combine_absences(std::vector<OutcomeChain> chains,
+                                             const v1::CommitRequest* request = nullptr,
+                                             const wire::TransactionPlan* plan = nullptr);
   // Fails while a restore of `key` has yet to store its backup's outcomes.
   Result<> check_outcomes_restored(const std::string& transaction_id, const std::string& key);
   // Fails if an unfinished restore forbids `request` to run now.

@@ -243,6 +243,41 @@ TEST_F(DiscardedCommitTest, EachKeyspaceHasOneOfTheBackups) {
   check_resends();
 }
 
+TEST_F(DiscardedCommitTest, EarlierReleaseRestoredBothBackupsInOneKeyspace) {
+  // Without records_absences, restore_backup() behaves like release 0.2.0.
+  other_.records_absences = false;
+  other_.restore_backup(discarded_backup_, "north/");
+  other_.restore_backup(surviving_backup_, "north/z");
+  for (const bool records_absences : {false, true}) {
+    other_.records_absences = records_absences;
+    other_.restore_backup(surviving_backup_, "south/");
+    EXPECT_EQ(get_error_code(other_.commit(transfer_)), ErrorCode::kFailedPrecondition);
+  }
+  v1::CommitRequest rerun = make_request("transfer", {"north/b"});
+  rerun.set_round_number(1);
+  rerun.set_resend_may_change_conditions(true);
+  EXPECT_EQ(get_error_code(other_.commit(rerun)), ErrorCode::kFailedPrecondition);
+  check_resends();
+}
+
+TEST_F(RestoreGuardTest, RestoresOfBothReleasesKeepAnIntactCommit) {
+  const v1::CommitRequest transfer = make_request("transfer", {"north/b", "south/b"});
+  ASSERT_TRUE(cluster_.commit(payment_) && cluster_.commit(transfer));
+  const auto backup = cluster_.create_backup();
+  other_.restore_backup(backup, "");
+  v1::CommitRequest rerun = make_request("payment", {"north/c"});
+  rerun.set_round_number(1);
+  rerun.set_resend_may_change_conditions(true);
+  rerun.add_conditions()->set_key("south/c");
+  EXPECT_EQ(get_error_code(other_.commit(rerun)), ErrorCode::kAlreadyExists);
+  other_.records_absences = true;
+  other_.restore_backup(backup, "south/");
+  EXPECT_TRUE(other_.commit(payment_) && other_.commit(transfer));
+  for (const char* key : {"north/b", "south/b"})
+    EXPECT_EQ(other_.get_transaction("transfer", key).value().outcome(), v1::OUTCOME_COMMITTED);
+  EXPECT_EQ(other_.execution_count, 0);
+}
+
 TEST_F(DiscardedCommitTest, LaterBackupArrivesThroughAnotherCluster) {
   RestoreModel intermediate({"intermediate", 3}, 3 * kFirstVersion);
   intermediate.restore_backup(surviving_backup_, "");
