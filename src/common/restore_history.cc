@@ -30,6 +30,14 @@ bool is_in_history(const RestoreEntry& entry, const ClusterIdentity& cluster) {
   return entry.cluster == cluster && !entry.is_discarded && !entry.restore.is_summary();
 }
 
+// A backup with a lower version may lack the outcomes of `restore`, and confirms no write through its source.
+Timestamp get_outcomes_version(const v1::Restore& restore) {
+  // Release 0.2.0 recorded no outcomes_version. If its restore is unfinished, a later list may still give it
+  // any end_version.
+  return std::max(restore.begin_version(),
+                  is_generated_restore_id(restore.id()) ? restore.outcomes_version() : restore.end_version());
+}
+
 // One history of a cluster. A rollback to a copy starts another.
 struct Branch {
   const ClusterIdentity& cluster;
@@ -199,8 +207,13 @@ class WriteTracer {
 
     // The record is either the source's or the existing one.
     const WriteState existing = trace_write(get_previous_branch(entry), restore.begin_version(), index);
-    if (existing == source || (existing == kInEffect && !may_overwrite(restore))) return {existing, existing};
+    if (existing == kInEffect && !may_overwrite(restore)) return {existing, existing};
     if (contains_key(restore.kept_keys())) return {existing, existing};
+    if (existing == source) {
+      // See get_outcomes_version().
+      if (source == kInEffect && !is_generated_restore_id(restore.id())) return {.after = source};
+      return {source, source};
+    }
     // A record that was neither written nor kept equals the source's.
     if (contains_key(restore.written_keys()) || (restore.has_kept_keys() && source == kInEffect))
       return {.after = existing == kUncertain && source == kReverted ? kUncertain : source};
@@ -298,9 +311,8 @@ SourceBackups RestoreHistory::list_source_backups(
     BranchCursor cursor(branch);
     for (const RestoreEntry& entry : std::views::reverse(entries_)) {
       const v1::Restore& restore = entry.restore;
-      if (!cursor.visit_entry(entry) ||
-          std::max(restore.begin_version(), restore.outcomes_version()) > version ||
-          entry.source.id.empty() || !entry.range.overlaps_keyspace(keyspace) || !is_included(restore))
+      if (!cursor.visit_entry(entry) || get_outcomes_version(restore) > version || entry.source.id.empty() ||
+          !entry.range.overlaps_keyspace(keyspace) || !is_included(restore))
         continue;
       const SourceBackup backup{entry.source, restore.source_version()};
       const bool is_finished =

@@ -177,6 +177,41 @@ TEST(ConcurrentRestoreTest, BackupBringsAnUnfinishedRestoreOnlyOnceItsOutcomesAr
   EXPECT_FALSE(brings_imported_backup(without_outcomes));
 }
 
+TEST(ConcurrentRestoreTest, MomentWithinARestoreOfAnEarlierReleaseMarksNoOutcome) {
+  RestoreModel source({"source", 1}, kFirstVersion);
+  const v1::CommitRequest request = make_put("payment", kKeys[0]);
+  ASSERT_TRUE(source.commit(request));
+  RestoreModel upgraded({"upgraded", 2}, 2 * kFirstVersion);
+  RestoreModel::Backup moment;
+  upgraded.interleave_read = [&] { moment = upgraded.create_backup(); };
+  upgraded.restore_backup(source.create_backup(), kKeys[0]);
+  // A segment lists the restores as of its end.
+  *moment.description.mutable_source_restores() = upgraded.get_settings().restores();
+  SteppedRestore(upgraded, moment, kKeys[1]).run_remaining_steps();
+  EXPECT_TRUE(upgraded.commit(request));
+  SteppedRestore(upgraded, moment, kKeys[0]).run_remaining_steps();
+  EXPECT_FALSE(upgraded.commit(request));
+  EXPECT_EQ(upgraded.execution_count, 0);
+}
+
+TEST(ConcurrentRestoreTest, BackupBeforeTheLastCallOfAnEarlierReleaseBringsItsRestore) {
+  RestoreModel source({"source", 1}, kFirstVersion);
+  const auto copy = source.create_copy();
+  const v1::CommitRequest request = make_put("payment", kKeys[0]);
+  ASSERT_TRUE(source.commit(request));
+  RestoreModel third({"third", 3}, 3 * kFirstVersion);
+  SteppedRestore(third, source.create_backup(), kKeys[0]).run_remaining_steps();
+  source.roll_back(copy);
+  RestoreModel released({"released", 2}, 2 * kFirstVersion);
+  released.restore_backup(source.create_backup(), kKeys[0]);
+  auto before_finish_call = released.create_backup();
+  before_finish_call.description.mutable_source_restores(0)->clear_end_version();
+  SteppedRestore(third, before_finish_call, kKeys[0]).run_remaining_steps();
+  // This adds the end_version, and compares no outcome of kKeyspace.
+  third.restore_backup(released.create_backup(), "south/");
+  EXPECT_FALSE(third.commit(request));
+}
+
 TEST(ConcurrentRestoreTest, SummarizedRestoreStillReplacesAPausedOne) {
   RestoreModel cluster({"source", 1}, kFirstVersion);
   const auto backup = cluster.create_backup();

@@ -199,6 +199,21 @@ TEST_F(RestoreGuardTest, ExpiredOutcomeLooksLikeADiscardedOne) {
     EXPECT_EQ(get_error_code(other_.commit(request)), ErrorCode::kFailedPrecondition);
 }
 
+TEST_F(RestoreGuardTest, MomentWithinARestoreOfAnEarlierReleaseConfirmsNoDiscardedDelete) {
+  const v1::CommitRequest deletion = make_request("deletion", {"-north/a"});
+  ASSERT_TRUE(cluster_.commit(payment_));
+  const auto copy = cluster_.create_copy();
+  ASSERT_TRUE(cluster_.commit(deletion));
+  other_.restore_backup(cluster_.create_backup(), "");
+  cluster_.roll_back(copy);
+  other_.restore_backup(cluster_.create_backup(), "", true);
+  auto moment = other_.create_backup();
+  moment.description.set_source_version(other_.get_settings().restores(1).end_version() - 1);
+  other_.records_absences = true;
+  other_.restore_backup(moment, "");
+  EXPECT_EQ(get_error_code(other_.commit(deletion)), ErrorCode::kFailedPrecondition);
+}
+
 // `cluster_` has a backup with `transfer_`, and a later one from after a rollback that discarded it.
 class DiscardedCommitTest : public RestoreGuardTest {
  protected:
