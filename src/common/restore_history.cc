@@ -38,6 +38,16 @@ Timestamp get_outcomes_version(const v1::Restore& restore) {
                   is_generated_restore_id(restore.id()) ? restore.outcomes_version() : restore.end_version());
 }
 
+// Whether `restore` began after the loss that `absence` indicates.
+bool follows_loss(const v1::Restore& restore, const wire::OutcomeAbsence& absence) {
+  if (restore.begin_version() >= absence.begin_version()) return true;
+  // It may also have been running when the restore that found the absence began. A rollback to before the
+  // commit would have discarded it, and a later accept-loss marks it, except in release 0.2.0.
+  return absence.source_version() < restore.begin_version() &&
+         absence.begin_version() <= restore.end_version() && is_generated_restore_id(restore.id()) &&
+         !restore.precedes_accepted_loss();
+}
+
 // One history of a cluster. A rollback to a copy starts another.
 struct Branch {
   const ClusterIdentity& cluster;
@@ -115,9 +125,8 @@ class WriteTracer {
       return WriteState::kUncertain;
     if (!is_certain && (!is_local || write_.version <= begin_version)) return WriteState::kUncertain;
     const WriteState state = trace_latest_restore(is_local, count, version);
-    return state == WriteState::kInEffect && is_local && may_be_lost(begin_version, version)
-               ? WriteState::kUncertain
-               : state;
+    return state == WriteState::kInEffect && is_local && may_be_lost(count, version) ? WriteState::kUncertain
+                                                                                     : state;
   }
 
  private:
@@ -143,10 +152,12 @@ class WriteTracer {
     return {0, true};
   }
 
-  // Whether the write's cluster may have lost it after `begin_version` and before `version`.
-  [[nodiscard]] bool may_be_lost(Timestamp begin_version, Timestamp version) const {
+  // Whether the write's cluster may have lost it after the last of the first `count` entries and before
+  // `version`.
+  [[nodiscard]] bool may_be_lost(size_t count, Timestamp version) const {
     return std::ranges::any_of(*write_.absences, [&](const wire::OutcomeAbsence& absence) {
-      return absence.source_version() < version && begin_version < absence.begin_version();
+      return absence.source_version() < version &&
+             (count == 0 || !follows_loss(entries_[count - 1]->restore, absence));
     });
   }
 

@@ -32,8 +32,11 @@ class RestoreLog {
         if (!entry.is_discarded || entry.restore.end_version() != UINT64_MAX)
           extend_summary(entry, entry.restore.end_version());
       } else if (known != entries_.end()) {
+        const bool precedes_loss =
+            known->restore.precedes_accepted_loss() || entry.restore.precedes_accepted_loss();
         if (known->cluster != cluster_ || known->is_discarded || !has_own_entries_)
           update_restore(known->restore, entry.restore);
+        known->restore.set_precedes_accepted_loss(precedes_loss);
       } else if (summary == entries_.end() ||
                  entry.restore.begin_version() >= summary->restore.end_version()) {
         entries_.push_back(std::move(entry));
@@ -195,6 +198,12 @@ Result<> record_restore(wire::ClusterSettings& settings, v1::Restore restore) {
           {.restore = restore, .cluster = cluster, .source = source, .range = KeyRange::from_bounds(restore)})
       .and_then([&] { return log.limit_size(get_expiry_timestamp(settings)); })
       .map([&] { *settings.mutable_restores() = log.encode_entries(); });
+}
+
+void record_accepted_loss(wire::ClusterSettings& settings) {
+  for (v1::Restore& restore : *settings.mutable_restores()) {
+    if (restore.cluster_id().empty()) restore.set_precedes_accepted_loss(true);
+  }
 }
 
 }  // namespace twinstore

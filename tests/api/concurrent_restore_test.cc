@@ -133,6 +133,33 @@ TEST(ConcurrentRestoreTest, OutcomeIsNotMarkedForTheBackupThatBringsIt) {
   EXPECT_EQ(cluster.execution_count, 1);
 }
 
+TEST(ConcurrentRestoreTest, EarlierOfTwoRestoresRepairsARollbackUnlessALossFollows) {
+  for (const bool has_loss : {false, true}) {
+    RestoreModel cluster({"source", 1}, kFirstVersion);
+    const auto copy = cluster.create_copy();
+    const v1::CommitRequest request = make_put("payment", kKeys[0]);
+    const v1::CommitRequest unrestored = make_put("unrestored", kKeys[2]);
+    ASSERT_TRUE(cluster.commit(request) && cluster.commit(unrestored));
+    const auto backup = cluster.create_backup();
+    cluster.roll_back(copy);
+    SteppedRestore first(cluster, backup, kKeys[0]);
+    SteppedRestore second(cluster, backup, kKeys[1]);
+    if (!has_loss) second.run_remaining_steps();
+    first.run_remaining_steps();
+    RestoreModel other({"other", 2}, 2 * kFirstVersion);
+    other.restore_backup(cluster.create_backup(), "south/");
+    if (has_loss) {
+      cluster.state = {};
+      record_accepted_loss(cluster.get_settings());
+      second.run_remaining_steps();
+    }
+    SteppedRestore(other, cluster.create_backup(), kKeys[0]).run_remaining_steps();
+    for (RestoreModel* target : {&cluster, &other}) EXPECT_EQ(target->commit(request).has_value(), !has_loss);
+    EXPECT_FALSE(cluster.commit(unrestored));
+    EXPECT_EQ(cluster.execution_count + other.execution_count, 2);
+  }
+}
+
 TEST(ConcurrentRestoreTest, BackupThatAnEarlierReleaseRestoredIsStillCompared) {
   RestoreModel source({"source", 1}, kFirstVersion);
   const auto copy = source.create_copy();
@@ -257,6 +284,12 @@ class ConcurrentRestoreScenario {
     }
   }
 
+  // Restores of one backup must not refuse a discarded commit whose write they brought back.
+  void keep_one_backup() {
+    backups_ = {backups_[draw_index(backups_.size())]};
+    discarded_versions_.clear();
+  }
+
   void run_step() {
     const size_t action = draw_index(20);
     if (action < 3 || restores_.empty()) {
@@ -304,17 +337,22 @@ class ConcurrentRestoreScenario {
   std::list<SteppedRestore> restores_;
 };
 
-TEST(ConcurrentRestoreTest, LookupsMatchTheAncestryInAnyOrderOfSteps) {
+void run_concurrent_scenarios(bool has_one_backup) {
   for (uint32_t seed = 0; seed < 1000; ++seed) {
     ConcurrentRestoreScenario scenario(seed);
     scenario.create_backups();
+    if (has_one_backup) scenario.keep_one_backup();
     for (int step = 0; step < 100; ++step) {
       scenario.run_step();
       scenario.check_lookups();
-      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
+      ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed << ", step " << step;
     }
   }
 }
+
+TEST(ConcurrentRestoreTest, LookupsMatchTheAncestryInAnyOrderOfSteps) { run_concurrent_scenarios(false); }
+
+TEST(ConcurrentRestoreTest, RestoresOfOneBackupRefuseNoRestoredCommit) { run_concurrent_scenarios(true); }
 
 }  // namespace
 }  // namespace twinstore
