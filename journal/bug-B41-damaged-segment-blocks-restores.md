@@ -11,4 +11,5 @@ Model-written.
 | Rejected | Treating a damaged segment as lost: the periods would depend on the probes, and a restore would silently choose an older moment. |
 | Test | `DamagedSegmentFailsOnlyTheMomentsThatNeedIt`. |
 | Cost | One more read per restore. A probe reads through a run of damaged segments. |
-| Remains | `follow` does not start while the newest segment is damaged. An I/O error in a probe still fails the search, because it may be transient. Both errors name the segment, and deleting it ends them. |
+| Same mistake | `follow` did not start while the newest segment was damaged. It now renames such segments, and continues as after their loss. A new feed was rejected, because it leaves a gap until the next base. `test_follower_replaces_damaged_newest_segments` shows it. |
+| Remains | An I/O error in a probe still fails the search, because it may be transient. The error names the segment, and deleting it ends the error. |

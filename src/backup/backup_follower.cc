@@ -88,7 +88,7 @@ class BackupFollower {
     if (!catalog.repository_id().empty()) {
       if (Result<> reloaded = repository_.reload_catalog(); !reloaded) return reloaded;
       if (catalog.cluster_id() == routes->cluster_id() && catalog.prefix() == options_.prefix)
-        return expire_bases_after_last_segment().and_then([&] { return read_last_segment(); });
+        return find_continuation();
       return make_error(ErrorCode::kInvalidArgument,
                         "{} holds the backup of prefix {} of cluster {}; choose another location",
                         repository_.get_location(), quote_text(catalog.prefix()), catalog.cluster_id());
@@ -135,6 +135,19 @@ class BackupFollower {
   [[nodiscard]] bool needs_restart() const { return needs_restart_; }
 
  private:
+  // Continues after the last undamaged segment. The feed repeats the changes of the damaged ones after it.
+  Result<> find_continuation() {
+    while (true) {
+      segment_index_ = 0;
+      Result<> read = expire_bases_after_last_segment().and_then([&] { return read_last_segment(); });
+      if (read || read.error().code != ErrorCode::kDataLoss || segment_index_ == 0) return read;
+      const Result<std::string> name = repository_.quarantine_segment(segment_index_ - 1);
+      if (!name) return make_error(name.error().code, "{}; {}", read.error().message, name.error().message);
+      observer_.report_notice(fmt::format("{}. It was renamed to {}.", read.error().message, *name));
+      first_usable_segment_ = 0;
+    }
+  }
+
   // It must be durable before the next segment is written, which hides the loss.
   Result<> expire_bases_after_last_segment() {
     wire::RepositoryCatalog catalog = repository_.get_catalog();

@@ -196,6 +196,21 @@ Result<> Repository::remove_segment(uint64_t index) const {
       [&](const PinnedStore& pinned) { return pinned.store->remove_object(get_segment_name(index)); });
 }
 
+Result<std::string> Repository::quarantine_segment(uint64_t index) const {
+  const Result<PinnedStore> pinned = pin_store();
+  if (!pinned) return tl::unexpected(pinned.error());
+  const std::string name = get_segment_name(index);
+  const Result<std::string> object = pinned->store->read_object(name);
+  if (!object) return tl::unexpected(object.error());
+  if (decode_message<wire::ChangeSegment>(name, *object))
+    return make_error(ErrorCode::kUnavailable, "{}/{} has changed since it was read", location_, name);
+  const std::string new_name =
+      fmt::format("damaged-{:010}-{:016x}", index, XXH64(object->data(), object->size(), 0));
+  return pinned->store->create_object(new_name, *object)
+      .and_then([&] { return pinned->store->remove_object(name); })
+      .map([&] { return std::string(new_name); });
+}
+
 Result<IndexSet> Repository::list_segments(uint64_t first) const {
   return list_indexes(kSegmentPrefix, first, get_segment_name);
 }

@@ -50,6 +50,9 @@ class Repository {
   [[nodiscard]] Result<wire::ChangeSegment> read_segment(uint64_t index) const;
   [[nodiscard]] Result<> create_segment(uint64_t index, const wire::ChangeSegment& segment) const;
   [[nodiscard]] Result<> remove_segment(uint64_t index) const;
+  // Moves the segment to a name that nothing reads, and returns that name. Fails unless it is damaged, and
+  // for all but one of concurrent callers.
+  [[nodiscard]] Result<std::string> quarantine_segment(uint64_t index) const;
   // The stored segments from the index `first` on.
   [[nodiscard]] Result<IndexSet> list_segments(uint64_t first) const;
   // Fails with kDataLoss if a segment between the oldest base and the last segment or base is missing.

@@ -59,6 +59,32 @@ class RepositoryFaultTest(BackupTestCase):
     def test_all_segments_lost(self) -> None:
         self.check_restore_after_lost_segments("all", lambda _: 0)
 
+    def test_follower_replaces_damaged_newest_segments(self) -> None:
+        key = "north/damaged/ledger"
+        arguments = "damaged north/damaged/ --name damaged"
+        follower = self.start_follower(arguments)
+        self.wait_for_backup("damaged")
+        intact_paths = set(self.directory.glob("damaged/changes-*/*[0-9]"))
+        versions = []
+        for _ in range(2):
+            versions.append(self.client.commit([Add(key, 1)]).version)
+            self.wait_for_backup("damaged", versions[-1])
+        self.stop_follower(follower)
+        damaged_objects = set()
+        for path in set(self.directory.glob("damaged/changes-*/*[0-9]")) - intact_paths:
+            path.write_bytes(path.read_bytes()[:-1])
+            damaged_objects.add(path.read_bytes())
+
+        follower = self.start_follower(arguments)
+        versions.append(self.client.commit([Add(key, 1)]).version)
+        self.wait_for_backup("damaged", versions[-1])
+        self.stop_follower(follower)
+        self.assertEqual({path.read_bytes() for path in self.directory.glob("damaged/damaged-*")}, damaged_objects)
+        self.run_backup("verify damaged")
+        for count, version in enumerate(versions, 1):
+            self.run_backup(f"restore damaged --at {version} --into south --existing replace")
+            self.assertEqual(self.scan_values("south/damaged/"), {"south/damaged/ledger": count})
+
     def test_undo_after_a_gap_reverts_the_later_part_of_a_job(self) -> None:
         key = "north/gap/ledger"
         versions: list[int] = []
