@@ -10,4 +10,5 @@ Model-written.
 | Fix | Before its first write, such a restore creates a marker in the repository, and checks that its moment still exists. The follower retains marked moments for up to 30 days. A finished restore removes the markers of its cluster whose keys it covers. |
 | Test | `test_retention_keeps_the_moment_of_a_restore_into_another_cluster`. |
 | Cost | The follower lists the markers at each check and before a deletion. An abandoned restore delays expiry. |
-| Remains | A restore that cannot write to the repository only prints a warning. A marker that appears between the follower's last listing and its write of the catalog is missed. Either restore fails with an error if its moment expires. |
+| Same mistake | A marker that appeared between the follower's last listing and its write of the catalog was missed. The follower now lists the markers after that write too, and reverts it. `ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision` shows it. |
+| Remains | A restore that cannot write to the repository has no way to reach the follower, and only prints a warning. It fails with an error if its moment expires. So does a restore into the follower's cluster, which has no marker, if that happens before a segment lists it. |

@@ -345,12 +345,16 @@ class BackupFollower {
     return write_catalog(catalog);
   }
 
-  [[nodiscard]] Result<Timestamp> compute_retained_version() const {
-    const Timestamp retention = options_.retention / 1us;
+  [[nodiscard]] Timestamp get_retention_end() const {
     // A base whose feed expired before it reached the base's version must not replace an older one.
     // Neither the cluster's clocks nor this machine's can shorten the retention alone.
-    const Timestamp end =
-        std::min<Timestamp>(restorable_version_, std::chrono::system_clock::now().time_since_epoch() / 1us);
+    return std::min<Timestamp>(restorable_version_,
+                               std::chrono::system_clock::now().time_since_epoch() / 1us);
+  }
+
+  [[nodiscard]] Result<Timestamp> compute_retained_version() const {
+    const Timestamp retention = options_.retention / 1us;
+    const Timestamp end = get_retention_end();
     const Timestamp oldest_version = get_retained_version(repository_.get_catalog(), pending_.restores(),
                                                           end - std::min(end, retention), end);
     return read_marked_version(repository_, oldest_version, end);
@@ -369,18 +373,23 @@ class BackupFollower {
   }
 
   Result<> start_deletion_if_due() {
-    wire::RepositoryCatalog catalog = repository_.get_catalog();
+    const wire::RepositoryCatalog& catalog = repository_.get_catalog();
     // A check in progress would take the deleted objects for lost ones.
     if (check_.valid() || catalog.bases().empty()) return {};
     // A restore may have begun since the check.
     const Result<Timestamp> retained_version = expiry_version_ == 0 ? 0 : compute_retained_version();
     if (!retained_version) return tl::unexpected(retained_version.error());
-    if (expire_bases(catalog, expiry_version_ <= *retained_version ? expiry_version_ : 0)) {
-      if (Result<> written = write_catalog(catalog); !written) return written;
+    const Timestamp oldest_version = expiry_version_ <= *retained_version ? expiry_version_ : 0;
+    if (Result<> stored = store_expiry(repository_, oldest_version, get_retention_end()); !stored) {
+      needs_restart_ = true;
+      return stored;
     }
-    if (!catalog.expired_bases().empty())
-      deletion_ = std::async(std::launch::async, delete_expired_objects, std::cref(repository_), catalog);
-    return {};
+    if (catalog.expired_bases().empty()) return {};
+    // An earlier store_expiry() may have been interrupted.
+    return has_marker_before_bases(repository_, catalog, get_retention_end()).map([&](bool is_marked) {
+      if (!is_marked)
+        deletion_ = std::async(std::launch::async, delete_expired_objects, std::cref(repository_), catalog);
+    });
   }
 
   Result<> send_report(CallOptions call_options) {

@@ -97,6 +97,26 @@ bool expire_bases(wire::RepositoryCatalog& catalog, Timestamp oldest_version) {
   return bases.size() != base_count;
 }
 
+Result<bool> has_marker_before_bases(const Repository& repository, const wire::RepositoryCatalog& catalog,
+                                     Timestamp current_version) {
+  const Timestamp first_version = catalog.bases().empty() ? 0 : catalog.bases(0).version();
+  return read_marked_version(repository, first_version, current_version).map([&](Timestamp version) {
+    return version < first_version;
+  });
+}
+
+Result<> store_expiry(Repository& repository, Timestamp oldest_version, Timestamp current_version) {
+  wire::RepositoryCatalog retained = repository.get_catalog();
+  // No marker needs an incomplete base.
+  const bool has_replaced_base = expire_bases(retained, 0);
+  wire::RepositoryCatalog catalog = retained;
+  if (!expire_bases(catalog, oldest_version))
+    return has_replaced_base ? repository.write_catalog(retained) : Result<>();
+  return repository.write_catalog(catalog)
+      .and_then([&] { return has_marker_before_bases(repository, catalog, current_version); })
+      .and_then([&](bool is_marked) { return is_marked ? repository.write_catalog(retained) : Result<>(); });
+}
+
 Result<> delete_expired_objects(const Repository& repository, const wire::RepositoryCatalog& catalog) {
   for (const RepositoryBase& base : catalog.expired_bases()) {
     for (int partition = 0; partition < base.partitions_size(); ++partition) {

@@ -31,6 +31,15 @@ bool expire_bases_after(wire::RepositoryCatalog& catalog, uint64_t segment_end);
 // that a later base has replaced. The newest complete base always stays. Returns whether any moved.
 bool expire_bases(wire::RepositoryCatalog& catalog, Timestamp oldest_version);
 
+// Whether a marker needs a version before the first base of `catalog`. A command creates its marker before it
+// reads the catalog, so once `catalog` is stored, a false result permits delete_expired_objects().
+Result<bool> has_marker_before_bases(const Repository& repository, const wire::RepositoryCatalog& catalog,
+                                     Timestamp current_version);
+
+// Stores the result of expire_bases(), and reverts it if a marker then needs an expired base. Call
+// reload_catalog() after a failure.
+Result<> store_expiry(Repository& repository, Timestamp oldest_version, Timestamp current_version);
+
 // Deletes the chunks of the expired bases, and the segments before the first base. It may be repeated.
 Result<> delete_expired_objects(const Repository& repository, const wire::RepositoryCatalog& catalog);
 

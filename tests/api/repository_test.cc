@@ -213,6 +213,22 @@ TEST_F(RepositoryTest, BaseThatLostAChunkReplacesNoEarlierOne) {
   EXPECT_EQ(find_expiry_version(repository, catalog, 3), 0);
 }
 
+TEST_F(RepositoryTest, ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+  add_segments(repository, 0, 7);
+  ASSERT_EQ(read_marked_version(repository, 4, 6), 4);
+  const RestoreMarker marker{.source_version = 2, .begin_micros = 6};
+  ASSERT_TRUE(repository.create_marker(marker, {}));
+  ASSERT_TRUE(store_expiry(repository, 4, 6));
+  EXPECT_TRUE(repository.get_catalog().expired_bases().empty());
+  EXPECT_TRUE(find_timeline(open_repository(), 2));
+
+  ASSERT_TRUE(repository.remove_marker(marker) && repository.create_marker({4, 6}, {}));
+  ASSERT_TRUE(store_expiry(repository, 4, 6));
+  EXPECT_EQ(open_repository().get_catalog().expired_bases_size(), 1);
+}
+
 TEST(RetentionTest, RestoreRetainsItsSourceUntilItIsFinishedOrAbandoned) {
   constexpr Timestamp kDay = 86'400'000'000;
   google::protobuf::RepeatedPtrField<v1::Restore> restores;
