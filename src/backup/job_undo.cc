@@ -7,6 +7,7 @@
 #include <span>
 
 #include "backup/base_reader.h"
+#include "backup/retention.h"
 #include "common/keys.h"
 #include "common/text.h"
 #include "twinstore/wire/outcome.pb.h"
@@ -46,6 +47,8 @@ class JobUndo {
     if (!undone && last_commit_version_ != 0) undone.error().code = ErrorCode::kUnknown;
     return undone;
   }
+
+  [[nodiscard]] bool has_sent_commit() const { return has_sent_commit_; }
 
  private:
   using ChangeHandler = std::function<Result<>(const v1::Change&)>;
@@ -333,6 +336,7 @@ class JobUndo {
   Result<> commit_plans(std::vector<UndoPlan> plans) {
     while (!plans.empty() && fence_version_ != 0) {
       const v1::CommitRequest request = make_request(plans);
+      has_sent_commit_ = true;
       const Result<v1::CommitResponse> response = retry_while_busy(
           [&] { return client_.commit(request, options_.call_options); }, [](const Error&) { return true; });
       // An add is invalid if the record now holds text, or if it overflows.
@@ -385,6 +389,7 @@ class JobUndo {
   // The history has every change up to this version.
   Timestamp history_version_ = 0;
   Timestamp last_commit_version_ = 0;
+  bool has_sent_commit_ = false;
   // The plans take account of every undo in the batch's keyspace up to `fence_version_`. That is 0 once
   // another undo has committed there, which leaves the keyspace to the next pass.
   std::string fenced_keyspace_;
@@ -395,9 +400,48 @@ class JobUndo {
   size_t batch_bytes_ = 0;
 };
 
+// A dry run predicts a later undo, so it retains nothing, and starts again without what has expired.
+Result<> preview_undo(BlockingClient& client, Repository& repository, const UndoOptions& options,
+                      const UndoHandler& handle_key) {
+  std::vector<std::pair<std::string, UndoResult>> results;
+  const UndoHandler add_result = [&](const std::string& key, UndoResult result) {
+    results.emplace_back(key, result);
+  };
+  Result<> planned = JobUndo(client, repository, options, add_result).run();
+  while (!planned && repository.reload_after_expiry()) {
+    results.clear();
+    planned = JobUndo(client, repository, options, add_result).run();
+  }
+  for (const auto& [key, result] : results) handle_key(key, result);
+  return planned;
+}
+
+// A marker stops expiry until this undo, or a later one of the same job, has ended.
+Result<> run_marked_undo(BlockingClient& client, Repository& repository, const UndoOptions& options,
+                         const UndoHandler& handle_key) {
+  // To remove_ended_markers(), all undos are one cluster, whose keys are transaction ids.
+  v1::Restore description;
+  description.set_cluster_id("undo:");
+  description.set_prefix(options.id_prefix);
+  description.set_begin_version(std::chrono::system_clock::now().time_since_epoch() / 1us);
+  const RestoreMarker marker{.source_version = 0, .begin_micros = description.begin_version()};
+  const Result<> created = repository.create_marker(marker, description);
+  if (!created)
+    options.report_notice(created.error().message + "\nThe undo fails if a follower deletes what it reads.");
+  JobUndo undo(client, repository, options, handle_key);
+  Result<> undone = repository.reload_catalog().and_then([&] { return undo.run(); });
+  // A partial undo needs the same objects to continue.
+  if (!created || (!undone && undo.has_sent_commit())) return undone;
+  if (const Result<> removed =
+          undone ? remove_ended_markers(repository, description) : repository.remove_marker(marker);
+      !removed)
+    options.report_notice("The undo's marker remains: " + removed.error().message);
+  return undone;
+}
+
 }  // namespace
 
-Result<> undo_job(BlockingClient& client, const Repository& repository, const UndoOptions& options,
+Result<> undo_job(BlockingClient& client, Repository& repository, const UndoOptions& options,
                   const UndoHandler& handle_key) {
   if (options.id_prefix.empty() || options.id_prefix.size() > kMaxJobIdPrefixBytes) {
     return make_error(ErrorCode::kInvalidArgument, "ID_PREFIX has {} bytes; expected 1 to {}",
@@ -408,7 +452,8 @@ Result<> undo_job(BlockingClient& client, const Repository& repository, const Un
   if (routes->cluster_id() != repository.get_catalog().cluster_id())
     return make_error(ErrorCode::kInvalidArgument, "{} is the backup of another cluster",
                       repository.get_location());
-  return JobUndo(client, repository, options, handle_key).run();
+  return options.is_dry_run ? preview_undo(client, repository, options, handle_key)
+                            : run_marked_undo(client, repository, options, handle_key);
 }
 
 }  // namespace twinstore

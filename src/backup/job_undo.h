@@ -14,6 +14,7 @@ struct UndoOptions {
   bool is_dry_run = false;
   std::filesystem::path work_directory;
   CallOptions call_options;
+  std::function<void(const std::string&)> report_notice;
 };
 
 // Called once per key that the job wrote.
@@ -21,7 +22,7 @@ using UndoHandler = std::function<void(const std::string& key, UndoResult)>;
 
 // Reverts the job's writes record by record, in new transactions. Its adds are subtracted, which keeps later
 // adds. Repeating the call continues it.
-Result<> undo_job(BlockingClient& client, const Repository& repository, const UndoOptions& options,
+Result<> undo_job(BlockingClient& client, Repository& repository, const UndoOptions& options,
                   const UndoHandler& handle_key);
 
 }  // namespace twinstore

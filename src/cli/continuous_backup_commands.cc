@@ -130,7 +130,7 @@ Result<int> run_history(const Arguments& arguments) {
 }
 
 Result<int> run_undo(const Arguments& arguments, const ClientArguments& client_arguments) {
-  const Result<Repository> repository = arguments.open_existing();
+  Result<Repository> repository = arguments.open_existing();
   if (!repository) return tl::unexpected(repository.error());
   const auto client = client_arguments.create_client({});
   if (!client) return tl::unexpected(client.error());
@@ -149,11 +149,11 @@ Result<int> run_undo(const Arguments& arguments, const ClientArguments& client_a
     audit_transfer(**client, v1::AuditTransferRequest::KIND_UNDO, "transactions " + arguments.subject);
     exit_on_termination(kAdvice);
   }
-  const Result<> undone =
-      undo_job(**client, *repository,
-               {arguments.subject, arguments.after_version.value_or(0), arguments.is_dry_run,
-                arguments.work_directory, client_arguments.get_call_options()},
-               print_key);
+  const Result<> undone = undo_job(
+      **client, *repository,
+      {arguments.subject, arguments.after_version.value_or(0), arguments.is_dry_run, arguments.work_directory,
+       client_arguments.get_call_options(), make_backup_observer().report_notice},
+      print_key);
   if (!undone && (arguments.is_dry_run || (counts[0] == 0 && !is_outcome_unknown(undone.error()))))
     return tl::unexpected(undone.error());
   if (!undone) {

@@ -1,0 +1,76 @@
+"""Commands that read a continuous backup while its follower deletes expired objects."""
+
+import contextlib
+import os
+import subprocess
+import unittest
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from backup_test_case import BackupTestCase, wait_until
+from twinstore import Add
+
+
+class RetentionTest(BackupTestCase):
+    def write_two_bases(self, name: str) -> None:
+        """Between the bases, transaction `name`-old adds 1 to north/`name`/old."""
+        arguments = f"{name} north/{name}/ --name {name}"
+        follower = self.start_follower(arguments)
+        self.wait_for_backup(name)
+        version = self.client.commit([Add(f"north/{name}/old", 1)], transaction_id=f"{name}-old").version
+        self.wait_for_backup(name, version)
+        self.stop_follower(follower)
+        command = f"twinstore backup follow {arguments} --base-interval-days 0 --key-file key"
+        with subprocess.Popen(
+            [*command.split(), "--config", self.config_path], cwd=self.directory, stderr=subprocess.PIPE, text=True
+        ) as process:
+            next(line for line in process.stderr or () if "finished a base" in line)
+            process.kill()
+
+    @contextlib.contextmanager
+    def pause_during_expiry(self, name: str, line: str) -> Iterator[Future[str]]:
+        """Blocks the backup command `line` in its read of segment 1, and starts a follower without retention."""
+        path = self.directory / name / "changes-000000/0000000001"
+        segment = path.read_bytes()
+        path.unlink()
+        os.mkfifo(path)
+        with ThreadPoolExecutor() as executor:
+            output = executor.submit(self.run_backup, line)
+            with path.open("wb") as fifo:
+                path.unlink()
+                path.write_bytes(segment)
+                self.start_follower(f"{name} north/{name}/ --name {name} --retention-days 0")
+                yield output
+                fifo.write(segment)
+
+    def wait_for_expiry(self, name: str) -> None:
+        wait_until(lambda: not (self.directory / name / "base-0000000001").exists(), "the first base is deleted")
+
+    def test_history_skips_an_expired_base(self) -> None:
+        self.write_two_bases("history")
+        with self.pause_during_expiry("history", "history history north/history/old") as output:
+            self.wait_for_expiry("history")
+        self.assertEqual([line.split("\t")[1:] for line in output.result().splitlines()], [["(earlier)", "1"]])
+
+    def test_dry_run_of_an_undo_skips_an_expired_base(self) -> None:
+        self.write_two_bases("preview")
+        with self.pause_during_expiry("preview", "undo preview preview- --dry-run") as output:
+            self.wait_for_expiry("preview")
+            self.client.commit([Add("north/preview/new", 1)], transaction_id="preview-new")
+        self.assertIn('revertible\t"north/preview/new"', output.result())
+        self.assertNotIn("north/preview/old", output.result())
+
+    def test_undo_delays_expiry_until_it_ends(self) -> None:
+        self.write_two_bases("undo")
+        self.assertIn("no transaction", self.run_backup("undo undo absent-", exit_code=1))
+        # The follower checks for expired bases every 5 s, and writes a segment every 2 s at most.
+        index = int(max(self.directory.glob("undo/changes-*/*[0-9]")).name) + 10
+        with self.pause_during_expiry("undo", "undo undo undo-old --json") as output:
+            wait_until((self.directory / f"undo/changes-000000/{index:010}").exists, f"segment {index} exists")
+        self.assertIn('"result":"reverted"', output.result())
+        self.assertEqual(self.scan_values("north/undo/"), {})
+        self.wait_for_expiry("undo")
+
+
+if __name__ == "__main__":
+    unittest.main()
