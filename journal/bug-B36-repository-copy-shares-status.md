@@ -11,4 +11,5 @@ Model-written.
 | Rejected | Including the host name or the inode: they can change at each start, and each start would then use up one of the 16 rows. |
 | Test | `test_copy_of_a_repository_has_its_own_status`. |
 | Cost | After a repository has moved, its former row needs `backup forget`. |
-| Remains | Copies with the same name and the same path or URL, on different machines or S3 endpoints, share a row. |
+| Same mistake | The hash lacked the S3 endpoint, and a follower of 0.2.0, which reports no id, updated another repository's row. It now gets the row `NAME-v020`. `test_s3_backup.py` and `test_follower_without_a_repository_id_has_its_own_status` show both. A new endpoint URL, or a return of one follower to 0.2.0, now needs `backup forget`. |
+| Remains | Directories with the same name and path on different machines share a row, and so do two followers of 0.2.0. |

@@ -29,6 +29,11 @@ class DirectoryObjectStore final : public ObjectStore {
     if (descriptor_ >= 0) close(descriptor_);
   }
 
+  [[nodiscard]] std::string get_address() const override {
+    std::error_code error;
+    return (fs::absolute(location_, error) / "").lexically_normal();
+  }
+
   Result<> create_location() override { return ensure_directory(location_); }
 
   Result<std::unique_ptr<ObjectStore>> pin_location() override {

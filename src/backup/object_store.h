@@ -15,6 +15,9 @@ class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
+  // The absolute path or URL. It ends with '/'.
+  [[nodiscard]] virtual std::string get_address() const = 0;
+
   // Creates the location if it is missing. No other method does.
   virtual Result<> create_location() = 0;
   // Returns a store whose calls all reach what is at the location now, whatever is mounted there later.

@@ -132,11 +132,7 @@ Result<> Repository::load_catalog(std::string object) {
 
 std::string Repository::make_status_id() const {
   if (id_.empty()) return {};
-  std::error_code error;
-  const std::filesystem::path path = location_.starts_with(kS3Scheme)
-                                         ? std::filesystem::path(location_)
-                                         : std::filesystem::absolute(location_, error);
-  const std::string text = id_ + (path / "").lexically_normal().string();
+  const std::string text = id_ + store_->get_address();
   return fmt::format("{:016x}", XXH64(text.data(), text.size(), 0));
 }
 

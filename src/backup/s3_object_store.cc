@@ -86,6 +86,8 @@ class S3ObjectStore final : public ObjectStore {
  public:
   explicit S3ObjectStore(S3Settings settings) : settings_(std::move(settings)) {}
 
+  [[nodiscard]] std::string get_address() const override { return settings_.base_url; }
+
   Result<> create_location() override { return {}; }
 
   Result<std::unique_ptr<ObjectStore>> pin_location() override {

@@ -11,14 +11,21 @@ namespace {
 constexpr int kMaxBackupCount = 16;
 constexpr size_t kNameSuffixBytes = 8;
 
+// Release 0.2.0 reports no repository id.
+constexpr std::string_view kReleasedNameSuffix = "v020";
+
+std::string add_name_suffix(std::string_view name, std::string_view suffix) {
+  return fmt::format("{}-{}", name.substr(0, kMaxNameBytes - kNameSuffixBytes - 1),
+                     suffix.substr(0, kNameSuffixBytes));
+}
+
 // The name of the row that `request` adds or updates.
 std::string select_backup_name(const google::protobuf::RepeatedPtrField<v1::ContinuousBackup>& backups,
                                const v1::ReportBackupRequest& request) {
   const std::string& id = request.repository_id();
-  if (id.empty()) return request.name();
-  std::string suffixed_name =
-      fmt::format("{}-{}", request.name().substr(0, kMaxNameBytes - kNameSuffixBytes - 1),
-                  id.substr(0, kNameSuffixBytes));
+  // The follower has yet to create its repository.
+  if (id.empty() && request.is_stalled()) return request.name();
+  std::string suffixed_name = add_name_suffix(request.name(), id.empty() ? kReleasedNameSuffix : id);
   const bool needs_suffix = std::ranges::any_of(backups, [&](const v1::ContinuousBackup& backup) {
     if (backup.repository_id() == id) return backup.name() == suffixed_name;
     return backup.name() == request.name() && !backup.repository_id().empty();
@@ -38,7 +45,14 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   AdminChange change;
   auto& backups = *(*change.update.mutable_settings() = map.get_settings()).mutable_backups();
   const std::string name = select_backup_name(backups, request);
-  const auto found = std::ranges::find(backups, name, &v1::ContinuousBackup::name);
+  auto found = std::ranges::find(backups, name, &v1::ContinuousBackup::name);
+  // An upgraded follower takes over its row.
+  if (found == backups.end() && !request.repository_id().empty()) {
+    found = std::ranges::find_if(backups, [&](const v1::ContinuousBackup& backup) {
+      return backup.repository_id().empty() &&
+             backup.name() == add_name_suffix(request.name(), kReleasedNameSuffix);
+    });
+  }
   const bool is_new = found == backups.end();
   if (is_new && backups.size() >= kMaxBackupCount) {
     return make_error(ErrorCode::kFailedPrecondition, "the cluster has {} continuous backups, its limit",

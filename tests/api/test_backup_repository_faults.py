@@ -191,6 +191,25 @@ class RepositoryFaultTest(BackupTestCase):
         self.assertEqual(follow_until_current("duplicate"), [False, True])
         self.assertEqual(follow_until_current("./original/"), [True, False])
 
+    def test_follower_without_a_repository_id_has_its_own_status(self) -> None:
+        def list_versions() -> dict[str, int]:
+            backups = self.client.call_admin("GetStatus").get("backups", [])
+            return {row["name"]: int(row["restorableVersion"]) for row in backups if row["name"].startswith("mixed")}
+
+        def report_version(repository_id: str, version: int) -> dict[str, int]:
+            report = {"name": "mixed", "repositoryId": repository_id, "restorableVersion": version}
+            self.client.call_admin("ReportBackup", report)
+            wait_until(lambda: version in list_versions().values(), f"the status has version {version}")
+            return list_versions()
+
+        self.assertEqual(report_version("", 1), {"mixed": 1})
+        self.assertEqual(report_version("original", 2), {"mixed": 2})
+        for version in (3, 4):
+            self.assertEqual(report_version("", version), {"mixed": 2, "mixed-v020": version})
+        self.assertEqual(report_version("upgraded", 5), {"mixed": 2, "mixed-upgraded": 5})
+        for name in ("mixed", "mixed-upgraded"):
+            self.client.call_admin("ForgetBackup", {"name": name})
+
     def test_backups_with_one_name_have_a_status_each(self) -> None:
         def list_versions() -> list[int]:
             backups = self.client.call_admin("GetStatus")["backups"]

@@ -32,7 +32,7 @@ def make_environment(endpoint: str) -> dict[str, str]:
         "AWS_ENDPOINT_URL": endpoint,
         "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID,
         "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY,
-        "no_proxy": "127.0.0.1",
+        "no_proxy": "127.0.0.1,localhost",
     }
 
 
@@ -92,6 +92,13 @@ class S3BackupTest(BackupTestCase):
         follower = self.start_follower(f"{location} --base-interval-days 0 --retention-days 0")
         wait_until(lambda: (self.list_periods(location) or [(0, 0)])[0][0] > last_version, "old bases have expired")
         self.assertIsNone(follower.poll())
+
+        # Another endpoint may hold a copy under the same bucket and path.
+        self.stop_follower(follower)
+        endpoint = os.environ["AWS_ENDPOINT_URL"].replace("127.0.0.1", "localhost")
+        with mock.patch.dict(os.environ, {"AWS_ENDPOINT_URL": endpoint}):
+            self.start_follower(location)
+        wait_until(lambda: len(self.client.call_admin("GetStatus")["backups"]) == 2, "each endpoint has a status")
 
         self.assertIn("holds no continuous backup", self.run_backup("list s3://backups/other", 1))
         self.assertIn("NoSuchBucket", self.run_backup("list s3://missing", 1))
