@@ -10,6 +10,6 @@ Model-written. Found by a model that tested the clients.
 
 **Rejected.** Retrying a batch after a timeout: its first attempt may have committed, and a restore needs the version of every batch.
 
-**Tests.** `ImportSucceedsOnAnUplinkThatCannotCarryAllBatchesWithinTheTimeout`.
+**Tests.** `ImportSucceedsOnAnUplinkThatCannotCarryAllBatchesWithinTheTimeout`, which also covers the records of a restore, and `RestoreSucceedsOnAnUplinkThatCannotCarryAllBatchesWithinTheTimeout` for its outcomes.
 
 **Cost.** About six round trips until an import has its full concurrency.

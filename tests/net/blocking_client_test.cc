@@ -10,6 +10,7 @@
 
 #include "client/backup.h"
 #include "client/importer.h"
+#include "client/restore_session.h"
 #include "net/http_server.h"
 #include "tests/net/cluster_fixture.h"
 
@@ -66,6 +67,7 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
       };
     }
     return [this, target = head.target](const std::string& body, const HttpResponder& respond) {
+      uploaded_bytes += body.size();
       uplink_idle_time =
           std::max(uplink_idle_time, loop.now()) + upload_time_per_byte.load() * std::ssize(body);
       loop.schedule(uplink_idle_time - loop.now(),
@@ -97,6 +99,7 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
   // All requests share one modelled uplink.
   std::atomic<Duration> upload_time_per_byte{};
   Time uplink_idle_time{};
+  std::atomic<size_t> uploaded_bytes = 0;
   ClientConfig config;
   std::unique_ptr<HttpServer> server;
   std::unique_ptr<BlockingClient> client;
@@ -174,6 +177,33 @@ TEST_F(BlockingClientTest, ImportSucceedsOnAnUplinkThatCannotCarryAllBatchesWith
   const Result<> finished = importer.finish_import();
   ASSERT_TRUE(finished) << finished.error().message;
   EXPECT_EQ(importer.get_counts().written_count, kRowCount);
+}
+
+TEST_F(BlockingClientTest, RestoreSucceedsOnAnUplinkThatCannotCarryAllBatchesWithinTheTimeout) {
+  // The outcomes take 15 s to upload.
+  constexpr uint64_t kOutcomeCount = 5000;
+  upload_time_per_byte = 3us;
+  wire::StoredOutcome outcome;
+  outcome.mutable_error()->resize(1000, 'x');
+  const auto read_outcomes = [&](const RestoreSource::RecordHandler& handle_record) {
+    Result<> handled;
+    for (uint64_t index = 0; handled && index < kOutcomeCount; ++index) {
+      v1::Record record;
+      record.set_key(fmt::format("#{:04}", index));
+      record.mutable_value()->set_data(outcome.SerializeAsString());
+      handled = handle_record(record);
+    }
+    return handled;
+  };
+  v1::Restore restore;
+  restore.set_source_cluster_id("source");
+  RestoreSession session(*client, {.timeout = 9s}, restore);
+  const Result<> restored = session.begin_restore().and_then(
+      [&] { return session.restore_outcomes("north", read_outcomes, true); });
+  EXPECT_TRUE(restored) << restored.error().message;
+  EXPECT_GT(uploaded_bytes, kOutcomeCount * outcome.error().size());
+  // A batch that times out is sent again.
+  EXPECT_LT(uploaded_bytes, kOutcomeCount * outcome.error().size() * 11 / 10);
 }
 
 TEST(TransferWindowTest, WaitingCallsShareTheTimeoutOfTheCallInFlight) {
