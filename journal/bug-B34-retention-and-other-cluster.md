@@ -11,4 +11,5 @@ Model-written.
 | Test | `test_retention_keeps_the_moment_of_a_restore_into_another_cluster`. |
 | Cost | The follower lists the markers at each check and before a deletion. An abandoned restore delays expiry. |
 | Same mistake | A marker that appeared between the follower's last listing and its write of the catalog was missed. The follower now lists the markers after that write too, and reverts it. `ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision` shows it. |
-| Remains | A restore that cannot write to the repository has no way to reach the follower, and only prints a warning. It fails with an error if its moment expires. So does a restore into the follower's cluster, which has no marker, if that happens before a segment lists it. |
+| Same mistake | A restore into the follower's cluster was unprotected until a segment listed it, and could stay unfinished. It now writes a marker that lasts an hour, and checks its moment. `test_restore_does_not_begin_after_its_moment_has_expired` shows it. |
+| Remains | A restore that cannot write to the repository has no way to reach the follower, and only prints a warning. It fails with an error if its moment expires. |

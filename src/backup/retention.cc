@@ -8,6 +8,7 @@ namespace {
 
 // An unfinished restore that began longer ago counts as abandoned.
 constexpr Duration kMaxRestoreDuration = 30 * 24h;
+constexpr Duration kShortMarkerLifetime = 1h;
 
 bool is_abandoned(Timestamp begin_version, Timestamp current_version) {
   return begin_version + kMaxRestoreDuration / 1us <= current_version;
@@ -43,6 +44,10 @@ Result<Timestamp> read_marked_version(const Repository& repository, Timestamp ol
     }
     return oldest_version;
   });
+}
+
+Timestamp get_short_marker_time(Timestamp current_version) {
+  return current_version - (kMaxRestoreDuration - kShortMarkerLifetime) / 1us;
 }
 
 Result<> remove_ended_markers(const Repository& repository, const v1::Restore& restore) {

@@ -14,6 +14,10 @@ Timestamp get_retained_version(const wire::RepositoryCatalog& catalog,
 Result<Timestamp> read_marked_version(const Repository& repository, Timestamp oldest_version,
                                       Timestamp current_version);
 
+// The begin_micros of a marker that counts as abandoned soon after `current_version`. A restore into the
+// follower's cluster needs one only until a segment lists it.
+Timestamp get_short_marker_time(Timestamp current_version);
+
 // Removes the markers of `restore`, which has finished, and of the restores that it ends. It needs its key
 // range, its cluster, and its marker's time as begin_version.
 Result<> remove_ended_markers(const Repository& repository, const v1::Restore& restore);

@@ -108,30 +108,31 @@ Result<RestoreSource> open_source(const BackupArguments& arguments, std::optiona
       });
 }
 
-// Makes the follower retain the moment of a restore into another cluster. Returns the marker's contents, or
-// nothing if it created none.
+// Makes the follower retain the moment of a restore. Returns the marker's contents, or nothing if it created
+// none.
 Result<std::optional<v1::Restore>> retain_moment(BlockingClient& client, CallOptions options,
                                                  const BackupArguments& arguments, v1::Restore restore) {
   const Result<ClusterIdentity> cluster = identify_clusters(client, options, restore);
   if (!cluster) return tl::unexpected(cluster.error());
-  // A restore under other keys names no source, and gets a marker in any cluster.
-  if (get_source_cluster(restore, *cluster) == *cluster) return std::nullopt;
-  Result<Repository> repository = arguments.open_existing();
+  // A restore under other keys names no source, and counts as one into another cluster.
+  const bool is_own_backup = get_source_cluster(restore, *cluster) == *cluster;
+  Result<Repository> repository = Repository::open_existing(arguments.location, arguments.key_file);
   if (!repository) return tl::unexpected(repository.error());
   restore.clear_source_restores();
   restore.set_cluster_id(cluster->id);
   restore.set_creation_micros(cluster->creation_micros);
-  restore.set_begin_version(std::chrono::system_clock::now().time_since_epoch() / 1us);
+  const Timestamp now = std::chrono::system_clock::now().time_since_epoch() / 1us;
+  restore.set_begin_version(is_own_backup ? get_short_marker_time(now) : now);
   const RestoreMarker marker{restore.source_version(), restore.begin_version()};
-  if (const Result<> created = repository->create_marker(marker, restore); !created) {
+  const Result<> created = repository->create_marker(marker, restore);
+  if (!created && !is_own_backup) {
     fmt::print(stderr, "twinstore: {}\nThe restore fails if a follower deletes its moment.\n",
                created.error().message);
-    return std::nullopt;
   }
   // The moment may have expired before the marker existed.
   const Result<Timeline> timeline = repository->reload_catalog().and_then(
       [&] { return find_timeline(*repository, marker.source_version); });
-  if (timeline) return restore;
+  if (timeline) return created ? std::optional(restore) : std::nullopt;
   std::ignore = repository->remove_marker(marker);
   return tl::unexpected(timeline.error());
 }

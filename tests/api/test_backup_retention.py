@@ -14,7 +14,7 @@ from twinstore import Add
 class RetentionTest(BackupTestCase):
     def write_two_bases(self, name: str) -> None:
         """Between the bases, transaction `name`-old adds 1 to north/`name`/old."""
-        arguments = f"{name} north/{name}/ --name {name}"
+        arguments = f"{name} north/{name}/ --name {name} --partitions 1"
         follower = self.start_follower(arguments)
         self.wait_for_backup(name)
         version = self.client.commit([Add(f"north/{name}/old", 1)], transaction_id=f"{name}-old").version
@@ -28,20 +28,22 @@ class RetentionTest(BackupTestCase):
             process.kill()
 
     @contextlib.contextmanager
-    def pause_during_expiry(self, name: str, line: str) -> Iterator[Future[str]]:
-        """Blocks the backup command `line` in its read of segment 1, and starts a follower without retention."""
-        path = self.directory / name / "changes-000000/0000000001"
-        segment = path.read_bytes()
+    def pause_during_expiry(
+        self, name: str, line: str, object_name: str = "changes-000000/0000000001", exit_code: int = 0
+    ) -> Iterator[Future[str]]:
+        """Blocks the backup command `line` in its read of `object_name`, and starts a follower without retention."""
+        path = self.directory / name / object_name
+        contents = path.read_bytes()
         path.unlink()
         os.mkfifo(path)
         with ThreadPoolExecutor() as executor:
-            output = executor.submit(self.run_backup, line)
+            output = executor.submit(self.run_backup, line, exit_code)
             with path.open("wb") as fifo:
                 path.unlink()
-                path.write_bytes(segment)
+                path.write_bytes(contents)
                 self.start_follower(f"{name} north/{name}/ --name {name} --retention-days 0")
                 yield output
-                fifo.write(segment)
+                fifo.write(contents)
 
     def wait_for_expiry(self, name: str) -> None:
         wait_until(lambda: not (self.directory / name / "base-0000000001").exists(), "the first base is deleted")
@@ -51,6 +53,13 @@ class RetentionTest(BackupTestCase):
         with self.pause_during_expiry("history", "history history north/history/old") as output:
             self.wait_for_expiry("history")
         self.assertEqual([line.split("\t")[1:] for line in output.result().splitlines()], [["(earlier)", "1"]])
+
+    def test_restore_does_not_begin_after_its_moment_has_expired(self) -> None:
+        self.write_two_bases("restore")
+        line = f"restore restore --at {self.list_periods('restore')[0][0]} --existing replace"
+        with self.pause_during_expiry("restore", line, "base-0000000001/0000-00000000", exit_code=1) as output:
+            self.wait_for_expiry("restore")
+        self.assertIn("Nothing was restored", output.result())
 
     def test_dry_run_of_an_undo_skips_an_expired_base(self) -> None:
         self.write_two_bases("preview")
