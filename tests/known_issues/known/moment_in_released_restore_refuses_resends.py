@@ -1,5 +1,6 @@
 """R8: restoring a moment during a restore that 0.2.0 ran on another prefix gets that prefix's resends refused.
 
+That restore changes no record, so its end_version precedes its import of outcomes.
 --control restores only a moment after the end of that restore.
 """
 
@@ -10,7 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from known_lab import BINARY_DIRECTORY, IS_CONTROL, Lab, make_add, make_commit, run_script
+from known_lab import BINARY_DIRECTORY, IS_CONTROL, Lab, make_add, make_commit, make_put, run_script
 from recovery_lab import require_command
 
 # The programs of 0.2.0.
@@ -37,6 +38,7 @@ def check_resends() -> bool:
             source.require_reply("north-01", "Commit", request)
             require_command(source, "backup", "create", f"{directory}/imported", "north/imported/")
         with UpgradedLab(LAB_OPTIONS) as lab:
+            lab.commit_mutations(make_put("north/imported/balance", 50))
             lab.start_continuous_backup()
             versions = []
             restore = executor.submit(require_command, lab, "backup", "restore", f"{directory}/imported")
