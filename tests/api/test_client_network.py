@@ -137,6 +137,24 @@ class ClientNetworkTest(LabTestCase):
         self.assertEqual(os.waitpid(child, 0)[1], 0)
         self.assertEqual(events, ["handshake step", "fork"])
 
+    def test_threads_call_openssl_concurrently(self) -> None:
+        barrier = threading.Barrier(2)
+        has_overlapped = threading.Event()
+        do_handshake = ssl.SSLSocket.do_handshake
+
+        def wait_for_other_handshake(*arguments: ssl.SSLSocket) -> None:
+            if not has_overlapped.is_set():
+                with contextlib.suppress(threading.BrokenBarrierError):
+                    barrier.wait(10)
+                    has_overlapped.set()
+            do_handshake(*arguments)
+
+        self.enterContext(mock.patch("ssl.SSLSocket.do_handshake", wait_for_other_handshake))
+        url = self.config.sites["north"][0]
+        # The call's hedge starts the second handshake.
+        self.create_client(url, url).get(["north/absent"])
+        self.assertTrue(has_overlapped.is_set())
+
     def test_forked_child_does_not_release_the_scan_of_its_parent(self) -> None:
         client = self.create_client(self.config.sites["north"][0])
         client.commit([Put(f"north/forked/{index}", 1) for index in range(3)])

@@ -20,11 +20,37 @@ Result = TypeVar("Result")
 # The kernel takes more output only as the network does, so an upload's progress is visible.
 MAX_UNSENT_BYTES = 32 << 10
 
+
+class ForkLock:
+    """A lock per thread, so that threads do not wait for each other. A fork acquires all of them."""
+
+    def __init__(self) -> None:
+        self._registry_lock = threading.RLock()
+        self._thread_locks: dict[int, threading.RLock] = {}
+        self._held_locks = contextlib.ExitStack()
+
+    def get_thread_lock(self) -> "threading.RLock":
+        if (thread_id := threading.get_ident()) not in self._thread_locks:
+            with self._registry_lock:
+                self._thread_locks.setdefault(thread_id, threading.RLock())
+        return self._thread_locks[thread_id]
+
+    def acquire_all_locks(self) -> None:
+        self._held_locks.enter_context(self._registry_lock)
+        for lock in list(self._thread_locks.values()):
+            self._held_locks.enter_context(lock)
+
+    def release_all_locks(self) -> None:
+        # Another fork may use `_held_locks` as soon as `_registry_lock` is released.
+        self._held_locks.pop_all().close()
+
+
 # OpenSSL takes global locks without the GIL, and a fork would leave them locked in the child. No holder of this lock
 # waits for the network.
-OPENSSL_LOCK = ProcessLocal(threading.RLock)
+OPENSSL_LOCK = ProcessLocal(ForkLock)
 os.register_at_fork(
-    before=lambda: OPENSSL_LOCK.get_value().acquire(), after_in_parent=lambda: OPENSSL_LOCK.get_value().release()
+    before=lambda: OPENSSL_LOCK.get_value().acquire_all_locks(),
+    after_in_parent=lambda: OPENSSL_LOCK.get_value().release_all_locks(),
 )
 
 
@@ -60,7 +86,7 @@ class TlsSocket(ssl.SSLSocket):
     def _run_operation(self, operation: Callable[[], Result]) -> Result:
         while True:
             try:
-                with OPENSSL_LOCK.get_value():
+                with OPENSSL_LOCK.get_value().get_thread_lock():
                     return operation()
             except ssl.SSLWantReadError:
                 events = select.POLLIN
@@ -73,7 +99,7 @@ class TlsSocket(ssl.SSLSocket):
 
 
 def create_context(ca_file: str, crl_file: str) -> ssl.SSLContext:
-    with OPENSSL_LOCK.get_value():
+    with OPENSSL_LOCK.get_value().get_thread_lock():
         context = ssl.create_default_context(cafile=ca_file)
         if crl_file:
             context.load_verify_locations(crl_file)
@@ -88,7 +114,7 @@ def start_tls(context: ssl.SSLContext, tcp_socket: socket.socket, host: str, dea
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with contextlib.suppress(AttributeError, OSError):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
-        with OPENSSL_LOCK.get_value():
+        with OPENSSL_LOCK.get_value().get_thread_lock():
             wrapped = context.wrap_socket(tcp_socket, server_hostname=host, do_handshake_on_connect=False)
         tls_socket = cast(TlsSocket, cleanup.enter_context(wrapped))
         tls_socket.deadline, tls_socket.on_progress = deadline, lambda: None
