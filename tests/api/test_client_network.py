@@ -65,6 +65,27 @@ class ClientNetworkTest(LabTestCase):
             self.assertEqual(client.get(["north/absent"])[0].version, 0)
         self.assertTrue(is_resolved.wait(30))
 
+    def test_forked_child_uses_the_addresses_that_the_constructor_resolved(self) -> None:
+        is_resolved = threading.Event()
+
+        def list_ports(_: str) -> list[int]:
+            if is_resolved.is_set():
+                raise socket.gaierror("the name server has failed")
+            is_resolved.set()
+            return [self.port]
+
+        self.mock_name_server(list_ports)
+        self.enterContext(mock.patch.object(connection_pool, "PREFETCH_TIMEOUT_SECONDS", 30))
+        client = self.create_client("https://inherited.test")
+        self.assertTrue(is_resolved.is_set())
+        if (child := os.fork()) == 0:
+            try:
+                client.get(["north/absent"])
+                os._exit(0)
+            finally:
+                os._exit(1)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+
     def test_client_connects_although_the_first_address_is_silent(self) -> None:
         # A listener whose backlog is full drops further handshakes.
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0), backlog=0))

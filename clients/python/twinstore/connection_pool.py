@@ -18,6 +18,8 @@ from .records import JsonObject
 from .tls_socket import TlsSocket, create_context, start_tls
 
 MAX_IDLE_CONNECTIONS_PER_NODE = 16
+# A fork often follows the constructor, and getaddrinfo() takes locks of the C library when it starts.
+PREFETCH_TIMEOUT_SECONDS = 0.25
 
 
 def decode_response(response: http.client.HTTPResponse, body: bytes) -> JsonObject:
@@ -47,7 +49,7 @@ class IdleConnections:
 class ConnectionPool:
     """Thread-safe. Calls `on_slow_node` with the URL of a node whose response says that it is slow.
 
-    It resolves the names in `urls` when it opens its first connection.
+    It resolves the names in `urls` at once.
     """
 
     def __init__(
@@ -58,6 +60,7 @@ class ConnectionPool:
         self._hosts = [parse_host(url) for url in urls]
         self._idle = ProcessLocal(IdleConnections)
         self._is_closed = False
+        DIALER.prefetch_hosts(self._hosts, PREFETCH_TIMEOUT_SECONDS)
 
     def close(self) -> None:
         idle = self._idle.get_value()
@@ -120,10 +123,9 @@ class ConnectionPool:
                 connection.close()
         is_connecting.set()
         host = parse_host(url)
-        dialer = DIALER.get_value()
-        dialer.prefetch_hosts(other for other in self._hosts if other != host)
+        DIALER.prefetch_hosts(other for other in self._hosts if other != host)
         connection = http.client.HTTPSConnection(*host, context=self._context)
-        connection.sock = start_tls(self._context, dialer.connect_host(host, deadline), host[0], deadline)
+        connection.sock = start_tls(self._context, DIALER.connect_host(host, deadline), host[0], deadline)
         is_connecting.clear()
         if time.monotonic() >= deadline or not may_send():
             self._release_connection(url, connection)

@@ -30,7 +30,7 @@ class HostEntry:
     addresses: list[Address] = field(default_factory=list)
     last_connected_address: Address | None = None
     # Held during a lookup in the background.
-    refresh_lock: threading.Lock = field(default_factory=threading.Lock)
+    refresh_lock: ProcessLocal[threading.Lock] = field(default_factory=partial(ProcessLocal, threading.Lock))
 
 
 def is_ip_address(name: str) -> bool:
@@ -79,7 +79,10 @@ def start_connection(address: Address) -> socket.socket:
 
 
 class Dialer:
-    """Thread-safe. It waits for a lookup only if a name has never been resolved, and otherwise repeats it meanwhile."""
+    """Thread-safe. It waits for a lookup only if a name has never been resolved, and otherwise repeats it meanwhile.
+
+    A forked child keeps the addresses.
+    """
 
     def __init__(self) -> None:
         self._entries: dict[Host, HostEntry] = {}
@@ -95,10 +98,24 @@ class Dialer:
         tcp_socket, entry.last_connected_address = connect_first_address(addresses, deadline)
         return tcp_socket
 
-    def prefetch_hosts(self, hosts: Iterable[Host]) -> None:
-        """Resolves new names in the background, because a name server may fail together with a site."""
-        if new_hosts := [host for host in hosts if host not in self._entries and not is_ip_address(host[0])]:
-            WORKER_POOL.get_value().start_task(partial(self._refresh_hosts, new_hosts))
+    def prefetch_hosts(self, hosts: Iterable[Host], timeout: float = 0) -> None:
+        """Resolves names without addresses in the background, because a name server may fail together with a site.
+
+        It waits up to `timeout` seconds for the lookups.
+        """
+        new_hosts = [host for host in hosts if not self._has_addresses(host) and not is_ip_address(host[0])]
+        is_finished = threading.Event()
+
+        def resolve_new_hosts() -> None:
+            self._refresh_hosts(new_hosts)
+            is_finished.set()
+
+        if new_hosts:
+            WORKER_POOL.get_value().start_task(resolve_new_hosts)
+            is_finished.wait(timeout)
+
+    def _has_addresses(self, host: Host) -> bool:
+        return host in self._entries and bool(self._entries[host].addresses)
 
     def _resolve_host(self, host: Host) -> None:
         results = socket.getaddrinfo(*host, type=socket.SOCK_STREAM)
@@ -106,11 +123,11 @@ class Dialer:
 
     def _refresh_hosts(self, hosts: list[Host]) -> None:
         for host in hosts:
-            lock = self._entries.setdefault(host, HostEntry()).refresh_lock
+            lock = self._entries.setdefault(host, HostEntry()).refresh_lock.get_value()
             if lock.acquire(blocking=False):
                 with contextlib.suppress(OSError, UnicodeError):
                     self._resolve_host(host)
                 lock.release()
 
 
-DIALER = ProcessLocal(Dialer)
+DIALER = Dialer()
