@@ -10,4 +10,4 @@ Model-written. Found by a model that tested the clients.
 
 **Tests.** `test_fork_waits_for_a_call_of_openssl`.
 
-**Cost.** The threads of a process encrypt one at a time; not measured. Other libraries' use of OpenSSL, and forks outside Python, are not covered.
+**Cost.** The single lock caused C54, whose fix replaced it. Other libraries' use of OpenSSL, and forks outside Python, are not covered.

@@ -1,10 +1,12 @@
 """The Python client's connections: forks, name lookups, several addresses and a slow link."""
 
 import contextlib
+import ctypes
 import dataclasses
 import os
 import socket
 import ssl
+import struct
 import threading
 import time
 import unittest
@@ -14,6 +16,14 @@ from urllib.parse import urlsplit
 
 from lab_test_case import LabTestCase
 from twinstore import Client, ClientConfig, Put, TwinstoreError, connection_pool
+
+SO_ATTACH_FILTER = 26
+BPF_RET = 6
+
+
+def drop_incoming_packets(target: socket.socket) -> None:
+    instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
+    target.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(instruction)))
 
 
 class ClientNetworkTest(LabTestCase):
@@ -98,6 +108,26 @@ class ClientNetworkTest(LabTestCase):
         with self.assertRaises(TwinstoreError) as raised:
             self.create_client("https://unresolved.test", timeout=0.5).commit([Put("north/unsent", 1)])
         self.assertEqual(raised.exception.code, "unavailable")
+
+    def test_dead_connection_closes_the_idle_ones(self) -> None:
+        self.enterContext(mock.patch("twinstore.tls_socket.ACKNOWLEDGEMENT_TIMEOUT_MS", 2000))
+        pool = connection_pool.ConnectionPool(self.config.ca_file, "", lambda _: None)
+        self.addCleanup(pool.close)
+        urls = [self.config.sites[site][0] for site in ("north", "south")]
+        deadline = time.monotonic() + 30
+        connections = [(url, pool._take_connection(url, deadline, threading.Event(), lambda: True)) for url in urls * 2]
+        for url, connection in connections:
+            # This reads the session tickets, which would make the idle connection readable.
+            connection.request("GET", "/healthz")
+            connection.getresponse().read()
+            drop_incoming_packets(connection.sock)
+            pool._release_connection(url, connection)
+        headers = {"Authorization": f"Bearer {self.config.token}", "Content-Type": "application/json"}
+        arguments = ("/twinstore.v1.RecordService/GetRoutes", headers, b"{}", deadline)
+        with self.assertRaisesRegex(TwinstoreError, "timed out"):
+            pool.send_request(urls[0], *arguments)
+        for url in urls:
+            self.assertIn("nodes", pool.send_request(url, *arguments))
 
     def start_slow_proxy(self) -> tuple[str, list[socket.socket]]:
         """Returns its URL, and the connections that it has accepted. A megabyte takes over 4 s."""

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import math
 import select
 import threading
 import time
@@ -18,6 +19,8 @@ from .records import JsonObject
 from .tls_socket import TlsSocket, create_context, start_tls
 
 MAX_IDLE_CONNECTIONS_PER_NODE = 16
+# A shorter timeout is no evidence of a dead connection.
+MIN_SILENCE_SECONDS = 0.1
 # A fork often follows the constructor, and getaddrinfo() takes locks of the C library when it starts.
 PREFETCH_TIMEOUT_SECONDS = 0.25
 
@@ -43,7 +46,10 @@ def parse_host(url: str) -> Host:
 @dataclass
 class IdleConnections:
     lock: threading.Lock = field(default_factory=threading.Lock)
-    by_url: dict[str, list[http.client.HTTPSConnection]] = field(default_factory=lambda: defaultdict(list))
+    # Each connection with the time of its release, oldest first.
+    by_url: dict[str, list[tuple[http.client.HTTPSConnection, float]]] = field(
+        default_factory=lambda: defaultdict(list)
+    )
 
 
 class ConnectionPool:
@@ -63,12 +69,16 @@ class ConnectionPool:
         DIALER.prefetch_hosts(self._hosts, PREFETCH_TIMEOUT_SECONDS)
 
     def close(self) -> None:
+        self._is_closed = True
+        self._close_idle_connections(math.inf)
+
+    def _close_idle_connections(self, released_before: float, url: str | None = None) -> None:
+        """Without `url`, it covers every node."""
         idle = self._idle.get_value()
         with idle.lock:
-            self._is_closed = True
-            for connections in idle.by_url.values():
-                while connections:
-                    connections.pop().close()
+            for connections in [idle.by_url[url]] if url else idle.by_url.values():
+                while connections and connections[0][1] < released_before:
+                    connections.pop(0)[0].close()
 
     def send_request(
         self,
@@ -90,8 +100,9 @@ class ConnectionPool:
             connection = self._take_connection(url, deadline, is_connecting or threading.Event(), may_send)
         except OSError as error:
             raise TwinstoreError("unavailable", f"{url}: {error}") from error
+        start_time = time.monotonic()
+        timeout = max(deadline - start_time, 0.001)
         try:
-            timeout = max(deadline - time.monotonic(), 0.001)
             tls_socket = cast(TlsSocket, connection.sock)
             tls_socket.deadline, tls_socket.on_progress = deadline, on_progress
             connection.request("POST", path, body, {**headers, "Connect-Timeout-Ms": str(int(timeout * 1000))})
@@ -99,6 +110,12 @@ class ConnectionPool:
             response_body = response.read()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
+            # A node that lost power resets each old connection only when it is used. A firewall that lost its state
+            # drops the packets of old connections to every node.
+            if not isinstance(error, TimeoutError):
+                self._close_idle_connections(start_time, url)
+            elif timeout >= MIN_SILENCE_SECONDS:
+                self._close_idle_connections(start_time)
             raise TwinstoreError("unknown", f"{url}: {error}") from error
         self._release_connection(url, connection)
         if response.getheader("Twinstore-Slow-Node"):
@@ -114,7 +131,7 @@ class ConnectionPool:
         idle = self._idle.get_value()
         with idle.lock:
             while idle.by_url[url]:
-                connection = idle.by_url[url].pop()
+                connection, _ = idle.by_url[url].pop()
                 # An idle connection is readable only if the node has closed it.
                 poller = select.poll()
                 poller.register(connection.sock, select.POLLIN)
@@ -136,6 +153,6 @@ class ConnectionPool:
         idle = self._idle.get_value()
         with idle.lock:
             if connection.sock and not self._is_closed and len(idle.by_url[url]) < MAX_IDLE_CONNECTIONS_PER_NODE:
-                idle.by_url[url].append(connection)
+                idle.by_url[url].append((connection, time.monotonic()))
             else:
                 connection.close()

@@ -19,6 +19,8 @@ Result = TypeVar("Result")
 
 # The kernel takes more output only as the network does, so an upload's progress is visible.
 MAX_UNSENT_BYTES = 32 << 10
+# The kernel ends a connection whose output stays unacknowledged this long, even if the call's timeout is longer.
+ACKNOWLEDGEMENT_TIMEOUT_MS = 10_000
 
 
 class ForkLock:
@@ -114,6 +116,7 @@ def start_tls(context: ssl.SSLContext, tcp_socket: socket.socket, host: str, dea
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with contextlib.suppress(AttributeError, OSError):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, ACKNOWLEDGEMENT_TIMEOUT_MS)
         with OPENSSL_LOCK.get_value().get_thread_lock():
             wrapped = context.wrap_socket(tcp_socket, server_hostname=host, do_handshake_on_connect=False)
         tls_socket = cast(TlsSocket, cleanup.enter_context(wrapped))
