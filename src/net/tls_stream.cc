@@ -6,7 +6,6 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 
 #include "common/check.h"
@@ -14,11 +13,11 @@
 #include "net/certificate_authority.h"
 #include "net/host_cache.h"
 #include "net/openssl.h"
+#include "net/tcp_dialer.h"
 
 namespace twinstore {
 namespace {
 
-using boost::asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kLookupPollInterval = 2ms;
@@ -37,15 +36,6 @@ TlsSession copy_session(const SSL_SESSION* session) { return {SSL_SESSION_dup(se
 void clear_openssl_errors() {
   // Peeking is much cheaper than clearing.
   if (ERR_peek_error() != 0) ERR_clear_error();
-}
-
-void bind_socket(TcpSocket& socket, const std::string& local_address) {
-  const tcp::endpoint endpoint(boost::asio::ip::make_address(local_address), 0);
-  socket.open(endpoint.protocol());
-  // Defers the choice of a port to connect(), which can share one among destinations.
-  const int enabled = 1;
-  setsockopt(socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &enabled, sizeof(enabled));
-  socket.bind(endpoint);
 }
 
 }  // namespace
@@ -153,31 +143,15 @@ void TlsStream::connect_host(const Address& address, const std::string& local_ad
       if (self->observer_) self->connect_host(address, local_address);
     });
   }
-  std::vector<tcp::endpoint> endpoints;
-  for (const auto& ip : *addresses) endpoints.emplace_back(ip, address.port);
-  connect_socket(address.host, endpoints, local_address);
+  dialer_ = TcpDialer::dial_host(loop_, {address, *addresses, local_address}, [this](Result<TcpSocket> socket) {
+    shared_from_this()->handle_connect(std::move(socket));
+  });
 }
 
-void TlsStream::connect_socket(const std::string& host, const std::vector<tcp::endpoint>& endpoints,
-                               const std::string& local_address) {
-  const auto done = [self = shared_from_this(), host, first = endpoints.front()](const error_code& error,
-                                                                                 const auto&...) {
-    // An address that stays silent until the dial is abandoned would hide those after it.
-    if (error) HostCache::get_instance().demote_address(host, first.address());
-    self->handle_connect(error);
-  };
-  if (local_address.empty()) return boost::asio::async_connect(socket_, endpoints, done);
-  try {
-    bind_socket(socket_, local_address);
-    socket_.async_connect(endpoints.front(), done);
-  } catch (const boost::system::system_error& error) {
-    loop_.post([done, code = error.code()] { done(code); });
-  }
-}
-
-void TlsStream::handle_connect(const error_code& error) {
-  if (!observer_) return;
-  if (error) return fail_stream("cannot connect: " + error.message());
+void TlsStream::handle_connect(Result<TcpSocket> socket) {
+  dialer_.reset();
+  if (!socket) return fail_stream(socket.error().message);
+  socket_ = std::move(*socket);
   start_socket();
   queue_handshake();
 }
@@ -414,6 +388,7 @@ void TlsStream::fail_stream(const std::string& reason) {
 
 void TlsStream::close() {
   observer_ = nullptr;
+  dialer_.reset();
   error_code ignored;
   socket_.close(ignored);  // NOLINT(bugprone-unused-return-value): returns `ignored` again.
 }

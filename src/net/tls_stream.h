@@ -15,6 +15,8 @@ struct bio_st;
 
 namespace twinstore {
 
+class TcpDialer;
+
 using TcpSocket = boost::asio::ip::tcp::socket;
 using TlsSession = std::shared_ptr<ssl_session_st>;
 
@@ -102,9 +104,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void create_ssl();
   void count_key_update();
   void connect_host(const Address& address, const std::string& local_address);
-  void connect_socket(const std::string& host, const std::vector<boost::asio::ip::tcp::endpoint>& endpoints,
-                      const std::string& local_address);
-  void handle_connect(const boost::system::error_code& error);
+  void handle_connect(Result<TcpSocket> socket);
   void start_socket();
   void wait_readable();
   void queue_handshake();
@@ -122,6 +122,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   HandshakeQueue& handshake_queue_;
   EventLoop& loop_;
   TcpSocket socket_;
+  // Present while connecting.
+  std::shared_ptr<TcpDialer> dialer_;
   const TlsContext& tls_;
   std::shared_ptr<ssl_st> ssl_;
   // Null once closed.

@@ -1,12 +1,12 @@
 #include "controller/etcd/peer_proxy.h"
 
 #include <array>
-#include <boost/asio/connect.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
 #include "common/address.h"
 #include "net/host_cache.h"
+#include "net/tcp_dialer.h"
 
 namespace twinstore {
 namespace {
@@ -65,15 +65,16 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     if (addresses->empty())
       return loop_.schedule(kLookupPollInterval,
                             [self = shared_from_this(), address] { self->connect_server(address); });
-    std::vector<tcp::endpoint> endpoints;
-    for (const auto& ip : *addresses) endpoints.emplace_back(ip, address.port);
-    close_unless_connected(kConnectTimeout);
-    asio::async_connect(server_.socket, endpoints,
-                        [self = shared_from_this(), host = address.host, first = addresses->front()](
-                            const error_code& error, const tcp::endpoint&) {
-                          if (error) return HostCache::get_instance().demote_address(host, first);
-                          self->start_forwarding();
-                        });
+    // This timer owns the tunnel while it connects.
+    loop_.schedule(kConnectTimeout, [self = shared_from_this()] {
+      if (!self->is_connected_) self->close_sockets();
+    });
+    dialer_ = TcpDialer::dial_host(loop_, {address, *addresses}, [this](Result<tcp::socket> socket) {
+      dialer_.reset();
+      if (!socket) return close_sockets();
+      server_.socket = std::move(*socket);
+      start_forwarding();
+    });
   }
 
   void start_forwarding() {
@@ -101,6 +102,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
   }
 
   void close_sockets() {
+    dialer_.reset();
     error_code ignored;
     for (End* end : {&client_, &server_}) std::ignore = end->socket.close(ignored);
   }
@@ -109,6 +111,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
   std::shared_ptr<int> counter_;
   End client_;
   End server_;
+  std::shared_ptr<TcpDialer> dialer_;
   std::string request_;
   bool is_connected_ = false;
 };
