@@ -23,6 +23,13 @@ constexpr Duration kMaxOrderedWait = 100ms;
 // A transfer counts as progress in steps of one TLS record.
 constexpr size_t kProgressBytes = size_t{16} << 10;
 constexpr Duration kUploadCheckInterval = 50ms;
+// A request that has had no response for this long gets TCP keepalive, and a check at each sweep.
+constexpr Duration kLivenessCheckDelay = 500ms;
+constexpr std::chrono::seconds kKeepaliveInterval = 2s;
+// Counts of consecutive unanswered packets. The kernel of a busy or paused server still answers. On a fast
+// link, retransmissions reach these counts after about 1 s and 7 s; on a slow link they take longer.
+constexpr int kSuspectPacketCount = 2;
+constexpr int kDeadPacketCount = 5;
 
 struct Origin;
 class Connection;
@@ -57,6 +64,8 @@ struct Origin {
     return waiting_calls.size() + connections.size() - idle_connections.size() - dial_count;
   }
 
+  void close_connections_idle_since(Time time);
+
   std::shared_ptr<Call> take_waiting_call() {
     std::shared_ptr<Call> call = std::move(waiting_calls.front());
     waiting_calls.pop_front();
@@ -78,6 +87,7 @@ class PooledHttpClient final : public HttpClient {
   PooledHttpClient(EventLoop& loop, std::shared_ptr<TlsContext> tls, HttpClientOptions options)
       : loop_(loop), tls_(std::move(tls)), options_(std::move(options)), handshake_queue_(loop) {
     close_idle_connections();
+    check_active_connections();
   }
 
   void send(const std::string& origin_name, HttpRequest request, Duration timeout,
@@ -91,6 +101,7 @@ class PooledHttpClient final : public HttpClient {
   void expire_call(const std::shared_ptr<Call>& call, Duration timeout);
   void refuse_waiting_call(const std::shared_ptr<Call>& call, bool is_known_busy);
   void close_idle_connections();
+  void check_active_connections();
 
   EventLoop& loop_;
   std::shared_ptr<TlsContext> tls_;
@@ -123,6 +134,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
   void start_call(std::shared_ptr<Call> call) {
     call_ = std::move(call);
     call_->connection = this;
+    request_time_ = client_.loop_.now();
     write_request();
   }
 
@@ -142,6 +154,20 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
     });
     std::exchange(call_->done,
                   nullptr)(make_error(ErrorCode::kDeadlineExceeded, "{}: {}", origin_.name, reason));
+  }
+
+  // Runs no completion inline.
+  void check_liveness() {
+    if (!call_ || client_.loop_.now() - request_time_ < kLivenessCheckDelay) return;
+    if (!std::exchange(has_keepalive_, true)) stream_->enable_keepalive(kKeepaliveInterval, kDeadPacketCount);
+    const int packet_count = stream_->count_unanswered_packets();
+    // A firewall that has lost its state drops the packets of all older connections too.
+    if (packet_count >= kSuspectPacketCount) origin_.close_connections_idle_since(request_time_);
+    if (packet_count < kDeadPacketCount) return;
+    client_.loop_.post([weak_call = std::weak_ptr(call_)] {
+      if (const auto call = weak_call.lock())
+        call->connection->fail_connection(ErrorCode::kUnknown, "the connection's packets are not acknowledged");
+    });
   }
 
   [[nodiscard]] Time get_idle_since() const { return idle_since_; }
@@ -241,6 +267,10 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
       --origin_.dial_count;
       // A failed dial fails the call that has waited longest.
       if (!origin_.waiting_calls.empty()) call_ = origin_.take_waiting_call();
+    } else if (call_ && (call_->done || origin_.last_response_time <= request_time_)) {
+      // A server that has lost power resets each old connection only when it is used. A missing late response
+      // is no evidence of that while the origin answers other requests.
+      origin_.close_connections_idle_since(request_time_);
     }
     fail_connection(ErrorCode::kUnknown, reason);
   }
@@ -249,6 +279,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
     const std::shared_ptr<Call> call = std::move(call_);
     parser_.reset();
     if (is_reusable) {
+      if (std::exchange(has_keepalive_, false)) stream_->disable_keepalive();
       idle_since_ = client_.loop_.now();
       origin_.idle_connections.push_back(this);
     } else {
@@ -271,9 +302,16 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
   uint64_t sent_bytes_before_call_ = 0;
   uint64_t received_bytes_at_progress_ = 0;
   Time idle_since_{};
+  Time request_time_{};
+  bool has_keepalive_ = false;
   bool is_established_ = false;
   bool has_saved_session_ = false;
 };
+
+void Origin::close_connections_idle_since(Time time) {
+  while (!idle_connections.empty() && idle_connections.front()->get_idle_since() <= time)
+    idle_connections.front()->fail_connection(ErrorCode::kUnknown, "idle");
+}
 
 bool is_request_line_token(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, absl::ascii_isgraph);
@@ -359,13 +397,16 @@ void PooledHttpClient::expire_call(const std::shared_ptr<Call>& call, Duration t
 }
 
 void PooledHttpClient::close_idle_connections() {
-  for (auto& [name, origin] : origins_) {
-    std::vector<Connection*>& idle = origin.idle_connections;
-    while (!idle.empty() && loop_.now() - idle.front()->get_idle_since() > options_.idle_timeout) {
-      idle.front()->fail_connection(ErrorCode::kUnknown, "idle");
-    }
-  }
+  for (auto& [name, origin] : origins_) origin.close_connections_idle_since(loop_.now() - options_.idle_timeout);
   loop_.schedule(kSweepInterval, lifetime_.bind([this] { close_idle_connections(); }));
+}
+
+void PooledHttpClient::check_active_connections() {
+  for (auto& [name, origin] : origins_) {
+    // A check erases only other connections from the list.
+    for (const auto& connection : origin.connections) connection->check_liveness();
+  }
+  loop_.schedule(kSweepInterval, lifetime_.bind([this] { check_active_connections(); }));
 }
 
 }  // namespace

@@ -172,14 +172,26 @@ uint64_t TlsStream::get_acknowledged_bytes() {
   return sent_bytes_ - std::min<uint64_t>(queued_bytes, sent_bytes_);
 }
 
-void TlsStream::enable_keepalive() {
+int TlsStream::count_unanswered_packets() {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::max(info.tcpi_retransmits, info.tcpi_probes);
+}
+
+void TlsStream::disable_keepalive() {
+  const int disabled = 0;
+  setsockopt(socket_.native_handle(), SOL_SOCKET, SO_KEEPALIVE, &disabled, sizeof(disabled));
+}
+
+void TlsStream::enable_keepalive(std::chrono::seconds interval, int probe_count) {
   const auto set_option = [this](int level, int name, int value) {
     setsockopt(socket_.native_handle(), level, name, &value, sizeof(value));
   };
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(interval.count()));
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(interval.count()));
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, probe_count);
 }
 
 void TlsStream::wait_readable() {

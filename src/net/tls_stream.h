@@ -68,9 +68,10 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void write(std::string data);
   // Returns `size` bytes of output, which the caller fills before any other call.
   char* append_output(size_t size);
-  // Probes the other end every second while the connection is idle, and closes it after a reset or three
-  // unanswered probes. Requires a completed handshake.
-  void enable_keepalive();
+  // Probes the other end every `interval` while the connection is idle, and closes it after a reset or
+  // `probe_count` unanswered probes. Requires a completed handshake.
+  void enable_keepalive(std::chrono::seconds interval = 1s, int probe_count = 3);
+  void disable_keepalive();
   void set_priority(Priority priority) { priority_ = priority; }
   // Stops or resumes handle_data().
   void set_reading_paused(bool is_paused);
@@ -87,6 +88,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
   // The sent bytes that the other end's kernel has received.
   [[nodiscard]] uint64_t get_acknowledged_bytes();
+  // The consecutive TCP retransmissions or probes that the other end's kernel has not answered.
+  [[nodiscard]] int count_unanswered_packets();
   [[nodiscard]] bool is_established() const { return is_established_; }
   // Whether the next read or handshake step waits for this process, not for the other end.
   [[nodiscard]] bool is_input_queued() const { return is_input_queued_; }

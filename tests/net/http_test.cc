@@ -1,3 +1,4 @@
+#include <linux/filter.h>
 #include <openssl/ssl.h>
 
 #include <csignal>
@@ -438,6 +439,86 @@ TEST_F(HttpTest, ClientReplacesSilentConnectionAndReportsRemainingTimeout) {
   ASSERT_TRUE(*result);
   EXPECT_LE(std::stoi(std::string(find_header(handler.last_head.headers, "connect-timeout-ms").value())),
             59800);
+}
+
+class DeadConnectionTest : public HttpTest {
+ protected:
+  static constexpr size_t kConnectionCount = 8;
+
+  // Leaves kConnectionCount idle connections.
+  void SetUp() override {
+    size_t response_count = 0;
+    for (size_t index = 0; index < kConnectionCount; ++index)
+      client->send(origin, {.target = "/hold"}, 60s, [&](const Result<HttpResponse>&) { ++response_count; });
+    ASSERT_TRUE(wait_until([&] { return handler.held_responders.size() == kConnectionCount; }));
+    for (const HttpResponder& respond : std::exchange(handler.held_responders, {})) respond({});
+    ASSERT_TRUE(wait_until([&] { return response_count == kConnectionCount; }));
+  }
+
+  // Returns the connections' server ends for getsockname, and their client ends for getpeername.
+  [[nodiscard]] std::vector<int> list_sockets(int (*get_address)(int, sockaddr*, socklen_t*)) const {
+    std::vector<int> descriptors;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      const int descriptor = std::stoi(entry.path().filename());
+      boost::asio::ip::tcp::endpoint endpoint;
+      socklen_t size = endpoint.capacity();
+      if (get_address(descriptor, endpoint.data(), &size) == 0 && endpoint.port() == server->get_port() &&
+          getpeername(descriptor, endpoint.data(), &size) == 0)
+        descriptors.push_back(descriptor);
+    }
+    return descriptors;
+  }
+
+  // Like a firewall that has lost its state. New connections work.
+  void drop_client_packets() const {
+    sock_filter instruction{.code = BPF_RET};
+    const sock_fprog program{1, &instruction};
+    for (const int descriptor : list_sockets(getsockname))
+      ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
+  }
+
+  void start_held_request() {
+    client->send(origin, {.target = "/hold"}, 50s, [this](const Result<HttpResponse>& response) { held_error = response.error().code; });
+    ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));
+  }
+
+  std::optional<ErrorCode> wait_for_held_error() {
+    loop.run_until([&] { return held_error.has_value(); }, 60s);
+    return held_error;
+  }
+
+  std::optional<ErrorCode> held_error;
+};
+
+TEST_F(DeadConnectionTest, UnacknowledgedRequestFailsAndClosesIdleConnections) {
+  drop_client_packets();
+  EXPECT_EQ(send_request("/", "", 40s).error().code, ErrorCode::kUnknown);
+  EXPECT_TRUE(send_request("/", "", 20s));
+}
+
+TEST_F(DeadConnectionTest, AcknowledgedRequestFailsBeforeItsTimeout) {
+  start_held_request();
+  drop_client_packets();
+  EXPECT_EQ(wait_for_held_error(), ErrorCode::kUnknown);
+}
+
+TEST_F(DeadConnectionTest, BrokenConnectionClosesIdleConnections) {
+  drop_client_packets();
+  // The request's connection is the only one with unacknowledged output.
+  client->send(origin, {.target = "/"}, 50s, [this](const Result<HttpResponse>& response) { held_error = response.error().code; });
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::any_of(list_sockets(getpeername), [](int descriptor) {
+      int byte_count = 0;
+      return ioctl(descriptor, TIOCOUTQ, &byte_count) == 0 && byte_count > 0 && shutdown(descriptor, SHUT_RD) == 0;
+    });
+  }));
+  EXPECT_EQ(wait_for_held_error(), ErrorCode::kUnknown);
+  EXPECT_TRUE(send_request("/", "", 20s));
+}
+
+TEST_F(DeadConnectionTest, SlowResponseClosesNoConnection) {
+  EXPECT_EQ(send_request("/hold", "", 3s).error().code, ErrorCode::kDeadlineExceeded);
+  EXPECT_EQ(list_sockets(getpeername).size(), kConnectionCount);
 }
 
 TEST_F(HttpTest, OverloadedServerStillServesClientThatKeepsReconnecting) {
