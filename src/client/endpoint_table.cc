@@ -28,7 +28,9 @@ EndpointTable::EndpointTable(Runtime& runtime, HttpClient& http_client, const Cl
 
 Endpoint& EndpointTable::add_endpoint(const std::string& url, const std::string& site) {
   const auto known = std::ranges::find(endpoints_, url, &Endpoint::url);
-  return known != endpoints_.end() ? *known : endpoints_.emplace_back(Endpoint{.url = url, .site = site});
+  if (known != endpoints_.end()) return *known;
+  http_client_.prefetch_addresses(url);
+  return endpoints_.emplace_back(Endpoint{.url = url, .site = site});
 }
 
 void EndpointTable::update_routes(const v1::GetRoutesResponse& routes) {

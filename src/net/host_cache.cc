@@ -70,8 +70,12 @@ Result<IpAddresses> HostCache::get_addresses(const std::string& host, Wait wait)
   std::unique_lock lock(mutex_);
   Entry& entry = entries_[host];
   if (!entry.is_looking_up && std::chrono::steady_clock::now() >= entry.next_lookup_time) {
-    entry.is_looking_up = true;
-    std::thread([this, host] { run_lookup(host); }).detach();
+    try {
+      std::thread([this, host] { run_lookup(host); }).detach();
+      entry.is_looking_up = true;
+    } catch (const std::system_error& error) {
+      entry.error = fmt::format("cannot start a thread: {}", error.what());
+    }
   }
   const auto has_ended = [&] { return !entry.is_looking_up; };
   if (wait == Wait::kBrieflyIfCached && !entry.addresses.empty()) {

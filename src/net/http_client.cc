@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 
+#include "net/host_cache.h"
 #include "net/http_parser.h"
 #include "net/tls_stream.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 constexpr size_t kMaxResponseHeaderBytes = size_t{64} << 10;
 constexpr Duration kSweepInterval = 1s;
+constexpr Duration kPrefetchInterval = 60s;
 // A handshake costs as much CPU as a hundred requests. Without a bound, a short stall starts one for every
 // waiting request, and they keep the client stalled.
 constexpr size_t kMaxDialCountPerOrigin = 4;
@@ -92,6 +94,7 @@ class PooledHttpClient final : public HttpClient {
 
   void send(const std::string& origin_name, HttpRequest request, Duration timeout,
             Completion<HttpResponse> done) override;
+  void prefetch_addresses(const std::string& origin_name) override;
 
  private:
   friend class Connection;
@@ -330,6 +333,14 @@ Result<Origin*> PooledHttpClient::find_origin(const std::string& name) {
   if (!address) return make_error(ErrorCode::kUnavailable, "{}", address.error().message);
   return &origins_.emplace(name, Origin{.name = name, .authority = authority, .address = *address})
               .first->second;
+}
+
+void PooledHttpClient::prefetch_addresses(const std::string& origin_name) {
+  const Result<Origin*> origin = find_origin(origin_name);
+  if (!origin || is_ip_address((*origin)->address.host)) return;
+  std::ignore = HostCache::get_instance().find_addresses((*origin)->address.host);
+  // The lookup may fail, or the addresses may change before the first dial.
+  loop_.schedule(kPrefetchInterval, lifetime_.bind([this, origin_name] { prefetch_addresses(origin_name); }));
 }
 
 void PooledHttpClient::send(const std::string& origin_name, HttpRequest request, Duration timeout,
