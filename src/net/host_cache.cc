@@ -1,6 +1,7 @@
 #include "net/host_cache.h"
 
 #include <absl/strings/str_split.h>
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/io_context.hpp>
@@ -19,13 +20,36 @@ constexpr Duration kRefreshInterval = 5s;
 // For a host without addresses.
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kCachedLookupTimeout = 500ms;
+// A lookup takes locks of the C library when it starts, which a fork would leave locked in the child. An older
+// lookup is probably waiting for a name server.
+constexpr Duration kForkLookupTimeout = 50ms;
 
 }  // namespace
 
 HostCache& HostCache::get_instance() {
   // Never destroyed: getaddrinfo() cannot be cancelled, so a lookup may outlive main().
-  static auto* const cache = new HostCache();
+  static auto* const cache = [] {
+    pthread_atfork([] { get_instance().prepare_fork(); }, [] { get_instance().mutex_.unlock(); },
+                   [] { get_instance().reset_after_fork(); });
+    return new HostCache();
+  }();
   return *cache;
+}
+
+void HostCache::prepare_fork() {
+  std::unique_lock lock(mutex_);
+  lookup_ended_.wait_until(lock, last_lookup_start_time_ + kForkLookupTimeout, [this] {
+    return std::ranges::none_of(entries_, [](const auto& entry) { return entry.second.is_looking_up; });
+  });
+  std::ignore = lock.release();
+}
+
+void HostCache::reset_after_fork() {
+  for (auto& [host, entry] : entries_) entry.is_looking_up = false;
+  // Threads that the child lacks may hold or wait for these.
+  std::construct_at(&lookup_ended_);
+  std::construct_at(&file_mutex_);
+  mutex_.unlock();
 }
 
 // The file has the format of /etc/hosts, with one name on each line.
@@ -73,6 +97,7 @@ Result<IpAddresses> HostCache::get_addresses(const std::string& host, Wait wait)
     try {
       std::thread([this, host] { run_lookup(host); }).detach();
       entry.is_looking_up = true;
+      last_lookup_start_time_ = std::chrono::steady_clock::now();
     } catch (const std::system_error& error) {
       entry.error = fmt::format("cannot start a thread: {}", error.what());
     }

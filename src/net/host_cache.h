@@ -16,7 +16,7 @@ using IpAddresses = std::vector<boost::asio::ip::address>;
 
 // The last known addresses of every host name that this process has used. Lookups run on their own threads,
 // and one that fails changes nothing, so a known host is dialled at once whatever the name servers do.
-// Thread-safe.
+// Thread-safe. A forked child keeps the addresses.
 class HostCache {
  public:
   static HostCache& get_instance();
@@ -47,10 +47,14 @@ class HostCache {
   Result<IpAddresses> get_addresses(const std::string& host, Wait wait);
   void run_lookup(const std::string& host);
   void store_file();
+  // Leaves `mutex_` locked.
+  void prepare_fork();
+  void reset_after_fork();
 
   std::mutex mutex_;
   std::condition_variable lookup_ended_;
   std::map<std::string, Entry> entries_;
+  std::chrono::steady_clock::time_point last_lookup_start_time_;
   // Held while the file is written. Taken before `mutex_`.
   std::mutex file_mutex_;
   std::filesystem::path path_;

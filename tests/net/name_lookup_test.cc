@@ -1,6 +1,8 @@
 // Name lookups of the C++ client, against a stub of getaddrinfo().
 #include <dlfcn.h>
 #include <netdb.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <atomic>
 
@@ -11,6 +13,7 @@
 namespace {
 
 std::atomic<int> lookup_count = 0;
+std::atomic<bool> is_name_server_silent = false;
 
 }  // namespace
 
@@ -19,6 +22,7 @@ std::atomic<int> lookup_count = 0;
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** results) {
   if (name != nullptr && std::string_view(name).ends_with(".stub.test")) {
     ++lookup_count;
+    is_name_server_silent.wait(true);
     name = "127.0.0.1";
   }
   return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, results);
@@ -36,6 +40,24 @@ TEST_F(NameLookupTest, ClientResolvesAllNamesBeforeItsFirstCall) {
   config.ca_file = root / "ca/ca.pem";
   const auto client = BlockingClient::create(config).value();
   EXPECT_TRUE(wait_until([] { return lookup_count == 2; }));
+}
+
+TEST_F(NameLookupTest, ChildForkedDuringALookupResolvesTheName) {
+  lookup_count = 0;
+  is_name_server_silent = true;
+  HostCache& cache = HostCache::get_instance();
+  EXPECT_TRUE(cache.find_addresses("forked.stub.test").value().empty());
+  EXPECT_TRUE(wait_until([] { return lookup_count == 1; }));
+  const pid_t child = fork();
+  is_name_server_silent = false;
+  if (child == 0) {
+    alarm(30);
+    _exit(cache.wait_for_addresses("forked.stub.test", false) ? 0 : 1);
+  }
+  is_name_server_silent.notify_all();
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
 }
 
 }  // namespace
