@@ -145,6 +145,11 @@ TEST_F(BlockingClientTest, FollowerFailsWhenOneVolumeIsUnavailableAndAnotherTake
   EXPECT_EQ(result.error().code, ErrorCode::kDeadlineExceeded);
 }
 
+TEST_F(BlockingClientTest, CallWithAnInternalPriorityFails) {
+  for (const WorkClass priority : {WorkClass::kResync, WorkClass::kScrub})
+    EXPECT_EQ(client->get({}, {.priority = priority}).error().code, ErrorCode::kInvalidArgument);
+}
+
 TEST_F(BlockingClientTest, CallInAForkedChildFails) {
   v1::GetRequest request;
   request.add_keys("north/a");
