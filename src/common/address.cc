@@ -17,6 +17,12 @@ bool is_loopback_address(const std::string& host) {
   return is_ip_address(host) && (host.starts_with("127.") || host == "::1");
 }
 
+std::string normalize_url(std::string url) {
+  if (url.find(':', url.find('[')) > url.find(']'))
+    std::erase_if(url, [](char character) { return character == '[' || character == ']'; });
+  return url;
+}
+
 Result<Address> parse_address(std::string_view text) {
   const auto invalid = [&](std::string_view reason) {
     return make_error(ErrorCode::kInvalidArgument, "address {:?} is not host:port: {}", text, reason);

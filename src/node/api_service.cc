@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/address.h"
 #include "common/key_range.h"
 #include "common/restore_history.h"
 #include "common/text.h"
@@ -95,7 +96,7 @@ v1::GetRoutesResponse list_owners(const ClusterMap& map) {
     auto* entry = routes.add_nodes();
     entry->set_name(node.name());
     entry->set_site(map.get_settings().site_names(static_cast<int>(node.site())));
-    entry->set_url(node.client_url());
+    entry->set_url(normalize_url(node.client_url()));
   }
   for (const auto& keyspace : map.get_settings().keyspaces()) {
     auto* entry = routes.add_keyspaces();

@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <openssl/sha.h>
 
 #include <boost/json.hpp>
@@ -11,6 +12,15 @@ namespace {
 namespace fs = std::filesystem;
 using ClusterDirectory = ClusterFixture;
 using StateFileTest = ClusterFixture;
+
+TEST_F(ClusterDirectory, ClientUrlsHaveBracketsOnlyAroundIpv6Addresses) {
+  const std::string topology = absl::StrReplaceAll(read_file(get_example_path()).value(), {{"127.0.0.1:7001", "[::1]:7001"}, {"127.0.0.1:7101", "[127.0.0.1]:7101"}});
+  ASSERT_TRUE(write_file_atomically(root / "brackets.toml", topology));
+  create_cluster_directory(root / "brackets.toml", root / "brackets").value();
+  const std::string config = read_file(root / "brackets/client.json").value();
+  EXPECT_THAT(config, HasSubstr("https://[::1]:7001"));
+  EXPECT_THAT(config, HasSubstr("https://127.0.0.1:7101"));
+}
 
 TEST_F(ClusterDirectory, IsPrivateAndHoldsOnlyTheHashOfTheToken) {
   const boost::json::value client = boost::json::parse(read_file(root / "client.json").value());
