@@ -51,7 +51,8 @@ CallDispatcher::CallDispatcher(Runtime& runtime, HttpClient& http_client, Client
 void CallDispatcher::start_call(CallRequest request, CallOptions options, Completion<std::string> done) {
   if (options.priority > WorkClass::kReport) {
     return runtime_.schedule(Duration::zero(), lifetime_.bind([done = std::move(done)] {
-      done(make_error(ErrorCode::kInvalidArgument, "CallOptions::priority must be kCounter, kBatch or kReport"));
+      done(make_error(ErrorCode::kInvalidArgument,
+                      "CallOptions::priority must be kCounter, kBatch or kReport"));
     }));
   }
   ++statistics_.call_count;

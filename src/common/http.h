@@ -87,7 +87,8 @@ class HttpClient {
   // or kResourceExhausted only if no byte of the request was sent, else with kDeadlineExceeded or kUnknown.
   virtual void send(const std::string& origin, HttpRequest request, Duration timeout,
                     Completion<HttpResponse> done) = 0;
-  // Resolves the host name of `origin` in the background, because a name server may fail together with a site.
+  // Resolves the host name of `origin` in the background, because a name server may fail together with a
+  // site.
   virtual void prefetch_addresses(const std::string& /*origin*/) {}
 };
 

@@ -62,7 +62,8 @@ std::string format_client_config(const Topology& topology, const TlsFiles& tls, 
   boost::json::object sites;
   for (const std::string& name : topology.site_names) sites[name].emplace_array();
   for (const NodeSpec& node : topology.nodes) {
-    sites[topology.site_names[node.site]].as_array().emplace_back(normalize_url("https://" + node.client_address));
+    sites[topology.site_names[node.site]].as_array().emplace_back(
+        normalize_url("https://" + node.client_address));
   }
   const boost::json::object config = {{"sites", sites},
                                       {"ca_file", tls.ca_file.string()},

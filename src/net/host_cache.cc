@@ -20,8 +20,8 @@ constexpr Duration kRefreshInterval = 5s;
 // For a host without addresses.
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kCachedLookupTimeout = 500ms;
-// A lookup takes locks of the C library when it starts, which a fork would leave locked in the child. An older
-// lookup is probably waiting for a name server.
+// A lookup takes locks of the C library when it starts, which a fork would leave locked in the child. An
+// older lookup is probably waiting for a name server.
 constexpr Duration kForkLookupTimeout = 50ms;
 
 }  // namespace

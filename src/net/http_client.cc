@@ -169,7 +169,8 @@ class Connection final : public std::enable_shared_from_this<Connection>, privat
     if (packet_count < kDeadPacketCount) return;
     client_.loop_.post([weak_call = std::weak_ptr(call_)] {
       if (const auto call = weak_call.lock())
-        call->connection->fail_connection(ErrorCode::kUnknown, "the connection's packets are not acknowledged");
+        call->connection->fail_connection(ErrorCode::kUnknown,
+                                          "the connection's packets are not acknowledged");
     });
   }
 
@@ -408,7 +409,8 @@ void PooledHttpClient::expire_call(const std::shared_ptr<Call>& call, Duration t
 }
 
 void PooledHttpClient::close_idle_connections() {
-  for (auto& [name, origin] : origins_) origin.close_connections_idle_since(loop_.now() - options_.idle_timeout);
+  for (auto& [name, origin] : origins_)
+    origin.close_connections_idle_since(loop_.now() - options_.idle_timeout);
   loop_.schedule(kSweepInterval, lifetime_.bind([this] { close_idle_connections(); }));
 }
 

@@ -143,9 +143,9 @@ void TlsStream::connect_host(const Address& address, const std::string& local_ad
       if (self->observer_) self->connect_host(address, local_address);
     });
   }
-  dialer_ = TcpDialer::dial_host(loop_, {address, *addresses, local_address}, [this](Result<TcpSocket> socket) {
-    shared_from_this()->handle_connect(std::move(socket));
-  });
+  dialer_ = TcpDialer::dial_host(
+      loop_, {address, *addresses, local_address},
+      [this](Result<TcpSocket> socket) { shared_from_this()->handle_connect(std::move(socket)); });
 }
 
 void TlsStream::handle_connect(Result<TcpSocket> socket) {

@@ -14,7 +14,9 @@ using ClusterDirectory = ClusterFixture;
 using StateFileTest = ClusterFixture;
 
 TEST_F(ClusterDirectory, ClientUrlsHaveBracketsOnlyAroundIpv6Addresses) {
-  const std::string topology = absl::StrReplaceAll(read_file(get_example_path()).value(), {{"127.0.0.1:7001", "[::1]:7001"}, {"127.0.0.1:7101", "[127.0.0.1]:7101"}});
+  const std::string topology =
+      absl::StrReplaceAll(read_file(get_example_path()).value(),
+                          {{"127.0.0.1:7001", "[::1]:7001"}, {"127.0.0.1:7101", "[127.0.0.1]:7101"}});
   ASSERT_TRUE(write_file_atomically(root / "brackets.toml", topology));
   create_cluster_directory(root / "brackets.toml", root / "brackets").value();
   const std::string config = read_file(root / "brackets/client.json").value();

@@ -478,7 +478,8 @@ class DeadConnectionTest : public HttpTest {
   }
 
   void start_held_request() {
-    client->send(origin, {.target = "/hold"}, 50s, [this](const Result<HttpResponse>& response) { held_error = response.error().code; });
+    client->send(origin, {.target = "/hold"}, 50s,
+                 [this](const Result<HttpResponse>& response) { held_error = response.error().code; });
     ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));
   }
 
@@ -505,11 +506,13 @@ TEST_F(DeadConnectionTest, AcknowledgedRequestFailsBeforeItsTimeout) {
 TEST_F(DeadConnectionTest, BrokenConnectionClosesIdleConnections) {
   drop_client_packets();
   // The request's connection is the only one with unacknowledged output.
-  client->send(origin, {.target = "/"}, 50s, [this](const Result<HttpResponse>& response) { held_error = response.error().code; });
+  client->send(origin, {.target = "/"}, 50s,
+               [this](const Result<HttpResponse>& response) { held_error = response.error().code; });
   ASSERT_TRUE(wait_until([&] {
     return std::ranges::any_of(list_sockets(getpeername), [](int descriptor) {
       int byte_count = 0;
-      return ioctl(descriptor, TIOCOUTQ, &byte_count) == 0 && byte_count > 0 && shutdown(descriptor, SHUT_RD) == 0;
+      return ioctl(descriptor, TIOCOUTQ, &byte_count) == 0 && byte_count > 0 &&
+             shutdown(descriptor, SHUT_RD) == 0;
     });
   }));
   EXPECT_EQ(wait_for_held_error(), ErrorCode::kUnknown);

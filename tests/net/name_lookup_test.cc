@@ -25,7 +25,8 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
     is_name_server_silent.wait(true);
     name = "127.0.0.1";
   }
-  return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, results);
+  return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints,
+                                                                                   results);
 }
 
 namespace twinstore {
@@ -43,6 +44,9 @@ TEST_F(NameLookupTest, ClientResolvesAllNamesBeforeItsFirstCall) {
 }
 
 TEST_F(NameLookupTest, ChildForkedDuringALookupResolvesTheName) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer cannot start a thread after a multithreaded fork";
+#endif
   lookup_count = 0;
   is_name_server_silent = true;
   HostCache& cache = HostCache::get_instance();

@@ -10,7 +10,8 @@ using boost::asio::ip::tcp;
 
 TEST(TcpDialerTest, SkipsSilentAndRefusingAddresses) {
   EventLoop loop;
-  const IpAddresses addresses{make_address("127.0.0.2"), make_address("127.0.0.3"), make_address("127.0.0.1")};
+  const IpAddresses addresses{make_address("127.0.0.2"), make_address("127.0.0.3"),
+                              make_address("127.0.0.1")};
   const tcp::acceptor listener(loop.get_io_context(), {addresses.back(), 0});
   const uint16_t port = listener.local_endpoint().port();
   // A listener whose backlog is full drops further handshakes.
@@ -21,9 +22,9 @@ TEST(TcpDialerTest, SkipsSilentAndRefusingAddresses) {
 
   for (const char* local_address : {"", "127.0.0.4"}) {
     std::optional<tcp::endpoint> remote_endpoint;
-    const auto dialer = TcpDialer::dial_host(loop, {{"node.test", port}, addresses, local_address}, [&](Result<tcp::socket> socket) {
-      remote_endpoint = socket.value().remote_endpoint();
-    });
+    const auto dialer = TcpDialer::dial_host(
+        loop, {{"node.test", port}, addresses, local_address},
+        [&](Result<tcp::socket> socket) { remote_endpoint = socket.value().remote_endpoint(); });
     loop.run_until([&] { return remote_endpoint.has_value(); }, 20s);
     EXPECT_EQ(remote_endpoint, listener.local_endpoint());
   }
