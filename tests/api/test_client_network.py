@@ -123,11 +123,12 @@ class ClientNetworkTest(LabTestCase):
             drop_incoming_packets(connection.sock)
             pool._release_connection(url, connection)
         headers = {"Authorization": f"Bearer {self.config.token}", "Content-Type": "application/json"}
-        arguments = ("/twinstore.v1.RecordService/GetRoutes", headers, b"{}", deadline)
-        with self.assertRaisesRegex(TwinstoreError, "timed out"):
-            pool.send_request(urls[0], *arguments)
+        arguments = ("/twinstore.v1.RecordService/GetRoutes", headers, b"{}")
+        with self.assertRaises(TwinstoreError):
+            pool.send_request(urls[0], *arguments, deadline)
+        self.assertLess(time.monotonic(), deadline)
         for url in urls:
-            self.assertIn("nodes", pool.send_request(url, *arguments))
+            self.assertIn("nodes", pool.send_request(url, *arguments, time.monotonic() + 30))
 
     def start_slow_proxy(self) -> tuple[str, list[socket.socket]]:
         """Returns its URL, and the connections that it has accepted. A megabyte takes over 4 s."""

@@ -111,11 +111,11 @@ class ConnectionPool:
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             # A node that lost power resets each old connection only when it is used. A firewall that lost its state
-            # drops the packets of old connections to every node.
-            if not isinstance(error, TimeoutError):
-                self._close_idle_connections(start_time, url)
-            elif timeout >= MIN_SILENCE_SECONDS:
+            # drops the packets of old connections to every node. `ssl` can report the kernel's timeout as an EOF.
+            if time.monotonic() - start_time >= MIN_SILENCE_SECONDS:
                 self._close_idle_connections(start_time)
+            elif not isinstance(error, TimeoutError):
+                self._close_idle_connections(start_time, url)
             raise TwinstoreError("unknown", f"{url}: {error}") from error
         self._release_connection(url, connection)
         if response.getheader("Twinstore-Slow-Node"):
