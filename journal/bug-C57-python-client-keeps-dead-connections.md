@@ -11,3 +11,5 @@ Model-written. Found by a model that tested the clients.
 **Tests.** `test_dead_connection_closes_the_idle_ones`.
 
 **Cost.** More handshakes after a timeout. The first call still fails if all of its attempts get dead connections and its timeout is below 10 s.
+
+**TypeScript** committed nothing for 12 s after the same fault, until TCP keepalive closed the connections. It now closes the idle ones when a request ends after a second or more without a response. Test: "a dead connection closes the idle ones".

@@ -9,6 +9,7 @@ import { createConnectTransport } from "@connectrpc/connect-node";
 import { lookUpAddresses, prefetchNames } from "./address-cache.js";
 import { disableNagleAlgorithm } from "./agent-options.js";
 import type { ClientConfig } from "./config.js";
+import { closeIdleConnectionsAfterSilence } from "./dead-connections.js";
 import { type Download, monitorDownloads } from "./download-monitor.js";
 import { classifyError, combineErrors, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
 import { RecordService } from "./generated/twinstore/v1/record_pb.js";
@@ -85,6 +86,7 @@ export class Dispatcher {
     const names = sites.flatMap(([, urls]) => urls.map((url) => new URL(url).hostname));
     void prefetchNames(names, this.closure.signal);
     disableNagleAlgorithm(this.agent);
+    closeIdleConnectionsAfterSilence(this.agent);
     this.sites = sites.map(([name, urls]) => ({
       name,
       urls: [...urls],

@@ -6,7 +6,7 @@ import dns from "node:dns";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
-import { type AddressInfo, connect, createServer as createTcpServer } from "node:net";
+import { type AddressInfo, connect, createServer as createTcpServer, type Socket } from "node:net";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
@@ -466,6 +466,28 @@ void test("a timeout names the cause of an earlier failed attempt", async () => 
     message: /timed out; an earlier attempt failed: certificate revoked/,
   });
   dispatcher.close();
+});
+
+void test("a dead connection closes the idle ones", async (context) => {
+  const sockets: Socket[] = [];
+  const proxy = createTcpServer((socket) => {
+    const upstream = connect(Number(new URL(config.sites.north[0]).port), "127.0.0.1");
+    for (const member of [socket, upstream]) sockets.push(member.on("error", () => {}));
+    socket.pipe(upstream).pipe(socket);
+  }).listen(0, "127.0.0.1");
+  await once(proxy, "listening");
+  const sites = { north: [`https://127.0.0.1:${(proxy.address() as AddressInfo).port}`] };
+  const proxiedClient = new Client({ ...config, sites }, { timeoutMs: 30_000 });
+  context.after(() => {
+    proxiedClient.close();
+    proxy.close();
+    for (const socket of sockets) socket.destroy();
+  });
+  const keys = ["north/typescript/absent"];
+  await Promise.all(Array.from({ length: 12 }, () => proxiedClient.get(keys)));
+  for (const socket of sockets) socket.unpipe();
+  await assert.rejects(proxiedClient.get(keys, 2000));
+  assert.equal((await proxiedClient.get(keys))[0].version, 0n);
 });
 
 void test("a refused connection is not an unknown outcome", async () => {
