@@ -30,7 +30,7 @@ class HostEntry:
     addresses: list[Address] = field(default_factory=list)
     last_connected_address: Address | None = None
     # Held during a lookup in the background.
-    refresh_lock: ProcessLocal[threading.Lock] = field(default_factory=partial(ProcessLocal, threading.Lock))
+    refresh_lock: ProcessLocal[threading.Lock] = field(default_factory=lambda: ProcessLocal(threading.Lock))
 
 
 def is_ip_address(name: str) -> bool:

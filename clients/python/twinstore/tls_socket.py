@@ -116,7 +116,8 @@ def start_tls(context: ssl.SSLContext, tcp_socket: socket.socket, host: str, dea
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with contextlib.suppress(AttributeError, OSError):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
-            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, ACKNOWLEDGEMENT_TIMEOUT_MS)
+            if timeout_option := getattr(socket, "TCP_USER_TIMEOUT", None):
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, timeout_option, ACKNOWLEDGEMENT_TIMEOUT_MS)
         with OPENSSL_LOCK.get_value().get_thread_lock():
             wrapped = context.wrap_socket(tcp_socket, server_hostname=host, do_handshake_on_connect=False)
         tls_socket = cast(TlsSocket, cleanup.enter_context(wrapped))

@@ -69,12 +69,13 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     loop_.schedule(kConnectTimeout, [self = shared_from_this()] {
       if (!self->is_connected_) self->close_sockets();
     });
-    dialer_ = TcpDialer::dial_host(loop_, {.address = address, .ip_addresses = *addresses}, [this](Result<tcp::socket> socket) {
-      dialer_.reset();
-      if (!socket) return close_sockets();
-      server_.socket = std::move(*socket);
-      start_forwarding();
-    });
+    dialer_ = TcpDialer::dial_host(loop_, {.address = address, .ip_addresses = *addresses},
+                                   [this](Result<tcp::socket> socket) {
+                                     dialer_.reset();
+                                     if (!socket) return close_sockets();
+                                     server_.socket = std::move(*socket);
+                                     start_forwarding();
+                                   });
   }
 
   void start_forwarding() {
