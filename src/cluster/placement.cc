@@ -129,6 +129,8 @@ std::vector<wire::VolumeConfig> Placement::place_volumes(const ClusterMap& map,
         for (const DiskId disk : choose_site_copies(site, volume, copy_count, get_cost, site == home))
           set.push_back(disk);
       }
+      // Nothing commits in one disk group (C11).
+      if (set.size() == 1) set = choose_site_copies(slots_[set.front()].site, volume, 2, get_cost, true);
     }
     // The sets were chosen least loaded first, so every prefix of them is balanced.
     const DiskList& set = sets[configs.size() % max_set_count];

@@ -61,7 +61,8 @@ class Placement {
 
   // Chooses the members and owner of each of `volumes`, and counts their load. Copies in a site are
   // independent. Each disk joins a bounded number of distinct replica sets. A volume gets fewer than
-  // copies_per_site copies in a site that has too few eligible disks.
+  // copies_per_site copies in a site that has too few eligible disks, and at least two in a site that
+  // can hold them if the other site has no eligible disk.
   std::vector<wire::VolumeConfig> place_volumes(const ClusterMap& map, std::span<const VolumeId> volumes,
                                                 const CostFunction& get_cost);
   // The same for a commit log. The owner is on `home_node`, or is 0 if no disk there is eligible.

@@ -17,6 +17,7 @@
 #include "controller/restore_log.h"
 #include "controller/space_ledger.h"
 #include "controller/token_changes.h"
+#include "controller/volume_creation.h"
 
 namespace twinstore {
 namespace {
@@ -122,7 +123,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   return change;
 }
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::AddKeyspaceRequest& request) {
   if (auto valid = validate_name("name", request.name()); !valid) return tl::unexpected(valid.error());
   if (map.find_keyspace(request.name()) != nullptr) {
@@ -148,11 +149,24 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   row.set_name(request.name());
   row.set_first_volume(first_volume);
   row.set_volume_count(request.volume_count());
-  if (request.home_site().empty()) return change;
-  const Result<SiteId> site = find_site(map, request.home_site());
-  if (!site) return tl::unexpected(site.error());
-  row.set_home_site(*site);
-  return change;
+  if (!request.home_site().empty()) {
+    const Result<SiteId> site = find_site(map, request.home_site());
+    if (!site) return tl::unexpected(site.error());
+    row.set_home_site(*site);
+  }
+  // A new cluster creates its first volumes together.
+  if (map.get_volumes().empty()) return change;
+  // A keyspace without volumes stops every feed and scan that includes it, so one revision adds both.
+  wire::MapUpdate rows = map.make_complete_update();
+  *rows.mutable_settings() = change.update.settings();
+  ClusterMap next_map;
+  if (const Result<> applied = next_map.apply(rows); !applied) return tl::unexpected(applied.error());
+  PlanContext context{next_map, view, Placement(next_map)};
+  if (create_keyspace_volumes(context, change.update)) return change;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "refused: the volumes of keyspace {} need two disks that are up and not draining, and "
+                    "share neither a node nor a disk group",
+                    request.name());
 }
 
 using twinstore::plan_change;

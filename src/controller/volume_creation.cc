@@ -33,22 +33,6 @@ wire::VolumeInfo& add_volume(const PlanContext& context, VolumeId id, wire::Volu
   return volume;
 }
 
-void create_keyspace_volumes(PlanContext& context, wire::MapUpdate& update) {
-  std::vector<VolumeId> missing;
-  for (const wire::KeyspaceInfo& keyspace : context.map.get_settings().keyspaces()) {
-    if (context.map.find_volume(keyspace.first_volume()) != nullptr) continue;
-    for (uint32_t index = 0; index < keyspace.volume_count(); ++index)
-      missing.push_back(keyspace.first_volume() + index);
-  }
-  if (missing.empty()) return;
-  std::vector<wire::VolumeConfig> configs = context.placement.place_volumes(
-      context.map, missing, [&](DiskId disk) { return get_disk_cost(context, disk); });
-  if (std::ranges::any_of(configs, [](const auto& config) { return config.members_size() < 2; })) return;
-  for (size_t index = 0; index < missing.size(); ++index)
-    add_volume(context, missing[index], std::move(configs[index]), update);
-  add_event(update, "VOLUMES_CREATED", fmt::format("Created {} volumes", missing.size()));
-}
-
 // A commit log is never removed. That of a removed node goes to the next new node.
 void create_commit_logs(PlanContext& context, wire::MapUpdate& update) {
   const ClusterMap& map = context.map;
@@ -77,6 +61,24 @@ void create_commit_logs(PlanContext& context, wire::MapUpdate& update) {
 }
 
 }  // namespace
+
+bool create_keyspace_volumes(PlanContext& context, wire::MapUpdate& update) {
+  std::vector<VolumeId> missing;
+  for (const wire::KeyspaceInfo& keyspace : context.map.get_settings().keyspaces()) {
+    if (context.map.find_volume(keyspace.first_volume()) != nullptr) continue;
+    for (uint32_t index = 0; index < keyspace.volume_count(); ++index)
+      missing.push_back(keyspace.first_volume() + index);
+  }
+  if (missing.empty()) return true;
+  std::vector<wire::VolumeConfig> configs = context.placement.place_volumes(
+      context.map, missing, [&](DiskId disk) { return get_disk_cost(context, disk); });
+  if (std::ranges::any_of(configs, [](const auto& config) { return config.members_size() < 2; }))
+    return false;
+  for (size_t index = 0; index < missing.size(); ++index)
+    add_volume(context, missing[index], std::move(configs[index]), update);
+  add_event(update, "VOLUMES_CREATED", fmt::format("Created {} volumes", missing.size()));
+  return true;
+}
 
 void create_volumes(PlanContext& context, bool may_omit_disks, wire::MapUpdate& update) {
   const auto is_up = [&](const auto& entry) {

@@ -145,5 +145,30 @@ TEST_F(ControllerTest, AddedKeyspaceGetsVolumesAtItsHomeSite) {
   EXPECT_EQ(cluster->get_site(get_map().find_owner_node(get_map().find_key_volume("plates/1"))), 1);
 }
 
+TEST_F(ControllerTest, KeyspaceAndItsVolumesAreAddedAtomicallyWhileANodeIsDown) {
+  start_cluster();
+  isolate_peers([](PeerId peer) { return peer == 2; });
+  cluster->runtime.run_for(2s);
+  v1::AddKeyspaceRequest request;
+  request.set_name("plates");
+  request.set_volume_count(4);
+  ASSERT_FALSE(cluster->call_admin("AddKeyspace", request).has_error_code());
+  EXPECT_NE(get_map().find_volume(get_map().find_keyspace("plates")->first_volume()), nullptr);
+}
+
+TEST_F(ControllerTest, KeyspaceIsRefusedWithoutTwoIndependentDisks) {
+  start_cluster();
+  for (const auto& [id, disk] : get_map().get_disks()) {
+    if (disk.group() != get_map().get_disk(1).group()) cluster->hung_disks.insert(id);
+  }
+  cluster->runtime.run_for(30s);
+  v1::AddKeyspaceRequest request;
+  request.set_name("plates");
+  request.set_volume_count(4);
+  EXPECT_EQ(static_cast<ErrorCode>(cluster->call_admin("AddKeyspace", request).error_code()),
+            ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(get_map().find_keyspace("plates"), nullptr);
+}
+
 }  // namespace
 }  // namespace twinstore

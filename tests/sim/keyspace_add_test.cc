@@ -136,6 +136,14 @@ TEST_F(KeyspaceAddTest, UnknownKeyspaceIsInvalidOnlyOnANodeThatConfirmsItsMap) {
   EXPECT_EQ(wait_for_reply(start_scan(6, scan)).error().code, ErrorCode::kUnavailable);
 }
 
+TEST_F(KeyspaceAddTest, SurvivingSiteServesNewKeyspaceWithOneCopyPerSite) {
+  cut_power({4, 5, 6});
+  ASSERT_TRUE(put_text("outage", "south/a"));
+  add_keyspace("permits", 1);
+  EXPECT_THAT(read_keys(1, {}, wait_for_reply(start_scan(1, {})).value()),
+              ElementsAre("north/a", "permits/a", "south/a", "state/a"));
+}
+
 // All wall clocks step forward, and only the owner of the feed's volume learns of it.
 TEST_F(KeyspaceAddTest, FirstCommitIsAboveEveryEarlierCompleteVersion) {
   const NodeId owner = get_owner();
