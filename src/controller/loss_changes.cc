@@ -141,6 +141,29 @@ Result<AdminChange> check_confirmation(AdminChange change, const auto& request) 
                     quote_text(request.confirmation_code()));
 }
 
+// Returns `row` with the copies that former members have retained as stale copies.
+wire::VolumeInfo add_unlisted_copies(const ClusterMap& map, const ClusterView& view, wire::VolumeInfo row) {
+  const std::set<DiskId> listed_disks = get_copy_disks(row);
+  for (const auto& [id, disk] : map.get_disks()) {
+    const DiskView& state = view.disks[id];
+    if (listed_disks.contains(id) || state.condition < DiskCondition::kSuspect || state.report == nullptr ||
+        state.report->incarnation() != disk.incarnation()) {
+      continue;
+    }
+    for (const wire::DiskInventory::Copy& copy : state.report->unlisted_copies()) {
+      if (copy.volume() != row.id()) continue;
+      wire::StaleCopy& stale = *row.add_stale();
+      stale.set_disk(id);
+      if (!copy.is_full()) continue;
+      stale.set_last_full_epoch(copy.last_epoch());
+      // The evidence states this time as the start of the possible loss.
+      const uint64_t start_micros = std::max(copy.min_later_version(), map.get_settings().creation_micros());
+      row.set_degraded_since_seconds(std::min(row.degraded_since_seconds(), start_micros / 1'000'000));
+    }
+  }
+  return row;
+}
+
 // The working disk that was in sync last; else one with part of the volume; else any.
 DiskId choose_salvage_disk(const ClusterMap& map, const ClusterView& view, const wire::VolumeInfo& volume,
                            const CopyEvidence& evidence, const std::string& required_name) {
@@ -360,7 +383,9 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
           "refused: disk {} may return with data of volume {}; bring it back or declare it lost",
           map.get_disk(disk).name(), id);
     }
-    if (auto added = add_salvage(map, view, *volume, evidence, request.disk(), change); !added)
+    const wire::VolumeInfo row = add_unlisted_copies(map, view, *volume);
+    const CopyEvidence row_evidence(map, view, placement, row);
+    if (auto added = add_salvage(map, view, row, row_evidence, request.disk(), change); !added)
       return tl::unexpected(added.error());
   }
   // No volume opens before every commit log serves.

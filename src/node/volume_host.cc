@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "cluster/outvoted_copy.h"
 #include "common/check.h"
 
 namespace twinstore {
 namespace {
+
+// After a partition a node replays the map revisions that it missed. The members of the revision that drops
+// its copy may have failed since, so a disk that is not up in that revision waits for the later ones.
+constexpr Duration kDeletionDelay = 2s;
 
 HostedRecordVolume* as_record_volume(VolumeId volume, HostedVolume* copy) {
   return is_commit_log(volume) ? nullptr : static_cast<HostedRecordVolume*>(copy);
@@ -26,6 +31,25 @@ bool has_lasting_work(HostedVolume& copy) {
          count_blocked_transactions(copy) > 0;
 }
 
+bool has_working_copy(const ClusterMap& map, const wire::VolumeInfo& volume) {
+  return std::ranges::any_of(volume.config().members(), [&](const wire::Member& member) {
+    const wire::DiskInfo& disk = map.get_disk(member.disk());
+    return is_usable_copy(volume, member) && disk.state() == wire::DISK_STATE_UP &&
+           disk.incarnation() == member.incarnation();
+  });
+}
+
+wire::DiskInventory::Copy make_inventory_entry(HostedVolume& copy) {
+  const Replica& replica = copy.get_replication().get_replica();
+  wire::DiskInventory::Copy entry;
+  entry.set_volume(replica.get_volume());
+  entry.set_last_epoch(replica.get_last().epoch);
+  entry.set_is_full(replica.is_base_usable() && !replica.find_gap_after(replica.get_contiguous_index()) &&
+                    replica.get_last().index >= replica.get_consistent_index());
+  entry.set_min_later_version(replica.get_state_machine().get_min_later_version());
+  return entry;
+}
+
 }  // namespace
 
 void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) {
@@ -34,6 +58,8 @@ void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) 
   for (const StoredVolume& stored : volumes) {
     if (context_.map.find_volume(stored.id) != nullptr) {
       add_copy(disk, stored);
+      // A full disk may stay open only if it frees space at once, so kDeletionDelay does not apply.
+      unlisted_copies_[{stored.id, disk.id}] = context_.runtime.now();
     } else {
       unknown_volumes_[disk.id].emplace(stored.id, stored);
     }
@@ -67,6 +93,27 @@ void VolumeHost::remove_copy(VolumeId volume, DiskId disk) {
   copies.erase(copy);
   if (copies.empty()) copies_.erase(volume);
   all_copies_.erase({volume, disk});
+  unlisted_copies_.erase({volume, disk});
+}
+
+bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
+  const wire::DiskInfo& row = context_.map.get_disk(disk);
+  const Time now = context_.runtime.now();
+  const Time deletion_time =
+      unlisted_copies_
+          .try_emplace({volume, disk}, row.state() == wire::DISK_STATE_UP ? now : now + kDeletionDelay)
+          .first->second;
+  // The merge of the outline may request the disk's inventory again.
+  if (map_follower_.find_unmerged_outline() != nullptr || row.inventory_revision() != 0) return false;
+  // A former copy of a commit log holds records that were released since, which must not apply again.
+  if (!is_commit_log(volume) &&
+      (now < deletion_time || !has_working_copy(context_.map, context_.map.get_volume(volume)))) {
+    return false;
+  }
+  TWINSTORE_PROBE("node.remove_copy");
+  disks_.at(disk).store.remove_volume(volume);
+  remove_copy(volume, disk);
+  return true;
 }
 
 bool VolumeHost::apply_map(const wire::MapUpdate& update) {
@@ -111,12 +158,9 @@ void VolumeHost::apply_volume(VolumeId volume) {
   for (auto entry = all_copies_.lower_bound({volume, 0});
        entry != all_copies_.end() && entry->first.first == volume;) {
     HostedVolume& copy = *(entry++)->second;
-    // The merge of the outline may request the disk's inventory again.
-    if (!copy_disks.contains(copy.get_disk()) && map_follower_.find_unmerged_outline() == nullptr &&
-        context_.map.get_disk(copy.get_disk()).inventory_revision() == 0) {
-      TWINSTORE_PROBE("node.remove_copy");
-      disks_.at(copy.get_disk()).store.remove_volume(volume);
-      remove_copy(volume, copy.get_disk());
+    if (copy_disks.contains(copy.get_disk())) {
+      unlisted_copies_.erase({volume, copy.get_disk()});
+    } else if (try_delete_copy(volume, copy.get_disk())) {
       continue;
     }
     copy.apply_map();
@@ -232,6 +276,10 @@ void VolumeHost::resume_transactions() {
 }
 
 void VolumeHost::sweep_copies() {
+  for (auto entry = unlisted_copies_.begin(); entry != unlisted_copies_.end();) {
+    const auto [volume, disk] = (entry++)->first;
+    try_delete_copy(volume, disk);
+  }
   const Time now = context_.runtime.now();
   for (const auto& [key, copy] : all_copies_) {
     copy->tick();
@@ -259,13 +307,7 @@ void VolumeHost::tick() {
 void VolumeHost::fill_inventory(DiskId disk, wire::DiskInventory& inventory) {
   for (const auto& [volume, stored] : unknown_volumes_[disk]) inventory.add_copies()->set_volume(volume);
   for (const auto& [key, copy] : all_copies_) {
-    if (copy->get_disk() != disk) continue;
-    const Replica& replica = copy->get_replication().get_replica();
-    wire::DiskInventory::Copy& entry = *inventory.add_copies();
-    entry.set_volume(replica.get_volume());
-    entry.set_last_epoch(replica.get_last().epoch);
-    entry.set_is_full(replica.is_base_usable() && !replica.find_gap_after(replica.get_contiguous_index()) &&
-                      replica.get_last().index >= replica.get_consistent_index());
+    if (copy->get_disk() == disk) *inventory.add_copies() = make_inventory_entry(*copy);
   }
 }
 
@@ -273,6 +315,10 @@ void VolumeHost::fill_report(wire::NodeReport& report) {
   for (wire::DiskReport& disk : *report.mutable_disks()) {
     if (disks_.contains(disk.id()) && context_.map.get_disk(disk.id()).inventory_revision() != 0)
       fill_inventory(disk.id(), *disk.mutable_inventory());
+    for (const auto& [key, deletion_time] : unlisted_copies_) {
+      if (key.second == disk.id() && !is_commit_log(key.first))
+        *disk.add_unlisted_copies() = make_inventory_entry(*all_copies_.at(key));
+    }
   }
   for (HostedVolume* copy : ticks_.get_active_copies()) {
     if (auto volume = copy->get_replication().make_report()) *report.add_volumes() = std::move(*volume);

@@ -11,7 +11,8 @@
 
 namespace twinstore {
 
-// Keeps exactly the copies that the map assigns to this node's attached disks, and routes messages to them.
+// Keeps the copies that the map assigns to this node's attached disks, and routes messages to them. It
+// deletes any other copy, unless that may be the last readable one of its volume.
 class VolumeHost final : public DiskSet::Listener {
  public:
   VolumeHost(const NodeContext& context, HybridClock& clock, const MapFollower& map_follower)
@@ -40,6 +41,8 @@ class VolumeHost final : public DiskSet::Listener {
   void add_copy(const LocalDisk& disk, const StoredVolume& stored);
   void remove_copy(VolumeId volume, DiskId disk);
   void apply_volume(VolumeId volume);
+  // For a copy that the map does not list. Returns false if it is retained.
+  bool try_delete_copy(VolumeId volume, DiskId disk);
   // Lets new owners serve when a former owner's lease expires, not at the next tick.
   void schedule_lease_release();
   // Like find_owner(), for an event that may start a timer.
@@ -59,6 +62,8 @@ class VolumeHost final : public DiskSet::Listener {
   absl::flat_hash_map<VolumeId, absl::InlinedVector<HostedVolume*, 1>> copies_;
   // The same copies, for visiting them all.
   std::map<std::pair<VolumeId, DiskId>, std::unique_ptr<HostedVolume>> all_copies_;
+  // Those that the map does not list, each with the earliest time of its deletion.
+  std::map<std::pair<VolumeId, DiskId>, Time> unlisted_copies_;
   // Stored volumes that a forced recovery has dropped from the map. Their data stays until a map outline
   // restores them, or a new volume with the same id gets a copy on that disk.
   std::map<DiskId, std::map<VolumeId, StoredVolume>> unknown_volumes_;

@@ -1,0 +1,77 @@
+// A disk returns with a copy that the map no longer lists, while the volume has no working member.
+#include <gmock/gmock.h>
+
+#include "common/utc_time.h"
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+enum class Outage : uint8_t { kDiskFailure, kPowerLoss, kPartition };
+
+class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface<Outage> {
+ protected:
+  void SetUp() override {
+    start_cluster({.copies_per_site = 1, .scrub_interval = 24h});
+    ASSERT_TRUE(put_text("old"));
+    run_for(3s);
+    former_member_ = get_south_member();
+    start_outage();
+    ASSERT_TRUE(get_scenario().get_world().run_until(
+        [&] { return !get_copy_disks(get_volume()).contains(former_member_); }, kRecoveryTimeout));
+    run_for(5s);
+    failed_disks_ = get_copy_disks(get_volume());
+    for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).fail();
+    run_for(3s);
+    end_outage();
+    ASSERT_TRUE(wait_until(
+        [&] { return get_cluster().get_map().get_disk(former_member_).state() == wire::DISK_STATE_UP; }));
+    run_for(10s);
+  }
+
+  void start_outage() {
+    if (GetParam() == Outage::kDiskFailure) get_cluster().get_disk(former_member_).fail();
+    if (GetParam() == Outage::kPowerLoss) cut_power({former_member_});
+    if (GetParam() == Outage::kPartition) partition_ = isolate(former_member_);
+  }
+
+  void end_outage() {
+    if (GetParam() == Outage::kDiskFailure) get_cluster().get_disk(former_member_).heal();
+    if (GetParam() == Outage::kPowerLoss) restart({former_member_});
+    if (GetParam() == Outage::kPartition) get_network().remove_fault(partition_);
+  }
+
+  bool has_former_copy() {
+    return get_cluster().get_disk(former_member_).get_visible_cells().find_volume(1) != nullptr;
+  }
+
+  DiskId former_member_ = 0;
+  std::set<DiskId> failed_disks_;
+  FaultId partition_{};
+};
+
+TEST_P(FormerMemberTest, SalvageUsesUnlistedCopy) {
+  const std::string failure_time = format_utc_time(get_volume().degraded_since_seconds());
+  for (const DiskId disk : failed_disks_) ASSERT_TRUE(declare_disk_lost(disk));
+  // The invariants do not allow for a salvage.
+  ASSERT_EQ(get_scenario().get_world().get_violation(), std::nullopt);
+  get_scenario().get_world().ignore_violations();
+  const Result<v1::ChangeResponse> response = accept_loss();
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_THAT(response->evidence(0), testing::HasSubstr("WRITES AFTER"));
+  EXPECT_THAT(response->evidence(0), testing::Not(testing::HasSubstr(failure_time)));
+  EXPECT_EQ(read_value().text(), "old");
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
+}
+
+TEST_P(FormerMemberTest, UnlistedCopyIsDeletedOnlyAfterAMemberReturns) {
+  EXPECT_TRUE(has_former_copy());
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).heal();
+  EXPECT_TRUE(wait_until([&] { return !has_former_copy(); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, FormerMemberTest,
+                         testing::Values(Outage::kDiskFailure, Outage::kPowerLoss, Outage::kPartition));
+
+}  // namespace
+}  // namespace twinstore::sim
