@@ -10,4 +10,4 @@ Model-written. Found by a model that tested the clients.
 
 **Tests.** `ImportSkipsTheRowOfABusyRecord`.
 
-**Cost.** None.
+**Cost.** None. With `--overwrite`, a row that is written still needs its record to stay unchanged between the read and the commit.

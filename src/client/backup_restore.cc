@@ -185,7 +185,6 @@ Result<RestoreCounts> restore_backup(BlockingClient& client, CallOptions options
 
   Importer importer(client, options, session.get_id_prefix(), existing == ExistingRecords::kReplace,
                     observer.report_progress);
-  importer.require_conditions();
   uint64_t row_count = 0;
   const auto write_record = [&](v1::Record record, bool is_conflict) -> Result<> {
     if (existing == ExistingRecords::kKeep) session.record_difference(record.key(), is_conflict);

@@ -217,8 +217,6 @@ Result<ImportCounts> Importer::commit_rows(std::span<const Row> rows) {
       request.set_omits_condition_keyspaces(true);
       is_inserting_ = are_all_absent(stored);
       counts = plan_commit(rows, stored, request);
-      // The rows replace any value, and a busy record would fail its condition in every round.
-      if (should_overwrite_ && !requires_conditions_) request.clear_conditions();
       return {};
     };
     return client_.run_transaction(std::move(transaction), options_);

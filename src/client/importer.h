@@ -44,10 +44,6 @@ class Importer {
   Importer(BlockingClient& client, CallOptions options, std::string job_id, bool should_overwrite,
            WaitObserver report_wait);
 
-  // Keeps the conditions of an overwriting batch that is retried after a conflict, so that a delayed commit
-  // cannot replace a later write. A busy record can then fail the batch.
-  void require_conditions() { requires_conditions_ = true; }
-
   // A record without a value deletes its key. Blocks while too many batches are unfinished.
   Result<> add_row(uint64_t line_number, v1::Record record);
   // Counts a row as unchanged.
@@ -90,7 +86,6 @@ class Importer {
   CallOptions options_;
   std::string job_id_;
   bool should_overwrite_;
-  bool requires_conditions_ = false;
   WaitObserver report_wait_;
   ImportCounts counts_;
   // Guards `first_error_` and `busy_message_`.

@@ -248,19 +248,5 @@ TEST_F(BlockingClientTest, ImportSkipsTheRowOfABusyRecord) {
   }
 }
 
-TEST_F(BlockingClientTest, ImportOverwritesABusyRecordUnlessItRequiresConditions) {
-  for (const bool requires_conditions : {false, true}) {
-    Importer importer(*client, requires_conditions ? CallOptions{.timeout = 1s} : call_options, "job-", true,
-                      [](const std::string&) {});
-    if (requires_conditions) importer.require_conditions();
-    v1::Record record;
-    record.set_key(kBusyKey);
-    record.mutable_value()->set_text("text");
-    ASSERT_TRUE(importer.add_row(1, record));
-    EXPECT_EQ(importer.finish_import().has_value(), !requires_conditions);
-    EXPECT_EQ(importer.get_counts().written_count, requires_conditions ? 0 : 1);
-  }
-}
-
 }  // namespace
 }  // namespace twinstore
