@@ -19,6 +19,10 @@ constexpr uint32_t kMaxHealthyStallMicros = 1'000'000;
 // A working disk finishes a write or a probe more often than this, unless its node was paused.
 constexpr uint32_t kMaxEvidenceAgeMicros = 2 * kMaxHealthyStallMicros;
 
+bool is_stalled(const wire::DiskReport& report) {
+  return std::max(report.stall_us(), report.io_stall_us()) >= kMaxHealthyStallMicros;
+}
+
 // Copies are fetched concurrently, so the total takes as long as the slowest, and is unknown if any part is.
 void add_repair(const v1::RepairEstimate& part, auto& status) {
   const bool is_known =
@@ -126,7 +130,7 @@ class StatusBuilder {
     if (!disk.state_reason().empty() || report == nullptr) return disk.state_reason();
     if (report->is_failed()) return quote_text(report->error());
     if (report->incarnation() == 0) return "not open";
-    return report->stall_us() >= kMaxHealthyStallMicros ? "hung" : "not registered";
+    return is_stalled(*report) ? "hung" : "not registered";
   }
 
   v1::ReplicaStatus& add_replica(v1::VolumeStatus& volume, DiskId disk, v1::ReplicaState state) const {
@@ -452,8 +456,7 @@ v1::GetStatusResponse build_status(const ClusterMap& map, const StatusEvidence& 
 
 v1::ComponentState get_reported_state(const wire::DiskReport& report, Incarnation incarnation) {
   if (report.is_failed()) return v1::COMPONENT_STATE_FAILED;
-  const bool is_working =
-      incarnation != 0 && report.incarnation() == incarnation && report.stall_us() < kMaxHealthyStallMicros;
+  const bool is_working = incarnation != 0 && report.incarnation() == incarnation && !is_stalled(report);
   if (!is_working) return v1::COMPONENT_STATE_DOWN;
   return report.evidence_age_us() < kMaxEvidenceAgeMicros ? v1::COMPONENT_STATE_UP
                                                           : v1::COMPONENT_STATE_UNKNOWN;

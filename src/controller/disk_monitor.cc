@@ -38,8 +38,16 @@ constexpr double kMinBytesPerSecond = 1e6;
 // A disk may take this many times as long as its work would take a peer. A single write varies more.
 constexpr int kMeanWorkFactor = 2;
 constexpr int kSingleWorkFactor = 4;
+// Several times what a hard disk takes for a full device queue.
+constexpr Duration kMinIoStall = 500ms;
+// One slow read is no hang: a device may reorder its queue, or retry a sector.
+constexpr Duration kIoStallPeriod = 2s;
 
 Duration get_stall(const DiskSample& sample) { return std::chrono::microseconds(sample.report->stall_us()); }
+
+Duration get_io_stall(const DiskSample& sample) {
+  return std::chrono::microseconds(sample.report->io_stall_us());
+}
 
 Duration get_latency(const DiskSample& sample) {
   return std::chrono::microseconds(sample.report->sync_latency_us());
@@ -102,6 +110,15 @@ Duration get_slow_limit(const DiskSample& sample, const DiskSpeed& site, const D
   const Duration site_limit = std::min(std::max(kMinSlowLatency, kPeerLatencyFactor * site.latency),
                                        std::max(kMinSlowFastLatency, kFastPeerLatencyFactor * site.latency));
   return std::min(std::max(site_limit, get_busy_latency(sample, site)), cross_site_limit);
+}
+
+// Whether the disk's log writes complete, and at least a third of the other disks have no stall.
+bool is_io_stalled_alone(const DiskSample& sample, const std::vector<DiskSample>& samples) {
+  if (get_stall(sample) >= kMinIoStall) return false;
+  const size_t working_count = std::ranges::count_if(samples, [](const DiskSample& peer) {
+    return std::max(get_stall(peer), get_io_stall(peer)) < kMinIoStall / 3;
+  });
+  return working_count > 0 && 3 * working_count >= samples.size() - 1;
 }
 
 // Returns whether `is_true` has held for `period`.
@@ -169,7 +186,8 @@ void DiskMonitor::update_slowness(DiskHistory& disk, const DiskSample& sample, D
   const Time now = sample.receive_time;
   if (disk.is_slow) {
     const Duration verdict_period = kFirstVerdictPeriod * (1 << (disk.slow_verdict_count - 1));
-    disk.is_slow = latency >= limit / 2 && now - disk.slow_verdict_time < verdict_period;
+    disk.is_slow =
+        (disk.is_io_stall_verdict || latency >= limit / 2) && now - disk.slow_verdict_time < verdict_period;
     return;
   }
   if (latency < limit || latency < disk.slow_start_latency * 3 / 4) disk.slow_since.reset();
@@ -182,12 +200,41 @@ void DiskMonitor::update_slowness(DiskHistory& disk, const DiskSample& sample, D
       disk.write_counter - disk.slow_start_counter < kMinSlowSyncCount) {
     return;
   }
+  record_slow_verdict(disk, now);
+}
+
+void DiskMonitor::record_slow_verdict(DiskHistory& disk, Time now) {
   const bool is_repeated =
       now - disk.slow_verdict_time < kFirstVerdictPeriod * (4 << disk.slow_verdict_count);
   disk.slow_verdict_count = is_repeated ? std::min(kMaxSlowVerdictCount, disk.slow_verdict_count + 1) : 1;
   disk.slow_verdict_time = now;
   disk.slow_since.reset();
   disk.is_slow = true;
+  disk.is_io_stall_verdict = disk.is_io_hung;
+}
+
+// An evicted disk gets no reads, so the end of its stall shows no recovery. It counts as slow afterwards.
+void DiskMonitor::update_io_stall(DiskHistory& disk, const DiskSample& sample,
+                                  const std::vector<DiskSample>& samples, Duration extra_stall) {
+  if (disk.is_io_hung) {
+    disk.is_io_hung = get_io_stall(sample) >= kMinIoStall;
+    disk.slow_verdict_time = sample.receive_time;
+    return;
+  }
+  const Duration limit =
+      std::max({kMinIoStall, kHangLatencyFactor * get_latency(sample), kPauseFactor * sample.max_pause}) +
+      extra_stall;
+  const Duration elapsed = sample.receive_time - disk.receive_time;
+  if (get_io_stall(sample) < limit || !is_io_stalled_alone(sample, samples)) {
+    disk.io_stall_time = std::max(0ns, disk.io_stall_time - elapsed);
+    return;
+  }
+  // The node's process may have been paused during a long gap between its reports.
+  disk.io_stall_time += std::min(elapsed, kMinIoStall);
+  if (disk.io_stall_time < kIoStallPeriod) return;
+  disk.io_stall_time = {};
+  disk.is_io_hung = true;
+  record_slow_verdict(disk, sample.receive_time);
 }
 
 void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration extra_stall) {
@@ -198,6 +245,7 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     if (!is_first && sample.report->write_counter() != disk.write_counter)
       disk.progress_time = disk.receive_time;
     disk.write_counter = sample.report->write_counter();
+    update_io_stall(disk, sample, samples, extra_stall);
     disk.receive_time = sample.receive_time;
     if (has_recent_sync(sample)) site_speeds[sample.site].push_back(get_speed(sample));
   }

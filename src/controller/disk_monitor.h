@@ -30,7 +30,9 @@ class DiskMonitor {
   // A new hang must last `extra_stall` longer than usual.
   void add_samples(const std::vector<DiskSample>& samples, Duration extra_stall);
 
-  [[nodiscard]] bool is_hung(DiskId disk) const { return disks_.at(disk).is_hung; }
+  [[nodiscard]] bool is_hung(DiskId disk) const {
+    return disks_.at(disk).is_hung || disks_.at(disk).is_io_hung;
+  }
   [[nodiscard]] bool is_slow(DiskId disk) const { return disks_.at(disk).is_slow; }
 
  private:
@@ -47,6 +49,11 @@ class DiskMonitor {
     // Each consecutive verdict doubles the time for which an idle disk still counts as slow.
     int slow_verdict_count = 0;
     Time slow_verdict_time{};
+    // The latest verdict is for `io_stall_us`, so a low sync latency does not end it.
+    bool is_io_stall_verdict = false;
+    // A leaky bucket: the time with a high `io_stall_us`, minus the time without.
+    Duration io_stall_time{};
+    bool is_io_hung = false;
     bool is_hung = false;
     bool is_slow = false;
   };
@@ -57,6 +64,10 @@ class DiskMonitor {
   [[nodiscard]] Duration get_excused_latency(const DiskSample& sample,
                                              const std::vector<DiskSample>& samples) const;
 
+  static void record_slow_verdict(DiskHistory& disk, Time now);
+  // Call before `disk.receive_time` is updated.
+  static void update_io_stall(DiskHistory& disk, const DiskSample& sample,
+                              const std::vector<DiskSample>& samples, Duration extra_stall);
   static void update_slowness(DiskHistory& disk, const DiskSample& sample, Duration limit);
 
   Timing timing_;

@@ -134,6 +134,7 @@ class Disk {
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return std::max<int64_t>(0, used_bytes_); }
   [[nodiscard]] size_t get_queue_length() const { return scheduler_.get_queue_length(); }
+  [[nodiscard]] Duration get_io_stall() const { return scheduler_.get_stall(); }
   [[nodiscard]] DiskFaults get_faults() const { return scheduler_.get_faults(); }
   void set_faults(const DiskFaults& faults) { scheduler_.set_faults(faults); }
   // Afterwards every operation fails.

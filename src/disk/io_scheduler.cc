@@ -37,6 +37,9 @@ Result<> IoScheduler::perform(IoKind kind, size_t byte_count, absl::FunctionRef<
   Lock lock(mutex_);
   acquire_slot(lock, is_background);
   const Duration service_time = kind == IoKind::kMetadata ? 0ns : wait_for_service(lock, kind, byte_count);
+  const bool is_counter_read = kind == IoKind::kRead && !is_background;
+  const auto stall_start_time = SteadyClock::now() + (is_counter_read ? 0ns : grace_period_);
+  stall_start_times_.push_back(stall_start_time);
   state_changed_.wait(lock, [this] { return !faults_.is_hung || is_powered_off_; });
 
   Result<> result;
@@ -60,6 +63,7 @@ Result<> IoScheduler::perform(IoKind kind, size_t byte_count, absl::FunctionRef<
     if (kind == IoKind::kRead) thread_read_cost += {1, byte_count, duration};
   }
 
+  stall_start_times_.erase(std::ranges::find(stall_start_times_, stall_start_time));
   --admitted_count_;
   if (is_background) --background_count_;
   admit_waiters();
@@ -74,6 +78,12 @@ size_t IoScheduler::get_max_transfer_bytes() const {
 size_t IoScheduler::get_queue_length() const {
   const Lock lock(mutex_);
   return admitted_count_ + waiters_.size();
+}
+
+Duration IoScheduler::get_stall() const {
+  const Lock lock(mutex_);
+  if (stall_start_times_.empty()) return {};
+  return std::max<Duration>(0ns, SteadyClock::now() - std::ranges::min(stall_start_times_));
 }
 
 void IoScheduler::inject_bit_flip(std::span<char> data) {

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <random>
 #include <span>
+#include <vector>
 
 #include "disk/disk_mode.h"
 #include "disk/fault_plan.h"
@@ -21,7 +22,10 @@ enum class IoKind : uint8_t { kMetadata, kRead, kWrite, kSync };
 // service times and injected faults. Thread-safe.
 class IoScheduler {
  public:
-  explicit IoScheduler(DiskMode mode) : mode_(mode) {}
+  // Any operation but a counter's read may take `grace_period` on a healthy disk, because it syncs a whole
+  // file, or because its thread has a low CPU priority.
+  explicit IoScheduler(DiskMode mode, Duration grace_period = 10s)
+      : mode_(mode), grace_period_(grace_period) {}
 
   // Blocks until the disk can serve `operation`, and runs it unless an error is injected.
   Result<> perform(IoKind kind, size_t byte_count, absl::FunctionRef<Result<>()> operation);
@@ -29,6 +33,9 @@ class IoScheduler {
   [[nodiscard]] size_t get_max_transfer_bytes() const;
   // The operations that are admitted or waiting.
   [[nodiscard]] size_t get_queue_length() const;
+  // The longest time that an operation in progress has spent in the device, beyond any grace period. The wait
+  // for admission does not count.
+  [[nodiscard]] Duration get_stall() const;
   void inject_bit_flip(std::span<char> data);
 
   void set_faults(const DiskFaults& faults);
@@ -54,6 +61,7 @@ class IoScheduler {
   bool draw_event(double probability);
 
   const DiskMode mode_;
+  const Duration grace_period_;
   mutable std::mutex mutex_;
   std::condition_variable state_changed_;
   DiskFaults faults_;
@@ -61,6 +69,8 @@ class IoScheduler {
   int admitted_count_ = 0;
   int background_count_ = 0;
   int system_call_count_ = 0;
+  // For each operation in the device, its start plus any grace period.
+  std::vector<SteadyClock::time_point> stall_start_times_;
   // When the bandwidth that admitted operations reserved is used up.
   SteadyClock::time_point transfer_end_;
   TransferSizer transfer_sizer_;

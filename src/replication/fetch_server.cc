@@ -35,8 +35,10 @@ wire::FetchReply copy_reply_head(const wire::FetchReply& reply) {
 void FetchServer::tick() {
   const Time now = context_.runtime.now();
   for (auto& [id, read] : active_reads_) {
+    if (now < read.notice_time) continue;
     // A hung disk lets the fetch time out, so that the requester tries another source.
-    if (now < read.notice_time || replica_.get_disk().store.get_health().stall >= kFetchTimeout) continue;
+    const DiskHealth health = replica_.get_disk().store.get_health();
+    if (std::max(health.stall, health.io_stall) >= kFetchTimeout) continue;
     read.notice_time = now + kPendingNoticeInterval;
     context_.transport.send(read.requester, Lane::kData,
                             make_fetch_reply(read.fetch, wire::FetchReply::STATUS_PENDING));

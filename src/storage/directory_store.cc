@@ -55,6 +55,7 @@ class DirectoryStore final : public DiskStore {
   [[nodiscard]] DiskHealth get_health() const override {
     DiskHealth health = log_.get_health();
     health.error = options_.session->get_error();
+    health.io_stall = options_.disk->get_io_stall();
     health.queue_delay = std::max(health.queue_delay, cells_.get_queue_delay());
     health.compaction_debt = cells_.get_compaction_debt();
     health.used_bytes = options_.disk->get_used_bytes();

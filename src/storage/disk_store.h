@@ -149,6 +149,8 @@ struct DiskHealth {
   Duration stall{};
   // The size of the log write in progress.
   uint32_t stalled_bytes = 0;
+  // The stall of any operation, such as a read or a flush. See IoScheduler::get_stall().
+  Duration io_stall{};
   // Time since the start of the last log write or idle probe that finished. After a pause of the process it
   // is long, although nothing is unfinished.
   Duration evidence_age{};

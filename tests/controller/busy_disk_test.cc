@@ -15,11 +15,6 @@ class BusyDiskTest : public ControllerTest {
     }
   }
 
-  void expect_no_eviction_for(Duration duration) {
-    cluster->runtime.run_for(duration);
-    for (const auto& [id, volume] : get_map().get_volumes()) ASSERT_EQ(volume.config().epoch(), 1);
-  }
-
   Duration wait_for_eviction() {
     return cluster->wait_until([&] { return count_disk_members(1) == 0; });
   }

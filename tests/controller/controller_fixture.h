@@ -45,6 +45,10 @@ class ControllerTest : public testing::Test {
       return cluster->get_site(from) + cluster->get_site(to) == 1;
     };
   }
+  void expect_no_eviction_for(Duration duration) {
+    cluster->runtime.run_for(duration);
+    for (const auto& [id, volume] : get_map().get_volumes()) ASSERT_EQ(volume.config().epoch(), 1);
+  }
   void heal_and_settle() {
     isolate_peers([](PeerId) { return false; });
     cluster->hung_disks.clear();

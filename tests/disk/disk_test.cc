@@ -49,6 +49,28 @@ TEST(IoSchedulerTest, PowerOffFailsHungOperation) {
   EXPECT_FALSE(result.get());
 }
 
+// Returns the stall 20 ms into the system call of an operation.
+Duration measure_stall(IoKind kind, WorkClass work_class, Duration grace_period) {
+  IoScheduler scheduler(DiskMode::kReal, grace_period);
+  const ScopedWorkClass scope(work_class);
+  Duration stall{};
+  EXPECT_TRUE(scheduler.perform(kind, 0, [&] {
+    std::this_thread::sleep_for(20ms);
+    stall = scheduler.get_stall();
+    return Result<>();
+  }));
+  EXPECT_EQ(scheduler.get_stall(), 0ns);
+  return stall;
+}
+
+TEST(IoSchedulerTest, OnlyCounterReadsStallWithinTheGracePeriod) {
+  EXPECT_GE(measure_stall(IoKind::kRead, WorkClass::kCounter, 1h), 20ms);
+  EXPECT_EQ(measure_stall(IoKind::kRead, WorkClass::kResync, 1h), 0ns);
+  EXPECT_EQ(measure_stall(IoKind::kSync, WorkClass::kCounter, 1h), 0ns);
+  for (const IoKind kind : {IoKind::kMetadata, IoKind::kRead, IoKind::kWrite, IoKind::kSync})
+    EXPECT_GE(measure_stall(kind, WorkClass::kResync, 5ms), 15ms);
+}
+
 TEST(WorkQueueTest, BlockedQueueDelaysNoOtherAndKeepsOrderBehindHigherClass) {
   const auto pool = std::make_shared<ThreadPool>();
   WorkQueue blocked_queue(pool, 1);

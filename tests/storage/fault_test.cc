@@ -57,6 +57,16 @@ TEST_F(StoreFaultTest, HealthReportsTheSizeOfLogWritesAndTheOperationsAheadOfThe
   EXPECT_GT(get_store().get_health().sync_queue_length, 0);
 }
 
+TEST_F(StoreFaultTest, HealthReportsHungRead) {
+  write_cells(1, {{"key", "value"}});
+  restart_process();
+  set_faults({.is_hung = true});
+  get_store().read({1, 0}, "key", WorkClass::kCounter, [](const auto&...) {});
+  wait_until([this] { return get_store().get_health().io_stall > 50ms; });
+  set_faults({});
+  wait_until([this] { return get_store().get_health().io_stall == 0ns; });
+}
+
 TEST_F(StoreFaultTest, HungDiskClosesWithoutBlockingAndReopensAfterwards) {
   append_entries(1, 1, 1);
   set_faults({.is_hung = true});
