@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "common/ids.h"
@@ -71,6 +72,19 @@ inline Duration draw_interval(Runtime& runtime, Duration mean) {
   return mean / 2 + Duration(runtime.generate_random() % mean.count());
 }
 
+// Tells queued work that nobody waits for its result. Any thread may check it. By default it is never
+// cancelled.
+class CancellationToken {
+ public:
+  CancellationToken() = default;
+  explicit CancellationToken(std::weak_ptr<bool> owner) : owner_(std::move(owner)) {}
+
+  [[nodiscard]] bool is_cancelled() const { return owner_ && owner_->expired(); }
+
+ private:
+  std::optional<std::weak_ptr<bool>> owner_;
+};
+
 // A member that turns its owner's pending callbacks into no-ops when the owner is destroyed.
 class Lifetime {
  public:
@@ -80,16 +94,22 @@ class Lifetime {
 
   template <typename Callback>
   auto bind(Callback callback) const {
-    if (!token_) token_ = std::make_shared<bool>();
-    return [token = std::weak_ptr(token_), callback = std::move(callback)](auto&&... args) mutable {
+    return [token = get_weak_token(), callback = std::move(callback)](auto&&... args) mutable {
       if (!token.expired()) callback(std::forward<decltype(args)>(args)...);
     };
   }
 
-  // Cancels every callback bound so far.
+  [[nodiscard]] CancellationToken make_token() const { return CancellationToken(get_weak_token()); }
+
+  // Cancels every callback bound and every token made so far.
   void reset() { token_.reset(); }
 
  private:
+  [[nodiscard]] std::weak_ptr<bool> get_weak_token() const {
+    if (!token_) token_ = std::make_shared<bool>();
+    return token_;
+  }
+
   // Created on demand, since most short-lived owners bind nothing.
   mutable std::shared_ptr<bool> token_;
 };

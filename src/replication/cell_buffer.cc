@@ -34,6 +34,15 @@ bool CellBuffer::try_read_head(std::string_view key, std::optional<CellHead>& he
   return true;
 }
 
+void CellBuffer::enqueue_read(WorkClass work_class, WaitingRead read) {
+  // Bounds the queue of a class while none of its reads starts.
+  auto oldest = waiting_reads_.lower_bound(work_class);
+  while (oldest != waiting_reads_.end() && oldest->second.cancellation.is_cancelled())
+    oldest = waiting_reads_.erase(oldest);
+  waiting_reads_.emplace(work_class, std::move(read));
+  start_reads();
+}
+
 void CellBuffer::start_reads() {
   constexpr int kMaxActiveReadCount = 16;
   const auto bind_completion = [this](auto& done) {
@@ -43,9 +52,11 @@ void CellBuffer::start_reads() {
       done(std::move(result));
     });
   };
-  for (; active_read_count_ < kMaxActiveReadCount && !waiting_reads_.empty(); ++active_read_count_) {
+  while (active_read_count_ < kMaxActiveReadCount && !waiting_reads_.empty()) {
     auto item = waiting_reads_.extract(waiting_reads_.begin());
     WaitingRead& read = item.mapped();
+    if (read.cancellation.is_cancelled()) continue;
+    ++active_read_count_;
     if (auto* done = std::get_if<ValueCallback>(&read.done)) {
       store_.read(space_, std::move(read.key), item.key(), bind_completion(*done));
     } else {

@@ -15,27 +15,28 @@ class CellBuffer {
 
   void put(std::string key, CellValue value);
 
-  // Calls `done` with the latest value: inline unless the store needs I/O.
+  // Calls `done` with the latest value: inline unless the store needs I/O. A read that is cancelled while
+  // it waits is dropped with `done`.
   template <typename Callback>
-  void read(std::string_view key, WorkClass work_class, Callback done) {
+  void read(std::string_view key, WorkClass work_class, Callback done,
+            const CancellationToken& cancellation = {}) {
     CellValue value;
     if (try_read(key, value)) {
       done(std::move(value));
     } else {
-      waiting_reads_.emplace(work_class, WaitingRead{std::string(key), ValueCallback(std::move(done))});
-      start_reads();
+      enqueue_read(work_class, {std::string(key), ValueCallback(std::move(done)), cancellation});
     }
   }
 
   // Like read(), at a cost that does not depend on the cell's size. `done` takes a std::optional<CellHead>.
   template <typename Callback>
-  void read_head(std::string_view key, WorkClass work_class, Callback done) {
+  void read_head(std::string_view key, WorkClass work_class, Callback done,
+                 const CancellationToken& cancellation = {}) {
     std::optional<CellHead> head;
     if (try_read_head(key, head)) {
       done(head);
     } else {
-      waiting_reads_.emplace(work_class, WaitingRead{std::string(key), HeadCallback(std::move(done))});
-      start_reads();
+      enqueue_read(work_class, {std::string(key), HeadCallback(std::move(done)), cancellation});
     }
   }
 
@@ -65,11 +66,13 @@ class CellBuffer {
   struct WaitingRead {
     std::string key;
     std::variant<ValueCallback, HeadCallback> done;
+    CancellationToken cancellation;
   };
 
   bool try_read(std::string_view key, CellValue& value);
   bool try_read_head(std::string_view key, std::optional<CellHead>& head);
 
+  void enqueue_read(WorkClass work_class, WaitingRead read);
   void start_reads();
 
   DiskStore& store_;

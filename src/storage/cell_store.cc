@@ -178,10 +178,17 @@ void CellStore::scan(CellScan scan, WorkClass work_class, std::function<void(Cel
   const rocksdb::Snapshot* handle =
       scan.snapshot ? dynamic_cast<const CellSnapshot&>(*scan.snapshot).get_handle(database_) : nullptr;
   const VolumeId volume = scan.space.volume;
+  std::function<void(CellPage)> on_page = [cancellation = scan.cancellation,
+                                           done = std::move(done)](CellPage page) {
+    if (!cancellation.is_cancelled()) done(std::move(page));
+  };
   execute_read(
       volume, work_class,
-      [database = database_, scan = std::move(scan), handle] { return database->scan(scan, handle); },
-      std::move(done));
+      [database = database_, scan = std::move(scan), handle]() -> Result<CellPage> {
+        if (scan.cancellation.is_cancelled()) return CellPage{};
+        return database->scan(scan, handle);
+      },
+      std::move(on_page));
 }
 
 WorkQueue& CellStore::get_read_queue(WorkClass work_class) {

@@ -88,6 +88,8 @@ struct CellScan {
   size_t max_count = SIZE_MAX;
   // Null reads the latest state, and a cell may also show writes made during the scan.
   std::shared_ptr<const StoreSnapshot> snapshot;
+  // If it is cancelled, the store may skip the scan and its callback.
+  CancellationToken cancellation;
 };
 
 struct CellPage {

@@ -43,7 +43,8 @@ void AttemptRecords::check(bool reads_outcome, Task done) {
     view_.read_head(condition.key, lifetime_.bind([this, condition](const RecordHead& head) {
       check_condition(condition, head);
       finish_load();
-    }));
+    }),
+                    lifetime_.make_token());
   }
   if (reads_outcome) {
     ++pending_load_count_;
@@ -54,7 +55,8 @@ void AttemptRecords::check(bool reads_outcome, Task done) {
         *get_refusal().mutable_earlier_outcome() = std::move(*outcome);
       }
       finish_load();
-    }));
+    }),
+               lifetime_.make_token());
   }
   finish_load();
 }
@@ -90,7 +92,8 @@ void AttemptRecords::load_conflicts() {
                lifetime_.bind([this, &conflict](const v1::Record& record) {
                  conflict.MergeFrom(record);
                  finish_load();
-               }));
+               }),
+               lifetime_.make_token());
   }
   finish_load();
 }

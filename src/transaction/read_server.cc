@@ -110,7 +110,8 @@ void ReadServer::read_record(KeyRead& key, WorkClass work_class) {
                         owner_.locks.release(key);
                         --read.active_count;
                         advance_read(read);
-                      }));
+                      }),
+                      read.lifetime.make_token());
 }
 
 bool ReadServer::try_reply(PendingRead& read) {

@@ -48,7 +48,8 @@ void RecordSnapshot::read(NodeId sender, const wire::ScanRead& read,
         [this, sender, read, done = std::move(done)] { this->read(sender, read, done); });
     return;
   }
-  store_.scan({space_, read.start_key(), read.end_key(), read.max_bytes(), read.max_count(), stored_},
+  store_.scan({space_, read.start_key(), read.end_key(), read.max_bytes(), read.max_count(), stored_,
+               lifetime_.make_token()},
               static_cast<WorkClass>(read.priority()),
               lifetime_.bind([this, sender, read, done = std::move(done)](CellPage page) {
                 active_calls_.erase({sender, read.call_id()});

@@ -18,14 +18,17 @@ class RecordView {
  public:
   explicit RecordView(CellBuffer& cells) : cells_(cells) {}
 
-  // Calls `done`, possibly inline, with a record that has no key.
+  // Calls `done`, possibly inline, with a record that has no key. See CellBuffer::read() for `cancellation`.
   template <typename Callback>
-  void read(std::string_view key, WorkClass work_class, Callback done) {
+  void read(std::string_view key, WorkClass work_class, Callback done,
+            const CancellationToken& cancellation) {
     if (const auto found = unapplied_.find(key); found != unapplied_.end()) {
       done(decode_record(make_cell(found->second->version, found->second->value)));
     } else {
-      cells_.read(key, work_class,
-                  [done = std::move(done)](CellValue cell) mutable { done(decode_record(std::move(cell))); });
+      cells_.read(
+          key, work_class,
+          [done = std::move(done)](CellValue cell) mutable { done(decode_record(std::move(cell))); },
+          cancellation);
     }
   }
 
@@ -34,14 +37,16 @@ class RecordView {
 
   // Like read() at a counter's priority, with a RecordHead. It reads no large value.
   template <typename Callback>
-  void read_head(std::string_view key, Callback done) {
+  void read_head(std::string_view key, Callback done, const CancellationToken& cancellation = {}) {
     if (const auto found = unapplied_.find(key); found != unapplied_.end()) {
       done(make_record_head(found->second->version, found->second->value));
     } else {
-      cells_.read_head(key, WorkClass::kCounter,
-                       [done = std::move(done)](const std::optional<CellHead>& head) mutable {
-                         done(decode_record_head(head));
-                       });
+      cells_.read_head(
+          key, WorkClass::kCounter,
+          [done = std::move(done)](const std::optional<CellHead>& head) mutable {
+            done(decode_record_head(head));
+          },
+          cancellation);
     }
   }
 
