@@ -18,3 +18,4 @@ It therefore keeps disks of 256 MiB.
 **Failed attempt.** Pacing the log to a third of the free space per second delayed the releases. The headers grew, and the peaks did not fall.
 
 **Further measurement.** One client's unpaced commits of 800 KB took the log to 52 MiB. `CommitLimits` allows 48 MiB of unreleased records whatever the disk's capacity, so a bound needs limits that scale with it, or headers without the records. Neither was tried.
+Eight unpaced uploaders (`storage/commit_logs_exceed_retention`) took the log to between 207 and 517 MiB in five runs on a busy machine. That exceeds what the limits above explain; the cause is not known.
