@@ -6,6 +6,7 @@
 #include "backup/base_writer.h"
 #include "backup/retention.h"
 #include "backup/timeline.h"
+#include "common/restore_history.h"
 #include "common/text.h"
 #include "twinstore/v1/admin.pb.h"
 
@@ -30,6 +31,19 @@ bool should_retry(const Error& error) { return is_transient(error) || error.code
 template <typename Value>
 bool is_ready(const std::future<Value>& future) {
   return future.valid() && future.wait_for(0s) == std::future_status::ready;
+}
+
+// Whether `earlier` has a restore of the cluster's own history that `later` neither lists nor summarizes.
+bool has_lost_restore(const RestoreList& earlier, const RestoreList& later) {
+  return std::ranges::any_of(earlier, [&](const v1::Restore& restore) {
+    const auto covers_restore = [&](const v1::Restore& listed) {
+      return listed.cluster_id().empty() &&
+             (listed.is_summary() ? restore.begin_version() <= listed.end_version()
+                                  : listed.id() == restore.id());
+    };
+    return restore.cluster_id().empty() && !restore.is_summary() &&
+           std::ranges::none_of(later, covers_restore);
+  });
 }
 
 struct ObjectCheck {
@@ -105,10 +119,7 @@ class BackupFollower {
   // Returns how long to wait before the next step.
   Result<Duration> run_step() {
     const bool is_full = pending_bytes_ >= kTargetObjectBytes;
-    if (Result<> read = is_full ? Result<>() : read_page(); !read) {
-      if (read.error().code != ErrorCode::kAborted) return tl::unexpected(read.error());
-      return restart_feed(read.error()).map([] { return Duration(); });
-    }
+    if (Result<> read = is_full ? Result<>() : read_page(); !read) return restart_feed(read.error());
     if (is_new_ && pending_.complete_version() != 0) {
       // The status has only the feed's start version so far, which is old in an idle cluster.
       start_version_ = std::max(start_version_, pending_.complete_version());
@@ -117,10 +128,9 @@ class BackupFollower {
     }
     const bool is_due = pending_.complete_version() > saved_version_ && Clock::now() >= next_segment_time_;
     if (is_full || is_due || segment_index_ == pending_.feed_segment()) {
+      if (Result<> written = write_segment(); !written) return restart_feed(written.error());
       // Only the process that wrote the latest segment may change the catalog.
-      const Result<> saved = write_segment().and_then([&] { return advance_check(); }).and_then([&] {
-        return maintain_bases();
-      });
+      const Result<> saved = advance_check().and_then([&] { return maintain_bases(); });
       if (!saved) return tl::unexpected(saved.error());
     }
     if (Clock::now() >= next_report_time_) {
@@ -179,31 +189,39 @@ class BackupFollower {
     });
   }
 
-  Result<> read_page() {
+  Result<v1::ReadChangesResponse> fetch_page() {
     v1::ReadChangesRequest request;
     request.set_prefix(options_.prefix);
     request.set_includes_outcomes(true);
     request.set_token(pending_.next_token());
-    return client_.read_changes(request, options_.call_options).map([&](v1::ReadChangesResponse page) {
-      start_version_ = page.start_version();
-      is_caught_up_ = page.is_caught_up();
-      pending_.set_next_token(page.next_token());
-      pending_.set_complete_version(std::max(pending_.complete_version(), page.complete_version()));
-      for (v1::Change& change : *page.mutable_changes()) {
-        pending_bytes_ += change.ByteSizeLong();
-        *pending_.add_changes() = std::move(change);
-      }
-    });
+    return client_.read_changes(request, options_.call_options);
   }
 
-  Result<> restart_feed(const Error& cause) {
+  void add_page(v1::ReadChangesResponse page) {
+    start_version_ = page.start_version();
+    is_caught_up_ = page.is_caught_up();
+    pending_.set_next_token(page.next_token());
+    pending_.set_complete_version(std::max(pending_.complete_version(), page.complete_version()));
+    for (v1::Change& change : *page.mutable_changes()) {
+      pending_bytes_ += change.ByteSizeLong();
+      *pending_.add_changes() = std::move(change);
+    }
+  }
+
+  Result<> read_page() { return fetch_page().map(std::bind_front(&BackupFollower::add_page, this)); }
+
+  // Starts a new feed if `cause` is the expiry of this one, and otherwise returns it. The pending pages are
+  // discarded, because the cluster may no longer list the restores whose writes they hold.
+  Result<Duration> restart_feed(const Error& cause) {
+    if (cause.code != ErrorCode::kAborted) return tl::unexpected(cause);
     observer_.report_notice(fmt::format("{}. No moment after {} is restorable until a new base is complete.",
-                                        cause.message, format_moment(pending_.complete_version())));
-    return write_segment().map([&] {
-      pending_.clear_next_token();
-      pending_.set_feed_segment(segment_index_);
-      stop_base();
-    });
+                                        cause.message, format_moment(saved_version_)));
+    pending_.clear_next_token();
+    pending_.set_complete_version(saved_version_);
+    pending_.set_feed_segment(segment_index_);
+    start_next_segment();
+    stop_base();
+    return Duration();
   }
 
   void stop_base() {
@@ -246,10 +264,16 @@ class BackupFollower {
     return written;
   }
 
+  // Fails with kAborted if the feed has expired, or if the cluster's restores are those of another history.
   Result<> write_segment() {
     const auto list = client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
                                                                    options_.call_options);
     if (!list) return tl::unexpected(list.error());
+    if (segment_index_ != pending_.feed_segment() && has_lost_restore(pending_.restores(), list->restores()))
+      return make_error(ErrorCode::kAborted, "the cluster has been rolled back to before a restore");
+    // It validates the token after the list was read.
+    Result<v1::ReadChangesResponse> next_page = fetch_page();
+    if (!next_page) return tl::unexpected(next_page.error());
     *pending_.mutable_restores() = list->restores();
     pending_.set_creation_micros(list->creation_micros());
     if (Result<> created = repository_.create_segment(segment_index_, pending_); !created) {
@@ -261,6 +285,7 @@ class BackupFollower {
     ++segment_index_;
     next_segment_time_ = Clock::now() + kSegmentInterval;
     start_next_segment();
+    add_page(std::move(*next_page));
     return {};
   }
 
