@@ -1,6 +1,7 @@
 #include "backup/backup_follower.h"
 
 #include <atomic>
+#include <condition_variable>
 #include <future>
 
 #include "backup/base_writer.h"
@@ -83,6 +84,36 @@ Result<ObjectCheck> check_objects(const Repository& repository, const wire::Repo
   });
 }
 
+// Lets the threads of a base wait for the follower's segments.
+class SavedVersionBarrier {
+ public:
+  void wait_until_saved(Timestamp version, const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    const auto entry = awaited_versions_.insert(version);
+    condition_.wait(lock, stop, [&] { return saved_version_ >= version; });
+    awaited_versions_.erase(entry);
+  }
+
+  void set_saved_version(Timestamp version) {
+    const std::scoped_lock lock(mutex_);
+    saved_version_ = version;
+    condition_.notify_all();
+  }
+
+  // Whether saving `version` would end a wait.
+  [[nodiscard]] bool is_awaited(Timestamp version) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = awaited_versions_.upper_bound(saved_version_);
+    return entry != awaited_versions_.end() && *entry <= version;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  Timestamp saved_version_ = 0;
+  std::multiset<Timestamp> awaited_versions_;
+};
+
 class BackupFollower {
  public:
   BackupFollower(const ClientFactory& create_client, BlockingClient& client, Repository& repository,
@@ -91,8 +122,12 @@ class BackupFollower {
         repository_(repository),
         options_(options),
         observer_(observer),
-        base_source_{create_client, options.call_options, options.prefix,
-                     static_cast<int>(options.partition_count), [this] { ++written_chunk_count_; }} {}
+        base_source_{create_client,
+                     options.call_options,
+                     options.prefix,
+                     static_cast<int>(options.partition_count),
+                     [this] { ++written_chunk_count_; },
+                     std::bind_front(&SavedVersionBarrier::wait_until_saved, &barrier_)} {}
   ~BackupFollower() { base_stop_.request_stop(); }
 
   Result<> start() {
@@ -102,7 +137,7 @@ class BackupFollower {
     if (!catalog.repository_id().empty()) {
       if (Result<> reloaded = repository_.reload_catalog(); !reloaded) return reloaded;
       if (catalog.cluster_id() == routes->cluster_id() && catalog.prefix() == options_.prefix)
-        return find_continuation();
+        return resume_backup();
       return make_error(ErrorCode::kInvalidArgument,
                         "{} holds the backup of prefix {} of cluster {}; choose another location",
                         repository_.get_location(), quote_text(catalog.prefix()), catalog.cluster_id());
@@ -126,7 +161,9 @@ class BackupFollower {
       std::ignore = send_report(options_.call_options);
       is_new_ = false;
     }
-    const bool is_due = pending_.complete_version() > saved_version_ && Clock::now() >= next_segment_time_;
+    const bool is_due =
+        (pending_.complete_version() > saved_version_ && Clock::now() >= next_segment_time_) ||
+        barrier_.is_awaited(pending_.complete_version());
     if (is_full || is_due || segment_index_ == pending_.feed_segment()) {
       if (Result<> written = write_segment(); !written) return restart_feed(written.error());
       // Only the process that wrote the latest segment may change the catalog.
@@ -145,6 +182,32 @@ class BackupFollower {
   [[nodiscard]] bool needs_restart() const { return needs_restart_; }
 
  private:
+  // Discards the bases with a chunk that is later than the last segment, as after a loss of segments. That
+  // segment's token would stay valid if the cluster had discarded the writes in such a chunk.
+  Result<> resume_backup() {
+    wire::RepositoryCatalog catalog = repository_.get_catalog();
+    const RepositoryBase newest = catalog.bases().empty() ? RepositoryBase() : *catalog.bases().rbegin();
+    // It is read before the segments, because another follower may be adding both.
+    const Result<Timestamp> newest_version = read_max_snapshot_version(repository_, newest);
+    if (!newest_version && newest_version.error().code != ErrorCode::kDataLoss)
+      return tl::unexpected(newest_version.error());
+    if (Result<> found = find_continuation(); !found) return found;
+    catalog = repository_.get_catalog();
+    const auto later = std::ranges::find_if(catalog.bases(), [&](const RepositoryBase& base) {
+      const bool is_newest = base.first_segment() == newest.first_segment();
+      return base.feed_segment() == pending_.feed_segment() &&
+             (is_newest ? newest_version.value_or(UINT64_MAX) : base.version()) > saved_version_;
+    });
+    if (later == catalog.bases().end()) return {};
+    observer_.report_notice(
+        fmt::format("The bases of {} from segment {} on are discarded: a chunk is damaged, or later than the "
+                    "last segment.",
+                    repository_.get_location(), later->first_segment()));
+    expire_bases_after(catalog, later->first_segment() - 1);
+    // The objects of the base that is now the newest have yet to be checked.
+    return write_catalog(catalog).and_then([&] { return find_continuation(); });
+  }
+
   // Continues after the last undamaged segment. The feed repeats the changes of the damaged ones after it.
   Result<> find_continuation() {
     while (true) {
@@ -295,6 +358,7 @@ class BackupFollower {
     pending_.set_first_token_hash(hash_change_token(pending_.next_token()));
     pending_bytes_ = 0;
     saved_version_ = pending_.complete_version();
+    barrier_.set_saved_version(saved_version_);
     const bool has_base =
         std::ranges::any_of(repository_.get_catalog().bases(), [&](const RepositoryBase& base) {
           return is_base_usable(base) && base.version() != 0 && base.version() <= saved_version_;
@@ -434,6 +498,7 @@ class BackupFollower {
   Repository& repository_;
   const FollowOptions& options_;
   const BackupObserver& observer_;
+  SavedVersionBarrier barrier_;
   const BaseSource base_source_;
 
   // The pages that have been read since the last segment.

@@ -85,6 +85,9 @@ class PartitionWriter {
     request_.set_page_token(response->partition_tokens(static_cast<int>(partition_.index())));
     summary_.set_max_snapshot_version(
         std::max(summary_.max_snapshot_version(), response->snapshot_version()));
+    // A chunk must hold no write that the cluster can discard without expiring the saved token. The wait
+    // precedes the reads, because a snapshot that is still readable is in the same history as that token.
+    source_.wait_until_saved(response->snapshot_version(), stop_);
     return {};
   }
 
@@ -160,6 +163,19 @@ Result<RepositoryBase> plan_base(const wire::RepositoryCatalog& catalog, const s
   return make_error(ErrorCode::kUnavailable,
                     "the change feed has {} volumes, but the node that listed the keyspaces knows only {}",
                     position.indexes_size(), total_volume_count);
+}
+
+Result<Timestamp> read_max_snapshot_version(const Repository& repository, const RepositoryBase& base) {
+  Timestamp version = base.version();
+  for (int partition = 0; base.version() == 0 && partition < base.partitions_size(); ++partition) {
+    const Result<uint64_t> count = repository.count_chunks(base, partition);
+    if (!count) return count;
+    if (*count == 0) continue;
+    const Result<wire::BaseChunk> chunk = repository.read_chunk(base, partition, *count - 1);
+    if (!chunk) return tl::unexpected(chunk.error());
+    version = std::max(version, chunk->max_snapshot_version());
+  }
+  return version;
 }
 
 Result<RepositoryBase> write_base(const Repository& repository, RepositoryBase base, const BaseSource& source,

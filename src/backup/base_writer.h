@@ -20,7 +20,13 @@ struct BaseSource {
   int thread_count = 1;
   // Is called on any thread.
   std::function<void()> on_chunk_written;
+  // Blocks until a stored segment is complete up to the version, or a stop is requested. Is called on any
+  // thread.
+  std::function<void(Timestamp, const std::stop_token&)> wait_until_saved;
 };
+
+// The highest snapshot version of the chunks that `base` has so far.
+Result<Timestamp> read_max_snapshot_version(const Repository& repository, const RepositoryBase& base);
 
 // Writes the chunks that `base` lacks, and returns it as complete. Each partition continues after its last
 // chunk, from a new snapshot, also if another process wrote that chunk meanwhile. Fails with kAborted once
