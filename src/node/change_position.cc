@@ -89,9 +89,10 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
     size_t known_count = 0;
     for (const wire::KeyspaceInfo& keyspace : settings.keyspaces()) known_count += keyspace.volume_count();
     if (!is_too_long && token_bytes > get_max_token_bytes(known_count + kExtraVolumeCount)) {
-      return make_error(ErrorCode::kUnavailable,
-                        "token has {} bytes, too many for the {} volumes that this node knows", token_bytes,
-                        known_count);
+      return make_map_error(ErrorCode::kAborted,
+                            "token has expired: its {} bytes are too many for the cluster's {} volumes; "
+                            "start a new feed, and then scan the records",
+                            token_bytes, known_count);
     }
     if (is_too_long || !absl::WebSafeBase64Unescape(request.token(), &bytes) ||
         !token.ParseFromString(bytes) || token.format_version() != kTokenVersion ||
@@ -104,8 +105,11 @@ Result<ChangePosition> ChangePosition::parse_request(const ClusterMap& map,
     if (token.feed_hash() != position.feed_hash)
       return make_error(ErrorCode::kInvalidArgument,
                         "token belongs to another cluster, prefix or includesOutcomes");
-    if (std::cmp_greater(token.indexes_size(), volumes.size()))
-      return make_error(ErrorCode::kUnavailable, "token has a keyspace that this node does not know yet");
+    if (std::cmp_greater(token.indexes_size(), volumes.size())) {
+      return make_map_error(ErrorCode::kAborted,
+                            "token has expired: it has a keyspace that the cluster has lost; start a new "
+                            "feed, and then scan the records");
+    }
   }
   position.start_version = token.start_version();
   position.next_cursor_index = token.next_volume_index();

@@ -125,8 +125,10 @@ Result<ScanPlan> plan_scan(const ClusterMap& map, const v1::ScanRequest& request
                       "pageToken belongs to a scan with another prefix, startKey or endKey");
   }
   if (const VolumeId last_volume = position->last_volume(); last_volume != 0) {
-    if (map.find_volume(last_volume) == nullptr)
-      return make_error(ErrorCode::kUnavailable, "pageToken has a keyspace that this node does not know yet");
+    if (map.find_volume(last_volume) == nullptr) {
+      return make_map_error(ErrorCode::kAborted,
+                            "pageToken has a keyspace that the cluster has lost; start the scan again");
+    }
     std::erase_if(plan.volumes, [&](VolumeId volume) { return volume > last_volume; });
   }
   if (position->partition_count() != 0) {

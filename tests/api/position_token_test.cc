@@ -76,12 +76,37 @@ TEST(PositionTokenTest, FeedTokenHoldsEveryVolumeButNoMore) {
   EXPECT_EQ(cursor.last_read, position.cursors.back().last_read);
   EXPECT_EQ(cursor.nonce, 7);
   for (const auto& [group_count, code] :
-       {std::pair(100'000, ErrorCode::kUnavailable), std::pair(1'000'000, ErrorCode::kInvalidArgument)}) {
+       {std::pair(100'000, ErrorCode::kAborted), std::pair(1'000'000, ErrorCode::kInvalidArgument)}) {
     request.set_token(pad_token(position.format_token(), group_count));
     const Result<ChangePosition> parsed = ChangePosition::parse_request(map, request);
     ASSERT_FALSE(parsed);
     EXPECT_EQ(parsed.error().code, code);
+    EXPECT_EQ(parsed.error().depends_on_map, code == ErrorCode::kAborted);
   }
+}
+
+TEST(PositionTokenTest, FeedTokenWithAnUnknownVolumeExpiresOnceTheMapIsConfirmed) {
+  v1::ReadChangesRequest request;
+  request.set_token(ChangePosition::parse_request(make_map(3), request).value().format_token());
+  const Result<ChangePosition> parsed = ChangePosition::parse_request(make_map(2), request);
+  ASSERT_FALSE(parsed);
+  EXPECT_EQ(parsed.error().code, ErrorCode::kAborted);
+  EXPECT_TRUE(parsed.error().depends_on_map);
+}
+
+TEST(PositionTokenTest, PageTokenWithAnUnknownVolumeExpiresOnceTheMapIsConfirmed) {
+  const ClusterMap map = make_map(2);
+  v1::ScanRequest request;
+  wire::ScanPosition position;
+  position.set_snapshot_id(1);
+  position.set_next_key("north/a");
+  position.set_range_hash(plan_scan(map, request).value().range_hash);
+  position.set_last_volume(3);
+  request.set_page_token(format_page_token(position));
+  const Result<ScanPlan> plan = plan_scan(map, request);
+  ASSERT_FALSE(plan);
+  EXPECT_EQ(plan.error().code, ErrorCode::kAborted);
+  EXPECT_TRUE(plan.error().depends_on_map);
 }
 
 }  // namespace
