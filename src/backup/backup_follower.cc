@@ -15,6 +15,7 @@ namespace twinstore {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using VolumeCounts = std::map<std::string, uint32_t>;
 
 constexpr Duration kSegmentInterval = 2s;
 constexpr Duration kReportInterval = 5s;
@@ -396,10 +397,12 @@ class BackupFollower {
     const bool has_base = !bases.empty() && is_base_usable(*bases.rbegin());
     const bool is_complete = has_base && bases.rbegin()->version() != 0;
     if (is_complete && saved_version_ < bases.rbegin()->version() + options_.base_interval / 1us) return {};
-    if (!has_base || is_complete) {
+    const Result<VolumeCounts> volume_counts = client_.get_volume_counts(options_.call_options);
+    if (!volume_counts) return tl::unexpected(volume_counts.error());
+    if (!has_base || is_complete || has_lost_keyspace(*bases.rbegin(), *volume_counts)) {
       const Result<bool> is_unused = is_next_base_name_unused();
       if (!is_unused.value_or(false)) return is_unused.map([](bool) {});
-      if (Result<> added = add_base(); !added) return added;
+      if (Result<> added = add_base(*volume_counts); !added) return added;
     }
     base_stop_ = {};
     base_write_ = std::async(std::launch::async, write_base, std::cref(repository_),
@@ -419,14 +422,23 @@ class BackupFollower {
     return repository_.list_base_names(base).map([](const auto& names) { return names.empty(); });
   }
 
-  Result<> add_base() {
-    const Result<v1::GetRoutesResponse> routes = client_.get_routes(options_.call_options);
-    if (!routes) return tl::unexpected(routes.error());
+  // Whether a rollback or `controller recover` has discarded a keyspace of the unfinished `base`.
+  [[nodiscard]] bool has_lost_keyspace(const RepositoryBase& base, const VolumeCounts& volume_counts) const {
+    return std::ranges::any_of(base.partitions(), [&](const RepositoryBase::Partition& partition) {
+      const auto entry = volume_counts.find(partition.keyspace());
+      return entry == volume_counts.end() ||
+             entry->second != repository_.get_catalog().volume_counts().at(partition.keyspace());
+    });
+  }
+
+  Result<> add_base(const VolumeCounts& volume_counts) {
     wire::RepositoryCatalog catalog = repository_.get_catalog();
-    for (const v1::GetRoutesResponse::Keyspace& keyspace : routes->keyspaces())
-      (*catalog.mutable_volume_counts())[keyspace.name()] = keyspace.owners_size();
+    *catalog.mutable_volume_counts() = {volume_counts.begin(), volume_counts.end()};
     const Result<RepositoryBase> plan = plan_base(catalog, pending_.next_token(), options_.partition_count);
     if (!plan) return tl::unexpected(plan.error());
+    // Earlier bases may hold keyspaces that the cluster has lost.
+    const auto& earlier_counts = repository_.get_catalog().volume_counts();
+    catalog.mutable_volume_counts()->insert(earlier_counts.begin(), earlier_counts.end());
     RepositoryBase& base = *catalog.add_bases() = *plan;
     base.set_first_segment(segment_index_);
     base.set_feed_segment(pending_.feed_segment());
