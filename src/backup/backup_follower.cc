@@ -129,7 +129,10 @@ class BackupFollower {
                      static_cast<int>(options.partition_count),
                      [this] { ++written_chunk_count_; },
                      std::bind_front(&SavedVersionBarrier::wait_until_saved, &barrier_)} {}
-  ~BackupFollower() { base_stop_.request_stop(); }
+  ~BackupFollower() {
+    base_stop_.request_stop();
+    verification_stop_.request_stop();
+  }
 
   Result<> start() {
     const auto routes = client_.get_routes(options_.call_options);
@@ -467,20 +470,46 @@ class BackupFollower {
     const Result<Timestamp> expiry_version = compute_retained_version().and_then(
         [&](Timestamp version) { return find_expiry_version(repository_, catalog, version); });
     if (!expiry_version) return tl::unexpected(expiry_version.error());
-    const bool has_expired = expire_bases(catalog, *expiry_version);
+    if (*expiry_version != verified_version_ && verify_replacing_base(repository_, catalog, *expiry_version))
+      verified_version_ = *expiry_version;
+    const bool has_expired =
+        expire_bases(catalog, *expiry_version == verified_version_ ? *expiry_version : 0);
     return delete_expired_objects(repository_, catalog).and_then([&] {
       return has_expired ? write_catalog(catalog) : Result<>();
     });
   }
 
+  // It runs apart from check_objects(), because a large base takes hours to read.
+  Result<> advance_verification() {
+    if (is_ready(verification_)) {
+      const Result<Timestamp> version = verification_.get();
+      verified_version_ = version.value_or(0);
+      if (version) return {};
+      expiry_version_ = 0;
+      if (version.error().code != ErrorCode::kDataLoss && version.error().code != ErrorCode::kNotFound)
+        return tl::unexpected(version.error());
+      observer_.report_notice(fmt::format("{}. The base before it is retained.", version.error().message));
+    } else if (!verification_.valid() && expiry_version_ != 0 && expiry_version_ != verified_version_) {
+      verification_ = std::async(std::launch::async, [this, catalog = repository_.get_catalog(),
+                                                      version = expiry_version_] {
+        return verify_replacing_base(repository_, catalog, version, verification_stop_.get_token()).map([&] {
+          return version;
+        });
+      });
+    }
+    return {};
+  }
+
   Result<> start_deletion_if_due() {
+    if (Result<> advanced = advance_verification(); !advanced) return advanced;
     const wire::RepositoryCatalog& catalog = repository_.get_catalog();
     // A check in progress would take the deleted objects for lost ones.
     if (check_.valid() || catalog.bases().empty()) return {};
     // A restore may have begun since the check.
     const Result<Timestamp> retained_version = expiry_version_ == 0 ? 0 : compute_retained_version();
     if (!retained_version) return tl::unexpected(retained_version.error());
-    const Timestamp oldest_version = expiry_version_ <= *retained_version ? expiry_version_ : 0;
+    const Timestamp oldest_version =
+        verified_version_ <= std::min(expiry_version_, *retained_version) ? verified_version_ : 0;
     if (Result<> stored = store_expiry(repository_, oldest_version, get_retention_end()); !stored) {
       needs_restart_ = true;
       return stored;
@@ -528,6 +557,8 @@ class BackupFollower {
   Timestamp restorable_version_ = 0;
   // See ObjectCheck.
   Timestamp expiry_version_ = 0;
+  // Of the base that last passed verify_replacing_base().
+  Timestamp verified_version_ = 0;
   std::atomic<uint64_t> written_chunk_count_ = 0;
   // Its value at the last report.
   uint64_t reported_chunk_count_ = 0;
@@ -536,10 +567,12 @@ class BackupFollower {
   Clock::time_point next_check_time_;
 
   std::stop_source base_stop_;
+  std::stop_source verification_stop_;
   // Last, because destroying them waits for their threads.
   std::future<Result<RepositoryBase>> base_write_;
   std::future<Result<>> deletion_;
   std::future<Result<ObjectCheck>> check_;
+  std::future<Result<Timestamp>> verification_;
 };
 
 }  // namespace

@@ -192,19 +192,31 @@ Result<> Repository::remove_segment(uint64_t index) const {
       [&](const PinnedStore& pinned) { return pinned.store->remove_object(get_segment_name(index)); });
 }
 
-Result<std::string> Repository::quarantine_segment(uint64_t index) const {
+template <typename Message>
+Result<std::string> Repository::quarantine_message(const std::string& name, const std::string& label) const {
   const Result<PinnedStore> pinned = pin_store();
   if (!pinned) return tl::unexpected(pinned.error());
-  const std::string name = get_segment_name(index);
   const Result<std::string> object = pinned->store->read_object(name);
   if (!object) return tl::unexpected(object.error());
-  if (decode_message<wire::ChangeSegment>(name, *object))
+  if (decode_message<Message>(name, *object))
     return make_error(ErrorCode::kUnavailable, "{}/{} has changed since it was read", location_, name);
   const std::string new_name =
-      fmt::format("damaged-{:010}-{:016x}", index, XXH64(object->data(), object->size(), 0));
+      fmt::format("damaged-{}-{:016x}", label, XXH64(object->data(), object->size(), 0));
   return pinned->store->create_object(new_name, *object)
       .and_then([&] { return pinned->store->remove_object(name); })
       .map([&] { return std::string(new_name); });
+}
+
+Result<std::string> Repository::quarantine_segment(uint64_t index) const {
+  return quarantine_message<wire::ChangeSegment>(get_segment_name(index), fmt::format("{:010}", index));
+}
+
+Result<std::string> Repository::quarantine_chunk(const RepositoryBase& base, int partition,
+                                                 uint64_t index) const {
+  // With the random part, a copy that an interrupted call has left does not fail the next one.
+  return quarantine_message<wire::BaseChunk>(get_chunk_name(base, partition, index),
+                                             fmt::format("base-{:010}-{:04}-{:08}-{}", base.first_segment(),
+                                                         partition, index, generate_random_hex(4)));
 }
 
 Result<IndexSet> Repository::list_segments(uint64_t first) const {

@@ -66,6 +66,9 @@ class Repository {
   [[nodiscard]] Result<> create_chunk(const RepositoryBase& base, int partition, uint64_t index,
                                       const wire::BaseChunk& chunk) const;
   [[nodiscard]] Result<> remove_chunk(const RepositoryBase& base, int partition, uint64_t index) const;
+  // Moves the chunk to a name that nothing reads, and returns that name. Fails unless it is damaged.
+  [[nodiscard]] Result<std::string> quarantine_chunk(const RepositoryBase& base, int partition,
+                                                     uint64_t index) const;
   [[nodiscard]] Result<IndexSet> list_chunks(const RepositoryBase& base, int partition) const;
   // Whether no chunk of the complete `base` is missing.
   [[nodiscard]] Result<bool> has_all_chunks(const RepositoryBase& base) const;
@@ -94,6 +97,8 @@ class Repository {
   Result<Message> decode_message(const std::string& name, std::string_view object) const;
   template <typename Message>
   Result<Message> read_message(const std::string& name) const;
+  template <typename Message>
+  Result<std::string> quarantine_message(const std::string& name, const std::string& label) const;
   [[nodiscard]] Result<PinnedStore> pin_store() const;
   Result<> load_catalog(std::string object);
   [[nodiscard]] Result<> create_message(const std::string& name,

@@ -79,6 +79,26 @@ Result<Timestamp> find_expiry_version(const Repository& repository, const wire::
   return 0;
 }
 
+Result<> verify_replacing_base(const Repository& repository, const wire::RepositoryCatalog& catalog,
+                               Timestamp expiry_version, const std::stop_token& stop) {
+  for (const RepositoryBase& base : catalog.bases()) {
+    if (base.version() != expiry_version) continue;
+    for (int partition = 0; partition < base.partitions_size(); ++partition) {
+      for (uint64_t index = 0; index < base.partitions(partition).chunk_count(); ++index) {
+        if (stop.stop_requested()) return make_error(ErrorCode::kAborted, "the verification was stopped");
+        const Result<wire::BaseChunk> chunk = repository.read_chunk(base, partition, index);
+        if (chunk) continue;
+        if (chunk.error().code != ErrorCode::kDataLoss) return tl::unexpected(chunk.error());
+        const Result<std::string> name = repository.quarantine_chunk(base, partition, index);
+        if (!name)
+          return make_error(name.error().code, "{}; {}", chunk.error().message, name.error().message);
+        return make_error(ErrorCode::kDataLoss, "{}; it was renamed to {}", chunk.error().message, *name);
+      }
+    }
+  }
+  return {};
+}
+
 bool expire_bases_after(wire::RepositoryCatalog& catalog, uint64_t segment_end) {
   auto& bases = *catalog.mutable_bases();
   const int base_count = bases.size();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "backup/repository.h"
 
 namespace twinstore {
@@ -26,6 +28,12 @@ Result<> remove_ended_markers(const Repository& repository, const v1::Restore& r
 // earlier ones. Returns 0 if there is none to replace.
 Result<Timestamp> find_expiry_version(const Repository& repository, const wire::RepositoryCatalog& catalog,
                                       Timestamp oldest_version);
+
+// Authenticates every chunk of the base that expire_bases() would keep for `expiry_version`, which is a
+// result of find_expiry_version(). Fails with kDataLoss after it has quarantined a damaged chunk, which then
+// counts as lost. Fails with kAborted once `stop` is requested.
+Result<> verify_replacing_base(const Repository& repository, const wire::RepositoryCatalog& catalog,
+                               Timestamp expiry_version, const std::stop_token& stop = {});
 
 // Moves to `expired_bases` the bases that start after `segment_end`. Segments were lost, and new ones with
 // the same indexes will hold changes that these bases lack. Returns whether any moved.

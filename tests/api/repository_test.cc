@@ -213,6 +213,20 @@ TEST_F(RepositoryTest, BaseThatLostAChunkReplacesNoEarlierOne) {
   EXPECT_EQ(find_expiry_version(repository, catalog, 3), 0);
 }
 
+TEST_F(RepositoryTest, DamagedChunkOfAReplacingBaseCountsAsLost) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+  add_segments(repository, 0, 7);
+  const wire::RepositoryCatalog& catalog = repository.get_catalog();
+  EXPECT_TRUE(verify_replacing_base(repository, catalog, 4));
+  fs::resize_file(location_ / "base-0000000004/0000-00000000", 0);
+  const Result<> verified = verify_replacing_base(repository, catalog, 4);
+  ASSERT_FALSE(verified);
+  EXPECT_EQ(verified.error().code, ErrorCode::kDataLoss);
+  EXPECT_EQ(find_expiry_version(repository, catalog, 6), 0);
+  EXPECT_EQ(find_timeline(repository, 6).value().base->version(), 1);
+}
+
 TEST_F(RepositoryTest, ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision) {
   Repository repository = create_repository();
   ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));

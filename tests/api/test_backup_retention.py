@@ -48,6 +48,21 @@ class RetentionTest(BackupTestCase):
     def wait_for_expiry(self, name: str) -> None:
         wait_until(lambda: not (self.directory / name / "base-0000000001").exists(), "the first base is deleted")
 
+    def test_base_with_a_damaged_chunk_replaces_no_earlier_one(self) -> None:
+        self.write_two_bases("damaged")
+        arguments = "damaged north/damaged/ --name damaged"
+        follower = self.start_follower(arguments)
+        version = self.client.commit([Add("north/damaged/old", 1)]).version
+        self.wait_for_backup("damaged", version)
+        self.stop_follower(follower)
+        for path in sorted(self.directory.glob("damaged/base-*/0000-00000000"))[1:]:
+            path.write_bytes(b"")
+        follower = self.start_follower(f"{arguments} --retention-days 0")
+        self.wait_for_expiry("damaged")
+        self.stop_follower(follower)
+        self.run_backup("restore damaged --into south")
+        self.assertEqual(self.scan_values("south/damaged/"), {"south/damaged/old": 2})
+
     def test_history_skips_an_expired_base(self) -> None:
         self.write_two_bases("history")
         with self.pause_during_expiry("history", "history history north/history/old") as output:
