@@ -172,6 +172,18 @@ TEST_F(RepositoryTest, DamagedSegmentAfterAGapDoesNotSelectThePeriodBeforeIt) {
   EXPECT_TRUE(open_moment_source(repository, 2, {}, directory_.get_path()));
 }
 
+TEST_F(RepositoryTest, MissingSegmentDoesNotMakeAnOlderMomentTheDefault) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1));
+  add_segments(repository, 0, 3);
+  ASSERT_TRUE(open_moment_source(repository, std::nullopt, {}, directory_.get_path()));
+  add_segments(repository, 4, 6);
+  EXPECT_FALSE(open_moment_source(repository, std::nullopt, {}, directory_.get_path()));
+  EXPECT_TRUE(open_moment_source(repository, 2, {}, directory_.get_path()));
+  ASSERT_TRUE(add_base(repository, 5));
+  EXPECT_TRUE(open_moment_source(repository, std::nullopt, {}, directory_.get_path()));
+}
+
 TEST_F(RepositoryTest, SegmentMustContinueTheTokenBeforeIt) {
   const Repository repository = create_repository();
   add_segments(repository, 0, 2);
