@@ -149,10 +149,12 @@ class S3ObjectStore final : public ObjectStore {
     const Result<S3Response> written =
         call("PUT", settings_.base_url + name, bytes, condition_header.c_str());
     if (written) return {};
+    if (written.error().code != ErrorCode::kAlreadyExists) return tl::unexpected(written.error());
     // An attempt whose reply was lost may have written it.
-    if (written.error().code == ErrorCode::kAlreadyExists && read_object(name).value_or("") == bytes)
-      return {};
-    return tl::unexpected(written.error());
+    const Result<std::string> stored = read_object(name);
+    if (stored && *stored == bytes) return {};
+    const bool is_conflict = stored || stored.error().code == ErrorCode::kNotFound;
+    return tl::unexpected(is_conflict ? written.error() : stored.error());
   }
 
   // Repeats the request after a failure that may be transient.

@@ -12,6 +12,7 @@ import tempfile
 import threading
 import unittest
 from unittest import mock
+from urllib.parse import parse_qsl, urlsplit
 
 from backup_test_case import BackupTestCase, wait_until
 from twinstore import Put
@@ -106,6 +107,53 @@ class S3BackupTest(BackupTestCase):
             self.assertIn("status 403", self.run_backup(f"list {location}", 1))
         with mock.patch.dict(os.environ, {"AWS_ENDPOINT_URL": ""}):
             self.assertIn("AWS_ENDPOINT_URL", self.run_backup(f"list {location}", 1))
+
+
+class S3LostReplyTest(BackupTestCase):
+    def test_follower_continues_if_it_cannot_read_back_an_object(self) -> None:
+        objects: dict[str, bytes] = {}
+        faulty_path = "/backups/changes-000000/0000000001"
+        has_outage = threading.Event()
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def send_reply(self, status: int, body: bytes = b"") -> None:
+                self.send_response_only(status)
+                self.end_headers()
+                self.wfile.write(body)
+
+            def do_PUT(self) -> None:
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                if "If-None-Match" in self.headers and self.path in objects:
+                    self.send_reply(412)
+                    return
+                objects[self.path] = body
+                if self.path == faulty_path:
+                    has_outage.set()
+                else:
+                    self.send_reply(200)
+
+            def do_GET(self) -> None:
+                if query := dict(parse_qsl(urlsplit(self.path).query)):
+                    keys = [path.removeprefix("/backups/") for path in sorted(objects)]
+                    keys = [key for key in keys if key.startswith(query["prefix"]) and key > query["start-after"]]
+                    self.send_reply(200, "".join(f"<Key>{key}</Key>" for key in keys).encode())
+                elif self.path == faulty_path and has_outage.is_set():
+                    self.send_reply(503)
+                elif self.path in objects:
+                    self.send_reply(200, objects[self.path])
+                else:
+                    self.send_reply(404, b"<Error><Code>NoSuchKey</Code></Error>")
+
+        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        self.enterContext(mock.patch.dict(os.environ, make_environment(f"http://127.0.0.1:{server.server_port}")))
+        command = f"twinstore backup follow s3://backups north/ --key-file key --config {self.config_path}".split()
+        follower = self.enterContext(subprocess.Popen(command, cwd=self.directory, stderr=subprocess.PIPE, text=True))
+        self.addCleanup(follower.kill)
+        self.assertTrue(any("retrying" in line and "503" in line for line in follower.stderr or ()))
+        has_outage.clear()
+        self.wait_for_backup("s3://backups", self.client.commit([Put("north/a", 1)]).version)
 
 
 class S3RetryTest(unittest.TestCase):
