@@ -169,7 +169,7 @@ Result<Timestamp> read_max_snapshot_version(const Repository& repository, const 
   Timestamp version = base.version();
   for (int partition = 0; base.version() == 0 && partition < base.partitions_size(); ++partition) {
     const Result<uint64_t> count = repository.count_chunks(base, partition);
-    if (!count) return count;
+    if (!count) return tl::unexpected(count.error());
     if (*count == 0) continue;
     const Result<wire::BaseChunk> chunk = repository.read_chunk(base, partition, *count - 1);
     if (!chunk) return tl::unexpected(chunk.error());
