@@ -130,8 +130,7 @@ void HostedRecordVolume::handle_scan_read(NodeId sender, const wire::ScanRead& r
 
 void HostedRecordVolume::tick() {
   get_state().get_snapshots().release_expired(services_.snapshot_leases,
-                                              !owner_ && !get_replication().is_in_sync(),
-                                              get_replication().get_replica().get_disk().store);
+                                              !owner_ && !get_replication().is_in_sync());
   HostedVolume::tick();
   if (owner_) owner_->tick();
   if (read_only_owner_) read_only_owner_->tick();

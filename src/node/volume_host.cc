@@ -289,10 +289,6 @@ void VolumeHost::sweep_copies() {
 }
 
 void VolumeHost::tick() {
-  if (!services_.snapshot_leases.is_empty()) {
-    for (const NodeId node : context_.leases.get_unreachable_nodes())
-      services_.snapshot_leases.retain_leases(context_.leases.get_unreachable_duration(node));
-  }
   if (ticks_.is_sweep_due()) {
     sweep_copies();
   } else {

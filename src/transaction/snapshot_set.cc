@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/status.h"
 #include "common/check.h"
 #include "transaction/record_cell.h"
 #include "transaction/record_operation.h"
@@ -19,14 +18,6 @@ constexpr size_t kEvictionThreshold = 64;
 constexpr size_t kMaxPinnedCount = 5 * kMaxSnapshotCount;
 // A scan's last page is safe from eviction for this long.
 constexpr Duration kFinalProtectionPeriod = 5s;
-// A node that has been unreachable for this long is assumed to serve no scan.
-constexpr Duration kMaxRetentionPeriod = 24h;
-
-bool is_short_of_space(const DiskStore& store) {
-  const DiskHealth health = store.get_health();
-  return static_cast<double>(health.used_bytes) >
-         kFillingFraction * static_cast<double>(health.capacity_bytes);
-}
 
 void apply_commit(RecordSnapshot& records, std::string_view mutations, Timestamp commit_timestamp) {
   TWINSTORE_PROBE("snapshot.apply_late_commit");
@@ -47,8 +38,7 @@ void SnapshotLeases::set_lease(const wire::SnapshotLease& lease) {
   const Time now = runtime_.now();
   known = {.expiry = now + lease.duration_ms() * 1ms,
            .is_final = lease.is_final(),
-           .is_continued = !lease.is_first_page(),
-           .start_time = std::min(known.start_time, now)};
+           .is_continued = !lease.is_first_page()};
   if (lease.is_final()) known.eviction_time = now + kFinalProtectionPeriod;
   if (lease.is_first_page())
     known.use = lease.is_partitioned() ? SnapshotUse::kUnread : SnapshotUse::kEvictable;
@@ -60,20 +50,10 @@ void SnapshotLeases::set_lease(const wire::SnapshotLease& lease) {
   }
 }
 
-void SnapshotLeases::retain_leases(Duration unreachable_duration) {
-  if (unreachable_duration > kMaxRetentionPeriod) return;
-  const Time now = runtime_.now();
-  const Time disconnect_time = now - unreachable_duration;
-  for (auto& [id, lease] : leases_) {
-    if (!lease.is_final && lease.start_time <= disconnect_time && disconnect_time < lease.expiry)
-      lease.retention_expiry = now + kSnapshotLease;
-  }
-}
-
 void SnapshotLeases::remove_expired() {
   if (leases_.empty()) return;
   std::erase_if(leases_, [now = runtime_.now()](const auto& entry) {
-    return std::max(entry.second.expiry, entry.second.retention_expiry) + kInitialSnapshotLease <= now;
+    return entry.second.expiry + kInitialSnapshotLease <= now;
   });
 }
 
@@ -85,14 +65,8 @@ SnapshotUse SnapshotLeases::get_use(SnapshotId snapshot) const {
     const Lease& lease = entry->second;
     if (now < lease.expiry)
       use = std::max(use, now < lease.eviction_time ? lease.use : SnapshotUse::kEvictable);
-    if (now < lease.retention_expiry) use = std::max(use, std::min(lease.use, SnapshotUse::kRetained));
   }
   return use;
-}
-
-bool SnapshotLeases::has_valid_lease(SnapshotId snapshot) const {
-  return std::any_of(leases_.lower_bound({snapshot, 0}), leases_.upper_bound({snapshot, UINT64_MAX}),
-                     [now = runtime_.now()](const auto& entry) { return now < entry.second.expiry; });
 }
 
 void SnapshotSet::pin(const wire::SnapshotStep& step, Timestamp max_timestamp, const CellBuffer& cells) {
@@ -134,28 +108,18 @@ void SnapshotSet::record_outcome(std::string_view key, Timestamp commit_timestam
   }
 }
 
-void SnapshotSet::release_expired(SnapshotLeases& leases, bool is_catching_up, const DiskStore& store) {
+void SnapshotSet::release_expired(SnapshotLeases& leases, bool is_catching_up) {
   for (auto& [id, snapshot] : snapshots_) {
     if (!std::exchange(snapshot.has_initial_lease, true) && !is_catching_up) leases.add_initial_lease(id);
     snapshot.use = leases.get_use(id);
   }
-  const auto is_only_retained = [&](const auto& entry) { return !leases.has_valid_lease(entry.first); };
   std::erase_if(snapshots_, [](const auto& entry) { return entry.second.use == SnapshotUse::kNone; });
-  // An unclosed snapshot keeps every commit in memory.
-  std::erase_if(snapshots_,
-                [&](const auto& entry) { return entry.second.timestamp == 0 && is_only_retained(entry); });
-  if (std::ranges::any_of(snapshots_, is_only_retained) && is_short_of_space(store))
-    std::erase_if(snapshots_, is_only_retained);
   if (snapshots_.size() <= kEvictionThreshold) return;
   std::set<std::pair<Timestamp, SnapshotId>, std::greater<>> newest_first;
   for (const auto& [id, snapshot] : snapshots_) newest_first.emplace(snapshot.pin_timestamp, id);
-  size_t retained_count = 0;
   for (auto entry = std::next(newest_first.begin(), kEvictionThreshold); entry != newest_first.end();
        ++entry) {
-    const SnapshotUse use = snapshots_.at(entry->second).use;
-    if (use == SnapshotUse::kEvictable ||
-        (use == SnapshotUse::kRetained && ++retained_count > kMaxSnapshotCount))
-      snapshots_.erase(entry->second);
+    if (snapshots_.at(entry->second).use == SnapshotUse::kEvictable) snapshots_.erase(entry->second);
   }
 }
 

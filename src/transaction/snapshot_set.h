@@ -22,8 +22,6 @@ enum class SnapshotUse : uint8_t {
   kNone,
   // Its scans have read only a first page, or have ended. It gives way to newer snapshots.
   kEvictable,
-  // Its leases have expired here, but an unreachable node may still be serving its pages.
-  kRetained,
   // It has partitions, of which no page has been requested.
   kUnread,
   kActive,
@@ -37,14 +35,8 @@ class SnapshotLeases {
   // The initial lease belongs to the scan whose id is the snapshot's.
   void add_initial_lease(SnapshotId snapshot);
   void set_lease(const wire::SnapshotLease& lease);
-  // Call on every tick, for each unreachable node. The leases that were valid when it became unreachable may
-  // have renewals that do not arrive.
-  void retain_leases(Duration unreachable_duration);
   void remove_expired();
-  [[nodiscard]] bool is_empty() const { return leases_.empty(); }
   [[nodiscard]] SnapshotUse get_use(SnapshotId snapshot) const;
-  // Retention does not count.
-  [[nodiscard]] bool has_valid_lease(SnapshotId snapshot) const;
 
  private:
   struct Lease {
@@ -55,9 +47,6 @@ class SnapshotLeases {
     Time eviction_time = Time::max();
     // Not set for an initial lease.
     bool is_continued = false;
-    // When a scan first set it. Time::max() for an initial lease.
-    Time start_time = Time::max();
-    Time retention_expiry{};
   };
 
   const Runtime& runtime_;
@@ -78,8 +67,7 @@ class SnapshotSet {
   // A snapshot has every outcome up to its timestamp, and may have later ones.
   void record_outcome(std::string_view key, Timestamp commit_timestamp, std::string_view value);
   // A copy that is catching up replays the pins of scans that ended long ago, so they get no initial lease.
-  // Retained snapshots are released if `store` is short of space.
-  void release_expired(SnapshotLeases& leases, bool is_catching_up, const DiskStore& store);
+  void release_expired(SnapshotLeases& leases, bool is_catching_up);
   void release_closed_snapshots();
 
   struct Snapshot {
