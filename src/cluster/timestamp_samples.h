@@ -18,6 +18,11 @@ inline Timestamp get_latest_sample(const wire::ClusterSettings& settings) {
   return settings.timestamp_samples().empty() ? 0 : *settings.timestamp_samples().rbegin();
 }
 
+// A node that has these settings generates only higher timestamps.
+inline Timestamp get_timestamp_floor(const wire::ClusterSettings& settings) {
+  return std::max(settings.timestamp_floor(), get_latest_sample(settings));
+}
+
 // The outcome of a transaction with a lower commit timestamp may be dropped.
 inline Timestamp get_expiry_timestamp(const wire::ClusterSettings& settings) {
   return settings.timestamp_samples_size() < kTimestampSampleCount ? 0 : settings.timestamp_samples(0);

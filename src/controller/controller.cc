@@ -268,23 +268,44 @@ void Controller::decide() {
   if (plan.may_rebalance) next_rebalance_time_ = now + kRebalanceInterval;
   wire::MapUpdate update = plan_revision(get_map(), view, collect_volume_reports(), plan);
   add_timestamp_sample_if_due(update, now);
+  raise_timestamp_floor(update, now);
   if (incidents_.is_sample_due(now))
     incidents_.add_events(get_map(), get_status({}), reports_, now, plan.wall_micros, update);
   log_evictions(update, now);
   if (update.ByteSizeLong() > 0) commit(std::move(update), [](Result<>) {});
 }
 
+std::optional<Timestamp> Controller::find_lowest_timestamp(Time now) const {
+  std::optional<Timestamp> lowest;
+  for (const auto& [id, node] : get_map().get_nodes()) {
+    if (const NodeRecord* record = reports_.find_current_record(id, now))
+      lowest = std::min(lowest.value_or(UINT64_MAX), record->report.timestamp());
+  }
+  return lowest;
+}
+
 void Controller::add_timestamp_sample_if_due(wire::MapUpdate& update, Time now) const {
   if (now - latest_sample_time_ < options_.timestamp_sample_interval) return;
   // The lowest, because a node that is cut off from the others does not follow their clocks.
-  Timestamp lowest = UINT64_MAX;
+  const std::optional<Timestamp> lowest = find_lowest_timestamp(now);
+  if (!lowest) return;
+  if (!update.has_settings()) *update.mutable_settings() = get_map().get_settings();
+  add_timestamp_sample(*update.mutable_settings(), *lowest);
+}
+
+void Controller::raise_timestamp_floor(wire::MapUpdate& update, Time now) const {
+  // Scans of a last copy wait for this revision anyway. With the floor in it, they rarely need another.
+  const bool sets_absent_version = std::ranges::any_of(update.volumes(), [](const wire::VolumeInfo& volume) {
+    return volume.config().first_absent_version() != 0;
+  });
+  Timestamp floor = sets_absent_version ? find_lowest_timestamp(now).value_or(0) : 0;
   for (const auto& [id, node] : get_map().get_nodes()) {
     if (const NodeRecord* record = reports_.find_current_record(id, now))
-      lowest = std::min(lowest, record->report.timestamp());
+      floor = std::max(floor, record->report.required_timestamp_floor());
   }
-  if (lowest == UINT64_MAX) return;
+  if (floor <= get_timestamp_floor(get_map().get_settings())) return;
   if (!update.has_settings()) *update.mutable_settings() = get_map().get_settings();
-  add_timestamp_sample(*update.mutable_settings(), lowest);
+  update.mutable_settings()->set_timestamp_floor(floor);
 }
 
 void Controller::log_evictions(const wire::MapUpdate& update, Time now) const {

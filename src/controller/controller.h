@@ -77,6 +77,9 @@ class Controller : public PeerHandler {
   [[nodiscard]] bool is_behind_nodes() const;
   [[nodiscard]] VolumeReports collect_volume_reports() const;
   void add_timestamp_sample_if_due(wire::MapUpdate& update, Time now) const;
+  void raise_timestamp_floor(wire::MapUpdate& update, Time now) const;
+  // Among the nodes' current reports.
+  [[nodiscard]] std::optional<Timestamp> find_lowest_timestamp(Time now) const;
   void log_evictions(const wire::MapUpdate& update, Time now) const;
   void commit(wire::MapUpdate update, Completion<> done);
   void transfer_leadership_if_due();

@@ -220,7 +220,7 @@ void Node::handle_heartbeat(NodeId sender, const wire::Heartbeat& heartbeat) {
 }
 
 void Node::handle_map_update(const wire::MapUpdate& update) {
-  clock_.observe(get_latest_sample(get_map().get_settings()));
+  clock_.observe(get_timestamp_floor(get_map().get_settings()));
   clock_.set_expected_peers(list_working_peers(get_map(), options_.id));
   disks_.attach_registered_disks(volumes_, map_follower_);
   space_guard_.apply_map();
@@ -300,6 +300,7 @@ wire::NodeReport Node::make_report() {
   for (const NodeId node : leases_.get_uncontacted_nodes()) report.add_uncontacted_nodes(node);
   for (const NodeId node : leases_.get_unstable_nodes()) report.add_unstable_nodes(node);
   report.set_timestamp(clock_.generate_timestamp());
+  report.set_required_timestamp_floor(scans_.get_required_timestamp_floor());
   pauses_.record_progress(runtime_.now());
   report.set_max_pause_us(std::min<int64_t>(pauses_.get_max_pause() / 1us, UINT32_MAX));
   if (const wire::NodeInfo* node = get_map().find_node(options_.id)) {

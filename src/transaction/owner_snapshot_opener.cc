@@ -7,14 +7,12 @@
 namespace twinstore {
 namespace {
 
-// A version that every later owner's clock exceeds, even if the scanned volumes logged nothing since. A
+// The lowest version of a new snapshot, even if the scanned volumes logged nothing since. A
 // snapshot with a lower version would appear to precede the end of a restore that changed only other volumes.
 Timestamp find_min_snapshot_version(const wire::ClusterSettings& settings) {
   // A version is never 0.
   Timestamp version = std::max<Timestamp>(1, get_latest_sample(settings));
   for (const v1::Restore& restore : settings.restores()) {
-    // A commit log has such an end_version (L12), unless it is a snapshot's version. Then the clocks exceed
-    // it only once a volume of that snapshot has an owner.
     if (restore.cluster_id().empty() && !restore.is_summary() &&
         restore.end_version() > restore.begin_version())
       version = std::max(version, restore.end_version());

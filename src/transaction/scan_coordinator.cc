@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/timestamp_samples.h"
 #include "common/check.h"
 #include "replication/write_set.h"
 #include "transaction/owner_scan_round.h"
@@ -166,6 +167,7 @@ void ScanCoordinator::open_snapshot(uint32_t id, Scan& scan, bool is_on_owners) 
   scan.position.clear_owner_instance();
   scan.position.set_last_volume(scan.plan.volumes.empty() ? 0 : std::ranges::max(scan.plan.volumes));
   scan.confirmation_timestamp.reset();
+  scan.required_timestamp_floor = 0;
   scan.reopen_time.reset();
   scan.is_on_owners = is_on_owners;
   scan.is_snapshot_new = true;
@@ -375,7 +377,19 @@ void ScanCoordinator::finish_page(ScanMap::iterator entry) {
   std::exchange(scan.done, nullptr)(std::move(response));
 }
 
+Timestamp ScanCoordinator::get_required_timestamp_floor() const {
+  Timestamp floor = 0;
+  for (const auto& [id, scan] : scans_) floor = std::max(floor, scan.required_timestamp_floor);
+  return floor;
+}
+
 void ScanCoordinator::finish_partitioning(ScanMap::iterator entry) {
+  if (Scan& scan = entry->second; scan.owner_opener) {
+    // Not every volume has logged the version, so only the map keeps their commits above it after a restart.
+    const Timestamp version = scan.owner_opener->get_version();
+    scan.required_timestamp_floor = version > get_timestamp_floor(context_.map.get_settings()) ? version : 0;
+    if (scan.required_timestamp_floor != 0) return;
+  }
   if (!confirm_volumes(entry)) return;
   const Scan scan = std::move(scans_.extract(entry).mapped());
   wire::ScanPosition position = scan.position;
@@ -470,7 +484,7 @@ void ScanCoordinator::tick() {
     const auto entry = next++;
     Scan& scan = entry->second;
     if (scan.done ? is_due(scan.request, now) : now >= scan.timeout_time) {
-      finish_scan(entry, scan.confirmation_timestamp
+      finish_scan(entry, scan.confirmation_timestamp || scan.required_timestamp_floor != 0
                              ? make_unconfirmed_map_error()
                              : make_scan_busy_error("the page was not ready before the deadline"));
       continue;

@@ -29,6 +29,9 @@ class ScanCoordinator {
   void handle_owner_reply(wire::OwnerScanReply& reply);
   void tick();
 
+  // The highest snapshot version that waits to be stored in the map, or 0.
+  [[nodiscard]] Timestamp get_required_timestamp_floor() const;
+
  private:
   // It has one of the openers or a cursor, unless it is queued or waits for the clocks.
   struct Scan {
@@ -53,6 +56,8 @@ class ScanCoordinator {
     bool is_verifying = false;
     // Set once a new snapshot has been read, while the map must be confirmed up to it.
     std::optional<Timestamp> confirmation_timestamp;
+    // The version of an open owner snapshot, while it exceeds the map's timestamp floor. Otherwise 0.
+    Timestamp required_timestamp_floor = 0;
     // When this node began to open the snapshot. Not set for a scan that continues from a token.
     Time snapshot_start_time{};
     // Ends the wait for the next page request.

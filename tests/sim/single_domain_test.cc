@@ -24,6 +24,23 @@ class SingleDomainTest : public ScenarioTest {
     run_for(3s);
   }
 
+  void record_restore(Timestamp begin_version, Timestamp end_version) {
+    Client& admin = get_cluster().add_client(kNorth);
+    const auto change_map = [&](const char* method, const google::protobuf::Message& request) {
+      return get_scenario().wait_for_call<v1::ChangeResponse>(
+          [&](auto done) { admin.call_admin<v1::ChangeResponse>(method, request, {}, done); });
+    };
+    v1::BeginRestoreRequest begin;
+    begin.mutable_restore()->set_id("restore");
+    begin.mutable_restore()->set_source_cluster_id(get_cluster().get_map().get_settings().cluster_id());
+    begin.mutable_restore()->set_begin_version(begin_version);
+    ASSERT_TRUE(change_map("BeginRestore", begin));
+    v1::FinishRestoreRequest finish;
+    finish.set_id("restore");
+    finish.set_end_version(end_version);
+    ASSERT_TRUE(change_map("FinishRestore", finish));
+  }
+
   Result<v1::CommitResponse> get_transaction(const std::string& transaction_id) {
     v1::GetTransactionRequest request;
     request.set_transaction_id(transaction_id);
@@ -234,25 +251,25 @@ TEST_F(SingleDomainTest, L17SnapshotWaitsUntilTheMapHasTheEndOfEveryCommitLog) {
 }
 
 TEST_F(SingleDomainTest, SnapshotVersionFollowsARestoreOfOtherVolumes) {
-  Client& admin = get_cluster().add_client(kNorth);
-  const auto change_map = [&](const char* method, const google::protobuf::Message& request) {
-    return get_scenario().wait_for_call<v1::ChangeResponse>(
-        [&](auto done) { admin.call_admin<v1::ChangeResponse>(method, request, {}, done); });
-  };
-  v1::BeginRestoreRequest begin;
-  begin.mutable_restore()->set_id("restore");
-  begin.mutable_restore()->set_source_cluster_id(get_cluster().get_map().get_settings().cluster_id());
-  begin.mutable_restore()->set_begin_version(open_partitions().value().snapshot_version());
-  ASSERT_TRUE(change_map("BeginRestore", begin));
-  v1::FinishRestoreRequest finish;
-  finish.set_id("restore");
-  finish.set_end_version(get_scenario().put("south/a", "restored").value().version());
-  ASSERT_TRUE(change_map("FinishRestore", finish));
+  const Timestamp begin_version = open_partitions().value().snapshot_version();
+  const Timestamp end_version = get_scenario().put("south/a", "restored").value().version();
+  record_restore(begin_version, end_version);
   // A scrub would log a later timestamp in the scanned volume.
   drop_messages(Message::kSnapshotStep);
   run_for(2s);
   fail_other_disks(survivor_);
-  EXPECT_GE(open_partitions("north").value().snapshot_version(), finish.end_version());
+  EXPECT_GE(open_partitions("north").value().snapshot_version(), end_version);
+}
+
+TEST_F(SingleDomainTest, PartitionsWaitForTheTimestampFloor) {
+  fail_other_disks(survivor_);
+  const Timestamp begin_version = open_partitions().value().snapshot_version();
+  const Timestamp end_version = get_cluster().get_map().get_settings().timestamp_floor() + 1;
+  record_restore(begin_version, end_version);
+  // The revision with the restore must reach the node that coordinates the scan.
+  run_for(1s);
+  EXPECT_EQ(open_partitions().value().snapshot_version(), end_version);
+  EXPECT_GE(get_cluster().get_map().get_settings().timestamp_floor(), end_version);
 }
 
 // The snapshot's version is a timestamp that only South's volume has logged, and that volume restarts last.
@@ -278,9 +295,7 @@ TEST_F(SingleDomainTest, CommitAfterABlackoutFollowsAVersionThatAnotherVolumeLog
     return message.seal().volume() == south_volume || message.append().volume() == south_volume;
   });
   const Timestamp commit_version = get_scenario().put(kKey, "later", kRecoveryTimeout).value().version();
-  ASSERT_LE(commit_version, snapshot_version)
-      << "the bug is fixed: require commit_version > snapshot_version";
-  GTEST_SKIP() << "expected failure: a commit's version is below an earlier snapshot_version";
+  EXPECT_GT(commit_version, snapshot_version);
 }
 
 TEST_F(SingleDomainTest, LastCopyServesReadsAfterRestarts) {
