@@ -168,17 +168,8 @@ def check_durability(history: History, transactions: dict[str, Transaction]) -> 
         if not transaction.is_committed:
             continue
         labels = [reply.response.get("durability") for reply in transaction.outcome_reports]
-        end = transaction.outcome_reports[0].end
         if len(set(labels)) > 1:
-            # docs/api.md: a later report may be weaker only if both sites had a failure just after the commit.
-            faults = [
-                window
-                for window in history.windows
-                if window.start - STATUS_GRACE_S < end and transaction.start < window.end
-            ]
-            is_double_fault = len(faults) > 1 and any(window.is_single_site for window in faults)
-            if not is_double_fault and not any(window.is_outage for window in faults):
-                yield "durability-label", f"transaction {transaction.id} has durabilities {labels}"
+            yield "durability-label", f"transaction {transaction.id} has durabilities {labels}"
         for reply in transaction.outcome_reports:
             label = reply.response.get("durability")
             if label not in ("DURABILITY_TWO_SITES", "DURABILITY_TWO_DISK_GROUPS"):

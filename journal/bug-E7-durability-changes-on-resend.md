@@ -2,27 +2,19 @@
 
 Model-written. Found by a model that tested earlier suspicions (`durability_changes_on_resend`).
 
-**Symptom.** Transactions acknowledged with `TWO_SITES` just before their coordinator's site failed got `TWO_DISK_GROUPS` from resends and lookups.
+**Symptom.** Transactions acknowledged with `TWO_SITES` just before a site failed got `TWO_DISK_GROUPS` from resends and lookups.
 
-**Cause.** The commit log's new owner computed the durability again. It could not do better: the former owner sent a record while it synced it, so the other site could not tell an acknowledged record from one that only it had synced.
+**Cause.** The commit log's new owner computed the durability again. A site had the same disks whether the other site had synced the record or not.
+So no answer was safe: `TWO_SITES` could be false, `TWO_DISK_GROUPS` could be a change, and a refusal would last for the whole outage.
 
-**Fix.** A commit log's owner reports each of its syncs to the members in the other site, which acknowledge a record only once they know of that sync. A new owner keeps the durability of the records that it knows to be synced there.
-The record also holds the log's durability at the append. Syncing before sending was rejected, because it adds a sync to every commit's latency.
+**Earlier attempts.** Keeping the owner's syncs in the other site's memory covered one failure, but not a restart of the surviving site.
+A second command in the log doubled the median latency, and failed `LongerRouteShedsNothing` and `FailedGroupsAreRebuiltOnlyAsFarAsTheyFit`. Those failures were not traced; both tests pass with the fix below.
 
-**Tests.** `CommitLogDurability.L10ResendRepeatsTwoSitesAfterTheCoordinatorsSiteFails` fails without the fix. `L10InheritedRecordThatTheCoordinatorsSiteNeverSyncedSaysTwoDiskGroups` guards against overstating. The reproduction passes on real processes.
+**Fix.** Before a record commits, every member syncs the version up to which the other site has the records. An epoch in one site marks all later versions as single-site.
+Both are in the log's lineage, which every later owner inherits. The two sites' extra syncs overlap, and no round trip of the link is added.
 
-**Cost.** One small message across the link for each entry of a commit log, and at times a second acknowledgement. Throughput was not measured.
+**Tests.** `L10ResendRepeatsTwoSitesIfOnlyOneSiteRestarts` and `L10ResendRepeatsTwoDiskGroupsAfterTheOtherSiteCatchesUp` fail without the fix.
+`L10InheritedRecordThatTheCoordinatorsSiteNeverSyncedSaysTwoDiskGroups` guards against overstating. The audit no longer allows any changed label.
 
-**What remains.** The knowledge is in memory, and only in the other site. If one site fails, and the log's owner in the other fails or restarts before the volumes have the record, a resend can still say `TWO_DISK_GROUPS`.
-The survivors then cannot tell whether the failed site had synced it. The audit allows a changed label only around an outage, or a site failure with a second fault.
-
-`known/durability_changes_after_two_failures` shows it.
-
-**One round of syncs cannot fix it.** A restarted site has the same disks whether the other site synced the record and `TWO_SITES` was acknowledged, or never synced it.
-`TWO_SITES` is false in the second history, `TWO_DISK_GROUPS` is a change in the first, and a refusal would last for the whole outage. So before any reply, each site must sync the fact that the other has synced.
-
-**Attempt, not adopted.** A second command in the commit log fixed each record's durability, and decisions, barriers and the reply waited for its commit. The reproduction and 500 seeds passed.
-With a 10 ms link at 200 tx/s on a busy machine, two runs each, the counters' median rose from 16 to 18 ms to 39 to 40 ms, and their p99 from 42 to 60 ms to 161 to 187 ms.
-Two fault tests failed, and were not traced: `LongerRouteShedsNothing` got busy replies, and `FailedGroupsAreRebuiltOnlyAsFarAsTheyFit` left a volume without a copy in North.
-
-**Left to try.** Sync in the owner's site, then in the other, then in the owner's again. That adds two syncs to each commit, but no round trip of the link.
+**Cost.** One more sync in each commit's latency, and up to twice the syncs on a commit log's disks. For each entry, every member gets a notice, sends a second acknowledgement and writes its lineage, about 1.5 KB after 128 epochs.
+Segment compaction drops the replaced lineages.

@@ -15,26 +15,19 @@ MemberStream::MemberStream(const NodeContext& context, Replica& replica, const w
       replica_(replica),
       epoch_(config.epoch()),
       owner_node_(context.map.get_disk(config.owner()).node()),
-      is_in_sync_(find_member(config, replica.get_disk().id)->is_in_sync()),
-      confirms_owner_syncs_(is_commit_log(replica.get_volume()) &&
-                            context.map.are_in_different_sites(owner_node_, context.node)) {}
+      is_in_sync_(find_member(config, replica.get_disk().id)->is_in_sync()) {}
 
-std::optional<LogPosition> MemberStream::get_remote_position() const {
-  if (!confirms_owner_syncs_ || next_index_ == 0) return std::nullopt;
-  const LogIndex index = std::min(owner_synced_index_, next_index_ - 1);
-  if (index == 0) return std::nullopt;
-  return LogPosition{get_epoch_at(replica_.get_lineage(), index), index};
-}
-
-LogIndex MemberStream::get_acknowledged_index() const {
-  return confirms_owner_syncs_ ? std::min(synced_index_, owner_synced_index_) : synced_index_;
+void MemberStream::raise_two_site_version(uint64_t version) {
+  // The version refers to the owner's lineage.
+  if (next_index_ == 0 || version <= replica_.get_two_site_version()) return;
+  replica_.write_two_site_version(version, lifetime_.bind([this, version] {
+    synced_two_site_version_ = version;
+    send_ack(false);
+  }));
 }
 
 void MemberStream::handle_append(wire::Append& append) {
-  const LogIndex acknowledged_index = get_acknowledged_index();
-  owner_synced_index_ = std::max(owner_synced_index_, append.owner_synced_index());
-  if (get_acknowledged_index() > acknowledged_index) send_ack(false);
-  if (append.is_sync_notice()) return;
+  if (append.is_sync_notice()) return raise_two_site_version(append.two_site_version());
   if (next_index_ == 0 && append.has_lineage()) {
     replica_.adopt_lineage(append.lineage());
     next_index_ = append.first_index();
@@ -45,6 +38,7 @@ void MemberStream::handle_append(wire::Append& append) {
     return;
   }
 
+  raise_two_site_version(append.two_site_version());
   std::vector<LogEntry> entries;
   for (; next_index_ < append.first_index() + append.entries_size(); ++next_index_) {
     std::string& payload = *append.mutable_entries(static_cast<int>(next_index_ - append.first_index()));
@@ -53,7 +47,9 @@ void MemberStream::handle_append(wire::Append& append) {
   }
   commit_index_ = std::max(commit_index_, append.commit_index());
   if (!append.entries().empty()) {
-    replica_.append(std::move(entries), lifetime_.bind([this, index = next_index_ - 1] {
+    replica_.append(std::move(entries), lifetime_.bind([this, index = next_index_ - 1,
+                                                        version = replica_.get_two_site_version()] {
+      synced_two_site_version_ = version;
       synced_index_ = index;
       send_ack(false);
     }));
@@ -71,7 +67,8 @@ void MemberStream::send_ack(bool needs_restart) {
   ack.set_epoch(epoch_);
   ack.set_disk(replica_.get_disk().id);
   ack.set_incarnation(replica_.get_disk().incarnation);
-  ack.set_synced_index(get_acknowledged_index());
+  ack.set_synced_index(synced_index_);
+  ack.set_two_site_version(synced_two_site_version_);
   ack.set_commit_index(commit_index_);
   ack.set_is_complete(!is_in_sync_ && has_started() && replica_.is_complete());
   ack.set_needs_restart(needs_restart);

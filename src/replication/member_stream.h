@@ -17,11 +17,8 @@ class MemberStream {
   // Whether the replica has adopted this epoch's lineage and synced its first entries.
   [[nodiscard]] bool has_started() const { return synced_index_ != 0; }
 
-  // The last received entry that the owner's site has synced, if this member confirms such syncs.
-  [[nodiscard]] std::optional<LogPosition> get_remote_position() const;
-
  private:
-  [[nodiscard]] LogIndex get_acknowledged_index() const;
+  void raise_two_site_version(uint64_t version);
   void send_ack(bool needs_restart);
 
   const NodeContext& context_;
@@ -29,13 +26,10 @@ class MemberStream {
   const Epoch epoch_;
   const NodeId owner_node_;
   const bool is_in_sync_;
-  // It acknowledges an entry only once it knows that the owner has synced it too. As the next owner, it then
-  // knows which records may have been reported as held in both sites (L10).
-  const bool confirms_owner_syncs_;
   // 0 until the owner's lineage arrives.
   LogIndex next_index_ = 0;
   LogIndex synced_index_ = 0;
-  LogIndex owner_synced_index_ = 0;
+  uint64_t synced_two_site_version_ = 0;
   LogIndex commit_index_ = 0;
   Time next_completion_ack_time_{};
   Lifetime lifetime_;

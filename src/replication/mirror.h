@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -11,13 +12,13 @@
 namespace twinstore {
 
 // The owner's side of mirroring, for as long as this disk's incarnation owns the volume without a break.
-// An entry commits when every member has synced it in the current epoch.
+// An entry commits when every member has synced it in the current epoch. In a commit log with members in both
+// sites, every member must also have synced the fact that the other site has it (L10).
 class Mirror {
  public:
   // The replica is complete, and older epochs are sealed. `on_local_sync` runs
   // after each of the owner's own syncs, which, like an acknowledgement, may commit entries.
-  // The other site has synced the history through `remote_position`, unless the lineage omits that.
-  Mirror(const NodeContext& context, Replica& replica, LogPosition remote_position, Task on_local_sync);
+  Mirror(const NodeContext& context, Replica& replica, Task on_local_sync);
 
   // Begins the epoch that the map now names. Uncommitted entries carry over.
   void start_epoch();
@@ -35,8 +36,9 @@ class Mirror {
   [[nodiscard]] bool is_backlogged() const;
   [[nodiscard]] const wire::VolumeConfig& get_config() const { return config_; }
   [[nodiscard]] v1::Durability get_durability() const { return durability_; }
-  // Both sites have synced the commands of earlier owners up to this version. It may understate.
-  [[nodiscard]] uint64_t get_two_site_version() const { return two_site_version_; }
+  [[nodiscard]] const wire::DurabilityHistory& get_durability_history() const {
+    return replica_.get_lineage().durability();
+  }
   void fill_report(wire::VolumeReport& report) const;
   // Whether this is a commit log's sole in-sync member, and a recovery without it could still commit a record
   // that it lacks.
@@ -50,7 +52,9 @@ class Mirror {
     Incarnation incarnation = 0;
     // The node that forwards this follower's messages; 0 if they go directly.
     NodeId relay_node = 0;
+    bool is_remote = false;
     LogIndex synced_index = 0;
+    uint64_t synced_two_site_version = 0;
     LogIndex commit_index = 0;
     bool is_complete = false;
     Time last_send_time{};
@@ -62,10 +66,15 @@ class Mirror {
     [[nodiscard]] NodeId get_next_hop() const { return relay_node != 0 ? relay_node : node; }
   };
 
+  struct EntryVersion {
+    LogIndex index = 0;
+    uint64_t max_version = 0;
+  };
+
   using AddressedAppends = absl::InlinedVector<std::pair<NodeId, wire::PeerMessage>, 3>;
 
   // One empty Append for each next hop. Recipients with a relay share the relay's.
-  static AddressedAppends address_appends(std::span<const Follower> recipients);
+  [[nodiscard]] AddressedAppends address_appends(std::span<const Follower> recipients) const;
   LogEntry append_locally(std::string command);
   // A null `follower` means all of them.
   void restart_stream(Follower* follower);
@@ -74,7 +83,16 @@ class Mirror {
   [[nodiscard]] bool is_queued_for_relay(const Follower& follower) const;
   [[nodiscard]] InFlightMessages::Id make_restart_id(const Follower& follower) const;
   void send_entries(Follower* follower, LogIndex first_index, LogIndex last_index, bool with_lineage);
-  void send_sync_notice();
+  void update_durability_history(wire::DurabilityHistory& history) const;
+  void track_entry(const LogEntry& entry);
+  // The highest version in `uncommitted_versions_` through `index`, or 0.
+  [[nodiscard]] uint64_t find_max_version(LogIndex index) const;
+  // The two_site_version that `follower` must sync.
+  [[nodiscard]] uint64_t get_announced_version(const Follower& follower) const;
+  [[nodiscard]] bool is_up_to_date(const Follower& follower) const;
+  // Tells the followers of one site that the other has synced the records up to `version`.
+  void send_sync_notice(bool is_remote, uint64_t version);
+  void announce_syncs();
   void advance_commit();
   [[nodiscard]] LogIndex get_commit_index() const { return replica_.get_applied().index; }
 
@@ -82,13 +100,15 @@ class Mirror {
   Replica& replica_;
   const Task on_local_sync_;
   const Epoch first_epoch_;
-  const LogPosition remote_position_;
-  uint64_t two_site_version_ = 0;
   wire::VolumeConfig config_;
   v1::Durability durability_ = v1::DURABILITY_UNSPECIFIED;
   std::vector<Follower> followers_;
   LogIndex epoch_start_index_ = 0;
   LogIndex local_synced_index_ = 0;
+  // The uncommitted entries with records, of a commit log with members in both sites.
+  std::deque<EntryVersion> uncommitted_versions_;
+  uint64_t local_synced_version_ = 0;
+  uint64_t synced_two_site_version_ = 0;
   bool is_serving_ = false;
   Lifetime lifetime_;
 };

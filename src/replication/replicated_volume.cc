@@ -41,7 +41,6 @@ void ReplicatedVolume::apply_map() {
   is_owner_ = is_member && config.owner() == disk.id;
   is_in_sync_ = is_member && member->is_in_sync();
 
-  if (stream_) remote_position_ = stream_->get_remote_position().value_or(remote_position_);
   stream_.reset();
   recovery_.reset();
   resync_sources_.clear();
@@ -88,7 +87,7 @@ void ReplicatedVolume::advance_ownership() {
   used_single_survivor_ = recovery_ && recovery_->uses_single_survivor();
   recovery_.reset();
   fetcher_.set_goal({}, 0, false);
-  mirror_ = std::make_unique<Mirror>(context_, replica_, remote_position_, [this] { advance_ownership(); });
+  mirror_ = std::make_unique<Mirror>(context_, replica_, [this] { advance_ownership(); });
 }
 
 Mirror* ReplicatedVolume::find_readable_mirror() const {

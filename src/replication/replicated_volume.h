@@ -63,8 +63,6 @@ class ReplicatedVolume {
   // No former owner can still read under a grant from this node.
   bool are_leases_released_ = false;
   bool used_single_survivor_ = false;
-  // From the last stream that had one; see MemberStream::get_remote_position().
-  LogPosition remote_position_;
   // Used once the stream has started.
   std::vector<DiskId> resync_sources_;
   // At most one of these three exists.

@@ -12,6 +12,7 @@ constexpr uint64_t kSegmentBytesPerFreedByte = 8;
 constexpr uint64_t kFreeBytesPerSegmentByte = 2;
 
 // The frames keep their sequence numbers, metadata and removals, from which a lost manifest is rebuilt.
+// A commit log replaces its metadata for each entry, so only its last frame with metadata keeps that.
 Result<std::string> encode_compacted_segment(const DiskFile& file, SegmentId segment,
                                              const LogCatalog& retained) {
   const Result<uint64_t> salt = read_segment_salt(file, segment);
@@ -20,9 +21,17 @@ Result<std::string> encode_compacted_segment(const DiskFile& file, SegmentId seg
   TWINSTORE_TRY_IO(data);
   std::string output = encode_segment_header(segment, *salt);
   output.resize(kFirstFrameOffset);
+  std::map<VolumeId, uint64_t> last_metadata_sequences;
+  scan_frames(*data, *salt, kFirstFrameOffset, [&](const LogFrame& frame) {
+    for (const LogRecord& record : frame.records) {
+      if (record.type == RecordType::kMetadata) last_metadata_sequences[record.volume] = frame.sequence;
+    }
+  });
   LogCatalog readable;
   scan_frames(*data, *salt, kFirstFrameOffset, [&](LogFrame frame) {
     std::erase_if(frame.records, [&](const LogRecord& record) {
+      if (record.type == RecordType::kMetadata)
+        return is_commit_log(record.volume) && frame.sequence < last_metadata_sequences.at(record.volume);
       return record.type == RecordType::kEntry &&
              !retained.find_prefix(record.volume, {record.epoch, record.index, record.index});
     });

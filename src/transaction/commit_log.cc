@@ -1,6 +1,7 @@
 #include "transaction/commit_log.h"
 
 #include "common/stored_message.h"
+#include "replication/durability_history.h"
 #include "transaction/split_outcome.h"
 #include "transaction/transaction_plan.h"
 
@@ -23,8 +24,7 @@ CommitLog::CommitLog(const NodeContext& node, HybridClock& clock, VolumeId id, M
       mirror_(mirror),
       state_(state),
       on_commit_(std::move(on_commit)),
-      commands_(node.runtime, mirror),
-      durability_(mirror, state.get_max_version()) {
+      commands_(node.runtime, mirror) {
   state_.set_observer(this);
   clock.observe(state_.get_max_version());
   for (const auto& [timestamp, serialized] : state_.get_records()) {
@@ -53,7 +53,6 @@ void CommitLog::append(RecordPointer record) {
 void CommitLog::commit_next_record() {
   TWINSTORE_CHECK(!uncommitted_.empty());
   const wire::CommitRecord& record = *uncommitted_.front();
-  durability_.record_commit(record.timestamp());
   wire::StoredOutcome outcome =
       make_outcome(start_delivery(std::move(uncommitted_.front())), record.outcome());
   uncommitted_.pop_front();
@@ -69,10 +68,10 @@ CommitLog::Delivery& CommitLog::start_delivery(RecordPointer record) {
   delivery.charge = get_charge(*delivery.record);
   delivery.resend_time = node_.runtime.now() + kResendInterval;
   const v1::Durability voted = delivery.record->outcome().response().durability();
-  // An earlier owner may have reported an inherited record, and a resend must get the same reply.
-  delivery.durability = voted == v1::DURABILITY_UNSPECIFIED || timestamp <= mirror_.get_two_site_version()
-                            ? voted
-                            : combine_durabilities(voted, durability_.get_durability(timestamp));
+  delivery.durability =
+      voted == v1::DURABILITY_TWO_SITES && is_single_site_version(mirror_.get_durability_history(), timestamp)
+          ? v1::DURABILITY_TWO_DISK_GROUPS
+          : voted;
   const size_t copy_count =
       std::ranges::count_if(delivery.record->parts(), &wire::CommitRecord::Part::stores_outcome);
   if (auto shared = split_outcome(delivery.record->outcome(), copy_count))

@@ -81,7 +81,6 @@ class CommitLog final : private CommitLogState::Observer {
   CommitLogState& state_;
   const CommitCallback on_commit_;
   CommandLog commands_;
-  DurabilityTracker durability_;
   // In log order.
   std::deque<RecordPointer> uncommitted_;
   std::deque<WaitingBarrier> barriers_;

@@ -26,6 +26,7 @@ class CommitLogState final : public StateMachine {
   bool try_fill_gap(const GapEnd& end) override;
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
   [[nodiscard]] std::vector<uint64_t> list_versions(std::string_view command) const override;
+  [[nodiscard]] bool has_unreleased_record(uint64_t first_version, uint64_t last_version) const override;
   [[nodiscard]] std::string make_discard_command(const std::vector<uint64_t>& versions) const override;
 
   void set_observer(Observer* observer) { observer_ = observer; }

@@ -98,6 +98,51 @@ TEST_F(CommitLogDurability, L10ResendRepeatsTwoSitesAfterTheCoordinatorsSiteFail
   EXPECT_EQ(get_scenario().commit(request).value().durability(), v1::DURABILITY_TWO_SITES);
 }
 
+class DurabilityAfterBlackout : public CommitLogDurability, public testing::WithParamInterface<SiteId> {
+ protected:
+  // A restarted site needs two copies of a volume to recover it alone.
+  void SetUp() override {
+    start_cluster({.copies_per_site = 2});
+    coordinator = find_coordinator();
+  }
+};
+
+TEST_P(DurabilityAfterBlackout, L10ResendRepeatsTwoSitesIfOnlyOneSiteRestarts) {
+  const FaultId decisions = drop_messages(Message::kDecision);
+  const v1::CommitRequest request = make_insert("first");
+  ASSERT_EQ(wait_for_commit(start_commit(request, coordinator)).value().durability(),
+            v1::DURABILITY_TWO_SITES);
+  for (const SiteId site : {kNorth, kSouth}) cut_power(get_cluster().list_nodes(site));
+  get_network().remove_fault(decisions);
+  run_for(5s);
+  restart(get_cluster().list_nodes(GetParam()));
+  EXPECT_EQ(get_scenario().commit(request, kRecoveryTimeout).value().durability(), v1::DURABILITY_TWO_SITES);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sites, DurabilityAfterBlackout, testing::Values(kNorth, kSouth));
+
+TEST_F(CommitLogDurability, L10ResendRepeatsTwoDiskGroupsAfterTheOtherSiteCatchesUp) {
+  const FaultId decisions = drop_messages(Message::kDecision);
+  const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
+  const v1::CommitRequest request = make_insert("first");
+  cut_power(south);
+  ASSERT_EQ(wait_for_commit(start_commit(request, coordinator)).value().durability(),
+            v1::DURABILITY_TWO_DISK_GROUPS);
+  restart(south);
+  run_for(20s);
+  ASSERT_FALSE(get_volume(get_commit_log(coordinator)).config().has_single_site_writes());
+  cut_power({coordinator});
+  get_network().remove_fault(decisions);
+  EXPECT_EQ(get_scenario().commit(request, kRecoveryTimeout).value().durability(),
+            v1::DURABILITY_TWO_DISK_GROUPS);
+}
+
+TEST_F(CommitLogDurability, L10ProbeRepeatsALostSyncNotice) {
+  drop_selected_messages([](const Message& message) { return message.append().is_sync_notice(); });
+  EXPECT_EQ(wait_for_commit(start_commit(make_insert("first"), coordinator)).value().durability(),
+            v1::DURABILITY_TWO_SITES);
+}
+
 TEST_F(CommitLogDurability, L10InheritedRecordThatTheCoordinatorsSiteNeverSyncedSaysTwoDiskGroups) {
   const v1::CommitRequest request = make_put("first", "south/x", "first");
   for (const DiskId disk : get_cluster().list_nodes(kNorth)) get_cluster().get_disk(disk).hang();

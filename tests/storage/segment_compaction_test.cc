@@ -77,6 +77,21 @@ TEST_F(SegmentCompactionTest, LostManifestIsRebuiltFromCompactedSegments) {
   EXPECT_EQ(disk_.volumes.at(1).metadata, "metadata");
 }
 
+TEST_F(SegmentCompactionTest, ReplacedMetadataOfACommitLogIsNotRetained) {
+  constexpr size_t kMetadataBytes = 20'000;
+  for (LogIndex index = kEntryCount + 1; index <= 2 * kEntryCount; ++index) {
+    get_store().append(kUnappliedVolume, {{1, index, std::make_shared<const std::string>("entry")}}, [] {});
+    get_store().write_metadata(kFirstCommitLogId, generate_bytes(index, kMetadataBytes));
+    wait_for_task([this](Task done) { get_store().append(kFirstCommitLogId, {}, std::move(done)); });
+  }
+  write_cells(kAppliedVolume, {}, kEntryCount);
+  wait_for_compaction();
+  stop_process();
+  std::filesystem::remove(get_disk_path("manifest"));
+  restart_process();
+  EXPECT_TRUE(disk_.volumes.at(2).metadata == generate_bytes(2 * kEntryCount, kMetadataBytes));
+}
+
 TEST_F(SegmentCompactionTest, DamagedSegmentIsReportedAndNotReplaced) {
   options_.scrub_interval = 1000h;
   restart_process();
