@@ -183,7 +183,17 @@ Endpoint* CallDispatcher::select_additional_endpoint(Call& call) {
   };
   if (live_attempt == nullptr) {
     TWINSTORE_PROBE("client.failover_from_silent_node");
-    return endpoints_.select_endpoint(call.attempts_in_flight.back().endpoint, is_unusable);
+    // After two silent nodes, many may be blocked or removed, and attempts at random would exhaust
+    // kMaxAttemptsInFlight. So all are probed, and only one that has replied during the call is selected.
+    const auto needs_probe = [&](const Endpoint& endpoint) {
+      return call.attempts_in_flight.size() > 1 && endpoint.last_reply_time < call.start_time;
+    };
+    for (Endpoint& endpoint : endpoints_.get_endpoints()) {
+      if (needs_probe(endpoint)) endpoints_.probe_if_silent(endpoint);
+    }
+    return endpoints_.select_endpoint(call.attempts_in_flight.back().endpoint, [&](const Endpoint& endpoint) {
+      return is_unusable(endpoint) || needs_probe(endpoint);
+    });
   }
 
   // The node is alive, but it may be cut off from the site that now owns the data.

@@ -158,6 +158,30 @@ TEST_F(ClientTest, FailsOverFromASilentSiteWithAnEmptyBudget) {
   for (const auto& call : calls) ASSERT_EQ(call.second.body, request.SerializeAsString());
 }
 
+TEST_F(ClientTest, NewClientFindsTheOnlyReachableNode) {
+  set_both_sites({.is_silent = true});
+  for (const auto& node : routes.nodes()) {
+    nodes[node.url()].is_silent = false;
+    client = std::make_unique<Client>(runtime, *this, config);
+    ASSERT_TRUE(commit()) << node.url();
+    EXPECT_LT(last_latency, 1s);
+    nodes[node.url()].is_silent = true;
+  }
+}
+
+TEST_F(ClientTest, FailoverSkipsRemovedNodesThatOnceReplied) {
+  for (uint32_t affinity = 0; affinity < 24; ++affinity)
+    client->commit(request, {.node_affinity = affinity}, [](const auto& result) { EXPECT_TRUE(result); });
+  runtime.advance_time(3s);
+  routes.set_revision(2);
+  routes.mutable_nodes()->DeleteSubrange(1, 23);
+  routes.mutable_nodes(0)->set_url("https://north-replacement");
+  ASSERT_TRUE(commit());
+  set_both_sites({.is_silent = true});
+  EXPECT_TRUE(commit());
+  EXPECT_LT(last_latency, 1s);
+}
+
 TEST_F(ClientTest, ReturnsToAnOwnerThatRecovers) {
   nodes[kOwner].is_silent = true;
   ASSERT_TRUE(commit());
