@@ -4,6 +4,7 @@ import pickle
 import threading
 import time
 import unittest
+from dataclasses import replace
 from typing import Any
 from unittest import mock
 
@@ -147,6 +148,31 @@ class RetryTest(unittest.TestCase):
             self.assertEqual(call.call_args.args[1]["pageToken"], "second")
             with self.assertRaises(TwinstoreError):
                 list(self.client.scan())
+
+    def test_failover_prefers_nodes_that_the_routes_list(self) -> None:
+        # Attempts and discovery run synchronously.
+        self.enterContext(mock.patch("twinstore.dispatcher.WORKER_POOL")).get_value().start_task = lambda task: task()
+        removed_urls = [f"https://removed-{index}" for index in range(24)]
+        failing_urls: set[str] = set()
+        south_urls: list[str] = []
+
+        def send_request(url: str, *_arguments: object) -> dict[str, object]:
+            if url != "https://north":
+                south_urls.append(url)
+            if url in failing_urls and len(south_urls) < 3:
+                raise TwinstoreError("unavailable", "")
+            return {"records": [], "nodes": [{"site": "south", "url": "https://added"}]}
+
+        self.send_request.side_effect = send_request
+        client = Client(replace(CONFIG, sites={"north": ["https://north"], "south": removed_urls}), timeout=60)
+        with mock.patch("twinstore.dispatcher.DISCOVERY_INTERVAL_SECONDS", 0):
+            client.get(["north/a"])
+        south_urls.clear()
+        failing_urls.update(["https://north", "https://added", *removed_urls])
+        client.get(["north/a"])
+        self.assertEqual(south_urls[::2], ["https://added"] * 2)
+        # A URL that the routes lack may be a load balancer, so it remains a fallback.
+        self.assertIn(south_urls[1], removed_urls)
 
 
 class ResponseTest(unittest.TestCase):

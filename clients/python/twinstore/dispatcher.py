@@ -78,6 +78,24 @@ class Site:
     # Requests go to one node until it fails or is slow.
     node_index: int
     suspect_until: float = -math.inf
+    # Ascending indexes of the URLs that the latest routes list. The others are removed nodes, aliases or proxies.
+    routed_indexes: list[int] = field(default_factory=list)
+
+    def select_next_index(self, index: int) -> int:
+        """Cycles through `routed_indexes`, with one random other URL per cycle as a fallback."""
+        if not self.routed_indexes:
+            return (index + 1) % len(self.urls)
+        if index not in self.routed_indexes:
+            return self.routed_indexes[0]
+        if index != self.routed_indexes[-1]:
+            return self.routed_indexes[self.routed_indexes.index(index) + 1]
+        fallback_indexes = [other for other in range(len(self.urls)) if other not in self.routed_indexes]
+        return random.choice(fallback_indexes) if fallback_indexes else 0
+
+    def select_other_index(self, index: int) -> int:
+        """Returns a random other index, from `routed_indexes` if possible; `index` if the site has one URL."""
+        others = [other for other in range(len(self.urls)) if other != index]
+        return random.choice([other for other in others if other in self.routed_indexes] or others or [index])
 
 
 @dataclass(frozen=True)
@@ -208,8 +226,10 @@ class Dispatcher:
                 self._sites,
                 key=lambda site: (sum(attempt.site is site for attempt in in_flight), max(site.suspect_until, now)),
             )
-            index = site.node_index + sum(attempt.site is site for attempt in in_flight)
-            return Attempt(site, site.urls[index % len(site.urls)], now)
+            index = site.node_index
+            for _ in range(sum(attempt.site is site for attempt in in_flight)):
+                index = site.select_next_index(index)
+            return Attempt(site, site.urls[index], now)
 
     def _record_success(self, attempt: Attempt, in_flight: list[Attempt]) -> None:
         for overtaken in in_flight:
@@ -228,12 +248,20 @@ class Dispatcher:
     def _discover_nodes(self, url: str) -> None:
         """Adds the nodes that `url` lists to their sites, if they answer: a firewall may block unlisted ones."""
         sites = {site.name: site for site in self._sites}
-        for node in self._fetch_nodes(url):
+        nodes = self._fetch_nodes(url)
+        if not nodes:
+            return
+        for node in nodes:
             site = sites.get(node["site"])
             if site and node["url"] not in site.urls and self._fetch_nodes(node["url"]):
                 with self._lock.get_value():
-                    site.node_index %= len(site.urls)
                     site.urls.append(node["url"])
+        routed_urls = {node["url"] for node in nodes}
+        with self._lock.get_value():
+            for site in self._sites:
+                site.routed_indexes = [index for index, known_url in enumerate(site.urls) if known_url in routed_urls]
+                if site.routed_indexes and site.urls[site.node_index] not in routed_urls | {url}:
+                    site.node_index = site.select_other_index(site.node_index)
 
     def _fetch_nodes(self, url: str) -> list[JsonObject]:
         """Returns an empty list if the request fails. Postpones the next discovery, so that only one runs."""
@@ -248,13 +276,13 @@ class Dispatcher:
     def _suspect_node(self, attempt: Attempt) -> None:
         with self._lock.get_value():
             attempt.site.suspect_until = time.monotonic() + SUSPICION_SECONDS
-            attempt.site.node_index = attempt.site.urls.index(attempt.url) + 1
+            attempt.site.node_index = attempt.site.select_next_index(attempt.site.urls.index(attempt.url))
 
     def _leave_node(self, url: str) -> None:
         with self._lock.get_value():
             for site in self._sites:
-                if site.urls[site.node_index % len(site.urls)] == url:
-                    site.node_index += random.randrange(1, max(2, len(site.urls)))
+                if site.urls[site.node_index] == url:
+                    site.node_index = site.select_other_index(site.node_index)
 
     def _take_retry_token(self) -> bool:
         with self._lock.get_value():

@@ -44,6 +44,26 @@ interface Site {
   /** Requests go to one node until it fails or is slow. */
   nodeIndex: number;
   suspectUntil: number;
+  /** Ascending indexes of the URLs that the latest routes list. The others are removed nodes, aliases or proxies. */
+  routedIndexes: number[];
+}
+
+function selectRandomIndex(indexes: number[]): number | undefined {
+  return indexes[Math.floor(Math.random() * indexes.length)];
+}
+
+/** Cycles through `routedIndexes`, with one random other URL per cycle as a fallback. */
+function selectNextIndex({ urls, routedIndexes }: Site, index: number): number {
+  if (routedIndexes.length === 0) return (index + 1) % urls.length;
+  if (!routedIndexes.includes(index)) return routedIndexes[0];
+  const fallbackIndexes = [...urls.keys()].filter((other) => !routedIndexes.includes(other));
+  return routedIndexes.find((other) => other > index) ?? selectRandomIndex(fallbackIndexes) ?? 0;
+}
+
+/** Returns a random other index, from `routedIndexes` if possible; `index` if the site has one URL. */
+function selectOtherIndex({ urls, routedIndexes }: Site, index: number): number {
+  const others = [...urls.keys()].filter((other) => other !== index);
+  return selectRandomIndex(others.filter((other) => routedIndexes.includes(other))) ?? selectRandomIndex(others) ?? index;
 }
 
 interface Attempt {
@@ -94,6 +114,7 @@ export class Dispatcher {
       downloads: urls.map((url) => monitorDownloads(new URL(url).host)),
       nodeIndex: Math.floor(Math.random() * urls.length),
       suspectUntil: 0,
+      routedIndexes: [],
     }));
     this.headers = { authorization: `Bearer ${config.token}` };
     if (priority) this.headers["twinstore-priority"] = priority;
@@ -203,7 +224,9 @@ export class Dispatcher {
         countAttempts(left) - countAttempts(right) ||
         Math.max(left.suspectUntil, now) - Math.max(right.suspectUntil, now),
     );
-    return { site, nodeIndex: (site.nodeIndex + countAttempts(site)) % site.transports.length, startTime: now };
+    let { nodeIndex } = site;
+    for (let count = countAttempts(site); count > 0; --count) nodeIndex = selectNextIndex(site, nodeIndex);
+    return { site, nodeIndex, startTime: now };
   }
 
   private recordSuccess(attempt: Attempt, inFlight: Set<Attempt>): void {
@@ -233,22 +256,25 @@ export class Dispatcher {
         if (!site || site.urls.includes(node.url)) return;
         const transport = this.createTransport(node.url);
         await createClient(RecordService, transport).getRoutes({}, options);
-        site.nodeIndex %= site.urls.length;
         site.urls.push(node.url);
         site.transports.push(transport);
         site.downloads.push(monitorDownloads(new URL(node.url).host));
       }),
     );
+    for (const site of this.sites) {
+      site.routedIndexes = [...site.urls.keys()].filter((index) => nodes.some(({ url }) => url === site.urls[index]));
+      const isUsable = site.routedIndexes.includes(site.nodeIndex) || site.transports[site.nodeIndex] === source;
+      if (site.routedIndexes.length > 0 && !isUsable) site.nodeIndex = selectOtherIndex(site, site.nodeIndex);
+    }
   }
 
   private suspectNode(attempt: Attempt): void {
     attempt.site.suspectUntil = performance.now() + suspicionMs;
-    attempt.site.nodeIndex = attempt.nodeIndex + 1;
+    attempt.site.nodeIndex = selectNextIndex(attempt.site, attempt.nodeIndex);
   }
 
   private leaveNode({ site, nodeIndex }: Attempt): void {
-    const nodeCount = site.transports.length;
-    if (site.nodeIndex % nodeCount === nodeIndex) site.nodeIndex += 1 + Math.floor(Math.random() * (nodeCount - 1));
+    if (site.nodeIndex === nodeIndex) site.nodeIndex = selectOtherIndex(site, nodeIndex);
   }
 
   private takeRetryToken(): boolean {

@@ -103,6 +103,30 @@ void test("a busy commit whose retry gets no handshake fails as busy", async (co
   assert.ok(attemptCount > 1);
 });
 
+void test("failover prefers nodes that the routes list", async (context) => {
+  const [northUrl, addedUrl] = ["https://127.0.0.1", "https://127.0.0.2"];
+  const removedUrls = Array.from({ length: 24 }, (_, index) => `https://127.0.2.${index + 1}`);
+  const unary = () => Promise.resolve({ message: { nodes: [{ site: "south", url: addedUrl }] } });
+  const prototype = Dispatcher.prototype as unknown as { createTransport: (url: string) => unknown };
+  context.mock.method(prototype, "createTransport", (url: string) => ({ url, unary }));
+  const dispatcher = new Dispatcher({ ...config, sites: { north: [northUrl], south: removedUrls } });
+  context.after(() => dispatcher.close());
+  Object.assign(dispatcher, { discoveryTime: -Infinity });
+  const options = { timeoutMs: 30_000, isReadOnly: true, isIdempotent: true };
+  await dispatcher.dispatchCall({ ...options, send: () => Promise.resolve() });
+  await sleep(0);
+  const southUrls: string[] = [];
+  const send = (transport: Transport) => {
+    const { url } = transport as Transport & { url: string };
+    if (url !== northUrl) southUrls.push(url);
+    return southUrls.length < 3 ? Promise.reject(createRefusal("", Code.Unavailable)) : Promise.resolve();
+  };
+  await dispatcher.dispatchCall({ ...options, send });
+  assert.deepEqual([southUrls[0], southUrls[2]], [addedUrl, addedUrl]);
+  // A URL that the routes lack may be a load balancer, so it remains a fallback.
+  assert.ok(removedUrls.includes(southUrls[1]));
+});
+
 void test("calls leave a node that says it is slow", async () => {
   const dispatcher = new Dispatcher(config);
   const findTransport = (headers: Record<string, string>) =>
