@@ -11,3 +11,7 @@ Model-written. Found by a model that tested the clients.
 **Tests.** `ImportSkipsTheRowOfABusyRecord`.
 
 **Cost.** None. With `--overwrite`, a row that is written still needs its record to stay unchanged between the read and the commit.
+
+**Failed attempt.** Retrying an overwriting batch without conditions ended that starvation, but let a delayed commit erase later writes ([C64](bug-C64-import-overwrite-applies-twice.md)), so it was reverted. Omitting only the busy record's condition has the same flaw if the batch has no other row.
+
+**Still open.** `import --overwrite` starves on a busy record. `OverwritingImportStarvesOnABusyRecord` is its expected-failure test.

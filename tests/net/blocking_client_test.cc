@@ -6,6 +6,7 @@
 
 #include <future>
 #include <latch>
+#include <mutex>
 #include <thread>
 
 #include "client/backup.h"
@@ -68,6 +69,10 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
     }
     return [this, target = head.target](const std::string& body, const HttpResponder& respond) {
       uploaded_bytes += body.size();
+      if (target.ends_with("/Commit")) {
+        const std::scoped_lock lock(commits_mutex);
+        EXPECT_TRUE(commits.emplace_back().ParseFromString(body));
+      }
       uplink_idle_time =
           std::max(uplink_idle_time, loop.now()) + upload_time_per_byte.load() * std::ssize(body);
       loop.schedule(uplink_idle_time - loop.now(),
@@ -92,6 +97,14 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
     server_thread.join();
   }
 
+  Result<> overwrite_busy_record() {
+    Importer importer(*client, {.timeout = 5s}, "job-", true, [](const std::string&) {});
+    v1::Record record;
+    record.set_key(kBusyKey);
+    record.mutable_value()->set_text("text");
+    return importer.add_row(1, record).and_then([&] { return importer.finish_import(); });
+  }
+
   const CallOptions call_options{.timeout = 60s};
   int page_request_count = 0;
   // Each page then has a new token, as if another volume took writes.
@@ -100,6 +113,8 @@ class BlockingClientTest : public ClusterFixture, public HttpHandler {
   std::atomic<Duration> upload_time_per_byte{};
   Time uplink_idle_time{};
   std::atomic<size_t> uploaded_bytes = 0;
+  std::mutex commits_mutex;
+  std::vector<v1::CommitRequest> commits;
   ClientConfig config;
   std::unique_ptr<HttpServer> server;
   std::unique_ptr<BlockingClient> client;
@@ -246,6 +261,29 @@ TEST_F(BlockingClientTest, ImportSkipsTheRowOfABusyRecord) {
     EXPECT_EQ(importer.get_counts().written_count, row_count);
     EXPECT_EQ(importer.get_counts().conflict_count, 1);
   }
+}
+
+// Without its conditions, a delayed commit of an interrupted import would replace later writes.
+TEST_F(BlockingClientTest, RetriedOverwritingBatchKeepsItsConditions) {
+  std::ignore = overwrite_busy_record();
+  const std::scoped_lock lock(commits_mutex);
+  ASSERT_GT(commits.size(), 1);
+  for (const v1::CommitRequest& commit : commits) {
+    ASSERT_EQ(commit.conditions_size(), 1);
+    EXPECT_EQ(commit.conditions(0).key(), kBusyKey);
+    EXPECT_EQ(commit.conditions(0).version(), 1);
+  }
+}
+
+TEST_F(BlockingClientTest, OverwritingImportStarvesOnABusyRecord) {
+  const Result<> imported = overwrite_busy_record();
+  ASSERT_FALSE(imported);
+  // The timeout can also expire during a round's read or commit.
+  ASSERT_THAT(imported.error().code,
+              testing::AnyOf(ErrorCode::kAborted, ErrorCode::kDeadlineExceeded, ErrorCode::kUnavailable));
+  const std::scoped_lock lock(commits_mutex);
+  ASSERT_GT(commits.size(), 1);
+  GTEST_SKIP() << "expected failure: import --overwrite starves on a record that changes in every round";
 }
 
 }  // namespace
