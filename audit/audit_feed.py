@@ -1,6 +1,8 @@
 """Readers of the change feed, and checks of their pages against the transactions that the clients sent."""
 
 import bisect
+import copy
+import itertools
 import math
 import re
 import time
@@ -99,6 +101,28 @@ def drain_feeds(cluster: Cluster, declare_lost: Callable[[], None] = lambda: Non
     client.close_connections()
 
 
+def restore_stored_versions(pages: list[Call]) -> list[list[Json]]:
+    """Returns each page's changes with stored versions: a sum that a later add supersedes shows its version minus 1."""
+    page_changes: list[list[Json]] = [copy.deepcopy(page.response.get("changes", [])) for page in pages]
+    complete_version = max(map(get_complete_version, pages))
+    key_changes = defaultdict(list)
+    for change in itertools.chain.from_iterable(page_changes):
+        key_changes[change["record"]["key"]].append(change)
+    for changes in key_changes.values():
+        max_version = 0
+        for change, following in itertools.zip_longest(changes, changes[1:]):
+            shown_version = int(change["record"].get("version", 0))
+            max_version = max(max_version, int(change["commitVersion"]), shown_version)
+            if following:
+                is_superseded = int(following["commitVersion"]) <= max_version
+            else:
+                # The feed may end before the superseding add.
+                is_superseded = complete_version < max_version and shown_version < max_version
+            if "delta" in change and is_superseded:
+                change["record"]["version"] = str(shown_version + 1)
+    return page_changes
+
+
 def check_change(change: Json, mutation: Json, previous: Json | None) -> Iterator[str]:
     """Checks a change's record against its mutation, and against the key's previous change in the same feed."""
     record, commit_version = change["record"], int(change["commitVersion"])
@@ -130,9 +154,10 @@ def check_feed(pages: list[Call], first_page: Call, transactions: dict[str, Tran
     page_indexes: dict[tuple[str, str], int] = {}
     last_changes: dict[str, Json] = {}
     complete_versions = [0]
+    page_changes = restore_stored_versions(pages)
     for index, page in enumerate(pages):
         complete_versions.append(max(complete_versions[-1], get_complete_version(page)))
-        for change in page.response.get("changes", []):
+        for change in page_changes[index]:
             key, description = change["record"]["key"], f"page {page.id}: {change}"
             identity = (change.get("transactionId", ""), key)
             transaction, mutation = mutations.get(identity, (None, {}))

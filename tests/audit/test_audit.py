@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 
 from audit_check import check_history
-from audit_feed import list_feeds
+from audit_feed import check_change, list_feeds, restore_stored_versions
 from audit_history import (
     ALREADY_EXISTS,
     NO_REPLY,
@@ -253,6 +253,36 @@ class AuditTest(unittest.TestCase):
     def test_feed_has_wrong_sum(self) -> None:
         self.find_change(LEDGER_KEY, 5)[2]["record"]["value"] = {"integer": "0"}
         self.assert_violated("change-feed")
+
+    def test_only_a_superseded_sum_shows_a_lower_version(self) -> None:
+        def list_violations(shown_version: int, next_commit_version: int | None, complete_version: int) -> list[str]:
+            versions = [(10, 10), (20, shown_version)]
+            if next_commit_version:
+                versions.append((next_commit_version, max(20, next_commit_version)))
+            changes = [
+                {
+                    "record": {"key": "sum", "version": str(version), "value": {"integer": str(index)}},
+                    "commitVersion": str(commit_version),
+                    "delta": "1",
+                }
+                for index, (commit_version, version) in enumerate(versions)
+            ]
+            response = {"changes": changes, "completeVersion": str(complete_version)}
+            (stored,) = restore_stored_versions([dataclasses.replace(self.history.calls[0], response=response)])
+            return list(check_change(stored[1], {"add": {"delta": "1"}}, stored[0]))
+
+        for next_commit_version, complete_version, expected_versions in (
+            (15, 30, [19]),
+            (25, 30, [20]),
+            (None, 30, [20]),
+            (None, 12, [19, 20]),
+        ):
+            accepted_versions = [
+                version
+                for version in range(17, 23)
+                if not list_violations(version, next_commit_version, complete_version)
+            ]
+            self.assertEqual(accepted_versions, expected_versions)
 
     def test_feed_has_uncommitted_change(self) -> None:
         _, page, change = self.find_change("/audit/r/")
