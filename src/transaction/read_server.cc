@@ -46,7 +46,6 @@ void ReadServer::advance_read(PendingRead& read) {
     ++read.active_count;
     key.rank = read.rank;
     key.is_brief = true;
-    key.keeps_lock = static_cast<WorkClass>(read.request.priority()) == WorkClass::kCounter;
     lock_key(key);
   }
   read.is_advancing = false;
@@ -83,16 +82,29 @@ void ReadServer::promote_keys(PendingRead& read, Time now) {
 void ReadServer::read_key(KeyRead& key) {
   PendingRead& read = key.read;
   key.promotion_time.reset();
-  // A background read can wait long for its disk, and must not block a counter's write meanwhile. The grant
-  // has ordered it after the earlier writes, and any later value that it finds is committed.
-  if (!key.keeps_lock) owner_.locks.release(key);
   const auto work_class =
-      key.keeps_lock ? WorkClass::kCounter : static_cast<WorkClass>(read.request.priority());
-  if (owner_.records.get_recent_write_bytes(read.request.keys(key.index)) <= MemoryBudget::kSmallBytes)
-    return read_record(key, work_class);
-  // One task can start or grant hundreds of reads, and their copies of the value would delay heartbeats.
-  owner_.node.runtime.post_background(
-      work_class, read.lifetime.bind([this, &key, work_class] { read_record(key, work_class); }));
+      key.is_reread ? WorkClass::kCounter : static_cast<WorkClass>(read.request.priority());
+  // Reads that wait for their disk would block writes for as long as they overlap. The grant has ordered this
+  // one after the earlier writes, and any later value that it finds is committed.
+  auto release_lock = read.lifetime.bind([this, &key, is_reread = key.is_reread] {
+    if (is_reread) return;
+    key.keeps_lock = false;
+    owner_.locks.release(key);
+  });
+  key.keeps_lock = true;
+  if (owner_.records.get_recent_write_bytes(read.request.keys(key.index)) > MemoryBudget::kSmallBytes) {
+    release_lock();
+    // One task can start or grant hundreds of reads, and their copies of the value would delay heartbeats.
+    owner_.node.runtime.post_background(
+        work_class, read.lifetime.bind([this, &key, work_class] { read_record(key, work_class); }));
+  } else if (work_class == WorkClass::kCounter) {
+    // A cached integer is read inline under the lock, and so needs no reread.
+    read_record(key, work_class);
+    release_lock();
+  } else {
+    release_lock();
+    read_record(key, work_class);
+  }
 }
 
 void ReadServer::read_record(KeyRead& key, WorkClass work_class) {
@@ -101,8 +113,10 @@ void ReadServer::read_record(KeyRead& key, WorkClass work_class) {
                       read.lifetime.bind([this, &key, &read](v1::Record record) {
                         // Without the lock, an integer may lack an add below its version (C8). It is cached
                         // now.
-                        if (record.value().has_integer() && !std::exchange(key.keeps_lock, true))
+                        if (record.value().has_integer() && !key.keeps_lock) {
+                          key.is_reread = true;
                           return lock_key(key);
+                        }
                         read.bytes += record.value().text().size() + record.value().data().size();
                         read.is_refused = read.is_refused || !read.memory.try_resize(read.bytes);
                         if (!read.is_refused)

@@ -31,6 +31,8 @@ class ReadServer {
     PendingRead& read;
     const int index;
     bool keeps_lock = false;
+    // It found an integer without its lock, and reads it again under the lock.
+    bool is_reread = false;
     // Set while it waits for its lock below the priority of counters.
     std::optional<Time> promotion_time;
   };

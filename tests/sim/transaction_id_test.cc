@@ -60,6 +60,23 @@ TEST_F(TransactionIdTest, FailedConditionUsesTheIdInEveryMutatedKeyspace) {
 
 class RecordVersionTest : public ScenarioTest {};
 
+TEST_F(RecordVersionTest, OverlappingDiskReadsDoNotStarveAPut) {
+  start_cluster(1, {.read_latency = 50ms, .cache_miss_probability = 1});
+  ASSERT_TRUE(put_text("old"));
+  run_for(5s);
+  RecordingClient& reader = get_scenario().add_client({get_owner()});
+  const auto run_reads = [&](int read_count) {
+    for (int index = 0; index < read_count; ++index) {
+      reader.get({kKey}, {}, [](const auto& response) { EXPECT_TRUE(response); });
+      run_for(10ms);
+    }
+  };
+  run_reads(20);
+  const PendingCommit put = start_commit(make_put("put", kKey, "new"), get_owner());
+  run_reads(400);
+  EXPECT_TRUE(is_committed(wait_for_commit(put)));
+}
+
 TEST_F(RecordVersionTest, SlowBatchReadDoesNotSeeAnAddAboveAnUndecidedOne) {
   start_cluster(1, {.background_read_delay = 3s, .cache_miss_probability = 1});
   std::optional<Result<v1::GetResponse>> read;
