@@ -12,4 +12,4 @@ Model-written. A lead from a model's review, confirmed in the simulator but not 
 
 **Test.** `SingleDomainTest.L17SalvageDiscardsARecordThatTheLastCopyLacked`.
 
-**Remains,** by reading: `controller recover` does not restore a `first_absent_version` that only lost revisions had. `OutlinePlanner.MergeIsExpectedToDropTheFirstAbsentVersion` is its expected failure.
+`controller recover` had the same mistake: [P36](bug-P36-recover-drops-first-absent-version.md).

@@ -27,6 +27,23 @@ auto count_volumes(const ClusterMap& map) {
 
 bool has_mismatch(const wire::VolumeInfo& volume) { return !volume.last_scrub().mismatched_disks().empty(); }
 
+// The configurations with a `first_absent_version` that a recovery or salvage of `volume` would apply.
+std::vector<const wire::VolumeConfig*> list_discarding_configs(const wire::VolumeInfo& volume) {
+  std::vector<const wire::VolumeConfig*> configs;
+  const auto add_config = [&](const wire::VolumeConfig& config) {
+    if (config.first_absent_version() != 0) configs.push_back(&config);
+  };
+  if (volume.salvage_epoch() > volume.activated_epoch())
+    std::ranges::for_each(volume.presalvage_configs(), add_config);
+  std::ranges::for_each(volume.history(), add_config);
+  add_config(volume.config());
+  return configs;
+}
+
+bool has_discarding_config(const wire::VolumeInfo& volume) {
+  return !list_discarding_configs(volume).empty();
+}
+
 }  // namespace
 
 wire::MapUpdate make_map_outline(const ClusterMap& map) {
@@ -49,6 +66,11 @@ wire::MapUpdate make_map_outline(const ClusterMap& map) {
     row.set_home_node(volume.home_node());
     row.set_activated_epoch(volume.activated_epoch());
     if (volume.has_lost_period()) *row.mutable_lost_period() = volume.lost_period();
+    for (const wire::VolumeConfig* config : list_discarding_configs(volume)) {
+      wire::VolumeConfig& summary = *row.add_history();
+      summary.set_epoch(config->epoch());
+      summary.set_first_absent_version(config->first_absent_version());
+    }
     if (!volume.has_last_scrub()) continue;
     wire::ScrubResult& scrub = *row.mutable_last_scrub() = volume.last_scrub();
     if (scrub.epoch() > volume.salvage_epoch()) continue;
@@ -72,6 +94,7 @@ bool is_outline_outdated(const wire::MapUpdate& outline, const ClusterMap& map,
          std::ranges::count(update.disks(), update.revision(), &wire::DiskInfo::incarnation_revision) > 0 ||
          std::ranges::any_of(outline.disks(), has_other_registration) ||
          std::ranges::any_of(update.volumes(), &wire::VolumeInfo::has_lost_period) ||
+         std::ranges::any_of(update.volumes(), has_discarding_config) ||
          std::ranges::any_of(update.volumes(), has_mismatch) ||
          std::ranges::any_of(outline.volumes(), has_mismatch);
 }
@@ -89,6 +112,7 @@ uint64_t compute_outline_digest(const wire::MapUpdate& outline) {
   for (const wire::VolumeInfo& volume : outline.volumes()) {
     wire::VolumeInfo& row = *summary.add_volumes();
     if (volume.has_lost_period()) *row.mutable_lost_period() = volume.lost_period();
+    *row.mutable_history() = volume.history();
     if (has_mismatch(volume)) *row.mutable_last_scrub() = volume.last_scrub();
   }
   const std::string bytes = summary.SerializeAsString();
@@ -136,6 +160,19 @@ bool is_lost_period_ahead(const ClusterMap& map, const wire::VolumeInfo& lost_ro
          lost_row.lost_period().end_micros() > row->lost_period().end_micros();
 }
 
+std::vector<const wire::VolumeConfig*> list_configs_ahead(const ClusterMap& map,
+                                                          const wire::VolumeInfo& lost_row) {
+  const wire::VolumeInfo* row = map.find_volume(lost_row.id());
+  if (row == nullptr || row->history().empty()) return {};
+  std::vector<const wire::VolumeConfig*> configs = list_discarding_configs(lost_row);
+  std::erase_if(configs, [&](const wire::VolumeConfig* config) {
+    const auto known = std::ranges::find(row->history(), config->epoch(), &wire::VolumeConfig::epoch);
+    return config->epoch() < row->history(0).epoch() ||
+           (known != row->history().end() && known->first_absent_version() >= config->first_absent_version());
+  });
+  return configs;
+}
+
 bool are_actions_ahead(const ClusterMap& map, const wire::MapUpdate& outline, Revision recovery_revision) {
   const Revision map_action = get_latest_action(map.get_events(), recovery_revision).revision();
   const Revision outline_action = get_latest_action(outline.events()).revision();
@@ -172,7 +209,8 @@ Revision find_recovery_lacking_outline(const ClusterMap& map, const wire::MapUpd
   const bool is_outline_ahead = are_actions_ahead(map, outline, recovery_revision) ||
                                 !list_disks_ahead(map, outline).empty() ||
                                 std::ranges::any_of(outline.volumes(), [&](const wire::VolumeInfo& row) {
-                                  return is_scrub_ahead(map, row) || is_lost_period_ahead(map, row);
+                                  return is_scrub_ahead(map, row) || is_lost_period_ahead(map, row) ||
+                                         !list_configs_ahead(map, row).empty();
                                 });
   return is_outline_ahead ? recovery_revision : 0;
 }

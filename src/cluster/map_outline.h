@@ -3,9 +3,9 @@
 #include "cluster/cluster_map.h"
 
 // A map outline is what operators have made of the cluster: its nodes, disks, settings and volume ids, and
-// the event of their latest action. It also has each volume's activated epoch, last scrub and lost period. A
-// disk whose earlier data a volume waits for appears with that data. Nodes persist the outline, so that it
-// outlives the controllers.
+// the event of their latest action. It also has each volume's activated epoch, last scrub, lost period and
+// first absent versions. A disk whose earlier data a volume waits for appears with that data. Nodes persist
+// the outline, so that it outlives the controllers.
 namespace twinstore {
 
 wire::MapUpdate make_map_outline(const ClusterMap& map);
@@ -31,6 +31,9 @@ std::vector<const wire::DiskInfo*> list_disks_ahead(const ClusterMap& map, const
 bool is_scrub_ahead(const ClusterMap& map, const wire::VolumeInfo& lost_row);
 // Whether it has the lost period of a later salvage than that row.
 bool is_lost_period_ahead(const ClusterMap& map, const wire::VolumeInfo& lost_row);
+// Its configurations with a `first_absent_version` that the history of that row lacks.
+std::vector<const wire::VolumeConfig*> list_configs_ahead(const ClusterMap& map,
+                                                          const wire::VolumeInfo& lost_row);
 // Whether `outline` has the result of an action that the forced recovery in `recovery_revision` dropped.
 bool are_actions_ahead(const ClusterMap& map, const wire::MapUpdate& outline, Revision recovery_revision);
 

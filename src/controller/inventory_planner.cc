@@ -13,17 +13,23 @@ namespace {
 
 // Whether a configuration that a forced recovery lost had `epoch`.
 bool is_lost_epoch(const wire::VolumeInfo& volume, Epoch epoch) {
+  // A configuration from a map outline has neither its members nor `owner_since_epoch`.
+  const auto is_known = [&](const wire::VolumeConfig& config) {
+    return config.epoch() == epoch && config.owner_since_epoch() != 0;
+  };
   return is_of_earlier_generation(volume, epoch) && epoch > volume.history(0).epoch() &&
-         std::ranges::count(volume.history(), epoch, &wire::VolumeConfig::epoch) == 0;
+         std::ranges::none_of(volume.history(), is_known);
 }
 
-// An entry of `lost_epoch` follows all that earlier configurations committed, and those of this generation
+// An entry of `lost_epoch` follows all that earlier configurations committed, and those of later generations
 // commit nothing while an inventory is awaited. So recovery needs the evidence of neither. This makes their
 // members stale copies, and starts a configuration with only `disk`, to which the planner adds members.
 void supersede_configs(const ClusterMap& map, const wire::DiskInfo& disk, Epoch lost_epoch,
                        wire::VolumeInfo& row) {
   const auto is_superseded = [&](const wire::VolumeConfig& config) {
-    return config.epoch() < lost_epoch && !config.members().empty();
+    const bool has_awaited_disk = config.revision() >= disk.inventory_revision() &&
+                                  is_of_earlier_generation(map.get_volume(row.id()), config.epoch());
+    return (config.epoch() < lost_epoch || has_awaited_disk) && !config.members().empty();
   };
   // A row describes the data that its disks have at the revision of its configuration.
   if (std::ranges::none_of(row.history(), is_superseded) && holds_data(disk, row.config())) return;

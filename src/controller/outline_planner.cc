@@ -103,6 +103,15 @@ void forget_copies(const std::set<DiskId>& disks, wire::VolumeInfo& row) {
   for (wire::VolumeConfig& config : *row.mutable_history()) forget_entries(*config.mutable_members());
 }
 
+// If the history of `row` lacks the epoch of `lost_config`, it gets a configuration without members.
+void merge_first_absent_version(const wire::VolumeConfig& lost_config, wire::VolumeInfo& row) {
+  auto& history = *row.mutable_history();
+  const auto known = std::ranges::find(history, lost_config.epoch(), &wire::VolumeConfig::epoch);
+  if (known != history.end()) return known->set_first_absent_version(lost_config.first_absent_version());
+  (*history.Add() = lost_config).set_revision(row.forced_recovery_revision());
+  std::ranges::sort(history, {}, &wire::VolumeConfig::epoch);
+}
+
 // For the volumes that `map` has. `reset_disks` got other data in the lost revisions.
 void merge_volume_states(const ClusterMap& map, const wire::MapUpdate& outline,
                          const std::set<DiskId>& reset_disks, wire::MapUpdate& update) {
@@ -114,6 +123,8 @@ void merge_volume_states(const ClusterMap& map, const wire::MapUpdate& outline,
     row.set_activated_epoch(std::max(row.activated_epoch(), lost_row.activated_epoch()));
     if (is_scrub_ahead(map, lost_row)) *row.mutable_last_scrub() = lost_row.last_scrub();
     if (is_lost_period_ahead(map, lost_row)) *row.mutable_lost_period() = lost_row.lost_period();
+    for (const wire::VolumeConfig* config : list_configs_ahead(map, lost_row))
+      merge_first_absent_version(*config, row);
     forget_copies(reset_disks, row);
     if (row.SerializeAsString() != volume->SerializeAsString()) *update.add_volumes() = std::move(row);
   }
@@ -128,8 +139,10 @@ void merge_volumes(const ClusterMap& map, const wire::MapUpdate& outline, Revisi
     if (map.find_volume(volume.id()) != nullptr) continue;
     wire::VolumeInfo& row = *update.add_volumes() = volume;
     row.set_forced_recovery_revision(recovery_revision);
+    row.clear_history();
     // Epoch 0, after which every epoch of the earlier generation counts as lost.
     row.add_history();
+    for (const wire::VolumeConfig& config : volume.history()) merge_first_absent_version(config, row);
     // The volume may have had writes, so an empty copy is no evidence.
     row.set_activated_epoch(std::max<Epoch>(row.activated_epoch(), 1));
     *row.mutable_config() = make_single_member_config(map, disk, recovery_revision + kMinGenerationGap);

@@ -1,6 +1,5 @@
 #include "controller/outline_planner.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/disk_history.h"
@@ -150,18 +149,20 @@ TEST(OutlinePlanner, MergesTheLatestLostPeriod) {
   EXPECT_FALSE(merge_outline(map, lost_map));
 }
 
-// Known issue: the commit log's next owner then commits records that a snapshot has omitted (L17).
-TEST(OutlinePlanner, MergeIsExpectedToDropTheFirstAbsentVersion) {
+TEST(OutlinePlanner, MergesTheFirstAbsentVersionOfAnAddedCommitLog) {
   ClusterMap map = make_map(make_map_update(kMinGenerationGap, 5));
   wire::MapUpdate lost_map = make_map_update(9, 5);
   wire::VolumeInfo& log = *lost_map.add_volumes();
   log.set_id(kFirstCommitLogId);
   log.set_home_node(1);
+  log.mutable_config()->set_epoch(3);
   log.mutable_config()->set_first_absent_version(100);
   ASSERT_TRUE(merge_outline(map, lost_map));
-  const bool has_first_absent_version =
-      map.get_volume(kFirstCommitLogId).DebugString().find("first_absent_version: 100") != std::string::npos;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_first_absent_version), "has_first_absent_version");
+  EXPECT_FALSE(merge_outline(map, lost_map));
+  const auto& history = map.get_volume(kFirstCommitLogId).history();
+  ASSERT_EQ(history.size(), 2);
+  EXPECT_EQ(history[1].epoch(), 3);
+  EXPECT_EQ(history[1].first_absent_version(), 100);
 }
 
 TEST(OutlinePlanner, MergesFencesUnlessTheyCoverAWholeSite) {

@@ -420,7 +420,92 @@ TEST_P(ForcedRecoveryTest, IgnoresAnOutlineThatPrecedesARecoveryWithoutDeclareLo
   EXPECT_EQ(find_recovery_lacking_outline(second_recovery, outline), 0);
 }
 
+TEST_P(ForcedRecoveryTest, SecondRecoveryNeedsNoEvidenceFromTheConfigsOfTheFirst) {
+  const DiskId south_member = get_south_member();
+  write_to_rebuilt_copies();
+  expect_volume_waits();
+  base = get_cluster().get_map().make_complete_update();
+  recover_controllers(get_cluster().list_nodes(kSouth));
+  cut_power({south_member});
+  std::vector<NodeId> returning_nodes = get_cluster().list_nodes(kNorth);
+  std::erase(returning_nodes, north_member);
+  start_peers(returning_nodes);
+  run_for(10s);
+  for (const DiskId disk : {north_member, south_member}) ASSERT_TRUE(declare_disk_lost(disk));
+  EXPECT_EQ(read_value().text(), "revoked");
+  swap_images({{north_member, {}}, {south_member, {}}});
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ForcedRecoveryTest, testing::Range<uint64_t>(1, 5));
+
+// Each of four disks has every volume and commit log, and for a time only `kSurvivor` works.
+class SingleDomainRecoveryTest : public ForcedRecoveryTest {
+ protected:
+  static constexpr DiskId kSurvivor = 3;
+  static constexpr NodeId kCoordinator = 4;
+
+  void SetUp() override {
+    start_cluster({.seed = GetParam(), .nodes_per_site = 2, .groups_per_site = 2, .copies_per_site = 2});
+    ASSERT_TRUE(put_text("valid"));
+    run_for(2s);
+  }
+
+  void fail_other_disks() {
+    for (const DiskId disk : list_other_nodes(kSurvivor)) get_cluster().get_disk(disk).fail();
+    run_for(5s);
+    ASSERT_NE(get_volume(get_commit_log(kCoordinator)).config().first_absent_version(), 0);
+  }
+
+  void heal_other_disks() {
+    for (const DiskId disk : list_other_nodes(kSurvivor)) get_cluster().get_disk(disk).heal();
+  }
+
+  // Removes `fault` during a blackout, and recovers from `base`.
+  void recover_after_blackout(FaultId fault) {
+    cut_power(get_cluster().list_peers());
+    run_for(2s);
+    get_network().remove_fault(fault);
+    heal_other_disks();
+    recover_controllers({});
+    start_peers(get_cluster().list_nodes(kNorth));
+  }
+};
+
+TEST_P(SingleDomainRecoveryTest, DiscardsARecordThatTheLastCopyLackedInLostRevisions) {
+  base = get_cluster().get_map().make_complete_update();
+  const FaultId fault = hold_selected_messages([log = get_commit_log(kCoordinator)](const Message& message) {
+    return message.append().volume() == log && message.append().disk() == kSurvivor;
+  });
+  const PendingCommit unacknowledged =
+      start_commit(make_put("unacknowledged", kKey, "revoked"), kCoordinator);
+  run_for(1500ms);
+  fail_other_disks();
+  ASSERT_FALSE(wait_for_commit(unacknowledged));
+  get_cluster().get_disk(kSurvivor).fail();
+  recover_after_blackout(fault);
+  run_for(10s);
+  ASSERT_TRUE(declare_disk_lost(kSurvivor));
+  EXPECT_EQ(read_value().text(), "valid");
+  get_cluster().get_disk(kSurvivor).heal();
+  swap_images({{kSurvivor, {}}});
+}
+
+TEST_P(SingleDomainRecoveryTest, SecondRecoveryKeepsARecordThatALostEpochCommitted) {
+  fail_other_disks();
+  // No disk with a lost epoch reports to the first recovery.
+  base = make_recovered_map(get_cluster().get_map(), {}, 2, 0);
+  heal_other_disks();
+  run_for(60s);
+  ASSERT_TRUE(wait_for_full_redundancy());
+  // The volume's owner gets no decision, so only the commit log has the write.
+  const FaultId fault = drop_messages(Message::kDecision);
+  ASSERT_TRUE(
+      is_committed(wait_for_commit(start_commit(make_put("acknowledged", kKey, "revoked"), kCoordinator))));
+  recover_after_blackout(fault);
+  EXPECT_EQ(read_value().text(), "revoked");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SingleDomainRecoveryTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace
 }  // namespace twinstore::sim

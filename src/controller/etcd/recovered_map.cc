@@ -60,6 +60,8 @@ wire::VolumeInfo make_recovered_row(const ClusterMap& base, const wire::VolumeIn
   wire::VolumeConfig& config = *row.mutable_config();
   config.set_epoch(std::max(revision, config.epoch() + kMinIncrement));
   config.set_revision(revision);
+  // In the new epoch, it would also discard the records that the lost epochs committed.
+  config.clear_first_absent_version();
   if (!is_current) {
     config.set_owner_since_epoch(config.epoch());
     config.set_has_single_site_writes(true);
