@@ -8,6 +8,8 @@ Model-written. Found by a model that tested the controllers.
 
 **Fix.** The copy supersedes every configuration that was created while its disk's inventory was awaited. Their members must still reply or be declared lost.
 
+The same holds for a configuration of only outdated copies that follows an earlier inventory. It could keep a site that was declared lost from being fenced again, as in `ForcedRecoveryTest.SiteThatWasDeclaredLostIsFencedOnceTheOtherHasReturned`.
+
 **Cost.** None.
 
 **Test.** `ForcedRecoveryTest.SecondRecoveryNeedsNoEvidenceFromTheConfigsOfTheFirst`.

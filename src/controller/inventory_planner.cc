@@ -31,8 +31,19 @@ void supersede_configs(const ClusterMap& map, const wire::DiskInfo& disk, Epoch 
                                   is_of_earlier_generation(map.get_volume(row.id()), config.epoch());
     return (config.epoch() < lost_epoch || has_awaited_disk) && !config.members().empty();
   };
+  // The planner creates such a configuration while the disks with lost epochs are down.
+  const auto has_only_outdated_members = [&](const wire::VolumeConfig& config) {
+    return !is_of_earlier_generation(row, config.epoch()) &&
+           std::ranges::none_of(config.members(), [&](const wire::Member& member) {
+             return member.disk() == disk.id() || member.last_full_epoch() >= lost_epoch;
+           });
+  };
   // A row describes the data that its disks have at the revision of its configuration.
-  if (std::ranges::none_of(row.history(), is_superseded) && holds_data(disk, row.config())) return;
+  if (std::ranges::none_of(row.history(), is_superseded) && holds_data(disk, row.config()) &&
+      std::ranges::none_of(row.history(), has_only_outdated_members) &&
+      !has_only_outdated_members(row.config())) {
+    return;
+  }
   const wire::VolumeInfo previous = row;
   row.clear_stale();
   for (const DiskId id : get_copy_disks(previous)) {
