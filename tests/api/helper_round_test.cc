@@ -1,6 +1,4 @@
 // How RestoreGuard answers the rounds of transaction helpers.
-#include <gtest/gtest-spi.h>
-
 #include "tests/api/restore_model.h"
 
 namespace twinstore {
@@ -304,16 +302,17 @@ TEST_F(HelperRoundTest, RestoreOfOtherKeysIsExpectedToMakeACommitUncertain) {
   const auto backup = cluster_.create_backup();
   ASSERT_TRUE(send_round(make_round(1, {"north/fee"})));
   cluster_.restore_backup(backup, "north/c2/");
-  const std::optional<ErrorCode> code = get_error_code(make_round(1, {}));
-  ASSERT_TRUE(code);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kAlreadyExists), "kAlreadyExists");
+  ASSERT_EQ(get_error_code(make_round(1, {})), ErrorCode::kFailedPrecondition)
+      << "the bug is fixed: require kAlreadyExists";
+  GTEST_SKIP() << "expected failure: the rerun of a committed round gets failed_precondition";
 }
 
 TEST_F(HelperRoundTest, ReleasedHelpersLookupIsExpectedToMissItsCommitInAnotherKeyspace) {
   ASSERT_TRUE(send_round(make_released_round({"south/fee"})));
   ASSERT_EQ(get_error_code(make_released_round({"north/fee"})), ErrorCode::kAlreadyExists);
   const v1::Outcome outcome = cluster_.get_transaction("id.1", "north/fee").value().outcome();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, v1::OUTCOME_COMMITTED), "OUTCOME_COMMITTED");
+  ASSERT_NE(outcome, v1::OUTCOME_COMMITTED) << "the bug is fixed: require OUTCOME_COMMITTED";
+  GTEST_SKIP() << "expected failure: the lookup misses a commit in another keyspace";
 }
 
 TEST_F(HelperRoundTest, ResendWithARoundIdIsExpectedToMissItsFailureAfterARelatedCommit) {
@@ -321,7 +320,8 @@ TEST_F(HelperRoundTest, ResendWithARoundIdIsExpectedToMissItsFailureAfterARelate
   ASSERT_TRUE(send_round(failed, {"north/a/", "south/a/"}));
   ASSERT_NE(send_round(make_released_round({"south/fee"})).value().version(), 0);
   const bool has_outcome = send_round(failed, {"north/a/", "south/a/"}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_outcome), "has_outcome");
+  ASSERT_FALSE(has_outcome) << "the bug is fixed: require has_outcome";
+  GTEST_SKIP() << "expected failure: the resend of a failed request gets an error instead of its outcome";
 }
 
 TEST_F(HelperRoundTest, LookupByAThirdTokenIsExpectedToReportAFailedRequestAsCommitted) {
@@ -332,7 +332,8 @@ TEST_F(HelperRoundTest, LookupByAThirdTokenIsExpectedToReportAFailedRequestAsCom
       0);
   const v1::CommitResponse lookup =
       cluster_.get_transaction(failed.transaction_id(), "north/stock/plates").value_or(v1::CommitResponse());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(lookup.outcome(), v1::OUTCOME_COMMITTED), "OUTCOME_COMMITTED");
+  ASSERT_EQ(lookup.outcome(), v1::OUTCOME_COMMITTED) << "the bug is fixed: require another outcome";
+  GTEST_SKIP() << "expected failure: the lookup returns OUTCOME_COMMITTED for a failed request";
 }
 
 TEST_F(HelperRoundTest, WiderTokensRerunInAnotherKeyspaceIsExpectedToApplyAgain) {
@@ -340,7 +341,8 @@ TEST_F(HelperRoundTest, WiderTokensRerunInAnotherKeyspaceIsExpectedToApplyAgain)
   request.set_omits_condition_keyspaces(true);
   ASSERT_NE(send_round(request, {"south/"}).value().version(), 0);
   const v1::CommitResponse rerun = send_round(make_round(1, {"north/fee"})).value_or(v1::CommitResponse());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rerun.outcome(), v1::OUTCOME_COMMITTED), "OUTCOME_COMMITTED");
+  ASSERT_EQ(rerun.outcome(), v1::OUTCOME_COMMITTED) << "the bug is fixed: require another outcome";
+  GTEST_SKIP() << "expected failure: the rerun commits a second time";
 }
 
 }  // namespace
