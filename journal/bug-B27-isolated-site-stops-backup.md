@@ -11,3 +11,4 @@ Model-written.
 | Test | `PartitionedScanFailsOverFromAnIsolatedSite`. |
 | Cost | Each page still asks the isolated node first, and `AuditTransfer` may wait there for its whole timeout. While no node can confirm its map, these errors arrive as `unavailable`, after the call's timeout. |
 | Open | In that test, the snapshot of `north/` opens in 1 s, but its page takes 6 s. That delay was not traced. |
+| Expected failure | `ScanKnownIssueTest.PageIsExpectedToWaitSecondsForAnIsolatedNode`. |

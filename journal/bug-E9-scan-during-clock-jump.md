@@ -16,3 +16,5 @@ the coordinator releases the snapshot and opens another. A node that has missed 
 **Cost.** First pages wait up to 0.27 s after a jump, and after an owner's node has started. While most clocks keep jumping four times a second, they get a busy reply. Two replies have a new field.
 
 **Remains.** A move of up to 10 ms cannot be told from the drift that leases tolerate. It can still reorder two commits that are closer together than the move.
+
+**Expected failure.** `ScanKnownIssueTest.ScanAfterASmallClockStepIsExpectedToOmitAnEarlierCommit`.

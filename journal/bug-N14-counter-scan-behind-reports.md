@@ -17,3 +17,5 @@ Model-written. Found by a model that tested traffic across the link.
 **Not changed.** A counter's search of several volumes still reads at batch priority.
 
 **Test.** `LargeMessageTest.LargeReadsOfCountersDoNotWaitBehindABatchReply`.
+
+**Expected failure.** `ScanKnownIssueTest.CounterScanOfSeveralVolumesIsExpectedToWaitBehindBatchReads`.

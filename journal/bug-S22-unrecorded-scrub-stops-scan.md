@@ -12,3 +12,5 @@ A scrub that the owner's failure interrupts still leaves the copies in doubt, wh
 **Cost.** One message for each copy and scrub.
 
 **Test.** `MatchingCopyTest.ServesAScanWithoutItsOwnerAfterAScrubThatNoQuorumRecorded`.
+
+**Expected failure.** `ScanKnownIssueTest.OwnerFailureDuringAScrubWithoutAQuorumIsExpectedToStopAScan`.

@@ -1,0 +1,150 @@
+// Expected failures of scans. Each test asserts that a known issue shows, and is then reported as skipped.
+#include "tests/sim/scenario_test.h"
+#include "transaction/replica_scrubber.h"
+
+namespace twinstore::sim {
+namespace {
+
+class ScanKnownIssueTest : public ScenarioTest {
+ protected:
+  Result<v1::ScanResponse> read_page(Client& client, WorkClass priority = WorkClass::kBatch) {
+    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+      client.scan(request_, {.priority = priority, .timeout = 10s, .node_affinity = 0}, std::move(done));
+    });
+  }
+
+  // Opens a snapshot of north/ with one partition, which later calls of read_page() read.
+  void open_partition(Client& client) {
+    request_.Clear();
+    request_.set_prefix("north/");
+    request_.set_partition_count(1);
+    request_.set_page_token(read_page(client).value().partition_tokens(0));
+    request_.clear_partition_count();
+    request_.set_limit(1);
+  }
+
+  void isolate_north() {
+    cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+    cut(get_cluster().list_peers(kNorth), {kWitness});
+  }
+
+  Time get_time() { return get_scenario().get_world().now(); }
+
+  v1::ScanRequest request_;
+};
+
+// C61: each page renews the snapshot's lease, whatever the snapshot's age.
+TEST_F(ScanKnownIssueTest, LaterReportPageIsExpectedToLagByOverFiveMinutes) {
+  constexpr int kRecordCount = 17;
+  start_cluster(2);
+  for (int index = 0; index < kRecordCount; ++index)
+    ASSERT_TRUE(put_text("old", fmt::format("north/{:02}", index)));
+  Client& client = get_cluster().add_client(kNorth);
+  request_.set_prefix("north/");
+  request_.set_limit(1);
+  v1::ScanResponse page = read_page(client, WorkClass::kReport).value();
+  const std::string last_key = fmt::format("north/{:02}", kRecordCount - 1);
+  ASSERT_TRUE(put_text("new", last_key));
+  const Time overwrite_time = get_time();
+  for (int index = 1; index < kRecordCount; ++index) {
+    run_for(20s);
+    request_.set_page_token(page.next_page_token());
+    const Result<v1::ScanResponse> next_page = read_page(client, WorkClass::kReport);
+    ASSERT_TRUE(next_page) << next_page.error().message;
+    page = *next_page;
+  }
+  ASSERT_GT(get_time() - overwrite_time, 5min);
+  ASSERT_EQ(page.records(0).key(), last_key);
+  ASSERT_EQ(page.records(0).value().text(), "old");
+  ASSERT_LT(page.staleness_ms(), 5min / 1ms);
+  GTEST_SKIP() << "expected failure: a report's page lags by over 5 minutes, and staleness_ms is lower";
+}
+
+// E9: HybridClock treats a step of up to 10 ms as drift, so the coordinator does not reopen the snapshot.
+TEST_F(ScanKnownIssueTest, ScanAfterASmallClockStepIsExpectedToOmitAnEarlierCommit) {
+  start_cluster({.keyspaces = {{"north", kNorth, 1}, {"other", kNorth, 1}}, .scrub_interval = 24h});
+  // Without the link's round trip, two commits take less time than the step.
+  cut_power(get_cluster().list_nodes(kSouth));
+  run_for(70s);
+  ASSERT_NE(get_owner(1), get_owner(2));
+  const FaultId heartbeats = hold_messages(Message::kHeartbeat, {get_owner(2)});
+  const FaultId pins = hold_messages(Message::kOwnerScanRequest, {get_owner(2)});
+  Client& client = get_cluster().add_client(kNorth, {get_owner(1)}, {.route_to_owners = false});
+  for (const PeerId peer : get_cluster().list_peers())
+    get_cluster().get_machine(peer).set_wall_clock_skew(9ms);
+  run_for(110ms);
+
+  std::optional<Result<v1::ScanResponse>> page;
+  const auto pin_count = count_messages(&Message::has_owner_scan_request);
+  client.scan({}, {.priority = WorkClass::kBatch}, [&](auto response) { page = std::move(response); });
+  ASSERT_TRUE(wait_until([&] { return *pin_count > 0; }));
+  for (const auto& [volume, key] : {std::pair(1, "north/first"), std::pair(2, "other/second")})
+    ASSERT_TRUE(is_committed(wait_for_commit(start_commit(make_put(key, key, "text"), get_owner(volume)))));
+  get_network().remove_fault(pins);
+  ASSERT_TRUE(wait_until([&] { return page.has_value(); }));
+  get_network().remove_fault(heartbeats);
+  const v1::ScanResponse response = page.value_or(v1::ScanResponse()).value();
+  ASSERT_EQ(response.records_size(), 1) << "the bug is fixed: require both records";
+  ASSERT_EQ(response.records(0).key(), "other/second");
+  GTEST_SKIP() << "expected failure: a scan contains a commit and omits one that was acknowledged before it";
+}
+
+// B27
+TEST_F(ScanKnownIssueTest, PageIsExpectedToWaitSecondsForAnIsolatedNode) {
+  start_cluster(2);
+  ASSERT_TRUE(put_text("text"));
+  isolate_north();
+  run_for(6s);
+  Client& client = get_cluster().add_client(kNorth);
+  open_partition(client);
+  for (int count = 0; count < 2; ++count) {
+    const Time start_time = get_time();
+    ASSERT_TRUE(read_page(client));
+    ASSERT_GT((get_time() - start_time) / 1ms, 5000) << "the bug is fixed: require a lower latency";
+  }
+  GTEST_SKIP() << "expected failure: each page takes over 5 s, although South serves";
+}
+
+// S22: without the verdict, each compared copy assumes that it was outvoted.
+TEST_F(ScanKnownIssueTest, OwnerFailureDuringAScrubWithoutAQuorumIsExpectedToStopAScan) {
+  start_cluster({.nodes_per_site = 2, .groups_per_site = 2});
+  ASSERT_TRUE(put_text("text"));
+  Client& client = get_cluster().add_client(kSouth, {get_south_member()});
+  open_partition(client);
+  const auto digest_count = count_messages([](const Message& message) {
+    return message.scan_read().is_digest() && message.scan_read().volume() == 1;
+  });
+  cut_power({kFirstControllerId, kFirstControllerId + 1, kWitness});
+  drop_messages(Message::kScanReadReply, {get_owner()});
+  ASSERT_TRUE(wait_until([&] { return *digest_count >= 3; }));
+  run_for(100ms);
+  cut_power({get_owner()});
+  ASSERT_TRUE(read_page(client));
+  run_for(kVerdictTimeout);
+  ASSERT_FALSE(read_page(client)) << "the bug is fixed: require the page";
+  GTEST_SKIP() << "expected failure: three intact copies refuse a page after kVerdictTimeout";
+}
+
+// N14
+TEST_F(ScanKnownIssueTest, CounterScanOfSeveralVolumesIsExpectedToWaitBehindBatchReads) {
+  constexpr Duration kBatchReadDelay = 500ms;
+  start_cluster({.keyspaces = {{"north", kNorth, 1}, {"south", kSouth, 2}},
+                 .scrub_interval = 24h,
+                 .disk = {.background_read_delay = kBatchReadDelay, .cache_miss_probability = 1}});
+  Client& client = get_cluster().add_client(kNorth);
+  const auto measure_latency = [&](const std::string& prefix) {
+    EXPECT_TRUE(put_text("text", prefix + "x"));
+    run_for(5s);
+    request_.set_prefix(prefix);
+    request_.set_limit(10);
+    const Time start_time = get_time();
+    EXPECT_EQ(read_page(client, WorkClass::kCounter).value().records_size(), 1);
+    return get_time() - start_time;
+  };
+  ASSERT_LT(measure_latency("north/"), kBatchReadDelay);
+  ASSERT_GE(measure_latency("south/"), kBatchReadDelay) << "the bug is fixed: require a lower latency";
+  GTEST_SKIP() << "expected failure: a counter's scan of two volumes waits in the disks' batch queues";
+}
+
+}  // namespace
+}  // namespace twinstore::sim
