@@ -11,3 +11,5 @@ Model-written.
 | Rejected | Recording the earliest unfinished restore's version: that restore may have written its records before an `accept-loss`, and a lost write would be confirmed. The version of the scan that found the absence has the same fault if its batch arrives after the loss. |
 | Tests | `EarlierOfTwoRestoresRepairsARollbackUnlessALossFollows`, `RestoresOfOneBackupRefuseNoRestoredCommit`, `AcceptedLossMarksEarlierRestores`. |
 | Cost | A field in `Restore`. After any later `accept-loss`, such a resend is refused again. |
+| Remains | Two backups contain a commit that a rollback then discards. Restoring the first and then the second gets its resend refused, because the recorded absence places the loss anywhere after the first backup. |
+| Expected failure | `ConcurrentRestoreTest.SecondOwnBackupAfterARollbackIsExpectedToGetAResendRefused`. |

@@ -160,6 +160,25 @@ TEST(ConcurrentRestoreTest, EarlierOfTwoRestoresRepairsARollbackUnlessALossFollo
   }
 }
 
+// Known issue B35.
+TEST(ConcurrentRestoreTest, SecondOwnBackupAfterARollbackIsExpectedToGetAResendRefused) {
+  RestoreModel cluster({"source", 1}, kFirstVersion);
+  const auto copy = cluster.create_copy();
+  const v1::CommitRequest request = make_put("payment", kKeys[0]);
+  const Timestamp version = cluster.commit(request).value().version();
+  const auto first_backup = cluster.create_backup();
+  const auto second_backup = cluster.create_backup();
+  cluster.roll_back(copy);
+  SteppedRestore(cluster, first_backup, kKeys[0]).run_remaining_steps();
+  ASSERT_TRUE(cluster.commit(request));
+  SteppedRestore(cluster, second_backup, kKeys[0]).run_remaining_steps();
+  ASSERT_TRUE(cluster.state.records[kKeys[0]].ancestry.contains(version));
+  const Result<v1::CommitResponse> resend = cluster.commit(request);
+  ASSERT_FALSE(resend) << "the bug is fixed: require the original outcome";
+  ASSERT_EQ(resend.error().code, ErrorCode::kFailedPrecondition);
+  GTEST_SKIP() << "expected failure: the resend of a commit that both backups contain is refused";
+}
+
 TEST(ConcurrentRestoreTest, BackupThatAnEarlierReleaseRestoredIsStillCompared) {
   RestoreModel source({"source", 1}, kFirstVersion);
   const auto copy = source.create_copy();
