@@ -13,3 +13,5 @@ Model-written. Found by a model that tested the operator's tools (`upgrade-outco
 **Cost.** During that time, one more read for each mutated volume, and `OUTCOME_NOT_FOUND` needs every volume.
 
 **What remains.** A changed request that reuses an id of 0.1.0, and mutates nothing in the volume of the original's first mutation, is not detected, as in 0.1.0. Detecting it would make every commit read every volume.
+
+**Expected failure.** `test_changed_request_is_expected_to_apply_under_an_id_of_format_2`.
