@@ -11,3 +11,5 @@ Model-written. Found by a model that tested the clients.
 **Tests.** `MapConfirmationTest`, `DeferredRefusalNeedsNoBufferSpace`.
 
 **Cost.** The refusal of an unknown token and `CreateToken` each take one or two heartbeats longer. While no member of some commit log answers, `CreateToken` takes 2 s and then answers anyway. If those members are running but cut off together, they can still refuse the token.
+
+**Expected failure.** `MapConfirmationTest.NodeCutOffWithACommitLogIsExpectedToRefuseANewToken`.

@@ -71,6 +71,14 @@ TEST_P(MapConfirmationTest, NodesDoNotConfirmEachOthersOldMapAfterCreateToken) {
   run_for(1s);
 }
 
+// Known issue C40: no member of any commit log receives the new map, so they confirm the old one.
+TEST_P(MapConfirmationTest, NodeCutOffWithACommitLogIsExpectedToRefuseANewToken) {
+  hold_messages(Message::kMapUpdate, get_cluster().list_nodes());
+  ASSERT_NO_FATAL_FAILURE(create_token());
+  ASSERT_EQ(send_scan(6, kNewToken), 401) << "the bug is fixed: require status 503";
+  GTEST_SKIP() << "expected failure: a node answers unauthenticated after CreateToken has succeeded";
+}
+
 TEST_P(MapConfirmationTest, IsolatedNodeEndsAScanInTimeForFailover) {
   isolate(6);
   const Time start_time = get_scenario().get_world().now();
