@@ -13,3 +13,5 @@ Model-written. A model that tested the fix of E5 found it: `copies/rebuilt_copy_
 **Tests.** `ServesAfterARebuildWhileAnotherCopyIsStale`, `PartialScrub*`, `ComparesRebuiltCopyBesideLogOnlyMember`. `EqualSiblingDoesNotEndTheVerdictInALinkCut` guards against the second rejected fix.
 
 **Limit.** The rebuilt copy is unusable until that scrub finishes, and stays so if every other copy fails first. Status does not count it meanwhile.
+
+**Expected failure.** `OutvotedCopyTest.RebuiltCopyIsExpectedToServeNoReadBeforeAScrub`.

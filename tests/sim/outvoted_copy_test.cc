@@ -272,6 +272,22 @@ TEST_F(OutvotedCopyTest, ServesAfterARebuildWhileAnotherCopyIsStale) {
   EXPECT_EQ(read_value().text(), "right");
 }
 
+// Known issue S5: only a scrub ends the verdict, and a scrub needs another copy.
+TEST_F(OutvotedCopyTest, RebuiltCopyIsExpectedToServeNoReadBeforeAScrub) {
+  ASSERT_TRUE(wait_for_new_owner());
+  cut_link();
+  const FaultId digests =
+      hold_selected_messages([](const Message& message) { return message.scan_read().is_digest(); });
+  get_cluster().get_disk(altered_disk_).wipe();
+  ASSERT_TRUE(wait_until([&] { return !is_in_sync(altered_disk_); }));
+  ASSERT_TRUE(wait_until([&] { return is_in_sync(altered_disk_) && is_activated(); }));
+  get_cluster().get_disk(sibling_disk_).fail();
+  get_network().remove_fault(digests);
+  ASSERT_FALSE(get_scenario().get(kKey, kFailoverTimeout)) << "the bug is fixed: require the record";
+  ASSERT_TRUE(is_outvoted(get_volume(), altered_disk_));
+  GTEST_SKIP() << "expected failure: a volume whose last copy was rebuilt after its verdict serves no read";
+}
+
 TEST_F(OutvotedCopyTest, PartialScrubKeepsTheMarkOfAnAbsentCopy) {
   ASSERT_TRUE(wait_for_new_owner());
   alter_cell(3);
