@@ -21,3 +21,5 @@ Model-written. Found by a model that tested the core, as N10 and N11.
 **Not changed.** Administrative calls are repeated to the next controller every 300 ms, and a `Get`'s keys while under 1 MiB is queued. A large commit still occupies the data lane for its transfer time, and a takeover transfers it again: counters resumed 18 s after the crash above. With the crash 15 s later they resumed in 2.7 s in four runs, and in 18 s in one, whose cause is unknown.
 
 **Cost.** A message over 64 KiB that is lost with its connection is repeated up to 1 s later. A lost forwarded commit takes one more round trip. Peer protocol 4 gains the probe.
+
+**Expected failure.** `OutageKnownIssueTest.FailoverAfterALargeCommitIsExpectedToTransferItAgain`.

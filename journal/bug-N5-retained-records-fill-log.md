@@ -10,5 +10,7 @@ Model-written. Found by a model that tested the core (`retained_records_fill_com
 
 **Test.** `CommitLogDurability.L10RecordThatWasAcknowledgedInOneSiteIsNotRetained` fails without the fix. The reproduction passes on real processes.
 
-**What remains.** By reading: if over 36 MiB of one log's records were acknowledged in two sites and not yet logged by their volumes when a site fails, its node refuses batch commits during the outage.
+**What remains.** If over 36 MiB of one log's records were acknowledged in two sites and not yet logged by their volumes when a site fails, its node refuses batch commits during the outage.
 `CommitRouter::choose_log` could use another node's log then; that was not tried.
+
+**Expected failure.** `OutageKnownIssueTest.LogWithRetainedRecordsIsExpectedToRefuseBatchCommits`.

@@ -11,3 +11,5 @@ Model-written. Found by a model that tested the operator's tools.
 **Cost.** A user's own query needs the filter in monitoring.md; a plain `max` still shows an isolated site's view. If only such small parts are left, the critical alert is `TwinstoreHealthUnknown`, after 1 min. After the loss of the quorum, an alert may wait one more scrape interval.
 
 **Test.** `Metrics.IsolatedNodeExportsTheClusterAsUnknown`, "an isolated node's findings count only while no node has a confirmed map" in `tests/monitoring/alerts_test.yml`, and `test_metrics_are_valid_and_cover_rules_and_manual`.
+
+**Expected failure.** `OutageKnownIssueTest.IsolatedSiteIsExpectedToExportAFalseOutage`.

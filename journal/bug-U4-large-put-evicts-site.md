@@ -15,3 +15,5 @@ Model-written. Found by a model that tested overload.
 **Cost.** Reads wait while the queue exceeds 360 ms. A link whose round trip stays above that is given up after 5 s instead of 0.5 s.
 
 **Open.** The runbook test's link of 3 Mb/s still evicts a site after those 5 s, and its disks then return and leave repeatedly. The test expects refused counters on that link again. It passed twice; once the longest delay was that of a disk instead of the link.
+
+**Expected failure.** `OutageKnownIssueTest.LinkFarBelowTheWriteRateIsExpectedToEvictASiteRepeatedly`.

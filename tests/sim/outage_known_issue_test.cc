@@ -1,0 +1,115 @@
+// Expected failures during the outage of a site or the link. Each test asserts that a known issue shows, and
+// is then reported as skipped.
+#include <gmock/gmock.h>
+
+#include "node/metrics.h"
+#include "tests/sim/scenario_test.h"
+
+namespace twinstore::sim {
+namespace {
+
+constexpr size_t kMebibyte = size_t{1} << 20;
+
+using OutageKnownIssueTest = ScenarioTest;
+
+// N5: the log retains a record that was acknowledged in two sites until its volume has it in both.
+TEST_F(OutageKnownIssueTest, LogWithRetainedRecordsIsExpectedToRefuseBatchCommits) {
+  start_cluster({.copies_per_site = 1,
+                 .keyspaces = {{"north", kNorth, 8}},
+                 .scrub_interval = 24h,
+                 .network = {.link_bytes_per_second = 1'250'000'000}});
+  const auto put_at_node = [&](NodeId node, const std::string& key, size_t value_bytes, WorkClass priority) {
+    Client& client = get_cluster().add_client(kNorth, {node}, {.route_to_owners = false});
+    return get_scenario().wait_for_call<v1::CommitResponse>([&](auto done) {
+      client.commit(make_put(key, key, std::string(value_bytes, 'x')), {.priority = priority, .timeout = 10s},
+                    done);
+    });
+  };
+  const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
+  const auto is_volume_append = [](const Message& message) {
+    return message.has_append() && !is_commit_log(message.append().volume());
+  };
+  get_network().add_fault({.sources = get_cluster().list_nodes(kNorth),
+                           .targets = south,
+                           .selector = is_volume_append,
+                           .loss_probability = 1});
+  for (int index = 0; index < 38; ++index) {
+    const auto response = put_at_node(1, fmt::format("north/{}", index), kMebibyte, WorkClass::kCounter);
+    ASSERT_EQ(response.value().durability(), v1::DURABILITY_TWO_SITES);
+  }
+  cut_power(south);
+  run_for(kFailoverTimeout);
+  ASSERT_TRUE(put_at_node(2, "north/control", 1, WorkClass::kBatch));
+  const Result<v1::CommitResponse> result = put_at_node(1, "north/batch", 1, WorkClass::kBatch);
+  ASSERT_FALSE(result) << "the bug is fixed: require the commit";
+  ASSERT_THAT(result.error().message, testing::HasSubstr("is full"));
+
+  get_scenario().heal_cluster();
+  ASSERT_TRUE(wait_for_full_redundancy());
+  ASSERT_TRUE(put_at_node(1, "north/batch", 1, WorkClass::kBatch));
+  // TearDown() reads the log's stored checkpoints, whose interval grows with their size.
+  run_for(kRecoveryTimeout);
+  GTEST_SKIP() << "expected failure: the node refuses batch commits while South is down";
+}
+
+// P31: an isolated site cannot distinguish its isolation from the loss of the other site and the witness.
+TEST_F(OutageKnownIssueTest, IsolatedSiteIsExpectedToExportAFalseOutage) {
+  start_cluster(1);
+  cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+  cut(get_cluster().list_peers(kNorth), {kWitness});
+  run_for(kFailoverTimeout);
+  get_scenario().require_progress(kFailoverTimeout);
+  Client& client = get_cluster().add_client(kNorth, {1});
+  const auto status = get_scenario().wait_for_call<v1::GetStatusResponse>([&](auto done) {
+    client.call_admin<v1::GetStatusResponse>("GetStatus", v1::GetStatusRequest(), {}, done);
+  });
+  const std::string metrics = format_metrics({}, status.value());
+  ASSERT_THAT(metrics, testing::HasSubstr("\ntwinstore_map_confirmed 0\n"));
+  ASSERT_THAT(metrics, testing::HasSubstr("\ntwinstore_volumes_unavailable 3\n"));
+  GTEST_SKIP() << "expected failure: North exports every volume as unavailable while South commits";
+}
+
+// U4
+TEST_F(OutageKnownIssueTest, LinkFarBelowTheWriteRateIsExpectedToEvictASiteRepeatedly) {
+  start_cluster({.copies_per_site = 1, .scrub_interval = 24h, .network = {.link_bytes_per_second = 375'000}});
+  Client& client = get_cluster().add_client(kNorth, get_cluster().list_nodes(kNorth));
+  const auto is_in_both_sites = [&] {
+    return std::ranges::all_of(std::array{kNorth, kSouth}, [&](SiteId site) {
+      return std::ranges::any_of(get_cluster().list_nodes(site),
+                                 [&](DiskId disk) { return is_member(disk); });
+    });
+  };
+  for (int index = 0; index < 3; ++index) {
+    const std::string key = fmt::format("north/{}", index);
+    client.commit(make_put(key, key, std::string(4 * kMebibyte, 'x')), {}, [](const auto&) {});
+    ASSERT_TRUE(wait_until(std::not_fn(is_in_both_sites))) << "the bug is fixed: require no eviction";
+    ASSERT_TRUE(
+        get_scenario().get_world().run_until([&] { return get_cluster().is_fully_redundant(); }, 10min));
+  }
+  GTEST_SKIP() << "expected failure: each put of 4 MiB over a link of 3 Mb/s evicts a site";
+}
+
+// N10
+TEST_F(OutageKnownIssueTest, FailoverAfterALargeCommitIsExpectedToTransferItAgain) {
+  constexpr size_t kValueBytes = 8'000'000;
+  constexpr int64_t kLinkBytesPerSecond = 2'500'000;
+  start_cluster({.copies_per_site = 1,
+                 .scrub_interval = 24h,
+                 .network = {.link_bytes_per_second = kLinkBytesPerSecond, .link_buffer = 20ms}});
+  const NodeId owner = get_owner();
+  const NodeId coordinator = owner % 3 + 1;
+  const v1::CommitRequest request = make_put("large", "north/large", std::string(kValueBytes, 'x'));
+  ASSERT_EQ(wait_for_commit(start_commit(request, coordinator, 20s)).value().durability(),
+            v1::DURABILITY_TWO_SITES);
+  const auto transfer_count = count_messages(
+      [](const Message& message) { return message.barrier_reply().ByteSizeLong() >= kValueBytes; });
+  const Time start_time = get_scenario().get_world().now();
+  cut_power({owner});
+  ASSERT_TRUE(put_text("text"));
+  ASSERT_GT(*transfer_count, 0) << "the bug is fixed: require a failover within the transfer time";
+  ASSERT_GE((get_scenario().get_world().now() - start_time) / 1s, kValueBytes / kLinkBytesPerSecond);
+  GTEST_SKIP() << "expected failure: a failover waits for the transfer of a record that both sites have";
+}
+
+}  // namespace
+}  // namespace twinstore::sim
