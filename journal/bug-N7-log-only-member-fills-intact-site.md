@@ -29,3 +29,5 @@ Model-written. A model that tested the core found it: `storage/log_only_member_f
 - Writes of 5% of a disk per second (8 MB/s on disks of 160 MiB) outran these thresholds and filled the disks.
 - If a part of that log is lost too, and no snapshot fits beside the stale copy, the volume needs more capacity.
 - A second full copy in the same site is preferred to a log in the other one, because it survives the loss of the first. Its writes are acknowledged as `TWO_DISK_GROUPS`.
+
+**Expected failure.** `RebuildSpaceTest.LogWithoutRoomIsExpectedToFillItsDiskWithOutcomes`. It shows the first of these.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/sim/scenario_test.h"
+#include "transaction/outcome_location.h"
 
 namespace twinstore::sim {
 namespace {
@@ -183,6 +184,28 @@ TEST_F(RebuildSpaceTest, LogWithoutRoomStopsOnlyItsOwnVolume) {
 
   get_scenario().require_recovery();
   EXPECT_TRUE(is_committed(overwrite_record(log_volume)));
+}
+
+// Known issue N7: a volume that refuses puts still logs the outcomes of its keyspace's other commits.
+TEST_F(RebuildSpaceTest, LogWithoutRoomIsExpectedToFillItsDiskWithOutcomes) {
+  const VolumeId log_volume = fail_disk_without_replacement();
+  while (
+      is_committed(get_scenario().put(find_volume_key(log_volume), fmt::format("{:x<4000}", ++write_count_))))
+    run_for(1s);
+  ASSERT_TRUE(has_finding("VOLUME_LOGS_FULL"));
+  const auto get_max_used_percent = [&] { return 100 * get_max_used_bytes() / capacity_bytes_; };
+  ASSERT_LT(get_max_used_percent(), 95);
+  VolumeId other_volume = 1;
+  while (get_volume(other_volume).lacks_room()) ++other_volume;
+  const std::string key = find_volume_key(other_volume);
+  for (int index = 0; index < 10'000 && get_max_used_percent() < 95; ++index) {
+    const std::string id = fmt::format("{:x<100}", index);
+    if (find_outcome_volume(get_cluster().get_map(), key, id) != log_volume) continue;
+    ASSERT_TRUE(is_committed(get_scenario().commit(make_put(id, key, std::to_string(++write_count_)))));
+    run_for(500ms);
+  }
+  ASSERT_GE(get_max_used_percent(), 95) << "the bug is fixed: require under 95%";
+  GTEST_SKIP() << "expected failure: outcomes in a log that cannot be trimmed fill its disk";
 }
 
 TEST_F(RebuildSpaceTest, LogThatMovedBetweenDisksSurvivesTheLossOfTheFullCopy) {
