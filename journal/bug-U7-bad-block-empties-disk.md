@@ -14,3 +14,5 @@ It keeps level 0, and each table that a read of another volume opens.
 **Tests.** `DamagedFullDiskTest`, also with power losses; `OperatorSalvagesQuarantineThatDidNotFitTwice`. `OnlyTheDamagedVolumeIsLost` fails without the fix. The reproduction and its control pass.
 
 **Cost.** The quarantine then lacks the copied volumes. A volume that is larger than the free space stays only there, and so do most volumes in the blob files of format 2.
+
+**Expected failure.** `DamagedFullDiskTest.VolumeLargerThanTheFreeSpaceIsExpectedToStayInTheQuarantine`.

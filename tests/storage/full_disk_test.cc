@@ -147,6 +147,16 @@ TEST_P(DamagedFullDiskTest, OnlyTheDamagedVolumeIsLost) {
   EXPECT_GT(get_store().get_health().quarantined_bytes, kCapacityBytes * 65 / 100 / kVolumeCount);
 }
 
+// Known issue U7: the repair copies a whole volume before it deletes the volume's old files.
+TEST_P(DamagedFullDiskTest, VolumeLargerThanTheFreeSpaceIsExpectedToStayInTheQuarantine) {
+  // Each volume takes 8% of kCapacityBytes, and all take 65%.
+  restart_with_capacity(kCapacityBytes * 72 / 100);
+  ASSERT_LT(list_intact_volumes().size(), kVolumeCount - 1)
+      << "the bug is fixed: require every undamaged volume";
+  ASSERT_GT(get_store().get_health().quarantined_bytes, 2 * kCapacityBytes * 65 / 100 / kVolumeCount);
+  GTEST_SKIP() << "expected failure: undamaged volumes are only in the quarantine";
+}
+
 TEST_P(DamagedFullDiskTest, PowerLossDuringTheReplacementLosesNoOtherVolume) {
   for (Duration delay = 20ms; fs::exists(get_disk_path("cells.suspect")); delay = delay * 3 / 2) {
     ASSERT_LT(delay, 60s);
