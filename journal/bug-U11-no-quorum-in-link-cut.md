@@ -8,3 +8,4 @@ Model-written.
 - **Rejected:** letting a member that may not start yield. It fails once a controller of each site has restarted.
 - **Test:** `RestartTest.QuorumReturnsDuringALinkCutAfterTheWitnessAndOthersRestart`.
 - **Cost:** the quorum takes about 12 s if the first members chosen are cut off from each other. It still waits for the link or for `confirm-restart` if three members have not applied an entry that another holds, because a rolled-back witness looks the same.
+- **Expected failure:** `StartPolicyTest.RestartBesideThreeLaggingMembersIsExpectedToNeedAConfirmation`.

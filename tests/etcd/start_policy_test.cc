@@ -166,6 +166,17 @@ TEST(StartPolicyTest, BareMajorityResumesOnlyIfEveryLogIsTrusted) {
   EXPECT_EQ(decide_action(evidence, 0), StartAction::kResume);
 }
 
+// Known issue U11. The link is cut, and controller 2 has logged the latest entry without applying it.
+TEST(StartPolicyTest, RestartBesideThreeLaggingMembersIsExpectedToNeedAConfirmation) {
+  StartEvidence evidence =
+      make_evidence({kRunningBehind, kRunningBehind, kRunningBehind, kRestarted, kRestarted}, 1);
+  for (const PeerId id : {3, 4})
+    ASSERT_EQ(decide_action(evidence, id), StartAction::kWait) << "the bug is fixed: require kResume";
+  evidence.present[3].add_confirmed_attempts(evidence.present[3].attempt_id());
+  ASSERT_EQ(decide_action(evidence, 3), StartAction::kResume);
+  GTEST_SKIP() << "expected failure: five controllers run, and a quorum needs confirm-restart";
+}
+
 TEST(StartPolicyTest, ConfirmationAppliesOnlyToTheNamedAttempts) {
   StartEvidence evidence = make_evidence({kRestarted, kRestarted, kRestarted, kAbsent, kAbsent});
   evidence.present[0].add_confirmed_attempts(101);
