@@ -11,3 +11,5 @@ Model-written. Found by a model that tested the clients.
 **Tests.** `UnacknowledgedRequestFailsAndClosesIdleConnections`, `BrokenConnectionClosesIdleConnections`, `SlowResponseClosesNoConnection`.
 
 **Cost.** New handshakes after a network outage of a second or more.
+
+**Expected failure.** `DeadConnectionTest.FirstRequestIsExpectedToTimeOut`.

@@ -497,6 +497,16 @@ TEST_F(DeadConnectionTest, UnacknowledgedRequestFailsAndClosesIdleConnections) {
   EXPECT_TRUE(send_request("/", "", 20s));
 }
 
+// Known issue C56: nothing detects a dead idle connection before a request uses it.
+TEST_F(DeadConnectionTest, FirstRequestIsExpectedToTimeOut) {
+  drop_client_packets();
+  const Result<HttpResponse> response = send_request("/", "", 3s);
+  ASSERT_FALSE(response) << "the bug is fixed: require a response";
+  const ErrorCode code = response.error().code;
+  ASSERT_TRUE(code == ErrorCode::kDeadlineExceeded || code == ErrorCode::kUnknown);
+  GTEST_SKIP() << "expected failure: a request times out although a new connection would work";
+}
+
 TEST_F(DeadConnectionTest, AcknowledgedRequestFailsBeforeItsTimeout) {
   start_held_request();
   drop_client_packets();
