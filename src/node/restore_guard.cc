@@ -1,5 +1,7 @@
 #include "node/restore_guard.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <map>
 #include <ranges>
@@ -365,6 +367,33 @@ const wire::StoredOutcome* find_unnumbered_failure(const RestoreHistory& history
   return commit && *commit == nullptr ? find_failed_condition(caller, request, chains) : nullptr;
 }
 
+// Whether a keyspace that `request` mutates has a commit that keeps it from running.
+bool has_blocking_commit(const RestoreHistory& history, const RequestContext& caller,
+                         const v1::CommitRequest& request, const wire::TransactionPlan& plan,
+                         const std::vector<OutcomeChain>& chains) {
+  auto slots = chains | std::views::transform(&OutcomeChain::slots) | std::views::join;
+  return std::ranges::any_of(slots, [&](const OutcomeChain::Slot& slot) {
+    return is_committed(slot.outcome) && !is_foreign_outcome(caller, request, slot.outcome) &&
+           is_in_mutated_keyspace(request, chains, slot.outcome) &&
+           judge_resend(history, caller, request, plan, slot.outcome).value_or(&slot.outcome) != nullptr;
+  });
+}
+
+// An outcome of release 0.2.0 in a lookup-only chain may be another transaction's, and serves only to prevent
+// a second commit. Replaces its failed adds by placeholders, and its commits too if `includes_commits` is
+// set.
+std::vector<OutcomeChain> hide_released_lookup_outcomes(std::vector<OutcomeChain> chains,
+                                                        bool includes_commits) {
+  for (auto& [query, slots] : chains) {
+    for (auto& [outcome, version] : slots) {
+      if (query.is_lookup_only && has_unknown_read_keys(outcome) &&
+          (is_committed(outcome) ? includes_commits : !outcome.error().empty()))
+        outcome = make_placeholder_outcome();
+    }
+  }
+  return chains;
+}
+
 Verdict judge_commit(const RestoreHistory& history, const RequestContext& caller,
                      const v1::CommitRequest& request, const wire::TransactionPlan& plan,
                      const std::vector<OutcomeChain>& chains) {
@@ -617,6 +646,41 @@ void RestoreGuard::run_in_slot(const CommitPointer& pending, size_t slot_index) 
   backend_.commit(pending->context, request, handle_result);
 }
 
+std::vector<OutcomeChain> RestoreGuard::select_related_outcomes(const PendingCommit& pending,
+                                                                const wire::TransactionPlan& plan,
+                                                                const std::vector<OutcomeChain>& chains) {
+  std::vector<OutcomeChain> related = hide_commits_of_failed_round(
+      pending.context, pending.request, plan,
+      hide_unrelated_outcomes(plan, combine_absences(chains, &pending.request, &plan)));
+  const bool is_blocked = pending.has_later_commit.value_or(false) ||
+                          has_blocking_commit(get_history(), pending.context, pending.request, plan, related);
+  return hide_released_lookup_outcomes(std::move(related), is_blocked);
+}
+
+void RestoreGuard::find_later_commit(const CommitPointer& pending, const std::string& failed_id) {
+  uint32_t number = 0;
+  if (!absl::SimpleAtoi(failed_id.substr(failed_id.rfind('.') + 1), &number) || number == UINT32_MAX) {
+    pending->has_later_commit = false;
+    return resolve_used_id(pending);
+  }
+  const std::string next_id = make_round_id(failed_id, number + 1);
+  std::vector<OutcomeQuery> queries = list_outcome_queries(map_, pending->context, pending->request);
+  for (OutcomeQuery& query : queries) query.transaction_id = next_id;
+  read_chains(
+      backend_, pending->context, queries,
+      [this, pending, next_id](const Result<std::vector<OutcomeChain>>& chains) {
+        if (!chains) return pending->report_error(chains.error());
+        const wire::TransactionPlan plan = make_transaction_plan(map_, pending->request, 0);
+        const std::vector<OutcomeChain> related = select_related_outcomes(*pending, plan, *chains);
+        const bool has_commit =
+            has_blocking_commit(get_history(), pending->context, pending->request, plan, related);
+        if (!has_commit && find_failed_condition(pending->context, pending->request, related) != nullptr)
+          return find_later_commit(pending, next_id);
+        pending->has_later_commit = has_commit;
+        resolve_used_id(pending);
+      });
+}
+
 void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
   if (++pending->round_count > kMaxRoundCount) return pending->report_error(make_conflict_error());
   wire::TransactionPlan plan = make_transaction_plan(map_, pending->request, 0);
@@ -637,11 +701,13 @@ void RestoreGuard::resolve_used_id(const CommitPointer& pending) {
         if (pending->refusal && !chains->front().slots.empty() &&
             get_history().find_transaction_restore(pending->request.transaction_id()) != nullptr)
           return run_in_slot(pending, 0);
-        const std::vector<OutcomeChain> related = hide_commits_of_failed_round(
-            pending->context, pending->request, plan,
-            hide_unrelated_outcomes(plan, combine_absences(*chains, &pending->request, &plan)));
+        const std::vector<OutcomeChain> related = select_related_outcomes(*pending, plan, *chains);
         const Verdict verdict =
             judge_commit(get_history(), pending->context, pending->request, plan, related);
+        if (!verdict && !is_already_exists(verdict) && !pending->has_later_commit.has_value() &&
+            related.back().query.is_lookup_only && !pending->request.mutations().empty() &&
+            find_failed_condition(pending->context, pending->request, related) != nullptr)
+          return find_later_commit(pending, pending->request.transaction_id());
         if (const wire::StoredOutcome* failure =
                 find_unnumbered_failure(get_history(), pending->context, pending->request, plan, related)) {
           return store_skipped_round(

@@ -45,6 +45,8 @@ class RestoreGuard {
     std::optional<v1::CommitResponse> validation = std::nullopt;
     // The chains after which the request last ran, if their versions are known.
     std::vector<OutcomeChain> chains = {};
+    // The result of find_later_commit(), if that has run.
+    std::optional<bool> has_later_commit = std::nullopt;
   };
   using CommitPointer = std::shared_ptr<PendingCommit>;
 
@@ -69,6 +71,13 @@ class RestoreGuard {
   // round_lookup.h.
   void run_after_lookup(const CommitPointer& pending);
   void run_in_slot(const CommitPointer& pending, size_t slot_index);
+  // Returns `chains` with placeholders for the outcomes that do not answer the request of `pending`.
+  std::vector<OutcomeChain> select_related_outcomes(const PendingCommit& pending,
+                                                    const wire::TransactionPlan& plan,
+                                                    const std::vector<OutcomeChain>& chains);
+  // Reads the rounds after `failed_id` until one has not failed, sets has_later_commit, and resolves the id
+  // again. Only a later commit keeps a helper that skips an ambiguous commit from applying twice.
+  void find_later_commit(const CommitPointer& pending, const std::string& failed_id);
   // Answers a request whose id has stored outcomes, or runs it in the first slot after them.
   void resolve_used_id(const CommitPointer& pending);
   // Reports the `outcome` of `transaction_id`, with the results that other keyspaces store for it.

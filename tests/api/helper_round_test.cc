@@ -181,6 +181,39 @@ TEST_F(HelperRoundTest, ReleasedCommitInAnUnusedKeyspaceRefusesTheRerun) {
   EXPECT_EQ(get_error_code(make_round(1, {"north/a/issued"}), office_a_), std::nullopt);
 }
 
+TEST_F(HelperRoundTest, ReleasedCommitInAnUnusedKeyspaceDoesNotHideTheHelpersCommit) {
+  ASSERT_TRUE(send_round(make_round(1, {"south/fee"}, "south/payer")));
+  ASSERT_NE(send_round(make_round(1, {"north/fee"})).value().version(), 0);
+  downgrade_outcomes();
+  for (const auto& request : {make_round(1, {"north/other"}), make_released_round({"north/other"})})
+    EXPECT_EQ(get_error_code(request), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(HelperRoundTest, ReleasedCommitInAnUnusedKeyspaceIsSkippedOnlyForALaterCommit) {
+  ASSERT_TRUE(send_round(make_round(1, {"south/fee"}, "south/payer")));
+  for (const uint32_t number : {1, 2})
+    ASSERT_TRUE(send_round(add_conflict(make_round(number, {"north/fee"}))));
+  downgrade_outcomes();
+  // The commit may be this helper's, so round 3 would apply twice.
+  for (const auto& request : {make_round(1, {"north/fee"}), make_released_round({"north/fee"})})
+    EXPECT_EQ(get_error_code(request), ErrorCode::kFailedPrecondition);
+  ASSERT_NE(send_round(make_round(3, {"north/fee"})).value().version(), 0);
+  downgrade_outcomes();
+  EXPECT_EQ(send_round(make_released_round({"north/fee"})).value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  EXPECT_EQ(get_next_round(make_round(1, {"north/fee"})), 3);
+}
+
+TEST_F(HelperRoundTest, ReleasedFailedAddInAnUnusedKeyspaceDoesNotFailTheRound) {
+  ASSERT_TRUE(send_round(make_round(1, {"south/fee"}, "south/payer")));
+  downgrade_outcomes();
+  for (auto& [key, cell] : cluster_.state.cells) {
+    if (!cell.outcome) continue;
+    cell.outcome->clear_response();
+    cell.outcome->set_error("the add overflows");
+  }
+  EXPECT_EQ(send_round(make_round(1, {"north/fee"})).value().outcome(), v1::OUTCOME_COMMITTED);
+}
+
 TEST_F(HelperRoundTest, RoundReadsNoOtherKeyspaceOnceReleasedOutcomesHaveExpired) {
   downgrade_outcomes();
   cluster_.read_error = Error{ErrorCode::kUnavailable, "the volume has no owner"};
