@@ -200,11 +200,19 @@ Result<std::string> Repository::quarantine_message(const std::string& name, cons
   if (!object) return tl::unexpected(object.error());
   if (decode_message<Message>(name, *object))
     return make_error(ErrorCode::kUnavailable, "{}/{} has changed since it was read", location_, name);
-  const std::string new_name =
-      fmt::format("damaged-{}-{:016x}", label, XXH64(object->data(), object->size(), 0));
-  return pinned->store->create_object(new_name, *object)
-      .and_then([&] { return pinned->store->remove_object(name); })
-      .map([&] { return std::string(new_name); });
+  std::string new_name = fmt::format("damaged-{}-{:016x}", label, XXH64(object->data(), object->size(), 0));
+  Result<> copied = pinned->store->create_object(new_name, *object);
+  // An interrupted call, or equal damage at an earlier time, has left a copy.
+  if (!copied && copied.error().code == ErrorCode::kAlreadyExists) {
+    copied = pinned->store->read_object(new_name).and_then([&](const std::string& copy) {
+      if (copy == *object) return Result<>();
+      new_name += '-' + generate_random_hex(4);
+      return pinned->store->create_object(new_name, *object);
+    });
+  }
+  return copied.and_then([&] { return pinned->store->remove_object(name); }).map([&] {
+    return std::string(new_name);
+  });
 }
 
 Result<std::string> Repository::quarantine_segment(uint64_t index) const {
@@ -213,10 +221,9 @@ Result<std::string> Repository::quarantine_segment(uint64_t index) const {
 
 Result<std::string> Repository::quarantine_chunk(const RepositoryBase& base, int partition,
                                                  uint64_t index) const {
-  // With the random part, a copy that an interrupted call has left does not fail the next one.
-  return quarantine_message<wire::BaseChunk>(get_chunk_name(base, partition, index),
-                                             fmt::format("base-{:010}-{:04}-{:08}-{}", base.first_segment(),
-                                                         partition, index, generate_random_hex(4)));
+  return quarantine_message<wire::BaseChunk>(
+      get_chunk_name(base, partition, index),
+      fmt::format("base-{:010}-{:04}-{:08}", base.first_segment(), partition, index));
 }
 
 Result<IndexSet> Repository::list_segments(uint64_t first) const {

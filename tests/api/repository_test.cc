@@ -239,6 +239,21 @@ TEST_F(RepositoryTest, DamagedChunkOfAReplacingBaseCountsAsLost) {
   EXPECT_EQ(find_timeline(repository, 6).value().base->version(), 1);
 }
 
+TEST_F(RepositoryTest, QuarantineAcceptsAnExistingCopyOnlyIfItIsEqual) {
+  const Repository repository = create_repository();
+  const auto quarantine_truncated_segment = [&] {
+    add_segments(repository, 0, 1);
+    fs::resize_file(location_ / "changes-000000/0000000000", 0);
+    return repository.quarantine_segment(0);
+  };
+  const std::string name = quarantine_truncated_segment().value();
+  ASSERT_EQ(quarantine_truncated_segment(), name);
+  fs::resize_file(location_ / name, 1);
+  EXPECT_EQ(fs::file_size(location_ / quarantine_truncated_segment().value()), 0);
+  EXPECT_EQ(fs::file_size(location_ / name), 1);
+  EXPECT_EQ(repository.list_segments(0).value().get_end(), 0);
+}
+
 TEST_F(RepositoryTest, ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision) {
   Repository repository = create_repository();
   ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
