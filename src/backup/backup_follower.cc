@@ -150,9 +150,10 @@ class BackupFollower {
     catalog.set_prefix(options_.prefix);
     is_new_ = true;
     // The cluster checks the prefix and the token before anything is written.
-    return read_page().and_then([&] { return send_report(options_.call_options); }).and_then([&] {
-      return write_catalog(catalog);
-    });
+    return read_page()
+        .and_then([&] { return send_report(options_.call_options); })
+        .and_then([&] { return write_catalog(catalog); })
+        .map([&] { std::ignore = send_report(options_.call_options); });
   }
 
   // Returns how long to wait before the next step.
@@ -528,6 +529,8 @@ class BackupFollower {
     request.set_restorable_version(restorable_version_);
     request.set_saved_version(std::max(saved_version_, start_version_));
     request.set_repository_id(repository_.make_status_id());
+    // A row without a repository id would count as that of a follower of release 0.2.0.
+    request.set_is_dry_run(request.repository_id().empty());
     const uint64_t chunk_count = written_chunk_count_;
     const bool is_start = is_new_ && !request.repository_id().empty();
     request.set_is_stalled(restorable_version_ == 0 && !is_start && chunk_count == reported_chunk_count_);

@@ -19,6 +19,12 @@ std::string add_name_suffix(std::string_view name, std::string_view suffix) {
                      suffix.substr(0, kNameSuffixBytes));
 }
 
+// Whether a follower's first report may be for a repository that release 0.2.0 followed. Only a follower that
+// has just created its repository reports progress without a restorable version.
+bool may_be_upgraded_follower(const v1::ReportBackupRequest& request) {
+  return request.restorable_version() != 0 || request.is_stalled();
+}
+
 // The name of the row that `request` adds or updates.
 std::string select_backup_name(const google::protobuf::RepeatedPtrField<v1::ContinuousBackup>& backups,
                                const v1::ReportBackupRequest& request) {
@@ -28,7 +34,8 @@ std::string select_backup_name(const google::protobuf::RepeatedPtrField<v1::Cont
   std::string suffixed_name = add_name_suffix(request.name(), id.empty() ? kReleasedNameSuffix : id);
   const bool needs_suffix = std::ranges::any_of(backups, [&](const v1::ContinuousBackup& backup) {
     if (backup.repository_id() == id) return backup.name() == suffixed_name;
-    return backup.name() == request.name() && !backup.repository_id().empty();
+    return backup.name() == request.name() &&
+           (!backup.repository_id().empty() || !may_be_upgraded_follower(request));
   });
   return needs_suffix ? suffixed_name : request.name();
 }
@@ -47,7 +54,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   const std::string name = select_backup_name(backups, request);
   auto found = std::ranges::find(backups, name, &v1::ContinuousBackup::name);
   // An upgraded follower takes over its row.
-  if (found == backups.end() && !request.repository_id().empty()) {
+  if (found == backups.end() && !request.repository_id().empty() && may_be_upgraded_follower(request)) {
     found = std::ranges::find_if(backups, [&](const v1::ContinuousBackup& backup) {
       return backup.repository_id().empty() &&
              backup.name() == add_name_suffix(request.name(), kReleasedNameSuffix);

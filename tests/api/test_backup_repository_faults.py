@@ -210,6 +210,29 @@ class RepositoryFaultTest(BackupTestCase):
         for name in ("mixed", "mixed-upgraded"):
             self.client.call_admin("ForgetBackup", {"name": name})
 
+    def test_new_repository_takes_no_status_of_a_follower_without_a_repository_id(self) -> None:
+        def list_versions() -> dict[str, int]:
+            backups = self.client.call_admin("GetStatus").get("backups", [])
+            return {row["name"]: int(row["restorableVersion"]) for row in backups if row["name"].startswith("kept")}
+
+        def follow_until_current(location: str) -> None:
+            version = self.client.commit([Put("north/kept/a", 1)]).version
+            follower = self.start_follower(f"{location} north/kept/ --name kept")
+            wait_until(lambda: max(list_versions().values(), default=0) >= version, f"the status has version {version}")
+            self.stop_follower(follower)
+
+        expected_versions: dict[str, int] = {}
+        for name in ("kept", "kept-v020"):
+            if expected_versions:
+                self.client.call_admin("ReportBackup", {"name": "kept", "repositoryId": "old", "restorableVersion": 1})
+            self.client.call_admin("ReportBackup", {"name": "kept", "restorableVersion": 1})
+            expected_versions[name] = 1
+            follow_until_current(name)
+            self.assertLessEqual(expected_versions.items(), list_versions().items())
+            self.assertEqual(len(list_versions()), 2 * len(expected_versions))
+        for name in list_versions():
+            self.client.call_admin("ForgetBackup", {"name": name})
+
     def test_backups_with_one_name_have_a_status_each(self) -> None:
         def list_versions() -> list[int]:
             backups = self.client.call_admin("GetStatus")["backups"]
