@@ -465,19 +465,16 @@ class BackupFollower {
     return read_marked_version(repository_, oldest_version, end);
   }
 
-  // A full directory takes no catalog either, so this deletes the objects first.
+  // The follower must restart afterwards.
   Result<> free_space() {
-    wire::RepositoryCatalog catalog = repository_.get_catalog();
+    const wire::RepositoryCatalog& catalog = repository_.get_catalog();
     const Result<Timestamp> expiry_version = compute_retained_version().and_then(
         [&](Timestamp version) { return find_expiry_version(repository_, catalog, version); });
     if (!expiry_version) return tl::unexpected(expiry_version.error());
     if (*expiry_version != verified_version_ && verify_replacing_base(repository_, catalog, *expiry_version))
       verified_version_ = *expiry_version;
-    const bool has_expired =
-        expire_bases(catalog, *expiry_version == verified_version_ ? *expiry_version : 0);
-    return delete_expired_objects(repository_, catalog).and_then([&] {
-      return has_expired ? write_catalog(catalog) : Result<>();
-    });
+    return expire_in_full_location(repository_, *expiry_version == verified_version_ ? *expiry_version : 0,
+                                   get_retention_end());
   }
 
   // It runs apart from check_objects(), because a large base takes hours to read.

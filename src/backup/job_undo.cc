@@ -8,6 +8,7 @@
 
 #include "backup/base_reader.h"
 #include "backup/retention.h"
+#include "common/connect_protocol.h"
 #include "common/keys.h"
 #include "common/text.h"
 #include "twinstore/wire/outcome.pb.h"
@@ -48,7 +49,9 @@ class JobUndo {
     return undone;
   }
 
-  [[nodiscard]] bool has_sent_commit() const { return has_sent_commit_; }
+  [[nodiscard]] bool may_have_committed() const { return may_have_committed_; }
+  // Whether the whole backup has no write of the job, so that no earlier undo of it can continue.
+  [[nodiscard]] bool is_job_absent() const { return is_job_absent_; }
 
  private:
   using ChangeHandler = std::function<Result<>(const v1::Change&)>;
@@ -167,6 +170,7 @@ class JobUndo {
     }
     const Timestamp oldest_version = timeline.base->version();
     if (!keys_.empty() && job_.after_version >= oldest_version) return {};
+    is_job_absent_ = first_versions.empty() && options_.after_version == 0;
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} transaction whose id starts with {} wrote a record {} {}, the oldest moment read",
                       keys_.empty() ? "no" : "a", quote_text(options_.id_prefix),
@@ -336,9 +340,10 @@ class JobUndo {
   Result<> commit_plans(std::vector<UndoPlan> plans) {
     while (!plans.empty() && fence_version_ != 0) {
       const v1::CommitRequest request = make_request(plans);
-      has_sent_commit_ = true;
       const Result<v1::CommitResponse> response = retry_while_busy(
           [&] { return client_.commit(request, options_.call_options); }, [](const Error&) { return true; });
+      may_have_committed_ |=
+          response ? response->outcome() == v1::OUTCOME_COMMITTED : is_outcome_unknown(response.error());
       // An add is invalid if the record now holds text, or if it overflows.
       if (!response && response.error().code == ErrorCode::kInvalidArgument)
         return split_invalid_plans(plans, response.error());
@@ -389,7 +394,8 @@ class JobUndo {
   // The history has every change up to this version.
   Timestamp history_version_ = 0;
   Timestamp last_commit_version_ = 0;
-  bool has_sent_commit_ = false;
+  bool may_have_committed_ = false;
+  bool is_job_absent_ = false;
   // The plans take account of every undo in the batch's keyspace up to `fence_version_`. That is 0 once
   // another undo has committed there, which leaves the keyspace to the next pass.
   std::string fenced_keyspace_;
@@ -431,9 +437,9 @@ Result<> run_marked_undo(BlockingClient& client, Repository& repository, const U
   JobUndo undo(client, repository, options, handle_key);
   Result<> undone = repository.reload_catalog().and_then([&] { return undo.run(); });
   // A partial undo needs the same objects to continue.
-  if (!created || (!undone && undo.has_sent_commit())) return undone;
-  if (const Result<> removed =
-          undone ? remove_ended_markers(repository, description) : repository.remove_marker(marker);
+  if (!created || (!undone && undo.may_have_committed())) return undone;
+  if (const Result<> removed = undone || undo.is_job_absent() ? remove_ended_markers(repository, description)
+                                                              : repository.remove_marker(marker);
       !removed)
     options.report_notice("The undo's marker remains: " + removed.error().message);
   return undone;

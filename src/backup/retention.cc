@@ -160,4 +160,16 @@ Result<> delete_expired_objects(const Repository& repository, const wire::Reposi
   return {};
 }
 
+Result<> expire_in_full_location(Repository& repository, Timestamp oldest_version,
+                                 Timestamp current_version) {
+  wire::RepositoryCatalog catalog = repository.get_catalog();
+  const bool has_expired = expire_bases(catalog, oldest_version);
+  const Result<bool> is_marked = has_marker_before_bases(repository, catalog, current_version);
+  if (!is_marked) return tl::unexpected(is_marked.error());
+  if (*is_marked) return {};
+  return delete_expired_objects(repository, catalog).and_then([&] {
+    return has_expired ? repository.write_catalog(catalog) : Result<>();
+  });
+}
+
 }  // namespace twinstore

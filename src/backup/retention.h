@@ -55,4 +55,8 @@ Result<> store_expiry(Repository& repository, Timestamp oldest_version, Timestam
 // Deletes the chunks of the expired bases, and the segments before the first base. It may be repeated.
 Result<> delete_expired_objects(const Repository& repository, const wire::RepositoryCatalog& catalog);
 
+// A full directory takes no catalog, so this deletes the objects before it stores the result of
+// expire_bases(). Does nothing if a marker needs an expired base. Call reload_catalog() after a failure.
+Result<> expire_in_full_location(Repository& repository, Timestamp oldest_version, Timestamp current_version);
+
 }  // namespace twinstore

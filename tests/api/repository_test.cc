@@ -270,6 +270,18 @@ TEST_F(RepositoryTest, ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision) {
   EXPECT_EQ(open_repository().get_catalog().expired_bases_size(), 1);
 }
 
+TEST_F(RepositoryTest, ExpiryInAFullLocationHonoursAMarkerThatAppearedAfterTheDecision) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 4));
+  add_segments(repository, 0, 7);
+  const RestoreMarker marker{.source_version = 2, .begin_micros = 6};
+  ASSERT_TRUE(repository.create_marker(marker, {}) && expire_in_full_location(repository, 4, 6));
+  EXPECT_TRUE(find_timeline(open_repository(), 2));
+
+  ASSERT_TRUE(repository.remove_marker(marker) && expire_in_full_location(repository, 4, 6));
+  EXPECT_FALSE(fs::exists(location_ / "base-0000000001"));
+}
+
 TEST(RetentionTest, RestoreRetainsItsSourceUntilItIsFinishedOrAbandoned) {
   constexpr Timestamp kDay = 86'400'000'000;
   google::protobuf::RepeatedPtrField<v1::Restore> restores;

@@ -1,6 +1,7 @@
 """Commands that read a continuous backup while its follower deletes expired objects."""
 
 import contextlib
+import json
 import os
 import subprocess
 import unittest
@@ -83,6 +84,27 @@ class RetentionTest(BackupTestCase):
             self.client.commit([Add("north/preview/new", 1)], transaction_id="preview-new")
         self.assertIn('revertible\t"north/preview/new"', output.result())
         self.assertNotIn("north/preview/old", output.result())
+
+    def test_refused_undo_leaves_no_marker(self) -> None:
+        config = json.loads(self.config_path.read_text())
+        command = f"twinstore token create auditor --role reader --config {self.config_path}"
+        config["token"] = subprocess.check_output(command.split(), text=True).strip()
+        reader_path = self.config_path.with_name("reader.json")
+        reader_path.write_text(json.dumps(config))
+        self.write_two_bases("refused")
+        command = f"twinstore backup undo refused refused-old --key-file key --config {reader_path}"
+        process = subprocess.run(command.split(), cwd=self.directory, capture_output=True, text=True, check=False)
+        self.assertIn("Commit with mutations needs the writer role", process.stderr)
+        self.assertEqual(list(self.directory.glob("refused/restore-*")), [])
+
+    def test_undo_of_no_transaction_removes_the_marker_of_an_interrupted_run(self) -> None:
+        self.write_two_bases("mistyped")
+        with self.pause_during_expiry("mistyped", "undo mistyped absent-", exit_code=1):
+            (marker_path,) = self.directory.glob("mistyped/restore-*")
+            marker = marker_path.read_bytes()
+        marker_path.write_bytes(marker)
+        self.assertIn("no transaction", self.run_backup("undo mistyped absent-", exit_code=1))
+        self.assertFalse(marker_path.exists())
 
     def test_undo_delays_expiry_until_it_ends(self) -> None:
         self.write_two_bases("undo")
