@@ -139,3 +139,12 @@ Fixes had hidden three planted bugs from their tests. Each test fails again with
 |---|---|---|
 | `let_an_add_overtake_during_a_pin`, `l12_pin_at_the_owner_before_earlier_decisions` | A lead of minutes is a clock jump, so the scan discarded its wrong snapshot. | The lead is 8 ms, on slow timestamps. |
 | `l11_let_one_volume_fill_the_log` | Admission control held the writes back. | The test also runs without admission control. |
+
+Models that wrote none of them checked these by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The three above | | As strict. |
+| `StoreModelTest` | Volume ids start at 1 (S23). | As strict. |
+| U9's surge script | Replaced by one for the first seconds. | Weaker, so both are kept. |
+| The reproductions of C32 and C34 | Copies also accept `failed_precondition`. | Weaker, so both remainders are known issues with expected failures. |

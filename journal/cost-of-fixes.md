@@ -18,6 +18,19 @@ message to each commit log entry; it was not measured alone. The highest sustain
 
 ```sh
 twinstore-lab drill rebuild-storm --scenario constant-link --data-mb 400 --link-mbit 1000 --rate 500 --phase-duration 3 --correctness-only
-twinstore-lab up --dir lab --nodes-per-site 6 --cache-mib 256 --write-buffer-mib 256 --link-rtt-ms 4
-printf '2000 8000\n12000 10000\n18000 10000\n' | twinstore-bench load twinstore lab/client.json --keyspace state --key-count 200000
+twinstore-lab up --dir /tmp/lab --nodes-per-site 6 --cache-mib 256 --write-buffer-mib 256 --link-rtt-ms 4
+printf '2000 8000\n12000 10000\n18000 10000\n' | twinstore-bench load twinstore /tmp/lab/client.json --keyspace state --key-count 200000
 ```
+
+## The durability sync (E7)
+
+e78870f and 7286b04, which adds that sync, ran in the same way. The host was noisy: runs waited 2 to 128 CPU seconds for it, so the ranges are wide.
+
+| | e78870f | 7286b04 |
+|---|---|---|
+| Rebuild of an empty site, s | 7.05 (7.05 to 7.10) | 6.95 (6.85 to 7.10) |
+| p50 at 2,000 tx/s, ms | 16 (15 to 20) | 19 (17 to 24) |
+| p99 at 2,000 tx/s, ms | 27 (23 to 36) | 43 (37 to 48) |
+| p50 at 12,000 tx/s, ms | 42 (27 to 57) | 63 (41 to 68) |
+| p50 at 18,000 tx/s, ms | 70 (46 to 74) | 88 (84 to 109) |
+| Failed at 18,000 tx/s | 0 | 2.9% in one run |

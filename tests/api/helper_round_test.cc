@@ -331,6 +331,22 @@ TEST_F(HelperRoundTest, OnlyARestoreOfAMutatedKeyspaceMakesACommitUncertain) {
 
 // The remaining tests show known issues.
 
+TEST_F(HelperRoundTest, ReleasedCommitInAnotherKeyspaceIsExpectedToBeUncertain) {
+  ASSERT_TRUE(send_round(make_round(1, {"north/fee"})));
+  downgrade_outcomes();
+  ASSERT_EQ(get_error_code(make_round(1, {"south/fee"})), ErrorCode::kFailedPrecondition)
+      << "the bug is fixed: require kAlreadyExists";
+  GTEST_SKIP() << "expected failure: the rerun of a commit of 0.2.0 gets failed_precondition";
+}
+
+TEST_F(HelperRoundTest, CommitOfAReplacedTokenIsExpectedToBeUncertain) {
+  ASSERT_TRUE(send_round(make_round(1, {"north/credit"}, "south/fee"), {"north/", "south/a/"}));
+  ASSERT_EQ(get_error_code(make_round(1, {}, "south/fee"), {"north/", "south/"}),
+            ErrorCode::kFailedPrecondition)
+      << "the bug is fixed: require kAlreadyExists";
+  GTEST_SKIP() << "expected failure: the rerun with a wider token gets failed_precondition";
+}
+
 TEST_F(HelperRoundTest, RestoreOfOtherKeysIsExpectedToMakeACommitUncertain) {
   const auto backup = cluster_.create_backup();
   ASSERT_TRUE(send_round(make_round(1, {"north/fee"})));

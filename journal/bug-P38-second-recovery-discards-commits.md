@@ -1,4 +1,4 @@
-# P36: a second recovery discarded acknowledged commits
+# P38: a second recovery discarded acknowledged commits
 
 Model-written. Found by the model that fixed [P36](bug-P36-recover-drops-first-absent-version.md), and confirmed in the simulator but not on real processes.
 
