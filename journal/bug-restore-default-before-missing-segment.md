@@ -8,5 +8,5 @@ Model-written.
 | Symptom | It printed a warning and restored the moment before the gap. |
 | Cause | Only a damaged segment after the last timeline was an error. |
 | Fix | It fails, and names the moment to pass as `--at`. |
-| Test | `MissingSegmentDoesNotMakeAnOlderMomentTheDefault`. |
+| Test | `MissingSegmentDoesNotMakeAnOlderMomentTheDefault` and `MissingSegmentOfALaterFeedDoesNotMakeAnOlderMomentTheDefault`. The first version of the fix checked only the next segment, and fails the latter. |
 | Cost | One more listing for each restore. |

@@ -10,16 +10,15 @@ namespace {
 // A cluster keeps an outcome for a little over a day.
 constexpr Duration kOutcomePeriod = 48h;
 
-// Fails if `timeline` ends at a missing segment, so that it lacks the newest saved changes.
+// Fails if a segment after `timeline` is missing, so that it lacks the newest saved changes.
 Result<> check_next_segment(const Repository& repository, const Timeline& timeline) {
   return repository.list_segments(timeline.segment_end).and_then([&](const IndexSet& segments) -> Result<> {
-    if (segments.get_end() <= timeline.segment_end ||
-        segments.find_missing_index(timeline.segment_end) > timeline.segment_end)
-      return {};
+    const uint64_t missing_index = segments.find_missing_index(timeline.segment_end);
+    if (segments.get_end() <= missing_index) return {};
     return make_error(ErrorCode::kDataLoss,
                       "segment {} of {} is missing, so the newest moment is not restorable; add --at {} to "
                       "restore the last moment before that segment",
-                      timeline.segment_end, repository.get_location(), format_moment(timeline.last_version));
+                      missing_index, repository.get_location(), format_moment(timeline.last_version));
   });
 }
 

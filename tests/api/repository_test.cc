@@ -184,6 +184,20 @@ TEST_F(RepositoryTest, MissingSegmentDoesNotMakeAnOlderMomentTheDefault) {
   EXPECT_TRUE(open_moment_source(repository, std::nullopt, {}, directory_.get_path()));
 }
 
+TEST_F(RepositoryTest, MissingSegmentOfALaterFeedDoesNotMakeAnOlderMomentTheDefault) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1));
+  add_segments(repository, 0, 3);
+  wire::ChangeSegment segment;
+  segment.set_feed_segment(3);
+  ASSERT_TRUE(repository.create_segment(3, segment));
+  ASSERT_TRUE(open_moment_source(repository, std::nullopt, {}, directory_.get_path()));
+  ASSERT_TRUE(add_base(repository, 4) && repository.create_segment(5, segment));
+  const auto source = open_moment_source(repository, std::nullopt, {}, directory_.get_path());
+  ASSERT_FALSE(source);
+  EXPECT_THAT(source.error().message, testing::HasSubstr("segment 4 of"));
+}
+
 TEST_F(RepositoryTest, SegmentMustContinueTheTokenBeforeIt) {
   const Repository repository = create_repository();
   add_segments(repository, 0, 2);
