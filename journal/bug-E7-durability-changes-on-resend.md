@@ -18,3 +18,6 @@ Both are in the log's lineage, which every later owner inherits. The two sites' 
 
 **Cost.** One more sync in each commit's latency, and up to twice the syncs on a commit log's disks. For each entry, every member gets a notice, sends a second acknowledgement and writes its lineage, about 1.5 KB after 128 epochs.
 Segment compaction drops the replaced lineages.
+
+**What remains.** A model that tested the fix found that a lineage of 0.2.0 has no `two_site_version`. If the first epoch after the upgrade is in one site, all unreleased records count as single-site:
+6 to 19 of the last 500 resends were weaker. No fix was attempted. `known/upgrade_weakens_durability` shows it.

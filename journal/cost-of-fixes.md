@@ -34,3 +34,5 @@ e78870f and 7286b04, which adds that sync, ran in the same way. The host was noi
 | p50 at 12,000 tx/s, ms | 42 (27 to 57) | 63 (41 to 68) |
 | p50 at 18,000 tx/s, ms | 70 (46 to 74) | 88 (84 to 109) |
 | Failed at 18,000 tx/s | 0 | 2.9% in one run |
+
+On modelled hard disks and a busy machine, one run each, the median commit rose from 25 to 39 ms at 50 tx/s, and from 33 to 53 ms at 400 tx/s.
