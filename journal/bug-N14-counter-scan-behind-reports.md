@@ -14,8 +14,12 @@ Model-written. Found by a model that tested traffic across the link.
 
 **Cost.** One more connection between two nodes once it is used. A counter gets a connection's share of the link, not priority on it.
 
-**Not changed.** A counter's search of several volumes still reads at batch priority.
+**Scans of several volumes.** A model that tested the transport found that a counter's scan of 20 small records in two volumes still failed in 7 of 17 attempts.
+The coordinator lowered its reads to batch priority, which also selected the reports' lane. A read now carries the caller's priority, which selects the lane, and the owner lowers only its disk priority.
+In the reproduction, 20 of 20 scans and all reports succeed. These replies now share a lane with counters' large replies, and can wait behind them.
 
-**Test.** `LargeMessageTest.LargeReadsOfCountersDoNotWaitBehindABatchReply`.
+**Not changed.** Such a scan still reads the disks at batch priority, because the reads of many volumes would fill the disks' queues for counters.
+
+**Test.** `LargeMessageTest.LargeReadsOfCountersDoNotWaitBehindABatchReply` and `MultiVolumeScanLaneTest.CounterScanDoesNotWaitBehindAReportScanReply`.
 
 **Expected failure.** `ScanKnownIssueTest.CounterScanOfSeveralVolumesIsExpectedToWaitBehindBatchReads`.

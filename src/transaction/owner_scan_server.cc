@@ -22,6 +22,12 @@ InFlightMessages::Id make_reply_id(NodeId sender, uint64_t call_id) {
 void OwnerScanServer::handle_request(NodeId sender, wire::OwnerScanRequest request) {
   const auto round = std::make_shared<Round>(Round{.sender = sender, .request = std::move(request)});
   round->part_count = round->request.volumes_size() + round->request.reads_size();
+  for (wire::ScanRead& read : *round->request.mutable_reads()) {
+    round->caller_priority = static_cast<WorkClass>(read.priority());
+    // The reads of many volumes would fill the disks' queues for counters.
+    if (round->request.is_background())
+      read.set_priority(static_cast<uint32_t>(std::max(round->caller_priority, WorkClass::kBatch)));
+  }
   if (!round->request.is_background()) {
     while (round->started_count < round->part_count) start_next_part(round);
   } else if (round->request.kind() == Request::KIND_PIN &&
@@ -157,7 +163,7 @@ void OwnerScanServer::send_reply(Round& round) {
   if (is_read && reads.empty()) return;
   const Lane lane =
       is_read && round.request.is_background()
-          ? Lane::kBulk
+          ? choose_bulk_lane(round.caller_priority)
           : choose_reply_lane(context_, round.sender, WorkClass::kCounter, round.reply.ByteSizeLong());
   round.reply.set_kind(round.request.kind());
   round.reply.set_snapshot_id(round.request.snapshot_id());

@@ -23,6 +23,8 @@ class OwnerScanServer {
   struct Round {
     NodeId sender = 0;
     wire::OwnerScanRequest request;
+    // Selects the lane of a KIND_READ reply. The disk reads may have a lower priority.
+    WorkClass caller_priority = WorkClass::kCounter;
     wire::OwnerScanReply reply;
     int part_count = 0;
     int started_count = 0;

@@ -40,8 +40,7 @@ ScanCursor::ScanCursor(const NodeContext& context, uint32_t cursor_id, SnapshotI
 void ScanCursor::start_page(uint32_t limit, WorkClass priority) {
   limit_ = limit;
   memory_ = context_.memory.make_reservation(priority);
-  // The reads of many volumes would fill the disks' queues for counters.
-  priority_ = owner_instance_ && sources_.size() > 1 ? std::max(priority, WorkClass::kBatch) : priority;
+  priority_ = priority;
   page_bytes_ = 0;
   is_page_full_ = false;
   for (size_t index = 0; index < sources_.size(); ++index) read_ahead(index);
@@ -136,7 +135,7 @@ void ScanCursor::send_owner_reads() {
   header.set_kind(wire::OwnerScanRequest::KIND_READ);
   header.set_snapshot_id(snapshot_);
   header.set_instance(owner_instance_.value_or(0));
-  header.set_is_background(priority_ != WorkClass::kCounter);
+  header.set_is_background(priority_ != WorkClass::kCounter || sources_.size() > 1);
   OwnerScanRound round(context_, std::move(header));
   const Time resend_time = context_.runtime.now() + (sources_.size() == 1 ? kOwnerScanTimeout : kReadTimeout);
   for (const uint64_t call_id : std::exchange(unsent_call_ids_, {})) {

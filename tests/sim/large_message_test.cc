@@ -284,6 +284,33 @@ TEST_F(LargeMessageTest, LargeReadsOfCountersDoNotWaitBehindABatchReply) {
       [&](auto done) { client.get(request, {.timeout = 3s}, std::move(done)); }));
 }
 
+class MultiVolumeScanLaneTest : public LargeMessageTest {
+ protected:
+  void SetUp() override { start_cluster({.keyspaces = {{"north", kNorth, 2}}, .scrub_interval = 24h}); }
+};
+
+// N14
+TEST_F(MultiVolumeScanLaneTest, CounterScanDoesNotWaitBehindAReportScanReply) {
+  ASSERT_TRUE(put_text("text"));
+  const NodeId coordinator = find_coordinator(1, kSouth);
+  const auto is_read_reply = [](const Message& message) {
+    return !message.owner_scan_reply().reads().empty();
+  };
+  const FaultId fault = get_network().add_fault(
+      {.sources = {get_owner()}, .targets = {coordinator}, .selector = is_read_reply, .extra_latency = 10s});
+  const auto reply_count = count_messages(is_read_reply);
+  v1::ScanRequest request;
+  request.set_prefix("north/");
+  Client& client = get_scenario().add_client({coordinator}).get_client();
+  client.scan(request, {.priority = WorkClass::kReport, .timeout = 20s}, [](const auto&) {});
+  ASSERT_TRUE(wait_until([&] { return *reply_count > 0; }));
+  run_for(100ms);
+  get_network().remove_fault(fault);
+  start_scan(coordinator);
+  run_for(1s);
+  EXPECT_EQ(scanned_count_, 1);
+}
+
 // N17: the reads wait for the write's lock, and are all granted by one task.
 TEST_F(LargeMessageTest, ReadsOfARecentWriteCopyItInSeparateTasks) {
   constexpr size_t kReadCount = 4;
