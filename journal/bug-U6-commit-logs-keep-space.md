@@ -19,3 +19,10 @@ It therefore keeps disks of 256 MiB.
 
 **Further measurement.** One client's unpaced commits of 800 KB took the log to 52 MiB. `CommitLimits` allows 48 MiB of unreleased records whatever the disk's capacity, so a bound needs limits that scale with it, or headers without the records. Neither was tried.
 Eight unpaced uploaders (`storage/commit_logs_exceed_retention`) took the log to between 207 and 517 MiB in five runs on a busy machine. That exceeds what the limits above explain; the cause is not known.
+
+**What holds the segments.** Nine later runs of that script peaked at 60 to 80 MiB; the peaks of hundreds of MiB did not recur. Two of them sampled every disk in `DiskLog::select_trimmed_segments`.
+The log averaged 42 MiB: 30 MiB waited for a commit log's checkpoint, 3 MiB for only a volume's checkpoint, and 2 MiB for a flush. The catalog's peak was within 4 MiB of the measured directory's, so file removal did not lag.
+`Replica` writes a checkpoint after four times the last header's size, or after about a second plus one per MiB of header, and the retention influences neither.
+From reading, headers near the limit of 48 MiB would hold about 190 MiB for each commit log on the disk, which may explain the earlier peaks.
+
+**Not tried.** A checkpoint on the disk log's request would trim safely, but would rewrite the unreleased records up to once per retention, moving the bytes to the tables. Headers that refer to log entries avoid that, but change recovery and snapshots.
