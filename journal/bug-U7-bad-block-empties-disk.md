@@ -16,3 +16,5 @@ It keeps level 0, and each table that a read of another volume opens.
 **Cost.** The quarantine then lacks the copied volumes. A volume that is larger than the free space stays only there, and so do most volumes in the blob files of format 2.
 
 **Expected failure.** `DamagedFullDiskTest.VolumeLargerThanTheFreeSpaceIsExpectedToStayInTheQuarantine`.
+
+Once, on a loaded host, that repair also filled the disk, so the open failed. The expected failure reports either symptom.
