@@ -36,6 +36,19 @@ constexpr Duration kMaxReadPause = 200ms;
 
 bool is_audit_call(const wire::AdminCall& call) { return call.method() == "AuditTransfer"; }
 
+// Whether a current report arrived before another node's restart. Both nodes may have crashed together, and a
+// failover to the one that stays down would make every recovery wait for it.
+bool has_report_from_before_restart(const ReportTable& reports, Time now) {
+  Time restart_time{};
+  Time oldest_report_time = now;
+  for (const auto& [node, record] : reports.get_records()) {
+    if (reports.find_current_record(node, now) == nullptr) continue;
+    oldest_report_time = std::min(oldest_report_time, record.receive_time);
+    if (!record.former_process_ids.empty()) restart_time = std::max(restart_time, record.process_start_time);
+  }
+  return oldest_report_time < restart_time;
+}
+
 }  // namespace
 
 Controller::Controller(ControllerOptions options, Runtime& runtime, Transport& transport,
@@ -234,6 +247,7 @@ void Controller::decide() {
 
   DiskConditions disks = list_disk_conditions(view);
   prepare_failover(now);
+  if (has_report_from_before_restart(reports_, now)) return;
   if (failover_ && failover_->disks == disks) {
     TWINSTORE_PROBE("controller.commit_prepared_failover");
     planned_disks_ = std::move(disks);
