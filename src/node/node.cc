@@ -300,7 +300,8 @@ wire::NodeReport Node::make_report() {
   for (const NodeId node : leases_.get_uncontacted_nodes()) report.add_uncontacted_nodes(node);
   for (const NodeId node : leases_.get_unstable_nodes()) report.add_unstable_nodes(node);
   report.set_timestamp(clock_.generate_timestamp());
-  report.set_required_timestamp_floor(scans_.get_required_timestamp_floor());
+  report.set_required_timestamp_floor(
+      std::max(scans_.get_required_timestamp_floor(), volumes_.compute_required_timestamp_floor()));
   pauses_.record_progress(runtime_.now());
   report.set_max_pause_us(std::min<int64_t>(pauses_.get_max_pause() / 1us, UINT32_MAX));
   if (const wire::NodeInfo* node = get_map().find_node(options_.id)) {

@@ -4,6 +4,7 @@
 
 #include "cluster/outvoted_copy.h"
 #include "common/check.h"
+#include "replication/write_set.h"
 
 namespace twinstore {
 namespace {
@@ -305,6 +306,19 @@ void VolumeHost::fill_inventory(DiskId disk, wire::DiskInventory& inventory) {
   for (const auto& [key, copy] : all_copies_) {
     if (copy->get_disk() == disk) *inventory.add_copies() = make_inventory_entry(*copy);
   }
+}
+
+Timestamp VolumeHost::compute_required_timestamp_floor() {
+  const auto has_one_domain = [this](const auto& entry) {
+    return get_write_durability(context_.map, entry.second.config()) == v1::DURABILITY_UNSPECIFIED;
+  };
+  if (std::ranges::none_of(context_.map.get_commit_logs(), has_one_domain)) return 0;
+  Timestamp floor = 0;
+  for (const auto& entry : context_.map.get_volumes()) {
+    if (const OwnerContext* owner = has_one_domain(entry) ? find_owner_context(entry.first) : nullptr)
+      floor = std::max(floor, owner->get_durable_timestamp());
+  }
+  return floor;
 }
 
 void VolumeHost::fill_report(wire::NodeReport& report) {

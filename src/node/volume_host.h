@@ -31,6 +31,9 @@ class VolumeHost final : public DiskSet::Listener {
   void advance_new_owners();
   void tick();
   void fill_report(wire::NodeReport& report);
+  // While a commit log has one failure domain: the highest snapshot version of this node's volumes that also
+  // have one. Otherwise 0. Reported before any scan, because the controllers may lose their quorum next.
+  [[nodiscard]] Timestamp compute_required_timestamp_floor();
 
   // These return null if there is none.
   HostedVolume* find_copy(VolumeId volume, DiskId disk);

@@ -31,6 +31,11 @@ struct OwnerContext {
     clock.observe(state.get_max_timestamp());
   }
 
+  // The lowest version of an owner snapshot that includes this volume.
+  [[nodiscard]] Timestamp get_durable_timestamp() const {
+    return std::max(state.get_max_timestamp(), snapshots.get_max_commit_timestamp());
+  }
+
   const NodeContext& node;
   HybridClock& clock;
   AppliedOutbox& outbox;

@@ -69,8 +69,7 @@ void OwnerScanServer::start_step(const RoundPointer& round, VolumeId volume) {
   if (owner == nullptr) return finish_part(*round);
   const auto finish_step = [this, round, volume, owner](Timestamp timestamp) {
     round->reply.set_durable_timestamp(
-        std::max({round->reply.durable_timestamp(), owner->state.get_max_timestamp(),
-                  owner->snapshots.get_max_commit_timestamp()}));
+        std::max(round->reply.durable_timestamp(), owner->get_durable_timestamp()));
     round->reply.add_volumes(volume);
     round->reply.set_max_timestamp(std::max(round->reply.max_timestamp(), timestamp));
     if (timestamp == 0) round->reply.set_is_lost(true);

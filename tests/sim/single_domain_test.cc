@@ -272,6 +272,29 @@ TEST_F(SingleDomainTest, PartitionsWaitForTheTimestampFloor) {
   EXPECT_GE(get_cluster().get_map().get_settings().timestamp_floor(), end_version);
 }
 
+// The survivor already owns every commit log, so no revision has a first_absent_version.
+TEST_F(SingleDomainTest, PartitionsOpenAfterTheControllersLoseTheirQuorum) {
+  v1::SetDrainingRequest request;
+  request.set_site("south");
+  request.set_is_draining(true);
+  ASSERT_TRUE(get_scenario().wait_for_call<v1::ChangeResponse>([&](auto done) {
+    get_cluster().add_client(kNorth).call_admin<v1::ChangeResponse>("SetDraining", request, {}, done);
+  }));
+  run_for(4s);
+  cut_power({get_cluster().list_nodes(kNorth).back()});
+  run_for(4s);
+  const Timestamp version = get_scenario().put(kKey, "x").value().version();
+  run_for(2s);
+  cut_power(get_cluster().list_peers(kSouth));
+  run_for(5s);
+  cut_power({kWitness});
+  run_for(2s);
+  const Result<v1::ScanResponse> snapshot = open_partitions();
+  ASSERT_TRUE(snapshot) << snapshot.error().message;
+  EXPECT_TRUE(read_versions(*snapshot).contains(version));
+  EXPECT_GE(get_timestamp_floor(get_cluster().get_map().get_settings()), snapshot->snapshot_version());
+}
+
 // The snapshot's version is a timestamp that only South's volume has logged, and that volume restarts last.
 TEST_F(SingleDomainTest, CommitAfterABlackoutFollowsAVersionThatAnotherVolumeLogged) {
   const VolumeId south_volume = get_cluster().get_map().find_key_volume("south/a");
