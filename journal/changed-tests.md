@@ -148,3 +148,5 @@ Models that wrote none of them checked these by reading.
 | `StoreModelTest` | Volume ids start at 1 (S23). | As strict. |
 | U9's surge script | Replaced by one for the first seconds. | Weaker, so both are kept. |
 | The reproductions of C32 and C34 | Copies also accept `failed_precondition`. | Weaker, so both remainders are known issues with expected failures. |
+
+The audit failed once on a superseded sum, whose version the feed lowers by design (C18). It now requires that lower version exactly when a later add supersedes the sum.
