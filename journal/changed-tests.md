@@ -150,3 +150,6 @@ Models that wrote none of them checked these by reading.
 | The reproductions of C32 and C34 | Copies also accept `failed_precondition`. | Weaker, so both remainders are known issues with expected failures. |
 
 The audit failed once on a superseded sum, whose version the feed lowers by design (C18). It now requires that lower version exactly when a later add supersedes the sum.
+A model that wrote neither found that change, and `FeedTokenHoldsEveryVolumeButNoMore` (B47), as strict.
+
+It found `VolumeLargerThanTheFreeSpaceIsExpectedToStayInTheQuarantine` **weaker**: that expected failure also accepts an open that fails for lack of space. The repair, not the test, needs the fix.
