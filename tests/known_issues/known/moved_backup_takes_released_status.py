@@ -10,7 +10,8 @@ from pathlib import Path
 
 from known_lab import IS_CONTROL, Lab, make_put, run_script, wait_until
 
-RELEASE_ROOT = Path(os.environ.get("TWINSTORE_0_2_0_ROOT", "/work/builds/d791b1c"))
+# The programs of 0.2.0.
+RELEASED_BINARY_DIRECTORY = Path(os.environ["TWINSTORE_RELEASED_BIN"])
 
 
 def check_status() -> bool:
@@ -24,7 +25,7 @@ def check_status() -> bool:
         def follow_until_current(name: str, *, is_released: bool) -> None:
             command = lab.make_cli_command("backup", "follow", lab.root_directory / name, "--key-file", key_path)
             if is_released:
-                command[0] = RELEASE_ROOT / "build/release/bin/twinstore"
+                command[0] = RELEASED_BINARY_DIRECTORY / "twinstore"
             version = int(lab.commit_mutations(make_put("north/a", 1))["version"])
             lab._processes.append(process := subprocess.Popen(command, stderr=subprocess.DEVNULL))
             wait_until(lambda: max(get_versions().values(), default=0) >= version, f"{name} is current")
