@@ -17,4 +17,4 @@ It keeps level 0, and each table that a read of another volume opens.
 
 **Expected failure.** `DamagedFullDiskTest.VolumeLargerThanTheFreeSpaceIsExpectedToStayInTheQuarantine`.
 
-In about 1 of 16 runs, that repair also fills the disk, so the open fails. The expected failure reports either symptom.
+In about 1 of 16 runs, that repair also fills the disk, so the open fails. That test then fails.

@@ -152,4 +152,4 @@ Models that wrote none of them checked these by reading.
 The audit failed once on a superseded sum, whose version the feed lowers by design (C18). It now requires that lower version exactly when a later add supersedes the sum.
 A model that wrote neither found that change, and `FeedTokenHoldsEveryVolumeButNoMore` (B47), as strict.
 
-It found `VolumeLargerThanTheFreeSpaceIsExpectedToStayInTheQuarantine` **weaker**: that expected failure also accepts an open that fails for lack of space. The repair, not the test, needs the fix.
+It found `VolumeLargerThanTheFreeSpaceIsExpectedToStayInTheQuarantine` **weaker**: that expected failure also accepted an open that fails for lack of space. The change is undone, so the test fails now and then until the repair is fixed.

@@ -150,14 +150,7 @@ TEST_P(DamagedFullDiskTest, OnlyTheDamagedVolumeIsLost) {
 // Known issue U7: the repair copies a whole volume before it deletes the volume's old files.
 TEST_P(DamagedFullDiskTest, VolumeLargerThanTheFreeSpaceIsExpectedToStayInTheQuarantine) {
   // Each volume takes 8% of kCapacityBytes, and all take 65%.
-  set_faults({.capacity_bytes = kCapacityBytes * 72 / 100});
-  Result<OpenedDisk> opened = try_open_disk();
-  // The abandoned copies sometimes use up the rest of the space.
-  if (!opened) {
-    ASSERT_THAT(opened.error().message, testing::HasSubstr("No space left on device"));
-    GTEST_SKIP() << "expected failure: the repair fills the disk";
-  }
-  disk_ = std::move(*opened);
+  restart_with_capacity(kCapacityBytes * 72 / 100);
   ASSERT_LT(list_intact_volumes().size(), kVolumeCount - 1)
       << "the bug is fixed: require every undamaged volume";
   ASSERT_GT(get_store().get_health().quarantined_bytes, 2 * kCapacityBytes * 65 / 100 / kVolumeCount);
