@@ -1,7 +1,21 @@
 # What the fixes since 0.2.0 cost
 
-d791b1c (0.2.0) and eb1543d ran alternately, three times each, on one otherwise idle virtual machine with 32 AMD EPYC cores.
+d791b1c (0.2.0) and 8119561 ran alternately, three times each, on one otherwise idle virtual machine with 32 AMD EPYC cores.
 Cells give the median and the range. No transaction failed in any step.
+
+| | 0.2.0 | 8119561 |
+|---|---|---|
+| Rebuild of an empty site, s | 6.93 (6.92 to 7.12) | 7.09 (6.98 to 7.15) |
+| p50 at 2,000 tx/s, ms | 14.9 (14.9 to 15.1) | 16.7 (16.3 to 16.8) |
+| p99 at 2,000 tx/s, ms | 19 (19 to 22) | 26 (25 to 48) |
+| p50 at 12,000 tx/s, ms | 26 (26 to 27) | 33 (32 to 34) |
+| p99 at 12,000 tx/s, ms | 178 (143 to 182) | 183 (178 to 205) |
+| p50 at 18,000 tx/s, ms | 37 (37 to 39) | 54 (51 to 56) |
+| p99 at 18,000 tx/s, ms | 142 (132 to 226) | 219 (207 to 350) |
+
+## Before the durability sync
+
+eb1543d ran against 0.2.0 in the same way. No transaction failed.
 
 | | 0.2.0 | eb1543d |
 |---|---|---|

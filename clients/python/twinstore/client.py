@@ -69,7 +69,10 @@ class Client:
         transaction_id: str | None = None,
         timeout: float | None = None,
     ) -> CommitResult:
-        """Applies `mutations` if each key in `conditions` has that version; at most once per `transaction_id`."""
+        """Applies `mutations` if each key in `conditions` has that version.
+
+        A `transaction_id` takes effect at most once per keyspace within 24 hours.
+        """
         request = encode_commit_request(transaction_id or uuid.uuid4().hex, conditions or {}, mutations)
         return self._send_commit(request, timeout)
 

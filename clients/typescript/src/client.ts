@@ -72,7 +72,7 @@ export class Client {
     return (await this.callMethod(RecordService.method.get, { keys }, timeoutMs)).records;
   }
 
-  /** After an unknown outcome, call again with the same request; its transactionId applies at most once. */
+  /** After an unknown outcome, call again with the same request within 24 hours; it applies at most once. */
   commit(request: MessageInitShape<typeof CommitRequestSchema>, timeoutMs?: number): Promise<CommitResponse> {
     return this.callMethod(RecordService.method.commit, request, timeoutMs);
   }
