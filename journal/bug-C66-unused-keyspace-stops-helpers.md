@@ -11,3 +11,5 @@ Model-written. Found by a model that tested the helpers' reruns. Open.
 **Workaround.** A token that may write only the keyspaces in use.
 
 **Test.** The expected failure `tests/known_issues/known/unused_keyspace_stops_helpers.py` shows the failing functions, which need no build of 0.2.0.
+
+**Unreliable set-up.** A disk fails only at its next I/O. The controller often reacted to the first disk's error, and the volume was copied from the other node's memory before the second disk failed. The set-up now pauses the controllers until both have failed. It then succeeded in 16 of 16 runs, and in 4 of 4 controls.

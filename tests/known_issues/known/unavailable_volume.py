@@ -1,23 +1,39 @@
 # ruff: noqa: ANN001, ANN201
 """Makes one volume of the keyspace north unavailable, while all other volumes and all commit logs serve."""
 
+import os
+import signal
 import time
 
-from known_lab import IS_CONTROL, generate_names, get_disk_names, make_commit, make_put
+from known_lab import IS_CONTROL, Lab, get_disk_names, wait_until
 
 VOLUME_COUNT = 4
 LAB_OPTIONS = f"--nodes-per-site 4 --disks-per-node 2 --copies-per-site 1 --volumes {VOLUME_COUNT}"
+
+
+def fail_disks_together(lab: Lab, disk_names: list[str]) -> None:
+    """Pauses the controllers until each disk has had an I/O error.
+
+    They would otherwise react to the first error, and copy the volume from the memory of the other disk's node.
+    """
+    names = [path.parent.name for path in lab.directory.glob("*/config.toml")]
+    controller_ids = [lab.get_process_id(name) for name in names if name not in lab.nodes]
+    messages = [f"{lab.get_disk_directory(name)} failed" for name in disk_names]
+    try:
+        for process_id in controller_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        lab.set_disk_faults(disk_names, is_failed=True)
+        wait_until(lambda: all(map(lab.find_log_lines, messages)), f"{disk_names} have failed", interval_s=0.05)
+    finally:
+        for process_id in controller_ids:
+            os.kill(process_id, signal.SIGCONT)
 
 
 def fail_one_volume(lab):
     """Fails both disks of a volume, or one of them in the control. Returns the volume's index in its keyspace."""
     disk_sets = [get_disk_names(volume) for volume in lab.get_status()["volumes"]]
     volume_index = next(index for index in range(VOLUME_COUNT) if disk_sets.count(disk_sets[index]) == 1)
-    lab.set_disk_faults(sorted(disk_sets[volume_index])[: 1 if IS_CONTROL else 2], is_failed=True)
-    time.sleep(0.01)
-    # A write makes the disks report their errors together. An empty volume is otherwise rebuilt in between.
-    key = next(generate_names("north/probe/", volume_index, VOLUME_COUNT))
-    lab.send_request("north-01", "Commit", make_commit(make_put(key, 1), transaction_id=key))
+    fail_disks_together(lab, sorted(disk_sets[volume_index])[: 1 if IS_CONTROL else 2])
     time.sleep(8)
     status = lab.get_status()
     volumes = status["volumes"] + status["commitLogs"]
