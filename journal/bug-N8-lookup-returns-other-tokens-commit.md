@@ -10,7 +10,8 @@ Model-written. Found by a model that tested the core.
 
 **Rejected.** Preferring the caller's token alone: an operator who looks up an office's key would get the outcome of a central job.
 
-**What remains.** If both requests mutated the key, or one has so many keys that its filter matches, only the token that sent a request is sure to get its outcome. A lookup names no token, so it cannot tell. The expected failure is `LookupByAThirdTokenIsExpectedToReportAFailedRequestAsCommitted`.
+**Ties.** If both requests mutated the key, or one has so many keys that its filter matches, a third token got the commit. A lookup names no token, so `check_single_sender` now refuses it with `failed_precondition`.
+If no request committed, it still returns a failure, which the helper of 0.2.0 needs to start its next round. The test is `LookupByAThirdTokenDoesNotChooseBetweenTwoRequests`.
 
 **Test.** `test_lookup_returns_the_outcome_of_the_token_that_mutated_its_key` and `test_lookup_ignores_an_earlier_token_that_did_not_mutate_its_key`.
 

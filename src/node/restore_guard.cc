@@ -72,6 +72,22 @@ bool has_common_write_key(const RequestContext& caller, const wire::StoredOutcom
   return !has_write_prefixes(caller) || std::ranges::any_of(*caller.write_prefixes, overlaps_outcome);
 }
 
+// Whether `caller` may write every key that the token that stored `outcome` could.
+bool covers_token(const RequestContext& caller, const wire::StoredOutcome& outcome) {
+  const auto is_covered = [&](const std::string& other) {
+    return std::ranges::any_of(*caller.write_prefixes,
+                               [&](const std::string& prefix) { return other.starts_with(prefix); });
+  };
+  return !has_write_prefixes(caller) ||
+         (!outcome.write_prefixes().empty() && std::ranges::all_of(outcome.write_prefixes(), is_covered));
+}
+
+// Whether the outcomes are of one token, or of one request and its resend.
+bool has_same_sender(const wire::StoredOutcome& left, const wire::StoredOutcome& right) {
+  return left.request_hash() == right.request_hash() ||
+         std::ranges::is_permutation(left.write_prefixes(), right.write_prefixes());
+}
+
 // Keeps the outcomes of the token that a lookup by `key` refers to, and those of their resends. Among the
 // tokens that could write `key`, it prefers one whose request may have mutated it, and then the caller's.
 void remove_foreign_outcomes(const RequestContext& caller, std::string_view key, OutcomeChain& chain) {
@@ -87,9 +103,7 @@ void remove_foreign_outcomes(const RequestContext& caller, std::string_view key,
   const auto best_rank = get_rank(*std::ranges::max_element(candidates, {}, get_rank));
   std::erase_if(chain.slots, [&](const OutcomeChain::Slot& slot) {
     return std::ranges::none_of(candidates, [&](const OutcomeChain::Slot& best) {
-      return get_rank(best) == best_rank &&
-             (best.outcome.request_hash() == slot.outcome.request_hash() ||
-              std::ranges::is_permutation(best.outcome.write_prefixes(), slot.outcome.write_prefixes()));
+      return get_rank(best) == best_rank && has_same_sender(best.outcome, slot.outcome);
     });
   });
 }
@@ -191,6 +205,27 @@ Verdict judge_lookup(const RestoreHistory& history, const OutcomeChain& chain) {
   });
 }
 
+// Fails if a `chain` without foreign outcomes has those of two tokens other than the caller's, and one of
+// them has committed. A lookup names no token, so either answer could be wrong.
+Result<> check_single_sender(const RestoreHistory& history, const RequestContext& caller,
+                             const OutcomeChain& chain) {
+  auto outcomes = chain.slots | std::views::transform(&OutcomeChain::Slot::outcome);
+  if (std::ranges::any_of(outcomes, std::bind_front(is_own_outcome, std::cref(caller)))) return {};
+  auto answers =
+      outcomes | std::views::filter([&](const wire::StoredOutcome& outcome) {
+        return !is_committed(outcome) ||
+               history.get_write_state(outcome, chain.query.key, std::nullopt) != WriteState::kReverted;
+      });
+  const auto commit = std::ranges::find_if(answers, is_committed);
+  if (commit == answers.end() ||
+      std::ranges::all_of(answers, std::bind_front(has_same_sender, std::cref(*commit))))
+    return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "tokens with different prefixes used transactionId {} and may have mutated {}; use the "
+                    "token that sent the request, or a key that only that request mutated",
+                    quote_text(chain.query.transaction_id), quote_text(chain.query.key));
+}
+
 // Returns null if `chain` has no copy of `outcome`.
 auto* find_copy(auto& chain, const wire::StoredOutcome& outcome) {
   const auto slot = std::ranges::find_if(chain.slots, [&](const OutcomeChain::Slot& other) {
@@ -268,12 +303,18 @@ Verdict refuse_released_commit(const v1::CommitRequest& request, const std::vect
   return verdict;
 }
 
-// Judges the foreign outcomes under the id of a round without mutations. Nothing tells whether a token whose
-// prefixes overlap the caller's is another office's, or one that the caller's has replaced.
+// Judges the foreign outcomes under the id of a round. Nothing tells whether a token whose prefixes overlap
+// the caller's is another office's, or one that the caller's has replaced. For a round with mutations, only a
+// narrower token's helper with the same read keys counts, so that offices cannot take each other's ids.
 Verdict judge_overlapping_tokens(const RestoreHistory& history, const RequestContext& caller,
-                                 const v1::CommitRequest& request, const std::vector<OutcomeChain>& chains) {
+                                 const v1::CommitRequest& request, const wire::TransactionPlan& plan,
+                                 const std::vector<OutcomeChain>& chains) {
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
-    if (!has_common_write_key(caller, outcome)) return nullptr;
+    const bool may_be_earlier_run =
+        request.mutations().empty() ? has_common_write_key(caller, outcome)
+                                    : has_same_read_keys(plan, outcome) && covers_token(caller, outcome) &&
+                                          is_foreign_outcome(caller, request, outcome);
+    if (!may_be_earlier_run) return nullptr;
     if (is_failed_condition(outcome)) return &outcome;
     if (!is_committed(outcome) || history.is_reverted_for_all_keys(outcome)) return nullptr;
     return make_ambiguous_commit_error(request, outcome, "under a token with other prefixes");
@@ -301,7 +342,8 @@ Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
   });
   if (!verdict || *verdict != nullptr) return verdict;
   if (const wire::StoredOutcome* failure = find_failed_condition(caller, request, chains)) return failure;
-  if (request.mutations().empty()) return judge_overlapping_tokens(history, caller, request, chains);
+  verdict = judge_overlapping_tokens(history, caller, request, plan, chains);
+  if (!verdict || *verdict != nullptr || request.mutations().empty()) return verdict;
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (outcome.error().empty() || is_foreign_outcome(caller, request, outcome)) return nullptr;
     if (is_outcome_of(plan, outcome) || !has_write_prefixes(caller) || is_own_outcome(caller, outcome))
@@ -800,22 +842,22 @@ void RestoreGuard::get_transaction(RequestContext context, v1::GetTransactionReq
                                    Completion<v1::CommitResponse> done) {
   const OutcomeQuery query{std::move(*request.mutable_key()), std::move(*request.mutable_transaction_id()),
                            true};
-  read_chains(backend_, context, {query},
-              [=, this, done = std::move(done)](Result<std::vector<OutcomeChain>> chains) {
-                if (!chains) return done(tl::unexpected(chains.error()));
-                *chains = combine_absences(std::move(*chains));
-                remove_foreign_outcomes(context, query.key, chains->front());
-                const Verdict verdict =
-                    check_outcomes_restored(query.transaction_id, query.key).and_then([&] {
-                      return judge_lookup(get_history(), chains->front());
-                    });
-                if (!verdict) return done(tl::unexpected(verdict.error()));
-                if (*verdict != nullptr)
-                  return report_whole_outcome(context, query.transaction_id, **verdict, done);
-                v1::CommitResponse not_found;
-                not_found.set_outcome(v1::OUTCOME_NOT_FOUND);
-                done(std::move(not_found));
-              });
+  read_chains(
+      backend_, context, {query},
+      [=, this, done = std::move(done)](Result<std::vector<OutcomeChain>> chains) {
+        if (!chains) return done(tl::unexpected(chains.error()));
+        *chains = combine_absences(std::move(*chains));
+        remove_foreign_outcomes(context, query.key, chains->front());
+        const Verdict verdict =
+            check_outcomes_restored(query.transaction_id, query.key)
+                .and_then([&] { return check_single_sender(get_history(), context, chains->front()); })
+                .and_then([&] { return judge_lookup(get_history(), chains->front()); });
+        if (!verdict) return done(tl::unexpected(verdict.error()));
+        if (*verdict != nullptr) return report_whole_outcome(context, query.transaction_id, **verdict, done);
+        v1::CommitResponse not_found;
+        not_found.set_outcome(v1::OUTCOME_NOT_FOUND);
+        done(std::move(not_found));
+      });
 }
 
 void RestoreGuard::put_outcomes(RequestContext context, const v1::PutOutcomesRequest& request,

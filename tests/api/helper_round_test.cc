@@ -307,6 +307,34 @@ TEST_F(HelperRoundTest, WiderTokenFindsTheCommitOfTheTokenThatItReplaced) {
             ErrorCode::kFailedPrecondition);
 }
 
+TEST_F(HelperRoundTest, WiderTokensRerunWithANewKeyAppliesNothing) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"north/a/issued"})), office_a_));
+  const Timestamp version = send_round(make_round(2, {"north/a/issued"}), office_a_).value().version();
+  const Keys keys = {"north/a/issued", "north/b/issued"};
+  for (const Keys& prefixes : {Keys{"north/stock/", "north/a/", "north/b/"}, Keys{"north/"}, Keys{}}) {
+    ASSERT_EQ(get_next_round(make_round(1, keys), prefixes), 2);
+    EXPECT_EQ(get_error_code(make_round(2, keys), prefixes), ErrorCode::kFailedPrecondition);
+    EXPECT_EQ(send_round(make_round(2, {"north/a/issued"}), prefixes).value().version(), version);
+  }
+  EXPECT_EQ(get_next_round(make_round(1, {"north/a/issued"}), office_a_), 2);
+  EXPECT_EQ(send_round(make_round(2, {"north/a/issued"}), office_a_).value().version(), version);
+}
+
+TEST_F(HelperRoundTest, WiderTokenCommitsOnceAfterTheFailuresOfANarrowerToken) {
+  ASSERT_TRUE(send_round(add_conflict(make_round(1, {"north/a/issued"})), office_a_));
+  const Keys keys = {"north/a/issued", "south/fee"};
+  ASSERT_EQ(get_next_round(make_round(1, keys)), 2);
+  const Timestamp version = send_round(make_round(2, keys)).value().version();
+  EXPECT_NE(version, 0);
+  EXPECT_EQ(get_next_round(make_round(1, keys)), 2);
+  EXPECT_EQ(send_round(make_round(2, keys)).value().version(), version);
+}
+
+TEST_F(HelperRoundTest, NarrowerTokenLeavesItsIdFreeForAHelperThatReadsOtherKeys) {
+  const Timestamp version = send_round(make_round(1, {"north/a/issued"}), office_a_).value().version();
+  EXPECT_GT(send_round(make_round(1, {"north/fee"}, "north/rate")).value().version(), version);
+}
+
 TEST_F(HelperRoundTest, WiderTokenFindsTheCommitOfATokenForOneUnreadKeyspace) {
   for (v1::CommitRequest request :
        {add_conflict(make_round(1, {"south/fee"})), make_round(2, {"south/fee"})}) {
@@ -327,6 +355,23 @@ TEST_F(HelperRoundTest, OnlyARestoreOfAMutatedKeyspaceMakesACommitUncertain) {
   EXPECT_EQ(get_error_code(make_round(1, {})), ErrorCode::kAlreadyExists);
   cluster_.restore_backup(backup, "north/fee");
   EXPECT_EQ(get_error_code(make_round(1, {})), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(HelperRoundTest, LookupByAThirdTokenDoesNotChooseBetweenTwoRequests) {
+  const v1::CommitRequest failed = add_conflict(make_direct_commit({"north/stock/plates", "north/a/issued"}));
+  const auto look_up_key = [&](const std::string& key) {
+    return cluster_.get_transaction(failed.transaction_id(), key);
+  };
+  ASSERT_TRUE(send_round(failed, office_a_));
+  ASSERT_TRUE(send_round(add_conflict(make_direct_commit({"north/stock/plates", "north/c/issued"})),
+                         {"north/stock/", "north/c/"}));
+  EXPECT_EQ(look_up_key("north/stock/plates").value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  ASSERT_TRUE(send_round(make_direct_commit({"north/stock/plates", "north/b/issued"}), office_b_));
+  EXPECT_EQ(look_up_key("north/a/issued").value().outcome(), v1::OUTCOME_CONDITION_FAILED);
+  EXPECT_EQ(look_up_key("north/b/issued").value().outcome(), v1::OUTCOME_COMMITTED);
+  const Result<v1::CommitResponse> lookup = look_up_key("north/stock/plates");
+  ASSERT_FALSE(lookup);
+  EXPECT_EQ(lookup.error().code, ErrorCode::kFailedPrecondition);
 }
 
 // The remaining tests show known issues.
@@ -373,24 +418,20 @@ TEST_F(HelperRoundTest, ResendWithARoundIdIsExpectedToMissItsFailureAfterARelate
   GTEST_SKIP() << "expected failure: the resend of a failed request gets an error instead of its outcome";
 }
 
-TEST_F(HelperRoundTest, LookupByAThirdTokenIsExpectedToReportAFailedRequestAsCommitted) {
-  const v1::CommitRequest failed = add_conflict(make_direct_commit({"north/stock/plates", "north/a/issued"}));
-  ASSERT_TRUE(send_round(failed, office_a_));
-  ASSERT_NE(
-      send_round(make_direct_commit({"north/stock/plates", "north/b/issued"}), office_b_).value().version(),
-      0);
-  const v1::CommitResponse lookup =
-      cluster_.get_transaction(failed.transaction_id(), "north/stock/plates").value_or(v1::CommitResponse());
-  ASSERT_EQ(lookup.outcome(), v1::OUTCOME_COMMITTED) << "the bug is fixed: require another outcome";
-  GTEST_SKIP() << "expected failure: the lookup returns OUTCOME_COMMITTED for a failed request";
-}
-
 TEST_F(HelperRoundTest, WiderTokensRerunInAnotherKeyspaceIsExpectedToApplyAgain) {
   v1::CommitRequest request = make_round(1, {"south/fee"});
   request.set_omits_condition_keyspaces(true);
   ASSERT_NE(send_round(request, {"south/"}).value().version(), 0);
   const v1::CommitResponse rerun = send_round(make_round(1, {"north/fee"})).value_or(v1::CommitResponse());
   ASSERT_EQ(rerun.outcome(), v1::OUTCOME_COMMITTED) << "the bug is fixed: require another outcome";
+  GTEST_SKIP() << "expected failure: the rerun commits a second time";
+}
+
+TEST_F(HelperRoundTest, ReleasedHelpersRerunWithAWiderTokenIsExpectedToApplyAgain) {
+  const Timestamp version = send_round(make_released_round({"north/a/issued"}), office_a_).value().version();
+  const v1::CommitResponse rerun =
+      send_round(make_released_round({"north/a/issued", "north/fee"})).value_or(v1::CommitResponse());
+  ASSERT_GT(rerun.version(), version) << "the bug is fixed: require an error";
   GTEST_SKIP() << "expected failure: the rerun commits a second time";
 }
 

@@ -132,6 +132,18 @@ class TokenTest(TokenTestCase):
                     sender.commit([Add(prefix + "other", 1)], transaction_id="shared-id")
             self.assertEqual(client.get_transaction("shared-id", "state/ids/sum"), first)
         self.assertEqual(self.admin.get(["state/ids/sum"])[0].value, len(offices))
+        with self.assertRaisesRegex(TwinstoreError, "failed_precondition"):
+            self.admin.get_transaction("shared-id", "state/ids/sum")
+
+    def test_rerun_with_a_wider_token_applies_nothing(self) -> None:
+        narrow = self.create_client("narrow", "--role writer --prefix north/narrow/")
+        wide = self.create_client("wide", "--role writer --prefix north/narrow/ --prefix north/wide/")
+        keys = ["north/narrow/sum", "north/wide/sum"]
+        narrow.run_transaction(keys[:1], lambda _: [Add(keys[0], 1)], transaction_id="widened")
+        for client in (wide, self.admin):
+            with self.assertRaisesRegex(TwinstoreError, "failed_precondition"):
+                client.run_transaction(keys[:1], lambda _: [Add(key, 1) for key in keys], transaction_id="widened")
+        self.assertEqual([record.value for record in self.admin.get(keys)], [1, None])
 
     def test_lookup_returns_the_outcome_of_the_token_that_mutated_its_key(self) -> None:
         office = self.create_client("lookup", "--role writer --prefix north/lookup/")
