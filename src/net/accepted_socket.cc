@@ -19,6 +19,11 @@ bool AcceptedSocket::is_closed_by_peer() const {
   return poll(&request, 1, 0) > 0;
 }
 
+bool AcceptedSocket::is_closed_without_data() const {
+  char byte = 0;
+  return recv(descriptor_, &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 0;
+}
+
 bool AcceptedSocket::consume_preamble(std::string_view preamble) {
   std::string start(preamble.size(), '\0');
   const auto receive_start = [&](int flags) {

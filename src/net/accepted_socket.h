@@ -17,6 +17,7 @@ class AcceptedSocket {
   // A uniform hash of the source address, the same on every node.
   [[nodiscard]] uint32_t hash_source_address() const;
   [[nodiscard]] bool is_closed_by_peer() const;
+  [[nodiscard]] bool is_closed_without_data() const;
   // Reads `preamble` if it has arrived and starts the stream. Otherwise reads nothing, and returns false.
   bool consume_preamble(std::string_view preamble);
   // Transfers the connection to `io`. If that fails, the result is closed.

@@ -31,6 +31,8 @@ class TlsHttpServer final : public HttpServer {
 
  private:
   void queue_connection(AcceptedSocket accepted) {
+    // A client's probe needs no handshake, and must not rank its source as reconnecting.
+    if (accepted.is_closed_without_data()) return;
     const uint32_t source_hash = accepted.hash_source_address();
     const auto socket = std::make_shared<AcceptedSocket>(std::move(accepted));
     handshake_queue_.push_accept_task(

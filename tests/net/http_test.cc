@@ -307,6 +307,20 @@ TEST_F(HttpTest, ConnectionsThatWaitLongForTheirHandshakeAreServed) {
   }
 }
 
+TEST_F(HttpTest, ProbeWithoutDataDoesNotWaitBehindHandshakes) {
+  constexpr size_t kWaitingCount = 20;
+  handler.load = HandlerLoad::kOverloaded;
+  std::vector<boost::asio::ip::tcp::socket> sockets;
+  for (size_t index = 0; index <= kWaitingCount; ++index)
+    sockets.emplace_back(loop.get_io_context())
+        .connect({boost::asio::ip::address_v4::loopback(), server->get_port()});
+  for (size_t index = 0; index < kWaitingCount; ++index) sockets[index].send(boost::asio::buffer("\x16", 1));
+  sockets.back().shutdown(boost::asio::socket_base::shutdown_send);
+  char byte = 0;
+  ASSERT_TRUE(wait_until([&] { return recv(sockets.back().native_handle(), &byte, 1, MSG_DONTWAIT) == 0; }));
+  EXPECT_LT(server->get_connection_count(), kWaitingCount);
+}
+
 TEST_F(HttpTest, KeepsResponseMemoryUntilTheBodyIsSent) {
   const auto connection = send_raw(format_post("/hold", ""));
   ASSERT_TRUE(wait_until([&] { return !handler.held_responders.empty(); }));

@@ -7,7 +7,7 @@ import select
 import socket
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -113,6 +113,40 @@ class Dialer:
         if new_hosts:
             WORKER_POOL.get_value().start_task(resolve_new_hosts)
             is_finished.wait(timeout)
+
+    def probe_hosts(self, hosts: Iterable[Host], deadline: float) -> Iterator[Host]:
+        """Half-closes a new connection to each known address of `hosts`, and yields a host when it closes its end.
+
+        That needs a running process, but no TLS handshake.
+        """
+        probes: dict[int, tuple[socket.socket, Host]] = {}
+        half_closed: set[int] = set()
+        poller = select.poll()
+        with contextlib.ExitStack() as cleanup:
+            for host in hosts:
+                for address in self._list_known_addresses(host):
+                    with contextlib.suppress(OSError):
+                        probe = cleanup.enter_context(start_connection(address))
+                        probes[probe.fileno()] = probe, host
+                        poller.register(probe, select.POLLOUT)
+            while probes and (timeout := deadline - time.monotonic()) > 0:
+                for descriptor, _ in poller.poll(1000 * timeout):
+                    probe, host = probes[descriptor]
+                    with contextlib.suppress(OSError):
+                        if descriptor not in half_closed:
+                            probe.shutdown(socket.SHUT_WR)
+                            half_closed.add(descriptor)
+                            poller.modify(probe, select.POLLIN)
+                            continue
+                        probe.recv(1)
+                        yield host
+                    poller.unregister(probe)
+                    del probes[descriptor]
+
+    def _list_known_addresses(self, host: Host) -> list[Address]:
+        if is_ip_address(host[0]):
+            return [(socket.AF_INET6 if ":" in host[0] else socket.AF_INET, host)]
+        return self._entries.get(host, HostEntry()).addresses
 
     def _has_addresses(self, host: Host) -> bool:
         return host in self._entries and bool(self._entries[host].addresses)

@@ -12,7 +12,8 @@ from functools import partial
 from pathlib import Path
 from typing import Literal
 
-from .connection_pool import ConnectionPool
+from .connection_pool import ConnectionPool, parse_host
+from .dialer import DIALER
 from .errors import TwinstoreError, combine_errors
 from .process_local import ProcessLocal
 from .records import JsonObject
@@ -34,6 +35,8 @@ RETRY_RATIO = 0.1
 MAX_RETRY_TOKENS = 20.0
 DISCOVERY_INTERVAL_SECONDS = 10
 DISCOVERY_TIMEOUT_SECONDS = 2
+PROBE_INTERVAL_SECONDS = 10
+PROBE_TIMEOUT_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -104,6 +107,7 @@ class Attempt:
     url: str
     start_time: float
     is_connecting: threading.Event = field(default_factory=threading.Event)
+    is_selected_by_probe: bool = False
 
 
 class Dispatcher:
@@ -128,6 +132,9 @@ class Dispatcher:
         self._retry_tokens = MAX_RETRY_TOKENS
         self._mean_latency = 0.0
         self._discovery_time = time.monotonic()
+        self._probe_time = -math.inf
+        # The URLs that answered the probes of `_probe_time`.
+        self._live_urls: set[str] = set()
 
     def call_method(
         self, method: str, request: JsonObject, timeout: float, *, is_read_only: bool, is_idempotent: bool = True
@@ -155,6 +162,10 @@ class Dispatcher:
             nonlocal progress_time
             progress_time = time.monotonic()
 
+        def needs_probes() -> bool:
+            # A busy node defers handshakes too.
+            return send_deadline == math.inf and all(attempt.is_connecting.is_set() for attempt in in_flight)
+
         def run_attempt(attempt: Attempt) -> None:
             path = f"/twinstore.v1.{method}"
             try:
@@ -169,10 +180,16 @@ class Dispatcher:
             if now >= next_attempt_time and in_flight:
                 # A hedge would take half of the link from an attempt that is transferring data.
                 next_attempt_time = max(next_attempt_time, progress_time + hedge_delay) if may_send() else math.inf
+            if now >= next_attempt_time and len(in_flight) >= 2 and needs_probes():
+                # Many URLs may be blocked or removed, so the last attempt waits for one that answers.
+                next_attempt_time = self._start_probes() + MIN_HEDGE_DELAY_SECONDS
             if now >= next_attempt_time:
+                attempt = self._select_node(in_flight, is_retry=bool(errors))
+                # A probe may be answered only after the last attempt has started.
+                max_count = MAX_ATTEMPTS_IN_FLIGHT + (attempt.is_selected_by_probe and needs_probes())
                 # The first hedge is failover, which the budget never blocks.
-                if len(in_flight) < 2 or (len(in_flight) < MAX_ATTEMPTS_IN_FLIGHT and self._take_retry_token()):
-                    in_flight.append(self._select_node(in_flight))
+                if len(in_flight) < 2 or (len(in_flight) < max_count and self._take_retry_token()):
+                    in_flight.append(attempt)
                     WORKER_POOL.get_value().start_task(partial(run_attempt, in_flight[-1]))
                 next_attempt_time = now + hedge_delay * len(in_flight) if is_idempotent else math.inf
             try:
@@ -202,6 +219,8 @@ class Dispatcher:
         # Otherwise the next call would select the same silent nodes.
         for attempt in in_flight:
             self._suspect_node(attempt)
+        if in_flight and needs_probes():
+            self._start_probes()
         if sent := [attempt for attempt in in_flight if not attempt.is_connecting.is_set()]:
             errors.append(TwinstoreError("deadline_exceeded", f"{sent[0].url} did not reply within {timeout:g} s"))
         elif in_flight:
@@ -214,12 +233,13 @@ class Dispatcher:
         if error.code == "resource_exhausted":
             return max(backoff, error.retry_after_seconds) * random.uniform(1, 1.5)
         is_lost = error.code in ("unknown", "deadline_exceeded")
-        if error.code == "unavailable" or (is_lost and is_idempotent):
+        if error.code == "unavailable" or is_lost:
             self._suspect_node(attempt)
+        if error.code == "unavailable" or (is_lost and is_idempotent):
             return 0 if failure_count == 1 else backoff * random.uniform(1, 1.5)
         return math.inf
 
-    def _select_node(self, in_flight: list[Attempt]) -> Attempt:
+    def _select_node(self, in_flight: list[Attempt], *, is_retry: bool) -> Attempt:
         now = time.monotonic()
         with self._lock.get_value():
             site = min(
@@ -229,7 +249,35 @@ class Dispatcher:
             index = site.node_index
             for _ in range(sum(attempt.site is site for attempt in in_flight)):
                 index = site.select_next_index(index)
+            # A load balancer may ignore probes, so they replace only a selection that is likely to be silent.
+            prefers_live_url = bool(in_flight) or (site.suspect_until > now and not is_retry)
+            has_recent_probes = now < self._probe_time + PROBE_INTERVAL_SECONDS
+            if prefers_live_url and has_recent_probes and site.urls[index] not in self._live_urls:
+                unused_urls = self._live_urls - {attempt.url for attempt in in_flight}
+                for candidate in [site, *self._sites] if len(in_flight) >= len(self._sites) else [site]:
+                    if urls := [url for url in candidate.urls if url in unused_urls]:
+                        return Attempt(candidate, random.choice(urls), now, is_selected_by_probe=True)
             return Attempt(site, site.urls[index], now)
+
+    def _start_probes(self) -> float:
+        """Probes every URL, at most once in PROBE_INTERVAL_SECONDS. Returns when the latest probes started."""
+        with self._lock.get_value():
+            if time.monotonic() < self._probe_time + PROBE_INTERVAL_SECONDS:
+                return self._probe_time
+            if all(len(site.urls) == 1 for site in self._sites):
+                return -math.inf
+            self._probe_time = time.monotonic()
+            self._live_urls = set()
+            hosts = {url: parse_host(url) for site in self._sites for url in site.urls}
+
+        def run_probes() -> None:
+            for host in DIALER.probe_hosts(set(hosts.values()), time.monotonic() + PROBE_TIMEOUT_SECONDS):
+                with self._lock.get_value():
+                    self._live_urls.update(url for url in hosts if hosts[url] == host)
+
+        with contextlib.suppress(RuntimeError):
+            WORKER_POOL.get_value().start_task(run_probes)
+        return self._probe_time
 
     def _record_success(self, attempt: Attempt, in_flight: list[Attempt]) -> None:
         for overtaken in in_flight:
@@ -237,6 +285,8 @@ class Dispatcher:
                 self._suspect_node(overtaken)
         with self._lock.get_value():
             attempt.site.suspect_until = -math.inf
+            if attempt.is_selected_by_probe:
+                attempt.site.node_index = attempt.site.urls.index(attempt.url)
             self._mean_latency += (time.monotonic() - attempt.start_time - self._mean_latency) / 16
             if time.monotonic() < self._discovery_time + DISCOVERY_INTERVAL_SECONDS:
                 return

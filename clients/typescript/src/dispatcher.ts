@@ -14,6 +14,7 @@ import { type Download, monitorDownloads } from "./download-monitor.js";
 import { classifyError, combineErrors, getRetryAfterMs, isOutcomeUnknown } from "./errors.js";
 import { RecordService } from "./generated/twinstore/v1/record_pb.js";
 import { HandshakeAgent } from "./handshake-agent.js";
+import { NodeProber } from "./node-prober.js";
 
 const minHedgeDelayMs = 300;
 /** Node.js does not show an upload's progress, so a hedge allows for 2 Mb/s, within this fraction of the timeout. */
@@ -70,6 +71,7 @@ interface Attempt {
   site: Site;
   nodeIndex: number;
   startTime: number;
+  isSelectedByProbe?: boolean;
 }
 
 export interface Call<Response> {
@@ -86,6 +88,7 @@ export class Dispatcher {
   private readonly sites: Site[];
   private readonly headers: Record<string, string>;
   private readonly closure = new AbortController();
+  private readonly prober = new NodeProber();
   private retryTokens = maxRetryTokens;
   private meanLatencyMs = 0;
   private discoveryTime = performance.now();
@@ -124,6 +127,7 @@ export class Dispatcher {
   close(): void {
     this.closure.abort();
     this.agent.destroy();
+    this.prober.stopProbes();
   }
 
   dispatchCall<Response>(call: Call<Response>): Promise<Response> {
@@ -153,11 +157,15 @@ export class Dispatcher {
           reject(combineErrors(errors, call.isReadOnly));
         }
       };
+      // A busy node defers handshakes too.
+      const needsProbes = (attempts: Attempt[]): boolean =>
+        sendDeadline === deadline && attempts.every(({ site, nodeIndex }) => this.agent.isConnecting(site.urls[nodeIndex]));
       const handleFailure = (attempt: Attempt, reason: unknown): void => {
         if (cancellation.signal.aborted) return;
         inFlight.delete(attempt);
         const error = classifyError(reason);
         errors.push(error);
+        if (errors.length === 1 && error.code === Code.DeadlineExceeded && needsProbes([attempt, ...inFlight])) this.startProbes();
         isAmbiguous ||= isOutcomeUnknown(error);
         const delayMs = this.planRetry(attempt, error, errors.length, call.isIdempotent);
         isStopped ||= delayMs === Infinity;
@@ -180,9 +188,16 @@ export class Dispatcher {
         const progressTime = Math.max(...[...inFlight].map(({ site, nodeIndex }) => site.downloads[nodeIndex].progressTime));
         const waitMs = progressTime + minHedgeDelayMs - performance.now();
         if (waitMs > 0) return scheduleAttempt(waitMs);
+        if (inFlight.size >= 2 && needsProbes([...inFlight])) {
+          // Many URLs may be blocked or removed, so the last attempt waits for one that answers.
+          const probeWaitMs = this.startProbes() + minHedgeDelayMs - performance.now();
+          if (probeWaitMs > 0) return scheduleAttempt(probeWaitMs);
+        }
+        const attempt = this.selectNode([...inFlight], errors.length > 0);
+        // A probe may be answered only after the last attempt has started.
+        const maxCount = maxAttemptsInFlight + (attempt.isSelectedByProbe && needsProbes([...inFlight]) ? 1 : 0);
         // The first hedge is failover, which the budget never blocks.
-        if (inFlight.size < 2 || (inFlight.size < maxAttemptsInFlight && this.takeRetryToken())) {
-          const attempt = this.selectNode([...inFlight]);
+        if (inFlight.size < 2 || (inFlight.size < maxCount && this.takeRetryToken())) {
           inFlight.add(attempt);
           const onHeader = (headers: Headers): void => {
             if (headers.has("twinstore-slow-node")) this.leaveNode(attempt);
@@ -211,12 +226,13 @@ export class Dispatcher {
     const jitter = 1 + Math.random() / 2;
     if (error.code === Code.ResourceExhausted) return Math.max(backoffMs, getRetryAfterMs(error)) * jitter;
     const isLost = error.code === Code.Unknown || error.code === Code.DeadlineExceeded;
-    if (error.code !== Code.Unavailable && !(isLost && isIdempotent)) return Infinity;
+    if (error.code !== Code.Unavailable && !isLost) return Infinity;
     this.suspectNode(attempt);
+    if (isLost && !isIdempotent) return Infinity;
     return failureCount === 1 ? 0 : backoffMs * jitter;
   }
 
-  private selectNode(inFlight: Attempt[]): Attempt {
+  private selectNode(inFlight: Attempt[], isRetry: boolean): Attempt {
     const now = performance.now();
     const countAttempts = (site: Site): number => inFlight.filter((attempt) => attempt.site === site).length;
     const [site] = [...this.sites].sort(
@@ -226,7 +242,23 @@ export class Dispatcher {
     );
     let { nodeIndex } = site;
     for (let count = countAttempts(site); count > 0; --count) nodeIndex = selectNextIndex(site, nodeIndex);
+    // A load balancer may ignore probes, so they replace only a selection that is likely to be silent.
+    const prefersLiveUrl = inFlight.length > 0 || (site.suspectUntil > now && !isRetry);
+    if (prefersLiveUrl && !this.prober.isLive(site.urls[nodeIndex])) {
+      const usedUrls = inFlight.map((attempt) => attempt.site.urls[attempt.nodeIndex]);
+      const isUsable = (url: string): boolean => this.prober.isLive(url) && !usedUrls.includes(url);
+      for (const candidate of inFlight.length >= this.sites.length ? [site, ...this.sites] : [site]) {
+        const liveIndex = selectRandomIndex([...candidate.urls.keys()].filter((index) => isUsable(candidate.urls[index])));
+        if (liveIndex !== undefined) return { site: candidate, nodeIndex: liveIndex, startTime: now, isSelectedByProbe: true };
+      }
+    }
     return { site, nodeIndex, startTime: now };
+  }
+
+  /** Returns when the latest probes started. */
+  private startProbes(): number {
+    if (this.closure.signal.aborted || this.sites.every(({ urls }) => urls.length === 1)) return -Infinity;
+    return this.prober.startProbes(this.sites.flatMap(({ urls }) => urls));
   }
 
   private recordSuccess(attempt: Attempt, inFlight: Set<Attempt>): void {
@@ -234,6 +266,7 @@ export class Dispatcher {
       if (overtaken.startTime < attempt.startTime) this.suspectNode(overtaken);
     }
     attempt.site.suspectUntil = 0;
+    if (attempt.isSelectedByProbe) attempt.site.nodeIndex = attempt.nodeIndex;
     this.agent.recordSuccess();
     this.meanLatencyMs += (performance.now() - attempt.startTime - this.meanLatencyMs) / 16;
     if (performance.now() < this.discoveryTime + discoveryIntervalMs) return;

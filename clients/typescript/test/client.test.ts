@@ -127,6 +127,26 @@ void test("failover prefers nodes that the routes list", async (context) => {
   assert.ok(removedUrls.includes(southUrls[1]));
 });
 
+void test("a new client finds the only URL that is not silent", async (context) => {
+  const servers = Array.from({ length: 47 }, () =>
+    createTcpServer({ allowHalfOpen: true }, (socket) => socket.on("error", () => {}).unref()).listen(0, "127.0.0.1"),
+  );
+  context.after(() => servers.forEach((server) => server.close()));
+  await Promise.all(servers.map((server) => once(server, "listening")));
+  const urls = servers.map((server) => `https://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  const sites = { south: urls.slice(0, 24), north: [...urls.slice(24), config.sites.north[0]] };
+  context.mock.method(Math, "random", () => 0);
+  const send: Call<unknown>["send"] = (transport, options) => createClient(RecordService, transport).getRoutes({}, options);
+  const [hedging, unhedged] = [0, 1].map(() => new Dispatcher({ ...config, sites, home_site: "south" }));
+  context.after(() => [hedging, unhedged].forEach((dispatcher) => dispatcher.close()));
+  await hedging.dispatchCall({ send, timeoutMs: 30_000, isReadOnly: true, isIdempotent: true });
+  let response: unknown;
+  for (let callCount = 0; callCount < 12 && !response; callCount++) {
+    response = await unhedged.dispatchCall({ send, timeoutMs: 2000, isReadOnly: true, isIdempotent: false }).catch(() => {});
+  }
+  assert.ok(response);
+});
+
 void test("calls leave a node that says it is slow", async () => {
   const dispatcher = new Dispatcher(config);
   const findTransport = (headers: Record<string, string>) =>
