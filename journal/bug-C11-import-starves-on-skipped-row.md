@@ -15,3 +15,4 @@ Model-written. Found by a model that tested the clients.
 **Failed attempt.** Retrying an overwriting batch without conditions ended that starvation, but let a delayed commit erase later writes ([C64](bug-C64-import-overwrite-applies-twice.md)), so it was reverted. Omitting only the busy record's condition has the same flaw if the batch has no other row.
 
 **Still open.** `import --overwrite` starves on a busy record. `OverwritingImportStarvesOnABusyRecord` is its expected-failure test.
+A condition cannot tell a write before the import from one after its rerun. A safe fix needs a commit that the server refuses after a deadline, which the API lacks.

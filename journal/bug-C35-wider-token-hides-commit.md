@@ -25,7 +25,7 @@ Model-written. The model that fixed C34 found it.
 **Tests.** `WiderTokensRerunWithANewKeyAppliesNothing`, `WiderTokenCommitsOnceAfterTheFailuresOfANarrowerToken` and `test_rerun_with_a_wider_token_applies_nothing`.
 
 **What remains.** The rerun applies again if the first token had one keyspace, and the rerun mutates only others. Its expected failure is `WiderTokensRerunInAnotherKeyspaceIsExpectedToApplyAgain`.
-A rerun that mutates a key outside the first token's prefixes also applies again if its token lacks one of those prefixes, which makes it look like another office's first run, or if its helper is that of 0.2.0.
+A rerun that mutates a key outside the first token's prefixes also applies again if its token lacks one of those prefixes, which makes it look like another office's first run, or if its helper is that of 0.2.0 (`ReleasedHelpersRerunWithAWiderTokenIsExpectedToApplyAgain`).
 
 **Failed attempt.** Every round read its id in all keyspaces that its token may write, and counted a one-keyspace token's outcome with the same read keys. That refused the rerun.
 But with one north volume unavailable, 7 of 40 helpers that used only south keys failed, against 0 of 40 without it: [C66](bug-C66-unused-keyspace-stops-helpers.md) for every round, at all times. A rerun's request equals a first run's, so the read cannot be limited to reruns.

@@ -13,3 +13,5 @@ Model-written. Found by a model that tested the clients.
 **Cost.** New handshakes after a network outage of a second or more.
 
 **Expected failure.** `DeadConnectionTest.FirstRequestIsExpectedToTimeOut`.
+
+**Rejected without a trial.** Failing a request after two unanswered packets would leave the first call time for a resend. But a link that an upload saturates causes the same retransmissions, and a new handshake there takes longer than the delayed response. The HTTP client cannot resend by itself, because a missing acknowledgement does not prove that an admin call did not arrive.
