@@ -16,5 +16,3 @@ It keeps level 0, and each table that a read of another volume opens.
 **Cost.** The quarantine then lacks the copied volumes. A volume that is larger than the free space stays only there, and so do most volumes in the blob files of format 2.
 
 **Expected failure.** `DamagedFullDiskTest.VolumeLargerThanTheFreeSpaceIsExpectedToStayInTheQuarantine`.
-
-In about 1 of 16 runs, that repair also fills the disk, so the open fails. That test then fails.

@@ -177,9 +177,11 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus DeleteFile(const std::string& path, const IOOptions&, IODebugContext*) override {
     return convert_result(disk_.remove_file(path));
   }
+  // RocksDB uses it only to move an ingested table, and does not read `source` afterwards. With two names,
+  // the table would count twice as used space.
   IOStatus LinkFile(const std::string& source, const std::string& target, const IOOptions&,
                     IODebugContext*) override {
-    return convert_result(disk_.link_file(source, target));
+    return convert_result(disk_.rename_file(source, target));
   }
   // RocksDB uses it only to sync an ingested table, which its writer has synced.
   IOStatus ReopenWritableFile(const std::string&, const FileOptions&,

@@ -48,6 +48,7 @@ class CellIngester::Table {
     rocksdb::ExternalSstFileInfo info;
     TWINSTORE_TRY_IO(convert_status(writer_->Finish(&info)));
     tables.push_back({.path = path_, .size = info.file_size, .checksum = info.file_checksum});
+    writer_.reset();
     return {};
   }
 
@@ -71,7 +72,13 @@ struct CellIngester::Files {
 
 CellIngester::CellIngester(CellDatabase& database, CellSpace space) : database_(database), space_(space) {}
 
-CellIngester::~CellIngester() { discard_files(); }
+CellIngester::~CellIngester() {
+  discard_files();
+  for (std::unique_ptr<Files>& files : staged_files_) {
+    files_ = std::move(files);
+    discard_files();
+  }
+}
 
 // A file that remains after an error is deleted when the disk is next opened.
 void CellIngester::discard_files() {
@@ -106,11 +113,36 @@ Result<CellIngester::Outcome> CellIngester::add_chunk(std::string_view chunk) {
   const Result<> read = reader->read_cells([&](const ChunkCell& cell) { return written = add_cell(cell); });
   TWINSTORE_TRY_IO(written);
   if (!read) return reject_chunk(read.error().message);
-  if (!range.is_last &&
-      files_->contents.byte_count < std::clamp(ingested_bytes_ / 4, kMinIngestionBytes, kMaxIngestionBytes)) {
-    return Outcome::kBuffered;
-  }
+  if (!range.is_last && !has_full_files()) return Outcome::kBuffered;
   return finish_files();
+}
+
+bool CellIngester::has_full_files() const {
+  return files_->contents.byte_count >=
+         std::clamp(ingested_bytes_ / 4, kMinIngestionBytes, kMaxIngestionBytes);
+}
+
+Result<> CellIngester::stage_cell(const ChunkCell& cell) {
+  if (!files_) files_ = std::make_unique<Files>(database_, space_);
+  disable_perf_counters();
+  TWINSTORE_TRY_IO(add_cell(cell));
+  return has_full_files() ? sync_staged_cells() : Result<>();
+}
+
+Result<> CellIngester::sync_staged_cells() {
+  if (!files_) return {};
+  TWINSTORE_TRY_IO(finish_files());
+  if (auto& values = files_->contents.values) values->close_file();
+  ingested_bytes_ += files_->contents.byte_count;
+  staged_files_.push_back(std::move(files_));
+  return {};
+}
+
+Result<> CellIngester::ingest_staged_files() {
+  // Even after an error the database may refer to the files.
+  const std::unique_ptr<Files> files = std::move(staged_files_.front());
+  staged_files_.pop_front();
+  return database_.ingest_files(space_, files->contents);
 }
 
 Result<> CellIngester::add_cell(const ChunkCell& cell) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/cell_ingester.h"
 #include "storage/cell_iterator.h"
 #include "storage/cell_verification.h"
 #include "storage/disk_layout.h"
@@ -28,15 +29,46 @@ Result<bool> has_space_for_copy(Disk& disk) {
 // Exists in a cell directory whose copied volumes are being deleted. Its replacement is then never discarded.
 std::string get_incomplete_path(const std::string& directory) { return directory + "/INCOMPLETE"; }
 
-// Leaves room for the buffered cells, and for the log segment that the open starts.
-Result<> check_copy_space(CellDatabase& target) {
+// Fails unless `pending_bytes` fit. Leaves room for the next batch, for the buffers of the open files, and
+// for the log segment that the open starts.
+Result<> check_copy_space(CellDatabase& target, uint64_t pending_bytes) {
+  TWINSTORE_TRY_IO(target.limit_compactions(UINT64_MAX));
   Disk& disk = target.get_values().get_directory().disk;
   const Result<uint64_t> free_bytes = disk.measure_free_space();
   TWINSTORE_TRY_IO(free_bytes);
   const uint64_t capacity_bytes = disk.get_used_bytes() + *free_bytes;
-  if (*free_bytes < (4 * kCopyBatchBytes) + (capacity_bytes / kCapacityBytesPerMarginByte))
+  if (*free_bytes < pending_bytes + (4 * kCopyBatchBytes) + (capacity_bytes / kCapacityBytesPerMarginByte))
     return make_error(ErrorCode::kResourceExhausted, "the disk has only {} free bytes", *free_bytes);
-  return target.limit_compactions(capacity_bytes);
+  return {};
+}
+
+using StagedGenerations = std::map<CellSpace, CellIngester>;
+
+// Writes the cells of `volume` to files that `target` can ingest. It bypasses the memtables, whose flushes
+// and compactions would take space after the check, and need more to free it.
+Result<> stage_volume(CellDatabase& source, VolumeId volume, CellDatabase& target,
+                      StagedGenerations& generations) {
+  const ReadPins::Pin pin(source.get_read_pins());
+  CellIterator iterator = source.create_iterator(get_prefix_range(encode_volume_key(kCellKeyTag, volume)));
+  while (iterator.is_valid()) {
+    const CellSpace space = decode_space(iterator.get_key());
+    CellIngester& ingester = generations.try_emplace(space, target, space).first->second;
+    ValueReader reader(source.get_values().get_directory(), space);
+    for (size_t unchecked_bytes = kCopyBatchBytes;
+         iterator.is_valid() && decode_space(iterator.get_key()) == space; iterator.advance()) {
+      const std::string_view key = iterator.get_key().substr(kCellKeyPrefixBytes);
+      std::string value(iterator.get_value());
+      TWINSTORE_TRY_IO(reader.resolve_reference(key, value));
+      unchecked_bytes += iterator.get_key().size() + value.size();
+      if (unchecked_bytes >= kCopyBatchBytes) {
+        TWINSTORE_TRY_IO(check_copy_space(target, value.size()));
+        unchecked_bytes = 0;
+      }
+      TWINSTORE_TRY_IO(ingester.stage_cell({.key = key, .value = value}));
+    }
+    TWINSTORE_TRY_IO(ingester.sync_staged_cells());
+  }
+  return convert_status(iterator.get_status());
 }
 
 // Deletes the files of `source` that only `copied_volumes` need, and that no read of `other_volumes` opens.
@@ -88,7 +120,10 @@ Result<bool> try_copy_volume(CellDatabase& source, VolumeId volume, CellDatabase
     return copied.map([] { return true; });
   spdlog::error("volume {} in {} {}: {}", volume, source.get_directory(),
                 is_data_loss(copied) ? "is not readable" : "has no space for a copy", copied.error().message);
-  return discard_volume(target, volume).map([] { return false; });
+  const Result<std::optional<VolumeHeader>> partial_header = target.read_header(volume);
+  TWINSTORE_TRY_IO(partial_header);
+  if (*partial_header) TWINSTORE_TRY_IO(discard_volume(target, volume));
+  return false;
 }
 
 Result<> copy_readable_volumes(Disk& disk, const CellDatabaseOptions& options, std::set<VolumeId> volumes,
@@ -110,7 +145,6 @@ Result<> copy_readable_volumes(Disk& disk, const CellDatabaseOptions& options, s
     const Result<bool> is_copied = try_copy_volume(source, volume, target);
     TWINSTORE_TRY_IO(is_copied);
     if (!*is_copied || *has_space) continue;
-    TWINSTORE_TRY_IO(target.flush());
     copied_volumes.insert(volumes.extract(volume));
     TWINSTORE_TRY_IO(remove_copied_files(source, copied_volumes, volumes));
   }
@@ -126,7 +160,10 @@ Result<> open_replacement(Disk& disk, CellDatabase& replacement,
   TWINSTORE_TRY_IO(exists);
   if (*exists) {
     const auto headers = open_cells(replacement, CellOpenMode::kExisting, {.verify_checksums = true});
-    if (!is_data_loss(headers)) return headers.map([](const VolumeHeaders&) {});
+    // An interrupted copy may have left value files.
+    const auto reclaimed =
+        headers.and_then([&](const VolumeHeaders&) { return SpaceReclaimer(replacement).reclaim_space(0); });
+    if (!is_data_loss(reclaimed)) return reclaimed.map([](Duration) {});
     replacement.close();
     TWINSTORE_TRY_IO(disk.create_directory(quarantine_directory));
     TWINSTORE_TRY_IO(disk.rename_file(directory, quarantine_directory / directory.filename()));
@@ -140,30 +177,23 @@ Result<> copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target
   const Result<std::optional<VolumeHeader>> header = source.read_header(volume);
   TWINSTORE_TRY_IO(header);
   if (!*header) return {};
-  const ReadPins::Pin pin(source.get_read_pins());
-  CellIterator iterator = source.create_iterator(get_prefix_range(encode_volume_key(kCellKeyTag, volume)));
-  do {
-    TWINSTORE_TRY_IO(check_copy_space(target));
-    const CellSpace space = iterator.is_valid() ? decode_space(iterator.get_key()) : CellSpace{volume};
-    ValueReader reader(source.get_values().get_directory(), space);
-    const auto cells = std::make_shared<CellMap>();
-    for (size_t bytes = 0;
-         bytes < kCopyBatchBytes && iterator.is_valid() && decode_space(iterator.get_key()) == space;
-         iterator.advance()) {
-      std::string key(iterator.get_key().substr(kCellKeyPrefixBytes));
-      std::string value(iterator.get_value());
-      TWINSTORE_TRY_IO(reader.resolve_reference(key, value));
-      bytes += key.size() + value.size();
-      cells->emplace(std::move(key), std::move(value));
-    }
-    TWINSTORE_TRY_IO(convert_status(iterator.get_status()));
-    const CellMutation batch = StoreBatch{.space = space,
-                                          .cells = cells,
-                                          .header = iterator.is_valid() ? "" : (*header)->header,
-                                          .applied_index = (*header)->applied_index};
+  StagedGenerations generations;
+  TWINSTORE_TRY_IO(stage_volume(source, volume, target, generations));
+  TWINSTORE_TRY_IO(check_copy_space(target, (*header)->header.size()));
+  const auto write_header = [&](std::string contents) -> Result<> {
+    const CellMutation batch = StoreBatch{
+        .space = {volume}, .header = std::move(contents), .applied_index = (*header)->applied_index};
     TWINSTORE_TRY_IO(target.write({&batch, 1}));
-  } while (iterator.is_valid());
-  return {};
+    return target.flush().map([](uint64_t) {});
+  };
+  if (!generations.empty()) TWINSTORE_TRY_IO(write_header(""));
+  for (auto& [space, ingester] : generations) {
+    while (ingester.has_staged_files()) {
+      TWINSTORE_TRY_IO(ingester.ingest_staged_files());
+      TWINSTORE_TRY_IO(target.limit_compactions(UINT64_MAX));
+    }
+  }
+  return write_header((*header)->header);
 }
 
 Result<> check_cells(CellDatabase& database, CellChecks checks) {

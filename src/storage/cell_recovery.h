@@ -16,8 +16,9 @@ struct CellChecks {
   bool verify_checksums = false;
 };
 
-// Copies the volume's header and cells. After an error `target` may hold a part of them, under an empty
-// header. Fails with kResourceExhausted before the disk is out of space.
+// Copies the volume's header and cells durably. Fails with kResourceExhausted before the disk is out of
+// space. That error, or one of `source`, leaves `target` and the free space unchanged. After a crash or an
+// error of `target`, it may hold a part of the cells, under an empty header.
 Result<> copy_volume(CellDatabase& source, VolumeId volume, CellDatabase& target);
 
 // Fails with kDataLoss if the open `database` is damaged.

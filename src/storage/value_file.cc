@@ -71,6 +71,17 @@ Result<> ValueWriter::sync() {
   return std::exchange(is_new_, false) ? directory_->disk.sync_directory(directory_->path) : Result<>();
 }
 
+void ValueWriter::close_file() {
+  written_offset_ = get_size();
+  appender_.reset();
+  file_.reset();
+}
+
+uint64_t ValueWriter::get_size() const {
+  if (!file_) return written_offset_;
+  return appender_ ? appender_->get_size() : file_->get_size();
+}
+
 Result<size_t> ValueReader::read_range(ValueFileNumber number, FileAccess access, uint64_t offset,
                                        std::span<char> buffer) {
   if (!file_ || number != number_) {

@@ -32,9 +32,11 @@ class ValueWriter {
   Result<ValueExtent> append(std::string_view value, uint64_t checksum);
   // Makes the file and its name durable.
   Result<> sync();
+  // Frees the descriptor and the buffer after sync(). Only the getters may follow.
+  void close_file();
 
   [[nodiscard]] ValueFileNumber get_number() const { return number_; }
-  [[nodiscard]] uint64_t get_size() const { return appender_ ? appender_->get_size() : file_->get_size(); }
+  [[nodiscard]] uint64_t get_size() const;
 
  private:
   const ValueDirectory* directory_ = nullptr;

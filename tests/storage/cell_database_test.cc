@@ -167,6 +167,29 @@ TEST_F(CellDatabaseTest, CopyReportsDamageAtStartOfTable) {
   EXPECT_EQ(result.error().code, ErrorCode::kDataLoss);
 }
 
+TEST_F(CellDatabaseTest, CopyThatDoesNotFitTakesNoSpaceAndOneThatFitsNeedsNoMoreThanItsSize) {
+  write_cells(0, 3000, 2000);
+  write_cells(3000, 200, 25'000);
+  ASSERT_TRUE(database_.flush());
+  const TemporaryDirectory directory;
+  Disk disk(directory.get_path(), DiskMode::kModelledSsd, true);
+  disk.set_faults({.capacity_bytes = 11'000'000});
+  CellDatabase target(disk, directory.get_path() / "cells", options_);
+  ASSERT_TRUE(target.open(CellOpenMode::kCreate));
+
+  const Result<> result = copy_volume(database_, kSpace.volume, target);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kResourceExhausted) << result.error().message;
+  EXPECT_EQ(target.get_sequence(), 0);
+  EXPECT_LT(disk.get_used_bytes(), 100'000);
+
+  disk.set_faults({.capacity_bytes = 12'800'000});
+  ASSERT_TRUE(copy_volume(database_, kSpace.volume, target));
+  ASSERT_TRUE(open_cells(target, CellOpenMode::kExisting, {.verify_checksums = true}));
+  const CellPage page = target.scan({.space = kSpace, .max_bytes = SIZE_MAX}, nullptr).value();
+  EXPECT_TRUE(std::map(page.cells.begin(), page.cells.end()) == expected_);
+}
+
 TEST_F(CellDatabaseTest, CompactionReportsDamageAtStartOfTable) {
   write_two_tables_in_one_level();
   damage_first_block_of_second_table();

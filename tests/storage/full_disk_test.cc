@@ -170,6 +170,25 @@ TEST_P(DamagedFullDiskTest, PowerLossDuringTheReplacementLosesNoOtherVolume) {
   EXPECT_THAT(list_intact_volumes(), testing::ElementsAre(1, 2, 3, 5, 6, 7, 8));
 }
 
+TEST_P(DamagedFullDiskTest, ResumedReplacementDeletesTheFilesOfAnInterruptedCopy) {
+  Disk disk(get_disk_path(""), DiskMode::kModelledSsd, false);
+  {
+    CellDatabase replacement(
+        disk, get_disk_path("cells.new"),
+        {.pool = std::make_shared<ThreadPool>(), .block_cache = create_block_cache(1 << 20)});
+    ASSERT_TRUE(replacement.open(CellOpenMode::kCreate));
+    ValueCatalog& values = replacement.get_values();
+    const std::string contents(kCapacityBytes * 7 / 100, 'x');
+    ASSERT_TRUE(write_file_atomically(values.reserve_temporary_path(), contents));
+    ASSERT_TRUE(write_file_atomically(values.get_directory().get_file_path({1, 0}, values.reserve_number()),
+                                      contents));
+  }
+  ASSERT_TRUE(write_file_atomically(get_disk_path("cells/INCOMPLETE"), ""));
+  // A volume takes 8% of kCapacityBytes, so with the margin it fits only after both files are deleted.
+  restart_with_capacity(disk.measure_directory(disk.get_directory()).value() + (kCapacityBytes * 2 / 100));
+  EXPECT_THAT(list_intact_volumes(), testing::Contains(1));
+}
+
 TEST_P(DamagedFullDiskTest, VolumeWithDeletedFilesIsNeverCopiedInPart) {
   restart_with_capacity(kCapacityBytes);
   const fs::path quarantine = get_disk_path("quarantine") / disk_.uuid;
