@@ -80,6 +80,7 @@ class DiskFile {
   // Frees the blocks of `range`, which then reads as zeros. Does nothing if the file system cannot.
   Result<> punch_hole(ByteRange range);
 
+  [[nodiscard]] const std::string& get_path() const { return path_; }
   // The size when the file was opened, plus this object's writes.
   [[nodiscard]] uint64_t get_size() const { return size_; }
 

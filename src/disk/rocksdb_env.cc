@@ -5,6 +5,7 @@
 #include <rocksdb/perf_level.h>
 #include <unistd.h>
 
+#include <map>
 #include <optional>
 #include <thread>
 
@@ -23,7 +24,14 @@ using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 using rocksdb::Slice;
 
+struct CachedRead {
+  uint64_t offset = 0;
+  std::string bytes;
+};
+
 thread_local bool are_reads_refused = false;
+// By path. See ScopedReadCache.
+thread_local std::map<std::string, std::vector<CachedRead>> cached_reads;
 // Has a value on a compaction's thread.
 thread_local std::optional<std::chrono::microseconds> deferred_sleep;
 
@@ -81,6 +89,20 @@ class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
   IOStatus Read(uint64_t offset, size_t size, const IOOptions&, Slice* result, char* scratch,
                 IODebugContext*) const override {
     if (are_reads_refused) return IOStatus::Busy();
+    const auto cache = cached_reads.find(file_->get_path());
+    if (cache == cached_reads.end()) return read_uncached(offset, size, result, scratch);
+    for (const CachedRead& read : cache->second) {
+      if (offset < read.offset || offset + size > read.offset + read.bytes.size()) continue;
+      *result = Slice(scratch, read.bytes.copy(scratch, size, offset - read.offset));
+      return IOStatus::OK();
+    }
+    IOStatus status = read_uncached(offset, size, result, scratch);
+    if (status.ok()) cache->second.push_back({offset, result->ToString()});
+    return status;
+  }
+
+ private:
+  IOStatus read_uncached(uint64_t offset, size_t size, Slice* result, char* scratch) const {
     IOStatus status = read_slice(*file_, offset, {scratch, size}, result);
     // After a short read within a table, the readahead of RocksDB 7.8 fails an assertion.
     if (status.ok() && result->size() < size && offset + result->size() < file_->get_size()) {
@@ -91,7 +113,6 @@ class RandomAccessFile final : public rocksdb::FSRandomAccessFile {
     return status;
   }
 
- private:
   std::unique_ptr<DiskFile> file_;
 };
 
@@ -278,6 +299,12 @@ class DiskEnv final : public rocksdb::EnvWrapper {
 };
 
 }  // namespace
+
+ScopedReadCache::ScopedReadCache(const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) cached_reads.try_emplace(path);
+}
+
+ScopedReadCache::~ScopedReadCache() { cached_reads.clear(); }
 
 ScopedReadRefusal::ScopedReadRefusal() { are_reads_refused = true; }
 

@@ -39,4 +39,14 @@ class ScopedReadRefusal {
   ~ScopedReadRefusal();
 };
 
+// While it exists, this thread reads each byte range of the tables at `paths` from the disk only once. A
+// repeated read cannot fail, and returns the same bytes.
+class ScopedReadCache {
+ public:
+  explicit ScopedReadCache(const std::vector<std::string>& paths);
+  ScopedReadCache(const ScopedReadCache&) = delete;
+  ScopedReadCache& operator=(const ScopedReadCache&) = delete;
+  ~ScopedReadCache();
+};
+
 }  // namespace twinstore

@@ -3,6 +3,7 @@
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
+#include <rocksdb/sst_file_reader.h>
 
 #include <algorithm>
 #include <bit>
@@ -66,6 +67,19 @@ Result<std::vector<CellSpace>> list_indexed_spaces(rocksdb::DB& database) {
   }
   TWINSTORE_TRY_IO(convert_status(iterator->status()));
   return spaces;
+}
+
+// Reads the blocks that hold the first and the last key of the table at `path`.
+rocksdb::Status read_table_bounds(const rocksdb::Options& options, const std::string& path) {
+  rocksdb::SstFileReader reader(options);
+  if (rocksdb::Status status = reader.Open(path); !status.ok()) return status;
+  rocksdb::ReadOptions read_options;
+  read_options.fill_cache = false;
+  const std::unique_ptr<rocksdb::Iterator> iterator(reader.NewIterator(read_options));
+  iterator->SeekToFirst();
+  if (iterator->Valid()) iterator->SeekToLast();
+  if (iterator->Valid() || !iterator->status().ok()) return iterator->status();
+  return rocksdb::Status::Corruption("cannot read the first and the last key of", path);
 }
 
 }  // namespace
@@ -587,6 +601,11 @@ Result<> CellDatabase::ingest_files(CellSpace space, const IngestedFiles& files)
     argument.files_checksums.push_back(table.checksum);
     argument.files_checksum_func_names.emplace_back(kFileChecksumName);
   }
+  // RocksDB 7.8 ignores errors when it reads the bounds of a table: it then aborts, or ingests the table with
+  // an empty key range. It therefore gets those blocks from memory, after they have passed their checksums.
+  const ScopedReadCache cache(argument.external_files);
+  for (const std::string& path : argument.external_files)
+    TWINSTORE_TRY_IO(check_status(read_table_bounds(*table_options_, path)));
   const std::lock_guard lock(write_mutex_);
   if (files.values) values_.add_values(space, *files.values, files.values->get_size(), files.key_hashes);
   if (!files.tables.empty()) {

@@ -118,11 +118,12 @@ Result<bool> try_copy_volume(CellDatabase& source, VolumeId volume, CellDatabase
   const Result<> copied = copy_volume(source, volume, target);
   if (copied || (!is_data_loss(copied) && copied.error().code != ErrorCode::kResourceExhausted))
     return copied.map([] { return true; });
-  spdlog::error("volume {} in {} {}: {}", volume, source.get_directory(),
-                is_data_loss(copied) ? "is not readable" : "has no space for a copy", copied.error().message);
   const Result<std::optional<VolumeHeader>> partial_header = target.read_header(volume);
   TWINSTORE_TRY_IO(partial_header);
-  if (*partial_header) TWINSTORE_TRY_IO(discard_volume(target, volume));
+  // The volume is readable and fits, so the error is that of `target`. The next open repeats the copy.
+  if (*partial_header) return make_error(ErrorCode::kUnavailable, "{}", copied.error().message);
+  spdlog::error("volume {} in {} {}: {}", volume, source.get_directory(),
+                is_data_loss(copied) ? "is not readable" : "has no space for a copy", copied.error().message);
   return false;
 }
 

@@ -4,11 +4,13 @@
 
 #include <gtest/gtest.h>
 #include <rocksdb/cache.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <future>
 #include <thread>
 
+#include "storage/cell_ingester.h"
 #include "storage/cell_recovery.h"
 #include "storage/cell_verification.h"
 #include "storage/space_reclaimer.h"
@@ -188,6 +190,39 @@ TEST_F(CellDatabaseTest, CopyThatDoesNotFitTakesNoSpaceAndOneThatFitsNeedsNoMore
   ASSERT_TRUE(open_cells(target, CellOpenMode::kExisting, {.verify_checksums = true}));
   const CellPage page = target.scan({.space = kSpace, .max_bytes = SIZE_MAX}, nullptr).value();
   EXPECT_TRUE(std::map(page.cells.begin(), page.cells.end()) == expected_);
+}
+
+// The offsets reach the first and the last data block, the index and the footer.
+TEST_F(CellDatabaseTest, TransientReadFaultDuringAnIngestionIsAnErrorOrHarmless) {
+  constexpr int kCellCount = 40;
+  const TemporaryDirectory directory;
+  Disk disk(directory.get_path(), DiskMode::kModelledSsd, true);
+  for (const bool is_bit_flip : {false, true}) {
+    for (uint64_t offset = 100, table_bytes = UINT64_MAX; offset < table_bytes; offset += 1000) {
+      SCOPED_TRACE(fmt::format("is_bit_flip {}, offset {}", is_bit_flip, offset));
+      CellDatabase target(disk, directory.get_path() / fmt::format("{}-{}", is_bit_flip, offset), options_);
+      ASSERT_TRUE(target.open(CellOpenMode::kCreate));
+      CellIngester ingester(target, kSpace);
+      ChunkWriter chunk(false, 0);
+      for (int index = 0; index < kCellCount; ++index)
+        chunk.add_cell(make_key(index), generate_bytes(index + 1, 400));
+      ASSERT_EQ(ingester.add_chunk(chunk.finish({.is_last = true})).value(),
+                CellIngester::Outcome::kFirstFilesReady);
+      const std::filesystem::path path = find_files(target.get_directory(), ".tmp").at(0);
+      struct stat attributes{};
+      ASSERT_EQ(::stat(path.c_str(), &attributes), 0);
+      table_bytes = attributes.st_size;
+      const std::filesystem::path link_path = target.get_directory() + ".link";
+      std::filesystem::create_hard_link(path, link_path);
+
+      if (is_bit_flip) flip_bit(link_path, offset);
+      disk.set_faults({.unreadable_inode = is_bit_flip ? 0 : attributes.st_ino, .unreadable_offset = offset});
+      const bool is_ingested = ingester.ingest_files().has_value();
+      disk.set_faults({});
+      if (is_bit_flip) flip_bit(link_path, offset);
+      if (is_ingested) EXPECT_EQ(target.scan({.space = kSpace}, nullptr).value().cells.size(), kCellCount);
+    }
+  }
 }
 
 TEST_F(CellDatabaseTest, CompactionReportsDamageAtStartOfTable) {
