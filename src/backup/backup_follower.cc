@@ -48,6 +48,25 @@ bool has_lost_restore(const RestoreList& earlier, const RestoreList& later) {
   });
 }
 
+// The cluster's restores, and the feed's position before they were listed.
+struct RestoreListing {
+  v1::ListRestoresResponse response;
+  std::string token;
+  Timestamp complete_version = 0;
+};
+
+// Whether every volume has accepted the feed's position in a page from the token of `listing` through `page`.
+// Otherwise the listing may be from after a rollback, and lack a restore whose writes the feed has returned.
+bool is_listing_validated(const RestoreListing& listing, const v1::ReadChangesResponse& page) {
+  const Result<wire::ChangePosition> earlier = parse_change_token(listing.token);
+  const Result<wire::ChangePosition> later = parse_change_token(page.next_token());
+  if (!earlier || !later) return false;
+  // A page that leaves a volume for the next one sets next_bytes.
+  if (!page.has_unavailable_volume() && later->next_bytes() == 0) return true;
+  return std::ranges::mismatch(earlier->indexes(), later->indexes(), std::not_equal_to()).in1 ==
+         earlier->indexes().end();
+}
+
 struct ObjectCheck {
   // Set if objects were lost. A base with a lower first_segment cannot restore the newest moment.
   std::optional<uint64_t> first_usable_segment;
@@ -168,7 +187,7 @@ class BackupFollower {
     }
     const bool is_due =
         (pending_.complete_version() > saved_version_ && Clock::now() >= next_segment_time_) ||
-        barrier_.is_awaited(pending_.complete_version());
+        (!unvalidated_listing_ && barrier_.is_awaited(pending_.complete_version()));
     if (is_full || is_due || segment_index_ == pending_.feed_segment()) {
       if (Result<> written = write_segment(); !written) return restart_feed(written.error());
       // Only the process that wrote the latest segment may change the catalog.
@@ -284,6 +303,7 @@ class BackupFollower {
     if (cause.code != ErrorCode::kAborted) return tl::unexpected(cause);
     observer_.report_notice(fmt::format("{}. No moment after {} is restorable until a new base is complete.",
                                         cause.message, format_moment(saved_version_)));
+    unvalidated_listing_.reset();
     pending_.clear_next_token();
     pending_.set_complete_version(saved_version_);
     pending_.set_feed_segment(segment_index_);
@@ -339,11 +359,9 @@ class BackupFollower {
     if (!list) return tl::unexpected(list.error());
     if (segment_index_ != pending_.feed_segment() && has_lost_restore(pending_.restores(), list->restores()))
       return make_error(ErrorCode::kAborted, "the cluster has been rolled back to before a restore");
-    // It validates the token after the list was read.
     Result<v1::ReadChangesResponse> next_page = fetch_page();
     if (!next_page) return tl::unexpected(next_page.error());
-    *pending_.mutable_restores() = list->restores();
-    pending_.set_creation_micros(list->creation_micros());
+    apply_listing({*list, pending_.next_token(), pending_.complete_version()}, *next_page);
     if (Result<> created = repository_.create_segment(segment_index_, pending_); !created) {
       needs_restart_ = true;
       // If this fails too, it is repeated with the segment.
@@ -355,6 +373,24 @@ class BackupFollower {
     start_next_segment();
     add_page(std::move(*next_page));
     return {};
+  }
+
+  // Gives `pending_` the restores and the complete_version of the newest listing that `next_page` validates.
+  void apply_listing(RestoreListing listing, const v1::ReadChangesResponse& next_page) {
+    pending_.set_creation_micros(listing.response.creation_micros());
+    pending_.set_complete_version(saved_version_);
+    if (segment_index_ == pending_.feed_segment()) *pending_.mutable_restores() = listing.response.restores();
+    const auto apply_if_validated = [&](const RestoreListing& candidate) {
+      if (!is_listing_validated(candidate, next_page)) return false;
+      *pending_.mutable_restores() = candidate.response.restores();
+      pending_.set_complete_version(candidate.complete_version);
+      return true;
+    };
+    if (apply_if_validated(listing)) {
+      unvalidated_listing_.reset();
+    } else if (!unvalidated_listing_ || apply_if_validated(*unvalidated_listing_)) {
+      unvalidated_listing_ = std::move(listing);
+    }
   }
 
   // `pending_` is the latest segment in the repository.
@@ -545,6 +581,8 @@ class BackupFollower {
   // The pages that have been read since the last segment.
   wire::ChangeSegment pending_;
   size_t pending_bytes_ = 0;
+  // That of an earlier segment, which later pages may validate.
+  std::optional<RestoreListing> unvalidated_listing_;
   uint64_t segment_index_ = 0;
   // See ObjectCheck.
   uint64_t first_usable_segment_ = 0;

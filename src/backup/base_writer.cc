@@ -1,14 +1,11 @@
 #include "backup/base_writer.h"
 
-#include <absl/strings/escaping.h>
-
 #include <atomic>
 #include <future>
 #include <map>
 
 #include "common/key_range.h"
 #include "common/keys.h"
-#include "twinstore/wire/change.pb.h"
 
 namespace twinstore {
 namespace {
@@ -140,9 +137,8 @@ class PartitionWriter {
 
 Result<RepositoryBase> plan_base(const wire::RepositoryCatalog& catalog, const std::string& feed_token,
                                  uint32_t partition_count) {
-  wire::ChangePosition position;
-  if (std::string bytes; !absl::WebSafeBase64Unescape(feed_token, &bytes) || !position.ParseFromString(bytes))
-    return make_error(ErrorCode::kDataLoss, "the change feed's token is invalid");
+  const Result<wire::ChangePosition> position = parse_change_token(feed_token);
+  if (!position) return tl::unexpected(position.error());
   RepositoryBase base;
   int64_t total_volume_count = 0;
   const std::map<std::string, uint32_t> volume_counts(catalog.volume_counts().begin(),
@@ -159,10 +155,10 @@ Result<RepositoryBase> plan_base(const wire::RepositoryCatalog& catalog, const s
       partition.set_count(partition.has_outcomes() ? 1 : count);
     }
   }
-  if (total_volume_count >= position.indexes_size()) return base;
+  if (total_volume_count >= position->indexes_size()) return base;
   return make_error(ErrorCode::kUnavailable,
                     "the change feed has {} volumes, but the node that listed the keyspaces knows only {}",
-                    position.indexes_size(), total_volume_count);
+                    position->indexes_size(), total_volume_count);
 }
 
 Result<Timestamp> read_max_snapshot_version(const Repository& repository, const RepositoryBase& base) {

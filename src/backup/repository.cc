@@ -1,5 +1,6 @@
 #include "backup/repository.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <xxhash.h>
@@ -43,6 +44,13 @@ std::string get_marker_name(const RestoreMarker& marker) {
 }  // namespace
 
 uint64_t hash_change_token(const std::string& token) { return XXH64(token.data(), token.size(), 0); }
+
+Result<wire::ChangePosition> parse_change_token(const std::string& token) {
+  wire::ChangePosition position;
+  if (std::string bytes; absl::WebSafeBase64Unescape(token, &bytes) && position.ParseFromString(bytes))
+    return position;
+  return make_error(ErrorCode::kDataLoss, "the change feed's token is invalid");
+}
 
 Result<uint64_t> find_first_index(uint64_t first, uint64_t end,
                                   const std::function<Result<bool>(uint64_t)>& is_reached) {

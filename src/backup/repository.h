@@ -6,6 +6,7 @@
 #include "backup/object_cipher.h"
 #include "backup/object_store.h"
 #include "common/ids.h"
+#include "twinstore/wire/change.pb.h"
 #include "twinstore/wire/repository.pb.h"
 
 namespace twinstore {
@@ -118,6 +119,7 @@ class Repository {
 };
 
 uint64_t hash_change_token(const std::string& token);
+Result<wire::ChangePosition> parse_change_token(const std::string& token);
 
 // The lowest index in [first, end) that satisfies `is_reached`, or `end`. All higher indexes satisfy it too.
 Result<uint64_t> find_first_index(uint64_t first, uint64_t end,
