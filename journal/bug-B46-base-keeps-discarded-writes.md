@@ -11,4 +11,16 @@ Model-written.
 | Rejected | Waiting before the chunk is written: the feed could reach the version in another history. |
 | Test | `test_base_keeps_no_discarded_write_after_lost_segments`. |
 | Cost | A few seconds for each snapshot. A base pauses while the segments are over 60 s behind, because its snapshots expire. |
-| Remains | A base that release 0.2.0 has already continued in another history is not detected. |
+
+## A base that release 0.2.0 wrote
+
+| | |
+|---|---|
+| Found by | A model that read the code. Shown on real processes. |
+| Symptom | After the upgrade, new moments still restored the discarded write, until the base interval had passed. |
+| Fix | A base has `is_history_checked`. The follower starts a new base at once if the newest lacks it. |
+| Rejected | Refusing a base record whose write no segment has: a valid write may be in a segment that has expired, so intact backups would be refused, and a discarded delete leaves no record. Refusing all bases of 0.2.0: released data must open. |
+| Test | `BackupFollowerTest.OnlyABaseOfAnEarlierReleaseIsReplacedBeforeItsInterval`. |
+| Cost | One more base after the upgrade. An unfinished base of 0.2.0 starts again. |
+| Remains | The moments before the new base is complete restore what the base of 0.2.0 holds. |
+| Expected failure | `RepositoryTest.BaseOfAnEarlierReleaseIsExpectedToRestoreADiscardedWrite`. |

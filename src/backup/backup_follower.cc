@@ -434,7 +434,8 @@ class BackupFollower {
 
   Result<> start_base_if_due() {
     const auto& bases = repository_.get_catalog().bases();
-    const bool has_base = !bases.empty() && is_base_usable(*bases.rbegin());
+    const bool has_base =
+        !bases.empty() && is_base_usable(*bases.rbegin()) && bases.rbegin()->is_history_checked();
     const bool is_complete = has_base && bases.rbegin()->version() != 0;
     if (is_complete && saved_version_ < bases.rbegin()->version() + options_.base_interval / 1us) return {};
     const Result<VolumeCounts> volume_counts = client_.get_volume_counts(options_.call_options);

@@ -140,6 +140,7 @@ Result<RepositoryBase> plan_base(const wire::RepositoryCatalog& catalog, const s
   const Result<wire::ChangePosition> position = parse_change_token(feed_token);
   if (!position) return tl::unexpected(position.error());
   RepositoryBase base;
+  base.set_is_history_checked(true);
   int64_t total_volume_count = 0;
   const std::map<std::string, uint32_t> volume_counts(catalog.volume_counts().begin(),
                                                       catalog.volume_counts().end());

@@ -26,14 +26,16 @@ class RepositoryTest : public testing::Test {
   }
 
   // The version of the base, like that of a segment, equals the segment's index.
-  static Result<> add_base(Repository& repository, uint64_t first_segment) {
+  static Result<> add_base(Repository& repository, uint64_t first_segment,
+                           const wire::BaseChunk& chunk = {}) {
     wire::RepositoryCatalog catalog = repository.get_catalog();
     RepositoryBase& base = *catalog.add_bases();
     base.set_first_segment(first_segment);
     base.set_version(first_segment);
     base.add_partitions()->set_chunk_count(1);
+    base.mutable_partitions(0)->set_keyspace("north");
     return repository.write_catalog(catalog).and_then(
-        [&] { return repository.create_chunk(base, 0, 0, {}); });
+        [&] { return repository.create_chunk(base, 0, 0, chunk); });
   }
 
   static void add_segments(const Repository& repository, uint64_t first, uint64_t end) {
@@ -43,6 +45,29 @@ class RepositoryTest : public testing::Test {
       segment.set_complete_version(index);
       ASSERT_TRUE(repository.create_segment(index, segment));
     }
+  }
+
+  static wire::BaseChunk make_chunk(std::initializer_list<const char*> keys) {
+    wire::BaseChunk chunk;
+    for (const char* key : keys) {
+      v1::Record& record = *chunk.add_records();
+      record.set_key(key);
+      record.set_version(1);
+      record.mutable_value()->set_integer(1);
+    }
+    return chunk;
+  }
+
+  // The keys that a restore of the newest moment reads.
+  Result<std::vector<std::string>> read_keys(const Repository& repository) {
+    std::vector<std::string> keys;
+    const auto add_key = [&](const v1::Record& record) {
+      keys.push_back(record.key());
+      return Result<>();
+    };
+    return open_moment_source(repository, std::nullopt, {}, directory_.get_path())
+        .and_then([&](const RestoreSource& source) { return source.read_records(add_key); })
+        .map([&] { return keys; });
   }
 
   TemporaryDirectory directory_;
@@ -251,6 +276,16 @@ TEST_F(RepositoryTest, DamagedChunkOfAReplacingBaseCountsAsLost) {
   EXPECT_EQ(verified.error().code, ErrorCode::kDataLoss);
   EXPECT_EQ(find_expiry_version(repository, catalog, 6), 0);
   EXPECT_EQ(find_timeline(repository, 6).value().base->version(), 1);
+}
+
+// Known issue B46. The record is later than segment 0, and no later segment has its write.
+TEST_F(RepositoryTest, BaseOfAnEarlierReleaseIsExpectedToRestoreADiscardedWrite) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1, make_chunk({"north/discarded"})));
+  add_segments(repository, 0, 3);
+  ASSERT_EQ(read_keys(repository), std::vector<std::string>{"north/discarded"})
+      << "the bug is fixed: require an error";
+  GTEST_SKIP() << "expected failure: the restore has a write that the feed's history lacks";
 }
 
 TEST_F(RepositoryTest, QuarantineAcceptsAnExistingCopyOnlyIfItIsEqual) {

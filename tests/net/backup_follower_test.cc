@@ -55,6 +55,7 @@ class BackupFollowerTest : public ClusterFixture, public HttpHandler {
     RepositoryBase& base = *catalog.add_bases();
     base.set_first_segment(1);
     base.set_version(kSavedVersion);
+    base.set_is_history_checked(true);
     wire::ChangeSegment segment;
     segment.set_complete_version(kSavedVersion);
     segment.set_next_token(make_page(kSavedVersion, {0, 0}).next_token());
@@ -120,6 +121,21 @@ TEST_F(BackupFollowerTest, MomentIsRestorableOnceSeveralFullPagesHaveReadEveryVo
     return make_page(kSavedVersion + number, {number / 2, (number + 1) / 2}, 1);
   });
   EXPECT_EQ(read_restorable_version(), kSavedVersion + 1);
+}
+
+TEST_F(BackupFollowerTest, OnlyABaseOfAnEarlierReleaseIsReplacedBeforeItsInterval) {
+  const auto build_page = [](uint64_t number) { return make_page(kSavedVersion + number, {number, number}); };
+  run_follower(1, build_page);
+  Repository repository = open_repository();
+  wire::RepositoryCatalog catalog = repository.get_catalog();
+  ASSERT_EQ(catalog.bases_size(), 1);
+  catalog.mutable_bases(0)->clear_is_history_checked();
+  ASSERT_TRUE(repository.write_catalog(catalog));
+
+  run_follower(2, build_page);
+  catalog = open_repository().get_catalog();
+  ASSERT_EQ(catalog.bases_size(), 2);
+  EXPECT_TRUE(catalog.bases(1).is_history_checked());
 }
 
 }  // namespace
