@@ -10,4 +10,13 @@ Model-written.
 | Fix | It authenticates a base's chunks before that base replaces another. A damaged chunk is renamed, and so counts as lost. |
 | Test | `test_base_with_a_damaged_chunk_replaces_no_earlier_one`. |
 | Cost | Each base is read once more, which delays the deletion of its predecessor. A restart repeats that read. |
-| Remains | Until then only `verify` finds the damage, and a restore fails instead of using the earlier base. |
+
+## A restore failed on the damaged chunk
+
+| | |
+|---|---|
+| Found by | A model that read the code. Shown on real processes. |
+| Cause | A restore selected its base once, by the chunks' names. |
+| Fix | After a failed read, it loads the changes since an earlier base, and continues after the last key that it has read. |
+| Tests | `RepositoryTest.RestoreContinuesFromAnEarlierBaseAfterADamagedChunk`, `test_restore_uses_an_earlier_base_after_a_damaged_chunk`. |
+| Cost | Such a restore sorts the changes again, and does not report the damage; `verify` does. |

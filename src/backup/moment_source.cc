@@ -31,6 +31,49 @@ Result<Timeline> select_timeline(const Repository& repository, std::optional<Tim
   });
 }
 
+// Reads the records at the end of a timeline. After a damaged or unreadable chunk, it continues from an
+// earlier base.
+class MomentReader {
+ public:
+  MomentReader(const Repository& repository, Timeline timeline, RecordHistory::ChangeFilter is_needed,
+               std::filesystem::path work_directory)
+      : repository_(repository),
+        timeline_(std::move(timeline)),
+        is_needed_(std::move(is_needed)),
+        work_directory_(std::move(work_directory)) {}
+
+  Result<> load_history() {
+    return RecordHistory::load(repository_, timeline_, is_needed_, work_directory_)
+        .map([&](RecordHistory history) { history_ = std::make_unique<RecordHistory>(std::move(history)); });
+  }
+
+  // load_history() must have succeeded.
+  Result<> read_records(KeyRange range, const RecordHistory::RecordHandler& handle_record) {
+    Result<> handled;
+    const auto forward_record = [&](v1::Record& record) {
+      range.start.assign(record.key()).push_back('\0');
+      return handled = handle_record(record);
+    };
+    while (true) {
+      Result<> read = history_->read_records(KeyRange(range), forward_record);
+      if (read || !handled || is_transient(read.error())) return read;
+      const Result<> loaded = extend_timeline(repository_, timeline_).and_then([&](Timeline extended) {
+        timeline_ = std::move(extended);
+        return load_history();
+      });
+      if (!loaded)
+        return make_error(read.error().code, "{}; {}", read.error().message, loaded.error().message);
+    }
+  }
+
+ private:
+  const Repository& repository_;
+  Timeline timeline_;
+  const RecordHistory::ChangeFilter is_needed_;
+  const std::filesystem::path work_directory_;
+  std::unique_ptr<RecordHistory> history_;
+};
+
 class RepositoryVerifier {
  public:
   explicit RepositoryVerifier(const Repository& repository) : repository_(repository) {}
@@ -108,21 +151,20 @@ Result<RestoreSource> open_moment_source(const Repository& repository, std::opti
   const auto is_recent = [last_version = timeline->last_version](Timestamp outcome_version) {
     return outcome_version + kOutcomePeriod / 1us > last_version;
   };
-  const auto is_needed = [&](const v1::Change& change) {
+  const auto is_needed = [=](const v1::Change& change) {
     const std::string& key = change.record().key();
     return key < kFirstRecordKey ? is_recent(change.commit_version()) : range.contains(key);
   };
-  Result<RecordHistory> loaded = RecordHistory::load(repository, *timeline, is_needed, work_directory);
-  if (!loaded) return tl::unexpected(loaded.error());
-  const auto history = std::make_shared<RecordHistory>(std::move(*loaded));
-  source.read_records = std::bind_front(&RecordHistory::read_records, history, range);
+  const auto reader = std::make_shared<MomentReader>(repository, *timeline, is_needed, work_directory);
+  if (Result<> loaded = reader->load_history(); !loaded) return tl::unexpected(loaded.error());
+  source.read_records = std::bind_front(&MomentReader::read_records, reader, range);
   source.read_outcomes = [=](const std::string& keyspace,
                              const RestoreSource::RecordHandler& handle_outcome) {
-    return history->read_records(KeyRange::from_prefix(get_outcome_prefix(keyspace)),
-                                 [&](v1::Record& outcome) {
-                                   outcome.set_key(unqualify_outcome_key(outcome.key()));
-                                   return is_recent(outcome.version()) ? handle_outcome(outcome) : Result<>();
-                                 });
+    return reader->read_records(KeyRange::from_prefix(get_outcome_prefix(keyspace)),
+                                [&](v1::Record& outcome) {
+                                  outcome.set_key(unqualify_outcome_key(outcome.key()));
+                                  return is_recent(outcome.version()) ? handle_outcome(outcome) : Result<>();
+                                });
   };
   return source;
 }

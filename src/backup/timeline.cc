@@ -121,6 +121,23 @@ Timeline shorten_timeline(const Repository& repository, Timeline timeline, Times
   return timeline;
 }
 
+Result<Timeline> extend_timeline(const Repository& repository, Timeline timeline) {
+  const Result<std::vector<Timeline>> timelines = list_timelines(repository);
+  if (!timelines) return tl::unexpected(timelines.error());
+  const RepositoryBase& later = *std::exchange(timeline.base, nullptr);
+  for (const Timeline& longest : *timelines) {
+    for (const RepositoryBase& base : repository.get_catalog().bases()) {
+      if (base.first_segment() < later.first_segment() && base.version() <= timeline.last_version &&
+          timeline.segment_end <= longest.segment_end && contains_base(longest, base) &&
+          !longest.damaged_bases.contains(&base))
+        timeline.base = &base;
+    }
+  }
+  if (timeline.base != nullptr) return timeline;
+  return make_error(ErrorCode::kNotFound, "no earlier base restores {}",
+                    format_moment(timeline.last_version));
+}
+
 Result<Timeline> find_timeline(const Repository& repository, Timestamp version) {
   const Result<std::vector<Timeline>> timelines = list_timelines(repository);
   if (!timelines) return tl::unexpected(timelines.error());

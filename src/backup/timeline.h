@@ -40,6 +40,10 @@ Result<Timeline> find_timeline(const Repository& repository, Timestamp version);
 // `timeline` from its newest base up to `version`, or all of it if it has none. It prefers an intact base.
 Timeline shorten_timeline(const Repository& repository, Timeline timeline, Timestamp version);
 
+// `timeline` from the newest base before its own that has all its chunks, and the segments since. Fails if
+// there is none.
+Result<Timeline> extend_timeline(const Repository& repository, Timeline timeline);
+
 // As "2027-01-31T23:59:59.000001Z".
 std::string format_moment(Timestamp version);
 // Accepts RFC 3339 with a zone, or a version.

@@ -278,6 +278,34 @@ TEST_F(RepositoryTest, DamagedChunkOfAReplacingBaseCountsAsLost) {
   EXPECT_EQ(find_timeline(repository, 6).value().base->version(), 1);
 }
 
+TEST_F(RepositoryTest, RestoreContinuesFromAnEarlierBaseAfterADamagedChunk) {
+  Repository repository = create_repository();
+  const std::vector<std::string> expected_keys = {"north/a", "north/b", "north/c"};
+  ASSERT_TRUE(add_base(repository, 1, make_chunk({"north/a", "north/b"})) && add_base(repository, 4) &&
+              add_base(repository, 7, make_chunk({"north/a"})));
+  wire::RepositoryCatalog catalog = repository.get_catalog();
+  catalog.mutable_bases(2)->mutable_partitions(0)->set_chunk_count(2);
+  ASSERT_TRUE(repository.write_catalog(catalog) &&
+              repository.create_chunk(catalog.bases(2), 0, 1, make_chunk({"north/b", "north/c"})));
+  wire::ChangeSegment segment;
+  segment.set_first_token_hash(hash_change_token(""));
+  segment.set_complete_version(2);
+  segment.add_changes()->set_commit_version(2);
+  *segment.mutable_changes(0)->mutable_record() = make_chunk({"north/c"}).records(0);
+  add_segments(repository, 0, 2);
+  ASSERT_TRUE(repository.create_segment(2, segment));
+  add_segments(repository, 3, 9);
+
+  for (const char* name : {"base-0000000004/0000-00000000", "base-0000000007/0000-00000001"}) {
+    fs::resize_file(location_ / name, 1);
+    EXPECT_EQ(read_keys(repository), expected_keys) << name;
+  }
+  ASSERT_TRUE(repository.remove_segment(2));
+  const auto keys = read_keys(repository);
+  ASSERT_FALSE(keys);
+  EXPECT_EQ(keys.error().code, ErrorCode::kDataLoss);
+}
+
 // Known issue B46. The record is later than segment 0, and no later segment has its write.
 TEST_F(RepositoryTest, BaseOfAnEarlierReleaseIsExpectedToRestoreADiscardedWrite) {
   Repository repository = create_repository();

@@ -85,6 +85,18 @@ class RepositoryFaultTest(BackupTestCase):
             self.run_backup(f"restore damaged --at {version} --into south --existing replace")
             self.assertEqual(self.scan_values("south/damaged/"), {"south/damaged/ledger": count})
 
+    def test_restore_uses_an_earlier_base_after_a_damaged_chunk(self) -> None:
+        self.client.commit([Put("north/chunk/a", 1)])
+        self.write_three_bases("chunk")
+        for base in sorted(self.directory.glob("chunk/base-*"))[1:]:
+            for path in base.iterdir():
+                path.write_bytes(b"")
+        self.run_backup("verify chunk", exit_code=1)
+        self.client.commit([Put("north/chunk/a", 2)])
+        self.run_backup("restore chunk --existing replace")
+        self.assertEqual(self.scan_values("north/chunk/"), {"north/chunk/a": 1})
+        self.run_command("backup forget chunk")
+
     def test_undo_after_a_gap_reverts_the_later_part_of_a_job(self) -> None:
         key = "north/gap/ledger"
         versions: list[int] = []
