@@ -10,6 +10,6 @@ Model-written. Found by a model that tested the fixes of continuous backup.
 
 **Cost.** One more read in that case.
 
-**Not fixed.** From reading: in a full directory the copy fails, so `follow` does not start until space is freed.
+**In a full directory.** The copy failed, so `follow` exited before it could delete expired objects. A directory now makes the copy as a hard link. If the damage also discards a base, the start cannot write the catalog; it then deletes the expired objects and retries. `test_shorter_retention_frees_a_full_directory_with_a_damaged_segment` shows it.
 
 **Test.** `RepositoryTest.QuarantineAcceptsAnExistingCopyOnlyIfItIsEqual`.

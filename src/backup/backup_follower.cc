@@ -160,7 +160,11 @@ class BackupFollower {
     if (!catalog.repository_id().empty()) {
       if (Result<> reloaded = repository_.reload_catalog(); !reloaded) return reloaded;
       if (catalog.cluster_id() == routes->cluster_id() && catalog.prefix() == options_.prefix)
-        return resume_backup();
+        return resume_backup().or_else([&](const Error& error) {
+          // A full directory takes no catalog. The bases that it should discard are too new to replace any.
+          if (needs_restart_ && error.code == ErrorCode::kInternal)
+            std::ignore = read_last_segment().and_then([&] { return free_space(); });
+        });
       return make_error(ErrorCode::kInvalidArgument,
                         "{} holds the backup of prefix {} of cluster {}; choose another location",
                         repository_.get_location(), quote_text(catalog.prefix()), catalog.cluster_id());
@@ -629,6 +633,8 @@ Error follow_cluster(const ClientFactory& create_client, Repository& repository,
       delay = follower.emplace(create_client, **client, repository, options, observer).start().map([] {
         return Duration();
       });
+      // A failed write is retried, as in any later step.
+      has_started |= follower->needs_restart() && !repository.get_catalog().repository_id().empty();
       if (!delay) follower.reset();
     }
     // A wrong location or configuration must fail the command, not be retried.

@@ -69,6 +69,13 @@ class DirectoryObjectStore final : public ObjectStore {
         create_parents(name).and_then([&] { return create_file_atomically(root_ / name, bytes); }));
   }
 
+  Result<> copy_object(const std::string& source_name, const std::string& name,
+                       std::string_view bytes) override {
+    // Linux may refuse a link to another user's file.
+    if (link((root_ / source_name).c_str(), (root_ / name).c_str()) != 0) return create_object(name, bytes);
+    return translate_error(sync_parent_directory(root_ / name));
+  }
+
   Result<> replace_object(const std::string& name, std::string_view expected_bytes,
                           std::string_view bytes) override {
     const Result<std::shared_ptr<void>> lock = translate_error(lock_directory(root_));

@@ -209,15 +209,11 @@ Result<std::string> Repository::quarantine_message(const std::string& name, cons
   if (decode_message<Message>(name, *object))
     return make_error(ErrorCode::kUnavailable, "{}/{} has changed since it was read", location_, name);
   std::string new_name = fmt::format("damaged-{}-{:016x}", label, XXH64(object->data(), object->size(), 0));
-  Result<> copied = pinned->store->create_object(new_name, *object);
-  // An interrupted call, or equal damage at an earlier time, has left a copy.
-  if (!copied && copied.error().code == ErrorCode::kAlreadyExists) {
-    copied = pinned->store->read_object(new_name).and_then([&](const std::string& copy) {
-      if (copy == *object) return Result<>();
-      new_name += '-' + generate_random_hex(4);
-      return pinned->store->create_object(new_name, *object);
-    });
-  }
+  // An interrupted call, or equal damage at an earlier time, may have left a copy.
+  const Result<std::string> copy = pinned->store->read_object(new_name);
+  const bool has_copy = copy && *copy == *object;
+  if (copy && !has_copy) new_name += '-' + generate_random_hex(4);
+  const Result<> copied = has_copy ? Result<>() : pinned->store->copy_object(name, new_name, *object);
   return copied.and_then([&] { return pinned->store->remove_object(name); }).map([&] {
     return std::string(new_name);
   });

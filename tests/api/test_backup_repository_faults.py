@@ -145,26 +145,35 @@ class RepositoryFaultTest(BackupTestCase):
                 self.assertIn("may be partial", process.communicate()[1])
             self.assertEqual(process.returncode, 3)
 
-    def test_shorter_retention_frees_a_full_directory(self) -> None:
+    def check_retention_in_full_directory(self, name: str, *, has_damaged_segment: bool) -> None:
         def forbid_writes() -> None:
             signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
             resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
 
-        version = self.client.commit([Put("north/full/a", 1)]).version
-        follower = self.start_follower("full north/full/ --name full --base-interval-days 0")
-        wait_until(lambda: len(list(self.directory.glob("full/base-*"))) >= 4, "the fourth base has begun")
+        version = self.client.commit([Put(f"north/{name}/a", 1)]).version
+        follower = self.start_follower(f"{name} north/{name}/ --name {name} --base-interval-days 0")
+        wait_until(lambda: len(list(self.directory.glob(f"{name}/base-*"))) >= 4, "the fourth base has begun")
         self.stop_follower(follower)
-        arguments = "full north/full/ --name full --retention-days 0"
+        if has_damaged_segment:
+            last_path = max(self.directory.glob(f"{name}/changes-*/*[0-9]"))
+            last_path.write_bytes(last_path.read_bytes()[:-1])
+        arguments = f"{name} north/{name}/ --name {name} --retention-days 0"
         command = f"twinstore backup follow {arguments} --key-file key --config {self.config_path}"
         follower = subprocess.Popen(
             command.split(), cwd=self.directory, stderr=subprocess.DEVNULL, preexec_fn=forbid_writes
         )
         self.addCleanup(self.stop_follower, follower)
-        wait_until(lambda: not (self.directory / "full/base-0000000001").exists(), "the first base is deleted")
+        wait_until(lambda: not (self.directory / f"{name}/base-0000000001").exists(), "the first base is deleted")
         self.stop_follower(follower)
-        self.assertGreater(self.list_periods("full")[-1][1], version)
+        self.assertGreater(self.list_periods(name)[-1][1], version)
         self.start_follower(arguments)
-        self.wait_for_backup("full", self.client.commit([Put("north/full/a", 2)]).version)
+        self.wait_for_backup(name, self.client.commit([Put(f"north/{name}/a", 2)]).version)
+
+    def test_shorter_retention_frees_a_full_directory(self) -> None:
+        self.check_retention_in_full_directory("full", has_damaged_segment=False)
+
+    def test_shorter_retention_frees_a_full_directory_with_a_damaged_segment(self) -> None:
+        self.check_retention_in_full_directory("truncated", has_damaged_segment=True)
 
     def test_retention_keeps_the_moment_of_a_restore_into_another_cluster(self) -> None:
         config_path = self.start_other_cluster()
