@@ -10,6 +10,6 @@ Model-written. Found by a model that tested the fixes of continuous backup.
 
 **Cost.** An upgraded follower that has no base, and writes a chunk before its first report, gets a new row. The old one needs `backup forget`.
 
-**Not fixed.** From reading: 0.2.0 reports nothing that identifies its repository, so an existing repository that has no row still takes one over. That includes a copy, and a new one whose follower was killed before its first report.
+**Later.** An existing repository without a row still took one over; see B53.
 
 **Test.** `test_new_repository_takes_no_status_of_a_follower_without_a_repository_id`.

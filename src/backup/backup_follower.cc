@@ -566,11 +566,11 @@ class BackupFollower {
     request.set_name(options_.name);
     request.set_restorable_version(restorable_version_);
     request.set_saved_version(std::max(saved_version_, start_version_));
-    request.set_repository_id(repository_.make_status_id());
-    // A row without a repository id would count as that of a follower of release 0.2.0.
-    request.set_is_dry_run(request.repository_id().empty());
+    request.set_is_dry_run(repository_.get_catalog().repository_id().empty());
+    // A report without a repository id would count as that of a follower of release 0.2.0.
+    request.set_repository_id(request.is_dry_run() ? "new" : repository_.make_status_id());
     const uint64_t chunk_count = written_chunk_count_;
-    const bool is_start = is_new_ && !request.repository_id().empty();
+    const bool is_start = is_new_ && !request.is_dry_run();
     request.set_is_stalled(restorable_version_ == 0 && !is_start && chunk_count == reported_chunk_count_);
     return client_.call_admin<v1::ChangeResponse>("ReportBackup", request, call_options)
         .map([&](const auto&) { reported_chunk_count_ = chunk_count; });

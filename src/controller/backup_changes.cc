@@ -19,23 +19,14 @@ std::string add_name_suffix(std::string_view name, std::string_view suffix) {
                      suffix.substr(0, kNameSuffixBytes));
 }
 
-// Whether a follower's first report may be for a repository that release 0.2.0 followed. Only a follower that
-// has just created its repository reports progress without a restorable version.
-bool may_be_upgraded_follower(const v1::ReportBackupRequest& request) {
-  return request.restorable_version() != 0 || request.is_stalled();
-}
-
-// The name of the row that `request` adds or updates.
+// The name of the row that `request` adds or updates. A row of release 0.2.0 does not identify its
+// repository, so no report with an id updates it.
 std::string select_backup_name(const google::protobuf::RepeatedPtrField<v1::ContinuousBackup>& backups,
                                const v1::ReportBackupRequest& request) {
   const std::string& id = request.repository_id();
-  // The follower has yet to create its repository.
-  if (id.empty() && request.is_stalled()) return request.name();
   std::string suffixed_name = add_name_suffix(request.name(), id.empty() ? kReleasedNameSuffix : id);
   const bool needs_suffix = std::ranges::any_of(backups, [&](const v1::ContinuousBackup& backup) {
-    if (backup.repository_id() == id) return backup.name() == suffixed_name;
-    return backup.name() == request.name() &&
-           (!backup.repository_id().empty() || !may_be_upgraded_follower(request));
+    return backup.name() == (backup.repository_id() == id ? suffixed_name : request.name());
   });
   return needs_suffix ? suffixed_name : request.name();
 }
@@ -52,14 +43,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   AdminChange change;
   auto& backups = *(*change.update.mutable_settings() = map.get_settings()).mutable_backups();
   const std::string name = select_backup_name(backups, request);
-  auto found = std::ranges::find(backups, name, &v1::ContinuousBackup::name);
-  // An upgraded follower takes over its row.
-  if (found == backups.end() && !request.repository_id().empty() && may_be_upgraded_follower(request)) {
-    found = std::ranges::find_if(backups, [&](const v1::ContinuousBackup& backup) {
-      return backup.repository_id().empty() &&
-             backup.name() == add_name_suffix(request.name(), kReleasedNameSuffix);
-    });
-  }
+  const auto found = std::ranges::find(backups, name, &v1::ContinuousBackup::name);
   const bool is_new = found == backups.end();
   if (is_new && backups.size() >= kMaxBackupCount) {
     return make_error(ErrorCode::kFailedPrecondition, "the cluster has {} continuous backups, its limit",
@@ -67,7 +51,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   }
   v1::ContinuousBackup& backup = is_new ? *backups.Add() : *found;
   backup.set_name(name);
-  if (!request.repository_id().empty()) backup.set_repository_id(request.repository_id());
+  backup.set_repository_id(request.repository_id());
   // It falls if the backup has lost objects.
   if (request.restorable_version() != 0) backup.set_restorable_version(request.restorable_version());
   if (is_new || !request.is_stalled()) backup.set_saved_version(request.saved_version());

@@ -1,5 +1,6 @@
 """A continuous backup whose location loses objects or is full, or whose name is in use."""
 
+import contextlib
 import re
 import resource
 import shutil
@@ -11,10 +12,17 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from backup_test_case import BackupTestCase, wait_until
-from twinstore import Add, Put
+from twinstore import Add, Put, TwinstoreError
 
 
 class RepositoryFaultTest(BackupTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        # The status holds 16 backups at most.
+        for backup in self.client.call_admin("GetStatus").get("backups", []):
+            with contextlib.suppress(TwinstoreError):
+                self.client.call_admin("ForgetBackup", {"name": backup["name"]})
+
     def write_three_bases(self, name: str) -> list[int]:
         """Backs up north/`name`/ to the location `name`. Returns the first segments of its bases."""
         follower = self.start_follower(f"{name} north/{name}/ --name {name} --base-interval-days 0")
@@ -95,7 +103,6 @@ class RepositoryFaultTest(BackupTestCase):
         self.client.commit([Put("north/chunk/a", 2)])
         self.run_backup("restore chunk --existing replace")
         self.assertEqual(self.scan_values("north/chunk/"), {"north/chunk/a": 1})
-        self.run_command("backup forget chunk")
 
     def test_undo_after_a_gap_reverts_the_later_part_of_a_job(self) -> None:
         key = "north/gap/ledger"
@@ -224,11 +231,14 @@ class RepositoryFaultTest(BackupTestCase):
             return list_versions()
 
         self.assertEqual(report_version("", 1), {"mixed": 1})
+        self.assertEqual(report_version("moved", 6), {"mixed": 1, "mixed-moved": 6})
+        for name in ("mixed", "mixed-moved"):
+            self.client.call_admin("ForgetBackup", {"name": name})
         self.assertEqual(report_version("original", 2), {"mixed": 2})
         for version in (3, 4):
             self.assertEqual(report_version("", version), {"mixed": 2, "mixed-v020": version})
-        self.assertEqual(report_version("upgraded", 5), {"mixed": 2, "mixed-upgraded": 5})
-        for name in ("mixed", "mixed-upgraded"):
+        self.assertEqual(report_version("moved", 5), {"mixed": 2, "mixed-v020": 4, "mixed-moved": 5})
+        for name in ("mixed", "mixed-v020", "mixed-moved"):
             self.client.call_admin("ForgetBackup", {"name": name})
 
     def test_new_repository_takes_no_status_of_a_follower_without_a_repository_id(self) -> None:
