@@ -8,8 +8,10 @@ Model-written.
 | Symptom | Under one name, both updated the same row of the status. |
 | Cause | The row was identified by the repository's id, which a copy has too. |
 | Fix | The follower reports a hash of that id and the location's absolute path or URL. |
-| Rejected | Including the host name or the inode: they can change at each start, and each start would then use up one of the 16 rows. |
+| Rejected | Including the host name: in a container it changes at each start. |
 | Test | `test_copy_of_a_repository_has_its_own_status`. |
 | Cost | After a repository has moved, its former row needs `backup forget`. |
 | Same mistake | The hash lacked the S3 endpoint, and a follower of 0.2.0, which reports no id, updated another repository's row. It now gets the row `NAME-v020`. `test_s3_backup.py` and `test_follower_without_a_repository_id_has_its_own_status` show both. A new endpoint URL, or a return of one follower to 0.2.0, now needs `backup forget`. |
-| Remains | Directories with the same name and path on different machines share a row, and so do two followers of 0.2.0. |
+| Same mistake | Directories with one path on different machines shared a row. The hash now includes the directory's inode number and birth time, and `/etc/machine-id`. Where these change, as on some FUSE mounts, the former row needs `backup forget`. Such rows may fill the status, so the follower of an existing repository then continues with a notice; `test_full_status_refuses_only_a_new_repository` shows that. |
+| Remains | Two followers of 0.2.0 with one name share a row. Their requests have no field that differs, so only upgrading them helps. |
+| Expected failure | `test_two_followers_without_a_repository_id_have_a_status_each`. |

@@ -200,8 +200,13 @@ class BackupFollower {
     }
     if (Clock::now() >= next_report_time_) {
       next_report_time_ = Clock::now() + kReportInterval;
-      if (Result<> sent = send_report({.timeout = kAdminTimeout}); !sent && !is_transient(sent.error()))
+      const Result<> sent = send_report({.timeout = kAdminTimeout});
+      if (!sent && sent.error().code == ErrorCode::kFailedPrecondition) {
+        // The rows of this repository's former locations may fill the status.
+        observer_.report_notice("the status lacks this backup: " + sent.error().message);
+      } else if (!sent && !is_transient(sent.error())) {
         return tl::unexpected(sent.error());
+      }
     }
     return is_caught_up_ ? kChangePollInterval : Duration();
   }

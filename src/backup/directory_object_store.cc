@@ -1,5 +1,6 @@
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "backup/object_store.h"
@@ -32,6 +33,17 @@ class DirectoryObjectStore final : public ObjectStore {
   [[nodiscard]] std::string get_address() const override {
     std::error_code error;
     return (fs::absolute(location_, error) / "").lexically_normal();
+  }
+
+  [[nodiscard]] Result<std::string> read_instance_id() const override {
+    struct statx status{};
+    if (statx(AT_FDCWD, root_.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0)
+      return make_error(ErrorCode::kUnavailable, "cannot stat {}: {}", location_.string(),
+                        get_errno_message());
+    if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+    // A copy of the block device differs only in the machine id. A container may have none.
+    return fmt::format("{} {}.{} {}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec,
+                       read_file("/etc/machine-id").value_or(""));
   }
 
   Result<> create_location() override { return ensure_directory(location_); }

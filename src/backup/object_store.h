@@ -18,6 +18,9 @@ class ObjectStore {
   // The absolute path or URL. It ends with '/'.
   [[nodiscard]] virtual std::string get_address() const = 0;
 
+  // Distinguishes the locations that have one address on different machines, or at different times.
+  [[nodiscard]] virtual Result<std::string> read_instance_id() const { return {}; }
+
   // Creates the location if it is missing. No other method does.
   virtual Result<> create_location() = 0;
   // Returns a store whose calls all reach what is at the location now, whatever is mounted there later.

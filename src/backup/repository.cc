@@ -140,13 +140,17 @@ Result<> Repository::load_catalog(std::string object) {
 
 std::string Repository::make_status_id() const {
   if (id_.empty()) return {};
-  const std::string text = id_ + store_->get_address();
+  const std::string text = id_ + store_->get_address() + instance_id_;
   return fmt::format("{:016x}", XXH64(text.data(), text.size(), 0));
 }
 
 Result<> Repository::reload_catalog() {
-  return pin_store().and_then(
-      [&](PinnedStore pinned) { return load_catalog(std::move(pinned.catalog_object)); });
+  return pin_store().and_then([&](PinnedStore pinned) {
+    return pinned.store->read_instance_id().and_then([&](std::string instance_id) {
+      instance_id_ = std::move(instance_id);
+      return load_catalog(std::move(pinned.catalog_object));
+    });
+  });
 }
 
 bool Repository::reload_after_expiry() {

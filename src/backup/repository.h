@@ -36,8 +36,8 @@ class Repository {
 
   [[nodiscard]] const std::string& get_location() const { return location_; }
   [[nodiscard]] const wire::RepositoryCatalog& get_catalog() const { return catalog_; }
-  // Identifies the repository in the cluster's status. A copy at another location has another id. It is empty
-  // if there is no catalog.
+  // Identifies the repository in the cluster's status. A copy has another id. It is empty if there is no
+  // catalog, and otherwise needs an earlier reload_catalog().
   [[nodiscard]] std::string make_status_id() const;
   Result<> reload_catalog();
   // Reloads the catalog. Returns true if its oldest base has expired, so that a failed read should be
@@ -113,6 +113,8 @@ class Repository {
   ObjectCipher cipher_;
   // Apart from `catalog_`, which may be replaced while other threads write objects.
   std::string id_;
+  // Of the location as of reload_catalog(), so that an unmount does not change it.
+  std::string instance_id_;
   wire::RepositoryCatalog catalog_;
   // `catalog_` as it is stored.
   std::string catalog_object_;

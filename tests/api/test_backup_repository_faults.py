@@ -218,6 +218,35 @@ class RepositoryFaultTest(BackupTestCase):
         shutil.copytree(self.directory / "original", self.directory / "duplicate")
         self.assertEqual(follow_until_current("duplicate"), [False, True])
         self.assertEqual(follow_until_current("./original/"), [True, False])
+        shutil.copytree((self.directory / "original").rename(self.directory / "unmounted"), self.directory / "original")
+        self.assertEqual(follow_until_current("original"), [False, False, True])
+
+    def test_full_status_refuses_only_a_new_repository(self) -> None:
+        arguments = "limit north/limit/ --name limit"
+        follower = self.start_follower(arguments)
+        self.wait_for_backup("limit")
+        self.stop_follower(follower)
+        with self.assertRaisesRegex(TwinstoreError, "its limit"):
+            for index in range(16):
+                self.client.call_admin("ReportBackup", {"name": f"stale{index}"})
+        self.assertIn("its limit", self.run_backup(f"follow new-{arguments}", exit_code=1))
+        (self.directory / "limit").rename(self.directory / "moved-limit")
+        self.start_follower(f"moved-{arguments}")
+        for value in range(2):
+            self.wait_for_backup("moved-limit", self.client.commit([Put("north/limit/a", value)]).version)
+
+    @unittest.expectedFailure
+    def test_two_followers_without_a_repository_id_have_a_status_each(self) -> None:
+        """Known issue B36: the reports of release 0.2.0 for two repositories equal two reports for one."""
+
+        def list_versions() -> list[int]:
+            backups = self.client.call_admin("GetStatus").get("backups", [])
+            return [int(row["restorableVersion"]) for row in backups if row["name"].startswith("released")]
+
+        for version in (1, 2):
+            self.client.call_admin("ReportBackup", {"name": "released", "restorableVersion": version})
+        wait_until(lambda: 2 in list_versions(), "the status has version 2")
+        self.assertEqual(list_versions(), [1, 2])
 
     def test_follower_without_a_repository_id_has_its_own_status(self) -> None:
         def list_versions() -> dict[str, int]:
