@@ -1,6 +1,7 @@
 #include "backup/moment_source.h"
 
 #include "backup/record_history.h"
+#include "client/busy_retry.h"
 #include "common/keys.h"
 #include "common/runtime.h"
 
