@@ -284,6 +284,7 @@ class RepositoryFaultTest(BackupTestCase):
         expected_versions: dict[str, int] = {}
         for name in ("kept", "kept-v020"):
             if expected_versions:
+                self.client.call_admin("ForgetBackup", {"name": "kept"})
                 self.client.call_admin("ReportBackup", {"name": "kept", "repositoryId": "old", "restorableVersion": 1})
             self.client.call_admin("ReportBackup", {"name": "kept", "restorableVersion": 1})
             expected_versions[name] = 1
