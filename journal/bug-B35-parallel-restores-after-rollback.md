@@ -11,5 +11,14 @@ Model-written.
 | Rejected | Recording the earliest unfinished restore's version: that restore may have written its records before an `accept-loss`, and a lost write would be confirmed. The version of the scan that found the absence has the same fault if its batch arrives after the loss. |
 | Tests | `EarlierOfTwoRestoresRepairsARollbackUnlessALossFollows`, `RestoresOfOneBackupRefuseNoRestoredCommit`, `AcceptedLossMarksEarlierRestores`. |
 | Cost | A field in `Restore`. After any later `accept-loss`, such a resend is refused again. |
-| Remains | Two backups contain a commit that a rollback then discards. Restoring the first and then the second gets its resend refused, because the recorded absence places the loss anywhere after the first backup. |
-| Expected failure | `ConcurrentRestoreTest.SecondOwnBackupAfterARollbackIsExpectedToGetAResendRefused`. |
+
+## Two own backups that contain the commit
+
+| | |
+|---|---|
+| Symptom | After a rollback, restoring the first backup and then the second got the commit's resend refused. |
+| Cause | The recorded absence placed the loss anywhere after the first backup. |
+| Fix | A backup within that interval that has the outcome without any absence moves the interval's start to its version. The outcome is then as if that backup had been restored first. Absences with one `begin_version` merge to the later start, and others stay separate. |
+| Rejected | Dropping an absence that another includes, as before: narrowing the other would then forget a loss. |
+| Tests | `SecondOwnBackupAfterARollbackConfirmsItsCommit`, `test_second_own_backup_confirms_its_commit`. `RandomRollbacksAndOwnBackupsConfirmNoLostWrite` checks safety. |
+| Cost | The second restore rewrites those outcomes. |

@@ -27,6 +27,18 @@ const wire::StoredOutcome* find_copy(const OutcomeMerger::Outcomes& outcomes,
   return nullptr;
 }
 
+// A backup of the commit's cluster with `version` has `outcome` without any absence, so no loss precedes that
+// backup. Returns whether `outcome` changed.
+bool narrow_absences(wire::StoredOutcome& outcome, Timestamp version) {
+  bool is_changed = false;
+  for (wire::OutcomeAbsence& absence : *outcome.mutable_absences()) {
+    if (version <= absence.source_version() || version >= absence.begin_version()) continue;
+    absence.set_source_version(version);
+    is_changed = true;
+  }
+  return is_changed;
+}
+
 }  // namespace
 
 bool add_uncertain_backups(wire::StoredOutcome& outcome, const ClusterIdentity& cluster,
@@ -52,12 +64,12 @@ bool merge_absences(wire::StoredOutcome& outcome, const wire::StoredOutcome& oth
   for (const wire::BackupVersionRange& range : other.uncertain_backups())
     is_changed |= add_uncertain_range(outcome, range);
   for (const wire::OutcomeAbsence& absence : other.absences()) {
-    const auto includes_absence = [&](const wire::OutcomeAbsence& known) {
-      return known.source_version() <= absence.source_version() &&
-             absence.begin_version() <= known.begin_version();
-    };
-    if (std::ranges::any_of(outcome.absences(), includes_absence)) continue;
-    *outcome.add_absences() = absence;
+    // One with another begin_version stays separate even if it includes this one, because it may be narrowed.
+    auto& absences = *outcome.mutable_absences();
+    const auto known =
+        std::ranges::find(absences, absence.begin_version(), &wire::OutcomeAbsence::begin_version);
+    if (known != absences.end() && known->source_version() >= absence.source_version()) continue;
+    (known == absences.end() ? *absences.Add() : *known) = absence;
     is_changed = true;
   }
   return is_changed;
@@ -106,8 +118,11 @@ std::vector<v1::PutOutcomesRequest::Outcome> OutcomeMerger::merge_outcomes(const
     const bool is_in_same_slot = slot != stored.end() && is_same_execution(slot->second, outcome);
     if (const wire::StoredOutcome* copy = is_in_same_slot ? &slot->second : find_copy(stored, outcome)) {
       wire::StoredOutcome merged = *copy;
+      bool is_changed = merge_absences(merged, outcome);
+      if (outcome.absences().empty() && get_origin_cluster(outcome, cluster_) == source_)
+        is_changed |= narrow_absences(merged, restore_.source_version());
       // Another slot may follow an expired one, where no lookup finds it.
-      if (merge_absences(merged, outcome) || !is_in_same_slot) add_outcome(slot_id, std::move(merged), false);
+      if (is_changed || !is_in_same_slot) add_outcome(slot_id, std::move(merged), false);
     } else {
       add_uncertain_backups(outcome, cluster_, stored_backups_, own_backup_);
       add_outcome(slot_id, outcome, true);

@@ -160,8 +160,7 @@ TEST(ConcurrentRestoreTest, EarlierOfTwoRestoresRepairsARollbackUnlessALossFollo
   }
 }
 
-// Known issue B35.
-TEST(ConcurrentRestoreTest, SecondOwnBackupAfterARollbackIsExpectedToGetAResendRefused) {
+TEST(ConcurrentRestoreTest, SecondOwnBackupAfterARollbackConfirmsItsCommit) {
   RestoreModel cluster({"source", 1}, kFirstVersion);
   const auto copy = cluster.create_copy();
   const v1::CommitRequest request = make_put("payment", kKeys[0]);
@@ -169,14 +168,49 @@ TEST(ConcurrentRestoreTest, SecondOwnBackupAfterARollbackIsExpectedToGetAResendR
   const auto first_backup = cluster.create_backup();
   const auto second_backup = cluster.create_backup();
   cluster.roll_back(copy);
+  const auto backup_without_commit = cluster.create_backup();
   SteppedRestore(cluster, first_backup, kKeys[0]).run_remaining_steps();
   ASSERT_TRUE(cluster.commit(request));
   SteppedRestore(cluster, second_backup, kKeys[0]).run_remaining_steps();
   ASSERT_TRUE(cluster.state.records[kKeys[0]].ancestry.contains(version));
   const Result<v1::CommitResponse> resend = cluster.commit(request);
-  ASSERT_FALSE(resend) << "the bug is fixed: require the original outcome";
-  ASSERT_EQ(resend.error().code, ErrorCode::kFailedPrecondition);
-  GTEST_SKIP() << "expected failure: the resend of a commit that both backups contain is refused";
+  ASSERT_TRUE(resend);
+  EXPECT_EQ(resend->version(), version);
+  SteppedRestore(cluster, backup_without_commit, kKeys[0]).run_remaining_steps();
+  EXPECT_FALSE(cluster.commit(request));
+  EXPECT_EQ(cluster.execution_count, 1);
+}
+
+// A rollback may also return to a copy from a history that an earlier rollback discarded.
+TEST(ConcurrentRestoreTest, RandomRollbacksAndOwnBackupsConfirmNoLostWrite) {
+  int confirmed_count = 0;
+  for (uint32_t seed = 0; seed < 3000; ++seed) {
+    std::mt19937 random(seed);
+    RestoreModel cluster({"source", 1}, kFirstVersion);
+    cluster.records_absences = true;
+    std::vector copies{cluster.create_copy()};
+    const Timestamp version = cluster.commit(make_put("payment", kKeys[0])).value().version();
+    copies.push_back(cluster.create_copy());
+    std::vector backups{cluster.create_backup()};
+    for (int step = 0; step < 20; ++step) {
+      const auto action = random() % 10;
+      if (action == 0) {
+        copies.push_back(cluster.create_copy());
+      } else if (action < 3) {
+        cluster.roll_back(copies[random() % copies.size()]);
+      } else if (action < 6) {
+        backups.push_back(cluster.create_backup());
+      } else {
+        const char* key = kKeys.at(random() % 2);
+        cluster.restore_backup(backups[random() % backups.size()], key, action == 6);
+      }
+      const auto lookup = cluster.get_transaction("payment", kKeys[0]);
+      if (!lookup || lookup->outcome() != v1::OUTCOME_COMMITTED) continue;
+      ++confirmed_count;
+      ASSERT_TRUE(cluster.state.records[kKeys[0]].ancestry.contains(version)) << seed << ' ' << step;
+    }
+  }
+  EXPECT_GT(confirmed_count, 0);
 }
 
 TEST(ConcurrentRestoreTest, BackupThatAnEarlierReleaseRestoredIsStillCompared) {

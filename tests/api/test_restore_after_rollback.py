@@ -129,6 +129,23 @@ class RestoreAfterRollbackTest(BackupTestCase):
         expected = {"north/in/kept": 150, "north/in/survived": 50, "north/in/written": 50, "north/outside": 100}
         self.assertEqual(self.scan_values("north/"), expected)
 
+    def test_second_own_backup_confirms_its_commit(self) -> None:
+        self.addCleanup(self.client.commit, [Delete("north/own/payment")])
+        self.create_copy()
+        self.send_payment("own/payment")
+        names = ("own-first", "own-second")
+        for name in names:
+            self.run_command(f"backup create {name} north/own/")
+        self.restore_copy()
+        self.run_command("backup create own-without north/own/")
+        for name in names:
+            self.run_command(f"backup restore {name} --existing replace")
+            self.send_payment("own/payment")
+        self.assertEqual(self.scan_values("north/own/"), {"north/own/payment": 50})
+        self.run_command("backup restore own-without --existing replace")
+        with self.assertRaisesRegex(TwinstoreError, "may have been lost"):
+            self.send_payment("own/payment")
+
 
 if __name__ == "__main__":
     unittest.main()
