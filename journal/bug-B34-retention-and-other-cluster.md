@@ -13,3 +13,4 @@ Model-written.
 | Same mistake | A marker that appeared between the follower's last listing and its write of the catalog was missed. The follower now lists the markers after that write too, and reverts it. `ExpiryIsRevertedForAMarkerThatAppearedAfterTheDecision` shows it. |
 | Same mistake | A restore into the follower's cluster was unprotected until a segment listed it, and could stay unfinished. It now writes a marker that lasts an hour, and checks its moment. `test_restore_does_not_begin_after_its_moment_has_expired` shows it. |
 | Remains | A restore that cannot write to the repository has no way to reach the follower, and only prints a warning. It fails with an error if its moment expires. |
+| Considered, not built | Keeping the chunks open: that protects nothing on NFS or S3. Copying the base to the work directory before the first write: that needs as much local space as the base. |

@@ -11,4 +11,13 @@ Model-written.
 | Rejected | Ignoring an unfinished restore of 0.2.0: a later list may give it an `end_version` below the moment, and a discarded commit would be confirmed. |
 | Tests | `MomentWithinARestoreOfAnEarlierReleaseMarksNoOutcome`, `MomentWithinARestoreOfAnEarlierReleaseConfirmsNoDiscardedDelete`, and `BackupBeforeTheLastCallOfAnEarlierReleaseBringsItsRestore` for the rejected variant. |
 | Cost | The refusal of that delete's resend. |
-| Remains | The refusal stays if the restore of 0.2.0 was interrupted, or changed no record, because then no version bounds its import of outcomes. |
+
+## A restore of 0.2.0 that was interrupted, or changed no record
+
+| | |
+|---|---|
+| Cause | No version bounds its import of outcomes, so the moment still counted as bringing its backup. |
+| Fix | An outcome of another cluster is not marked for a nested backup if the list of restores has no other backup that can have brought it. A summary in the list disables that inference. |
+| Test | `MomentWithinAnUnboundedRestoreOfAnEarlierReleaseMarksNoOutcome`. |
+| Remains | The refusal stays if two backups from after the commit were restored. 0.2.0 did not record which had the outcome, and a rollback may lie between them. |
+| Expected failure | `ConcurrentRestoreTest.UnboundedRestoreOfOneOfTwoBackupsIsExpectedToGetAResendRefused`. |

@@ -86,7 +86,8 @@ uint64_t hash_stored_backups(const RestoreHistory& history, const std::string& k
 
 OutcomeMerger::OutcomeMerger(const RestoreHistory& history, const v1::Restore& restore,
                              const std::string& keyspace)
-    : restore_(restore),
+    : history_(history),
+      restore_(restore),
       cluster_(history.get_cluster()),
       source_(get_source_cluster(restore, cluster_)),
       stored_backups_(history.list_source_backups(
@@ -100,6 +101,12 @@ OutcomeMerger::OutcomeMerger(const RestoreHistory& history, const v1::Restore& r
   empty_batch_.set_source_cluster_id(source_.id);
   empty_batch_.set_source_creation_micros(source_.creation_micros);
   empty_batch_.set_stored_backups_hash(hash_stored_backups(history, keyspace));
+}
+
+bool OutcomeMerger::is_in_only_source(const wire::StoredOutcome& outcome) const {
+  const std::optional<SourceBackup> source = history_.find_only_source(outcome);
+  // If a restore that `history_` lacks brought the outcome, it has marked it for the stored backups.
+  return source && stored_backups_.all.contains(*source) && !own_backup_.finished.contains(*source);
 }
 
 std::vector<v1::PutOutcomesRequest::Outcome> OutcomeMerger::merge_outcomes(const Outcomes& stored,
@@ -131,7 +138,8 @@ std::vector<v1::PutOutcomesRequest::Outcome> OutcomeMerger::merge_outcomes(const
   for (const auto& [slot_id, outcome] : stored) {
     if (find_copy(restored, outcome) != nullptr) continue;
     wire::StoredOutcome marked = outcome;
-    if (add_uncertain_backups(marked, cluster_, restored_backups_, compared_backups_))
+    if (add_uncertain_backups(marked, cluster_, restored_backups_, compared_backups_) &&
+        !is_in_only_source(outcome))
       add_outcome(slot_id, std::move(marked), false);
   }
   std::ranges::stable_sort(entries, {}, &v1::PutOutcomesRequest::Outcome::transaction_id);

@@ -41,6 +41,11 @@ class OutcomeMerger {
   [[nodiscard]] const v1::PutOutcomesRequest& get_empty_batch() const { return empty_batch_; }
 
  private:
+  // Whether the one backup that the stored `outcome` could be marked for is known to have it. A moment within
+  // a restore of release 0.2.0 may bring that backup without its outcomes.
+  [[nodiscard]] bool is_in_only_source(const wire::StoredOutcome& outcome) const;
+
+  const RestoreHistory history_;
   const v1::Restore& restore_;
   const ClusterIdentity cluster_;
   const ClusterIdentity source_;

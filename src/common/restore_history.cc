@@ -345,6 +345,19 @@ SourceBackups RestoreHistory::list_source_backups(
   return backups;
 }
 
+std::optional<SourceBackup> RestoreHistory::find_only_source(const wire::StoredOutcome& outcome) const {
+  const ClusterIdentity origin = get_origin_cluster(outcome, cluster_);
+  if (origin == cluster_) return std::nullopt;
+  std::set<SourceBackup> sources;
+  for (const RestoreEntry& entry : entries_) {
+    if (entry.restore.is_summary()) return std::nullopt;
+    // Release 0.2.0 identified a cluster by its id alone.
+    if (entry.source.id == origin.id && entry.restore.source_version() >= outcome.response().version())
+      sources.insert({entry.source, entry.restore.source_version()});
+  }
+  return sources.size() == 1 ? std::optional(*sources.begin()) : std::nullopt;
+}
+
 WriteState RestoreHistory::get_write_state(const wire::StoredOutcome& outcome, std::string_view key,
                                            std::optional<bool> is_delete) const {
   if (!is_delete && outcome.writes().has_delete() != outcome.writes().has_put_or_add())

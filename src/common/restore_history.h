@@ -86,6 +86,9 @@ class RestoreHistory {
   [[nodiscard]] SourceBackups list_source_backups(
       const std::string& keyspace, const std::function<bool(const v1::Restore&)>& is_selected) const;
 
+  // The backup of another cluster that brought the committed `outcome` here, if no other can have.
+  [[nodiscard]] std::optional<SourceBackup> find_only_source(const wire::StoredOutcome& outcome) const;
+
   // The state of the write to `key` by the committed transaction with `outcome`. Without `is_delete`, the
   // write may be of any kind that the transaction has.
   [[nodiscard]] WriteState get_write_state(const wire::StoredOutcome& outcome, std::string_view key,

@@ -274,6 +274,42 @@ TEST(ConcurrentRestoreTest, MomentWithinARestoreOfAnEarlierReleaseMarksNoOutcome
   EXPECT_EQ(upgraded.execution_count, 0);
 }
 
+// No version bounds the import of outcomes if a restore of release 0.2.0 was interrupted, or changed no
+// record. Resends a restored commit after a restore of another key to a moment before that import.
+Result<v1::CommitResponse> resend_after_unbounded_restore(bool is_interrupted,
+                                                          bool reruns_with_later_backup) {
+  RestoreModel source({"source", 1}, kFirstVersion);
+  const v1::CommitRequest request = make_put("payment", kKeys[0]);
+  EXPECT_TRUE(source.commit(request));
+  const auto backup = source.create_backup();
+  RestoreModel upgraded({"upgraded", 2}, 2 * kFirstVersion);
+  RestoreModel::Backup moment;
+  upgraded.interleave_read = [&] { moment = upgraded.create_backup(); };
+  upgraded.restore_backup(backup, kKeys[0]);
+  v1::Restore& restore = *upgraded.get_settings().mutable_restores(0);
+  restore.set_end_version(is_interrupted ? 0 : restore.begin_version());
+  if (is_interrupted)
+    upgraded.restore_backup(reruns_with_later_backup ? source.create_backup() : backup, kKeys[0]);
+  *moment.description.mutable_source_restores() = upgraded.get_settings().restores();
+  SteppedRestore(upgraded, moment, kKeys[1]).run_remaining_steps();
+  Result<v1::CommitResponse> resend = upgraded.commit(request);
+  EXPECT_EQ(upgraded.execution_count, 0);
+  return resend;
+}
+
+TEST(ConcurrentRestoreTest, MomentWithinAnUnboundedRestoreOfAnEarlierReleaseMarksNoOutcome) {
+  EXPECT_TRUE(resend_after_unbounded_restore(false, false));
+  EXPECT_TRUE(resend_after_unbounded_restore(true, false));
+}
+
+// Known issue B43.
+TEST(ConcurrentRestoreTest, UnboundedRestoreOfOneOfTwoBackupsIsExpectedToGetAResendRefused) {
+  const Result<v1::CommitResponse> resend = resend_after_unbounded_restore(true, true);
+  ASSERT_FALSE(resend) << "the bug is fixed: require the original outcome";
+  ASSERT_EQ(resend.error().code, ErrorCode::kFailedPrecondition);
+  GTEST_SKIP() << "expected failure: the resend of a commit that both backups contain is refused";
+}
+
 TEST(ConcurrentRestoreTest, BackupBeforeTheLastCallOfAnEarlierReleaseBringsItsRestore) {
   RestoreModel source({"source", 1}, kFirstVersion);
   const auto copy = source.create_copy();
