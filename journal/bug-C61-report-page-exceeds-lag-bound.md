@@ -9,4 +9,7 @@ Model-written. Found by a model that tested the clients. Not fixed.
 **Why it stays.** All pages of a scan must show one snapshot, so a scan that lasts over 5 minutes cannot also meet the bound on the lag.
 Aborting it would stop every long report, and `backup create`, which runs at report priority. Reporting the snapshot's age would change the meaning of `stalenessMs`, and leave the lag.
 
+**Attempt.** Each page was given the snapshot's current age, from the opener's monotonic clock and heartbeats. It worked on real processes, but was not merged:
+the lag stayed, and it broke the released promise that every page repeats `stalenessMs` (A12). A client gets the same age by adding the time since its first page.
+
 **Expected failure.** `ScanKnownIssueTest.LaterReportPageIsExpectedToLagByOverFiveMinutes`.
