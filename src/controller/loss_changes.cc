@@ -46,6 +46,18 @@ class CopyEvidence {
     return twinstore::get_last_full_epoch(map_.get_disk(disk), volume_);
   }
 
+  // The map does not describe the content of the copies during a salvage.
+  [[nodiscard]] bool has_unfinished_salvage() const {
+    return volume_.salvage_epoch() > volume_.activated_epoch();
+  }
+
+  // Whether a working disk is known to have a full copy of any epoch.
+  [[nodiscard]] bool has_full_copy() const {
+    return !has_unfinished_salvage() && std::ranges::any_of(get_copy_disks(volume_), [&](DiskId disk) {
+      return get_disk_state(disk) == CopyState::kWorking && get_last_full_epoch(disk) != 0;
+    });
+  }
+
   // Working disks whose earlier data may return.
   [[nodiscard]] const std::set<DiskId>& get_absent_disks() const { return absent_disks_; }
 
@@ -104,7 +116,8 @@ class CopyEvidence {
         fmt::format("{}, last served in epoch {}: {}", name, volume_.activated_epoch(), outcome));
     for (const DiskId disk : get_copy_disks(volume_)) {
       const Epoch epoch = get_last_full_epoch(disk);
-      const std::string content = epoch == 0 ? "no full copy" : fmt::format("in sync in epoch {}", epoch);
+      std::string content = epoch == 0 ? "no full copy" : fmt::format("in sync in epoch {}", epoch);
+      if (has_unfinished_salvage()) content = "in an unfinished salvage";
       response.add_evidence(fmt::format("  {}: {}, {}{}", map_.get_disk(disk).name(),
                                         kStateNames.at(static_cast<size_t>(get_disk_state(disk))),
                                         is_outvoted(volume_, disk) ? "outvoted by a scrub" : content,
@@ -188,7 +201,7 @@ wire::VolumeInfo make_salvaged_row(const ClusterMap& map, wire::VolumeInfo row, 
   const std::set<DiskId> copies = get_copy_disks(row);
   // The salvage ends in an epoch of its own, which no configuration has.
   const Epoch epoch = row.config().epoch() + 2;
-  const bool is_repeated = row.salvage_epoch() > row.activated_epoch();
+  const bool is_repeated = evidence.has_unfinished_salvage();
   if (!is_repeated) row.set_is_salvage_tail_complete(evidence.has_latest_writes(CopyState::kWorking));
   // The members of the lost configurations are unknown, so all of the last one's may be lost.
   if (row.forced_recovery_revision() != 0) row.clear_is_salvage_tail_complete();
@@ -224,13 +237,15 @@ Result<> add_salvage(const ClusterMap& map, const ClusterView& view, const wire:
   const std::string time = volume.forced_recovery_revision() != 0
                                ? "THE MAP REVISION THAT `controller recover` CONTINUED"
                                : format_utc_time(volume.degraded_since_seconds()) + " UTC";
-  const bool has_full_copy = evidence.get_last_full_epoch(disk) != 0;
+  const bool has_full_copy = evidence.has_full_copy();
+  const std::string reason =
+      evidence.has_unfinished_salvage() ? "no disk is known to have a full copy" : "no disk has a full copy";
   std::string loss = has_full_copy ? fmt::format("WRITES AFTER {} MAY BE LOST", time)
-                                   : "no disk has a full copy, so ALL ITS RECORDS MAY BE LOST";
+                                   : reason + ", so ALL ITS RECORDS MAY BE LOST";
   if (is_commit_log(volume.id())) {
     loss = fmt::format("{} MAY BE MISSING OR HALF APPLIED IN ANY VOLUME",
                        has_full_copy ? fmt::format("TRANSACTIONS AFTER {}", time)
-                                     : "no disk has a full copy, so THE TRANSACTIONS THAT IT STILL HELD");
+                                     : reason + ", so THE TRANSACTIONS THAT IT STILL HELD");
   }
   for (const DiskId copy : get_copy_disks(volume)) {
     if (is_outvoted(volume, copy) && evidence.get_disk_state(copy) == CopyState::kWorking)
@@ -374,7 +389,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     if (volume == nullptr) return make_error(ErrorCode::kNotFound, "there is no volume {}", id);
     const CopyEvidence evidence(map, view, placement, *volume);
     // The operator may choose another disk if the first choice cannot be used.
-    const bool is_salvaging = volume->salvage_epoch() > volume->activated_epoch() && !request.disk().empty();
+    const bool is_salvaging = evidence.has_unfinished_salvage() && !request.disk().empty();
     if (evidence.has_in_sync_member() || (evidence.is_covered(CopyState::kWorking) && !is_salvaging))
       return make_error(ErrorCode::kFailedPrecondition, "refused: volume {} has a working current copy", id);
     if (const DiskId disk = evidence.find_returning_disk(); disk != 0) {

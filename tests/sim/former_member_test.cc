@@ -41,6 +41,21 @@ class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface
     if (GetParam() == Outage::kPartition) get_network().remove_fault(partition_);
   }
 
+  void declare_members_lost() {
+    for (const DiskId disk : failed_disks_) ASSERT_TRUE(declare_disk_lost(disk));
+    // The invariants do not allow for a salvage.
+    ASSERT_EQ(get_scenario().get_world().get_violation(), std::nullopt);
+    get_scenario().get_world().ignore_violations();
+  }
+
+  std::vector<std::string> list_disks_without_copy() {
+    std::vector<std::string> names;
+    for (const auto& [id, disk] : get_cluster().get_map().get_disks()) {
+      if (id != former_member_ && !failed_disks_.contains(id)) names.push_back(disk.name());
+    }
+    return names;
+  }
+
   bool has_former_copy() {
     return get_cluster().get_disk(former_member_).get_visible_cells().find_volume(1) != nullptr;
   }
@@ -52,10 +67,7 @@ class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface
 
 TEST_P(FormerMemberTest, SalvageUsesUnlistedCopy) {
   const std::string failure_time = format_utc_time(get_volume().degraded_since_seconds());
-  for (const DiskId disk : failed_disks_) ASSERT_TRUE(declare_disk_lost(disk));
-  // The invariants do not allow for a salvage.
-  ASSERT_EQ(get_scenario().get_world().get_violation(), std::nullopt);
-  get_scenario().get_world().ignore_violations();
+  declare_members_lost();
   const Result<v1::ChangeResponse> response = accept_loss();
   ASSERT_TRUE(response) << response.error().message;
   EXPECT_THAT(response->evidence(0), testing::HasSubstr("WRITES AFTER"));
@@ -68,6 +80,27 @@ TEST_P(FormerMemberTest, UnlistedCopyIsDeletedOnlyAfterAMemberReturns) {
   EXPECT_TRUE(has_former_copy());
   for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).heal();
   EXPECT_TRUE(wait_until([&] { return !has_former_copy(); }));
+}
+
+TEST_P(FormerMemberTest, EvidenceCountsAFullCopyOutsideTheSalvageDisk) {
+  declare_members_lost();
+  EXPECT_THAT(accept_loss(list_disks_without_copy().at(0)).value().evidence(0),
+              testing::HasSubstr("WRITES AFTER"));
+  EXPECT_EQ(read_value().text(), "old");
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
+}
+
+TEST_P(FormerMemberTest, EvidenceDoesNotCountAnUnfinishedSalvageAsAFullCopy) {
+  declare_members_lost();
+  drop_messages(Message::kSeal);
+  const std::vector<std::string> names = list_disks_without_copy();
+  ASSERT_TRUE(accept_loss(names.at(0)));
+  run_for(1s);
+  const v1::ChangeResponse response = accept_loss(names.at(1)).value();
+  EXPECT_THAT(response.evidence(0), testing::HasSubstr("no disk is known to have a full copy, so ALL"));
+  EXPECT_THAT(response.evidence(),
+              testing::Contains("  " + names.at(0) + ": working, in an unfinished salvage"));
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
 }
 
 INSTANTIATE_TEST_SUITE_P(Outages, FormerMemberTest,

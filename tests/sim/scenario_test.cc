@@ -110,10 +110,11 @@ bool ScenarioTest::declare_disk_lost(DiskId disk) {
       .has_value();
 }
 
-Result<v1::ChangeResponse> ScenarioTest::accept_loss() {
+Result<v1::ChangeResponse> ScenarioTest::accept_loss(const std::string& disk_name) {
   Client& client = get_cluster().add_client(kNorth);
   v1::AcceptLossRequest request;
   request.add_volumes(1);
+  request.set_disk(disk_name);
   const auto send_request = [&] {
     return get_scenario().wait_for_call<v1::ChangeResponse>(
         [&](auto done) { client.call_admin<v1::ChangeResponse>("AcceptLoss", request, {}, done); });

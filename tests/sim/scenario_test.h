@@ -74,8 +74,8 @@ class ScenarioTest : public testing::Test {
   void restart(const std::vector<PeerId>& peers);
   // For a disk that is up, this concerns the data that it lost when it was emptied, damaged or rolled back.
   [[nodiscard]] bool declare_disk_lost(DiskId disk);
-  // For volume 1.
-  Result<v1::ChangeResponse> accept_loss();
+  // For volume 1. Empty `disk_name` lets the controller choose the salvage disk.
+  Result<v1::ChangeResponse> accept_loss(const std::string& disk_name = "");
   // Counts the messages sent from now on that `selector` accepts.
   std::shared_ptr<const int> count_messages(std::function<bool(const Message&)> selector);
 
