@@ -8,10 +8,11 @@ Model-written. Found by a model that tested the operator's tools.
 
 **Fix.** A node retains an unlisted copy of a record volume while the map shows no in-sync member on a disk that is up, and reports it in `DiskReport.unlisted_copies`. `accept-loss` lists those copies as stale, so the salvage reads them, and its evidence dates the possible loss from the oldest full one. Ordinary recovery does not use them. Unlisted copies of commit logs are still deleted, because their records may have been released.
 
-After a partition, a node replays the revisions that it missed, and the volume is healthy in the one that drops its copy. A disk that is not up in that revision therefore defers the deletion by 2 s.
+The first fix decided from the map alone, with a delay of 2 s for a node that replays missed revisions. On real processes the copy was still deleted when the node started just after the members were killed, or after a blackout from which they did not return.
+A node now also needs a heartbeat echo from a member's node, which must have no later map and must not list the member's disk in `unavailable_disks`. The heartbeat must be under 1 s old and, for a returning disk, sent after its return.
 
-**Limits.** The node decides from its map. It still deletes the copy if it returns before the controller has registered the members' failure, or if its replay stops for over 2 s between the two revisions. By reading, a salvage cannot use a copy whose epoch a more recent working copy has pruned from its lineage, which keeps at least 128 epochs.
+**Limits.** A full disk must free space at once, so it accepts a heartbeat from the second before its return. By reading, a salvage cannot use a copy whose epoch a more recent working copy has pruned from its lineage, which keeps at least 128 epochs.
 
-**Cost.** A retained copy takes space until the volume has a working member. A slow or suspended disk frees a dropped copy about 2 s later. After such a salvage, the volume counts as degraded since the stated time.
+**Cost.** A retained copy takes space until the volume has a working member. A returning, slow or suspended disk frees a dropped copy about 0.3 s later. Heartbeats have one more field, which is normally empty. After such a salvage, the volume counts as degraded since the stated time.
 
-**Tests.** `FormerMemberTest`, for a disk failure, a power loss and a partition.
+**Tests.** `FormerMemberTest`, for a disk failure, a power loss and a partition. `UnregisteredFailureTest.CopyIsRetained*` fail with the first fix alone.

@@ -161,6 +161,13 @@ std::map<DiskId, DiskHealth> DiskSet::get_healths() const {
   return healths;
 }
 
+void DiskSet::fill_heartbeat(wire::Heartbeat& heartbeat) const {
+  for (const auto& [id, slot] : slots_) {
+    if (!slot.is_attached || slot.opened.store->get_health().stall >= timing_.suspicion_timeout)
+      heartbeat.add_unavailable_disks(id);
+  }
+}
+
 void DiskSet::fill_report(wire::NodeReport& report) const {
   for (const auto& [id, slot] : slots_) {
     wire::DiskReport& disk = *report.add_disks();

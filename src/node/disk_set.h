@@ -30,6 +30,7 @@ class DiskSet {
   // Returns true if the controllers need a report now: a disk has failed or has begun to stall.
   bool tick(Listener& listener);
   void fill_report(wire::NodeReport& report) const;
+  void fill_heartbeat(wire::Heartbeat& heartbeat) const;
   // Adds DiskReport.usage to the disks that fill_report() listed.
   void add_usage(wire::NodeReport& report) const;
   // Of the attached disks.

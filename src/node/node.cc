@@ -279,6 +279,7 @@ void Node::send_heartbeats() {
   heartbeat.set_timestamp(clock_.generate_timestamp());
   heartbeat.set_wall_micros(runtime_.get_wall_micros());
   *heartbeat.mutable_load() = load_.get_own_load();
+  disks_.fill_heartbeat(heartbeat);
   pacer_.fill_heartbeat(heartbeat);
   scrubber_.fill_heartbeat(heartbeat);
   heartbeat.set_is_link_delayed(link_delay_.detect_delay());

@@ -9,9 +9,8 @@
 namespace twinstore {
 namespace {
 
-// After a partition a node replays the map revisions that it missed. The members of the revision that drops
-// its copy may have failed since, so a disk that is not up in that revision waits for the later ones.
-constexpr Duration kDeletionDelay = 2s;
+// A node deletes an unlisted copy only if a member's node has echoed a heartbeat within this period.
+constexpr Duration kMaxConfirmationAge = 1s;
 
 HostedRecordVolume* as_record_volume(VolumeId volume, HostedVolume* copy) {
   return is_commit_log(volume) ? nullptr : static_cast<HostedRecordVolume*>(copy);
@@ -30,14 +29,6 @@ bool has_lasting_work(HostedVolume& copy) {
   if (!replication.is_owner()) return !replication.is_in_sync();
   return is_commit_log(get_volume(copy)) || !copy.is_serving() || replication.make_report() ||
          count_blocked_transactions(copy) > 0;
-}
-
-bool has_working_copy(const ClusterMap& map, const wire::VolumeInfo& volume) {
-  return std::ranges::any_of(volume.config().members(), [&](const wire::Member& member) {
-    const wire::DiskInfo& disk = map.get_disk(member.disk());
-    return is_usable_copy(volume, member) && disk.state() == wire::DISK_STATE_UP &&
-           disk.incarnation() == member.incarnation();
-  });
 }
 
 wire::DiskInventory::Copy make_inventory_entry(HostedVolume& copy) {
@@ -59,7 +50,6 @@ void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) 
   for (const StoredVolume& stored : volumes) {
     if (context_.map.find_volume(stored.id) != nullptr) {
       add_copy(disk, stored);
-      // A full disk may stay open only if it frees space at once, so kDeletionDelay does not apply.
       unlisted_copies_[{stored.id, disk.id}] = context_.runtime.now();
     } else {
       unknown_volumes_[disk.id].emplace(stored.id, stored);
@@ -97,20 +87,34 @@ void VolumeHost::remove_copy(VolumeId volume, DiskId disk) {
   unlisted_copies_.erase({volume, disk});
 }
 
+bool VolumeHost::has_confirmed_copy(VolumeId volume, Time min_confirmation_time) const {
+  const wire::VolumeInfo& row = context_.map.get_volume(volume);
+  const Time min_send_time = std::max(min_confirmation_time, context_.runtime.now() - kMaxConfirmationAge);
+  return std::ranges::any_of(row.config().members(), [&](const wire::Member& member) {
+    const wire::DiskInfo& disk = context_.map.get_disk(member.disk());
+    if (!is_usable_copy(row, member) || disk.state() != wire::DISK_STATE_UP ||
+        disk.incarnation() != member.incarnation()) {
+      return false;
+    }
+    return disk.node() == context_.node ? disks_.contains(disk.id())
+                                        : context_.leases.is_disk_confirmed(disk, min_send_time);
+  });
+}
+
 bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
   const wire::DiskInfo& row = context_.map.get_disk(disk);
-  const Time now = context_.runtime.now();
-  const Time deletion_time =
+  const Time min_confirmation_time =
       unlisted_copies_
-          .try_emplace({volume, disk}, row.state() == wire::DISK_STATE_UP ? now : now + kDeletionDelay)
+          .try_emplace({volume, disk},
+                       row.state() == wire::DISK_STATE_UP ? Time::min() : context_.runtime.now())
           .first->second;
   // The merge of the outline may request the disk's inventory again.
   if (map_follower_.find_unmerged_outline() != nullptr || row.inventory_revision() != 0) return false;
   // A former copy of a commit log holds records that were released since, which must not apply again.
+  // A full disk may stay open only if it frees space at once, so it waits for no new heartbeat.
   if (!is_commit_log(volume) &&
-      (now < deletion_time || !has_working_copy(context_.map, context_.map.get_volume(volume)))) {
+      !has_confirmed_copy(volume, row.is_full() ? Time::min() : min_confirmation_time))
     return false;
-  }
   TWINSTORE_PROBE("node.remove_copy");
   disks_.at(disk).store.remove_volume(volume);
   remove_copy(volume, disk);
@@ -325,7 +329,7 @@ void VolumeHost::fill_report(wire::NodeReport& report) {
   for (wire::DiskReport& disk : *report.mutable_disks()) {
     if (disks_.contains(disk.id()) && context_.map.get_disk(disk.id()).inventory_revision() != 0)
       fill_inventory(disk.id(), *disk.mutable_inventory());
-    for (const auto& [key, deletion_time] : unlisted_copies_) {
+    for (const auto& [key, min_confirmation_time] : unlisted_copies_) {
       if (key.second == disk.id() && !is_commit_log(key.first))
         *disk.add_unlisted_copies() = make_inventory_entry(*all_copies_.at(key));
     }

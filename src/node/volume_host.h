@@ -44,6 +44,10 @@ class VolumeHost final : public DiskSet::Listener {
   void add_copy(const LocalDisk& disk, const StoredVolume& stored);
   void remove_copy(VolumeId volume, DiskId disk);
   void apply_volume(VolumeId volume);
+  // Whether an in-sync member is up in the map, and its node has confirmed that since
+  // `min_confirmation_time`. The map alone lacks recent failures, and is outdated while this node replays
+  // missed revisions.
+  [[nodiscard]] bool has_confirmed_copy(VolumeId volume, Time min_confirmation_time) const;
   // For a copy that the map does not list. Returns false if it is retained.
   bool try_delete_copy(VolumeId volume, DiskId disk);
   // Lets new owners serve when a former owner's lease expires, not at the next tick.
@@ -65,7 +69,7 @@ class VolumeHost final : public DiskSet::Listener {
   absl::flat_hash_map<VolumeId, absl::InlinedVector<HostedVolume*, 1>> copies_;
   // The same copies, for visiting them all.
   std::map<std::pair<VolumeId, DiskId>, std::unique_ptr<HostedVolume>> all_copies_;
-  // Those that the map does not list, each with the earliest time of its deletion.
+  // Those that the map does not list, each with its `min_confirmation_time`.
   std::map<std::pair<VolumeId, DiskId>, Time> unlisted_copies_;
   // Stored volumes that a forced recovery has dropped from the map. Their data stays until a map outline
   // restores them, or a new volume with the same id gets a copy on that disk.

@@ -109,8 +109,10 @@ void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time 
   // A peer that answers, but lets this node neither read nor write, must be evicted like a silent one.
   if (!peer.is_data_lane_stalled && now - peer.late_since.value_or(now) < kMaxLatePeriod)
     peer.reachable_until = std::max(peer.reachable_until, request_time + timing_.suspicion_timeout);
-  if (heartbeat.map_revision() <= map_.get_revision())
-    peer.confirmed_time = std::max(peer.confirmed_time, request_time);
+  if (heartbeat.map_revision() <= map_.get_revision() && request_time >= peer.confirmed_time) {
+    peer.confirmed_time = request_time;
+    peer.unavailable_disks.assign(heartbeat.unavailable_disks().begin(), heartbeat.unavailable_disks().end());
+  }
   peer.round_trip_time = std::max(0ns, now - request_time - heartbeat.echo_delay_us() * 1us);
   peer.round_trip_samples[peer.echo_count++ % kRoundTripSampleCount] = peer.round_trip_time;
   if (heartbeat.map_revision() <= map_.get_revision())
@@ -215,6 +217,12 @@ bool LeaseTable::has_excluded_verdicts(NodeId node, Duration period) const {
   const auto found = peers_.find(node);
   return node == node_ ||
          (found != peers_.end() && runtime_.now() - period < found->second.verdict_exclusion_time);
+}
+
+bool LeaseTable::is_disk_confirmed(const wire::DiskInfo& disk, Time min_send_time) const {
+  const auto found = peers_.find(disk.node());
+  return found != peers_.end() && found->second.confirmed_time >= min_send_time &&
+         std::ranges::count(found->second.unavailable_disks, disk.id()) == 0;
 }
 
 Duration LeaseTable::get_unreachable_duration(NodeId node) const {

@@ -54,6 +54,10 @@ class LeaseTable {
   // node.
   [[nodiscard]] bool has_excluded_verdicts(NodeId node, Duration period) const;
 
+  // Whether another node's `disk` was available, and that node had no later map, when it last echoed a
+  // heartbeat that was sent at or after `min_send_time`.
+  [[nodiscard]] bool is_disk_confirmed(const wire::DiskInfo& disk, Time min_send_time) const;
+
   // How long `node` has been unreachable; zero while it is reachable.
   [[nodiscard]] Duration get_unreachable_duration(NodeId node) const;
   // The nodes with which no heartbeat round trip completed within `timeout`.
@@ -92,6 +96,8 @@ class LeaseTable {
     Time confirmed_time = Time::min();
     // This node's latest timestamp that the peer had observed while its map was no later than this node's.
     Timestamp confirmed_timestamp = 0;
+    // From the echo of `confirmed_time`.
+    std::vector<DiskId> unavailable_disks;
     // See has_excluded_verdicts().
     Time verdict_exclusion_time = Time::min();
     Revision applied_revision = 0;

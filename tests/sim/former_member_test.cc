@@ -12,6 +12,14 @@ enum class Outage : uint8_t { kDiskFailure, kPowerLoss, kPartition };
 class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface<Outage> {
  protected:
   void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(replace_former_member());
+    for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).fail();
+    run_for(3s);
+    end_outage();
+    wait_for_former_member();
+  }
+
+  void replace_former_member() {
     start_cluster({.copies_per_site = 1, .scrub_interval = 24h});
     ASSERT_TRUE(put_text("old"));
     run_for(3s);
@@ -21,9 +29,9 @@ class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface
         [&] { return !get_copy_disks(get_volume()).contains(former_member_); }, kRecoveryTimeout));
     run_for(5s);
     failed_disks_ = get_copy_disks(get_volume());
-    for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).fail();
-    run_for(3s);
-    end_outage();
+  }
+
+  void wait_for_former_member() {
     ASSERT_TRUE(wait_until(
         [&] { return get_cluster().get_map().get_disk(former_member_).state() == wire::DISK_STATE_UP; }));
     run_for(10s);
@@ -105,6 +113,42 @@ TEST_P(FormerMemberTest, EvidenceDoesNotCountAnUnfinishedSalvageAsAFullCopy) {
 
 INSTANTIATE_TEST_SUITE_P(Outages, FormerMemberTest,
                          testing::Values(Outage::kDiskFailure, Outage::kPowerLoss, Outage::kPartition));
+
+// The map still shows the members as up when the former member returns.
+class UnregisteredFailureTest : public FormerMemberTest {
+ protected:
+  void SetUp() override { replace_former_member(); }
+
+  // Runs `fail_members` while the revision that registers the former member is on its way to that node.
+  void expect_copy_is_retained(const std::function<void()>& fail_members) {
+    const FaultId updates = hold_messages(Message::kMapUpdate, {former_member_});
+    end_outage();
+    ASSERT_TRUE(wait_until(
+        [&] { return get_cluster().get_map().get_disk(former_member_).state() == wire::DISK_STATE_UP; }));
+    fail_members();
+    get_network().remove_fault(updates);
+    run_for(10s);
+    EXPECT_TRUE(has_former_copy());
+  }
+};
+
+TEST_P(UnregisteredFailureTest, CopyIsRetainedIfTheMembersLosePower) {
+  expect_copy_is_retained([&] { cut_power({failed_disks_.begin(), failed_disks_.end()}); });
+}
+
+TEST_P(UnregisteredFailureTest, CopyIsRetainedIfTheMembersFailWithoutAController) {
+  std::vector<PeerId> controllers = get_cluster().list_peers();
+  std::erase_if(controllers, [](PeerId peer) { return !is_controller(peer); });
+  expect_copy_is_retained([&] {
+    run_for(100ms);
+    cut_power(controllers);
+    for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).fail();
+    run_for(1s);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, UnregisteredFailureTest,
+                         testing::Values(Outage::kDiskFailure, Outage::kPartition));
 
 }  // namespace
 }  // namespace twinstore::sim
