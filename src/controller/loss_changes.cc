@@ -154,25 +154,41 @@ Result<AdminChange> check_confirmation(AdminChange change, const auto& request) 
                     quote_text(request.confirmation_code()));
 }
 
+// Fails if a salvage of `volume` would omit a copy that is not declared lost.
+Result<> check_copies_are_available(const ClusterMap& map, const ClusterView& view,
+                                    const wire::VolumeInfo& volume, const CopyEvidence& evidence) {
+  DiskId returning_disk = evidence.find_returning_disk();
+  for (const DiskId disk : list_unlisted_copy_disks(map, view, volume)) {
+    if (returning_disk == 0 && view.disks[disk].condition < DiskCondition::kSuspect) returning_disk = disk;
+  }
+  if (returning_disk != 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "refused: disk {} may return with data of volume {}; bring it back or declare it lost",
+                      map.get_disk(returning_disk).name(), volume.id());
+  }
+  for (const auto& [id, disk] : map.get_disks()) {
+    if (view.disks[id].condition >= DiskCondition::kSuspect && !has_reported_copies(view, disk, volume)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "refused: disk {} has not reported its copies yet; repeat the command", disk.name());
+    }
+  }
+  return {};
+}
+
 // Returns `row` with the copies that former members have retained as stale copies.
 wire::VolumeInfo add_unlisted_copies(const ClusterMap& map, const ClusterView& view, wire::VolumeInfo row) {
   const std::set<DiskId> listed_disks = get_copy_disks(row);
   for (const auto& [id, disk] : map.get_disks()) {
-    const DiskView& state = view.disks[id];
-    if (listed_disks.contains(id) || state.condition < DiskCondition::kSuspect || state.report == nullptr ||
-        state.report->incarnation() != disk.incarnation()) {
+    const wire::DiskInventory::Copy* copy = find_unlisted_copy(view, disk, row);
+    if (copy == nullptr || listed_disks.contains(id) || view.disks[id].condition < DiskCondition::kSuspect)
       continue;
-    }
-    for (const wire::DiskInventory::Copy& copy : state.report->unlisted_copies()) {
-      if (copy.volume() != row.id()) continue;
-      wire::StaleCopy& stale = *row.add_stale();
-      stale.set_disk(id);
-      if (!copy.is_full()) continue;
-      stale.set_last_full_epoch(copy.last_epoch());
-      // The evidence states this time as the start of the possible loss.
-      const uint64_t start_micros = std::max(copy.min_later_version(), map.get_settings().creation_micros());
-      row.set_degraded_since_seconds(std::min(row.degraded_since_seconds(), start_micros / 1'000'000));
-    }
+    wire::StaleCopy& stale = *row.add_stale();
+    stale.set_disk(id);
+    if (!copy->is_full()) continue;
+    stale.set_last_full_epoch(copy->last_epoch());
+    // The evidence states this time as the start of the possible loss.
+    const uint64_t start_micros = std::max(copy->min_later_version(), map.get_settings().creation_micros());
+    row.set_degraded_since_seconds(std::min(row.degraded_since_seconds(), start_micros / 1'000'000));
   }
   return row;
 }
@@ -392,12 +408,8 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     const bool is_salvaging = evidence.has_unfinished_salvage() && !request.disk().empty();
     if (evidence.has_in_sync_member() || (evidence.is_covered(CopyState::kWorking) && !is_salvaging))
       return make_error(ErrorCode::kFailedPrecondition, "refused: volume {} has a working current copy", id);
-    if (const DiskId disk = evidence.find_returning_disk(); disk != 0) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "refused: disk {} may return with data of volume {}; bring it back or declare it lost",
-          map.get_disk(disk).name(), id);
-    }
+    if (auto checked = check_copies_are_available(map, view, *volume, evidence); !checked)
+      return tl::unexpected(checked.error());
     const wire::VolumeInfo row = add_unlisted_copies(map, view, *volume);
     const CopyEvidence row_evidence(map, view, placement, row);
     if (auto added = add_salvage(map, view, row, row_evidence, request.disk(), change); !added)

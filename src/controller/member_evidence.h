@@ -12,4 +12,15 @@ const wire::DiskInfo& get_next_row(const ClusterMap& map, const ClusterView& vie
 // Predicts from the nodes' reports what a recovery would find for `config`.
 EvidenceTally tally_members(const ClusterMap& map, const ClusterView& view, const wire::VolumeConfig& config);
 
+// Whether the current report of `disk` would show an unlisted copy of `volume`.
+bool has_reported_copies(const ClusterView& view, const wire::DiskInfo& disk, const wire::VolumeInfo& volume);
+
+// Null unless the current report of `disk` has one.
+const wire::DiskInventory::Copy* find_unlisted_copy(const ClusterView& view, const wire::DiskInfo& disk,
+                                                    const wire::VolumeInfo& volume);
+
+// The disks that are not declared lost, and whose last report had an unlisted copy of `volume`.
+std::vector<DiskId> list_unlisted_copy_disks(const ClusterMap& map, const ClusterView& view,
+                                             const wire::VolumeInfo& volume);
+
 }  // namespace twinstore

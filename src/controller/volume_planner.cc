@@ -287,6 +287,14 @@ void record_scrub(RowEditor& row, const wire::VolumeReport* report) {
     *row.edit().mutable_last_scrub() = report->scrub();
 }
 
+void record_unlisted_copies(const PlanContext& context, RowEditor& row, bool is_degraded) {
+  std::vector<DiskId> disks;
+  if (is_degraded && list_working_in_sync_disks(context, row.get()).empty())
+    disks = list_unlisted_copy_disks(context.map, context.view, row.get());
+  if (!std::ranges::equal(disks, row.get().unlisted_copy_disks()))
+    row.edit().mutable_unlisted_copy_disks()->Assign(disks.begin(), disks.end());
+}
+
 void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport* report) {
   const wire::VolumeInfo& volume = row.get();
   CopyList copies = list_copies(context, volume, report);
@@ -361,6 +369,7 @@ std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::Vo
     row.edit().set_degraded_since_seconds(is_degraded ? std::max<uint64_t>(1, context.wall_micros / 1'000'000)
                                                       : 0);
   }
+  record_unlisted_copies(context, row, is_degraded);
   return row.take_change();
 }
 

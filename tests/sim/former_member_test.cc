@@ -111,6 +111,31 @@ TEST_P(FormerMemberTest, EvidenceDoesNotCountAnUnfinishedSalvageAsAFullCopy) {
   for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
 }
 
+TEST_P(FormerMemberTest, AcceptLossWaitsForARetainedCopyWhoseNodeIsDown) {
+  declare_members_lost();
+  cut_power({former_member_});
+  run_for(3s);
+  const Result<v1::ChangeResponse> response = accept_loss();
+  ASSERT_FALSE(response) << response->evidence(0);
+  EXPECT_THAT(response.error().message,
+              testing::HasSubstr(get_cluster().get_map().get_disk(former_member_).name() + " may return"));
+  get_cluster().start(former_member_);
+  // These attempts also cover the time between the disk's registration and its next report.
+  for (int attempt = 0; attempt < 1000 && !accept_loss(); ++attempt) run_for(5ms);
+  EXPECT_EQ(read_value().text(), "old");
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
+}
+
+TEST_P(FormerMemberTest, AcceptLossOmitsARetainedCopyThatIsDeclaredLost) {
+  cut_power({former_member_});
+  run_for(3s);
+  failed_disks_.insert(former_member_);
+  declare_members_lost();
+  EXPECT_THAT(accept_loss().value().evidence(0), testing::HasSubstr("no disk has a full copy, so ALL"));
+  end_without_recovery();
+  drop_messages(Message::kSeal);
+}
+
 INSTANTIATE_TEST_SUITE_P(Outages, FormerMemberTest,
                          testing::Values(Outage::kDiskFailure, Outage::kPowerLoss, Outage::kPartition));
 
@@ -145,6 +170,24 @@ TEST_P(UnregisteredFailureTest, CopyIsRetainedIfTheMembersFailWithoutAController
     for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).fail();
     run_for(1s);
   });
+}
+
+TEST_P(UnregisteredFailureTest, AcceptLossWaitsForTheReportOfAReturnedDisk) {
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).fail();
+  run_for(3s);
+  declare_members_lost();
+  const FaultId updates = hold_messages(Message::kMapUpdate, {former_member_});
+  end_outage();
+  ASSERT_TRUE(wait_until(
+      [&] { return get_cluster().get_map().get_disk(former_member_).state() == wire::DISK_STATE_UP; }));
+  const Result<v1::ChangeResponse> response = accept_loss();
+  ASSERT_FALSE(response) << response->evidence(0);
+  EXPECT_THAT(response.error().message, testing::HasSubstr("has not reported its copies"));
+  get_network().remove_fault(updates);
+  wait_for_former_member();
+  ASSERT_TRUE(accept_loss());
+  EXPECT_EQ(read_value().text(), "old");
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
 }
 
 INSTANTIATE_TEST_SUITE_P(Outages, UnregisteredFailureTest,
