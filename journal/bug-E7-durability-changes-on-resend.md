@@ -19,5 +19,9 @@ Both are in the log's lineage, which every later owner inherits. The two sites' 
 **Cost.** One more sync in each commit's latency, and up to twice the syncs on a commit log's disks. For each entry, every member gets a notice, sends a second acknowledgement and writes its lineage, about 1.5 KB after 128 epochs.
 Segment compaction drops the replaced lineages.
 
-**What remains.** A model that tested the fix found that a lineage of 0.2.0 has no `two_site_version`. If the first epoch after the upgrade is in one site, all unreleased records count as single-site:
-6 to 19 of the last 500 resends were weaker. No fix was attempted. `known/upgrade_weakens_durability` shows it.
+**After an upgrade.** A model that tested the fix found that a lineage of 0.2.0 has no `two_site_version`. If the first epoch after the upgrade was in one site, all unreleased records counted as single-site:
+6 to 19 of the last 500 resends were weaker. The first owner now infers the version from the entries that it knows to be committed, if the last entry's epoch had both sites.
+`DurabilityAfterUpgrade.L10ResendRepeatsTwoSitesForARecordThatIsKnownToBeCommitted` fails without that.
+
+**What remains.** A record beyond the commit index that 0.2.0 stored still counts as single-site. The site has the same disks whether the other site synced that record or not, so `TWO_SITES` could be false (`L10LastRecordThatTheOtherSiteLacksSaysTwoDiskGroups`).
+`L10ResendRepeatsTwoSitesForTheLastRecord` is the expected failure.

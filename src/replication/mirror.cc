@@ -30,6 +30,23 @@ uint64_t compute_max_version(const Replica& replica, LogIndex last_index) {
   return max_version;
 }
 
+// The two_site_version of a lineage of 0.2.0, which has none: the highest version that is known to be
+// committed, if both sites had all committed records in the epoch of the last entry. Otherwise 0.
+uint64_t infer_two_site_version(const ClusterMap& map, const Replica& replica) {
+  const auto& configs = map.get_volume(replica.get_volume()).history();
+  const auto config =
+      std::ranges::find(configs, get_epoch_at(replica.get_lineage(), replica.get_contiguous_index()),
+                        &wire::VolumeConfig::epoch);
+  if (config == configs.end() || config->has_single_site_writes() ||
+      get_write_durability(map, *config) != v1::DURABILITY_TWO_SITES) {
+    return 0;
+  }
+  LogIndex commit_index = 0;
+  for (const LogEntry& entry : replica.get_unapplied())
+    commit_index = std::max(commit_index, decode_entry_body(*entry.payload).commit_index);
+  return compute_max_version(replica, commit_index);
+}
+
 // Discards the records that a sole in-sync member lacked, and so its snapshots (L17). Empty if there is none.
 std::string make_discard_command(const wire::VolumeInfo& volume, Replica& replica) {
   const StateMachine& state = replica.get_state_machine();
@@ -59,7 +76,11 @@ void Mirror::start_epoch() {
                                          config_.epoch(), get_epoch_nonce(config_));
   const auto in_sync_count = std::ranges::count_if(config_.members(), &wire::Member::is_in_sync);
   if (in_sync_count == std::ssize(get_copy_disks(volume))) prune_lineage(lineage, get_commit_index());
-  if (is_commit_log(replica_.get_volume())) update_durability_history(*lineage.mutable_durability());
+  if (is_commit_log(replica_.get_volume())) {
+    if (!lineage.has_durability())
+      lineage.mutable_durability()->set_two_site_version(infer_two_site_version(context_.map, replica_));
+    update_durability_history(*lineage.mutable_durability());
+  }
   replica_.adopt_lineage(std::move(lineage));
   // Every member syncs the lineage before the epoch start.
   local_synced_version_ = synced_two_site_version_ = replica_.get_two_site_version();

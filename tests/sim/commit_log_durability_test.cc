@@ -121,6 +121,76 @@ TEST_P(DurabilityAfterBlackout, L10ResendRepeatsTwoSitesIfOnlyOneSiteRestarts) {
 
 INSTANTIATE_TEST_SUITE_P(Sites, DurabilityAfterBlackout, testing::Values(kNorth, kSouth));
 
+// The parameter is the site that starts first after an upgrade from 0.2.0.
+class DurabilityAfterUpgrade : public DurabilityAfterBlackout {
+ protected:
+  void SetUp() override {
+    DurabilityAfterBlackout::SetUp();
+    faults.push_back(drop_messages(Message::kDecision));
+  }
+
+  void commit_in_both_sites(const v1::CommitRequest& request) {
+    ASSERT_EQ(wait_for_commit(start_commit(request, coordinator)).value().durability(),
+              v1::DURABILITY_TWO_SITES);
+  }
+
+  // A lineage of 0.2.0 has no durability history.
+  v1::Durability resend_after_upgrade(const v1::CommitRequest& request, SiteId site) {
+    cut_power(get_cluster().list_nodes());
+    for (const FaultId fault : faults) get_network().remove_fault(fault);
+    run_for(5s);
+    for (const DiskId disk : get_cluster().list_nodes()) {
+      DiskImage image = get_cluster().get_disk(disk).get_image();
+      for (auto& [volume, log] : image.logs) {
+        if (get_cluster().get_map().find_volume(volume) == nullptr) continue;
+        wire::Lineage lineage;
+        EXPECT_TRUE(lineage.ParseFromString(log.metadata));
+        lineage.clear_durability();
+        log.metadata = lineage.SerializeAsString();
+      }
+      get_cluster().get_disk(disk).restore_image(image);
+    }
+    restart(get_cluster().list_nodes(site));
+    return get_scenario().commit(request, kRecoveryTimeout).value().durability();
+  }
+
+  std::vector<FaultId> faults;
+};
+
+TEST_P(DurabilityAfterUpgrade, L10ResendRepeatsTwoSitesForARecordThatIsKnownToBeCommitted) {
+  commit_in_both_sites(make_insert("first"));
+  commit_in_both_sites(make_insert("second", "north/y"));
+  EXPECT_EQ(resend_after_upgrade(make_insert("first"), GetParam()), v1::DURABILITY_TWO_SITES);
+}
+
+TEST_P(DurabilityAfterUpgrade, L10RecordThatOneSiteCommittedSaysTwoDiskGroups) {
+  const std::vector<NodeId> other_nodes = get_cluster().list_nodes(1 - GetParam());
+  const NodeId node = get_cluster().list_nodes(GetParam()).front();
+  faults.push_back(drop_messages(Message::kAppend, other_nodes));
+  const PendingCommit pending = start_commit(make_insert("first"), node, 10s);
+  run_for(100ms);
+  cut_power(other_nodes);
+  ASSERT_EQ(wait_for_commit(pending).value().durability(), v1::DURABILITY_TWO_DISK_GROUPS);
+  ASSERT_TRUE(commit_at(node, make_insert("second", "north/y")));
+  EXPECT_EQ(resend_after_upgrade(make_insert("first"), GetParam()), v1::DURABILITY_TWO_DISK_GROUPS);
+}
+
+TEST_P(DurabilityAfterUpgrade, L10LastRecordThatTheOtherSiteLacksSaysTwoDiskGroups) {
+  faults.push_back(drop_messages(Message::kAppend, get_cluster().list_nodes(1 - GetParam())));
+  start_commit(make_insert("first"), get_cluster().list_nodes(GetParam()).front());
+  run_for(100ms);
+  EXPECT_EQ(resend_after_upgrade(make_insert("first"), GetParam()), v1::DURABILITY_TWO_DISK_GROUPS);
+}
+
+// Known issue E7. The site's disks cannot distinguish this case from the previous test's.
+TEST_P(DurabilityAfterUpgrade, L10ResendRepeatsTwoSitesForTheLastRecord) {
+  commit_in_both_sites(make_insert("first"));
+  ASSERT_EQ(resend_after_upgrade(make_insert("first"), GetParam()), v1::DURABILITY_TWO_DISK_GROUPS);
+  GTEST_SKIP() << "expected failure: the resend of the last commit of 0.2.0 reports a weaker durability";
+}
+
+INSTANTIATE_TEST_SUITE_P(Sites, DurabilityAfterUpgrade, testing::Values(kNorth, kSouth));
+
 TEST_F(CommitLogDurability, L10ResendRepeatsTwoDiskGroupsAfterTheOtherSiteCatchesUp) {
   const FaultId decisions = drop_messages(Message::kDecision);
   const std::vector<NodeId> south = get_cluster().list_nodes(kSouth);
