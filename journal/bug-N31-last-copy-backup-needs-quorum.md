@@ -12,3 +12,6 @@ Raising the floor to the nodes' reported clocks in the evicting revision was rej
 **Cost.** Usually one more map revision. A scan still fails if the quorum is lost before that revision.
 
 **Test.** `SingleDomainTest.PartitionsOpenAfterTheControllersLoseTheirQuorum` fails without the fix.
+
+**What remains.** `SingleDomainTest.PartitionsOpenIfTheQuorumIsLostBeforeTheTimestampFloorIsStored` is the expected failure. Without a quorum, only the last disk could store the floor and the `first_absent_version`.
+If that disk then failed, the others could commit a write below the backup's version (N29, U12), so the scan must be refused.

@@ -1,5 +1,6 @@
 // Reads while only one disk works.
 
+#include "node/node.h"
 #include "tests/sim/scenario_test.h"
 
 namespace twinstore::sim {
@@ -293,6 +294,26 @@ TEST_F(SingleDomainTest, PartitionsOpenAfterTheControllersLoseTheirQuorum) {
   ASSERT_TRUE(snapshot) << snapshot.error().message;
   EXPECT_TRUE(read_versions(*snapshot).contains(version));
   EXPECT_GE(get_timestamp_floor(get_cluster().get_map().get_settings()), snapshot->snapshot_version());
+}
+
+// Known issue N31. The quorum ends right after the revision that leaves one copy.
+TEST_F(SingleDomainTest, PartitionsOpenIfTheQuorumIsLostBeforeTheTimestampFloorIsStored) {
+  ASSERT_TRUE(put_text("x"));
+  run_for(2s);
+  for (const DiskId disk : list_other_nodes(survivor_)) get_cluster().get_disk(disk).fail();
+  ASSERT_TRUE(wait_until([&] {
+    return get_cluster().get_node(survivor_).get_map().get_volume(1).config().members_size() == 1;
+  }));
+  std::vector<PeerId> controllers = get_cluster().list_peers();
+  std::erase_if(controllers, [](PeerId peer) { return !is_controller(peer); });
+  cut_power(controllers);
+  run_for(3s);
+  ASSERT_EQ(read_value().text(), "x");
+  ASSERT_FALSE(open_partitions());
+  restart(controllers);
+  run_for(10s);
+  ASSERT_TRUE(open_partitions());
+  GTEST_SKIP() << "expected failure: a partitioned scan of the last copy needs a controller quorum";
 }
 
 // The snapshot's version is a timestamp that only South's volume has logged, and that volume restarts last.
