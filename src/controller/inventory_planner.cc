@@ -5,6 +5,7 @@
 #include "cluster/disk_history.h"
 #include "cluster/generation.h"
 #include "cluster/health_findings.h"
+#include "cluster/map_outline.h"
 #include "controller/revision_planner.h"
 #include "controller/volume_planner.h"
 
@@ -99,13 +100,33 @@ std::set<VolumeId> record_inventory(const ClusterMap& map, const wire::DiskInfo&
   return unknown_volumes;
 }
 
+// Whether `disk` is out of service but may return, so that plan_deferred_fences() would cancel fences too
+// early.
+bool is_needed_for_deferred_fences(const ClusterMap& map, const ClusterView& view,
+                                   const wire::DiskInfo& disk) {
+  const auto has_deferred_fence = [](const wire::DiskInfo& row) {
+    return !row.deferred_fence_uuid().empty();
+  };
+  return view.disks[disk.id()].condition < DiskCondition::kSuspect && disk.incarnation() != 0 &&
+         !is_fenced(disk, disk.uuid()) && !has_deferred_fence(disk) &&
+         std::ranges::any_of(
+             map.get_disks(), [&](const auto& entry) { return has_deferred_fence(entry.second); });
+}
+
 }  // namespace
 
 std::optional<wire::MapUpdate> plan_inventories(const ClusterMap& map, const ClusterView& view) {
   wire::MapUpdate update;
   std::map<VolumeId, wire::VolumeInfo> rows;
   std::set<VolumeId> unknown_volumes;
+  const wire::DiskInfo* awaited_disk = find_disk_without_inventory(map);
+  if (awaited_disk == nullptr) return std::nullopt;
   for (const auto& [id, disk] : map.get_disks()) {
+    if (is_needed_for_deferred_fences(map, view, disk)) {
+      if (disk.inventory_revision() == 0)
+        (*update.add_disks() = disk).set_inventory_revision(awaited_disk->inventory_revision());
+      continue;
+    }
     const wire::DiskReport* report = view.disks[id].report;
     // Only a registered incarnation has been compared with the disk's UUID and write checkpoint.
     if (disk.inventory_revision() == 0 || report == nullptr || !report->has_inventory() ||

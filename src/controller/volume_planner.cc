@@ -326,6 +326,11 @@ void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport*
       best_condition == DiskCondition::kCutOff ? best_condition : DiskCondition::kUp;
   const auto [members, lacks_room, shed_disk] = select_members(context, volume, copies, service);
   if (members.empty()) return;
+  // Recovery would need the evidence of such a configuration, which would cancel the deferred fences.
+  const bool are_all_fences_deferred = std::ranges::none_of(members, [&](const Copy& copy) {
+    return context.map.get_disk(copy.disk).deferred_fence_uuid().empty();
+  });
+  if (are_all_fences_deferred) return;
   for (Copy& copy : copies) copy.is_out_of_space |= copy.disk == shed_disk;
   const DiskId owner = choose_owner(context, volume, members);
   if (is_outvoted(volume, owner)) return;

@@ -315,6 +315,24 @@ TEST_P(ForcedRecoveryTest, SiteThatWasDeclaredLostIsFencedOnceTheOtherHasReturne
   for (const DiskId disk : get_cluster().list_nodes(kSouth)) swap_images({{disk, {}}});
 }
 
+TEST_P(ForcedRecoveryTest, SiteThatWasDeclaredLostIsFencedAlthoughTheOtherRestartsDuringTheWait) {
+  start_workload();
+  write_after_south_is_declared_lost();
+  std::vector<NodeId> nodes = get_cluster().list_nodes(kNorth);
+  std::erase(nodes, north_member);
+  start_peers(nodes);
+  expect_volume_waits();
+  cut_power(nodes);
+  run_for(3s);
+  start_peers({north_member});
+  run_for(10s);
+  start_peers(nodes);
+  EXPECT_EQ(read_value().text(), "revoked");
+  run_for(10s);
+  expect_south_disk_state(wire::DISK_STATE_FAILED);
+  for (const DiskId disk : get_cluster().list_nodes(kSouth)) swap_images({{disk, {}}});
+}
+
 TEST_P(ForcedRecoveryTest, SiteThatWasDeclaredLostStaysInUseIfItHasTheOnlyCopies) {
   write_after_south_is_declared_lost();
   start_peers({north_member});
