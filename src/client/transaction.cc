@@ -6,6 +6,11 @@
 namespace twinstore {
 namespace {
 
+// Whether the server has refused the content of a round, which inconsistent records may have caused.
+bool is_content_refusal(const Error& error) {
+  return error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied;
+}
+
 class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
  public:
   TransactionRun(Client& client, Transaction transaction, CallOptions options,
@@ -111,18 +116,23 @@ class TransactionRun : public std::enable_shared_from_this<TransactionRun> {
         client_.get_round_cache().add_round(transaction_.id, round_);
       ++round_.number;
     }
-    client_.commit(request, get_call_options(),
-                   [self = shared_from_this(), sent_round](Result<v1::CommitResponse> result) {
-                     if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED)
-                       return self->schedule_round(*result);
-                     if (!result && !self->is_rerunnable_ && is_outcome_unknown(result.error())) {
-                       // Only this error reveals the generated id.
-                       self->client_.get_round_cache().add_round(self->transaction_.id, sent_round);
-                       result.error().message +=
-                           "; run the transaction again with the id " + self->transaction_.id;
-                     }
-                     self->done_(std::move(result));
-                   });
+    client_.commit(
+        request, get_call_options(),
+        [self = shared_from_this(), sent_round](Result<v1::CommitResponse> result) {
+          if (result && result->outcome() == v1::OUTCOME_CONDITION_FAILED)
+            return self->schedule_round(*result);
+          if (!result && self->round_.number > sent_round.number && is_content_refusal(result.error())) {
+            // No failed condition is stored under its id, so a later run could not skip it.
+            self->round_.number = sent_round.number;
+            return self->validate_build_error(result.error());
+          }
+          if (!result && !self->is_rerunnable_ && is_outcome_unknown(result.error())) {
+            // Only this error reveals the generated id.
+            self->client_.get_round_cache().add_round(self->transaction_.id, sent_round);
+            result.error().message += "; run the transaction again with the id " + self->transaction_.id;
+          }
+          self->done_(std::move(result));
+        });
   }
 
   void schedule_round(const v1::CommitResponse& failure) {

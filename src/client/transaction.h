@@ -19,6 +19,7 @@ struct Transaction {
   // Adds mutations to the request, given the records in the order of `keys`. It runs once per round, so it
   // must have no side effects. An error ends the transaction if the records are consistent; otherwise
   // another round starts. If an earlier run has committed, kAlreadyExists replaces that error.
+  // Mutations that the server refuses with kInvalidArgument or kPermissionDenied count as its error.
   // It may remove conditions; a request that is left empty succeeds without a call.
   std::function<Result<>(const v1::GetResponse&, v1::CommitRequest&)> build_mutations;
 };

@@ -134,6 +134,26 @@ class PythonClientTest(LabTestCase):
             self.assertEqual(raised.exception.transaction_id, "debit.3")
             self.assertTrue(client.run_transaction(["state/debit"], lambda _: [], transaction_id="debit").is_committed)
 
+    def test_invalid_mutations_are_validated_like_an_exception(self) -> None:
+        def check_mutation(name: str, mutation: Put, error_type: type[Exception]) -> None:
+            keys = [f"north/invalid/{name}", f"south/invalid/{name}"]
+
+            def build_mutations(records: list[Record]) -> list[Put]:
+                if records[0].version:
+                    return [Put(keys[1], 1)]
+                self.client.commit([Put(keys[0], 1)])
+                return [mutation]
+
+            with self.assertRaises(error_type):
+                self.client.run_transaction(keys, lambda _: [mutation], transaction_id=name)
+            version = self.client.run_transaction(keys, build_mutations, transaction_id=name).version
+            with self.assertRaisesRegex(TwinstoreError, f"already_exists.*{name}.1 at version {version}"):
+                self.client.run_transaction(keys, lambda _: [mutation], transaction_id=name)
+
+        check_mutation("keyspace", Put("invalid", 1), TwinstoreError)
+        check_mutation("type", Put("north/a", value=True), TypeError)
+        check_mutation("surrogate", Put("north/a", "\ud800"), UnicodeEncodeError)
+
     def test_exception_on_one_record_is_validated_only_if_that_is_cached(self) -> None:
         def raise_value(records: list[Record]) -> list[Put]:
             self.client.commit([Add("north/cached", 1)])

@@ -48,6 +48,17 @@ class TokenTest(TokenTestCase):
                 office.run_transaction(["state/fee"], lambda _, result=mutations: result, transaction_id="receipt-1")
             self.assertEqual(office.get([f"{site}/fees/ledger"])[0].value, 4500)
 
+    def test_rerun_with_a_forbidden_mutation_reports_the_earlier_commit(self) -> None:
+        office = self.create_client("mover", "--role writer --prefix north/mover/")
+
+        def run_put(key: str) -> str | None:
+            return self.get_error_code(
+                lambda: office.run_transaction(["north/mover/a"], lambda _: [Put(key, 1)], transaction_id="move")
+            )
+
+        codes = [run_put(key) for key in ("north/other", "north/mover/a", "north/other")]
+        self.assertEqual(codes, ["permission_denied", None, "already_exists"])
+
     def test_helper_whose_function_raises_reports_only_the_commit_of_its_own_office(self) -> None:
         payer, other = (
             self.create_client(name, f"--role writer --prefix north/{name}/ --read-prefix state/")

@@ -66,6 +66,41 @@ TEST_F(TransactionHelperTest, ErrorOnOneCachedRecordIsValidated) {
   EXPECT_EQ(result.error().message, "version 0");
 }
 
+TEST_F(TransactionHelperTest, InvalidMutationsOfOutdatedRecordsStartAnotherRound) {
+  start_cluster(1);
+  Client& client = get_cluster().add_client(kSouth);
+  auto stale_records = std::make_shared<v1::GetResponse>();
+  stale_records->add_records()->set_key(kKey);
+  stale_records->mutable_records(0)->set_version(1);
+  client.get_round_cache().add_round("id", {.records = stale_records});
+  std::vector<std::string> round_ids;
+  const auto build_mutations = [&](const v1::GetResponse& response, v1::CommitRequest& request) -> Result<> {
+    round_ids.push_back(request.transaction_id());
+    add_put(request, response.records(0).version() == 0 ? kKey : "invalid", "text");
+    return {};
+  };
+  EXPECT_TRUE(is_committed(get_scenario().wait_for_call<v1::CommitResponse>(
+      [&](auto done) { run_transaction(client, {"id", {kKey}, build_mutations}, {}, std::move(done)); })));
+  // The refused request stored no outcome, so a rerun would not find a commit under "id.2".
+  EXPECT_THAT(round_ids, testing::ElementsAre("id.1", "id.1"));
+}
+
+TEST_F(TransactionHelperTest, RerunWithInvalidMutationsReportsTheEarlierCommit) {
+  start_cluster(1);
+  const auto run_put = [&](const std::string& key) {
+    const auto build_mutations = [&](const v1::GetResponse&, v1::CommitRequest& request) -> Result<> {
+      add_put(request, key, "text");
+      return {};
+    };
+    return get_scenario().wait_for_call<v1::CommitResponse>([&](auto done) {
+      run_transaction(get_cluster().add_client(kSouth), {"id", {kKey}, build_mutations}, {}, std::move(done));
+    });
+  };
+  EXPECT_EQ(run_put("invalid").error().code, ErrorCode::kInvalidArgument);
+  ASSERT_TRUE(is_committed(run_put(kKey)));
+  EXPECT_EQ(run_put("invalid").error().code, ErrorCode::kAlreadyExists);
+}
+
 class TransactionRerunTest : public ScenarioTest {
  protected:
   using BuildText = std::function<std::string(const std::string& current_text)>;

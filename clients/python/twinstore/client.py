@@ -34,6 +34,13 @@ CHANGE_POLL_SECONDS = 0.5
 MAX_CHANGE_TIMEOUT_SECONDS = 600
 
 
+def is_content_error(error: Exception) -> bool:
+    """Whether a request could not be encoded, or the server refused its content. It applied nothing."""
+    if isinstance(error, TwinstoreError):
+        return error.code in ("invalid_argument", "permission_denied")
+    return isinstance(error, TypeError | UnicodeEncodeError)
+
+
 class Client:
     """A thread-safe and fork-safe, blocking client. Each call fails over and retries for `timeout` seconds.
 
@@ -181,7 +188,8 @@ class Client:
         outcome, run it again with the error's `transaction_id`.
 
         An exception from `build_mutations` is raised if its records are consistent; otherwise another round starts.
-        If an earlier run has committed, "already_exists" replaces it.
+        If an earlier run has committed, "already_exists" replaces it. The same holds for the error of mutations that
+        are invalid, or that the token may not write.
         """
         run_id = transaction_id or uuid.uuid4().hex
         try:
@@ -209,35 +217,38 @@ class Client:
             current_round = cached_round or Round(round_number, tuple(self._read_round(keys, deadline)))
             # A Get of several keys is no snapshot, and a cached record may be outdated.
             is_consistent = len(keys) == 1 and not cached_round
+            round_id = f"{run_id}.{round_number}"
+            conditions = {record.key: record.version for record in current_round.records}
+            round_fields = {"resendMayChangeConditions": True, "roundNumber": round_number}
             build_error = None
             try:
                 mutations = list(build_mutations(list(current_round.records)))
+                request = encode_commit_request(round_id, conditions, mutations)
             except Exception as error:
+                build_error = error
+            else:
+                if mutations and not is_id_generated:
+                    self._round_cache.add_round(run_id, current_round)
+                try:
+                    # A function without mutations may have recognized an earlier run's write, which is no error.
+                    response = self._commit_round(request | round_fields if mutations else request, deadline)
+                except Exception as error:
+                    if not is_content_error(error):
+                        # Only an error reveals a generated id.
+                        if mutations and is_id_generated:
+                            self._round_cache.add_round(run_id, current_round)
+                        raise
+                    build_error = error
+            if build_error is not None:
                 if is_consistent and is_id_generated:
-                    raise
+                    raise build_error
                 # A round without mutations validates the records, and finds an earlier run's commit.
-                mutations, build_error = [], error
-            round_id = f"{run_id}.{round_number}"
-            conditions = {record.key: record.version for record in current_round.records}
-            request = encode_commit_request(round_id, conditions, mutations)
-            # A function that returns no mutations may have recognized an earlier run's write, which is no error.
-            if mutations or build_error is not None:
-                request |= {"resendMayChangeConditions": True, "roundNumber": round_number}
+                mutations = []
+                response = self._commit_round(encode_commit_request(round_id, conditions, []) | round_fields, deadline)
             # A commit without mutations stores nothing, so a later run could not skip its id.
             round_number += bool(mutations)
             if not mutations:
                 cached_round = None
-            elif not is_id_generated:
-                self._round_cache.add_round(run_id, current_round)
-            try:
-                response = self._call_record_method("Commit", request, deadline - time.monotonic())
-            except TwinstoreError as error:
-                # Only an error reveals a generated id.
-                if mutations and is_id_generated:
-                    self._round_cache.add_round(run_id, current_round)
-                if error.code == "already_exists":
-                    error.transaction_id = round_id
-                raise
             result = decode_commit_result(response)
             if build_error is not None and (
                 result.is_committed or (is_consistent and "nextRoundNumber" not in response)
@@ -250,6 +261,14 @@ class Client:
             if time.monotonic() >= deadline:
                 break
         raise TwinstoreError("aborted", f"a condition failed in each of {round_count} rounds")
+
+    def _commit_round(self, request: JsonObject, deadline: float) -> JsonObject:
+        try:
+            return self._call_record_method("Commit", request, deadline - time.monotonic())
+        except TwinstoreError as error:
+            if error.code == "already_exists":
+                error.transaction_id = request["transactionId"]
+            raise
 
     def _read_round(self, keys: Sequence[str], deadline: float) -> list[Record]:
         """A failed read applies nothing, whatever its code."""

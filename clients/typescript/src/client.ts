@@ -52,6 +52,13 @@ function checkStrings(value: unknown, path: string): void {
   for (const [name, member] of Object.entries(value)) checkStrings(member, `${path}.${name}`);
 }
 
+/** Whether a request could not be encoded, or the server refused its content. It applied nothing. */
+function isContentError(error: unknown): boolean {
+  // The dispatcher throws only ConnectError, so any other error is the encoder's.
+  if (!(error instanceof ConnectError)) return true;
+  return [Code.InvalidArgument, Code.PermissionDenied].includes(error.code) && !isOutcomeUnknown(error);
+}
+
 /** Each call fails over and retries until its timeout. It throws a ConnectError; see isOutcomeUnknown. */
 export class Client {
   private readonly dispatcher: Dispatcher;
@@ -171,7 +178,8 @@ export class Client {
    * with the same mutations returns that commit, and any other throws Code.AlreadyExists. An absent or empty id is
    * replaced by a random one. To settle an unknown outcome, run it again with getTransactionId(error).
    * An exception from `buildMutations` is thrown if its records are consistent; otherwise another round starts.
-   * If an earlier run has committed, Code.AlreadyExists replaces it.
+   * If an earlier run has committed, Code.AlreadyExists replaces it. The same holds for the error of mutations that are
+   * invalid, or that the token may not write.
    */
   async runTransaction(
     keys: string[],
@@ -207,34 +215,41 @@ export class Client {
       let buildFailure: { error: unknown } | undefined;
       try {
         const result = buildMutations(structuredClone(round.records));
-        mutations = Array.isArray(result) ? result : await result;
+        mutations = [...(Array.isArray(result) ? result : await result)];
       } catch (error) {
-        if (isConsistent && isIdGenerated) throw error;
-        // A round without mutations validates the records, and finds an earlier run's commit.
         buildFailure = { error };
       }
       const request = {
         transactionId: `${runId}.${roundNumber}`,
         resendMayChangeConditions: true,
-        // A function that returns no mutations may have recognized an earlier run's write, which is no error.
-        roundNumber: mutations.length > 0 || buildFailure ? roundNumber : 0,
+        roundNumber,
         conditions: round.records.map(({ key, version }) => ({ key, version })),
-        mutations,
       };
-      // A commit without mutations stores nothing, so a later run could not skip its id.
-      if (request.mutations.length > 0) {
-        roundNumber++;
-        if (!isIdGenerated) this.roundCache.addRound(runId, round);
-      } else {
-        cachedRound = undefined;
+      let response: CommitResponse | undefined;
+      if (!buildFailure) {
+        const hasMutations = mutations.length > 0;
+        if (hasMutations && !isIdGenerated) this.roundCache.addRound(runId, round);
+        try {
+          // A function that returns no mutations may have recognized an earlier run's write, which is no error.
+          const fields = { mutations, roundNumber: hasMutations ? roundNumber : 0 };
+          response = await this.commit({ ...request, ...fields }, deadline - performance.now());
+          // A commit without mutations stores nothing, so a later run could not skip its id.
+          if (hasMutations) roundNumber++;
+          else cachedRound = undefined;
+        } catch (error) {
+          if (!isContentError(error)) {
+            // Only an error reveals a generated id.
+            if (hasMutations && isIdGenerated) this.roundCache.addRound(runId, round);
+            throw error;
+          }
+          buildFailure = { error };
+        }
       }
-      let response: CommitResponse;
-      try {
+      if (buildFailure && isConsistent && isIdGenerated) throw buildFailure.error;
+      if (!response) {
+        // A round without mutations validates the records, and finds an earlier run's commit.
+        cachedRound = undefined;
         response = await this.commit(request, deadline - performance.now());
-      } catch (error) {
-        // Only an error reveals a generated id.
-        if (isIdGenerated && roundNumber > round.number) this.roundCache.addRound(runId, round);
-        throw error;
       }
       const isCommitted = response.outcome === Outcome.COMMITTED;
       if (buildFailure && (isCommitted || (isConsistent && !response.nextRoundNumber))) throw buildFailure.error;

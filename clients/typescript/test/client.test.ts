@@ -335,6 +335,27 @@ void test("a rerun whose function throws reports the earlier commit", async () =
   assert.equal((await client.runTransaction([key], () => [], "typescript-debit")).outcome, Outcome.COMMITTED);
 });
 
+void test("invalid mutations are validated like an exception", async () => {
+  const invalidMutations = {
+    keyspace: makeAddRequest("", "invalid").mutations,
+    surrogate: makeAddRequest("", "north/\ud800").mutations,
+    range: [{ key: "north/a", operation: { case: "add" as const, value: { delta: 2n ** 64n } } }],
+  };
+  for (const [name, mutations] of Object.entries(invalidMutations)) {
+    const id = `typescript-invalid-${name}`;
+    const keys = [`north/${id}`, `south/${id}`];
+    const buildMutations = async ([{ version }]: { version: bigint }[]) => {
+      if (version !== 0n) return makeAddRequest("", keys[1]).mutations;
+      await client.commit(makeAddRequest(`${id}-conflict`, keys[0]));
+      return mutations;
+    };
+    await assert.rejects(client.runTransaction(keys, () => mutations, id), { message: /invalid/ });
+    const { version } = await client.runTransaction(keys, buildMutations, id);
+    const rerun = client.runTransaction(keys, () => mutations, id);
+    await assert.rejects(rerun, { code: Code.AlreadyExists, message: new RegExp(`${id}.1 at version ${version}`) });
+  }
+});
+
 void test("an exception on one record is validated only if that is cached", async () => {
   const key = "north/typescript/cached";
   await assert.rejects(client.runTransaction([key], () => makeAddRequest("", "invalid").mutations, "typescript-cached"));
