@@ -129,7 +129,8 @@ Result<Timeline> extend_timeline(const Repository& repository, Timeline timeline
     for (const RepositoryBase& base : repository.get_catalog().bases()) {
       if (base.first_segment() < later.first_segment() && base.version() <= timeline.last_version &&
           timeline.segment_end <= longest.segment_end && contains_base(longest, base) &&
-          !longest.damaged_bases.contains(&base))
+          !longest.damaged_bases.contains(&base) &&
+          (base.is_history_checked() || !later.is_history_checked()))
         timeline.base = &base;
     }
   }

@@ -41,7 +41,7 @@ Result<Timeline> find_timeline(const Repository& repository, Timestamp version);
 Timeline shorten_timeline(const Repository& repository, Timeline timeline, Timestamp version);
 
 // `timeline` from the newest base before its own that has all its chunks, and the segments since. Fails if
-// there is none.
+// there is none. A base of release 0.2.0 may hold discarded writes, so it never replaces a checked one.
 Result<Timeline> extend_timeline(const Repository& repository, Timeline timeline);
 
 // As "2027-01-31T23:59:59.000001Z".

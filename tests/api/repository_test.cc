@@ -306,6 +306,22 @@ TEST_F(RepositoryTest, RestoreContinuesFromAnEarlierBaseAfterADamagedChunk) {
   EXPECT_EQ(keys.error().code, ErrorCode::kDataLoss);
 }
 
+TEST_F(RepositoryTest, DamagedChunkOfACheckedBaseDoesNotSelectABaseOfAnEarlierRelease) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1, make_chunk({"north/a", "north/discarded"})) &&
+              add_base(repository, 4, make_chunk({"north/a"})));
+  wire::RepositoryCatalog catalog = repository.get_catalog();
+  catalog.mutable_bases(1)->set_is_history_checked(true);
+  ASSERT_TRUE(repository.write_catalog(catalog));
+  add_segments(repository, 0, 6);
+  ASSERT_EQ(read_keys(repository), std::vector<std::string>{"north/a"});
+
+  fs::resize_file(location_ / "base-0000000004/0000-00000000", 1);
+  const auto keys = read_keys(repository);
+  ASSERT_FALSE(keys);
+  EXPECT_EQ(keys.error().code, ErrorCode::kDataLoss);
+}
+
 // Known issue B46. The record is later than segment 0, and no later segment has its write.
 TEST_F(RepositoryTest, BaseOfAnEarlierReleaseIsExpectedToRestoreADiscardedWrite) {
   Repository repository = create_repository();
