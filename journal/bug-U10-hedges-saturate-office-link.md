@@ -10,9 +10,9 @@ Model-written. Found by a model that tested the clients.
 
 **Tests.** `test_transfer_in_progress_is_not_hedged`, "a transfer in progress is not hedged", `TransferInProgressIsNotResent` and `ClientReportsTheProgressOfLargeBodies`.
 
-**Cost.** A node that transfers slowly but steadily is left only at the timeout. TypeScript resends 1 MB to the other site after 2 s instead of 0.4 s.
+**Cost.** A node that transfers slowly but steadily is left only at the timeout. TypeScript resends 1 MB to the other site after 2 s instead of 0.4 s, and still hedges an upload that needs over two thirds of the timeout.
 
-**Slower uploads.** TypeScript still hedged an upload that outlasted that allowance, and both copies timed out. `UploadMonitor` now reads the socket's send queue from `/proc/net/tcp` every 200 ms, and a hedge waits until the queue has been constant for as long as it had changed.
-A fixed wait of 600 ms failed: a proxy acknowledged the last byte 3.5 s before it had forwarded it. A request over 16 KiB has one more header. The test is "an upload that outlasts the hedge delay is not hedged while it progresses".
+**Open.** `known/typescript_hedges_slow_upload` shows that remainder. Two fixes were rejected without a trial. Without the hedge, a large upload could not leave a silent node. A probe of `/healthz` cannot tell a slow upload from a live node that is cut off from the others.
 
-**What remains.** Other systems have no such table, and keep the fixed allowance. Without the hedge, a large upload could not leave a silent node. A probe of `/healthz` cannot tell a slow upload from a live node that is cut off from the others.
+**Undone attempt.** On Linux, the client read each socket's send queue from `/proc/net/tcp`, and hedged only a stalled upload. The script passed. But a model that tested the change found that
+25 concurrent uploads took 2.5 to 7.7 s of CPU instead of under 0.5 s, and that 2 to 6 of 25 concurrent uploads of 20 KB at 2 Mb/s were still hedged until they timed out.

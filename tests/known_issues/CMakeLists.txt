@@ -14,3 +14,11 @@ foreach(line ${lines})
     set_tests_properties(known_issue.${bug_id}.${name} PROPERTIES RESOURCE_LOCK pinned_cpus COST 1)
   endif()
 endforeach()
+
+# The regression test of B43's fixed case needs the programs of 0.2.0.
+if(DEFINED ENV{TWINSTORE_RELEASED_BIN})
+  add_test(NAME released.moment_in_released_restore WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/moment_in_released_restore_refuses_resends.py)
+  set_tests_properties(released.moment_in_released_restore PROPERTIES
+    ENVIRONMENT TWINSTORE_RELEASED_BIN=$ENV{TWINSTORE_RELEASED_BIN} TIMEOUT 600)
+endif()

@@ -15,13 +15,11 @@ import { classifyError, combineErrors, getRetryAfterMs, isOutcomeUnknown } from 
 import { RecordService } from "./generated/twinstore/v1/record_pb.js";
 import { HandshakeAgent } from "./handshake-agent.js";
 import { NodeProber } from "./node-prober.js";
-import { type Upload, UploadMonitor } from "./upload-monitor.js";
 
 const minHedgeDelayMs = 300;
-/** Only Linux shows an upload's progress, so a hedge also allows for 2 Mb/s, within this fraction of the timeout. */
+/** Node.js does not show an upload's progress, so a hedge allows for 2 Mb/s, within this fraction of the timeout. */
 const uploadBytesPerMs = 250;
 const maxHedgeDelayFraction = 2 / 3;
-const minMonitoredRequestBytes = 16 << 10;
 const suspicionMs = 5000;
 const maxAttemptsInFlight = 3;
 /** A retry with less time left would probably just turn a refusal into an unknown outcome. */
@@ -87,7 +85,6 @@ export interface Call<Response> {
 
 export class Dispatcher {
   private readonly agent: HandshakeAgent;
-  private readonly uploadMonitor: UploadMonitor;
   private readonly sites: Site[];
   private readonly headers: Record<string, string>;
   private readonly closure = new AbortController();
@@ -113,7 +110,6 @@ export class Dispatcher {
     void prefetchNames(names, this.closure.signal);
     disableNagleAlgorithm(this.agent);
     closeIdleConnectionsAfterSilence(this.agent);
-    this.uploadMonitor = new UploadMonitor(this.agent);
     this.sites = sites.map(([name, urls]) => ({
       name,
       urls: [...urls],
@@ -143,7 +139,6 @@ export class Dispatcher {
     const uploadMs = (call.requestBytes ?? 0) / uploadBytesPerMs;
     const hedgeDelayMs = Math.max(baseDelayMs, Math.min(baseDelayMs + uploadMs, maxHedgeDelayFraction * call.timeoutMs));
     const inFlight = new Set<Attempt>();
-    const upload: Upload = { stallTime: -Infinity };
     const cancellation = new AbortController();
     const errors: ConnectError[] = [];
     let isAmbiguous = false;
@@ -189,9 +184,9 @@ export class Dispatcher {
       const startAttempt = (): void => {
         const timeoutMs = Math.floor(deadline - performance.now());
         if (timeoutMs < 1) return scheduleAttempt(Infinity);
-        // A hedge would take half of the link from a transfer in progress.
+        // A hedge would take half of the link from a response that is arriving.
         const progressTime = Math.max(...[...inFlight].map(({ site, nodeIndex }) => site.downloads[nodeIndex].progressTime));
-        const waitMs = Math.max(progressTime + minHedgeDelayMs, upload.stallTime) - performance.now();
+        const waitMs = progressTime + minHedgeDelayMs - performance.now();
         if (waitMs > 0) return scheduleAttempt(waitMs);
         if (inFlight.size >= 2 && needsProbes([...inFlight])) {
           // Many URLs may be blocked or removed, so the last attempt waits for one that answers.
@@ -207,11 +202,8 @@ export class Dispatcher {
           const onHeader = (headers: Headers): void => {
             if (headers.has("twinstore-slow-node")) this.leaveNode(attempt);
           };
-          const options = { timeoutMs, signal: cancellation.signal, onHeader };
-          const send = (headers: Record<string, string>): Promise<Response> =>
-            call.send(attempt.site.transports[attempt.nodeIndex], { ...options, headers: { ...this.headers, ...headers } });
-          const isMonitored = (call.requestBytes ?? 0) > minMonitoredRequestBytes;
-          (isMonitored ? this.uploadMonitor.monitorRequest(upload, send) : send({})).then(
+          const options = { headers: this.headers, timeoutMs, signal: cancellation.signal, onHeader };
+          call.send(attempt.site.transports[attempt.nodeIndex], options).then(
             (response) => {
               clearTimeout(timer);
               inFlight.delete(attempt);

@@ -7,7 +7,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { type AddressInfo, connect, createServer as createTcpServer, type Socket } from "node:net";
-import { after, test, type TestContext } from "node:test";
+import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
 
@@ -190,15 +190,16 @@ void test("a connection needs no name server once its name is known", async (con
   await assert.rejects(namedClient.commit(makeAddRequest("typescript-named", "north/a")), /ECONNREFUSED 127.0.0.2/);
 });
 
-/** Returns the URL of a proxy that passes a megabyte in about 2 s. */
-async function startSlowProxy(context: TestContext, onData: (byteCount: number) => void): Promise<string> {
+void test("a transfer in progress is not hedged", async (context) => {
   const target = new URL(config.sites.north[0]);
+  let byteCount = 0;
+  // It passes a megabyte in about 2 s.
   const proxy = createTcpServer((socket) => {
     const server = connect(Number(target.port), target.hostname);
     for (const [source, destination] of [[socket, server], [server, socket]]) {
       const relayData = async () => {
         for await (const data of source as AsyncIterable<Buffer>) {
-          onData(data.length);
+          byteCount += data.length;
           for (let offset = 0; offset < data.length; offset += 16384) {
             destination.write(data.subarray(offset, offset + 16384));
             await sleep(Math.min(data.length - offset, 16384) / 500);
@@ -210,35 +211,7 @@ async function startSlowProxy(context: TestContext, onData: (byteCount: number) 
   }).listen(0, "127.0.0.1");
   await once(proxy, "listening");
   context.after(() => proxy.close());
-  return `https://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
-}
-
-void test("an upload that outlasts the hedge delay is not hedged while it progresses", async (context) => {
-  const value = { kind: { case: "data", value: new Uint8Array(4_000_000) } } as const;
-  const mutations = [{ key: "north/typescript/upload", operation: { case: "put", value } as const }];
-  // The proxy's receive buffer hides the end of the upload from the client.
-  const expectedBytes = 2_000_000;
-  let unhedgedBytes = 0;
-  // A stall of this machine rightly causes a hedge, so one transfer without any is enough.
-  for (let runCount = 0; runCount < 8 && unhedgedBytes < expectedBytes; runCount++) {
-    let attemptCount = 0;
-    unhedgedBytes = 0;
-    const url = await startSlowProxy(context, (count) => (unhedgedBytes += attemptCount === 1 ? count : 0));
-    const dispatcher = new Dispatcher({ ...config, sites: { ...config.sites, north: [url] } });
-    const send: Call<unknown>["send"] = (transport, options) => {
-      attemptCount++;
-      return createClient(RecordService, transport).commit({ transactionId: "typescript-upload", mutations }, options);
-    };
-    // This requestBytes makes the hedge delay 1.3 s.
-    const call = { send, timeoutMs: 30_000, isReadOnly: false, isIdempotent: true, requestBytes: 250_000 };
-    await dispatcher.dispatchCall(call).finally(() => dispatcher.close());
-  }
-  assert.ok(unhedgedBytes >= expectedBytes, `hedged after ${unhedgedBytes} bytes`);
-});
-
-void test("a transfer in progress is not hedged", async (context) => {
-  let byteCount = 0;
-  const url = await startSlowProxy(context, (count) => (byteCount += count));
+  const url = `https://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
   // A stall of this machine rightly causes a hedge, so one transfer without any is enough.
   const countFewestBytes = async (call: (slowClient: Client) => Promise<unknown>) => {
     let fewestBytes = Infinity;
