@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transaction/owner_call.h"
+#include "transaction/scan_request.h"
 
 namespace twinstore {
 namespace {
@@ -45,6 +46,11 @@ bool is_disk_reachable(const NodeContext& context, DiskId id) {
   const wire::DiskInfo* disk = context.map.find_disk(id);
   return disk != nullptr && disk->state() == wire::DISK_STATE_UP &&
          context.leases.get_unreachable_duration(disk->node()) == 0ns;
+}
+
+// An isolated node does not learn of new owners, so its pages must not wait for them. The client fails over.
+bool may_be_isolated(const NodeContext& context) {
+  return context.leases.get_map_confirmation_time() < context.runtime.now() - kReadTimeout;
 }
 
 }  // namespace
@@ -101,8 +107,16 @@ void ChangeCoordinator::send_read(PageMap::iterator entry, size_t turn, Read rea
   page.reserved_bytes += read.max_bytes;
   const std::vector<DiskId> disks = list_copies(cursor.volume, read);
   if (!disks.empty()) read.disk = disks[page.is_opening() ? 0 : read.copy_index % disks.size()];
+  const bool is_skipped =
+      !disks.empty() &&
+      context_.leases.get_unreachable_duration(context_.map.get_disk(read.disk).node()) > 0ns &&
+      may_be_isolated(context_);
+  if (is_skipped) {
+    read.disk = 0;
+    read.timeout_time = context_.runtime.now();
+  }
   page.active_reads[turn] = read;
-  if (disks.empty()) return;
+  if (disks.empty() || is_skipped) return;
   wire::PeerMessage message;
   message.set_required_revision(context_.map.get_volume(cursor.volume).config().revision());
   wire::ChangeRead& request = *message.mutable_change_read();
@@ -145,7 +159,7 @@ void ChangeCoordinator::handle_reply(wire::ChangeReadReply& reply) {
     page.has_more = true;
   } else if (reply.status() == wire::ChangeReadReply::STATUS_DIVERGED) {
     return fail_page(entry, make_expired_error(page.get_cursor(turn).volume, "has another history"));
-  } else if (page.is_opening()) {
+  } else if (page.is_opening() && !may_be_isolated(context_)) {
     // The read is repeated after its timeout.
     return;
   } else if (Result<> queued =
@@ -162,6 +176,7 @@ bool ChangeCoordinator::expects_overdue_reply(const Read& read) const {
 }
 
 Result<> ChangeCoordinator::try_next_copy(Page& page, size_t turn, bool is_trimmed) const {
+  if (page.is_opening() && may_be_isolated(context_)) return make_unconfirmed_map_error();
   Read read = page.active_reads.extract(turn).mapped();
   page.reserved_bytes -= read.max_bytes;
   if (is_trimmed) read.trimmed_disks.insert(read.disk);

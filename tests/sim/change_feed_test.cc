@@ -321,6 +321,30 @@ TEST_F(ChangeFeedExpiryTest, CutOffNodeNeverReportsThatItIsCaughtUp) {
   }
 }
 
+TEST_F(ChangeFeedExpiryTest, ClientLeavesTheLoserOfALinkCutWithinASecond) {
+  // More volumes than a page reads at once.
+  start_cluster({.copies_per_site = 1, .keyspaces = {{"north", kNorth, 100}, {"south", kSouth, 100}}});
+  reader_ = &get_cluster().add_client(kNorth);
+  const std::string token = read_page().value().next_token();
+  const FaultId fault = cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+  run_for(10s);
+  ASSERT_TRUE(put_text("during the cut"));
+  run_for(1s);
+  const wire::ClusterSettings settings = get_cluster().get_map().get_settings();
+  ASSERT_TRUE(settings.has_winner_site());
+  Client& client = get_cluster().add_client(settings.winner_site() == kNorth ? kSouth : kNorth);
+  for (const bool is_opening : {true, false}) {
+    SCOPED_TRACE(is_opening);
+    request_.set_token(is_opening ? "" : token);
+    const Time start_time = client.get_runtime().now();
+    const auto page = get_scenario().wait_for_call<v1::ReadChangesResponse>(
+        [&](auto done) { client.read_changes(request_, {.timeout = 10s}, std::move(done)); });
+    EXPECT_TRUE(page) << page.error().message;
+    EXPECT_LT((client.get_runtime().now() - start_time) / 1ms, 1000);
+  }
+  get_network().remove_fault(fault);
+}
+
 TEST_F(ChangeFeedExpiryTest, PageWithChangesReportsAnUnavailableVolume) {
   start_cluster({.copies_per_site = 1, .keyspaces = {{"north", kNorth, 8}}});
   reader_ = &get_cluster().add_client(kNorth);
