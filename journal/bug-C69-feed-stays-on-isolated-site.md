@@ -10,6 +10,6 @@ Model-written. Found by a model that tested the clients. Fixed.
 
 **Rejected.** Refusing every page on such a node: it can still serve the changes of the copies that it reaches.
 
-**Cost.** None without a fault. The C++ client still sends each page to its home site first.
+**Cost.** None without a fault. The C++ client still sends each page to its home site first. A scan may wait 1 s there, and a new base of `backup follow` took 23 s, against 9 s at the winner.
 
 **Test.** `ChangeFeedExpiryTest.ClientLeavesTheLoserOfALinkCutWithinASecond`.

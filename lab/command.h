@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <type_traits>
 
+#include "cli/path_argument.h"
 #include "common/result.h"
 
 // Helpers for the subcommands of twinstore-lab. A subcommand is a function `add_NAME_command(CLI::App&)`
@@ -13,7 +14,9 @@ namespace twinstore {
 // Adds --dir to `command`. `directory` must outlive the command's callback.
 inline CLI::Option* add_directory_option(CLI::App& command, std::filesystem::path& directory) {
   directory = "twinstore-lab-data";
-  return command.add_option("--dir", directory, "The lab cluster's directory")->capture_default_str();
+  return command.add_option("--dir", directory, "The lab cluster's directory")
+      ->check(check_path_argument)
+      ->capture_default_str();
 }
 
 // Returns the value of `result`, or prints its error and ends the command with exit code 1.

@@ -1,3 +1,4 @@
+#include "cli/path_argument.h"
 #include "lab/drills/demo_display.h"
 #include "lab/drills/drills.h"
 #include "lab/drills/site_steps.h"
@@ -44,7 +45,8 @@ void add_demo_command(CLI::App& app) {
       .min_success_fraction = 0.5});
   auto rate = std::make_shared<double>(choose_rate());
   CLI::App* command = app.add_subcommand("demo", "Show a site failure and its rebuild under counter traffic");
-  command->add_option("--dir", options->directory, "The cluster's directory; the default is temporary");
+  command->add_option("--dir", options->directory, "The cluster's directory; the default is temporary")
+      ->check(check_path_argument);
   command->add_option("--rate", *rate, "Counter transactions per second; the default follows the CPU count")
       ->capture_default_str();
   command->callback([options, rate] { run_demo(*options, *rate); });

@@ -1,3 +1,4 @@
+#include "cli/path_argument.h"
 #include "lab/drills/drills.h"
 
 namespace twinstore {
@@ -96,8 +97,9 @@ void add_drill(CLI::App& parent, DrillDefinition drill) {
   command.add_option("--scenario", arguments->scenario_names, "Run only these; the default is all")
       ->delimiter(',')
       ->check(CLI::IsMember(scenario_names));
-  command.add_option("--dir", options.directory,
-                     "Holds one subdirectory per scenario; the default is temporary");
+  command
+      .add_option("--dir", options.directory, "Holds one subdirectory per scenario; the default is temporary")
+      ->check(check_path_argument);
   command.add_flag("--json", arguments->prints_json, "Print the report as JSON");
   command.add_flag("--keep-logs", options.keeps_logs,
                    "Keep the logs and the history even if every promise holds");

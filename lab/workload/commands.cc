@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cli/path_argument.h"
 #include "lab/check/checker.h"
 #include "lab/workload/workload.h"
 
@@ -121,9 +122,12 @@ void add_workload_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("workload", "Run open-loop registry traffic, and check every answer");
   add_directory_option(command, arguments->directory);
-  command.add_option("--config", arguments->config_path,
-                     "Any cluster's client.json, in place of the one in --dir");
-  command.add_option("--file", arguments->spec_path, "A workload file, such as lab/workload/registry.toml");
+  command
+      .add_option("--config", arguments->config_path,
+                  "Any cluster's client.json, in place of the one in --dir")
+      ->check(check_path_argument);
+  command.add_option("--file", arguments->spec_path, "A workload file, such as lab/workload/registry.toml")
+      ->check(check_path_argument);
   command
       .add_option("--duration-s", arguments->duration_s,
                   "How long arrivals last; SIGINT ends them early, and SIGUSR1 begins a phase")
@@ -142,7 +146,8 @@ void add_workload_command(CLI::App& app) {
   command.add_option("--misbehaving-fraction", arguments->misbehaving_fraction,
                      "The share of arrivals that ignore Retry-After and reconnect for each attempt");
   auto* history_option =
-      command.add_option("--history", arguments->history_path, "Write the history to this file");
+      command.add_option("--history", arguments->history_path, "Write the history to this file")
+          ->check(check_path_argument);
   command
       .add_flag("--no-check", arguments->skips_check,
                 "Keep no history, which saves memory; skips the read-back too")
@@ -155,7 +160,9 @@ void add_check_command(CLI::App& app) {
   const auto arguments = std::make_shared<CheckArguments>();
   CLI::App& command = *app.add_subcommand("check", "Check a history against the promises");
   add_directory_option(command, arguments->directory)->description("Accepted by every command; unused here");
-  command.add_option("history", arguments->history_path, "A file written by workload --history")->required();
+  command.add_option("history", arguments->history_path, "A file written by workload --history")
+      ->check(check_path_argument)
+      ->required();
   command.add_option("--max-gap-s", arguments->max_gap_s, "The longest service gap that passes")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();

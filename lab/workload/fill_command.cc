@@ -5,6 +5,7 @@
 #include <cmath>
 #include <random>
 
+#include "cli/path_argument.h"
 #include "client/client.h"
 #include "lab/workload/job_queue.h"
 #include "lab/workload/payload.h"
@@ -149,7 +150,9 @@ void add_fill_command(CLI::App& app) {
   const auto arguments = std::make_shared<FillArguments>();
   CLI::App& command =
       *app.add_subcommand("fill", "Store generated records at the token's highest priority, for a benchmark");
-  command.add_option("--config", arguments->config_path, "The cluster's client.json")->required();
+  command.add_option("--config", arguments->config_path, "The cluster's client.json")
+      ->check(check_path_argument)
+      ->required();
   command.add_option("--megabytes", arguments->megabytes, "The size of all keys and values")
       ->check(CLI::Range(uint64_t{1}, uint64_t{100'000'000}))
       ->required();

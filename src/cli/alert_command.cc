@@ -7,6 +7,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "client/alert_policy.h"
 #include "net/http_client.h"
 
@@ -121,6 +122,7 @@ void add_alert_command(CLI::App& app) {
       ->envname("TWINSTORE_WEBHOOK")
       ->required();
   command->add_option("--webhook-ca-file", arguments->ca_file, "The CA certificates that verify the webhook")
+      ->check(check_path_argument)
       ->envname("TWINSTORE_WEBHOOK_CA_FILE")
       ->capture_default_str();
   command->add_option("--interval", arguments->interval_seconds, "Seconds between status requests")

@@ -7,6 +7,7 @@
 #include "backup/timeline.h"
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "cli/repository_arguments.h"
 #include "cli/termination.h"
 #include "client/backup.h"
@@ -187,7 +188,9 @@ void add_backup_commands(CLI::App& app) {
 
   CLI::App* create =
       group.add_subcommand("create", "Save one snapshot of the records, or resume an interrupted backup");
-  create->add_option("DIRECTORY", arguments->location, "The backup's directory")->required();
+  create->add_option("DIRECTORY", arguments->location, "The backup's directory")
+      ->check(check_path_argument)
+      ->required();
   add_range_options(*create, arguments->range);
   create
       ->add_option("--partitions", arguments->partition_count,

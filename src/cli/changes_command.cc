@@ -7,6 +7,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "cli/termination.h"
 #include "common/files.h"
 #include "common/message_codec.h"
@@ -85,8 +86,10 @@ void add_changes_command(CLI::App& app) {
   command->add_option("PREFIX", *arguments->request.mutable_prefix(),
                       "Only keys with this prefix, such as north/");
   CLI::Option* token_file =
-      command->add_option("--token-file", arguments->token_file,
-                          "Continue from this file, and update it; if it is missing, start now");
+      command
+          ->add_option("--token-file", arguments->token_file,
+                       "Continue from this file, and update it; if it is missing, start now")
+          ->check(check_path_argument);
   command
       ->add_flag("--until-now", arguments->stops_when_caught_up,
                  "Stop after the changes that are committed by now")

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "cli/path_argument.h"
 #include "common/text.h"
 
 namespace twinstore {
@@ -40,6 +41,7 @@ Result<std::unique_ptr<BlockingClient>> ClientArguments::create_client(ClientOpt
 std::shared_ptr<ClientArguments> add_client_options(CLI::App& command, ClientArguments defaults) {
   auto arguments = std::make_shared<ClientArguments>(std::move(defaults));
   command.add_option("--config", arguments->config_path, "The client.json with node URLs, CA file and token")
+      ->check(check_path_argument)
       ->envname("TWINSTORE_CONFIG")
       ->required();
   command.add_option("--home-site", arguments->home_site, "The site to try first");

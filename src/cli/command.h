@@ -13,7 +13,7 @@ namespace twinstore {
 //   void add_example_commands(CLI::App& app) {
 //     auto path = std::make_shared<std::string>();
 //     CLI::App* command = get_command_group(app, "example", "...").add_subcommand("show", "...");
-//     command->add_option("PATH", *path, "...")->required();
+//     command->add_option("PATH", *path, "...")->check(check_path_argument)->required();
 //     set_action(*command, [path] { return show_example(*path); });
 //   }
 //   const CommandRegistration kRegistration(add_example_commands);

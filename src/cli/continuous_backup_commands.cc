@@ -6,6 +6,7 @@
 #include "backup/job_undo.h"
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "cli/repository_arguments.h"
 #include "cli/termination.h"
 #include "common/keys.h"
@@ -177,7 +178,9 @@ void add_continuous_backup_commands(CLI::App& app) {
   };
 
   CLI::App* create_key = group.add_subcommand("create-key", "Write a new key for continuous backups");
-  create_key->add_option("FILE", arguments->key_file, "It must not exist")->required();
+  create_key->add_option("FILE", arguments->key_file, "It must not exist")
+      ->check(check_path_argument)
+      ->required();
   set_action(*create_key,
              [=] { return ObjectCipher::create_key_file(arguments->key_file).map([] { return 0; }); });
 

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "controller/controller.h"
 #include "controller/etcd/controller_host.h"
 
@@ -158,7 +159,9 @@ void add_controller_commands(CLI::App& app) {
   const auto is_dry_run = std::make_shared<bool>();
   const auto add_command = [&](const char* name, const char* description) -> CLI::App& {
     CLI::App& command = *group.add_subcommand(name, description);
-    command.add_option("--config", *config_file, "The config.toml of a controller on this host")->required();
+    command.add_option("--config", *config_file, "The config.toml of a controller on this host")
+        ->check(check_path_argument)
+        ->required();
     return command;
   };
 

@@ -1,6 +1,7 @@
 // The commands that add, remove, replace and suspend disks and nodes, and those of guided recovery.
 
 #include "cli/change_command.h"
+#include "cli/path_argument.h"
 #include "net/cluster_directory.h"
 
 namespace twinstore {
@@ -39,8 +40,10 @@ void add_addition_command(CLI::App& group, bool is_new_node) {
   Addition& addition = arguments->addition;
   command->add_option("NODE", addition.node_name, "The node's name")->required();
   command->add_option("DISK", addition.directories, "The disks' directories on the node's machine")
+      ->check(check_path_argument)
       ->required();
   command->add_option("--directory", arguments->cluster_directory, "The --output directory of init")
+      ->check(check_path_argument)
       ->required();
   command
       ->add_option("--disk-group", addition.disk_group, "The hardware that fails together with these disks")

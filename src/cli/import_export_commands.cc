@@ -14,6 +14,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "cli/progress_printer.h"
 #include "cli/termination.h"
 #include "client/importer.h"
@@ -263,7 +264,9 @@ void add_import_export_commands(CLI::App& app) {
   import_command->footer(
       "Exit codes: 0 done, 1 nothing imported, 2 conflicting rows skipped, 3 interrupted.");
   const auto import_arguments = add_file_options(*import_command, "Replace records that have another value");
-  import_command->add_option("FILE", import_arguments->path, "The input file")->required();
+  import_command->add_option("FILE", import_arguments->path, "The input file")
+      ->check(check_path_argument)
+      ->required();
   set_action(*import_command, [=] { return import_file(*import_arguments); });
 
   CLI::App* export_command =
@@ -271,8 +274,8 @@ void add_import_export_commands(CLI::App& app) {
   auto request = std::make_shared<v1::ScanRequest>();
   add_range_options(*export_command, *request);
   const auto export_arguments = add_file_options(*export_command, "Replace the output file if it exists");
-  export_command->add_option("--output", export_arguments->path,
-                             "The output file; if unset, standard output");
+  export_command->add_option("--output", export_arguments->path, "The output file; if unset, standard output")
+      ->check(check_path_argument);
   export_command->add_option("--delimiter", export_arguments->delimiter, "The CSV field separator")
       ->check(CLI::IsMember({",", ";", "|", "tab"}))
       ->capture_default_str();

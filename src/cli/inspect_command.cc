@@ -4,6 +4,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "storage/disk_inspection.h"
 #include "twinstore/wire/replication.pb.h"
 
@@ -85,7 +86,7 @@ void add_inspect_command(CLI::App& app) {
   auto directory = std::make_shared<std::string>();
   CLI::App* command = app.add_subcommand(
       "inspect", "Describe and verify a stopped disk without changing it; exits with 2 if it is damaged");
-  command->add_option("DIR", *directory, "The disk's directory")->required();
+  command->add_option("DIR", *directory, "The disk's directory")->check(check_path_argument)->required();
   auto is_json = std::make_shared<bool>();
   command->add_flag("--json", *is_json, "Print JSON");
   set_action(*command, [directory, is_json] { return run_inspection(*directory, *is_json); });

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "common/cpu_affinity.h"
 #include "common/files.h"
 #include "net/http_server.h"
@@ -136,6 +137,7 @@ void add_node_run_command(CLI::App& app) {
   CLI::App* command = get_command_group(app, "node", "Run and manage storage nodes")
                           .add_subcommand("run", "Run a storage node until SIGTERM");
   command->add_option("--config", arguments->config_file, "The node's config.toml, written by init")
+      ->check(check_path_argument)
       ->required();
   command->add_flag("--enable-fault-injection", arguments->enable_fault_injection,
                     "For tests only: apply faults.json on SIGUSR1, and simulate power loss on SIGUSR2");

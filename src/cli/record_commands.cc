@@ -4,6 +4,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "cli/termination.h"
 #include "common/files.h"
 #include "common/keys.h"
@@ -197,7 +198,8 @@ void add_record_commands(CLI::App& app) {
   put->add_option_function<std::string>(
       "TEXT", [=](const std::string& text) { put_arguments->text = text; }, "A text value");
   put->add_option("--integer", put_arguments->integer, "An integer value");
-  put->add_option("--file", put_arguments->path, "A data value from this file; - is standard input");
+  put->add_option("--file", put_arguments->path, "A data value from this file; - is standard input")
+      ->check(check_path_argument);
   set_action(*put, [=] { return put_record(*put_arguments); });
 
   CLI::App* remove = app.add_subcommand("delete", "Delete one record");
@@ -209,7 +211,9 @@ void add_record_commands(CLI::App& app) {
 
   CLI::App* commit = app.add_subcommand("commit", "Commit a transaction given as a JSON CommitRequest");
   const auto commit_arguments = add_write_options(*commit, false);
-  commit->add_option("FILE", commit_arguments->path, "The request; - is standard input")->required();
+  commit->add_option("FILE", commit_arguments->path, "The request; - is standard input")
+      ->check(check_path_argument)
+      ->required();
   set_action(*commit, [=] { return commit_file(*commit_arguments); });
 }
 

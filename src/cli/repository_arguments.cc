@@ -2,6 +2,7 @@
 
 #include "backup/timeline.h"
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "cli/progress_printer.h"
 
 namespace twinstore {
@@ -22,9 +23,12 @@ CLI::Option* add_repository_options(CLI::App& command, RepositoryArguments& argu
   command
       .add_option("LOCATION", arguments.location,
                   "The backup's directory, or s3://BUCKET/PATH for a continuous one")
+      ->check(check_path_argument)
       ->required();
-  return command.add_option("--key-file", arguments.key_file,
-                            "The key of a continuous backup, from `backup create-key`");
+  return command
+      .add_option("--key-file", arguments.key_file,
+                  "The key of a continuous backup, from `backup create-key`")
+      ->check(check_path_argument);
 }
 
 void add_work_directory_option(CLI::App& command, RepositoryArguments& arguments) {

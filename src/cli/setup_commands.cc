@@ -1,6 +1,7 @@
 #include <boost/json.hpp>
 
 #include "cli/command.h"
+#include "cli/path_argument.h"
 #include "net/certificate_authority.h"
 #include "net/cluster_directory.h"
 
@@ -67,14 +68,20 @@ void add_setup_commands(CLI::App& app) {
   auto arguments = std::make_shared<SetupArguments>();
 
   CLI::App* init = app.add_subcommand("init", "Write the configuration and certificates of a new cluster");
-  init->add_option("TOPOLOGY", arguments->topology_file, "TOML topology file")->required();
-  init->add_option("--output", arguments->directory, "Directory to write")->required();
+  init->add_option("TOPOLOGY", arguments->topology_file, "TOML topology file")
+      ->check(check_path_argument)
+      ->required();
+  init->add_option("--output", arguments->directory, "Directory to write")
+      ->check(check_path_argument)
+      ->required();
   set_action(*init, [arguments] { return run_init(*arguments); });
 
   CLI::App& group = get_command_group(app, "certificate", "Manage TLS certificates");
   CLI::App* renew = group.add_subcommand("renew", "Reissue certificates in a directory written by init");
   renew->add_option("NAME", arguments->names, "Processes to renew; all by default");
-  renew->add_option("--directory", arguments->directory, "The --output directory of init")->required();
+  renew->add_option("--directory", arguments->directory, "The --output directory of init")
+      ->check(check_path_argument)
+      ->required();
   renew->add_option("--days", arguments->valid_days, "Validity period")
       ->check(CLI::Range(1, 7300))
       ->capture_default_str();
@@ -83,7 +90,9 @@ void add_setup_commands(CLI::App& app) {
   CLI::App* revoke =
       group.add_subcommand("revoke", "Revoke a process's certificates, and issue it a new key");
   revoke->add_option("NAME", arguments->revoked_name, "The node or controller")->required();
-  revoke->add_option("--directory", arguments->directory, "The --output directory of init")->required();
+  revoke->add_option("--directory", arguments->directory, "The --output directory of init")
+      ->check(check_path_argument)
+      ->required();
   revoke->add_flag("--dry-run", arguments->is_dry_run, "Check the change without applying it");
   set_action(*revoke, [arguments] { return run_revoke(*arguments); });
 

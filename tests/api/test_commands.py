@@ -161,6 +161,23 @@ class CommandTest(MaintenanceTestCase):
                 output = self.run_program("sh", "-c", f"twinstore {line}", exit_code=exit_code)
                 self.assertIn("cannot write standard output", output)
 
+    def test_empty_paths_are_refused(self) -> None:
+        for line, name in (
+            ("twinstore changes --until-now --token-file", "--token-file"),
+            ("twinstore changes --token-file= --until-now --config", "--token-file"),
+            ("twinstore export north/absent/ --output", "--output"),
+            ("twinstore put north/a --file", "--file"),
+            ("twinstore get north/a --config", "--config"),
+            ("twinstore import", "FILE"),
+            ("twinstore backup create", "DIRECTORY"),
+            ("twinstore backup verify", "LOCATION"),
+            ("twinstore backup verify absent --key-file", "--key-file"),
+            ("twinstore init absent.toml --output", "--output"),
+            ("twinstore-lab down --dir", "--dir"),
+        ):
+            with self.subTest(line):
+                self.assertIn(f"{name}: the path is empty", self.run_program(*line.split(), "", exit_code=105))
+
     def test_changes_refuses_an_empty_token_file(self) -> None:
         (self.directory / "empty.token").touch()
         self.assertIn("is empty", self.run_command("changes --token-file empty.token --until-now", exit_code=1))
