@@ -11,11 +11,15 @@ install(DIRECTORY proto/twinstore/v1 DESTINATION share/twinstore/proto/twinstore
 
 # Component `client` provides find_package(Twinstore) and the target Twinstore::client.
 foreach(name client net common proto)
-  set_target_properties(twinstore_${name} PROPERTIES EXPORT_NAME ${name})
+  # An application may link them into a shared library.
+  set_target_properties(twinstore_${name} PROPERTIES EXPORT_NAME ${name} POSITION_INDEPENDENT_CODE ON)
+  list(APPEND installed_archives $<TARGET_FILE:twinstore_${name}>)
   target_compile_features(twinstore_${name} PUBLIC cxx_std_20)
   install(TARGETS twinstore_${name} EXPORT TwinstoreTargets
     ARCHIVE DESTINATION lib COMPONENT client INCLUDES DESTINATION include/twinstore)
 endforeach()
+add_test(NAME packaging.client_links_into_shared_library COMMAND ${CMAKE_CXX_COMPILER} -shared -fuse-ld=lld-22
+  -Wl,--whole-archive ${installed_archives} -Wl,--no-whole-archive -o client_link_test.so)
 install(DIRECTORY src/client src/common src/net ${PROJECT_BINARY_DIR}/proto/twinstore
   DESTINATION include/twinstore COMPONENT client FILES_MATCHING PATTERN "*.h")
 install(EXPORT TwinstoreTargets NAMESPACE Twinstore:: DESTINATION lib/cmake/Twinstore COMPONENT client)
