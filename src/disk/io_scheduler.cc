@@ -8,7 +8,6 @@ namespace twinstore {
 namespace {
 
 struct DeviceModel {
-  int queue_depth = 0;
   double read_seconds = 0;
   double sync_seconds = 0;
   double seconds_per_byte = 0;
@@ -16,11 +15,12 @@ struct DeviceModel {
 
 // The modelled figures are typical of a SATA SSD and a 7,200 rpm disk; they are not measurements.
 DeviceModel get_device_model(DiskMode mode) {
-  if (mode == DiskMode::kModelledSsd) return {16, 100e-6, 200e-6, 1 / 500e6};
-  if (mode == DiskMode::kModelledHdd) return {1, 8e-3, 8e-3, 1 / 180e6};
-  return {.queue_depth = 16};
+  if (mode == DiskMode::kModelledSsd) return {100e-6, 200e-6, 1 / 500e6};
+  if (mode == DiskMode::kModelledHdd) return {8e-3, 8e-3, 1 / 180e6};
+  return {};
 }
 
+constexpr int kQueueDepth = 16;
 // Keeps the device's own queue short, so that a counter operation waits behind few others.
 constexpr int kMaxBackgroundCount = 3;
 constexpr Duration kPowerOffTimeout = 1s;
@@ -33,13 +33,15 @@ Duration convert_seconds(double seconds) {
 }  // namespace
 
 Result<> IoScheduler::perform(IoKind kind, size_t byte_count, absl::FunctionRef<Result<>()> operation) {
-  const bool is_background = current_work_class != WorkClass::kCounter;
+  Request request{
+      .kind = kind, .byte_count = byte_count, .is_background = current_work_class != WorkClass::kCounter};
   Lock lock(mutex_);
-  acquire_slot(lock, is_background);
-  const Duration service_time = kind == IoKind::kMetadata ? 0ns : wait_for_service(lock, kind, byte_count);
-  const bool is_counter_read = kind == IoKind::kRead && !is_background;
+  acquire_slot(lock, request);
+  if (request.service_time > 0ns) sleep_until(lock, request.service_end, request.fault_generation);
+  const bool is_counter_read = kind == IoKind::kRead && !request.is_background;
   const auto stall_start_time = SteadyClock::now() + (is_counter_read ? 0ns : grace_period_);
   stall_start_times_.push_back(stall_start_time);
+  publish_stall_start();
   state_changed_.wait(lock, [this] { return !faults_.is_hung || is_powered_off_; });
 
   Result<> result;
@@ -55,18 +57,20 @@ Result<> IoScheduler::perform(IoKind kind, size_t byte_count, absl::FunctionRef<
     if (is_powered_off_) state_changed_.notify_all();
     if (mode_ == DiskMode::kReal && faults_.slowdown > 1) {
       const std::chrono::duration<double> elapsed = SteadyClock::now() - start;
-      sleep_until(lock, start + convert_seconds(elapsed.count() * faults_.slowdown));
+      sleep_until(lock, start + convert_seconds(elapsed.count() * faults_.slowdown), fault_generation_);
     }
-    const Duration duration = service_time + (mode_ == DiskMode::kReal ? SteadyClock::now() - start : 0ns);
+    const Duration duration =
+        request.service_time + (mode_ == DiskMode::kReal ? SteadyClock::now() - start : 0ns);
     if (kind == IoKind::kSync || kind == IoKind::kWrite)
       transfer_sizer_.record_write(byte_count, kind == IoKind::kSync, duration);
     if (kind == IoKind::kRead) thread_read_cost += {1, byte_count, duration};
   }
 
   stall_start_times_.erase(std::ranges::find(stall_start_times_, stall_start_time));
+  publish_stall_start();
   --admitted_count_;
-  if (is_background) --background_count_;
-  admit_waiters();
+  if (request.is_background) --background_count_;
+  admit_waiters(lock);
   return result;
 }
 
@@ -81,9 +85,13 @@ size_t IoScheduler::get_queue_length() const {
 }
 
 Duration IoScheduler::get_stall() const {
-  const Lock lock(mutex_);
-  if (stall_start_times_.empty()) return {};
-  return std::max<Duration>(0ns, SteadyClock::now() - std::ranges::min(stall_start_times_));
+  const auto now = SteadyClock::now();
+  return now - std::min(now, min_stall_start_time_.load());
+}
+
+void IoScheduler::publish_stall_start() {
+  min_stall_start_time_ =
+      stall_start_times_.empty() ? SteadyClock::time_point::max() : std::ranges::min(stall_start_times_);
 }
 
 void IoScheduler::inject_bit_flip(std::span<char> data) {
@@ -93,12 +101,13 @@ void IoScheduler::inject_bit_flip(std::span<char> data) {
 }
 
 void IoScheduler::set_faults(const DiskFaults& faults) {
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
   if (faults == faults_) return;
   faults_ = faults;
-  transfer_end_ = {};
-  admit_waiters();
+  ++fault_generation_;
+  transfer_end_ = serial_service_end_ = {};
   state_changed_.notify_all();
+  admit_waiters(lock);
 }
 
 DiskFaults IoScheduler::get_faults() const {
@@ -113,35 +122,58 @@ void IoScheduler::power_off() {
   state_changed_.wait_for(lock, kPowerOffTimeout, [this] { return system_call_count_ == 0; });
 }
 
-bool IoScheduler::try_admit(bool is_background) {
-  // Under a rate limit every admitted operation delays the next, so only one is admitted.
-  const bool is_rate_limited = faults_.bytes_per_second != 0 || faults_.operations_per_second != 0;
-  if (admitted_count_ >= (is_rate_limited ? 1 : get_device_model(mode_).queue_depth)) return false;
-  if (is_background && background_count_ >= kMaxBackgroundCount) return false;
+// Under a rate limit every admitted operation delays the next.
+bool IoScheduler::is_serial() const {
+  return !is_powered_off_ && (mode_ == DiskMode::kModelledHdd || faults_.bytes_per_second != 0 ||
+                              faults_.operations_per_second != 0);
+}
+
+bool IoScheduler::try_admit(Request& request) {
+  if (admitted_count_ >= (is_serial() && faults_.is_hung ? 1 : kQueueDepth)) return false;
+  if (request.is_background && background_count_ >= kMaxBackgroundCount) return false;
   ++admitted_count_;
-  if (is_background) ++background_count_;
+  if (request.is_background) ++background_count_;
+  request.is_admitted = true;
+  if (request.kind != IoKind::kMetadata) reserve_service(request);
   return true;
 }
 
-void IoScheduler::acquire_slot(Lock& lock, bool is_background) {
-  if (try_admit(is_background)) return;
-  Waiter waiter{.is_background = is_background};
-  waiters_.emplace(get_scheduling_deadline(current_work_class), &waiter);
-  waiter.wakeup.wait(lock, [&] { return waiter.is_admitted; });
+void IoScheduler::acquire_slot(Lock& lock, Request& request) {
+  if (!is_serial() && try_admit(request)) return;
+  request.wakeup = std::make_shared<std::condition_variable>();
+  waiters_.emplace(get_scheduling_deadline(current_work_class), &request);
+  while (!request.is_admitted) {
+    const auto now = SteadyClock::now();
+    admit_waiters(lock);
+    if (request.is_admitted) return;
+    if (const auto service_end = serial_service_end_; service_end > now) {
+      request.wakeup->wait_until(lock, service_end);
+    } else {
+      request.wakeup->wait(lock);
+    }
+  }
 }
 
-void IoScheduler::admit_waiters() {
-  std::erase_if(waiters_, [this](const auto& item) {
-    Waiter& waiter = *item.second;
-    waiter.is_admitted = try_admit(waiter.is_background);
-    if (waiter.is_admitted) waiter.wakeup.notify_one();
-    return waiter.is_admitted;
-  });
+void IoScheduler::admit_waiters(Lock& lock) {
+  std::vector<Wakeup> wakeups;
+  for (auto item = waiters_.begin(); item != waiters_.end();) {
+    if (is_serial() && SteadyClock::now() < serial_service_end_) break;
+    if (try_admit(*item->second)) {
+      wakeups.push_back(item->second->wakeup);
+      item = waiters_.erase(item);
+    } else {
+      ++item;
+    }
+  }
+  if (wakeups.empty()) return;
+  lock.unlock();
+  for (const Wakeup& wakeup : wakeups) wakeup->notify_one();
+  lock.lock();
 }
 
-Duration IoScheduler::wait_for_service(Lock& lock, IoKind kind, size_t byte_count) {
+void IoScheduler::reserve_service(Request& request) {
   const DeviceModel model = get_device_model(mode_);
-  const auto bytes = static_cast<double>(byte_count);
+  const auto bytes = static_cast<double>(request.byte_count);
   double transfer_seconds = bytes * model.seconds_per_byte * faults_.slowdown;
   if (faults_.bytes_per_second != 0) {
     transfer_seconds = std::max(transfer_seconds, bytes / static_cast<double>(faults_.bytes_per_second));
@@ -150,19 +182,22 @@ Duration IoScheduler::wait_for_service(Lock& lock, IoKind kind, size_t byte_coun
     transfer_seconds = std::max(transfer_seconds, 1 / static_cast<double>(faults_.operations_per_second));
   }
   double access_seconds = 0;
-  if (kind != IoKind::kWrite) {
-    access_seconds = (kind == IoKind::kRead ? model.read_seconds : model.sync_seconds) * faults_.slowdown +
-                     faults_.latency_ms / 1000;
+  if (request.kind != IoKind::kWrite) {
+    access_seconds =
+        (request.kind == IoKind::kRead ? model.read_seconds : model.sync_seconds) * faults_.slowdown +
+        faults_.latency_ms / 1000;
   }
-  if (transfer_seconds + access_seconds == 0) return 0ns;
+  if (transfer_seconds + access_seconds == 0) return;
   transfer_end_ = std::max(transfer_end_, SteadyClock::now()) + convert_seconds(transfer_seconds);
-  sleep_until(lock, transfer_end_ + convert_seconds(access_seconds));
-  return convert_seconds(transfer_seconds + access_seconds);
+  request.fault_generation = fault_generation_;
+  request.service_time = convert_seconds(transfer_seconds + access_seconds);
+  request.service_end = transfer_end_ + convert_seconds(access_seconds);
+  if (is_serial()) serial_service_end_ = request.service_end;
 }
 
-void IoScheduler::sleep_until(Lock& lock, SteadyClock::time_point deadline) {
-  const DiskFaults initial_faults = faults_;
-  state_changed_.wait_until(lock, deadline, [&] { return faults_ != initial_faults || is_powered_off_; });
+void IoScheduler::sleep_until(Lock& lock, SteadyClock::time_point deadline, uint64_t fault_generation) {
+  state_changed_.wait_until(lock, deadline,
+                            [&] { return fault_generation_ != fault_generation || is_powered_off_; });
 }
 
 bool IoScheduler::draw_event(double probability) {

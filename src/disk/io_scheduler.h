@@ -2,8 +2,10 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <random>
 #include <span>
@@ -20,6 +22,9 @@ enum class IoKind : uint8_t { kMetadata, kRead, kWrite, kSync };
 
 // Admits one disk's operations in the order of their thread's class, and applies the disk's modelled
 // service times and injected faults. Thread-safe.
+//
+// A thread with a low CPU priority may not run for hundreds of milliseconds. An operation's modelled service
+// therefore starts at its admission and ends on time, whether or not its thread runs.
 class IoScheduler {
  public:
   // Any operation but a counter's read may take `grace_period` on a healthy disk, because it syncs a whole
@@ -34,7 +39,7 @@ class IoScheduler {
   // The operations that are admitted or waiting.
   [[nodiscard]] size_t get_queue_length() const;
   // The longest time that an operation in progress has spent in the device, beyond any grace period. The wait
-  // for admission does not count.
+  // for admission does not count. Never blocks.
   [[nodiscard]] Duration get_stall() const;
   void inject_bit_flip(std::span<char> data);
 
@@ -46,18 +51,32 @@ class IoScheduler {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
-  struct Waiter {
+  // Shared, so that the notifier can first release `mutex_`.
+  using Wakeup = std::shared_ptr<std::condition_variable>;
+
+  struct Request {
+    IoKind kind = IoKind::kMetadata;
+    size_t byte_count = 0;
     bool is_background = false;
+    // Null unless the request has waited.
+    Wakeup wakeup;
+    // The remaining fields are set at admission.
     bool is_admitted = false;
-    std::condition_variable wakeup;
+    uint64_t fault_generation = 0;
+    Duration service_time{};
+    SteadyClock::time_point service_end;
   };
 
-  bool try_admit(bool is_background);
-  void acquire_slot(Lock& lock, bool is_background);
-  void admit_waiters();
-  // Returns the modelled service time.
-  Duration wait_for_service(Lock& lock, IoKind kind, size_t byte_count);
-  void sleep_until(Lock& lock, SteadyClock::time_point deadline);
+  // Whether the device serves one operation at a time.
+  [[nodiscard]] bool is_serial() const;
+  bool try_admit(Request& request);
+  void acquire_slot(Lock& lock, Request& request);
+  // Releases `lock` while it notifies the admitted threads, which may preempt the caller.
+  void admit_waiters(Lock& lock);
+  void reserve_service(Request& request);
+  // Returns early once `fault_generation_` differs from `fault_generation`.
+  void sleep_until(Lock& lock, SteadyClock::time_point deadline, uint64_t fault_generation);
+  void publish_stall_start();
   bool draw_event(double probability);
 
   const DiskMode mode_;
@@ -65,12 +84,17 @@ class IoScheduler {
   mutable std::mutex mutex_;
   std::condition_variable state_changed_;
   DiskFaults faults_;
-  std::multimap<SteadyClock::time_point, Waiter*> waiters_;
+  // Increases with each change of `faults_`.
+  uint64_t fault_generation_ = 0;
+  std::multimap<SteadyClock::time_point, Request*> waiters_;
   int admitted_count_ = 0;
   int background_count_ = 0;
   int system_call_count_ = 0;
   // For each operation in the device, its start plus any grace period.
   std::vector<SteadyClock::time_point> stall_start_times_;
+  std::atomic<SteadyClock::time_point> min_stall_start_time_ = SteadyClock::time_point::max();
+  // When a serial device finishes the modelled service of its last admitted operation.
+  SteadyClock::time_point serial_service_end_;
   // When the bandwidth that admitted operations reserved is used up.
   SteadyClock::time_point transfer_end_;
   TransferSizer transfer_sizer_;

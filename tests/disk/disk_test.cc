@@ -49,6 +49,37 @@ TEST(IoSchedulerTest, PowerOffFailsHungOperation) {
   EXPECT_FALSE(result.get());
 }
 
+TEST(IoSchedulerTest, DescheduledBackgroundThreadDoesNotOccupySerialDevice) {
+  for (const DiskMode mode : {DiskMode::kModelledHdd, DiskMode::kModelledSsd}) {
+    IoScheduler scheduler(mode);
+    if (mode == DiskMode::kModelledSsd) scheduler.set_faults({.operations_per_second = 100});
+    std::future<Result<>> log_write;
+    const ScopedWorkClass scope(WorkClass::kResync);
+    EXPECT_TRUE(scheduler.perform(IoKind::kRead, 0, [&] {
+      log_write = std::async(std::launch::async,
+                             [&] { return scheduler.perform(IoKind::kSync, 0, [] { return Result<>(); }); });
+      EXPECT_EQ(log_write.wait_for(20s), std::future_status::ready) << get_disk_mode_name(mode);
+      return Result<>();
+    }));
+    EXPECT_TRUE(log_write.get());
+  }
+}
+
+TEST(IoSchedulerTest, HardDiskServesConcurrentOperationsSerially) {
+  constexpr int kThreadCount = 24;
+  IoScheduler scheduler(DiskMode::kModelledHdd);
+  const auto start = SteadyClock::now();
+  std::vector<std::jthread> threads(kThreadCount);
+  for (int index = 0; index < kThreadCount; ++index) {
+    threads[index] = std::jthread([&, index] {
+      const ScopedWorkClass scope(index % 2 == 0 ? WorkClass::kCounter : WorkClass::kResync);
+      EXPECT_TRUE(scheduler.perform(IoKind::kRead, 0, [] { return Result<>(); }));
+    });
+  }
+  threads.clear();
+  EXPECT_GE(SteadyClock::now() - start, kThreadCount * 8ms);
+}
+
 // Returns the stall 20 ms into the system call of an operation.
 Duration measure_stall(IoKind kind, WorkClass work_class, Duration grace_period) {
   IoScheduler scheduler(DiskMode::kReal, grace_period);
