@@ -13,4 +13,14 @@ It is separate from the log's stall, whose limit of 100 ms a healthy hard disk's
 
 **Cost.** One more clock read per operation, and one field per report.
 
-**Remains.** Reads that each take less than 500 ms do not make a disk slow while its writes are fast.
+## Slow reads
+
+**How it showed.** With 300 ms added to each `pread` of one disk, about 60% of a keyspace's transactions failed for the whole 35 s, and the disk stayed up.
+
+**Fix.** Nodes report the range of each disk's last five direct read probes. A disk is slow if its fastest is far above its peers' slowest.
+The counters' own reads were rejected as a measure, because the page cache serves them on some disks and not on others.
+
+**Tests.** `DiskIsSlowFromWhenAllReadProbesAreSlowUntilNoneIs`, `FirstDiskToMeasureASharedReadSlowdownIsNotSlow` and `HealthReportsTheLatencyOfReadProbes`.
+On real processes the disk was evicted as slow after 11 s, and no transaction failed afterwards.
+
+**Limits.** Reads that are no slower than those of a healthy hard disk with the same queue do not count. The probes read only the reserve file.

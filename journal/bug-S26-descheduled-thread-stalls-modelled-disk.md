@@ -2,12 +2,12 @@
 
 Model-written. Found by a model that tested the upgrade from 0.2.0.
 
-**How it showed.** During a resync on modelled hard disks, one disk was evicted as hung with no fault. Six upgrades on such disks did not repeat that.
+**How it showed.** During a resync on modelled hard disks, one disk was evicted as hung with no fault. Five upgrades on such disks did not repeat that.
 A bulk load on contended CPUs did, dozens of times. In 93% of the traced reports of a hang, the disk had finished at most three operations, so it was not busy.
 
 **Cause.** A modelled hard disk, and any disk under an injected rate limit, had one slot, which a thread held until it ran again. Flushes, compactions and transfers
 have a low CPU priority, so a log write could wait hundreds of milliseconds for an idle device. A real disk keeps 13 of its 16 slots for counters and the log.
-Neither the extra sync of E7 nor the rule for hung reads of S24 gave the traced verdicts.
+The traced verdicts came from the stall of the log, not from the rule for hung reads (S24).
 
 **Fix.** The modelled service starts at admission and ends on time. A waiting thread then admits the next operation.
 

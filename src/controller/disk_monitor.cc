@@ -237,8 +237,20 @@ void DiskMonitor::update_io_stall(DiskHistory& disk, const DiskSample& sample,
   record_slow_verdict(disk, sample.receive_time);
 }
 
+// The disk's fastest probe is compared with its peers' slowest, so the first disk to measure a shared
+// slowdown is not slow. Probes continue after an eviction.
+void DiskMonitor::update_read_slowness(DiskHistory& disk, const DiskSample& sample, Duration site_latency) {
+  const Duration limit =
+      std::max({kMinSlowLatency, kHangLatencyFactor * site_latency, kPeerLatencyFactor * get_latency(sample),
+                kPauseFactor * sample.max_pause});
+  const std::chrono::microseconds latency(disk.has_slow_reads ? sample.report->max_read_latency_us()
+                                                              : sample.report->min_read_latency_us());
+  disk.has_slow_reads = latency >= limit;
+}
+
 void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration extra_stall) {
   std::array<std::vector<DiskSpeed>, 2> site_speeds;
+  std::array<std::vector<Duration>, 2> site_read_latencies;
   for (const DiskSample& sample : samples) {
     const auto [entry, is_first] = disks_.try_emplace(sample.report->id());
     DiskHistory& disk = entry->second;
@@ -248,8 +260,13 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     update_io_stall(disk, sample, samples, extra_stall);
     disk.receive_time = sample.receive_time;
     if (has_recent_sync(sample)) site_speeds[sample.site].push_back(get_speed(sample));
+    if (sample.report->max_read_latency_us() != 0)
+      site_read_latencies[sample.site].emplace_back(
+          std::chrono::microseconds(sample.report->max_read_latency_us()));
   }
   const std::array medians{get_median_speed(site_speeds[0]), get_median_speed(site_speeds[1])};
+  const std::array read_medians{select_lower_median(site_read_latencies[0]),
+                                select_lower_median(site_read_latencies[1])};
 
   for (const DiskSample& sample : samples) {
     DiskHistory& disk = disks_[sample.report->id()];
@@ -270,6 +287,7 @@ void DiskMonitor::add_samples(const std::vector<DiskSample>& samples, Duration e
     if (!disk.is_slow && get_latency(sample) >= limit)
       limit = std::max(limit, get_excused_latency(sample, samples));
     update_slowness(disk, sample, limit);
+    update_read_slowness(disk, sample, read_medians[sample.site]);
   }
 }
 

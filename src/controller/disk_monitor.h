@@ -33,7 +33,9 @@ class DiskMonitor {
   [[nodiscard]] bool is_hung(DiskId disk) const {
     return disks_.at(disk).is_hung || disks_.at(disk).is_io_hung;
   }
-  [[nodiscard]] bool is_slow(DiskId disk) const { return disks_.at(disk).is_slow; }
+  [[nodiscard]] bool is_slow(DiskId disk) const {
+    return disks_.at(disk).is_slow || disks_.at(disk).has_slow_reads;
+  }
 
  private:
   struct DiskHistory {
@@ -56,6 +58,7 @@ class DiskMonitor {
     bool is_io_hung = false;
     bool is_hung = false;
     bool is_slow = false;
+    bool has_slow_reads = false;
   };
 
   [[nodiscard]] bool is_stalled_alone(const DiskSample& sample, const std::vector<DiskSample>& samples) const;
@@ -68,6 +71,8 @@ class DiskMonitor {
   // Call before `disk.receive_time` is updated.
   static void update_io_stall(DiskHistory& disk, const DiskSample& sample,
                               const std::vector<DiskSample>& samples, Duration extra_stall);
+  // `site_latency` is the median of the slowest recent read probes of the site's disks.
+  static void update_read_slowness(DiskHistory& disk, const DiskSample& sample, Duration site_latency);
   static void update_slowness(DiskHistory& disk, const DiskSample& sample, Duration limit);
 
   Timing timing_;

@@ -56,6 +56,7 @@ class DirectoryStore final : public DiskStore {
     DiskHealth health = log_.get_health();
     health.error = options_.session->get_error();
     health.io_stall = options_.disk->get_io_stall();
+    std::tie(health.min_read_latency, health.max_read_latency) = load_meter_.get_read_latency_range();
     health.queue_delay = std::max(health.queue_delay, cells_.get_queue_delay());
     health.compaction_debt = cells_.get_compaction_debt();
     health.used_bytes = options_.disk->get_used_bytes();

@@ -1,6 +1,7 @@
 #include "storage/disk_load_meter.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/moving_average.h"
 #include "disk/aligned_buffer.h"
@@ -18,6 +19,8 @@ constexpr Duration kProbeInterval = 2s;
 // The speed is the median of this many probes, so that two delayed ones do not change it.
 constexpr size_t kProbeCount = 5;
 constexpr size_t kLargeReadBytes = size_t{128} << 10;
+// What one operation may take on a healthy hard disk.
+constexpr Duration kMaxOperationTime = 15ms;
 
 std::optional<Duration> time_read(const DiskFile& file, size_t byte_count, uint64_t random) {
   const AlignedBuffer buffer(byte_count);
@@ -33,15 +36,20 @@ std::optional<Duration> time_read(const DiskFile& file, size_t byte_count, uint6
 std::optional<ProbeResult> probe_read_speed(Disk& disk, uint64_t random) {
   const auto file = disk.open_file(get_reserve_path(disk), FileAccess::kReadDirect);
   if (!file || (*file)->get_size() < kLargeReadBytes) return std::nullopt;
+  const auto queue_length = static_cast<int64_t>(disk.get_queue_length());
   const std::optional<Duration> small_read_time = time_read(**file, kBlockBytes, random);
   const std::optional<Duration> large_read_time = time_read(**file, kLargeReadBytes, random >> 32);
   if (!small_read_time || !large_read_time) return std::nullopt;
-  return ProbeResult{*small_read_time, *large_read_time};
+  return ProbeResult{*small_read_time, *large_read_time, queue_length};
 }
 
 double compute_median_seconds(std::deque<ProbeResult> results, Duration ProbeResult::* field) {
   std::ranges::sort(results, {}, field);
   return divide_durations(results[results.size() / 2].*field, 1s);
+}
+
+Duration get_unexplained_latency(const ProbeResult& result) {
+  return std::max(0ns, result.small_read_time - result.queue_length * kMaxOperationTime);
 }
 
 wire::DiskSpeed compute_speed(const std::deque<ProbeResult>& results) {
@@ -94,6 +102,13 @@ void DiskLoadMeter::start_probe() {
       [this](std::optional<ProbeResult> result) {
         if (result) probe_results_.push_back(*result);
         if (probe_results_.size() > kProbeCount) probe_results_.pop_front();
+        // Without a reserve, the earlier results would keep a recovered disk slow.
+        read_latency_range_ = {};
+        if (result && probe_results_.size() == kProbeCount) {
+          read_latency_range_ = {
+              std::ranges::min(std::views::transform(probe_results_, get_unexplained_latency)),
+              std::ranges::max(std::views::transform(probe_results_, &ProbeResult::small_read_time))};
+        }
         next_probe_time_ =
             executor_.get_runtime().now() + (probe_results_.size() == kProbeCount ? kProbeInterval : 0ns);
       });

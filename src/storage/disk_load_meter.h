@@ -21,12 +21,16 @@ class DiskLoadMeter {
   // Call periodically, with the counter reads since the previous call.
   void update_load(const std::map<VolumeId, ReadCost>& read_costs);
   [[nodiscard]] std::shared_ptr<const wire::DiskLoad> get_load() const { return load_; }
+  // See DiskHealth::min_read_latency.
+  [[nodiscard]] std::pair<Duration, Duration> get_read_latency_range() const { return read_latency_range_; }
   // Returns a blocking task that waits for running work. Close the session first.
   [[nodiscard]] Task create_close_task() const;
 
   struct ProbeResult {
     Duration small_read_time{};
     Duration large_read_time{};
+    // The disk's other operations at the start of the small read.
+    int64_t queue_length = 0;
   };
 
  private:
@@ -42,6 +46,7 @@ class DiskLoadMeter {
   // Time::max() while a probe runs.
   Time next_probe_time_ = update_time_;
   std::deque<ProbeResult> probe_results_;
+  std::pair<Duration, Duration> read_latency_range_;
 };
 
 }  // namespace twinstore

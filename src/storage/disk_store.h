@@ -153,6 +153,10 @@ struct DiskHealth {
   uint32_t stalled_bytes = 0;
   // The stall of any operation, such as a read or a flush. See IoScheduler::get_stall().
   Duration io_stall{};
+  // The range of the latest read probes; 0 if unknown. The minimum omits the time that the disk's other
+  // operations may explain.
+  Duration min_read_latency{};
+  Duration max_read_latency{};
   // Time since the start of the last log write or idle probe that finished. After a pause of the process it
   // is long, although nothing is unfinished.
   Duration evidence_age{};

@@ -16,6 +16,11 @@ class IoStallTest : public ControllerTest {
     };
   }
 
+  void set_probe_latencies(DiskId disk, Duration min_latency, Duration max_latency) {
+    cluster->disks[disk].set_min_read_latency_us(min_latency / 1us);
+    cluster->disks[disk].set_max_read_latency_us(max_latency / 1us);
+  }
+
   Duration wait_for_disk_state(wire::DiskState state) {
     return cluster->wait_until([&] { return get_map().get_disk(1).state() == state; });
   }
@@ -61,6 +66,28 @@ TEST_F(IoStallTest, StallOfAllDisksEvictsNoneButLowersHealth) {
   set_read_latency(1h, cluster->disks.rbegin()->first);
   expect_no_eviction_for(10s);
   EXPECT_NE(cluster->get_status().health(), v1::HEALTH_OK);
+}
+
+TEST_F(IoStallTest, DiskIsSlowFromWhenAllReadProbesAreSlowUntilNoneIs) {
+  start_cluster();
+  for (const auto& [id, disk] : cluster->disks) set_probe_latencies(id, 100us, 300us);
+  set_probe_latencies(1, 100us, 300ms);
+  expect_no_eviction_for(5s);
+  set_probe_latencies(1, 50ms, 300ms);
+  ASSERT_LT(cluster->wait_until([&] { return count_disk_members(1) == 0; }), 1s);
+  EXPECT_EQ(get_map().get_disk(1).state_reason(), kSlowDiskReason);
+  set_probe_latencies(1, 100us, 300ms);
+  EXPECT_EQ(wait_for_disk_state(wire::DISK_STATE_UP), Duration::max());
+  set_probe_latencies(1, 100us, 300us);
+  EXPECT_LT(wait_for_disk_state(wire::DISK_STATE_UP), 1s);
+}
+
+TEST_F(IoStallTest, FirstDiskToMeasureASharedReadSlowdownIsNotSlow) {
+  start_cluster();
+  set_probe_latencies(1, 300ms, 300ms);
+  expect_no_eviction_for(5s);
+  for (const auto& [id, disk] : cluster->disks) set_probe_latencies(id, id == 1 ? 300ms : 100us, 300ms);
+  expect_no_eviction_for(5s);
 }
 
 TEST(DiskMonitorTest, ReadThatSpansProcessPauseIsNoHang) {

@@ -22,6 +22,13 @@ TEST_F(DiskLoadTest, IdleDiskMeasuresItsAccessTimeAndThroughput) {
   EXPECT_EQ(get_load().volumes_size(), 0);
 }
 
+TEST_F(DiskLoadTest, HealthReportsTheLatencyOfReadProbes) {
+  wait_until([this] { return get_load().has_speed(); });
+  set_faults({.latency_ms = 100});
+  wait_until([this] { return get_store().get_health().max_read_latency > 100ms; });
+  wait_until([this] { return get_store().get_health().min_read_latency > 30ms; });
+}
+
 TEST_F(DiskLoadTest, OnlyCounterReadsAreAttributedToTheirVolume) {
   for (const VolumeId volume : {1, 2}) write_cells(volume, {{"photo", generate_bytes(volume, 200'000)}});
   wait_for_value<CellValue>(
