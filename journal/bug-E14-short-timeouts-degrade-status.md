@@ -23,3 +23,7 @@ The metrics and the dashboard's error rate still count them. The audit no longer
 The script passed. But a model that tested the change raised the round trip to 220 ms under counters with a timeout of 200 ms: every commit failed, and status said `HEALTH_OK`.
 The probe would also miss lock waits and slow reads. That false reassurance is worse than the false alarm. The two cases give a node the same evidence,
 all requests failing at a timeout below the commit latency, so only a stated minimum timeout could separate them.
+
+**The cause is now named.** The finding's action said that the cluster was overloaded or a record contended, which was false here. It now also names a short timeout,
+and the counters' message says how many failures had one. Health is still lowered, as `docs/monitoring.md` promises when over 1% of the requests fail.
+Omitting timeouts below the lowest round trip that a node has measured was considered and not built: nodes that restart on a slowed link would report `HEALTH_OK` while every commit fails.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/counter_service.h"
 #include "common/moving_average.h"
 
 namespace twinstore {
@@ -102,8 +103,6 @@ void AdmissionController::Ticket::record_reply(const Error* error) {
   const auto self = controller_.lock();
   if (!self) return;
   ClassCounts& counts = (*self)->get_class(priority_).counts;
-  // A cluster that meets its latency objective of 500 ms can miss a shorter timeout.
-  constexpr Duration kMinLongTimeout = 400ms;
   const bool has_short_timeout = deadline_ - arrival_time_ < kMinLongTimeout;
   if (error == nullptr) {
     if (is_commit_ && !has_short_timeout) ++counts.long_timeout_commit_count;

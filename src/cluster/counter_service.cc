@@ -67,7 +67,9 @@ v1::ServiceState assess_commit_logs(const VolumeServiceAssessor& assessor, v1::G
   return counts[v1::SERVICE_STATE_UNKNOWN] > 0 ? v1::SERVICE_STATE_UNKNOWN : v1::SERVICE_STATE_PARTIAL;
 }
 
-void set_state(const v1::GetStatusResponse& status, v1::CounterService& counters) {
+// `short_timeout_failed_count` is part of `counters.failed_count()`.
+void set_state(const v1::GetStatusResponse& status, uint64_t short_timeout_failed_count,
+               v1::CounterService& counters) {
   const int volume_count = status.volumes_size();
   std::vector<std::string> problems;
   if (counters.stopped_volume_count() > 0)
@@ -85,6 +87,9 @@ void set_state(const v1::GetStatusResponse& status, v1::CounterService& counters
     problems.push_back(fmt::format("in the last {} s, {} requests succeeded, {} were refused and {} failed",
                                    kCounterWindow / 1s, counters.succeeded_count(), counters.refused_count(),
                                    counters.failed_count()));
+    if (short_timeout_failed_count > 0)
+      problems.back() += fmt::format(" ({} with a timeout of under {} ms)", short_timeout_failed_count,
+                                     kMinLongTimeout / 1ms);
   }
   const char* verdict = "Counters are being served";
   if (volume_count > 0 && std::cmp_equal(counters.stopped_volume_count(), volume_count)) {
@@ -145,8 +150,8 @@ void add_counter_service(const ClusterMap& map, const StatusEvidence& evidence,
   // Requests with a long timeout measure the cluster. Without them, the other requests are the only
   // evidence.
   if (long_timeout_commit_count > 0)
-    counters.set_failed_count(counters.failed_count() - short_timeout_failed_count);
-  set_state(status, counters);
+    counters.set_failed_count(counters.failed_count() - std::exchange(short_timeout_failed_count, 0));
+  set_state(status, short_timeout_failed_count, counters);
 }
 
 bool are_counters_failing(const v1::CounterService& counters) {

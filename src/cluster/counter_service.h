@@ -6,6 +6,8 @@ namespace twinstore {
 
 // The period of the request counts in wire::ServiceReport.
 inline constexpr Duration kCounterWindow = 5s;
+// A cluster that meets its latency objective of 500 ms can miss a shorter timeout.
+inline constexpr Duration kMinLongTimeout = 400ms;
 
 // Sets `counters`, each volume's and commit log's `service`, and the summaries' `unavailable_count`. Their
 // other fields, and the disks of `status`, are complete.

@@ -149,8 +149,9 @@ void add_service_findings(const ClusterMap& map, const StatusEvidence& evidence,
       status, "COUNTERS_REFUSED", is_critical ? v1::HEALTH_CRITICAL : v1::HEALTH_DEGRADED,
       fmt::format("Of {} counter requests in the last {} s, {} were refused and {} failed", total_count,
                   kCounterWindow / 1s, counters.refused_count(), counters.failed_count()),
-      "If no other finding names a cause, the cluster is overloaded or a record is contended: return drained "
-      "sites and nodes to service, and look for a client that retries without backoff.");
+      "If no other finding names a cause, the cluster is overloaded, a record is contended, or a client's "
+      "timeout is below the commit latency: return drained sites and nodes to service, and look for a client "
+      "that retries without backoff or has a short timeout.");
 }
 
 const char* get_unknown_copies_action(const v1::GetStatusResponse& status) {

@@ -65,6 +65,8 @@ TEST_F(ServiceStatusTest, ShortTimeoutsLowerHealthOnlyWhileNoOtherCommitSucceeds
   get_network().remove_fault(fault);
   run_for(500ms);
   EXPECT_THAT(get_status().findings(), has_code("COUNTERS_REFUSED"));
+  EXPECT_THAT(get_status().counters().message(),
+              testing::HasSubstr("1 failed (1 with a timeout of under 400 ms)"));
   ASSERT_TRUE(get_scenario().put(kKey, "served"));
   run_for(500ms);
   EXPECT_EQ(get_status().health(), v1::HEALTH_OK) << get_status().counters().message();
