@@ -12,3 +12,4 @@ Model-written.
 | Tests | `CacheOnlyReadDoesNotWaitForAnUncachedIndex`: without the refusal, the read hung for the test's 20 s. `JobThatStartsDuringAReadWaitsForIt`. |
 | Rerun | Both scripts pass at a load average of 20. The loop was blocked for 0% of the time instead of 69%, and no transaction failed. |
 | Cost | During an ingestion, the disk's reads of uncached cells take a worker thread. |
+| Open | One later run failed about 2% of its transactions. Five further runs with one cluster on its CPUs failed none. With two clusters on three CPUs of a loaded host, 9 to 13% failed, with cached indexes too, which points to CPU starvation. Such runs also evicted healthy disks ([S26](bug-S26-descheduled-thread-stalls-modelled-disk.md)). `overload/hard-disks-fail-after-bulk-load` is the expected-failure test. |

@@ -16,4 +16,8 @@ Model-written. Found by a model that tested overload. A regression of the fix fo
 
 **Cost.** A real disk pause during an overload lowers the limit, as in 0.2.0.
 
-**Open.** At 4,000 tx/s, up to 3% of the first 5 s still time out; 0.2.0 lost about 2% at 3,000 tx/s. A likely cause is that the limit begins only after 280 ms of saturation. No fix was attempted. `overload/surge-start-times-out` shows it.
+**Open.** At 4,000 tx/s, up to 3% of the first 5 s still time out; 0.2.0 lost about 2% at 3,000 tx/s. A likely cause is that the limit begins only after 280 ms of saturation. `overload/surge-start-times-out` shows it.
+
+**Failed attempt, not kept.** The limit began as soon as a backlog was attributed to an overload, without the 280 ms. In six surges of 20,000 arrivals on 3,800 connections, 2 to 33 timed out.
+Without the change, 50 to 104 did in five, and 3,191 (16%) in one. So the delay is a cause, but not the only one. After an idle period the limit would also start from its minimum of 32,
+which by reading would refuse short bursts that are served today.
