@@ -237,6 +237,7 @@ Result<> CellDatabase::write_batch(CellBatch& batch) {
   options.disableWAL = true;
   TWINSTORE_TRY_IO(check_status(database_->Write(options, *encoded)));
   buffered_bytes_ += (*encoded)->GetDataSize();
+  written_value_bytes_ += batch.get_large_value_bytes();
   return add_bypassed_bytes(batch.get_large_value_bytes());
 }
 

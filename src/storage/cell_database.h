@@ -129,6 +129,8 @@ class CellDatabase {
   // Increases with every write. Directly after open() it is durable.
   [[nodiscard]] uint64_t get_sequence() const;
   [[nodiscard]] double get_compaction_debt() const;
+  // The total size of the large values that were written. Each may have replaced another.
+  [[nodiscard]] uint64_t get_written_value_bytes() const { return written_value_bytes_; }
   // Sets the timestamp below which expiring cells may be dropped.
   void set_expiry_timestamp(uint64_t expiry_timestamp) { expiry_timestamp_ = expiry_timestamp; }
   [[nodiscard]] uint64_t get_expiry_timestamp() const { return expiry_timestamp_; }
@@ -241,6 +243,7 @@ class CellDatabase {
   const std::string directory_;
   CellDatabaseOptions options_;
   std::atomic<uint64_t> expiry_timestamp_ = 0;
+  std::atomic<uint64_t> written_value_bytes_ = 0;
   std::atomic<bool> is_compaction_cancelled_ = false;
   std::atomic<bool> is_migrated_ = false;
   // The value in `scale_`, for the jobs of `env_`.

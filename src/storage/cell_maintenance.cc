@@ -9,6 +9,8 @@ constexpr int kJobCount = 5;
 // A periodic search pauses for this many times as long as it took.
 constexpr int kPauseFactor = 50;
 constexpr Duration kMaxPause = 60s;
+// The reclaimer's pause ends once new large values have taken this share of the free space.
+constexpr uint64_t kFreeBytesPerUnsearchedByte = 16;
 constexpr Duration kCompactionLimitInterval = 500ms;
 // The volumes are measured at least this often while the disk fills.
 constexpr uint64_t kMeasurementStepCount = 100;
@@ -38,10 +40,21 @@ void CellMaintenance::reclaim_space() {
   executor_.execute(
       queue_, WorkClass::kResync,
       [reclaimer = reclaimer_, space = get_space_()] { return reclaimer->reclaim_space(space.used_bytes); },
-      [this](Duration search_time) {
-        executor_.schedule(std::max(interval_, std::min(search_time * kPauseFactor, kMaxPause)),
-                           [this] { reclaim_space(); });
+      [this, value_bytes = database_->get_written_value_bytes()](Duration search_time) {
+        schedule_reclamation(executor_.get_runtime().now() + std::min(search_time * kPauseFactor, kMaxPause),
+                             value_bytes);
       });
+}
+
+void CellMaintenance::schedule_reclamation(Time pause_end, uint64_t searched_value_bytes) {
+  executor_.schedule(interval_, [this, pause_end, searched_value_bytes] {
+    const uint64_t unsearched_bytes = database_->get_written_value_bytes() - searched_value_bytes;
+    const Duration remaining_pause = pause_end - executor_.get_runtime().now();
+    if (remaining_pause <= 0ns || unsearched_bytes > get_space_().free_bytes / kFreeBytesPerUnsearchedByte)
+      return reclaim_space();
+    if (remaining_pause > interval_) return schedule_reclamation(pause_end, searched_value_bytes);
+    executor_.schedule(remaining_pause, [this] { reclaim_space(); });
+  });
 }
 
 void CellMaintenance::advance_migration() {

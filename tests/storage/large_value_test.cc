@@ -113,6 +113,27 @@ TEST_F(LargeValueTest, OverwrittenPhotosAreFreed) {
   EXPECT_TRUE(scan_cells({.space = {1, 0}}) == kept);
 }
 
+TEST_F(LargeValueTest, OverwritesEndTheReclaimersPauseAfterASlowSearch) {
+  set_faults({.capacity_bytes = 40'000'000});
+  const CellMap cells = create_cells(50, kPhotoBytes);
+  write_cells(1, cells);
+  options_.reclaim_interval = 500ms;
+  restart_process();
+  // The first search reads the value index. It takes 1.5 s, which causes the longest pause.
+  set_faults({.is_hung = true, .capacity_bytes = 40'000'000});
+  run_loop_for(2s);
+  set_faults({.capacity_bytes = 40'000'000});
+  run_loop_for(200ms);
+  for (int round = 0; round < 8; ++round) {
+    ASSERT_LT(get_store().get_health().used_bytes, 34'000'000) << "round " << round;
+    write_cells(1, cells);
+    // All rounds together wait less than that pause.
+    for (int poll_count = 0; poll_count < 100 && get_store().get_health().used_bytes > 8'000'000;
+         ++poll_count)
+      run_loop_for(50ms);
+  }
+}
+
 TEST_F(LargeValueTest, FullDiskFreesDeletedRecords) {
   const CellMap cells = create_cells(20'000, 300);
   for (const VolumeId volume : {1, 2}) write_cells(volume, cells);
