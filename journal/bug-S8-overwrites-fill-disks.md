@@ -22,3 +22,6 @@ In a run with a refusal, the full disk had 119 MiB of tables instead of about 95
 **Second partial fix.** The reclaimer pauses for 50 times the duration of its last search, so one delayed search kept overwritten large values for a minute.
 The pause now ends once new large values have taken a sixteenth of the free space. `OverwritesEndTheReclaimersPauseAfterASlowSearch` fails without that. It costs more searches on a nearly full disk.
 Before this fix the script passed both of two runs, at 75% and 78%, so it cannot confirm it.
+
+**Open: a rare `ENOSPC`.** An earlier version ended the pause after any loss of free space, and was dropped because `FullDiskFreesDeletedRecords` failed with `ENOSPC` in 3 of 384 runs.
+That failure also occurs without either change: in 1 of 500 parallel runs, against 2 of 400 with this fix. The suspected cause is that `run_compaction` lifts the space limit for all compactions while flushes continue. No run with RocksDB's trace has failed, so that is not confirmed.

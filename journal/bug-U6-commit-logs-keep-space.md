@@ -22,7 +22,12 @@ Eight unpaced uploaders (`storage/commit_logs_exceed_retention`) took the log to
 
 **What holds the segments.** Nine later runs of that script peaked at 60 to 80 MiB; the peaks of hundreds of MiB did not recur. Two of them sampled every disk in `DiskLog::select_trimmed_segments`.
 The log averaged 42 MiB: 30 MiB waited for a commit log's checkpoint, 3 MiB for only a volume's checkpoint, and 2 MiB for a flush. The catalog's peak was within 4 MiB of the measured directory's, so file removal did not lag.
-`Replica` writes a checkpoint after four times the last header's size, or after about a second plus one per MiB of header, and the retention influences neither.
+`Replica` wrote a checkpoint after four times the last header's size, or after about a second plus one per MiB of header, and the retention influenced neither.
 From reading, headers near the limit of 48 MiB would hold about 190 MiB for each commit log on the disk, which may explain the earlier peaks.
 
-**Not tried.** A checkpoint on the disk log's request would trim safely, but would rewrite the unreleased records up to once per retention, moving the bytes to the tables. Headers that refer to log entries avoid that, but change recovery and snapshots.
+**Second partial fix.** The disk log names the index with which each volume stops holding a segment beyond the retention. A replica that has applied it writes a checkpoint at its next tick,
+unless its unreleased records are larger than the entries since its last one. The size of the previous header no longer delays that.
+`LogRetentionTest` fails without the fix. In three alternating runs at 30 to 45 MB/s, the script's peak fell from 103, 72 and 124 MiB to 36, 38 and 53 MiB.
+It costs more header writes while a log exceeds its retention, at most the bytes of the commit log itself.
+
+**Remains.** The log still holds the unreleased records, and what arrives during a flush. The script's limit of 12 MiB needs admission that depends on the log's size.

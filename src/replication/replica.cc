@@ -423,9 +423,16 @@ void Replica::tick() {
   if (header_.has_staging() && is_base_usable() && applied_.index >= header_.staging().checkpoint().index()) {
     discard_staging();
   }
-  if (checkpoint_index_ != applied_.index && runtime_.now() >= next_checkpoint_time_) {
+  if (checkpoint_index_ != applied_.index &&
+      (runtime_.now() >= next_checkpoint_time_ || can_free_segment())) {
     write_checkpoint(nullptr);
   }
+}
+
+bool Replica::can_free_segment() const {
+  const std::optional<LogIndex> index = disk_.store.find_overdue_index(volume_);
+  return index && checkpoint_index_ < *index && *index <= applied_.index &&
+         applied_record_bytes_ >= state_machine_.get_retained_bytes();
 }
 
 }  // namespace twinstore

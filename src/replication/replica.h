@@ -98,6 +98,9 @@ class Replica {
   void tick();
 
  private:
+  // Whether a checkpoint would let the disk trim a segment beyond its retention, and would copy no more bytes
+  // of commands than it frees.
+  [[nodiscard]] bool can_free_segment() const;
   void add_contiguous(LogEntry entry);
   void apply_committed();
   void apply_salvaged(const LogEntry& entry, std::string_view command);

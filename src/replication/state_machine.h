@@ -27,6 +27,8 @@ class StateMachine {
   // The state outside the cells. Empty is the initial state.
   [[nodiscard]] virtual std::string save() const = 0;
   virtual void restore(const std::string& state) = 0;
+  // The size of the commands that save() copies.
+  [[nodiscard]] virtual size_t get_retained_bytes() const { return 0; }
   // No applied command wrote a cell with a higher version, which is its first 8 bytes.
   [[nodiscard]] virtual uint64_t get_max_version() const = 0;
   // No command after the applied ones commits at a lower version.

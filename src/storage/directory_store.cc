@@ -77,6 +77,9 @@ class DirectoryStore final : public DiskStore {
     if (is_running()) log_.write_metadata(volume, std::move(metadata));
   }
   [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const override { return log_.get_runs(volume); }
+  [[nodiscard]] std::optional<LogIndex> find_overdue_index(VolumeId volume) const override {
+    return log_.find_overdue_index(volume);
+  }
   void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
                 std::function<void(std::vector<LogEntry>)> done) override {
     if (is_running()) log_.read_log(volume, run, max_bytes, work_class, std::move(done));

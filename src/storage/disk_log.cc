@@ -214,6 +214,11 @@ std::vector<LogRun> DiskLog::get_runs(VolumeId volume) const {
   return pending_removals_.contains(volume) ? std::vector<LogRun>() : catalog_.get_runs(volume);
 }
 
+std::optional<LogIndex> DiskLog::find_overdue_index(VolumeId volume) const {
+  const auto entry = overdue_indexes_.find(volume);
+  return entry == overdue_indexes_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 void DiskLog::read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
                        std::function<void(std::vector<LogEntry>)> done) {
   const std::optional<SegmentRun> location = catalog_.find_prefix(volume, run);
@@ -263,6 +268,7 @@ std::set<SegmentId> DiskLog::select_trimmed_segments() {
 
   const SegmentId last_candidate = segments.empty() ? 0 : *segments.rbegin();
   std::set<SegmentId> unflushed;
+  overdue_indexes_.clear();
   for (auto& [segment, pinned] : pinned_segments_) pinned.unapplied_run_count = 0;
   const PinnedSegment newly_pinned{.start_time = executor_.get_runtime().now()};
   for (const auto& [id, volume] : catalog_.volumes) {
@@ -271,6 +277,7 @@ std::set<SegmentId> DiskLog::select_trimmed_segments() {
       if (segment > last_candidate) break;
       if (run.last > applied.written) {
         segments.erase(segment);
+        overdue_indexes_.try_emplace(id, run.last);
         ++pinned_segments_.try_emplace(segment, newly_pinned).first->second.unapplied_run_count;
       } else if (run.last > applied.durable) {
         unflushed.insert(segment);

@@ -23,6 +23,7 @@ class DiskLog {
   void write_metadata(VolumeId volume, std::string metadata);
   void remove_volume(VolumeId volume);
   [[nodiscard]] std::vector<LogRun> get_runs(VolumeId volume) const;
+  [[nodiscard]] std::optional<LogIndex> find_overdue_index(VolumeId volume) const;
   void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,
                 std::function<void(std::vector<LogEntry>)> done);
 
@@ -92,6 +93,7 @@ class DiskLog {
   int recycled_count_ = 0;
   // As of the last select_trimmed_segments().
   std::map<SegmentId, PinnedSegment> pinned_segments_;
+  std::map<VolumeId, LogIndex> overdue_indexes_;
   std::set<SegmentId> compacting_segments_;
 
   // Waiting to be written. A frame takes the first of each, so a commit log never waits for a backlog of

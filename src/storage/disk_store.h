@@ -203,6 +203,11 @@ class DiskStore {
   virtual void write_metadata(VolumeId volume, std::string metadata) = 0;
   // The entries whose append has completed and that are not trimmed: maximal runs, by (epoch, first).
   [[nodiscard]] virtual std::vector<LogRun> get_runs(VolumeId volume) const = 0;
+  // The lowest StoreBatch::applied_index with which the volume stops holding a segment beyond the log's
+  // retention, if it holds one.
+  [[nodiscard]] virtual std::optional<LogIndex> find_overdue_index(VolumeId /*volume*/) const {
+    return std::nullopt;
+  }
   // Reads consecutive entries from `run.first`, stopping after the one that reaches `max_bytes`. It may
   // stop earlier, and returns none only if the first is not stored.
   virtual void read_log(VolumeId volume, LogRun run, size_t max_bytes, WorkClass work_class,

@@ -18,7 +18,9 @@ void CommitLogState::apply(std::string_view command, CellBuffer& /*cells*/) {
   visit_commands(command, [&](CommandKind kind, std::string_view message) {
     if (kind == CommandKind::kRelease) {
       const auto release = parse_stored<wire::Release>(message);
-      for (const Timestamp timestamp : release.timestamps()) records_.erase(timestamp);
+      for (const Timestamp timestamp : release.timestamps()) {
+        if (const auto record = records_.extract(timestamp)) record_bytes_ -= record.mapped().size();
+      }
       return;
     }
     TWINSTORE_CHECK(kind == CommandKind::kRecord);
@@ -26,7 +28,7 @@ void CommitLogState::apply(std::string_view command, CellBuffer& /*cells*/) {
     // A salvage may have taken the record from a snapshot already.
     TWINSTORE_CHECK(timestamp > max_timestamp_ || observer_ == nullptr);
     max_timestamp_ = std::max(max_timestamp_, timestamp);
-    records_.emplace_hint(records_.end(), timestamp, message);
+    add_record(timestamp, std::string(message));
     if (observer_ != nullptr) observer_->commit_next_record();
   });
 }
@@ -61,6 +63,7 @@ std::string CommitLogState::save() const {
 
 void CommitLogState::restore(const std::string& state) {
   records_.clear();
+  record_bytes_ = 0;
   max_timestamp_ = 0;
   merge_state(state);
 }
@@ -70,11 +73,16 @@ bool CommitLogState::try_fill_gap(const GapEnd& end) {
   return true;
 }
 
+void CommitLogState::add_record(Timestamp timestamp, std::string record) {
+  const auto [entry, is_new] = records_.try_emplace(timestamp, std::move(record));
+  if (is_new) record_bytes_ += entry->second.size();
+}
+
 void CommitLogState::merge_state(const std::string& state) {
   auto checkpoint = parse_stored<wire::CommitLogCheckpoint>(state);
   for (std::string& record : *checkpoint.mutable_unreleased()) {
     const Timestamp timestamp = read_timestamp(record);
-    records_.emplace(timestamp, std::move(record));
+    add_record(timestamp, std::move(record));
   }
   max_timestamp_ = std::max(max_timestamp_, checkpoint.max_timestamp());
 }

@@ -24,6 +24,7 @@ class CommitLogState final : public StateMachine {
   [[nodiscard]] std::string save() const override;
   void restore(const std::string& state) override;
   bool try_fill_gap(const GapEnd& end) override;
+  [[nodiscard]] size_t get_retained_bytes() const override { return record_bytes_; }
   [[nodiscard]] uint64_t get_max_version() const override { return max_timestamp_; }
   [[nodiscard]] std::vector<uint64_t> list_versions(std::string_view command) const override;
   [[nodiscard]] bool has_unreleased_record(uint64_t first_version, uint64_t last_version) const override;
@@ -34,9 +35,11 @@ class CommitLogState final : public StateMachine {
   [[nodiscard]] const auto& get_records() const { return records_; }
 
  private:
+  void add_record(Timestamp timestamp, std::string record);
   void merge_state(const std::string& state);
 
   absl::btree_map<Timestamp, std::string> records_;
+  size_t record_bytes_ = 0;
   Timestamp max_timestamp_ = 0;
   Observer* observer_ = nullptr;
 };

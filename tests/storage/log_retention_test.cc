@@ -1,0 +1,76 @@
+// Checkpoints that a log beyond its retention requests.
+
+#include "replication/entry_body.h"
+#include "replication/replica.h"
+#include "tests/api/manual_runtime.h"
+#include "tests/storage/store_fixture.h"
+#include "transaction/command_codec.h"
+#include "transaction/commit_log_state.h"
+
+namespace twinstore {
+namespace {
+
+constexpr size_t kRecordBytes = 200'000;
+
+class LogRetentionTest : public StoreFixture {
+ protected:
+  void SetUp() override {
+    reopen_disk();
+    replica_ = std::make_unique<Replica>(runtime_, LocalDisk{1, 1, get_store()},
+                                         StoredVolume{.id = kFirstCommitLogId}, state_);
+    replica_->adopt_lineage(extend_lineage({}, 0, 1));
+  }
+
+  void commit_command(CommandKind kind, const auto& message) {
+    std::string command;
+    append_command(command, kind, message);
+    const auto payload = std::make_shared<const std::string>(encode_entry_body(command, last_index_++));
+    wait_for_task([&](Task done) { replica_->append({{1, last_index_, payload}}, std::move(done)); });
+    replica_->advance_commit(last_index_);
+  }
+
+  // Returns the release of the records.
+  wire::Release commit_records(int record_count) {
+    wire::Release release;
+    for (int index = 0; index < record_count; ++index) {
+      wire::CommitRecord record;
+      record.set_timestamp(last_index_ + 1);
+      record.add_parts()->set_mutations(std::string(kRecordBytes, 'x'));
+      release.add_timestamps(record.timestamp());
+      commit_command(CommandKind::kRecord, record);
+    }
+    return release;
+  }
+
+  // Its time never advances, so no periodic checkpoint is due.
+  ManualRuntime runtime_;
+  CommitLogState state_;
+  std::unique_ptr<Replica> replica_;
+  LogIndex last_index_ = 0;
+};
+
+TEST_F(LogRetentionTest, ReleasedRecordsAreTrimmedAfterALargeHeaderAndUnreleasedOnesSurvive) {
+  const wire::Release first_release = commit_records(20);
+  wait_for_task([this](Task done) { replica_->write_checkpoint(std::move(done)); });
+  commit_command(CommandKind::kRelease, first_release);
+  const Timestamp unreleased_timestamp = commit_records(1).timestamps(0);
+  // Less than four times the header's size.
+  commit_command(CommandKind::kRelease, commit_records(60));
+
+  // The record's index equals its timestamp.
+  wait_until([&] {
+    replica_->tick();
+    return get_store().get_runs(kFirstCommitLogId).at(0).first > unreleased_timestamp;
+  });
+
+  replica_.reset();
+  restart_process();
+  CommitLogState restored_state;
+  const Replica restored(runtime_, LocalDisk{1, 1, get_store()}, disk_.volumes.at(0), restored_state);
+  EXPECT_EQ(restored_state.get_records().size(), 1);
+  EXPECT_EQ(restored_state.get_retained_bytes(), state_.get_records().at(unreleased_timestamp).size());
+  EXPECT_EQ(restored_state.get_retained_bytes(), state_.get_retained_bytes());
+}
+
+}  // namespace
+}  // namespace twinstore
