@@ -10,6 +10,7 @@
 #include "backup/retention.h"
 #include "common/connect_protocol.h"
 #include "common/keys.h"
+#include "common/restore_identity.h"
 #include "common/text.h"
 #include "twinstore/wire/outcome.pb.h"
 
@@ -143,8 +144,11 @@ class JobUndo {
   Result<> find_job_keys(const Timeline& timeline, Timestamp after_version) {
     const JobScope whole_job{options_.id_prefix, after_version, UINT64_MAX};
     absl::btree_map<std::string, Timestamp> first_versions;
+    Timestamp restore_version = 0;
     const auto add_change = [&](const v1::Change& change) {
       if (!whole_job.contains(change.transaction_id(), change.commit_version())) return Result<>();
+      if (has_generated_restore_id(change.transaction_id()))
+        restore_version = std::max(restore_version, change.commit_version());
       Timestamp& first_version = first_versions.try_emplace(change.record().key(), UINT64_MAX).first->second;
       first_version = std::min(first_version, change.commit_version());
       job_.after_version = std::min(job_.after_version, change.commit_version() - 1);
@@ -163,6 +167,15 @@ class JobUndo {
         repository_.read_segments(timeline.base->first_segment(), timeline.segment_end, add_segment)
             .and_then([&] { return read_live_changes(add_change); });
     if (!complete_version) return tl::unexpected(complete_version.error());
+    // The transactions that a restore reverted would still count as reverted, so resends would apply again.
+    if (restore_version != 0) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the prefix {} selects a restore's writes, which an undo cannot revert; revert a restore with "
+          "`backup restore --at MOMENT --existing replace`, or select a job with a longer prefix or --after "
+          "{}",
+          quote_text(options_.id_prefix), format_moment(restore_version));
+    }
     // A job that is still running may have further writes below its latest version.
     job_.last_version = std::min(job_.last_version, *complete_version);
     for (const auto& [key, first_version] : first_versions) {

@@ -325,7 +325,8 @@ Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, 
   const Result<Duration> timeout = parse_timeout(head.headers);
   if (!timeout) return tl::unexpected(timeout.error());
   const Time deadline = runtime_.now() + *timeout - get_reply_margin(*priority, *timeout);
-  const RequestContext context{*priority, deadline, &(*credential)->prefixes()};
+  RequestContext context{*priority, deadline, &(*credential)->prefixes()};
+  context.is_read_only = (*credential)->role() == wire::ROLE_READER;
   return admit_call(
       head, route,
       std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec, context, std::move(*credential)));

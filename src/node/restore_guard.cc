@@ -46,6 +46,8 @@ bool has_write_prefixes(const RequestContext& caller) {
 
 // Whether the token that stored `outcome` has the prefixes of `caller`, or both have none.
 bool is_own_outcome(const RequestContext& caller, const wire::StoredOutcome& outcome) {
+  // A reader has no write prefixes either, but cannot be the sender.
+  if (caller.is_read_only && outcome.write_prefixes().empty()) return false;
   return has_write_prefixes(caller)
              ? std::ranges::is_permutation(outcome.write_prefixes(), *caller.write_prefixes)
              : outcome.write_prefixes().empty();
@@ -341,8 +343,9 @@ Verdict judge_round(const RestoreHistory& history, const RequestContext& caller,
                                   judge_helper_commit(history, request, plan, outcome));
   });
   if (!verdict || *verdict != nullptr) return verdict;
-  if (const wire::StoredOutcome* failure = find_failed_condition(caller, request, chains)) return failure;
   verdict = judge_overlapping_tokens(history, caller, request, plan, chains);
+  if (!verdict && !request.mutations().empty()) return verdict;
+  if (const wire::StoredOutcome* failure = find_failed_condition(caller, request, chains)) return failure;
   if (!verdict || *verdict != nullptr || request.mutations().empty()) return verdict;
   return choose_verdict(chains, [&](const wire::StoredOutcome& outcome) -> Verdict {
     if (outcome.error().empty() || is_foreign_outcome(caller, request, outcome)) return nullptr;

@@ -104,6 +104,17 @@ class RepositoryFaultTest(BackupTestCase):
         self.run_backup("restore chunk --existing replace")
         self.assertEqual(self.scan_values("north/chunk/"), {"north/chunk/a": 1})
 
+    def test_undo_refuses_the_writes_of_a_restore(self) -> None:
+        key = "north/mistake/ledger"
+        self.start_follower("mistake north/mistake/ --name mistake")
+        self.wait_for_backup("mistake")
+        first_version = self.client.commit([Put(key, 1000)]).version
+        self.wait_for_backup("mistake", self.client.commit([Add(key, 50)]).version)
+        self.run_backup(f"restore mistake --at {first_version} --existing replace")
+        for prefix in ("restore-", "re"):
+            self.assertIn("selects a restore's writes", self.run_backup(f"undo mistake {prefix}", exit_code=1))
+        self.assertEqual(self.scan_values("north/mistake/"), {key: 1000})
+
     def test_undo_after_a_gap_reverts_the_later_part_of_a_job(self) -> None:
         key = "north/gap/ledger"
         versions: list[int] = []

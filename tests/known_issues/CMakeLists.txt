@@ -15,6 +15,13 @@ foreach(line ${lines})
   endif()
 endforeach()
 
+# Regression tests of C72 and N32, which share the lab of the scripts above.
+foreach(name other_offices_failure_hides_commit reader_lookup_returns_wrong_outcome)
+  add_test(NAME regression.${name} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/${name}.py)
+  set_tests_properties(regression.${name} PROPERTIES PROCESSORS 2 TIMEOUT 600)
+endforeach()
+
 # The regression test of B43's fixed case needs the programs of 0.2.0.
 if(DEFINED ENV{TWINSTORE_RELEASED_BIN})
   add_test(NAME released.moment_in_released_restore WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
