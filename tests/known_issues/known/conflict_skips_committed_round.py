@@ -15,7 +15,7 @@ def check_rerun() -> bool:
         wide = create_client(lab, "wide", "--role writer --prefix north/a/ --prefix south/orders/")
         narrow.commit([Add(STOCK_KEY, 1)])
 
-        def issue_plate(records):
+        def issue_plate(records: list) -> list[Add]:
             if records[0].value > 0:
                 return [Add(STOCK_KEY, -1), Add("north/a/issued", 1)]
             narrow.commit([Add(STOCK_KEY, 10)])

@@ -29,7 +29,7 @@ def check_follower() -> bool:
         lab._backup_arguments = (location, "--key-file", key_path)
 
         @contextlib.contextmanager
-        def run_follower(*arguments: object):
+        def run_follower(*arguments: object) -> subprocess.Popen:
             command = lab.make_cli_command("backup", "follow", *lab._backup_arguments, "north/", *arguments)
             with subprocess.Popen(command) as process:
                 try:

@@ -8,7 +8,7 @@ from token_lab import IS_CONTROL, Add, Lab, create_client, run_helper, run_scrip
 STOCK_KEY = "north/a/stock"
 
 
-def issue_plate(records):
+def issue_plate(records: list) -> list[Add]:
     return [Add(STOCK_KEY, -1), Add("north/a/issued", 1)] if records[0].value else [Add("south/orders/count", 1)]
 
 

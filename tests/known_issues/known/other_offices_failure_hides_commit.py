@@ -18,7 +18,7 @@ def check_rerun() -> bool:
         office_b.commit([Add(STOCK_KEY, 2)])
         run_helper(office_b, STOCK_KEY, lambda _: [Add(STOCK_KEY, -1)], "receipt-1")
 
-        def issue_plate(records):
+        def issue_plate(records: list) -> list[Add]:
             if records[0].value == 0:
                 return []
             office_b.commit([Add(STOCK_KEY, -1)])

@@ -2,25 +2,29 @@
 
 import dataclasses
 import sys
+from collections.abc import Callable
 
-sys.path[:0] = ["tests/known_issues/known", "clients/python"]
-from known_lab import IS_CONTROL, Lab, run_script, wait_until  # noqa: F401
-from twinstore import Add, Client, ClientConfig, TwinstoreError  # noqa: F401
+sys.path.insert(0, "clients/python")
+from known_lab import IS_CONTROL, Lab, run_script, wait_until
+from twinstore import Add, Client, ClientConfig, TwinstoreError
+
+__all__ = ["IS_CONTROL", "Add", "Client", "ClientConfig", "Lab", "TwinstoreError", "run_script"]
 
 
-def create_client(lab, name, options):
+def create_client(lab: Lab, name: str, options: str) -> Client:
     token = lab.run_cli_command("token", "create", name, *options.split()).stdout.strip()
     assert token, f"token create {name} {options} failed"
-    for node in lab.nodes:
-        wait_until(lambda: lab.send_request(node, "GetStatus", {}, token=token).code == "ok", f"{node} knows {name}")
+    wait_until(
+        lambda: all(lab.send_request(node, "GetStatus", {}, token=token).code == "ok" for node in lab.nodes),
+        f"every node knows {name}",
+    )
     return Client(dataclasses.replace(ClientConfig.read_file(lab.directory / "client.json"), token=token), timeout=20)
 
 
-def run_helper(client, read_key, build_mutations, transaction_id):
+def run_helper(client: Client, read_key: str, build_mutations: Callable, transaction_id: str) -> str:
     try:
-        result = (
-            f"committed at {client.run_transaction([read_key], build_mutations, transaction_id=transaction_id).version}"
-        )
+        version = client.run_transaction([read_key], build_mutations, transaction_id=transaction_id).version
+        result = f"committed at {version}"
     except TwinstoreError as error:
         result = error.code
     print(f"{transaction_id}: {result}")
