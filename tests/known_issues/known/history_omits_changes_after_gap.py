@@ -1,6 +1,8 @@
 """After a missing segment, `backup history` omits later saved changes and exits with 0. --control removes none."""
 
-from known_lab import IS_CONTROL, Lab, make_add, run_script
+import subprocess
+
+from known_lab import BINARY_DIRECTORY, IS_CONTROL, Lab, make_add, run_script
 
 
 def check_history() -> bool:
@@ -15,7 +17,9 @@ def check_history() -> bool:
         lab._processes[0].wait()
         if not IS_CONTROL:
             segment_path.unlink()
-        result = lab.run_backup_command("history", "north/ledger")
+        command = [BINARY_DIRECTORY / "twinstore", "backup", "history", *lab._backup_arguments, "north/ledger"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        assert "fee-0" in result.stdout, result.stderr
         print(result.stdout, result.stderr)
         return result.returncode == 0 and "fee-3" not in result.stdout
 
