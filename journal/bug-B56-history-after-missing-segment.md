@@ -1,9 +1,15 @@
-# B56: `backup history` omits the changes after a missing segment
+# B56: `backup history` omitted the changes after a missing segment
 
 Model-written. Found by a model that tested the operator's tools.
 
-**Cause, from reading.** `print_history` calls only `check_timeline_end`, which skips missing segments; a restore also calls `check_next_segment`.
+**Symptom.** It printed a warning and the changes before the gap, and exited with 0.
 
-**State.** Open, and not attempted. Sharing that check should fix it.
+**Cause.** It prints the timelines, and checked only for damaged segments after them.
 
-**Expected failure.** `known/history_omits_changes_after_gap`.
+**Fix.** After printing, `check_history_gaps` fails for any gap after `--after`: before the first timeline, between two, or after the last. That includes the gap of an expired feed.
+
+**Same mistake.** Not in `undo`: it continues the last timeline from the cluster's feed, and checks the earlier gaps.
+
+**Tests.** `test_missing_segment_fails_history_but_not_undo`, `regression.history_omits_changes_after_gap` and `RepositoryTest.HistoryHasAGap*`.
+
+**Cost.** Until a gap expires, `history` needs `--after` to exit with 0.

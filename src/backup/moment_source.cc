@@ -11,23 +11,16 @@ namespace {
 // A cluster keeps an outcome for a little over a day.
 constexpr Duration kOutcomePeriod = 48h;
 
-// Fails if a segment after `timeline` is missing, so that it lacks the newest saved changes.
-Result<> check_next_segment(const Repository& repository, const Timeline& timeline) {
-  return repository.list_segments(timeline.segment_end).and_then([&](const IndexSet& segments) -> Result<> {
-    const uint64_t missing_index = segments.find_missing_index(timeline.segment_end);
-    if (segments.get_end() <= missing_index) return {};
-    return make_error(ErrorCode::kDataLoss,
-                      "segment {} of {} is missing, so the newest moment is not restorable; add --at {} to "
-                      "restore the last moment before that segment",
-                      missing_index, repository.get_location(), format_moment(timeline.last_version));
-  });
-}
-
 Result<Timeline> select_timeline(const Repository& repository, std::optional<Timestamp> version) {
   if (version) return find_timeline(repository, *version);
   return list_timelines(repository).and_then([&](const std::vector<Timeline>& timelines) {
     return check_timeline_end(repository, timelines.back())
-        .and_then([&] { return check_next_segment(repository, timelines.back()); })
+        .and_then([&] {
+          return check_next_segment(repository, timelines.back()).map_error([](Error error) {
+            if (error.code == ErrorCode::kDataLoss) error.message += "; restore it with --at";
+            return error;
+          });
+        })
         .map([&] { return shorten_timeline(repository, timelines.back(), UINT64_MAX); });
   });
 }

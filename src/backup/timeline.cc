@@ -112,6 +112,52 @@ Result<> check_timeline_end(const Repository& repository, const Timeline& timeli
   return {};
 }
 
+Result<> check_next_segment(const Repository& repository, const Timeline& timeline) {
+  return repository.list_segments(timeline.segment_end).and_then([&](const IndexSet& segments) -> Result<> {
+    const uint64_t missing_index = segments.find_missing_index(timeline.segment_end);
+    if (segments.get_end() <= missing_index) return {};
+    return make_error(
+        ErrorCode::kDataLoss,
+        "segment {} of {} is missing, so the later changes are not usable; the last moment before "
+        "that segment is {}",
+        missing_index, repository.get_location(), format_moment(timeline.last_version));
+  });
+}
+
+Result<> check_history_gaps(const Repository& repository, const std::vector<Timeline>& timelines,
+                            Timestamp after_version) {
+  const Timeline& last = timelines.back();
+  if (Result<> checked = check_next_segment(repository, last); !checked) return checked;
+  // A follower may have continued the same feed since list_timelines().
+  const Result<wire::ChangeSegment> next = repository.read_segment(last.segment_end);
+  if (!next && next.error().code != ErrorCode::kNotFound) return tl::unexpected(next.error());
+  if (next && next->feed_segment() != last.base->feed_segment()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the history lacks the changes after {}, because the change feed expired and no later base "
+        "is complete",
+        format_moment(last.last_version));
+  }
+  const RepositoryBase& base = *last.base;
+  if (after_version >= base.version()) return {};
+  if (timelines.size() > 1) {
+    return make_error(
+        ErrorCode::kDataLoss,
+        "the history lacks the changes from {0} to {1}; add --after {1} for only the later ones",
+        format_moment(timelines[timelines.size() - 2].last_version), format_moment(base.version()));
+  }
+  const uint64_t first_segment = repository.get_catalog().bases(0).first_segment();
+  return repository.list_segments(first_segment).and_then([&](const IndexSet& segments) -> Result<> {
+    const uint64_t missing_index = segments.find_missing_index(first_segment);
+    if (missing_index >= base.first_segment()) return {};
+    return make_error(
+        ErrorCode::kNotFound,
+        "segment {0} of {1} is missing, so the history lacks the changes before {2}; add --after {2} "
+        "for only the later ones",
+        missing_index, repository.get_location(), format_moment(base.version()));
+  });
+}
+
 Timeline shorten_timeline(const Repository& repository, Timeline timeline, Timestamp version) {
   for (const RepositoryBase& base : repository.get_catalog().bases()) {
     if (contains_base(timeline, base) && base.version() <= version &&

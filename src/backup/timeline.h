@@ -31,7 +31,15 @@ Result<std::vector<Timeline>> list_timelines(const Repository& repository);
 // Fails if any segment after `timeline` is damaged, because that may hide later moments.
 Result<> check_timeline_end(const Repository& repository, const Timeline& timeline);
 
-// The same, but each from its first base that has all its chunks. Fails if there is none.
+// Fails if a segment after `timeline` is missing, so that it lacks the newest saved changes.
+Result<> check_next_segment(const Repository& repository, const Timeline& timeline);
+
+// Fails unless `timelines`, a result of list_timelines(), have every change from `after_version` up to the
+// last segment. The code is kNotFound if retention may have deleted the missing segment.
+Result<> check_history_gaps(const Repository& repository, const std::vector<Timeline>& timelines,
+                            Timestamp after_version);
+
+// list_timelines(), but each from its first base that has all its chunks. Fails if there is none.
 Result<std::vector<Timeline>> list_intact_timelines(const Repository& repository);
 
 // The shortest timeline that has `version`. Its last_version is `version`.

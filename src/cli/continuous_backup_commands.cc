@@ -121,7 +121,7 @@ Result<int> run_history(const Arguments& arguments) {
         if (printed) segment_end = timeline.segment_end;
       }
     }
-    return printed;
+    return printed.and_then([&] { return check_history_gaps(*repository, timelines, after_version); });
   };
   Result<> printed = list_timelines(*repository).and_then(print_timelines);
   // print_history() reads a timeline's objects before its first line.

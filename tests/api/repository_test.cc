@@ -223,6 +223,37 @@ TEST_F(RepositoryTest, MissingSegmentOfALaterFeedDoesNotMakeAnOlderMomentTheDefa
   EXPECT_THAT(source.error().message, testing::HasSubstr("segment 4 of"));
 }
 
+TEST_F(RepositoryTest, HistoryHasAGapFromAMissingSegmentToTheNextBase) {
+  for (uint64_t missing_index = 1; missing_index < 9; ++missing_index) {
+    SCOPED_TRACE(missing_index);
+    fs::remove_all(location_);
+    Repository repository = create_repository();
+    ASSERT_TRUE(add_base(repository, 1) && add_base(repository, 5));
+    add_segments(repository, 0, 10);
+    ASSERT_TRUE(check_history_gaps(repository, list_timelines(repository).value(), 0));
+    ASSERT_TRUE(repository.remove_segment(missing_index));
+    const std::vector<Timeline> timelines = list_timelines(repository).value();
+    for (Timestamp after_version = 0; after_version < 10; ++after_version) {
+      EXPECT_EQ(check_history_gaps(repository, timelines, after_version).has_value(),
+                missing_index < 5 && after_version >= 5)
+          << after_version;
+    }
+  }
+}
+
+TEST_F(RepositoryTest, HistoryHasAGapBeforeALaterFeedButNotBeforeNewSegments) {
+  Repository repository = create_repository();
+  ASSERT_TRUE(add_base(repository, 1));
+  add_segments(repository, 0, 3);
+  const std::vector<Timeline> timelines = list_timelines(repository).value();
+  add_segments(repository, 3, 5);
+  EXPECT_TRUE(check_history_gaps(repository, timelines, 0));
+  wire::ChangeSegment segment;
+  segment.set_feed_segment(5);
+  ASSERT_TRUE(repository.create_segment(5, segment));
+  EXPECT_FALSE(check_history_gaps(repository, list_timelines(repository).value(), 0));
+}
+
 TEST_F(RepositoryTest, SegmentMustContinueTheTokenBeforeIt) {
   const Repository repository = create_repository();
   add_segments(repository, 0, 2);

@@ -115,6 +115,22 @@ class RepositoryFaultTest(BackupTestCase):
             self.assertIn("selects a restore's writes", self.run_backup(f"undo mistake {prefix}", exit_code=1))
         self.assertEqual(self.scan_values("north/mistake/"), {key: 1000})
 
+    def test_missing_segment_fails_history_but_not_undo(self) -> None:
+        key = "north/missing/ledger"
+        self.client.commit([Put(key, 100)])
+        follower = self.start_follower("missing north/missing/ --name missing")
+        self.wait_for_backup("missing")
+        segment_paths = []
+        for index in range(3):
+            self.wait_for_backup("missing", self.client.commit([Add(key, 1)], transaction_id=f"tax-{index}").version)
+            segment_paths.append(max(self.directory.glob("missing/changes-*/*[0-9]")))
+        self.stop_follower(follower)
+        self.assertIn("tax-2", self.run_backup(f"history missing {key}"))
+        segment_paths[1].unlink()
+        self.assertIn("tax-0", self.run_backup(f"history missing {key}", exit_code=1))
+        self.assertEqual(self.run_undo("missing tax-"), {key: "reverted"})
+        self.assertEqual(self.scan_values(key), {key: 100})
+
     def test_undo_after_a_gap_reverts_the_later_part_of_a_job(self) -> None:
         key = "north/gap/ledger"
         versions: list[int] = []

@@ -22,6 +22,11 @@ foreach(name other_offices_failure_hides_commit reader_lookup_returns_wrong_outc
   set_tests_properties(regression.${name} PROPERTIES PROCESSORS 2 TIMEOUT 600)
 endforeach()
 
+# The regression test of B56.
+add_test(NAME regression.history_omits_changes_after_gap WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/history_omits_changes_after_gap.py)
+set_tests_properties(regression.history_omits_changes_after_gap PROPERTIES PROCESSORS 2 TIMEOUT 600)
+
 # The regression test of B43's fixed case needs the programs of 0.2.0.
 if(DEFINED ENV{TWINSTORE_RELEASED_BIN})
   add_test(NAME released.moment_in_released_restore WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
