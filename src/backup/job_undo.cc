@@ -140,15 +140,42 @@ class JobUndo {
     }
   }
 
+  Result<v1::ListRestoresResponse> list_restores() {
+    return client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
+                                                        options_.call_options);
+  }
+
+  // The highest version in `commit_versions`, by transaction id, that a restore wrote; 0 if there is none.
+  Result<Timestamp> find_last_restore_write(
+      const absl::flat_hash_map<std::string, Timestamp>& commit_versions) {
+    if (commit_versions.empty()) return 0;
+    return list_restores().map([&](const v1::ListRestoresResponse& list) {
+      Timestamp last_version = 0;
+      for (const auto& [id, version] : commit_versions) {
+        const auto is_sender = [&](const v1::Restore& restore) {
+          return restore.cluster_id().empty() && (is_restore_transaction(restore, id) ||
+                                                  is_released_restore_transaction(restore, id, version));
+        };
+        if (has_generated_restore_id(id) || std::ranges::any_of(list.restores(), is_sender))
+          last_version = std::max(last_version, version);
+      }
+      return last_version;
+    });
+  }
+
   // Also sets the job's scope. Ignores its transactions up to `after_version`.
   Result<> find_job_keys(const Timeline& timeline, Timestamp after_version) {
     const JobScope whole_job{options_.id_prefix, after_version, UINT64_MAX};
     absl::btree_map<std::string, Timestamp> first_versions;
-    Timestamp restore_version = 0;
+    job_ = {options_.id_prefix, UINT64_MAX, 0};
+    // The versions of the selected transactions whose ids start with kRestoreIdPrefix.
+    absl::flat_hash_map<std::string, Timestamp> candidate_versions;
     const auto add_change = [&](const v1::Change& change) {
       if (!whole_job.contains(change.transaction_id(), change.commit_version())) return Result<>();
-      if (has_generated_restore_id(change.transaction_id()))
-        restore_version = std::max(restore_version, change.commit_version());
+      if (change.transaction_id().starts_with(kRestoreIdPrefix)) {
+        Timestamp& version = candidate_versions[change.transaction_id()];
+        version = std::max(version, change.commit_version());
+      }
       Timestamp& first_version = first_versions.try_emplace(change.record().key(), UINT64_MAX).first->second;
       first_version = std::min(first_version, change.commit_version());
       job_.after_version = std::min(job_.after_version, change.commit_version() - 1);
@@ -167,14 +194,17 @@ class JobUndo {
         repository_.read_segments(timeline.base->first_segment(), timeline.segment_end, add_segment)
             .and_then([&] { return read_live_changes(add_change); });
     if (!complete_version) return tl::unexpected(complete_version.error());
-    // The transactions that a restore reverted would still count as reverted, so resends would apply again.
-    if (restore_version != 0) {
+    const Result<Timestamp> restore_version = find_last_restore_write(candidate_versions);
+    if (!restore_version) return tl::unexpected(restore_version.error());
+    if (*restore_version != 0) {
+      if (*restore_version <= options_.after_version) return find_job_keys(timeline, *restore_version);
+      // The transactions that a restore reverted would still count as reverted, so resends would apply again.
       return make_error(
           ErrorCode::kFailedPrecondition,
           "the prefix {} selects a restore's writes, which an undo cannot revert; revert a restore with "
           "`backup restore --at MOMENT --existing replace`, or select a job with a longer prefix or --after "
           "{}",
-          quote_text(options_.id_prefix), format_moment(restore_version));
+          quote_text(options_.id_prefix), format_moment(*restore_version));
     }
     // A job that is still running may have further writes below its latest version.
     job_.last_version = std::min(job_.last_version, *complete_version);
@@ -211,8 +241,7 @@ class JobUndo {
     return read_live_changes(std::bind_front(&JobUndo::add_live_change, this))
         .and_then([&](Timestamp version) {
           history_version_ = version;
-          return client_.call_admin<v1::ListRestoresResponse>("ListRestores", v1::ListRestoresRequest(),
-                                                              options_.call_options);
+          return list_restores();
         })
         .map([&](const v1::ListRestoresResponse& list) {
           cluster_ = {repository_.get_catalog().cluster_id(), list.creation_micros()};
@@ -394,7 +423,7 @@ class JobUndo {
   const UndoOptions& options_;
   const UndoHandler& handle_key_;
 
-  JobScope job_{options_.id_prefix, UINT64_MAX, 0};
+  JobScope job_;
   // The job's keys whose result has not been reported.
   absl::btree_map<std::string, KeyState> keys_;
   // For each key, the latest add with return_value that record_returned_values() has found.

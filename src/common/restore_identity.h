@@ -55,6 +55,9 @@ bool has_generated_restore_id(std::string_view transaction_id);
 // Starts the id of each transaction of the restore with `restore_id`.
 std::string make_restore_id_prefix(std::string_view restore_id);
 bool is_restore_transaction(const v1::Restore& restore, std::string_view transaction_id);
+// The transaction ids of release 0.2.0 lack the restore's id, so only their form and version identify them.
+bool is_released_restore_transaction(const v1::Restore& restore, std::string_view transaction_id,
+                                     uint64_t commit_version);
 // For v1::KeyHashes.
 uint64_t hash_restored_key(std::string_view key);
 

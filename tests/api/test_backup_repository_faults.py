@@ -115,6 +115,31 @@ class RepositoryFaultTest(BackupTestCase):
             self.assertIn("selects a restore's writes", self.run_backup(f"undo mistake {prefix}", exit_code=1))
         self.assertEqual(self.scan_values("north/mistake/"), {key: 1000})
 
+    def test_undo_refuses_the_writes_of_any_listed_restore_but_not_a_later_job(self) -> None:
+        key = "north/listed/ledger"
+        self.start_follower("listed north/listed/ --name listed")
+        self.wait_for_backup("listed")
+        # The last two have the ids of release 0.2.0.
+        for restore_id, transaction_id in (
+            ("chosen", "restore-chosen-1"),
+            ("1" * 32, f"restore-{'a' * 32}"),
+            ("2" * 32, f"restore-{'b' * 32}.1"),
+        ):
+            source_version = self.client.commit([Put(key, 1000)]).version
+            begin_version = self.client.commit([Add(key, 50)]).version
+            restore = {"id": restore_id, "prefix": key, "sourceVersion": source_version, "beginVersion": begin_version}
+            self.client.call_admin("BeginRestore", {"restore": restore})
+            end_version = self.client.commit([Put(key, 1000)], transaction_id=transaction_id).version
+            self.assertIn("selects a restore's writes", self.run_backup(f"undo listed {transaction_id}", exit_code=1))
+            self.client.call_admin("FinishRestore", {"id": restore_id, "endVersion": end_version})
+            self.assertIn("selects a restore's writes", self.run_backup(f"undo listed {transaction_id}", exit_code=1))
+        self.client.commit([Add(key, 1)], transaction_id=f"restore-{'c' * 32}")
+        self.assertEqual(self.run_undo("listed restore-cc"), {key: "reverted"})
+        self.client.commit([Add(key, 2)], transaction_id="restore-7")
+        (moment,) = re.findall(r"--after (\S+)", self.run_backup("undo listed restore-", exit_code=1))
+        self.assertEqual(self.run_undo(f"listed restore- --after {moment}"), {key: "reverted"})
+        self.assertEqual(self.scan_values(key), {key: 1000})
+
     def test_missing_segment_fails_history_but_not_undo(self) -> None:
         key = "north/missing/ledger"
         self.client.commit([Put(key, 100)])
