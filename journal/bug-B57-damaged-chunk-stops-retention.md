@@ -1,9 +1,13 @@
-# B57: in a full directory, a damaged chunk stops retention
+# B57: in a full directory, a damaged chunk stopped retention
 
 Model-written. Found by a model that tested the backup fixes.
 
-**Cause, from reading.** The follower's `restorable_version_` stays 0, so `get_retention_end` is 0. With no free inode, the `link()` that quarantines a damaged segment also fails before retention runs (`--inodes`).
+**Symptom.** `backup follow` deleted nothing and saved nothing. Without a free inode, a damaged newest segment made it exit.
 
-**State.** Open, and not attempted.
+**Cause.** Without a usable base, the follower's `restorable_version_` was 0, and so was the end of the retention period. On tmpfs, the `link()` that quarantined an object needed an inode.
 
-**Expected failure.** `known/full_directory_blocks_follower`.
+**Fix.** In a full directory, retention then counts from the last version of `list_intact_timelines`. The replacing base is still verified first. Quarantine uses `renameat2(RENAME_NOREPLACE)`, and the former methods if that fails.
+
+**Tests.** `test_shorter_retention_frees_a_full_directory_with_damaged_chunks` and `regression.full_directory_blocks_follower.*`.
+
+**Cost.** None.

@@ -351,8 +351,13 @@ class BackupFollower {
         repository_.get_location()));
     const auto& bases = repository_.get_catalog().bases();
     if (!bases.empty() && bases.rbegin()->first_segment() < first_usable_segment_) stop_base();
+    restorable_version_ = std::min(restorable_version_, find_last_intact_version());
+  }
+
+  // 0 if no moment is known to be restorable.
+  [[nodiscard]] Timestamp find_last_intact_version() const {
     const Result<std::vector<Timeline>> timelines = list_intact_timelines(repository_);
-    restorable_version_ = timelines ? std::min(restorable_version_, timelines->back().last_version) : 0;
+    return timelines ? timelines->back().last_version : 0;
   }
 
   Result<> write_catalog(const wire::RepositoryCatalog& catalog) {
@@ -513,6 +518,8 @@ class BackupFollower {
 
   // The follower must restart afterwards.
   Result<> free_space() {
+    // Without a usable base, retention counts from the newest moment that an earlier base restores.
+    if (restorable_version_ == 0) restorable_version_ = find_last_intact_version();
     const wire::RepositoryCatalog& catalog = repository_.get_catalog();
     const Result<Timestamp> expiry_version = compute_retained_version().and_then(
         [&](Timestamp version) { return find_expiry_version(repository_, catalog, version); });

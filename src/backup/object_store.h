@@ -34,11 +34,11 @@ class ObjectStore {
   virtual Result<std::string> read_object(const std::string& name) = 0;
   // Fails with kAlreadyExists, and changes nothing, if another object has the name.
   virtual Result<> create_object(const std::string& name, std::string_view bytes) = 0;
-  // Like create_object(), for the `bytes` that the object `source_name` holds. A directory needs no space for
-  // them.
-  virtual Result<> copy_object(const std::string& /*source_name*/, const std::string& name,
+  // Like create_object() for the `bytes` that the object `source_name` holds, followed by the removal of that
+  // object. A directory needs neither space for them nor an inode.
+  virtual Result<> move_object(const std::string& source_name, const std::string& name,
                                std::string_view bytes) {
-    return create_object(name, bytes);
+    return create_object(name, bytes).and_then([&] { return remove_object(source_name); });
   }
   // Fails with kAborted, and changes nothing, unless the object holds `expected_bytes`.
   virtual Result<> replace_object(const std::string& name, std::string_view expected_bytes,

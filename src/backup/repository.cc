@@ -217,10 +217,9 @@ Result<std::string> Repository::quarantine_message(const std::string& name, cons
   const Result<std::string> copy = pinned->store->read_object(new_name);
   const bool has_copy = copy && *copy == *object;
   if (copy && !has_copy) new_name += '-' + generate_random_hex(4);
-  const Result<> copied = has_copy ? Result<>() : pinned->store->copy_object(name, new_name, *object);
-  return copied.and_then([&] { return pinned->store->remove_object(name); }).map([&] {
-    return std::string(new_name);
-  });
+  const Result<> moved =
+      has_copy ? pinned->store->remove_object(name) : pinned->store->move_object(name, new_name, *object);
+  return moved.map([&] { return std::string(new_name); });
 }
 
 Result<std::string> Repository::quarantine_segment(uint64_t index) const {

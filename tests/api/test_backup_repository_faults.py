@@ -204,7 +204,9 @@ class RepositoryFaultTest(BackupTestCase):
                 self.assertIn("may be partial", process.communicate()[1])
             self.assertEqual(process.returncode, 3)
 
-    def check_retention_in_full_directory(self, name: str, *, has_damaged_segment: bool) -> None:
+    def check_retention_in_full_directory(
+        self, name: str, *, has_damaged_segment: bool, has_damaged_chunks: bool = False
+    ) -> None:
         def forbid_writes() -> None:
             signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
             resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
@@ -216,6 +218,10 @@ class RepositoryFaultTest(BackupTestCase):
         if has_damaged_segment:
             last_path = max(self.directory.glob(f"{name}/changes-*/*[0-9]"))
             last_path.write_bytes(last_path.read_bytes()[:-1])
+        if has_damaged_chunks:
+            for base in sorted(self.directory.glob(f"{name}/base-*"))[2:]:
+                for path in base.glob("*[0-9]"):
+                    path.write_bytes(b"")
         arguments = f"{name} north/{name}/ --name {name} --retention-days 0"
         command = f"twinstore backup follow {arguments} --key-file key --config {self.config_path}"
         follower = subprocess.Popen(
@@ -225,6 +231,9 @@ class RepositoryFaultTest(BackupTestCase):
         wait_until(lambda: not (self.directory / f"{name}/base-0000000001").exists(), "the first base is deleted")
         self.stop_follower(follower)
         self.assertGreater(self.list_periods(name)[-1][1], version)
+        if has_damaged_chunks:
+            self.run_backup(f"restore {name} --into south")
+            self.assertEqual(self.scan_values(f"south/{name}/"), {f"south/{name}/a": 1})
         self.start_follower(arguments)
         self.wait_for_backup(name, self.client.commit([Put(f"north/{name}/a", 2)]).version)
 
@@ -233,6 +242,9 @@ class RepositoryFaultTest(BackupTestCase):
 
     def test_shorter_retention_frees_a_full_directory_with_a_damaged_segment(self) -> None:
         self.check_retention_in_full_directory("truncated", has_damaged_segment=True)
+
+    def test_shorter_retention_frees_a_full_directory_with_damaged_chunks(self) -> None:
+        self.check_retention_in_full_directory("emptied", has_damaged_segment=False, has_damaged_chunks=True)
 
     def test_retention_keeps_the_moment_of_a_restore_into_another_cluster(self) -> None:
         config_path = self.start_other_cluster()

@@ -27,6 +27,13 @@ add_test(NAME regression.history_omits_changes_after_gap WORKING_DIRECTORY ${PRO
   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/history_omits_changes_after_gap.py)
 set_tests_properties(regression.history_omits_changes_after_gap PROPERTIES PROCESSORS 2 TIMEOUT 600)
 
+# The regression tests of B57.
+foreach(resource blocks inodes)
+  add_test(NAME regression.full_directory_blocks_follower.${resource} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known/full_directory_blocks_follower.py --${resource})
+  set_tests_properties(regression.full_directory_blocks_follower.${resource} PROPERTIES PROCESSORS 2 TIMEOUT 600)
+endforeach()
+
 # The regression test of B43's fixed case needs the programs of 0.2.0.
 if(DEFINED ENV{TWINSTORE_RELEASED_BIN})
   add_test(NAME released.moment_in_released_restore WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}

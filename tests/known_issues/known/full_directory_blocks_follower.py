@@ -1,6 +1,6 @@
 """In a full directory, one damaged chunk of the newest base stops all retention, so `follow` never continues.
 
---inodes exhausts the inodes and damages the newest segment instead; `follow` then exits (B50).
+--blocks is the default. --inodes exhausts the inodes and damages the newest segment instead; `follow` then exits (B50).
 With --control nothing is damaged. Run in a checkout with PYTHONPATH=tests/known_issues/known.
 """
 
@@ -9,7 +9,6 @@ import contextlib
 import os
 import subprocess
 import sys
-import time
 
 from known_lab import IS_CONTROL, Lab, make_add, make_put, poll_until, run_script, wait_until
 
@@ -37,15 +36,22 @@ def check_follower() -> bool:
                 finally:
                     process.kill()
 
+        def has_complete_newest_base() -> bool:
+            chunk_counts = [len(list(base.glob("*[0-9]"))) for base in sorted(location.glob("base-*"))]
+            return chunk_counts[-1] == chunk_counts[0]
+
         for index in range(20):
             lab.commit_mutations(make_put(f"north/{index}", base64.b64encode(os.urandom(30000)).decode()))
         with run_follower("--base-interval-days", 0):
             wait_until(lambda: len(list(location.glob("base-*"))) >= 4, "the fourth base has begun")
         with run_follower():
-            time.sleep(6)
+            wait_until(has_complete_newest_base, "the newest base has all its chunks")
+            # The catalog has a base as unfinished until the next segment is written.
+            for _ in range(3):
+                lab.wait_until_restorable(int(lab.commit_mutations(make_add("north/a", 1))["version"]))
         if not IS_CONTROL:
             newest_segment = max(location.glob("changes-*/*[0-9]"))
-            path = newest_segment if EXHAUSTS_INODES else min(max(location.glob("base-*")).iterdir())
+            path = newest_segment if EXHAUSTS_INODES else min(max(location.glob("base-*")).glob("*[0-9]"))
             os.truncate(path, path.stat().st_size - 1)
         with contextlib.suppress(OSError):
             for index in range(300):
