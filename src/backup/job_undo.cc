@@ -221,6 +221,7 @@ class JobUndo {
   }
 
   Result<> load_history(Timeline timeline) {
+    timeline_ = timeline;
     // The live feed continues after the segments, so it does not repeat their incomplete end.
     timeline.last_version = UINT64_MAX;
     token_ = timeline.next_token;
@@ -290,11 +291,16 @@ class JobUndo {
     batch_.clear();
     batch_bytes_ = 0;
     fenced_keyspace_.clear();
-    return history_
-        ->read_steps({keys_.begin()->first, keys_.rbegin()->first + '\0'},
-                     std::bind_front(&JobUndo::add_step, this))
-        .and_then([&] { return finish_key(); })
-        .and_then([&] { return commit_batch(); });
+    Result<> handled;
+    const Result<> read = history_->read_steps({keys_.begin()->first, keys_.rbegin()->first + '\0'},
+                                               [&](const v1::Record& before, const v1::Change& change) {
+                                                 return handled = add_step(before, change);
+                                               });
+    // The next pass plans the remaining keys from the earlier base.
+    if (!read && handled)
+      return load_earlier_base(repository_, timeline_, read.error(),
+                               std::bind_front(&JobUndo::load_history, this));
+    return read.and_then([&] { return finish_key(); }).and_then([&] { return commit_batch(); });
   }
 
   Result<> add_step(const v1::Record& before, const v1::Change& change) {
@@ -430,6 +436,7 @@ class JobUndo {
   absl::flat_hash_map<std::string, Timestamp> returned_versions_;
   ClusterIdentity cluster_;
   std::vector<RestoreEntry> restores_;
+  Timeline timeline_;
   std::unique_ptr<RecordHistory> history_;
   std::chrono::steady_clock::time_point next_feed_read_time_;
   std::string token_;

@@ -1,7 +1,6 @@
 #include "backup/moment_source.h"
 
 #include "backup/record_history.h"
-#include "client/busy_retry.h"
 #include "common/keys.h"
 #include "common/runtime.h"
 
@@ -50,13 +49,12 @@ class MomentReader {
     };
     while (true) {
       Result<> read = history_->read_records(KeyRange(range), forward_record);
-      if (read || !handled || is_transient(read.error())) return read;
-      const Result<> loaded = extend_timeline(repository_, timeline_).and_then([&](Timeline extended) {
+      if (read || !handled) return read;
+      Result<> loaded = load_earlier_base(repository_, timeline_, read.error(), [&](Timeline extended) {
         timeline_ = std::move(extended);
         return load_history();
       });
-      if (!loaded)
-        return make_error(read.error().code, "{}; {}", read.error().message, loaded.error().message);
+      if (!loaded) return loaded;
     }
   }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
+#include "client/busy_retry.h"
 #include "common/text.h"
 
 namespace twinstore {
@@ -183,6 +184,14 @@ Result<Timeline> extend_timeline(const Repository& repository, Timeline timeline
   if (timeline.base != nullptr) return timeline;
   return make_error(ErrorCode::kNotFound, "no earlier base restores {}",
                     format_moment(timeline.last_version));
+}
+
+Result<> load_earlier_base(const Repository& repository, const Timeline& timeline, const Error& read_error,
+                           const std::function<Result<>(Timeline)>& load_timeline) {
+  if (is_transient(read_error)) return tl::unexpected(read_error);
+  const Result<> loaded = extend_timeline(repository, timeline).and_then(load_timeline);
+  if (loaded) return {};
+  return make_error(read_error.code, "{}; {}", read_error.message, loaded.error().message);
 }
 
 Result<Timeline> find_timeline(const Repository& repository, Timestamp version) {

@@ -52,6 +52,11 @@ Timeline shorten_timeline(const Repository& repository, Timeline timeline, Times
 // there is none. A base of release 0.2.0 may hold discarded writes, so it never replaces a checked one.
 Result<Timeline> extend_timeline(const Repository& repository, Timeline timeline);
 
+// After `read_error` in the base of `timeline`, passes the result of extend_timeline() to `load_timeline`.
+// Fails with the code of `read_error` if that is transient, or if either step fails.
+Result<> load_earlier_base(const Repository& repository, const Timeline& timeline, const Error& read_error,
+                           const std::function<Result<>(Timeline)>& load_timeline);
+
 // As "2027-01-31T23:59:59.000001Z".
 std::string format_moment(Timestamp version);
 // Accepts RFC 3339 with a zone, or a version.

@@ -93,10 +93,17 @@ Result<> print_history(const Repository& repository, const Timeline& timeline, c
     return print_start(before).map([&] { print_change(change, arguments.is_json); });
   };
   const KeyRange range{key, key + '\0'};
-  return history->read_steps(range, print_step)
-      .and_then([&] { return has_started ? Result<>() : history->read_records(range, print_start); })
-      .and_then([&] { return print_start({}); })
-      .and_then([&] { return check_timeline_end(repository, timeline); });
+  const Result<> read = history->read_steps(range, print_step).and_then([&] {
+    return has_started ? Result<>() : history->read_records(range, print_start);
+  });
+  if (!read && !has_started) {
+    return load_earlier_base(repository, timeline, read.error(), [&](const Timeline& extended) {
+      return print_history(repository, extended, arguments);
+    });
+  }
+  return read.and_then([&] { return print_start({}); }).and_then([&] {
+    return check_timeline_end(repository, timeline);
+  });
 }
 
 Result<int> run_history(const Arguments& arguments) {

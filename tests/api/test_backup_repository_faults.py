@@ -104,6 +104,18 @@ class RepositoryFaultTest(BackupTestCase):
         self.run_backup("restore chunk --existing replace")
         self.assertEqual(self.scan_values("north/chunk/"), {"north/chunk/a": 1})
 
+    def test_history_and_undo_use_an_earlier_base_after_a_damaged_chunk(self) -> None:
+        key = "north/fallback/ledger"
+        self.client.commit([Put(key, 100)])
+        self.write_three_bases("fallback")
+        for base in sorted(self.directory.glob("fallback/base-*"))[1:3]:
+            for path in base.glob("*[0-9]"):
+                path.write_bytes(b"")
+        version = self.client.commit([Put(key, 7)], transaction_id="reset-1").version
+        self.assertRegex(self.run_backup(f"history fallback {key} --after {version}"), r"^\S+\t\(earlier\)\t100\n$")
+        self.assertEqual(self.run_undo("fallback reset-"), {key: "reverted"})
+        self.assertEqual(self.scan_values(key), {key: 100})
+
     def test_undo_refuses_the_writes_of_a_restore(self) -> None:
         key = "north/mistake/ledger"
         self.start_follower("mistake north/mistake/ --name mistake")
