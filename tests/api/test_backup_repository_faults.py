@@ -12,7 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from backup_test_case import BackupTestCase, wait_until
-from twinstore import Add, Put, TwinstoreError
+from twinstore import Add, Client, ClientConfig, Put, TwinstoreError
 
 
 class RepositoryFaultTest(BackupTestCase):
@@ -311,18 +311,23 @@ class RepositoryFaultTest(BackupTestCase):
         for value in range(2):
             self.wait_for_backup("moved-limit", self.client.commit([Put("north/limit/a", value)]).version)
 
-    @unittest.expectedFailure
-    def test_two_followers_without_a_repository_id_have_a_status_each(self) -> None:
-        """Known issue B36: the reports of release 0.2.0 for two repositories equal two reports for one."""
+    def test_two_followers_without_a_repository_id_are_expected_to_share_a_status(self) -> None:
+        """Known issue B36. Only their connections and interleaved versions tell two followers of 0.2.0 apart."""
 
         def list_versions() -> list[int]:
             backups = self.client.call_admin("GetStatus").get("backups", [])
-            return [int(row["restorableVersion"]) for row in backups if row["name"].startswith("released")]
+            return sorted(int(row["restorableVersion"]) for row in backups if row["name"].startswith("released"))
 
-        for version in (1, 2):
-            self.client.call_admin("ReportBackup", {"name": "released", "restorableVersion": version})
-        wait_until(lambda: 2 in list_versions(), "the status has version 2")
-        self.assertEqual(list_versions(), [1, 2])
+        lagging, current = (
+            self.enterContext(Client(ClientConfig.read_file(self.config_path), timeout=30)) for _ in range(2)
+        )
+        for follower, version in ((lagging, 1), (current, 101), (lagging, 2), (current, 102)):
+            follower.call_admin(
+                "ReportBackup", {"name": "released", "restorableVersion": version, "savedVersion": version}
+            )
+        wait_until(lambda: 102 in list_versions(), "the status has version 102")
+        self.assertEqual(list_versions(), [102], "if the versions are [2, 102], B36 is fixed: require them")
+        self.skipTest("expected failure: the status lacks the lagging follower's version 2")
 
     def test_follower_without_a_repository_id_has_its_own_status(self) -> None:
         def list_versions() -> dict[str, int]:
