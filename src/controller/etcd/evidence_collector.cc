@@ -77,9 +77,9 @@ std::string make_evidence_code(const StartEvidence& evidence) {
   const bool has_quorum =
       std::ranges::any_of(evidence.present, [](const auto& entry) { return entry.second.has_quorum(); });
   std::string facts = has_quorum ? "quorum" : std::to_string(evidence.highest_node_revision);
-  for (const auto& [id, status] : evidence.present) {
-    facts += fmt::format(" {} {} {}", id, status.attempt_id(), status.state().generation());
-  }
+  // Each controller adopts the highest generation when it hears of it, so its own generation adds no fact.
+  facts += fmt::format(" {}", find_highest_generation(evidence));
+  for (const auto& [id, status] : evidence.present) facts += fmt::format(" {} {}", id, status.attempt_id());
   return fmt::format("{:08x}", XXH32(facts.data(), facts.size(), 0));
 }
 

@@ -18,14 +18,6 @@ uint64_t get_progress(const Status* status) {
   return is_verified(status) ? status->applied_index() : status->log_index();
 }
 
-uint64_t find_highest_generation(const StartEvidence& evidence) {
-  uint64_t generation = 0;
-  for (const auto& [id, status] : evidence.present) {
-    generation = std::max(generation, status.state().generation());
-  }
-  return generation;
-}
-
 // The present controllers, as far as they belong to the highest generation.
 struct Census {
   explicit Census(const StartEvidence& evidence) : generation(find_highest_generation(evidence)) {
@@ -153,6 +145,14 @@ Result<> check_quorum_is_lost(const Census& census) {
 }
 
 }  // namespace
+
+uint64_t find_highest_generation(const StartEvidence& evidence) {
+  uint64_t generation = 0;
+  for (const auto& [id, status] : evidence.present) {
+    generation = std::max(generation, status.state().generation());
+  }
+  return generation;
+}
 
 bool has_current_data(const StartEvidence& evidence, const Status& status) {
   // A member of generation 0 that has a log took part in the bootstrap of generation 1.

@@ -57,6 +57,8 @@ StartDecision decide_start(const StartEvidence& evidence);
 // would write entries that Raft cannot tell from those of the first.
 uint64_t get_resume_term(const StartEvidence& evidence);
 
+uint64_t find_highest_generation(const StartEvidence& evidence);
+
 // Whether the member holds data of the highest generation in `evidence`.
 bool has_current_data(const StartEvidence& evidence, const wire::SupervisorStatus& status);
 
