@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "cli/option_values.h"
 #include "lab/cluster/commands.h"
 #include "lab/drills/drills.h"
 #include "lab/workload/commands.h"
@@ -23,6 +24,7 @@ int main(int argc, char** argv) {
   twinstore::add_check_command(app);
   twinstore::add_drill_command(app);
   twinstore::add_demo_command(app);
+  twinstore::refuse_missing_values(app, std::span(argv, argc));
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

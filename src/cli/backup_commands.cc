@@ -7,6 +7,7 @@
 #include "backup/timeline.h"
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/option_values.h"
 #include "cli/path_argument.h"
 #include "cli/repository_arguments.h"
 #include "cli/termination.h"
@@ -214,8 +215,10 @@ void add_backup_commands(CLI::App& app) {
   add_moment_option(*restore, "--at", arguments->version,
                     "The moment of a continuous backup; if unset, its newest")
       ->needs(key_file);
-  restore->add_option("--into", arguments->target_keyspace,
-                      "Write the records of PREFIX to this keyspace instead");
+  restore
+      ->add_option("--into", arguments->target_keyspace,
+                   "Write the records of PREFIX to this keyspace instead")
+      ->check(check_nonempty_value);
   add_work_directory_option(*restore, *arguments);
   restore->footer(
       "Exit codes: 0 done, 1 nothing restored, 2 refused because of existing records, 3 interrupted.");

@@ -6,6 +6,7 @@
 #include <system_error>
 #include <vector>
 
+#include "cli/option_values.h"
 #include "cli/termination.h"
 #include "common/version.h"
 
@@ -78,6 +79,7 @@ int run_command_line(int argument_count, char** arguments) {
   app.set_version_flag("--version", "twinstore " + get_version());
   app.require_subcommand(1);
   for (const auto add_commands : get_registrations()) add_commands(app);
+  refuse_missing_values(app, std::span(arguments, argument_count));
   CLI11_PARSE(app, argument_count, arguments);
   return 0;
 }

@@ -1,6 +1,7 @@
 // The commands that change the cluster map: drain, undrain, token and keyspace.
 
 #include "cli/change_command.h"
+#include "cli/option_values.h"
 #include "common/text.h"
 #include "common/token.h"
 #include "common/utc_time.h"
@@ -80,7 +81,8 @@ void add_token_commands(CLI::App& group) {
                     "Limit the token to keys with this prefix; repeatable");
   add_prefix_option("--read-prefix", token.mutable_read_prefixes(), "Like --prefix, for reading only");
   const auto expiry = std::make_shared<std::optional<std::string>>();
-  create->add_option("--expires", *expiry, "A date or time, such as 2027-06-30 or 2027-06-30T18:00:00Z");
+  create->add_option("--expires", *expiry, "A date or time, such as 2027-06-30 or 2027-06-30T18:00:00Z")
+      ->check(check_nonempty_value);
   create->add_flag_callback(
       "--dry-run", [creation] { creation->set_is_dry_run(true); }, "Check without creating");
   set_action(*create, [creation, expiry, arguments = add_client_options(*create)] {

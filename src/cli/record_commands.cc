@@ -4,6 +4,7 @@
 
 #include "cli/client_command.h"
 #include "cli/command.h"
+#include "cli/option_values.h"
 #include "cli/path_argument.h"
 #include "cli/termination.h"
 #include "common/files.h"
@@ -164,7 +165,8 @@ std::shared_ptr<WriteArguments> add_write_options(CLI::App& command, bool has_ke
                     "Only if the record has this version; 0 means absent")
         ->check(CLI::NonNegativeNumber);
   }
-  command.add_option("--transaction-id", arguments->transaction_id, "Applies at most once; random if unset");
+  command.add_option("--transaction-id", arguments->transaction_id, "Applies at most once; random if unset")
+      ->check(check_nonempty_value);
   command.footer(
       "Exit codes: 0 committed, 1 error with nothing applied, 2 condition failed, 3 outcome unknown.");
   arguments->client = add_client_options(command);

@@ -178,6 +178,28 @@ class CommandTest(MaintenanceTestCase):
             with self.subTest(line):
                 self.assertIn(f"{name}: the path is empty", self.run_program(*line.split(), "", exit_code=105))
 
+    def test_missing_option_values_are_refused(self) -> None:
+        self.run_command("put north/cli/missing-value current")
+        for line, message in (
+            ("put north/cli/missing-value other --transaction-id= --if-version=0", "the value is empty"),
+            ("put north/cli/missing-value other --transaction-id --if-version=0", "missing before --if-version=0"),
+            ("backup restore absent --existing=replace --start= --dry-run", "--start: the value is empty"),
+            ("backup restore absent --existing=replace --start --dry-run", "missing before --dry-run"),
+            ("scan --start= north/", "--start: the value is empty"),
+        ):
+            with self.subTest(line):
+                self.assertIn(message, self.run_command(line, exit_code=105))
+        for line in (
+            "twinstore put north/cli/missing-value other --transaction-id",
+            "twinstore backup restore absent --existing=replace --into",
+            "twinstore token create empty-expiry --role reader --expires",
+        ):
+            with self.subTest(line):
+                self.assertIn("the value is empty", self.run_program(*line.split(), "", exit_code=105))
+        self.assertEqual(self.run_command("get north/cli/missing-value --raw"), "current")
+        self.run_command("put north/cli/missing-value --transaction-id=--json -- --transaction-id=")
+        self.assertEqual(self.run_command("get north/cli/missing-value --raw"), "--transaction-id=")
+
     def test_changes_refuses_an_empty_token_file(self) -> None:
         (self.directory / "empty.token").touch()
         self.assertIn("is empty", self.run_command("changes --token-file empty.token --until-now", exit_code=1))
