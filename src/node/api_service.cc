@@ -326,7 +326,8 @@ Result<ApiService::CallPointer> ApiService::parse_call(const HttpRequest& head, 
   if (!timeout) return tl::unexpected(timeout.error());
   const Time deadline = runtime_.now() + *timeout - get_reply_margin(*priority, *timeout);
   RequestContext context{*priority, deadline, &(*credential)->prefixes()};
-  context.is_read_only = (*credential)->role() == wire::ROLE_READER;
+  context.is_read_only = (*credential)->role() == wire::ROLE_READER ||
+                         (has_prefixes(**credential) && (*credential)->prefixes().empty());
   return admit_call(
       head, route,
       std::make_shared<RpcCall>(runtime_, memory_, *route.method, codec, context, std::move(*credential)));

@@ -99,7 +99,9 @@ void remove_foreign_outcomes(const RequestContext& caller, std::string_view key,
   });
   if (chain.slots.size() < 2) return;
   const auto get_rank = [&](const OutcomeChain::Slot& slot) {
-    return std::pair(may_mutate_key(slot.outcome, key), is_own_outcome(caller, slot.outcome));
+    // A reader may have the sender's prefixes, but cannot be the sender.
+    return std::pair(may_mutate_key(slot.outcome, key),
+                     !caller.is_read_only && is_own_outcome(caller, slot.outcome));
   };
   const std::vector<OutcomeChain::Slot> candidates = chain.slots;
   const auto best_rank = get_rank(*std::ranges::max_element(candidates, {}, get_rank));

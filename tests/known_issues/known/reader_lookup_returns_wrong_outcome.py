@@ -6,6 +6,12 @@ An office and a central job use one id, and both mutate one key. With --control 
 from token_lab import IS_CONTROL, Add, Lab, TwinstoreError, create_client, run_script
 
 KEY = "north/a/stock"
+LOOKUP_OPTIONS = (
+    "--role reader",
+    "--role reader --read-prefix north/a/",
+    "--role reader --prefix north/a/",
+    "--role writer --read-prefix north/",
+)
 
 
 def check_lookups() -> bool:
@@ -13,8 +19,7 @@ def check_lookups() -> bool:
         office = create_client(lab, "office", "--role writer --prefix north/a/")
         central = create_client(lab, "central", "--role writer" + IS_CONTROL * " --prefix north/")
         readers = {
-            options: create_client(lab, f"reader{index}", options)
-            for index, options in enumerate(["--role reader", "--role reader --read-prefix north/a/"])
+            options: create_client(lab, f"reader{index}", options) for index, options in enumerate(LOOKUP_OPTIONS)
         }
         wrong_count = 0
         for office_commits in (False, True):
@@ -28,7 +33,7 @@ def check_lookups() -> bool:
                 except TwinstoreError as error:
                     result = error.code
                 print(f"office committed: {office_commits}; lookup with {options}: {result}")
-                wrong_count += result not in ("failed_precondition", office_commits)
+                wrong_count += result != "failed_precondition"
         return wrong_count > 0
 
 
