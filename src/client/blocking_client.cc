@@ -73,7 +73,6 @@ Result<> BlockingClient::scan(v1::ScanRequest request,
                               CallOptions options) {
   // The server releases a snapshot after this long without a page.
   constexpr Duration kMaxPagePause = 60s;
-  constexpr Duration kReleaseTimeout = 1s;
   do {
     const auto deadline =
         std::chrono::steady_clock::now() + (request.page_token().empty() ? 0s : kMaxPagePause);
@@ -122,7 +121,8 @@ Result<uint64_t> BlockingClient::read_current_version(const std::string& prefix,
     for (const std::string& token : snapshot.partition_tokens()) {
       request.set_page_token(token);
       // If this fails, the snapshot expires by itself.
-      std::ignore = scan_page(request, options, [](const Error&) { return false; });
+      std::ignore =
+          scan_page(request, {options.priority, kReleaseTimeout}, [](const Error&) { return false; });
     }
     return snapshot.snapshot_version();
   });

@@ -19,6 +19,9 @@ inline constexpr Duration kChangePollInterval = 500ms;
 // call ends. See Client for retries and errors. In a forked child, calls fail with kInvalidArgument.
 class BlockingClient {
  public:
+  // For `release_snapshot`, whose failure only lets the snapshot expire.
+  static constexpr Duration kReleaseTimeout = std::chrono::seconds(1);
+
   static Result<std::unique_ptr<BlockingClient>> create(ClientConfig config, ClientOptions options = {});
   ~BlockingClient();
 

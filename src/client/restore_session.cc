@@ -96,7 +96,7 @@ Result<v1::ScanResponse> RestoreSession::probe_snapshot(v1::ScanRequest scan) {
     scan.set_page_token(snapshot->partition_tokens(0));
     scan.set_release_snapshot(true);
     // If this fails, the snapshot expires.
-    std::ignore = client_.scan_bulk_page(scan, options_, [] {});
+    std::ignore = client_.scan_bulk_page(scan, {options_.priority, BlockingClient::kReleaseTimeout}, [] {});
   }
   return snapshot;
 }

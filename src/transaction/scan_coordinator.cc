@@ -40,6 +40,8 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
     return done(tl::unexpected(exists.error()));
   if (body.release_snapshot()) {
     release_scan(*plan);
+    // The release of an isolated node may reach no current copy, so the client must fail over.
+    if (has_unconfirmed_map()) return done(make_unconfirmed_map_error());
     return done(v1::ScanResponse());
   }
   auto entry = plan->position ? find_idle_scan(*plan) : scans_.end();
@@ -68,6 +70,10 @@ void ScanCoordinator::scan(RequestContext request, const v1::ScanRequest& body,
     open_snapshot(id, scan, is_on_owners);
   }
   advance(entry);
+}
+
+bool ScanCoordinator::has_unconfirmed_map() const {
+  return context_.leases.get_map_confirmation_time() < context_.runtime.now() - kIsolationTimeout;
 }
 
 Result<> ScanCoordinator::check_volumes_exist(const ScanPlan& plan) const {
@@ -500,8 +506,7 @@ void ScanCoordinator::tick() {
     }
     // An isolated node reaches the owners in its outdated map, which never answer. The client must fail over.
     if ((!scan.cursor || scan.confirmation_timestamp) &&
-        now >= scan.snapshot_start_time + kIsolationTimeout &&
-        context_.leases.get_map_confirmation_time() < now - kIsolationTimeout) {
+        now >= scan.snapshot_start_time + kIsolationTimeout && has_unconfirmed_map()) {
       finish_scan(entry, make_unconfirmed_map_error());
       continue;
     }

@@ -81,6 +81,7 @@ class ScanCoordinator {
   // Whether pages after the first need a replicated snapshot, and the volumes can log one.
   [[nodiscard]] bool is_long(const Scan& scan) const;
   [[nodiscard]] bool can_restart(const Scan& scan) const;
+  [[nodiscard]] bool has_unconfirmed_map() const;
   [[nodiscard]] Result<> check_volumes_exist(const ScanPlan& plan) const;
   bool share_recent_snapshot(uint32_t id, Scan& scan);
   void start_queued_scans();

@@ -95,5 +95,33 @@ TEST_F(ScanFailoverTest, PartitionedScanFailsOverFromAnIsolatedSite) {
   }
 }
 
+TEST_F(ScanFailoverTest, ReleaseFailsOverFromAnIsolatedSite) {
+  start_cluster(2);
+  for (const char* key : {"south/0", "south/1"}) ASSERT_TRUE(put_text("text", key));
+  cut(get_cluster().list_peers(kNorth), get_cluster().list_peers(kSouth));
+  cut(get_cluster().list_peers(kNorth), {kWitness});
+  run_for(6s);
+  v1::ScanRequest request;
+  const auto send_request = [&](SiteId home_site, Duration timeout) {
+    return get_scenario().wait_for_call<v1::ScanResponse>([&](auto done) {
+      get_cluster().add_client(home_site).scan(request, {.priority = WorkClass::kBatch, .timeout = timeout},
+                                               std::move(done));
+    });
+  };
+  request.set_start_key("south/");
+  request.set_end_key("south/z");
+  request.set_partition_count(1);
+  request.set_page_token(send_request(kSouth, 10s).value().partition_tokens(0));
+  request.clear_partition_count();
+  request.set_release_snapshot(true);
+  ASSERT_TRUE(send_request(kNorth, 1s));
+  run_for(6s);
+  ASSERT_TRUE(put_text("new", "south/0"));
+  request.set_release_snapshot(false);
+  const Result<v1::ScanResponse> page = send_request(kSouth, 10s);
+  ASSERT_FALSE(page) << "the released snapshot still serves pages";
+  EXPECT_EQ(page.error().code, ErrorCode::kAborted);
+}
+
 }  // namespace
 }  // namespace twinstore::sim
