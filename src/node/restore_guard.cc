@@ -53,6 +53,11 @@ bool is_own_outcome(const RequestContext& caller, const wire::StoredOutcome& out
              : outcome.write_prefixes().empty();
 }
 
+// A reader may have the prefixes of the token that stored `outcome`, but cannot have sent its mutations.
+bool may_be_sender(const RequestContext& caller, const wire::StoredOutcome& outcome) {
+  return !caller.is_read_only && is_own_outcome(caller, outcome);
+}
+
 // A token uses an id only for the requests that it could have sent itself. For a request without mutations,
 // it must be able to write all that `caller` may write.
 bool is_foreign_outcome(const RequestContext& caller, const v1::CommitRequest& request,
@@ -99,9 +104,7 @@ void remove_foreign_outcomes(const RequestContext& caller, std::string_view key,
   });
   if (chain.slots.size() < 2) return;
   const auto get_rank = [&](const OutcomeChain::Slot& slot) {
-    // A reader may have the sender's prefixes, but cannot be the sender.
-    return std::pair(may_mutate_key(slot.outcome, key),
-                     !caller.is_read_only && is_own_outcome(caller, slot.outcome));
+    return std::pair(may_mutate_key(slot.outcome, key), may_be_sender(caller, slot.outcome));
   };
   const std::vector<OutcomeChain::Slot> candidates = chain.slots;
   const auto best_rank = get_rank(*std::ranges::max_element(candidates, {}, get_rank));
@@ -214,7 +217,7 @@ Verdict judge_lookup(const RestoreHistory& history, const OutcomeChain& chain) {
 Result<> check_single_sender(const RestoreHistory& history, const RequestContext& caller,
                              const OutcomeChain& chain) {
   auto outcomes = chain.slots | std::views::transform(&OutcomeChain::Slot::outcome);
-  if (std::ranges::any_of(outcomes, std::bind_front(is_own_outcome, std::cref(caller)))) return {};
+  if (std::ranges::any_of(outcomes, std::bind_front(may_be_sender, std::cref(caller)))) return {};
   auto answers =
       outcomes | std::views::filter([&](const wire::StoredOutcome& outcome) {
         return !is_committed(outcome) ||
