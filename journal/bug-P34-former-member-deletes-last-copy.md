@@ -11,7 +11,7 @@ Model-written. Found by a model that tested the operator's tools.
 The first fix decided from the map alone, with a delay of 2 s for a node that replays missed revisions. On real processes the copy was still deleted when the node started just after the members were killed, or after a blackout from which they did not return.
 A node now also needs a heartbeat echo from a member's node, which must have no later map and must not list the member's disk in `unavailable_disks`. The heartbeat must be under 1 s old and, for a returning disk, sent after its return.
 
-**Limits.** A full disk must free space at once, so it accepts a heartbeat from the second before its return. By reading, a salvage cannot use a copy whose epoch a more recent working copy has pruned from its lineage, which keeps at least 128 epochs.
+**Limits.** Hung members and full disks needed [P42](bug-P42-former-member-trusts-hung-members.md). By reading, a salvage cannot use a copy whose epoch a more recent working copy has pruned from its lineage, which keeps at least 128 epochs.
 
 **Cost.** A retained copy takes space until the volume has a working member. A returning, slow or suspended disk frees a dropped copy about 0.3 s later. Heartbeats have one more field, which is normally empty. After such a salvage, the volume counts as degraded since the stated time.
 

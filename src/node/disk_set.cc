@@ -162,10 +162,16 @@ std::map<DiskId, DiskHealth> DiskSet::get_healths() const {
 }
 
 void DiskSet::fill_heartbeat(wire::Heartbeat& heartbeat) const {
+  Duration max_evidence_age{};
   for (const auto& [id, slot] : slots_) {
-    if (!slot.is_attached || slot.opened.store->get_health().stall >= timing_.suspicion_timeout)
+    const DiskHealth health = slot.is_attached ? slot.opened.store->get_health() : DiskHealth();
+    if (!slot.is_attached || health.stall >= timing_.suspicion_timeout) {
       heartbeat.add_unavailable_disks(id);
+    } else {
+      max_evidence_age = std::max(max_evidence_age, health.evidence_age);
+    }
   }
+  heartbeat.set_max_evidence_age_ms(std::min<int64_t>(max_evidence_age / 1ms + 1, UINT32_MAX));
 }
 
 void DiskSet::fill_report(wire::NodeReport& report) const {

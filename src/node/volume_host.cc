@@ -47,10 +47,12 @@ wire::DiskInventory::Copy make_inventory_entry(HostedVolume& copy) {
 void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) {
   context_.leases.enable_grants();
   disks_.emplace(disk.id, disk);
+  const Time now = context_.runtime.now();
+  std::map<VolumeId, Time> return_times = std::exchange(full_disk_return_times_[disk.id], {});
   for (const StoredVolume& stored : volumes) {
     if (context_.map.find_volume(stored.id) != nullptr) {
       add_copy(disk, stored);
-      unlisted_copies_[{stored.id, disk.id}] = context_.runtime.now();
+      unlisted_copies_[{stored.id, disk.id}] = {now, return_times.try_emplace(stored.id, now).first->second};
     } else {
       unknown_volumes_[disk.id].emplace(stored.id, stored);
     }
@@ -61,6 +63,12 @@ void VolumeHost::attach_disk(LocalDisk disk, std::vector<StoredVolume> volumes) 
 void VolumeHost::detach_disk(DiskId disk) {
   disks_.erase(disk);
   unknown_volumes_.erase(disk);
+  if (const wire::DiskInfo* row = context_.map.find_disk(disk); row != nullptr && row->is_full()) {
+    for (const auto& [key, copy] : unlisted_copies_) {
+      if (key.second == disk && copy.return_time)
+        full_disk_return_times_[disk][key.first] = *copy.return_time;
+    }
+  }
   for (auto entry = all_copies_.begin(); entry != all_copies_.end();) {
     const auto [volume, copy_disk] = (entry++)->first;
     if (copy_disk == disk) remove_copy(volume, disk);
@@ -87,33 +95,41 @@ void VolumeHost::remove_copy(VolumeId volume, DiskId disk) {
   unlisted_copies_.erase({volume, disk});
 }
 
-bool VolumeHost::has_confirmed_copy(VolumeId volume, Time min_confirmation_time) const {
+bool VolumeHost::has_disk_evidence(DiskId disk, Time min_evidence_time) const {
+  // Read first, so that the difference is not later than the operation's start.
+  const Time now = context_.runtime.now();
+  return now - disks_.at(disk).store.get_health().evidence_age >= min_evidence_time;
+}
+
+bool VolumeHost::has_confirmed_copy(VolumeId volume, Time min_evidence_time) const {
   const wire::VolumeInfo& row = context_.map.get_volume(volume);
-  const Time min_send_time = std::max(min_confirmation_time, context_.runtime.now() - kMaxConfirmationAge);
+  const Time min_send_time = context_.runtime.now() - kMaxConfirmationAge;
   return std::ranges::any_of(row.config().members(), [&](const wire::Member& member) {
     const wire::DiskInfo& disk = context_.map.get_disk(member.disk());
     if (!is_usable_copy(row, member) || disk.state() != wire::DISK_STATE_UP ||
         disk.incarnation() != member.incarnation()) {
       return false;
     }
-    return disk.node() == context_.node ? disks_.contains(disk.id())
-                                        : context_.leases.is_disk_confirmed(disk, min_send_time);
+    return disk.node() == context_.node
+               ? disks_.contains(disk.id()) && has_disk_evidence(disk.id(), min_evidence_time)
+               : context_.leases.is_disk_confirmed(disk, min_send_time, min_evidence_time);
   });
 }
 
 bool VolumeHost::try_delete_copy(VolumeId volume, DiskId disk) {
   const wire::DiskInfo& row = context_.map.get_disk(disk);
-  const Time min_confirmation_time =
-      unlisted_copies_
-          .try_emplace({volume, disk},
-                       row.state() == wire::DISK_STATE_UP ? Time::min() : context_.runtime.now())
-          .first->second;
+  const Time now = context_.runtime.now();
+  const auto [entry, is_new] =
+      unlisted_copies_.try_emplace({volume, disk}, UnlistedCopy{.unlisted_time = now});
+  UnlistedCopy& copy = entry->second;
+  if (!copy.return_time && has_disk_evidence(disk, copy.unlisted_time)) copy.return_time = now;
+  // A copy that moves off a disk in service has no return to wait for.
+  const std::optional<Time> min_evidence_time =
+      is_new && row.state() == wire::DISK_STATE_UP ? Time::min() : copy.return_time;
   // The merge of the outline may request the disk's inventory again.
   if (map_follower_.find_unmerged_outline() != nullptr || row.inventory_revision() != 0) return false;
   // A former copy of a commit log holds records that were released since, which must not apply again.
-  // A full disk may stay open only if it frees space at once, so it waits for no new heartbeat.
-  if (!is_commit_log(volume) &&
-      !has_confirmed_copy(volume, row.is_full() ? Time::min() : min_confirmation_time))
+  if (!is_commit_log(volume) && (!min_evidence_time || !has_confirmed_copy(volume, *min_evidence_time)))
     return false;
   TWINSTORE_PROBE("node.remove_copy");
   disks_.at(disk).store.remove_volume(volume);
@@ -329,7 +345,7 @@ void VolumeHost::fill_report(wire::NodeReport& report) {
   for (wire::DiskReport& disk : *report.mutable_disks()) {
     if (disks_.contains(disk.id()) && context_.map.get_disk(disk.id()).inventory_revision() != 0)
       fill_inventory(disk.id(), *disk.mutable_inventory());
-    for (const auto& [key, min_confirmation_time] : unlisted_copies_) {
+    for (const auto& [key, copy] : unlisted_copies_) {
       if (key.second == disk.id() && !is_commit_log(key.first))
         *disk.add_unlisted_copies() = make_inventory_entry(*all_copies_.at(key));
     }

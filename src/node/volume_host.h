@@ -41,13 +41,22 @@ class VolumeHost final : public DiskSet::Listener {
   CommitCoordinator* find_coordinator(VolumeId log);
 
  private:
+  struct UnlistedCopy {
+    // When this node learned that the map does not list the copy.
+    Time unlisted_time;
+    // When the copy's disk was first seen working after that. A member must have worked even later.
+    std::optional<Time> return_time;
+  };
+
   void add_copy(const LocalDisk& disk, const StoredVolume& stored);
   void remove_copy(VolumeId volume, DiskId disk);
   void apply_volume(VolumeId volume);
-  // Whether an in-sync member is up in the map, and its node has confirmed that since
-  // `min_confirmation_time`. The map alone lacks recent failures, and is outdated while this node replays
+  // Whether the attached `disk` has completed an operation that started at or after `min_evidence_time`.
+  [[nodiscard]] bool has_disk_evidence(DiskId disk, Time min_evidence_time) const;
+  // Whether an in-sync member is up in the map, and its node confirms that its disk has worked since
+  // `min_evidence_time`. The map alone lacks recent failures, and is outdated while this node replays
   // missed revisions.
-  [[nodiscard]] bool has_confirmed_copy(VolumeId volume, Time min_confirmation_time) const;
+  [[nodiscard]] bool has_confirmed_copy(VolumeId volume, Time min_evidence_time) const;
   // For a copy that the map does not list. Returns false if it is retained.
   bool try_delete_copy(VolumeId volume, DiskId disk);
   // Lets new owners serve when a former owner's lease expires, not at the next tick.
@@ -69,8 +78,11 @@ class VolumeHost final : public DiskSet::Listener {
   absl::flat_hash_map<VolumeId, absl::InlinedVector<HostedVolume*, 1>> copies_;
   // The same copies, for visiting them all.
   std::map<std::pair<VolumeId, DiskId>, std::unique_ptr<HostedVolume>> all_copies_;
-  // Those that the map does not list, each with its `min_confirmation_time`.
-  std::map<std::pair<VolumeId, DiskId>, Time> unlisted_copies_;
+  // Those that the map does not list.
+  std::map<std::pair<VolumeId, DiskId>, UnlistedCopy> unlisted_copies_;
+  // The `return_time` of the unlisted copies of each detached full disk. Such a disk may stay open only if it
+  // frees space at once, so the evidence since its previous attachment counts.
+  std::map<DiskId, std::map<VolumeId, Time>> full_disk_return_times_;
   // Stored volumes that a forced recovery has dropped from the map. Their data stays until a map outline
   // restores them, or a new volume with the same id gets a copy on that disk.
   std::map<DiskId, std::map<VolumeId, StoredVolume>> unknown_volumes_;

@@ -112,6 +112,8 @@ void LeaseTable::handle_echo(Peer& peer, const wire::Heartbeat& heartbeat, Time 
   if (heartbeat.map_revision() <= map_.get_revision() && request_time >= peer.confirmed_time) {
     peer.confirmed_time = request_time;
     peer.unavailable_disks.assign(heartbeat.unavailable_disks().begin(), heartbeat.unavailable_disks().end());
+    // The echo was sent after `request_time`, and the peer's monotonic clock may be 10% slower.
+    peer.disk_evidence_time = request_time - Duration(heartbeat.max_evidence_age_ms() * 1ms) * 10 / 9;
   }
   peer.round_trip_time = std::max(0ns, now - request_time - heartbeat.echo_delay_us() * 1us);
   peer.round_trip_samples[peer.echo_count++ % kRoundTripSampleCount] = peer.round_trip_time;
@@ -219,9 +221,11 @@ bool LeaseTable::has_excluded_verdicts(NodeId node, Duration period) const {
          (found != peers_.end() && runtime_.now() - period < found->second.verdict_exclusion_time);
 }
 
-bool LeaseTable::is_disk_confirmed(const wire::DiskInfo& disk, Time min_send_time) const {
+bool LeaseTable::is_disk_confirmed(const wire::DiskInfo& disk, Time min_send_time,
+                                   Time min_evidence_time) const {
   const auto found = peers_.find(disk.node());
   return found != peers_.end() && found->second.confirmed_time >= min_send_time &&
+         found->second.disk_evidence_time >= min_evidence_time &&
          std::ranges::count(found->second.unavailable_disks, disk.id()) == 0;
 }
 

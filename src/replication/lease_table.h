@@ -55,8 +55,10 @@ class LeaseTable {
   [[nodiscard]] bool has_excluded_verdicts(NodeId node, Duration period) const;
 
   // Whether another node's `disk` was available, and that node had no later map, when it last echoed a
-  // heartbeat that was sent at or after `min_send_time`.
-  [[nodiscard]] bool is_disk_confirmed(const wire::DiskInfo& disk, Time min_send_time) const;
+  // heartbeat that was sent at or after `min_send_time`. The disk must also have completed an operation that
+  // started at or after `min_evidence_time`.
+  [[nodiscard]] bool is_disk_confirmed(const wire::DiskInfo& disk, Time min_send_time,
+                                       Time min_evidence_time) const;
 
   // How long `node` has been unreachable; zero while it is reachable.
   [[nodiscard]] Duration get_unreachable_duration(NodeId node) const;
@@ -98,6 +100,8 @@ class LeaseTable {
     Timestamp confirmed_timestamp = 0;
     // From the echo of `confirmed_time`.
     std::vector<DiskId> unavailable_disks;
+    // Each of its other disks has completed an operation that started at or after this time.
+    Time disk_evidence_time = Time::min();
     // See has_excluded_verdicts().
     Time verdict_exclusion_time = Time::min();
     Revision applied_revision = 0;

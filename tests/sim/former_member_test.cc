@@ -7,7 +7,7 @@
 namespace twinstore::sim {
 namespace {
 
-enum class Outage : uint8_t { kDiskFailure, kPowerLoss, kPartition };
+enum class Outage : uint8_t { kDiskFailure, kPowerLoss, kPartition, kHang };
 
 class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface<Outage> {
  protected:
@@ -41,10 +41,12 @@ class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface
     if (GetParam() == Outage::kDiskFailure) get_cluster().get_disk(former_member_).fail();
     if (GetParam() == Outage::kPowerLoss) cut_power({former_member_});
     if (GetParam() == Outage::kPartition) partition_ = isolate(former_member_);
+    if (GetParam() == Outage::kHang) get_cluster().get_disk(former_member_).hang();
   }
 
   void end_outage() {
-    if (GetParam() == Outage::kDiskFailure) get_cluster().get_disk(former_member_).heal();
+    if (GetParam() == Outage::kDiskFailure || GetParam() == Outage::kHang)
+      get_cluster().get_disk(former_member_).heal();
     if (GetParam() == Outage::kPowerLoss) restart({former_member_});
     if (GetParam() == Outage::kPartition) get_network().remove_fault(partition_);
   }
@@ -137,7 +139,8 @@ TEST_P(FormerMemberTest, AcceptLossOmitsARetainedCopyThatIsDeclaredLost) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Outages, FormerMemberTest,
-                         testing::Values(Outage::kDiskFailure, Outage::kPowerLoss, Outage::kPartition));
+                         testing::Values(Outage::kDiskFailure, Outage::kPowerLoss, Outage::kPartition,
+                                         Outage::kHang));
 
 // The map still shows the members as up when the former member returns.
 class UnregisteredFailureTest : public FormerMemberTest {
@@ -192,6 +195,116 @@ TEST_P(UnregisteredFailureTest, AcceptLossWaitsForTheReportOfAReturnedDisk) {
 
 INSTANTIATE_TEST_SUITE_P(Outages, UnregisteredFailureTest,
                          testing::Values(Outage::kDiskFailure, Outage::kPartition));
+
+// The members' nodes keep running, and have not yet detected that their disks hang.
+class UndetectedHangTest : public UnregisteredFailureTest {
+ protected:
+  void hang_members() {
+    for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).hang();
+  }
+
+  void expect_copy_is_deleted_only_after_members_resume() {
+    run_for(10s);
+    EXPECT_TRUE(has_former_copy());
+    for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).heal();
+    EXPECT_TRUE(get_scenario().get_world().run_until([&] { return !has_former_copy(); }, kRecoveryTimeout));
+  }
+};
+
+TEST_P(UndetectedHangTest, CopyIsRetainedIfTheMembersHangJustBeforeItsReturn) {
+  hang_members();
+  end_outage();
+  wait_for_former_member();
+  declare_members_lost();
+  const Result<v1::ChangeResponse> response = accept_loss();
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_EQ(read_value().text(), "old");
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, UndetectedHangTest,
+                         testing::Values(Outage::kDiskFailure, Outage::kPowerLoss, Outage::kPartition,
+                                         Outage::kHang));
+
+// The former member's node attaches its disk when it receives the revision that registers it.
+class DelayedAttachmentTest : public UndetectedHangTest {
+ protected:
+  void attach_just_after_members_hang() {
+    const FaultId updates = hold_messages(Message::kMapUpdate, {former_member_});
+    const wire::DiskInfo previous_row = get_cluster().get_map().get_disk(former_member_);
+    ASSERT_TRUE(wait_until([&] {
+      return get_cluster().get_map().get_disk(former_member_).incarnation() != previous_row.incarnation();
+    }));
+    hang_members();
+    get_network().remove_fault(updates);
+  }
+};
+
+TEST_P(DelayedAttachmentTest, CopyIsRetained) {
+  end_outage();
+  attach_just_after_members_hang();
+  expect_copy_is_deleted_only_after_members_resume();
+}
+
+TEST_P(DelayedAttachmentTest, CopyOnAFullDiskIsRetained) {
+  end_outage();
+  get_cluster().get_disk(former_member_).set_used_percent(96);
+  attach_just_after_members_hang();
+  ASSERT_TRUE(get_cluster().get_map().get_disk(former_member_).is_full());
+  expect_copy_is_deleted_only_after_members_resume();
+}
+
+TEST_P(DelayedAttachmentTest, DiskThatFailsAtItsFirstWriteDeletesItsCopy) {
+  end_outage();
+  get_cluster().get_disk(former_member_).fill();
+  const auto is_deleted = [&] {
+    return get_cluster().get_disk(former_member_).get_image().cells.find_volume(1) == nullptr;
+  };
+  ASSERT_FALSE(is_deleted());
+  EXPECT_TRUE(get_scenario().get_world().run_until(is_deleted, 10min));
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, DelayedAttachmentTest, testing::Values(Outage::kDiskFailure));
+
+// The former member replaces a failed member before it has deleted its copy, and then the source fails.
+class RejoinedMemberTest : public UnregisteredFailureTest {
+ protected:
+  std::string salvage_volume() {
+    const FaultId fetches = drop_messages(Message::kFetch);
+    end_outage();
+    EXPECT_TRUE(wait_until(
+        [&] { return get_cluster().get_map().get_disk(former_member_).state() == wire::DISK_STATE_UP; }));
+    for (const DiskId disk : get_cluster().list_nodes(kSouth)) {
+      if (disk != former_member_) get_cluster().get_disk(disk).fail();
+    }
+    EXPECT_TRUE(wait_until([&] { return is_member(former_member_); }));
+    run_for(1s);
+    for (const DiskId disk : get_cluster().list_nodes(kSouth)) {
+      if (disk != former_member_) failed_disks_.insert(disk);
+    }
+    for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).fail();
+    run_for(3s);
+    get_network().remove_fault(fetches);
+    declare_members_lost();
+    const std::string evidence = accept_loss().value().evidence(0);
+    for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
+    return evidence;
+  }
+};
+
+TEST_P(RejoinedMemberTest, SalvageUsesItsEarlierCopy) {
+  salvage_volume();
+  EXPECT_EQ(read_value().text(), "old");
+}
+
+// P44
+TEST_P(RejoinedMemberTest, EvidenceIsExpectedToDenyItsEarlierCopy) {
+  ASSERT_THAT(salvage_volume(), testing::HasSubstr("no disk has a full copy"))
+      << "the bug is fixed: require WRITES AFTER";
+  GTEST_SKIP() << "expected failure: the evidence denies a full copy that the salvage uses";
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, RejoinedMemberTest, testing::Values(Outage::kHang));
 
 }  // namespace
 }  // namespace twinstore::sim
