@@ -7,7 +7,7 @@ The same happened in the simulator between a disk's registration and its next re
 
 **Cause.** The controller knew unlisted copies only from current reports.
 
-**Fix.** While a volume has no working in-sync member, the map records the disks that reported one (`unlisted_copy_disks`). `accept-loss` waits for each, as for a stale copy, until it returns or is declared lost.
+**Fix.** While a volume has no working in-sync member, the map records the disks that reported one (`former_copies` since [P43](bug-P43-replace-fences-retained-copy.md)). `accept-loss` waits for each, as for a stale copy, until it returns or is declared lost.
 It is also refused until every disk in service has reported since its registration.
 
 **Limit.** A former member that has not returned since the members failed is unknown to the map, so the operator must bring it back first.

@@ -10,6 +10,7 @@
 #include "common/text.h"
 #include "common/topology.h"
 #include "controller/admin_checks.h"
+#include "controller/member_evidence.h"
 
 namespace twinstore {
 namespace {
@@ -92,6 +93,26 @@ DiskList list_other_copies(const wire::VolumeInfo& volume, const ClusterView& vi
   return copies;
 }
 
+// Fails if a record volume has no working in-sync member, and one of `disks` may hold a former copy of it.
+// The map does not know the unlisted copies of a disk that has not reported since the members failed.
+Result<> check_former_copies(const ClusterMap& map, const ClusterView& view, const std::set<DiskId>& disks) {
+  for (const DiskId id : disks) {
+    const wire::DiskInfo& disk = map.get_disk(id);
+    if (disk.incarnation() == 0 || is_fenced(disk, disk.uuid())) continue;
+    const auto is_at_risk = [&](const wire::VolumeInfo& volume) {
+      return !is_commit_log(volume.id()) && list_working_in_sync_disks(view, volume).empty() &&
+             (!has_reported_copies(view, disk, volume) ||
+              std::ranges::count(list_former_copies(map, view, volume), id, &wire::FormerCopy::disk) > 0);
+    };
+    const std::string problem = fmt::format(
+        "have no working in-sync member, and may have their last copy on disk {}; recover them first, or "
+        "declare that disk lost",
+        disk.name());
+    if (Result<> checked = check_volumes(map, problem, is_at_risk); !checked) return checked;
+  }
+  return {};
+}
+
 // A site that serves alone needs two nodes and two disk groups to take writes.
 Result<> check_remaining_site(const ClusterMap& map, const std::set<DiskId>& removed) {
   const SiteId site = map.get_disk_site(*removed.begin());
@@ -153,7 +174,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   return change;
 }
 
-Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
+Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::RemoveDisksRequest& request) {
   const std::string_view kind = request.has_node() ? "node" : "disk";
   const std::string& name = request.has_node() ? request.node() : request.disk();
@@ -162,6 +183,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView&,
   const Result<> checked =
       check_volumes(map, fmt::format("have a copy on {} {}, which must be drained first", kind, name),
                     [&](const wire::VolumeInfo& volume) { return has_copy_on(map, volume, *disks); })
+          .and_then([&] { return check_former_copies(map, view, *disks); })
           .and_then([&] { return check_remaining_site(map, *disks); });
   if (!checked) return tl::unexpected(checked.error());
 
@@ -182,11 +204,13 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   const Result<std::set<DiskId>> disks = select_disks(map, "disk", request.disk());
   if (!disks) return tl::unexpected(disks.error());
   const Placement placement(map);
-  const Result<> checked = check_volumes(
-      map, "would have in-sync copies in fewer than two disk groups", [&](const wire::VolumeInfo& volume) {
-        return has_copy_on(map, volume, *disks) &&
-               placement.count_groups(list_other_copies(volume, view, *disks)) < 2;
-      });
+  const Result<> checked =
+      check_volumes(map, "would have in-sync copies in fewer than two disk groups",
+                    [&](const wire::VolumeInfo& volume) {
+                      return has_copy_on(map, volume, *disks) &&
+                             placement.count_groups(list_other_copies(volume, view, *disks)) < 2;
+                    })
+          .and_then([&] { return check_former_copies(map, view, *disks); });
   if (!checked) return tl::unexpected(checked.error());
   AdminChange change{.event_code = "DISK_REPLACED",
                      .description = fmt::format(

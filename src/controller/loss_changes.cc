@@ -158,8 +158,11 @@ Result<AdminChange> check_confirmation(AdminChange change, const auto& request) 
 Result<> check_copies_are_available(const ClusterMap& map, const ClusterView& view,
                                     const wire::VolumeInfo& volume, const CopyEvidence& evidence) {
   DiskId returning_disk = evidence.find_returning_disk();
-  for (const DiskId disk : list_unlisted_copy_disks(map, view, volume)) {
-    if (returning_disk == 0 && view.disks[disk].condition < DiskCondition::kSuspect) returning_disk = disk;
+  for (const wire::FormerCopy& copy : list_former_copies(map, view, volume)) {
+    const bool is_available =
+        view.disks[copy.disk()].condition >= DiskCondition::kSuspect &&
+        locate_data(map.get_disk(copy.disk()), copy.revision()) == DataLocation::kPresent;
+    if (returning_disk == 0 && !is_available) returning_disk = copy.disk();
   }
   if (returning_disk != 0) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -365,7 +368,13 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
   std::set<VolumeId> losing_volumes;
   for (const auto& [id, volume] : map.get_all_volumes()) {
     const CopyEvidence evidence(next_map, view, placement, volume);
-    if (!has_copy_on(map, volume, disks) || evidence.has_in_sync_member()) continue;
+    if (evidence.has_in_sync_member()) continue;
+    std::vector<wire::FormerCopy> retained_copies = list_former_copies(map, view, volume);
+    std::erase_if(retained_copies, [&](const wire::FormerCopy& copy) {
+      return !disks.contains(copy.disk()) || get_copy_disks(volume).contains(copy.disk()) ||
+             locate_data(next_map.get_disk(copy.disk()), copy.revision()) != DataLocation::kLost;
+    });
+    if (!has_copy_on(map, volume, disks) && retained_copies.empty()) continue;
     if (volume.forced_recovery_revision() != 0 && evidence.is_covered(CopyState::kMayReturn)) {
       evidence.describe_volume(
           "MAY LOSE DATA; it restarts without any write that only the lost disks took before `controller "
@@ -383,6 +392,10 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                       is_commit_log(id) ? "no volume can fail over or restart" : "it stays unavailable"),
           change.response);
       losing_volumes.insert(id);
+    }
+    for (const wire::FormerCopy& copy : retained_copies) {
+      change.response.add_evidence(
+          fmt::format("  {}: lost, retained as a former member", map.get_disk(copy.disk()).name()));
     }
   }
   change.description =

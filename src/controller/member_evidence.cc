@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/disk_history.h"
+#include "cluster/outvoted_copy.h"
 
 namespace twinstore {
 
@@ -45,14 +46,36 @@ const wire::DiskInventory::Copy* find_unlisted_copy(const ClusterView& view, con
   return copy == copies.end() ? nullptr : &*copy;
 }
 
-std::vector<DiskId> list_unlisted_copy_disks(const ClusterMap& map, const ClusterView& view,
-                                             const wire::VolumeInfo& volume) {
-  std::vector<DiskId> disks;
+std::vector<wire::FormerCopy> list_former_copies(const ClusterMap& map, const ClusterView& view,
+                                                 const wire::VolumeInfo& volume) {
+  std::vector<wire::FormerCopy> copies;
   for (const auto& [id, disk] : map.get_disks()) {
-    const bool has_copy = has_reported_copies(view, disk, volume)
-                              ? find_unlisted_copy(view, disk, volume) != nullptr
-                              : std::ranges::count(volume.unlisted_copy_disks(), id) > 0;
-    if (has_copy && !is_fenced(disk, disk.uuid())) disks.push_back(id);
+    if (is_fenced(disk, disk.uuid())) continue;
+    const bool is_stale = std::ranges::count(volume.stale(), id, &wire::StaleCopy::disk) > 0;
+    if ((is_stale && get_last_full_epoch(disk, volume) != 0) ||
+        find_unlisted_copy(view, disk, volume) != nullptr) {
+      wire::FormerCopy& copy = copies.emplace_back();
+      copy.set_disk(id);
+      copy.set_revision(disk.trusted_since_revision());
+      continue;
+    }
+    const auto recorded = std::ranges::find(volume.former_copies(), id, &wire::FormerCopy::disk);
+    if (recorded == volume.former_copies().end()) continue;
+    const DataLocation location = locate_data(disk, recorded->revision());
+    if (location == DataLocation::kAbsent ||
+        (location == DataLocation::kPresent && !has_reported_copies(view, disk, volume)))
+      copies.push_back(*recorded);
+  }
+  return copies;
+}
+
+DiskList list_working_in_sync_disks(const ClusterView& view, const wire::VolumeInfo& volume) {
+  DiskList disks;
+  for (const wire::Member& member : volume.config().members()) {
+    const DiskView& disk = view.disks[member.disk()];
+    const bool is_working =
+        disk.condition >= DiskCondition::kCutOff && disk.incarnation == member.incarnation();
+    if (is_usable_copy(volume, member) && is_working) disks.push_back(member.disk());
   }
   return disks;
 }

@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_map.h"
 #include "cluster/evidence_tally.h"
+#include "cluster/placement.h"
 #include "controller/cluster_view.h"
 
 namespace twinstore {
@@ -19,8 +20,12 @@ bool has_reported_copies(const ClusterView& view, const wire::DiskInfo& disk, co
 const wire::DiskInventory::Copy* find_unlisted_copy(const ClusterView& view, const wire::DiskInfo& disk,
                                                     const wire::VolumeInfo& volume);
 
-// The disks that are not declared lost, and whose last report had an unlisted copy of `volume`.
-std::vector<DiskId> list_unlisted_copy_disks(const ClusterMap& map, const ClusterView& view,
-                                             const wire::VolumeInfo& volume);
+// The full stale copies and the reported unlisted copies of `volume` that are not declared lost. One that the
+// map has recorded stays while its disk is silent, emptied or rolled back.
+std::vector<wire::FormerCopy> list_former_copies(const ClusterMap& map, const ClusterView& view,
+                                                 const wire::VolumeInfo& volume);
+
+// Excludes outvoted copies.
+DiskList list_working_in_sync_disks(const ClusterView& view, const wire::VolumeInfo& volume);
 
 }  // namespace twinstore

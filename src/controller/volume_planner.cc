@@ -166,21 +166,9 @@ bool is_same_config(const wire::VolumeConfig& config, const CopyList& members, D
          });
 }
 
-// Excludes outvoted copies.
-DiskList list_working_in_sync_disks(const PlanContext& context, const wire::VolumeInfo& volume) {
-  DiskList disks;
-  for (const wire::Member& member : volume.config().members()) {
-    const DiskView& view = context.view.disks[member.disk()];
-    const bool is_working =
-        view.condition >= DiskCondition::kCutOff && view.incarnation == member.incarnation();
-    if (is_usable_copy(volume, member) && is_working) disks.push_back(member.disk());
-  }
-  return disks;
-}
-
 size_t count_min_site_copies(const PlanContext& context, const wire::VolumeInfo& volume) {
   std::array<size_t, 2> counts{};
-  for (const DiskId disk : list_working_in_sync_disks(context, volume))
+  for (const DiskId disk : list_working_in_sync_disks(context.view, volume))
     ++counts[context.placement.get_slot(disk).site];
   return std::min(counts[0], counts[1]);
 }
@@ -276,7 +264,7 @@ void record_progress(const PlanContext& context, RowEditor& row, const wire::Vol
            (stale.last_full_epoch() == 0 && context.view.disks[stale.disk()].is_filling);
   };
   if (std::ranges::any_of(row.get().stale(), is_obstacle) &&
-      context.placement.count_groups(list_working_in_sync_disks(context, row.get())) >= 2) {
+      context.placement.count_groups(list_working_in_sync_disks(context.view, row.get())) >= 2) {
     auto& stale = *row.edit().mutable_stale();
     stale.erase(std::remove_if(stale.begin(), stale.end(), is_obstacle), stale.end());
   }
@@ -287,12 +275,17 @@ void record_scrub(RowEditor& row, const wire::VolumeReport* report) {
     *row.edit().mutable_last_scrub() = report->scrub();
 }
 
-void record_unlisted_copies(const PlanContext& context, RowEditor& row, bool is_degraded) {
-  std::vector<DiskId> disks;
-  if (is_degraded && list_working_in_sync_disks(context, row.get()).empty())
-    disks = list_unlisted_copy_disks(context.map, context.view, row.get());
-  if (!std::ranges::equal(disks, row.get().unlisted_copy_disks()))
-    row.edit().mutable_unlisted_copy_disks()->Assign(disks.begin(), disks.end());
+// `volume` is the row before this revision, whose new epoch may forget the full copy of an emptied disk.
+void record_former_copies(const PlanContext& context, const wire::VolumeInfo& volume, RowEditor& row,
+                          bool is_degraded) {
+  std::vector<wire::FormerCopy> copies;
+  if (is_degraded && list_working_in_sync_disks(context.view, row.get()).empty())
+    copies = list_former_copies(context.map, context.view, volume);
+  const auto get_fields = [](const wire::FormerCopy& copy) {
+    return std::pair(copy.disk(), copy.revision());
+  };
+  if (!std::ranges::equal(copies, row.get().former_copies(), {}, get_fields, get_fields))
+    row.edit().mutable_former_copies()->Assign(copies.begin(), copies.end());
 }
 
 void reconfigure(PlanContext& context, RowEditor& row, const wire::VolumeReport* report) {
@@ -374,7 +367,7 @@ std::optional<wire::VolumeInfo> plan_volume(PlanContext& context, const wire::Vo
     row.edit().set_degraded_since_seconds(is_degraded ? std::max<uint64_t>(1, context.wall_micros / 1'000'000)
                                                       : 0);
   }
-  record_unlisted_copies(context, row, is_degraded);
+  record_former_copies(context, volume, row, is_degraded);
   return row.take_change();
 }
 

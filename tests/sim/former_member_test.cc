@@ -66,6 +66,44 @@ class FormerMemberTest : public ScenarioTest, public testing::WithParamInterface
     return names;
   }
 
+  std::string get_former_name() { return get_cluster().get_map().get_disk(former_member_).name(); }
+
+  Result<v1::ChangeResponse> call_admin(const std::string& method, const google::protobuf::Message& request) {
+    Client& client = get_cluster().add_client(kNorth);
+    return get_scenario().wait_for_call<v1::ChangeResponse>(
+        [&](auto done) { client.call_admin<v1::ChangeResponse>(method, request, {}, done); });
+  }
+
+  Result<v1::ChangeResponse> replace_former_disk() {
+    v1::ReplaceDiskRequest request;
+    request.set_disk(get_former_name());
+    request.set_is_dry_run(true);
+    return call_admin("ReplaceDisk", request);
+  }
+
+  Result<v1::ChangeResponse> remove_former_node() {
+    v1::RemoveDisksRequest request;
+    request.set_node(get_cluster().get_map().get_node(former_member_).name());
+    request.set_is_dry_run(true);
+    return call_admin("RemoveDisks", request);
+  }
+
+  void expect_refusal(const Result<v1::ChangeResponse>& response) {
+    EXPECT_THAT(response ? response->description() : response.error().message,
+                testing::HasSubstr("may have their last copy on disk " + get_former_name()));
+  }
+
+  // Restarts the node of `disk` on `image`, and returns the previous image.
+  DiskImage swap_image(DiskId disk, DiskImage image) {
+    cut_power({disk});
+    run_for(2s);
+    DiskImage previous_image = get_cluster().get_disk(disk).get_image();
+    get_cluster().get_disk(disk).restore_image(std::move(image));
+    get_cluster().start(disk);
+    run_for(10s);
+    return previous_image;
+  }
+
   bool has_former_copy() {
     return get_cluster().get_disk(former_member_).get_visible_cells().find_volume(1) != nullptr;
   }
@@ -138,6 +176,45 @@ TEST_P(FormerMemberTest, AcceptLossOmitsARetainedCopyThatIsDeclaredLost) {
   drop_messages(Message::kSeal);
 }
 
+TEST_P(FormerMemberTest, ReplaceIsRefusedForARetainedCopy) {
+  expect_refusal(replace_former_disk());
+  cut_power({former_member_});
+  run_for(3s);
+  expect_refusal(replace_former_disk());
+}
+
+TEST_P(FormerMemberTest, DeclareLostListsARetainedCopy) {
+  cut_power({former_member_});
+  run_for(3s);
+  v1::DeclareLostRequest request;
+  request.add_names(get_former_name());
+  request.set_is_dry_run(true);
+  EXPECT_THAT(call_admin("DeclareLost", request).value().evidence(),
+              testing::Contains("  " + get_former_name() + ": lost, retained as a former member"));
+}
+
+TEST_P(FormerMemberTest, AcceptLossWaitsForARetainedCopyBehindAnEmptyMountPoint) {
+  declare_members_lost();
+  DiskImage image = swap_image(former_member_, {});
+  const Result<v1::ChangeResponse> response = accept_loss();
+  ASSERT_FALSE(response) << response->evidence(0);
+  EXPECT_THAT(response.error().message, testing::HasSubstr(get_former_name() + " may return"));
+  expect_refusal(replace_former_disk());
+  swap_image(former_member_, std::move(image));
+  ASSERT_TRUE(accept_loss());
+  EXPECT_EQ(read_value().text(), "old");
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
+}
+
+TEST_P(FormerMemberTest, DeclareLostEndsTheWaitForAnEmptiedDisk) {
+  swap_image(former_member_, {});
+  ASSERT_TRUE(declare_disk_lost(former_member_));
+  declare_members_lost();
+  EXPECT_THAT(accept_loss().value().evidence(0), testing::HasSubstr("no disk has a full copy, so ALL"));
+  end_without_recovery();
+  drop_messages(Message::kSeal);
+}
+
 INSTANTIATE_TEST_SUITE_P(Outages, FormerMemberTest,
                          testing::Values(Outage::kDiskFailure, Outage::kPowerLoss, Outage::kPartition,
                                          Outage::kHang));
@@ -193,8 +270,50 @@ TEST_P(UnregisteredFailureTest, AcceptLossWaitsForTheReportOfAReturnedDisk) {
   for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
 }
 
+TEST_P(UnregisteredFailureTest, FencingOfAnAbsentDiskNeedsAWorkingMemberOrDeclareLost) {
+  EXPECT_TRUE(replace_former_disk());
+  EXPECT_TRUE(remove_former_node());
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).fail();
+  run_for(3s);
+  expect_refusal(replace_former_disk());
+  expect_refusal(remove_former_node());
+  ASSERT_TRUE(declare_disk_lost(former_member_));
+  EXPECT_TRUE(replace_former_disk());
+  EXPECT_TRUE(remove_former_node());
+  get_cluster().get_disk(former_member_).wipe();
+}
+
 INSTANTIATE_TEST_SUITE_P(Outages, UnregisteredFailureTest,
                          testing::Values(Outage::kDiskFailure, Outage::kPartition));
+
+// The former member's replacement has not finished copying, so the map lists it as a stale copy.
+class StaleCopyTest : public FormerMemberTest {
+ protected:
+  void SetUp() override { start_cluster({.copies_per_site = 1, .scrub_interval = 24h}); }
+};
+
+TEST_F(StaleCopyTest, AcceptLossWaitsForAStaleCopyBehindAnEmptyMountPoint) {
+  ASSERT_TRUE(put_text("old"));
+  run_for(3s);
+  former_member_ = get_south_member();
+  const FaultId fetches = drop_messages(Message::kFetch);
+  cut_power({former_member_});
+  run_for(5s);
+  for (const wire::Member& member : get_volume().config().members()) failed_disks_.insert(member.disk());
+  ASSERT_FALSE(failed_disks_.contains(former_member_));
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).fail();
+  run_for(3s);
+  get_network().remove_fault(fetches);
+  DiskImage image = swap_image(former_member_, {});
+  declare_members_lost();
+  const Result<v1::ChangeResponse> response = accept_loss();
+  ASSERT_FALSE(response) << response->evidence(0);
+  EXPECT_THAT(response.error().message, testing::HasSubstr(get_former_name() + " may return"));
+  swap_image(former_member_, std::move(image));
+  ASSERT_TRUE(accept_loss());
+  EXPECT_EQ(read_value().text(), "old");
+  for (const DiskId disk : failed_disks_) get_cluster().get_disk(disk).wipe();
+}
 
 // The members' nodes keep running, and have not yet detected that their disks hang.
 class UndetectedHangTest : public UnregisteredFailureTest {
