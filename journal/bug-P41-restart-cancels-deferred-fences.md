@@ -10,8 +10,8 @@ While North was down, the planner also created configurations with only South's 
 **Fix.** While fences are deferred, another disk's inventory counts only while that disk is in service, and the planner creates no configuration with only deferred disks.
 Deciding later, while the volumes serve, was rejected: the fences would then remove copies of newly acknowledged writes.
 
-**Limit.** A disk that stops between the last inventory's revision and the next one can still cancel the fences.
+A disk that stopped between the last inventory's revision and the next one could still cancel the fences. The revision that ends the wait, by an inventory or by `declare-lost`, now also decides them (`add_deferred_fences`).
 
 **Cost.** During such a recovery, all volumes also wait for a disk that stops after its inventory, until it returns or is declared lost.
 
-**Test.** `ForcedRecoveryTest.SiteThatWasDeclaredLostIsFencedAlthoughTheOtherRestartsDuringTheWait` fails without the fix.
+**Tests.** `ForcedRecoveryTest.SiteThatWasDeclaredLostIsFencedAlthoughTheOtherRestartsDuringTheWait`, `...AlthoughTheOtherStopsAsTheWaitEnds` and `...InTheRevisionOfTheLastDeclareLost` fail without the fix.

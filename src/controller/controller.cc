@@ -264,8 +264,10 @@ void Controller::decide() {
   if (disks == planned_disks_ && !is_routine_due) return;
   if (auto update = plan_outline_merge(get_map(), std::exchange(offered_outline_, {})))
     return commit(std::move(*update), [](Result<>) {});
-  if (std::optional<wire::MapUpdate> update = plan_inventories(get_map(), view))
+  if (std::optional<wire::MapUpdate> update = plan_inventories(get_map(), view)) {
+    add_deferred_fences(get_map(), view, *update);
     return commit(std::move(*update), [](Result<>) {});
+  }
   if (std::optional<wire::MapUpdate> update = plan_deferred_fences(get_map(), view))
     return commit(std::move(*update), [](Result<>) {});
   planned_disks_ = std::move(disks);

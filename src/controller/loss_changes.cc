@@ -277,17 +277,18 @@ Result<> add_salvage(const ClusterMap& map, const ClusterView& view, const wire:
   return {};
 }
 
-// Makes the empty `next_map` a copy of `map` with the disk rows of `update`.
-Result<> apply_disk_rows(const ClusterMap& map, const wire::MapUpdate& update, ClusterMap& next_map) {
+// Makes the empty `next_map` a copy of `map` with the disk and volume rows of `update`.
+Result<> apply_rows(const ClusterMap& map, const wire::MapUpdate& update, ClusterMap& next_map) {
   wire::MapUpdate rows = map.make_complete_update();
   rows.mutable_disks()->MergeFrom(update.disks());
+  rows.mutable_volumes()->MergeFrom(update.volumes());
   return next_map.apply(rows);
 }
 
 // Whether every volume keeps its acknowledged writes and takes new ones after the fences of `update`.
 bool can_serve_after_fences(const ClusterMap& map, const ClusterView& view, const wire::MapUpdate& update) {
   ClusterMap next_map;
-  if (!apply_disk_rows(map, update, next_map)) return false;
+  if (!apply_rows(map, update, next_map)) return false;
   DiskList working_disks;
   for (const auto& [id, disk] : next_map.get_disks()) {
     if (!is_fenced(disk, disk.uuid()) && view.disks[id].condition >= DiskCondition::kSuspect)
@@ -327,6 +328,21 @@ std::optional<wire::MapUpdate> plan_deferred_fences(const ClusterMap& map, const
   return std::move(update);
 }
 
+void add_deferred_fences(const ClusterMap& map, const ClusterView& view, wire::MapUpdate& update) {
+  const auto has_deferred_fence = [](const auto& entry) {
+    return !entry.second.deferred_fence_uuid().empty();
+  };
+  ClusterMap next_map;
+  if (std::ranges::none_of(map.get_disks(), has_deferred_fence) || !apply_rows(map, update, next_map)) return;
+  const std::optional<wire::MapUpdate> fences = plan_deferred_fences(next_map, view);
+  if (!fences) return;
+  for (const wire::DiskInfo& row : fences->disks()) {
+    const auto earlier_row = std::ranges::find(*update.mutable_disks(), row.id(), &wire::DiskInfo::id);
+    (earlier_row != update.mutable_disks()->end() ? *earlier_row : *update.add_disks()) = row;
+  }
+  update.mutable_events()->MergeFrom(fences->events());
+}
+
 Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
                                 const v1::DeclareLostRequest& request) {
   std::set<DiskId> disks;
@@ -362,7 +378,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     names.push_back(disk.name());
   }
   ClusterMap next_map;
-  if (const Result<> applied = apply_disk_rows(map, change.update, next_map); !applied)
+  if (const Result<> applied = apply_rows(map, change.update, next_map); !applied)
     return tl::unexpected(applied.error());
   const Placement placement(map);
   std::set<VolumeId> losing_volumes;
@@ -404,6 +420,7 @@ Result<AdminChange> plan_change(const ClusterMap& map, const ClusterView& view,
     change.description += fmt::format("; {} have no other current copy: {}",
                                       format_volume_count(losing_volumes), summarize_volumes(losing_volumes));
   }
+  add_deferred_fences(map, view, change.update);
   return check_confirmation(std::move(change), request);
 }
 

@@ -1,5 +1,6 @@
 // `controller recover` continues from South's map, although North has served under later revisions.
 #include "cluster/disk_history.h"
+#include "cluster/generation.h"
 #include "cluster/map_outline.h"
 #include "controller/etcd/recovered_map.h"
 #include "tests/sim/scenario_test.h"
@@ -142,6 +143,22 @@ class ForcedRecoveryTest : public ScenarioTest, public testing::WithParamInterfa
   void expect_south_disk_state(wire::DiskState state) {
     for (const DiskId disk : get_cluster().list_nodes(kSouth))
       EXPECT_EQ(get_cluster().get_map().get_disk(disk).state(), state) << "disk " << disk;
+  }
+
+  // The controllers restart too, so that their next revision sees North's disks down.
+  void expect_south_is_fenced_after_north_outage() {
+    std::vector<PeerId> controllers = get_cluster().list_peers();
+    std::erase_if(controllers, [](PeerId peer) { return !is_controller(peer); });
+    cut_power(controllers);
+    cut_power(get_cluster().list_nodes(kNorth));
+    run_for(3s);
+    start_peers(controllers);
+    run_for(10s);
+    start_peers(get_cluster().list_nodes(kNorth));
+    EXPECT_EQ(read_value().text(), "revoked");
+    run_for(10s);
+    expect_south_disk_state(wire::DISK_STATE_FAILED);
+    for (const DiskId disk : get_cluster().list_nodes(kSouth)) swap_images({{disk, {}}});
   }
 
   void expect_loss_needs_acceptance(const std::vector<DiskId>& lost_disks) {
@@ -331,6 +348,31 @@ TEST_P(ForcedRecoveryTest, SiteThatWasDeclaredLostIsFencedAlthoughTheOtherRestar
   run_for(10s);
   expect_south_disk_state(wire::DISK_STATE_FAILED);
   for (const DiskId disk : get_cluster().list_nodes(kSouth)) swap_images({{disk, {}}});
+}
+
+TEST_P(ForcedRecoveryTest, SiteThatWasDeclaredLostIsFencedAlthoughTheOtherStopsAsTheWaitEnds) {
+  write_after_south_is_declared_lost();
+  std::vector<NodeId> nodes = get_cluster().list_nodes(kNorth);
+  std::erase(nodes, north_member);
+  start_peers(nodes);
+  expect_volume_waits();
+  start_peers({north_member});
+  ASSERT_TRUE(wait_until([&] { return find_disk_without_inventory(get_cluster().get_map()) == nullptr; }));
+  expect_south_is_fenced_after_north_outage();
+}
+
+TEST_P(ForcedRecoveryTest, SiteThatWasDeclaredLostIsFencedInTheRevisionOfTheLastDeclareLost) {
+  write_after_south_is_declared_lost();
+  std::vector<NodeId> nodes = get_cluster().list_nodes(kNorth);
+  const DiskId lost_disk = nodes.back();
+  nodes.pop_back();
+  start_peers(nodes);
+  expect_volume_waits();
+  declare_lost(get_cluster().add_client(kNorth, nodes), {get_cluster().get_map().get_disk(lost_disk).name()},
+               [](const auto&) {});
+  ASSERT_TRUE(wait_until([&] { return find_disk_without_inventory(get_cluster().get_map()) == nullptr; }));
+  get_cluster().get_disk(lost_disk).restore_image({});
+  expect_south_is_fenced_after_north_outage();
 }
 
 TEST_P(ForcedRecoveryTest, SiteThatWasDeclaredLostStaysInUseIfItHasTheOnlyCopies) {
