@@ -1,13 +1,17 @@
-# S29: deleting records from a 95% full disk can fail it with `ENOSPC`
+# S29: a compaction was admitted by an outdated measurement of the free space
 
-Model-written. Found by an intermittent failure of `LargeValueTest.FullDiskFreesDeletedRecords`. Open; no fix has been tried.
+Model-written. Found by an intermittent failure of `LargeValueTest.FullDiskFreesDeletedRecords`.
 
-**How it shows.** In 1 of 864 runs, 8 in parallel, RocksDB could not write `000015.sst`, and the disk failed. See `bug-S8-overwrites-fill-disks.md` for earlier counts.
+**How it showed.** In 1 of 200 to 900 runs, RocksDB could not write a table, and the disk failed with `ENOSPC`.
 
-**Cause.** Not confirmed. The test leaves about 0.6 MB free and deletes 20,000 records in each of two batches. The code allows these races:
+**Cause.** The size limit of compactions came from a periodic job. The test reduces the free space at once, as another program or a burst of writes can.
+If the reclaimer ran before that job, RocksDB accepted a compaction of 13 MB with 0.4 MB free. With random delays of the job, 19 of 400 traced runs failed, all in this way.
 
-- `has_room_to_compact` compares the free space with an estimate of the output, without a margin for flushes or running compactions.
-- `run_without_limit` lifts the limit for automatic compactions too. One that lacks the deletions in its input rewrites all of that input.
-- `update_limit` leaves a share of the free space to flushes, whatever the size of the memtables, and `CellDatabase::flush` does not wait for a running compaction.
+**Fix.** Every compaction job, manual or automatic, measures the free space before RocksDB selects its input. A delayed measurement no longer replaces a later one.
 
-**Test.** None is deterministic. `FullDiskFreesDeletedRecords` is unchanged.
+**Tests.** `FreeSpaceLossTest` covers a manual and an automatic compaction; both fail every time without the fix. With the same random delays, none of 500 runs of the original test failed.
+
+**Cost.** One `statvfs` call for each compaction job.
+
+**Not changed.** `run_without_limit` also lifts the limit for an automatic compaction that runs between the steps of a manual one. No trace showed that.
+A compaction that has started still fails the disk if something else takes its space.

@@ -23,5 +23,5 @@ In a run with a refusal, the full disk had 119 MiB of tables instead of about 95
 The pause now ends once new large values have taken a sixteenth of the free space. `OverwritesEndTheReclaimersPauseAfterASlowSearch` fails without that. It costs more searches on a nearly full disk.
 Before this fix the script passed both of two runs, at 75% and 78%, so it cannot confirm it.
 
-**Open: a rare `ENOSPC`.** An earlier version ended the pause after any loss of free space, and was dropped because `FullDiskFreesDeletedRecords` failed with `ENOSPC` in 3 of 384 runs.
-That failure also occurs without either change: in 1 of 500 parallel runs, against 2 of 400 with this fix. The suspected cause is that `run_compaction` lifts the space limit for all compactions while flushes continue. No run with RocksDB's trace has failed, so that is not confirmed.
+**A rare `ENOSPC`.** An earlier version ended the pause after any loss of free space, and was dropped because `FullDiskFreesDeletedRecords` failed with `ENOSPC` in 3 of 384 runs.
+That failure had another cause; see `bug-S29-deletions-fail-a-full-disk.md`.

@@ -268,6 +268,7 @@ class DiskEnv final : public rocksdb::EnvWrapper {
       });
     } else {
       compaction_queue_.submit(WorkClass::kResync, [this, job] {
+        hooks_.prepare_compaction();
         const bool is_urgent = hooks_.get_compaction_debt() >= kUrgentCompactionDebt;
         const int niceness = is_urgent ? kUrgentCompactionNiceness : kCompactionNiceness;
         run_with_niceness(hooks_.may_lack_room() ? 0 : niceness, [&job] {

@@ -17,6 +17,8 @@ struct JobHooks {
   std::function<double()> get_compaction_debt;
   // If true, jobs start at the writers' CPU priority: a starved one would retain space that the disk lacks.
   std::function<bool()> may_lack_room = [] { return false; };
+  // Runs before RocksDB selects a manual or automatic compaction, and checks its size. It may block.
+  Task prepare_compaction = [] {};
   // Runs a flush or compaction, on the thread of low priority that calls it.
   std::function<void(const Task&)> run_job = [](const Task& job) { job(); };
 };

@@ -107,6 +107,11 @@ Result<> CellDatabase::open(CellOpenMode mode) {
       disk_, options_.pool,
       {.get_compaction_debt = [monitor = compaction_monitor_] { return monitor->get_debt(); },
        .may_lack_room = [this] { return may_lack_room_.load(); },
+       // If the measurement fails, the previous limit stays, and limit_compactions() reports a lasting error.
+       .prepare_compaction =
+           [this] {
+             if (compaction_limiter_) std::ignore = compaction_limiter_->update_limit();
+           },
        .run_job = [monitor = mutex_monitor_](const Task& job) { monitor->run_as_holder(job); }});
   rocksdb::Options options =
       create_rocksdb_options(directory_, options_, [this](const rocksdb::Status& status) {
@@ -564,6 +569,7 @@ Result<> CellDatabase::open_upper_level() {
   mutex_monitor_->run_as_holder([&] { database_->GetColumnFamilyMetaData(&metadata); });
   const std::vector<rocksdb::SstFileMetaData>& tables = metadata.levels.at(0).files;
   if (tables.empty() || tables.back().being_compacted) return {};
+  TWINSTORE_TRY_IO(compaction_limiter_->update_limit());
   return compact_tables({{tables.back().name}, last_level - 1}).map([](bool) {});
 }
 

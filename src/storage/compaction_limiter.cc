@@ -25,14 +25,17 @@ CompactionLimiter::CompactionLimiter(rocksdb::Env& env, Disk& disk)
 }
 
 Result<uint64_t> CompactionLimiter::update_limit() {
-  return disk_.measure_free_space().map([this](uint64_t free_bytes) {
+  const uint64_t measurement_number = ++measurement_count_;
+  return disk_.measure_free_space().map([&](uint64_t free_bytes) {
     const uint64_t margin_bytes =
         std::max(free_bytes / kFreeBytesPerMarginByte,
                  std::min(disk_.get_used_bytes() / kUsedBytesPerMarginByte, kMaxFixedMarginBytes));
     const uint64_t limit_bytes = free_bytes - std::min(free_bytes, margin_bytes);
     const std::lock_guard lock(mutex_);
-    if (unlimited_count_ == 0)
+    if (unlimited_count_ == 0 && measurement_number > applied_measurement_number_) {
+      applied_measurement_number_ = measurement_number;
       manager_->SetMaxAllowedSpaceUsage(kFlushAllowanceBytes + manager_->GetTotalSize() + limit_bytes);
+    }
     return limit_bytes;
   });
 }

@@ -3,6 +3,7 @@
 #include <rocksdb/metadata.h>
 #include <rocksdb/sst_file_manager.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "disk/disk.h"
@@ -16,7 +17,7 @@ class CompactionLimiter {
   CompactionLimiter(rocksdb::Env& env, Disk& disk);
 
   [[nodiscard]] const std::shared_ptr<rocksdb::SstFileManager>& get_file_manager() const { return manager_; }
-  // Call periodically. Returns the bytes that a compaction may write now. Blocks.
+  // Call before each compaction. Returns the bytes that a compaction may write now. Blocks.
   Result<uint64_t> update_limit();
   // For a compaction whose output is known to fit, because much of its input is deleted. Blocks.
   Result<> run_without_limit(absl::FunctionRef<void()> compact);
@@ -29,7 +30,10 @@ class CompactionLimiter {
  private:
   Disk& disk_;
   const std::shared_ptr<rocksdb::SstFileManager> manager_;
+  std::atomic<uint64_t> measurement_count_ = 0;
   std::mutex mutex_;
+  // Keeps a delayed thread from replacing the limit of a later measurement.
+  uint64_t applied_measurement_number_ = 0;
   int unlimited_count_ = 0;
   uint64_t obsolete_bytes_ = 0;
   SteadyClock::time_point deletion_deadline_;

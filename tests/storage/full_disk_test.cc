@@ -124,6 +124,46 @@ TEST(FullDiskDatabaseTest, WriterWaitsForTheDeletionOfObsoleteTables) {
   EXPECT_TRUE(writer.get());
 }
 
+// The parameter is the number of tables in level 0. RocksDB compacts 4 automatically.
+class FreeSpaceLossTest : public testing::TestWithParam<int> {};
+
+TEST_P(FreeSpaceLossTest, CompactionIsPostponedBeforeTheNextPeriodicMeasurement) {
+  const TemporaryDirectory directory;
+  Disk disk(directory.get_path(), DiskMode::kModelledSsd, true);
+  CellDatabase database(disk, directory.get_path() / "cells",
+                        {.pool = std::make_shared<ThreadPool>(),
+                         .block_cache = create_block_cache(1 << 20),
+                         .write_buffer_bytes = 64 << 20,
+                         .on_background_error = [](const Error& error) { ADD_FAILURE() << error.message; }});
+  ASSERT_TRUE(database.open(CellOpenMode::kCreate));
+  constexpr CellSpace kSpace{1, 0};
+  constexpr int kCellsPerTable = 100;
+  constexpr size_t kValueBytes = 2000;
+  for (int table_index = 0; table_index < GetParam(); ++table_index) {
+    const auto cells = std::make_shared<CellMap>();
+    for (int index = 0; index < kCellsPerTable; ++index) {
+      (*cells)[fmt::format("r{}-{}", index, table_index)] =
+          generate_bytes((table_index * kCellsPerTable) + index, kValueBytes);
+    }
+    if (table_index + 1 == GetParam())
+      disk.set_faults({.capacity_bytes = disk.get_used_bytes() + (2 * kCellsPerTable * kValueBytes)});
+    const CellMutation mutation = StoreBatch{.space = kSpace, .cells = cells};
+    ASSERT_TRUE(database.write({&mutation, 1}));
+    ASSERT_TRUE(database.flush());
+  }
+  const EncodedKeyRange range = get_space_range(kCellKeyTag, kSpace);
+  const Result<bool> is_compacted = database.compact_range(range);
+  ASSERT_TRUE(is_compacted) << is_compacted.error().message;
+  EXPECT_FALSE(*is_compacted);
+
+  disk.set_faults({});
+  EXPECT_TRUE(database.compact_range(range).value());
+  EXPECT_EQ(database.scan({.space = kSpace, .max_bytes = SIZE_MAX}, nullptr).value().cells.size(),
+            GetParam() * kCellsPerTable);
+}
+
+INSTANTIATE_TEST_SUITE_P(TableCount, FreeSpaceLossTest, testing::Values(3, 4));
+
 class DamagedFullDiskTest : public FullDiskTest, public testing::WithParamInterface<size_t> {
  protected:
   // Damages volume 4, in a value file or in a table that holds no other volume.
